@@ -9,7 +9,7 @@ was `saved`, and the relay kept all of it. A plain restart while the payee's cha
 payer's secret for any lock that its stored outcome showed as pending, since a frozen channel was exempt from the fence of P12. The release could
 have been applied already, be in flight, or wait at the channel peer (L9).
 
-Reading the rule gave two more cases. An old copy of a frozen channel that was not paid out gave a receipt, although the peer held the release.
+Reading the rule gave two more cases. An old copy of a frozen channel that was not paid out gave a receipt, although the peer held the release; a tester of the core found that too.
 And a release in the stored list of an old copy was repeated at the ledger, although a later copy had signed the receipts.
 
 | option | verdict |

@@ -1,60 +1,18 @@
-//! The parts of a payment share one outcome if their payee restarts while the ledger holds one.
+//! A payee that restarts during a close signs no receipt for a lock that it has released.
 
+use std::fs;
 use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::process::Command;
 use std::time::Duration;
 
 use rustix::process::Signal;
 
-use crate::api::send_request;
 use crate::closes::{close_channel, find_channel};
-use crate::link::Link;
-use crate::network::{DEPOSIT_CENTS, Network, Node, PAYMENT_ID};
+use crate::committed_payment::*;
+use crate::network::{Network, PAYMENT_ID};
 use crate::outcomes::wipe_store;
 use crate::process::{Process, wait_until};
-
-const PAYER: usize = 0;
-const RELAY: usize = 1;
-const PAYEE: usize = 2;
-/// More than one channel holds.
-const AMOUNT_CENTS: i64 = DEPOSIT_CENTS * 3 / 2;
-const MAX_SETUP_COUNT: usize = 5;
-
-/// Commits a payment with a direct and a relayed part, and cuts the payee's only link before the secrets
-/// arrive. Returns that link and the invoice's id. A set-up in which the cut comes too late is repeated.
-fn commit_split_payment() -> (Network, Link, String) {
-    for _ in 0..MAX_SETUP_COUNT {
-        let mut network = Network::start(3, &[[PAYER, RELAY], [RELAY, PAYEE], [PAYER, PAYEE]]);
-        let link = Link::insert(&mut network, [RELAY, PAYEE]);
-        let (id, invoice) = network.nodes[PAYEE].create_invoice(&format!("{AMOUNT_CENTS}c"), "");
-        let payer = &network.nodes[PAYER];
-        wait_until("a route exists", || payer.run(&["pay", &invoice, "--quote"]).code == Some(0));
-        link.set_delay(Duration::from_millis(700));
-        let _payment = Process::spawn(payer.create_command(&["pay", &invoice, "--id", PAYMENT_ID]));
-        wait_until("the payer has decided", || {
-            let answer = send_request(payer, "GET", &format!("/v1/payments/{PAYMENT_ID}"), "");
-            answer.parse_json()["status"].as_str().is_some_and(|status| status != "pending")
-        });
-        link.cut();
-        let awaits_secret =
-            |peer| find_channel(&network, PAYEE, peer)["locks"][0]["waits_for"] == "payer";
-        if [PAYER, RELAY].into_iter().all(awaits_secret) {
-            return (network, link, id);
-        }
-    }
-    panic!("the secrets arrived before the cut in each of {MAX_SETUP_COUNT} set-ups");
-}
-
-fn visit_ledger(node: &Node) {
-    node.run_json(&["channel", "sync"]);
-}
-
-fn wait_for_close(network: &Network, peer: usize) {
-    wait_until("the payee's channel is closed", || {
-        network.nodes.iter().for_each(visit_ledger);
-        find_channel(network, PAYEE, peer)["phase"] == "closed"
-    });
-}
 
 /// Returns the requests that reach the address of the stopped ledger during one visit of the payee.
 fn intercept_requests(network: &Network, ledger_address: SocketAddr) -> Vec<Vec<u8>> {
@@ -64,9 +22,7 @@ fn intercept_requests(network: &Network, ledger_address: SocketAddr) -> Vec<Vec<
     let mut requests = Vec::new();
     wait_until("the payee's visit has failed", || {
         while let Ok((mut stream, _)) = listener.accept() {
-            let mut request = Vec::new();
-            stream.read_to_end(&mut request).unwrap();
-            requests.push(request);
+            requests.push(read_bytes(&mut stream));
         }
         !command.is_running()
     });
@@ -74,30 +30,22 @@ fn intercept_requests(network: &Network, ledger_address: SocketAddr) -> Vec<Vec<
     requests
 }
 
-fn deliver_request(ledger_address: SocketAddr, request: &[u8]) {
+fn deliver_request(ledger_address: SocketAddr, request: &[u8]) -> Vec<u8> {
     let mut stream = TcpStream::connect(ledger_address).unwrap();
     stream.write_all(request).unwrap();
     stream.shutdown(Shutdown::Write).unwrap();
-    stream.read_to_end(&mut Vec::new()).unwrap();
+    read_bytes(&mut stream)
 }
 
-/// Waits until the payment is saved and the payee has no lock, and checks that it has the whole amount.
-#[track_caller]
-fn assert_paid_in_full(network: &Network) {
-    network.nodes[PAYER].wait_for_payment_status(PAYMENT_ID, "saved");
-    wait_until("the payee has no lock", || {
-        network.nodes.iter().for_each(visit_ledger);
-        [PAYER, RELAY].iter().all(|peer| find_channel(network, PAYEE, *peer)["locks"][0].is_null())
-    });
-    let balance = network.nodes[PAYEE].run_json(&["balance"]);
-    let total: i64 =
-        ["balance_cents", "account_cents"].iter().filter_map(|it| balance[it].as_i64()).sum();
-    assert_eq!(total - 2 * DEPOSIT_CENTS, AMOUNT_CENTS, "the payee's gain from a saved payment");
+fn read_bytes(stream: &mut TcpStream) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    stream.read_to_end(&mut bytes).unwrap();
+    bytes
 }
 
 #[test]
 fn delayed_release_of_an_earlier_boot_refunds_no_part_of_a_saved_payment() {
-    let (mut network, link, invoice_id) = commit_split_payment();
+    let (mut network, link, invoice_id) = commit_payment(SPLIT_CENTS);
     let ledger_address = network.nodes[PAYEE].home.read_config().unwrap().ledger.unwrap();
     network.start_ledger();
     close_channel(&network, [RELAY, PAYEE], &[]);
@@ -111,12 +59,87 @@ fn delayed_release_of_an_earlier_boot_refunds_no_part_of_a_saved_payment() {
     wipe_store(&mut network.nodes[PAYEE]);
     (0..2).for_each(|_| visit_ledger(&network.nodes[PAYEE]));
     network.nodes[PAYEE].get_process().send_signal(Signal::STOP);
-    requests.iter().for_each(|request| deliver_request(ledger_address, request));
+    requests.iter().for_each(|request| _ = deliver_request(ledger_address, request));
     network.kill_ledger();
     network.nodes[PAYEE].get_process().send_signal(Signal::CONT);
 
     link.set_delay(Duration::ZERO);
     network.nodes[PAYER].wait_for_payment_status(PAYMENT_ID, "saved");
     network.start_ledger();
-    assert_paid_in_full(&network);
+    assert_paid_in_full(&network, SPLIT_CENTS);
+}
+
+#[test]
+fn old_store_of_a_frozen_channel_gives_no_receipt_for_a_released_lock() {
+    let (mut network, link, invoice_id) = commit_payment(WHOLE_CENTS);
+    network.nodes[PAYER].kill();
+    let payee = &network.nodes[PAYEE];
+    let store = payee.home.get_data_directory();
+    let backup = store.with_extension("backup");
+    payee.get_process().send_signal(Signal::STOP);
+    assert!(Command::new("cp").arg("-a").args([&store, &backup]).status().unwrap().success());
+    payee.get_process().send_signal(Signal::CONT);
+    payee.run(&["cancel", &invoice_id]);
+    link.set_delay(Duration::ZERO);
+    wait_until("the lock is released", || find_payee_lock(&network, RELAY).is_null());
+    link.cut();
+    network.nodes[PAYEE].kill();
+    fs::remove_dir_all(&store).unwrap();
+    fs::rename(backup, store).unwrap();
+
+    network.start_ledger();
+    network.nodes[RELAY].run_json(&["channel", "close", "--all"]);
+    (0..2).for_each(|_| visit_ledger(&network.nodes[RELAY]));
+    network.nodes[RELAY].kill();
+    network.nodes[PAYEE].start();
+    (0..2).for_each(|_| visit_ledger(&network.nodes[PAYEE]));
+    link_payer_to_payee(&mut network);
+    // Nothing shows the arrival of a secret that the payee defers.
+    std::thread::sleep(Duration::from_secs(3));
+    visit_ledger(&network.nodes[PAYEE]);
+
+    network.nodes[RELAY].start();
+    wait_until("the payment is final", || {
+        network.nodes.iter().for_each(visit_ledger);
+        get_payment_status(&network) != "committed"
+    });
+    assert_eq!(get_payment_status(&network), "failed");
+}
+
+#[test]
+fn delayed_ledger_response_does_not_reopen_a_closed_channel() {
+    let (mut network, link, _) = commit_payment(WHOLE_CENTS);
+    network.nodes[PAYER].kill();
+    network.nodes[PAYEE].kill();
+    network.start_ledger();
+    close_channel(&network, [RELAY, PAYEE], &[]);
+    (0..2).for_each(|_| visit_ledger(&network.nodes[RELAY]));
+    network.nodes[RELAY].kill();
+    network.nodes[PAYEE].start();
+    (0..2).for_each(|_| visit_ledger(&network.nodes[PAYEE]));
+
+    let payee = &mut network.nodes[PAYEE];
+    let ledger_address = payee.home.read_config().unwrap().ledger.unwrap();
+    let proxy = TcpListener::bind((ledger_address.ip(), 0)).unwrap();
+    payee.kill();
+    payee.edit_config(|config| config.ledger = Some(proxy.local_addr().unwrap()));
+    payee.start();
+    // A failed visit makes the payee turn to its peer.
+    drop(proxy.accept().unwrap());
+    let _command = Process::spawn(payee.create_command(&["channel", "sync"]));
+    let (mut stream, _) = proxy.accept().unwrap();
+    drop(proxy);
+    let response = deliver_request(ledger_address, &read_bytes(&mut stream));
+
+    link.set_delay(Duration::ZERO);
+    network.nodes[RELAY].start();
+    wait_until("the relay has returned the outcome", || {
+        find_channel(&network, PAYEE, RELAY)["phase"] == "closed"
+    });
+    link.cut();
+    stream.write_all(&response).ok();
+    drop(stream);
+    // This visit starts after the delayed one has ended.
+    network.nodes[PAYEE].run(&["channel", "sync"]);
+    assert_eq!(find_channel(&network, PAYEE, RELAY)["phase"], "closed");
 }

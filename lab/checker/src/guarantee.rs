@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, HashMap};
 use meshpay_history::{NodeId, PaymentStatus, Time};
 
 use crate::verdict::Subject;
-use crate::{Attempt, Channel, Finding, Lock, Payment, Request, Reservation, Rule, Run};
+use crate::{Attempt, Channel, Finding, Lock, Outcome, Payment, Request, Reservation, Rule, Run};
 
 /// The rules that hold whichever disks are lost.
 const UNCONDITIONAL_RULES: [Rule; 4] =
@@ -199,16 +199,20 @@ fn find_party_fault(run: &Run, request: &Request, time: Time) -> Option<String> 
 }
 
 /// Returns the payee's disk loss, up to `time`, that may have left a part of a split `payment`
-/// without its secret: the payer or a relay does not bring the receipt back (M3).
+/// without its secret: the payer does not return it (M3), or that part's last relay does not show the lock.
 fn find_split_fault(run: &Run, payment: &Payment, request: &Request, time: Time) -> Option<String> {
     let secret_time = run.iter_committed_parts(payment).filter_map(|it| it.secret_time).min()?;
     let loss_time =
         run.get_node(request.payee).find_disk_loss(secret_time).filter(|&it| it <= time)?;
-    let is_cooperative = run.is_cooperative(request.payer)
-        && run.iter_committed_parts(payment).all(|part| run.is_hash_cooperative(part.hash));
+    let parts = run.iter_committed_parts(payment);
+    let last_locks =
+        parts.flat_map(|part| run.iter_locks(part.hash)).filter(|it| it.receiver == request.payee);
+    let mut unsettled = last_locks.filter(|lock| lock.outcome != Outcome::Settled);
+    let is_cooperative =
+        run.is_cooperative(request.payer) && unsettled.all(|lock| run.is_cooperative(lock.offerer));
     (!is_cooperative).then(|| {
         let payee = request.payee;
-        format!("payee {payee} of a split payment lost its disk at {loss_time}, and a node on its routes is dishonest or absent")
+        format!("payee {payee} of a split payment lost its disk at {loss_time}, and its payer or the last relay of an unsettled part is dishonest or absent")
     })
 }
 

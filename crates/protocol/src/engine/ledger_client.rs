@@ -146,7 +146,18 @@ impl LedgerClient {
         self.account_balance = view.balance.unwrap_or_default();
         let mut changed = Vec::new();
         for listing in listings {
-            changed.extend(update_listing(scope, listing)?);
+            let id = listing.certificate.body.opening.to_channel_id();
+            let known =
+                scope.channels.get(id).filter(|it| it.listing.certificate.signer == signed.signer);
+            match known.filter(|it| it.listing.status.is_newer_than(&listing.status)) {
+                // An outcome that the peer passed on has overtaken this answer (L9).
+                Some(channel) => self.credit_payout(
+                    channel.replica.side,
+                    &listing.status,
+                    &channel.listing.status,
+                ),
+                None => changed.extend(update_listing(scope, listing)?),
+            }
         }
         for (id, fences) in &view.fences {
             if scope.channels.set_ledger_fence(scope.services, *id, *fences)
@@ -167,6 +178,12 @@ impl LedgerClient {
         prune_reservations(scope)?;
         self.visits.finish_visit(scope.services, scope.channels, view);
         Ok(())
+    }
+
+    /// Adds to the account what the ledger has paid `side` between the stages `old` and `new` of a channel.
+    fn credit_payout(&mut self, side: Side, old: &LedgerStatus, new: &LedgerStatus) {
+        let [old, new] = [old, new].map(|status| status.get_payouts().unwrap_or_default()[side]);
+        self.account_balance = [self.account_balance, new.saturating_sub(old)].into_iter().sum();
     }
 
     /// Sets [`ChannelList::has_store`] after the store's first commit. A commit writes the list first.
@@ -302,4 +319,19 @@ fn record_payout(scope: &mut Scope<'_>, id: ChannelId) -> Result<(), StoreError>
     let payout = total.saturating_sub(recorded_total);
     scope.append_history(Activity::ChannelPaidOut { channel: id, peer, payout });
     Ok(())
+}
+
+impl LedgerStatus {
+    fn get_payouts(&self) -> Option<[Amount; 2]> {
+        match self {
+            Self::Closed(outcome) => Some(outcome.payouts),
+            Self::Open | Self::Disputed(_) => None,
+        }
+    }
+
+    /// Whether this is an outcome that follows `other`. Every decision of the ledger pays something.
+    fn is_newer_than(&self, other: &Self) -> bool {
+        let sum_payouts = |status: &Self| Some(status.get_payouts()?.into_iter().sum::<Amount>());
+        sum_payouts(self) > sum_payouts(other)
+    }
 }

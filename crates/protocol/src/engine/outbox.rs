@@ -82,6 +82,10 @@ pub(crate) enum Key {
     ResumedBoot(ChannelId),
     /// The proof of a saved payment whose first hop has not settled (L3).
     UnsettledProof(SecretHash),
+    /// The payer's secrets that the payee cannot take yet (P12).
+    DeferredSecrets(NodeKey, PaymentId),
+    /// The secret of a payment that its first hop's settlement has saved (P6).
+    SettledSecret(SecretHash),
 }
 
 impl Key {

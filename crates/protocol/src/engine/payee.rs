@@ -1,6 +1,7 @@
 //! The payee, the only arbiter of a payment (P4, P6, P10 to P13, S4, S6).
 
 mod decision;
+mod deferred;
 mod invoices;
 mod outcome;
 mod parts;
@@ -13,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use invoices::Hold;
-use meshpay_base::{Address, Deadlines, Instant, TokenBucket};
+use meshpay_base::{Deadlines, Instant, TokenBucket};
 pub(crate) use records::IncomingRecord;
 use records::{load_record, store_record};
 pub(super) use vouchers::Payability;
@@ -23,11 +24,11 @@ use crate::amount::Amount;
 use crate::channel::Resolution;
 use crate::keys::NodeKey;
 use crate::lock::{ChannelId, Lock, LockDetails, LockReference, ReleaseCause};
-use crate::message::{Message, PartSet, hash_accept};
+use crate::message::{Message, hash_accept};
 use crate::records::HistoryState;
 use crate::route::RoutedLock;
 use crate::store::StoreError;
-use crate::terms::{InvoiceId, PaymentId, Proof, Secret, SecretHash, Terms};
+use crate::terms::{InvoiceId, PaymentId, Proof, SecretHash, Terms};
 
 /// The payer's key and the payment id.
 pub(super) type PaymentKey = (NodeKey, PaymentId);
@@ -41,6 +42,8 @@ pub(super) struct Payee {
     timeouts: Deadlines<LockReference>,
     pub invoices: invoices::Invoices,
     unknown_closures: TokenBucket,
+    /// The secrets that this boot has stored without a lock of their payment.
+    unmatched_secret_count: usize,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -49,10 +52,6 @@ struct IncomingPayment {
     locks: BTreeSet<LockReference>,
     /// The attempts, and with `None` the whole payment, whose outcome the payer asked for.
     outcome_requests: BTreeSet<Option<SecretHash>>,
-    /// A secret, with its last hop, that waits for the fence of a recovered lock's channel (P12).
-    deferred_secret: Option<(Secret, Address)>,
-    /// The same for the secrets of a split payment.
-    deferred_set: Option<PartSet>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

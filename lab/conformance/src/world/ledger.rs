@@ -115,6 +115,13 @@ impl World {
         self.delayed_visits.push(self.prepare_visit(node, &[]));
     }
 
+    /// Makes `node` send one visit, whose answer arrives after `run_meanwhile`.
+    pub fn delay_answer(&mut self, node: NodeIndex, run_meanwhile: impl FnOnce(&mut Self)) {
+        let view = self.request_view(node, &[]);
+        run_meanwhile(self);
+        self.apply_input(node, Input::View(view));
+    }
+
     /// The number of visits in flight.
     pub fn count_delayed_visits(&self) -> usize {
         self.delayed_visits.len()

@@ -1,9 +1,9 @@
 //! A release by another boot of the payee never refunds a part of a saved payment (L10, P12).
 
 use meshpay_conformance::{DAY, HOLD_DURATION, Packet, Status, TIMEOUT};
-use meshpay_protocol::ChannelPhase;
+use meshpay_protocol::{ChannelPhase, Message};
 
-use crate::split::{create_pending, lock_part};
+use crate::split::{PAYMENT_ID, create_pending, lock_part};
 use crate::*;
 
 /// Both parts are committed, and one [`TIMEOUT`] from now only the first has timed out. Returns the
@@ -108,4 +108,24 @@ fn release_on_a_backup_is_not_repeated_at_the_ledger() {
     world.restore(PAYEE);
     close_first_channel(&mut world);
     assert_eq!(world.assert_heals(), PAID);
+}
+
+#[test]
+fn delayed_answer_does_not_replace_a_newer_outcome_from_the_peer() {
+    let mut world = create_timed_out_part();
+    world.reboot(PAYEE);
+    world.fail_visit(PAYEE);
+    world.delay_answer(PAYEE, |world| {
+        world.deliver_channel_messages();
+        let hash = world.get_channel(PAYEE, RELAY_1).locks[0].hash;
+        world.deliver_forged(PAYER, PAYEE, Message::Abort { payment_id: PAYMENT_ID, hash });
+        world.deliver_channel_messages();
+        for _ in 0..2 {
+            world.visit_ledger(RELAY_1);
+            world.deliver_channel_messages();
+        }
+        assert_eq!(count_locks(world, PAYEE, RELAY_1), 0);
+    });
+    assert_eq!(count_locks(&world, PAYEE, RELAY_1), 0);
+    assert_eq!(world.assert_heals(), REFUNDED);
 }

@@ -19,6 +19,7 @@ mod payment;
 mod pruning;
 mod replacement;
 mod restart;
+mod secrets;
 mod split;
 mod timeout;
 mod top_up;

@@ -8,7 +8,7 @@ use crate::*;
 
 const PATHS: [[NodeIndex; 3]; 2] = [[PAYER, RELAY_1, PAYEE], [PAYER, RELAY_2, PAYEE]];
 const PART_AMOUNTS: [u64; 2] = [4, 6];
-const PAYMENT_ID: PaymentId = PaymentId([0; 16]);
+pub const PAYMENT_ID: PaymentId = PaymentId([0; 16]);
 
 fn is_not_secret(packet: &Packet) -> bool {
     packet.get_kind() != Kind::Secret

@@ -13,7 +13,6 @@
 use std::collections::BTreeMap;
 
 use super::{LedgerClient, update_listing};
-use crate::amount::Amount;
 use crate::channel::Channel;
 use crate::codec::{Digest, encode, hash};
 use crate::engine::ledger_actions::list_channel_actions;
@@ -150,20 +149,10 @@ impl LedgerClient {
             signed.body;
         let Some(channel) = scope.channels.get(id) else { return Ok(()) };
         let (peer, certificate) = (channel.peer_address, channel.listing.certificate.clone());
-        let known = match &channel.listing.status {
-            LedgerStatus::Closed(known) => Some(known.payouts),
-            LedgerStatus::Open | LedgerStatus::Disputed(_) => None,
-        };
-        // Every decision of the ledger pays something, so the sum orders the outcomes.
-        let sum_payouts = |payouts: [Amount; 2]| payouts.into_iter().sum::<Amount>();
-        if known.map(sum_payouts) < Some(sum_payouts(outcome.payouts)) {
-            let side = channel.replica.side;
-            let credit = outcome.payouts[side].saturating_sub(known.unwrap_or_default()[side]);
-            self.account_balance = [self.account_balance, credit].into_iter().sum();
-            update_listing(
-                scope,
-                ListedChannel { certificate, status: LedgerStatus::Closed(outcome) },
-            )?;
+        let status = LedgerStatus::Closed(outcome);
+        if status.is_newer_than(&channel.listing.status) {
+            self.credit_payout(channel.replica.side, &channel.listing.status, &status);
+            update_listing(scope, ListedChannel { certificate, status })?;
             self.store_channel_list(scope);
         }
         if is_newest && boot_nonce == scope.services.boot_nonce {

@@ -2,11 +2,12 @@
 
 use meshpay_base::{Address, Rate};
 
+use super::deferred::DeferredSecrets;
 use super::{IncomingLock, IncomingRecord, Payee, PaymentKey, Phase, load_record, store_record};
 use crate::channel::Channel;
 use crate::engine::{Defect, Scope};
 use crate::limits::{MAX_LOCATOR_BYTES, OFF_LEDGER_MARGIN};
-use crate::lock::{ChannelId, Lock, LockReference, ReleaseCause};
+use crate::lock::{Lock, LockReference, ReleaseCause};
 use crate::store::StoreError;
 use crate::terms::{Proof, Receipt, Secret, SecretHash};
 
@@ -24,9 +25,10 @@ impl Payee {
     ) -> Result<(), StoreError> {
         let hash = secret.to_hash();
         let accepted = self.select_accepted(scope, key, secret, last_hop);
+        let deferred = DeferredSecrets::Whole { secret, last_hop };
         if let Some(reference) = accepted.as_ref().filter(|it| self.locks[it].part.is_none()) {
             if self.must_defer_secret(scope, *reference) {
-                self.payments.entry(key).or_default().deferred_secret = Some((secret, last_hop));
+                self.defer_secrets(scope, key, &deferred)?;
             } else {
                 self.settle_payment(scope, *reference, secret)?;
             }
@@ -34,7 +36,7 @@ impl Payee {
             && load_record(scope, key)?.is_none()
         {
             // The lock may be missing only because this node's disk is old.
-            return Ok(());
+            return self.defer_secrets(scope, key, &deferred);
         }
         self.request_outcome(scope, key, Some(hash))
     }
@@ -64,47 +66,10 @@ impl Payee {
         accepted.min_by_key(|reference| scope.channels[reference.channel].peer_address != last_hop)
     }
 
-    /// Whether a list or a ledger request of an earlier boot may still release the lock at `reference`
-    /// (P12), or the ledger lacks the consent that froze its channel (L8).
-    pub(super) fn must_defer_secret(&self, scope: &Scope<'_>, reference: LockReference) -> bool {
-        let channel = &scope.channels[reference.channel];
-        let is_recovered = self.locks[&reference].phase.get_timeout().is_none();
-        let defects = [Defect::NoLedgerFence, Defect::FileAfterRelease];
-        let skips_fence =
-            channel.is_frozen() && defects.iter().any(|it| scope.services.config.has_defect(*it));
-        is_recovered && channel.needs_fence && !skips_fence
-            || channel.is_frozen() && !channel.can_enforce_locks()
-    }
-
-    /// Takes the secrets that waited for the fence or the freeze of channel `id`.
-    pub fn handle_deferred_secrets(
-        &mut self,
-        scope: &mut Scope<'_>,
-        id: ChannelId,
-    ) -> Result<(), StoreError> {
-        let terms = self.list_locks_on(id).into_iter().map(|it| &self.locks[&it].terms);
-        for key in Vec::from_iter(terms.map(|it| (it.payer, it.payment_id))) {
-            let Some(payment) = self.payments.get_mut(&key) else { continue };
-            let (secret, set) = (payment.deferred_secret.take(), payment.deferred_set.take());
-            if let Some((secret, last_hop)) = secret {
-                self.handle_secret(scope, key, secret, last_hop)?;
-            }
-            if let Some(set) = set {
-                self.handle_secrets(scope, key, set)?;
-            }
-        }
-        Ok(())
-    }
-
     /// Whether a settlement of `lock` can be enforced, since it gives the receipt away. If not, a
-    /// release is wrong too: an earlier boot may have filed the proof. The ledger decides (L4, L5, L8).
-    pub(super) fn check_settleable(
-        scope: &mut Scope<'_>,
-        reference: LockReference,
-        lock: &Lock,
-    ) -> bool {
+    /// release is wrong too: an earlier boot may have filed the proof. The ledger decides (L4, L5).
+    pub(super) fn check_settleable(scope: &Scope<'_>, lock: &Lock) -> bool {
         scope.services.clock.get_signed_time() + OFF_LEDGER_MARGIN < lock.get_claim_expiry()
-            && scope.channels.check_enforceable(reference.channel)
     }
 
     /// Signs the receipt, settles the accepted lock at `reference` and releases the payment's others.
@@ -116,7 +81,7 @@ impl Payee {
     ) -> Result<(), StoreError> {
         let IncomingLock { lock, terms, .. } = self.locks[&reference].clone();
         let (key, hash) = ((terms.payer, terms.payment_id), terms.hash);
-        if !Self::check_settleable(scope, reference, &lock) {
+        if !Self::check_settleable(scope, &lock) {
             return Ok(());
         }
         if self.invoices.check_commit(scope, &terms)?.is_none()

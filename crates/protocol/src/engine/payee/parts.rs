@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use super::deferred::DeferredSecrets;
 use super::{IncomingLock, IncomingRecord, Payee, PaymentKey, Phase, load_record, store_record};
 use crate::amount::Amount;
 use crate::engine::Scope;
@@ -59,23 +60,24 @@ impl Payee {
             }
         }
         let record = load_record(scope, key)?;
+        let may_lack_lock = requests.len() < hashes.len()
+            && matches!(record, None | Some(IncomingRecord::Parts(_)));
         if matches!(record, Some(IncomingRecord::Paid(_))) {
             requests.push(None);
         }
         let receipt_terms = self.find_receipt_terms(scope, key, &set, record.as_ref());
         // Only the first receipt needs every part's fence. After it, each part needs its own.
-        if open.extract_if(.., |(reference, _)| self.must_defer_secret(scope, *reference)).count()
-            > 0
-        {
-            self.payments.entry(key).or_default().deferred_set = Some(set);
+        let deferred =
+            open.extract_if(.., |(reference, _)| self.must_defer_secret(scope, *reference));
+        if deferred.count() > 0 || may_lack_lock {
+            self.defer_secrets(scope, key, &DeferredSecrets::Parts(Box::new(set)))?;
         }
         if let Some(terms) = receipt_terms {
-            // A part that arrived in this boot cannot belong to a set that an earlier one took.
+            // A part that arrived in this boot cannot belong to a set that an earlier one took. The
+            // margin of L5 does not apply, since it protects a receipt that is already given away.
             open.retain(|(reference, _)| {
                 let tracked = &self.locks[reference];
-                tracked.phase.get_timeout().is_none()
-                    && is_same_order(&tracked.terms, &terms)
-                    && Self::check_settleable(scope, *reference, &tracked.lock)
+                tracked.phase.get_timeout().is_none() && is_same_order(&tracked.terms, &terms)
             });
             self.settle_parts(scope, key, &open)?;
         } else if record.is_none() && open.len() == hashes.len() {
@@ -125,9 +127,9 @@ impl Payee {
         };
         let is_payable = locks.clone().filter_map(|(_, it)| it.part).sum::<Amount>()
             == terms.amount
-            && locks.clone().all(|(reference, tracked)| {
+            && locks.clone().all(|(_, tracked)| {
                 is_same_order(&tracked.terms, &terms)
-                    && Self::check_settleable(scope, reference, &tracked.lock)
+                    && Self::check_settleable(scope, &tracked.lock)
             });
         if !is_payable {
             return Ok(());

@@ -142,7 +142,9 @@ impl Payer {
                     return Ok(());
                 }
             }
-        } else if self.answer_saved_part(scope, (payee, id), hash)? {
+        } else if self.answer_saved_part(scope, (payee, id), hash)?
+            || self.answer_saved_attempt(scope, (payee, id), hash)?
+        {
             return Ok(());
         }
         let payment = self.get_payment(&scope.services.outbox, scope.store, id)?;

@@ -1,10 +1,11 @@
 //! How a receipt, a settlement or a refusal makes a payment final (P9, S6).
 
 use super::{CommittedLock, Payer, index_by_invoice};
+use crate::engine::outbox::Key;
 use crate::engine::{Defect, Scope};
 use crate::keys::{NodeKey, Signature};
 use crate::lock::{ChannelId, Lock};
-use crate::message::hash_refusal;
+use crate::message::{Message, hash_refusal};
 use crate::records::{FailureReason, HistoryState, Order, Payment, PaymentStatus};
 use crate::route::RoutedLock;
 use crate::store::StoreError;
@@ -62,8 +63,33 @@ impl Payer {
                 );
             }
         }
+        // The ledger may have paid a hop by a filed proof, while the last hop is still open.
+        scope.services.outbox.put(Key::SettledSecret(terms.hash), &proof.secret);
         self.save_payment(scope, Receipt { terms, signature: proof.receipt });
         Ok(())
+    }
+
+    /// Answers an accept of the saved payment `id` with its secret, for a `payee` that has lost it (P6).
+    /// Returns whether `hash` is that of the receipt, which must never be aborted.
+    pub(super) fn answer_saved_attempt(
+        &self,
+        scope: &mut Scope<'_>,
+        (payee, id): (NodeKey, PaymentId),
+        hash: SecretHash,
+    ) -> Result<bool, StoreError> {
+        let Some(Payment { order, status: PaymentStatus::Saved { receipt, path }, .. }) =
+            self.get_payment(&scope.services.outbox, scope.store, id)?
+        else {
+            return Ok(false);
+        };
+        let is_saved = (order.payee, receipt.terms.hash) == (payee, hash);
+        if is_saved && let Some(secret) = scope.load(Key::SettledSecret(hash))? {
+            let lock = path.map(|path| CommittedLock::new(scope.services, secret, &path));
+            let last_hop = lock.map_or(scope.services.identity.address(), |lock| lock.last_hop);
+            let message = Message::Secret { payment_id: id, secret, last_hop };
+            scope.services.send_to(payee, &order.payee_locator, message, None);
+        }
+        Ok(is_saved)
     }
 
     pub(super) fn save_payment(&mut self, scope: &mut Scope<'_>, receipt: Receipt) {

@@ -1,0 +1,75 @@
+//! A payee that has lost its store keeps, or gets again, the secrets of its locks.
+
+use std::time::Duration;
+
+use meshpay_protocol::limits::OFF_LEDGER_MARGIN;
+
+use crate::closes::close_channel;
+use crate::committed_payment::*;
+use crate::network::{Network, PAYMENT_ID};
+use crate::outcomes::wipe_store;
+use crate::process::wait_until;
+
+/// Advances the ledger's clock by `step_count` steps of 16 days. Every node visits after each.
+fn advance_ledger_time(network: &Network, step_count: usize) {
+    for _ in 0..step_count {
+        network.advance_ledger_clock(OFF_LEDGER_MARGIN * 16 / 30);
+        network.nodes.iter().for_each(visit_ledger);
+    }
+}
+
+#[test]
+fn part_of_a_saved_payment_is_settled_after_its_relay_forces_the_close() {
+    let (mut network, _link, _) = commit_payment(SPLIT_CENTS);
+    link_payer_to_payee(&mut network);
+    network.nodes[PAYER].wait_for_payment_status(PAYMENT_ID, "saved");
+    wipe_store(&mut network.nodes[PAYEE]);
+    network.start_ledger();
+    advance_ledger_time(&network, 4);
+    wait_for_close(&network, RELAY);
+    assert_paid_in_full(&network, SPLIT_CENTS);
+}
+
+#[test]
+fn payer_does_not_abort_a_payment_that_a_filed_proof_has_saved() {
+    let (mut network, link, _) = commit_payment(WHOLE_CENTS);
+    link_payer_to_payee(&mut network);
+    wait_until("the payee settles", || find_payee_lock(&network, RELAY)["waits_for"] == "peer");
+    network.start_ledger();
+    close_channel(&network, [PAYER, RELAY], &[]);
+    advance_ledger_time(&network, 2);
+    wait_until("the payment is saved", || {
+        network.nodes.iter().for_each(visit_ledger);
+        get_payment_status(&network) == "saved"
+    });
+    wipe_store(&mut network.nodes[PAYEE]);
+    // The payer's mesh may still carry the settlement.
+    link_payer_to_payee(&mut network);
+    link.set_delay(Duration::ZERO);
+    assert_paid_in_full(&network, WHOLE_CENTS);
+}
+
+#[test]
+fn secret_that_arrives_on_a_closing_channel_is_taken_without_the_payer() {
+    // Nothing shows the arrival of the secret, so a slow machine needs a longer contact.
+    let is_paid_after = |contact_s| {
+        let (mut network, link, invoice_id) = commit_payment(WHOLE_CENTS);
+        network.nodes[RELAY].kill();
+        wipe_store(&mut network.nodes[PAYEE]);
+        network.start_ledger();
+        close_channel(&network, [PAYEE, RELAY], &[]);
+        (0..2).for_each(|_| visit_ledger(&network.nodes[PAYEE]));
+        network.kill_ledger();
+        link.set_delay(Duration::ZERO);
+        network.nodes[RELAY].start();
+        wait_until("the lock is recovered", || find_payee_lock(&network, RELAY).is_object());
+        std::thread::sleep(Duration::from_secs(contact_s));
+        network.nodes[PAYER].kill();
+
+        network.start_ledger();
+        [PAYEE, RELAY].repeat(6).into_iter().for_each(|it| visit_ledger(&network.nodes[it]));
+        network.nodes[PAYEE].run(&["status", &invoice_id, "--json"]).parse_json()["status"]
+            == "paid"
+    };
+    assert!([3, 20].into_iter().any(is_paid_after), "the payee has dropped the secret");
+}
