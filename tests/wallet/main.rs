@@ -46,6 +46,7 @@ mod runtime;
 mod secrets;
 mod split;
 mod storage;
+mod stuck_locks;
 mod tutorial;
 mod upgraded_close;
 mod vendor;

@@ -6,7 +6,7 @@ mod time;
 mod token_bucket;
 
 pub use deadlines::Deadlines;
-pub use time::{Instant, Now, Timestamp};
+pub use time::{Instant, MAX_INTERACTIVE_TIMEOUT, Now, Timestamp};
 pub use token_bucket::{Rate, TokenBucket};
 
 #[doc(hidden)]

@@ -5,6 +5,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+/// A payment with at most this timeout needs live radio paths, and is never deferred.
+pub const MAX_INTERACTIVE_TIMEOUT: Duration = Duration::from_secs(60);
+
 /// A reading of the monotonic clock, in microseconds from an arbitrary origin. Readings compare
 /// only within one boot of one node, so they are never stored or sent.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]

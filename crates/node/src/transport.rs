@@ -23,8 +23,9 @@ use crate::duplicate_filter::DuplicateFilter;
 use crate::fifo_map::FifoMap;
 use crate::pseudonyms::{HiddenSource, Pseudonyms, seal_payload};
 
-/// A [`Message::ChannelQuery`] to a node whose key is unknown, version 1: the sender's key follows.
-const CHANNEL_QUERY_KIND: u8 = 0x82;
+/// A [`Message::ChannelQuery`] to a node whose key is unknown, version 4: the sender's key and boot
+/// nonce follow.
+const CHANNEL_QUERY_KIND: u8 = 0x84;
 /// Asks the receiver anonymously for its key, version 3.
 const KEY_QUERY_KIND: u8 = 0x93;
 /// Answers that, version 3: the key follows.
@@ -82,6 +83,7 @@ impl Packed {
 #[derive(Debug)]
 pub(crate) struct Transport {
     own_key: NodeKey,
+    boot_nonce: BootNonce,
     sealer: Sealer,
     pseudonyms: Pseudonyms,
     duplicates: DuplicateFilter,
@@ -97,6 +99,7 @@ impl Transport {
     pub fn new(identity: Identity, boot_nonce: BootNonce) -> Self {
         Self {
             own_key: identity.key(),
+            boot_nonce,
             sealer: Sealer::new(identity, boot_nonce),
             pseudonyms: Pseudonyms::default(),
             duplicates: DuplicateFilter::default(),
@@ -133,7 +136,7 @@ impl Transport {
                 self.sealer.seal_update(key, *echo, update)?
             }
             (Some(key), _) => self.sealer.seal(key, &encode(message), include_key)?,
-            (None, _) => encode(&(CHANNEL_QUERY_KIND, self.own_key)),
+            (None, _) => encode(&(CHANNEL_QUERY_KIND, self.own_key, self.boot_nonce)),
         };
         let is_urgent = has_urgent_lock(message)
             || self.urgent_peers.get(receiver).is_some_and(|until| now < *until);
@@ -298,8 +301,8 @@ impl Transport {
         }
         if kind == CHANNEL_QUERY_KIND {
             // Unauthenticated, but the answer is encrypted to the key that it names.
-            let (sender, message) = (decode(body).ok()?, Message::ChannelQuery);
-            return Some(Received::Protocol { sender, boot_nonce: BootNonce([0; 8]), message });
+            let ((sender, boot_nonce), message) = (decode(body).ok()?, Message::ChannelQuery);
+            return Some(Received::Protocol { sender, boot_nonce, message });
         }
         let opened = self.sealer.open(source, known_key, payload).ok()?;
         if opened.plaintext.starts_with(&[ADVICE_KIND]) {
@@ -357,8 +360,16 @@ fn decode_advice(plaintext: &[u8]) -> Option<Advice> {
 /// Whether `message` is between the two ends of a channel, which tables name anyway. Every other one is
 /// between a payer and its payee.
 pub(crate) fn is_channel_message(message: &Message) -> bool {
-    use Message::{Certificate, ChannelQuery, CloseNotice, Handshake, Update};
-    matches!(message, Update { .. } | Handshake(_) | ChannelQuery | Certificate(_) | CloseNotice(_))
+    use Message::{Certificate, ChannelQuery, ChannelSummary, CloseNotice, Handshake, Update};
+    matches!(
+        message,
+        Update { .. }
+            | Handshake(_)
+            | ChannelQuery
+            | ChannelSummary(_)
+            | Certificate(_)
+            | CloseNotice(_)
+    )
 }
 
 pub(crate) fn encode_locator(locator: Option<Locator>) -> Vec<u8> {
@@ -375,6 +386,7 @@ fn may_reach_stranger(message: &Message) -> bool {
     match message {
         Message::ClosePayment { .. }
         | Message::ChannelQuery
+        | Message::ChannelSummary(_)
         | Message::Certificate(_)
         | Message::ReturnedReceipt(_) => true,
         // The receiver may have finished with the virtual channel.

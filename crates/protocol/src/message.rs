@@ -2,6 +2,8 @@
 
 mod voucher;
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use meshpay_base::{Address, define_bytes};
 use serde::{Deserialize, Serialize};
 pub use voucher::{
@@ -11,13 +13,13 @@ pub use voucher::{
 
 use crate::clock::{ClockReading, LockTiming};
 use crate::codec::{Digest, hash};
-use crate::funding::FundingSet;
+use crate::funding::{FundingCondition, FundingSet};
 use crate::keys::{NodeKey, Signature};
 use crate::ledger::{Certificate, CloseActions, CloseResult, Signed};
 use crate::lock::{ChannelId, Lock};
 use crate::records::HistoryState;
-use crate::state::{Operation, OperationList, SignedState};
-use crate::terms::{InvoiceId, PaymentId, Receipt, Secret, SecretHash};
+use crate::state::{BootNonce, Operation, OperationList, SignedState};
+use crate::terms::{Condition, InvoiceId, PaymentId, Receipt, Secret, SecretHash};
 
 define_bytes! {
     /// What a peer must echo before its content is accepted (S1).
@@ -74,6 +76,48 @@ pub enum Message {
     CloseActions(Box<Signed<CloseActions>>),
     /// Answers [`Message::CloseActions`].
     CloseResult(Box<Signed<CloseResult>>),
+    /// Answers [`Message::ChannelQuery`] if a channel of the pair is closing or closed (S9).
+    ChannelSummary(Box<ChannelSummary>),
+}
+
+define_bytes! {
+    /// A prefix of a lock's hash or funding id. A collision only makes a lock wait for the ledger.
+    LockFingerprint, 4
+}
+
+impl From<&Condition> for LockFingerprint {
+    fn from(condition: &Condition) -> Self {
+        Self(std::array::from_fn(|index| condition.hash.0[index]))
+    }
+}
+
+impl From<&FundingCondition> for LockFingerprint {
+    fn from(condition: &FundingCondition) -> Self {
+        Self(std::array::from_fn(|index| condition.id.0[index]))
+    }
+}
+
+/// What the sender knows of its channels with the receiver.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ChannelSummary {
+    /// Of the receiver's boot that asked.
+    pub nonce: BootNonce,
+    /// Whether the sender's channel list is restored, and so may lack a channel.
+    pub is_restored: bool,
+    /// Of the pair's last channel.
+    pub newest: Option<Certificate>,
+    /// The receiver's pending and paid locks on each closed channel, by its generation.
+    pub closed: BTreeMap<u32, BTreeSet<LockFingerprint>>,
+}
+
+impl ChannelSummary {
+    pub(crate) fn count_generations(&self) -> u32 {
+        self.newest.as_ref().map_or(0, |it| it.body.opening.generation.saturating_add(1))
+    }
+
+    pub(crate) fn count_entries(&self) -> usize {
+        self.closed.values().map(|locks| 1 + locks.len()).sum()
+    }
 }
 
 /// The committed parts of a split payment.

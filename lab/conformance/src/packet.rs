@@ -46,7 +46,7 @@ impl Packet {
             Message::Update { .. } => Kind::Update,
             Message::Handshake(_) => Kind::Handshake,
             Message::ChannelQuery => Kind::ChannelQuery,
-            Message::Certificate(_) => Kind::Certificate,
+            Message::Certificate(_) | Message::ChannelSummary(_) => Kind::Certificate,
             Message::Accept { .. } => Kind::Accept,
             Message::Secret { .. } | Message::Secrets { .. } => Kind::Secret,
             Message::Abort { .. } => Kind::Abort,

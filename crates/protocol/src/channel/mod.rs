@@ -66,6 +66,10 @@ pub(crate) struct QueuedLock {
     pub lock: Arc<Lock>,
     pub expires_at: Instant,
     pub advice: LockAdvice,
+    /// The rank with which it competes for this channel's slots.
+    pub slot_rank: u8,
+    /// Whether the last list had no slot for it.
+    pub lacks_slot: bool,
 }
 
 /// What travels with a lock and is not signed.

@@ -9,7 +9,6 @@ use super::{Channel, Resolution};
 use crate::amount::Amount;
 use crate::limits::MAX_LOCK_COUNT;
 use crate::lock::{Lock, ReleaseCause};
-use crate::route::RoutedLock;
 use crate::state::{BootNonce, Operation, OperationList};
 
 impl Channel {
@@ -46,8 +45,8 @@ impl Channel {
         list
     }
 
-    /// Removes the queued locks that get a slot. A settled lock keeps its slot until it is in
-    /// `droppable` (C4).
+    /// Removes the queued locks that get a slot. A settled lock stays in the state until it is in
+    /// `droppable` (C4), which needs its payer's return, so it counts only against [`MAX_LOCK_COUNT`].
     fn take_addable_locks(
         &mut self,
         droppable: &BTreeSet<u64>,
@@ -56,13 +55,14 @@ impl Channel {
         if self.queued_locks.is_empty() {
             return Vec::new();
         }
-        let slot_count = slot_count.min(MAX_LOCK_COUNT);
-        let mut used_count = self.own_state().locks.len() - droppable.len();
+        let locks = &self.own_state().locks;
+        let mut open_count = locks.values().filter(|entry| entry.proof.is_none()).count();
+        let settled_count = locks.len() - open_count - droppable.len();
         let addable = self.queued_locks.extract_if(.., |queued| {
-            let rank = if queued.lock.is_own(&self.identity) { 0 } else { queued.advice.rank };
-            let is_addable = has_slot(rank, used_count, slot_count);
-            used_count += usize::from(is_addable);
-            is_addable
+            queued.lacks_slot = !has_slot(queued.slot_rank, open_count, slot_count)
+                || !has_slot(queued.slot_rank, open_count + settled_count, MAX_LOCK_COUNT);
+            open_count += usize::from(!queued.lacks_slot);
+            !queued.lacks_slot
         });
         let addable: Vec<_> = addable.collect();
         self.signed_advice.extend(addable.iter().map(|it| (it.lock.condition.hash, it.advice)));
@@ -75,9 +75,14 @@ impl Channel {
             return Vec::new();
         }
         let mut filter = self.create_queue_filter(now, self.get_signed_balance());
-        let mut removed = Vec::new();
+        let (mut removed, can_propose) = (Vec::new(), self.can_propose());
         self.queued_locks.retain(|queued| {
-            let result = filter(queued.lock.amount, queued.expires_at);
+            let result = match filter(queued.lock.amount, queued.expires_at) {
+                Err(ReleaseCause::Unreachable) if queued.lacks_slot && can_propose => {
+                    Err(ReleaseCause::TooManyLocks)
+                }
+                result => result,
+            };
             result.map_err(|cause| removed.push((queued.lock.clone(), cause))).is_ok()
         });
         removed

@@ -1,6 +1,7 @@
 //! The channels of one node. The other components read them freely, and change them only by queueing
 //! operations, which the next flush signs.
 
+mod absence;
 mod closing;
 mod exchange;
 mod flush;
@@ -18,7 +19,6 @@ use std::sync::Arc;
 pub(super) use exchange::ChannelChange;
 pub(super) use funding::KnownFundingLock;
 use funding_index::FundingIndex;
-pub(super) use locks::Absence;
 use meshpay_base::{Address, Deadlines};
 use meshpay_history::StateCause;
 pub(super) use storage::prune_record;
@@ -29,6 +29,7 @@ use super::{Context, Defect, Effect, Services};
 use crate::channel::{Channel, CloseIntent, Replica, ReplicaRecord, Session, Transmission};
 use crate::ledger::ListedChannel;
 use crate::lock::ChannelId;
+use crate::message::ChannelSummary;
 use crate::records::Activity;
 use crate::store::StoreError;
 
@@ -44,6 +45,10 @@ pub(super) struct ChannelSet {
     is_complete: bool,
     /// The peers for which the ledger has said the same in this boot (L9).
     complete_peers: BTreeSet<Address>,
+    /// The nodes that were asked for a channel or a close that this node does not know (S9).
+    queried_peers: BTreeSet<Address>,
+    /// What peers have answered this boot.
+    summaries: BTreeMap<Address, ChannelSummary>,
     /// Whether something was queued since the last flush that only the ledger can execute.
     has_ledger_work: bool,
     funding_index: FundingIndex,

@@ -13,7 +13,7 @@ use messages::Reply;
 use serde::{Deserialize, Serialize};
 use vouchers::{LiveOffer, VoucherRequest};
 
-use super::channel_set::{Absence, ChannelSet};
+use super::channel_set::ChannelSet;
 use super::completeness::Source;
 use super::outbox::Key;
 use super::payer::Payer;
@@ -153,14 +153,14 @@ impl Reservation {
     }
 
     /// Whether the first hop has no funding lock, and never will.
-    fn is_lock_absent(&self, channels: &ChannelSet) -> bool {
-        let first_hop = self.path.nodes[0];
-        let is_uncommitted = channels.iter_with(first_hop).any(|channel| {
+    fn is_lock_absent(&self, scope: &mut Scope<'_>) -> bool {
+        let (first_hop, fingerprint) = (self.path.nodes[0], (&*self.condition).into());
+        let is_uncommitted = scope.channels.iter_with(first_hop).any(|channel| {
             channel
                 .iter_uncommitted_funding_locks()
                 .any(|lock| lock.condition == *self.condition && lock.is_own(&channel.identity))
         });
-        !is_uncommitted && matches!(channels.classify_absence(first_hop), Absence::Proven)
+        !is_uncommitted && scope.channels.prove_absence(scope.services, first_hop, fingerprint)
     }
 
     fn get_public_phase(&self) -> ReservationPhase {

@@ -119,7 +119,17 @@ impl Engine {
             Message::Handshake(handshake) => {
                 change = scope.channels.handle_handshake(scope.services, sender, nonce, handshake);
             }
-            Message::ChannelQuery => scope.channels.handle_channel_query(scope.services, sender),
+            Message::ChannelQuery => {
+                scope.channels.handle_channel_query(scope.services, sender);
+                let is_restored = ledger_client.is_restored();
+                scope.channels.send_summary(scope.services, (sender, nonce), is_restored);
+            }
+            Message::ChannelSummary(summary) => {
+                let is_restored = ledger_client.is_restored();
+                if scope.channels.handle_summary(scope.services, sender, *summary, is_restored) {
+                    roles.reconcile_channels(scope, &[])?;
+                }
+            }
             Message::CloseNotice(id) => {
                 scope.channels.handle_close_notice(scope.services, sender, id)
             }
@@ -215,7 +225,7 @@ impl Engine {
             Topic::Channel(id) => channels.retransmit(services, id),
             Topic::Payment(id) => roles.payer.send_message(services, id),
             Topic::Accept(reference) => roles.payee.send_accept(services, reference),
-            Topic::ChannelQuery(peer) => roles.relay.send_channel_query(services, peer),
+            Topic::ChannelQuery(peer) => channels.send_channel_query(services, peer),
             Topic::Funder(key) => roles.funder.retransmit(services, key),
             Topic::Beneficiary(key) => roles.beneficiary.retransmit(services, key),
         }

@@ -19,19 +19,18 @@ use std::sync::Arc;
 
 use meshpay_base::Address;
 
-use super::channel_set::{Absence, ChannelSet};
-use super::{Scope, Services, Topic};
+use super::Scope;
+use super::channel_set::ChannelSet;
 use crate::amount::Amount;
 use crate::channel::{LockAdvice, Resolution};
 use crate::lock::{ChannelId, Hop, Lock, LockReference, ReleaseCause};
+use crate::message::LockFingerprint;
 use crate::route::RoutedLock;
 use crate::terms::Condition;
 
 /// The relay stores nothing of a forwarded lock: the two channels' states hold all of it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Relay {
-    /// The nodes that were asked for a channel that this node does not know (S9).
-    queried_peers: BTreeSet<Address>,
     /// The unresolved incoming locks that this boot has forwarded. A route that returns to this node
     /// would freeze one amount on several of its channels.
     forwarded: BTreeMap<Condition, LockReference>,
@@ -91,10 +90,7 @@ impl Relay {
         };
         self.forwarded.retain(|_, reference| is_open(reference.channel, reference.index));
         self.incoming_ranks.retain(|&(id, index), _| is_open(id, index));
-        let is_known = |peer: &Address| {
-            !matches!(scope.channels.classify_absence(*peer), Absence::NeedsChannel)
-        };
-        let mut peers = BTreeSet::from_iter(self.queried_peers.extract_if(.., is_known));
+        let mut peers = BTreeSet::from_iter(scope.channels.take_answered_peers());
         peers.extend(ids.iter().map(|id| scope.channels[*id].peer_address));
         for (reference, lock, next) in list_relayed_locks(scope.channels) {
             let previous = scope.channels[reference.channel].peer_address;
@@ -125,38 +121,11 @@ impl Relay {
             Some(Some(proof)) => {
                 scope.channels.resolve_lock(reference, lock, Resolution::Settle(proof))
             }
-            None if self.prove_absence(scope, reference.channel, peer) => {
+            None if prove_absence(scope, reference.channel, peer, (&lock.condition).into()) => {
                 scope.channels.release_lock(reference, lock, ReleaseCause::Restarted)
             }
             _ => {}
         }
-    }
-
-    /// Whether a lock on channel `source`, of which no channel with `peer` shows a forward, is open
-    /// and can have none (P8). Asks `peer` if a channel with it may be unknown (S9).
-    fn prove_absence(&mut self, scope: &mut Scope<'_>, source: ChannelId, peer: Address) -> bool {
-        if scope.channels.is_old_copy(source) {
-            return false;
-        }
-        let absence = scope.channels.classify_absence(peer);
-        if matches!(absence, Absence::NeedsChannel) && self.queried_peers.insert(peer) {
-            self.send_channel_query(scope.services, peer);
-        }
-        matches!(absence, Absence::Proven)
-    }
-
-    /// Whether a lock waits to learn if this node has a further channel with `peer` (S9).
-    pub fn is_queried(&self, peer: Address) -> bool {
-        self.queried_peers.contains(&peer)
-    }
-
-    /// Asks `peer` for its channels with this node, until it or the ledger has told them.
-    pub fn send_channel_query(&self, services: &mut Services, peer: Address) -> bool {
-        let is_needed = self.is_queried(peer);
-        if is_needed {
-            services.send_channel_query(peer, Some(Topic::ChannelQuery(peer)));
-        }
-        is_needed
     }
 
     /// The bug of [`Defect::RefundOnClock`](super::Defect::RefundOnClock).
@@ -167,6 +136,18 @@ impl Relay {
             }
         }
     }
+}
+
+/// Whether a lock on channel `source`, of which no channel with `peer` shows a forward, is open and
+/// can have none (P8).
+fn prove_absence(
+    scope: &mut Scope<'_>,
+    source: ChannelId,
+    peer: Address,
+    fingerprint: LockFingerprint,
+) -> bool {
+    !scope.channels.is_old_copy(source)
+        && scope.channels.prove_absence(scope.services, peer, fingerprint)
 }
 
 /// Checks the next `hop` of a lock that arrived on channel `source`, and its fee for the `forwarded`

@@ -360,7 +360,7 @@ impl Engine {
     /// Reports that a visit did not reach the ledger, so that closes go on through the peers (L9).
     pub fn handle_visit_failure(&mut self, context: Context<'_>) {
         let scope = &mut Scope::new(context, &mut self.services, &mut self.channels);
-        self.ledger_client.handle_visit_failure(scope, &self.roles.relay);
+        self.ledger_client.handle_visit_failure(scope);
     }
 
     /// Applies the ledger's answer to the visit with `nonce`.

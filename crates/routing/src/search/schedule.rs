@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-/// A payment with at most this timeout needs live radio paths, and is never deferred.
-pub const MAX_INTERACTIVE_TIMEOUT: Duration = Duration::from_secs(60);
+pub use meshpay_base::MAX_INTERACTIVE_TIMEOUT;
+
 /// When an interactive payment fails if no attempt has been accepted.
 const INTERACTIVE_GIVE_UP_DELAY: Duration = Duration::from_secs(14);
 /// How long the payee of an invoice is expected to wait.

@@ -1,5 +1,6 @@
 //! The regression cases, dishonest peers, the model checks and the fuzz targets.
 
+mod absence;
 mod channel;
 mod clock;
 mod closes;

@@ -1,12 +1,12 @@
-//! Queues new locks and resolutions, and tells whether a lock can exist (P8, S4, S5).
+//! Queues new locks and resolutions.
 
 use std::sync::Arc;
 
-use meshpay_base::{Address, Instant, NodeKind};
+use meshpay_base::{Address, Instant, MAX_INTERACTIVE_TIMEOUT, NodeKind};
 
 use super::ChannelSet;
 use crate::channel::{Channel, LockAdvice, QueuedLock, Resolution, exceeds_share, has_slot};
-use crate::engine::{Context, LockOffer, Services};
+use crate::engine::{Context, LockOffer};
 use crate::limits::MAX_QUEUED_LOCK_COUNT;
 use crate::lock::{ChannelId, Lock, LockReference, ReleaseCause};
 use crate::route::RoutedLock;
@@ -15,16 +15,9 @@ use crate::terms::SecretHash;
 /// A lock of a lower rank is not held to the share of the funds that its incoming channel gets,
 /// which other payers' locks may have used.
 const MIN_LIMITED_RANK: u8 = 4;
-
-/// Whether a lock that this node does not see on its channels with a peer can still exist.
-pub(crate) enum Absence {
-    /// It cannot.
-    Proven,
-    /// The channel list may lack a channel with the peer (S9).
-    NeedsChannel,
-    /// A resume, its fence (S5) or the ledger's outcome will tell.
-    Undecided,
-}
+/// The rank for a slot of an own lock that relays may sign toward an absent node. It can stay open
+/// until that node returns, so it leaves the last slots to interactive payments.
+const CARRIED_LOCK_RANK: u8 = 2;
 
 impl ChannelSet {
     /// Queues `lock` for the next list on the channel with `peer`. It stays unsigned until
@@ -57,7 +50,13 @@ impl ChannelSet {
             pending_duration: now.monotonic - channel.pending_since.unwrap_or(now.monotonic),
         })?;
         let expires_at = max_expiry.min(now.monotonic + wait);
-        self.touch(channel.id).queued_locks.push(QueuedLock { lock, expires_at, advice });
+        let slot_rank = match is_own {
+            true if time_left > MAX_INTERACTIVE_TIMEOUT => CARRIED_LOCK_RANK,
+            true => 0,
+            false => advice.rank,
+        };
+        let queued = QueuedLock { lock, expires_at, advice, slot_rank, lacks_slot: false };
+        self.touch(channel.id).queued_locks.push(queued);
         Ok(())
     }
 
@@ -92,47 +91,12 @@ impl ChannelSet {
         !channel.is_resumed && !channel.is_closed()
     }
 
-    /// Whether a lock that no channel with `peer` shows can still exist.
-    pub fn classify_absence(&self, peer: Address) -> Absence {
-        let mut channels = self.iter_with(peer);
-        let Some(newest) = channels.next_back() else {
-            return if self.knows_channels_with(peer) {
-                Absence::Proven
-            } else {
-                Absence::NeedsChannel
-            };
-        };
-        let closed_count = channels.filter(|channel| channel.is_closed()).count();
-        if closed_count != newest.replica.opening.generation as usize {
-            Absence::Undecided
-        } else if newest.is_closed() {
-            if self.knows_channels_with(peer) { Absence::Proven } else { Absence::NeedsChannel }
-        } else if newest.is_resumed && !newest.needs_fence {
-            Absence::Proven
-        } else {
-            Absence::Undecided
-        }
-    }
-
     /// Withdraws this node's own lock with `hash` from the channel with `peer`, unless it is signed.
     pub fn cancel_own_lock(&mut self, peer: Address, hash: SecretHash) {
         let Some(id) = self.get_newest(peer).map(|channel| channel.id) else { return };
         let Channel { identity, queued_locks, .. } = self.touch(id);
         let is_cancelled = |lock: &Lock| lock.is_own(identity) && lock.condition.hash == hash;
         queued_locks.retain(|queued| !is_cancelled(&queued.lock));
-    }
-
-    /// Whether every lock that `peer` ever offered this node shows in a channel's state. Asks `peer`
-    /// if a channel may be missing (S9).
-    pub fn check_up_to_date(&self, services: &mut Services, peer: Address) -> bool {
-        match self.get_newest(peer).filter(|channel| !channel.is_closed()) {
-            Some(channel) => channel.is_resumed,
-            None if self.knows_channels_with(peer) => true,
-            None => {
-                services.send_channel_query(peer, None);
-                false
-            }
-        }
     }
 }
 

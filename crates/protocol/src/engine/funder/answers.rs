@@ -57,7 +57,7 @@ impl Reservation {
                     self.adopt_claim(scope, payer, claim);
                 }
             }
-            None => self.has_lock_ended |= self.is_lock_absent(scope.channels),
+            None => self.has_lock_ended |= self.is_lock_absent(scope),
         }
         let first_hop = scope.channels.get_newest(self.path.nodes[0]);
         if self.has_lock_ended

@@ -16,7 +16,6 @@ use super::{LedgerClient, update_listing};
 use crate::channel::Channel;
 use crate::codec::{Digest, encode, hash};
 use crate::engine::ledger_actions::list_channel_actions;
-use crate::engine::relay::Relay;
 use crate::engine::roles::Roles;
 use crate::engine::{Effect, Scope};
 use crate::keys::{NodeKey, Signature};
@@ -47,11 +46,11 @@ struct ReceivedActions {
 impl CloseProxy {
     /// Turns to the peer of each channel whose locks wait for the ledger. A peer that has sent a notice
     /// signs nothing more, so this end freezes the channel too. Returns whether a consent changed.
-    fn handle_visit_failure(&mut self, scope: &mut Scope<'_>, relay: &Relay) -> bool {
+    fn handle_visit_failure(&mut self, scope: &mut Scope<'_>) -> bool {
         let is_waiting = |it: &&Channel| {
             (it.has_close_notice || it.is_frozen()) && !it.is_closed()
                 || it.holds_up_lock()
-                || it.is_closed() && relay.is_queried(it.peer_address)
+                || it.is_closed() && scope.channels.is_queried(it.peer_address)
         };
         self.sent = scope.channels.iter().filter(is_waiting).map(|it| (it.id, None)).collect();
         let unfrozen = self.sent.keys().filter(|id| {
@@ -128,8 +127,8 @@ impl CloseProxy {
 }
 
 impl LedgerClient {
-    pub fn handle_visit_failure(&mut self, scope: &mut Scope<'_>, relay: &Relay) {
-        if self.proxy.handle_visit_failure(scope, relay) {
+    pub fn handle_visit_failure(&mut self, scope: &mut Scope<'_>) {
+        if self.proxy.handle_visit_failure(scope) {
             self.store_channel_list(scope);
         }
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::{Relay, check_forward};
+use super::{Relay, check_forward, prove_absence};
 use crate::channel::{FundingEvent, FundingStep};
 use crate::engine::{Defect, Scope};
 use crate::funding::{FundingEntry, FundingLock};
@@ -60,7 +60,8 @@ impl Relay {
         }
         let is_uncommitted = (scope.channels.iter_with(peer))
             .any(|next| next.iter_uncommitted_funding_locks().any(|other| is_forward(other)));
-        if !is_uncommitted && self.prove_absence(scope, location.channel, peer) {
+        if !is_uncommitted && prove_absence(scope, location.channel, peer, (&lock.condition).into())
+        {
             refuse(scope, location, &lock, ReleaseCause::Restarted);
         }
     }
