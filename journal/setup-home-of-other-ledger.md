@@ -8,4 +8,7 @@ ledger backed, and the relay lost 20.00.
 **Fix.** A home that is pinned to another ledger, or lists an unclosed channel of one, stops the run before any change. Dropping those channels was rejected: a
 wrong `--data-dir` would then erase real ones.
 
-**Test.** `rosters::home_of_another_ledger_is_refused`. **Cost.** Starting over needs an empty `--homes`.
+A node also closes such a channel at its boot, which protects the homes that were already written.
+
+**Test.** `homes::channel_of_another_ledger_carries_no_payment`,
+`rosters::home_of_another_ledger_is_refused`. **Cost.** Starting over needs an empty `--homes`.

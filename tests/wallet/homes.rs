@@ -1,13 +1,17 @@
-//! The permissions of a home, and the settings of a restored one.
+//! The permissions and the channel list of a home, and the settings of a restored one.
 
 use std::fs::{self, File, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
-use meshpay_runtime::Home;
+use meshpay_base::{NodeKind, Timestamp};
+use meshpay_ledger::Ledger;
+use meshpay_ledger::provision::{ChannelPlan, Town};
+use meshpay_protocol::{Amount, Identity};
+use meshpay_runtime::{Home, read_channel_list};
 
-use crate::network::{Network, Node};
-use crate::process::{Exit, assert_contains};
+use crate::network::{DEPOSIT_CENTS, Network, Node};
+use crate::process::{Exit, assert_contains, wait_until};
 
 fn set_mode(path: &Path, mode: u32) {
     fs::set_permissions(path, Permissions::from_mode(mode)).unwrap();
@@ -74,4 +78,40 @@ fn wallet_that_is_restored_from_its_phrase_keeps_its_kind() {
         node.start();
         assert_eq!(node.run_json(&["status"])["node"]["kind"], expected_kind);
     }
+}
+
+#[test]
+fn channel_list_from_before_the_first_boot_gets_its_channel_from_the_peer() {
+    let mut network = Network::start_line(2);
+    network.pay_invoice(0, 1, "1.00");
+    network.nodes[0].kill();
+    let unused = Node::initialize(&network.directory.path().join("unused"), &[]);
+    let [source, target] = [&unused, &network.nodes[0]].map(|it| it.home.get_channel_list_path());
+    fs::copy(source, target).unwrap();
+    network.nodes[0].start();
+    wait_until("the channel is back", || network.nodes[0].get_balance() == DEPOSIT_CENTS - 100);
+    network.wait_until_idle();
+    network.pay_invoice(0, 1, "1.00");
+}
+
+/// `ledger setup` of release 0.3 could leave such a list.
+#[test]
+fn channel_of_another_ledger_carries_no_payment() {
+    let mut network = Network::start_line(2);
+    network.nodes.iter_mut().for_each(Node::kill);
+    let seeds = network.nodes.iter().map(|node| node.home.read_seed().unwrap());
+    let town = Town {
+        nodes: seeds.map(|seed| (Identity::from_seed(&seed), NodeKind::Phone)).collect(),
+        channels: vec![ChannelPlan { nodes: [0, 1], deposits: [Amount(50_000); 2] }],
+    };
+    let lists = town.provision(&mut Ledger::new(Identity::from_seed(&[1; 32])), Timestamp(1));
+    for (node, foreign) in network.nodes.iter_mut().zip(lists.unwrap()) {
+        let mut list = read_channel_list(&node.home.get_channel_list_path()).unwrap();
+        list.channels.extend(foreign.channels);
+        node.home.write_channel_list(&list).unwrap();
+        node.start();
+    }
+    assert_eq!(network.get_idle_balances(), [DEPOSIT_CENTS; 2]);
+    network.pay_invoice(0, 1, "1.00");
+    assert_eq!(network.get_idle_balances(), [DEPOSIT_CENTS - 100, DEPOSIT_CENTS + 100]);
 }

@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use meshpay_protocol::codec::{Digest, hash};
-use meshpay_protocol::ledger::ChannelList;
+use meshpay_protocol::ledger::{ChannelList, LedgerStatus, Outcome};
 
 use crate::files::{create_private_file, read_bytes, sync_parent_directory, write_durably};
 use crate::{Home, HomeError};
@@ -32,17 +32,29 @@ pub(crate) fn load_channel_list(home: &Home) -> Result<ChannelList, HomeError> {
             ChannelList::decode_with_witness(&bytes?).map_err(HomeError::wrap_invalid(&path))?
         }
     };
+    void_foreign_channels(&mut list);
     let path = get_witness_path(home, &list);
     if expected.is_some() && expected == read_witness(&path).map_err(HomeError::wrap_io(&path))? {
         // A crash can have interrupted `save_channel_list`.
         remove_other_witnesses(home, &path)?;
     } else {
-        // A list without a witness is new, or of an earlier release.
-        list.is_restored |= expected.is_some();
+        // A list without a witness is new or of an earlier release, unless a later list has left one.
+        let others = list_other_witnesses(home, &path).map_err(HomeError::wrap_io(&path))?;
+        list.is_restored |= expected.is_some() || !others.is_empty();
         list.copy_nonce = rand::random();
         save_channel_list(home, &list)?;
     }
     Ok(list)
+}
+
+/// Closes without a payout each channel that another ledger certified, as a visit would. They come
+/// first, so that none hides a funded channel with the same peer and generation.
+fn void_foreign_channels(list: &mut ChannelList) {
+    let Some(ledger_key) = list.ledger_key else { return };
+    list.channels.sort_by_key(|listing| listing.certificate.signer == ledger_key);
+    for listing in list.channels.iter_mut().filter(|it| it.certificate.signer != ledger_key) {
+        listing.status = LedgerStatus::Closed(Outcome::default());
+    }
 }
 
 /// Replaces the channel list, durably. After a crash at any step, the list matches its witness.
@@ -81,15 +93,19 @@ fn hash_metadata(metadata: &fs::Metadata) -> Digest {
     hash("witness", &(metadata.ino(), time))
 }
 
+fn list_other_witnesses(home: &Home, current_path: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut paths = Vec::new();
+    for entry in fs::read_dir(home.get_directory())? {
+        let entry = entry?;
+        let is_witness = entry.file_name().to_string_lossy().starts_with(FILE_PREFIX);
+        paths.extend(Some(entry.path()).filter(|path| is_witness && path != current_path));
+    }
+    Ok(paths)
+}
+
 fn remove_other_witnesses(home: &Home, current_path: &Path) -> Result<(), HomeError> {
     let remove_files = || {
-        for entry in fs::read_dir(home.get_directory())? {
-            let entry = entry?;
-            let is_witness = entry.file_name().to_string_lossy().starts_with(FILE_PREFIX);
-            if is_witness && entry.path() != current_path {
-                fs::remove_file(entry.path())?;
-            }
-        }
+        list_other_witnesses(home, current_path)?.into_iter().try_for_each(fs::remove_file)?;
         sync_parent_directory(current_path)
     };
     remove_files().map_err(HomeError::wrap_io(home.get_directory()))

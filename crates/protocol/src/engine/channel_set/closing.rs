@@ -1,6 +1,8 @@
 //! Starts closes, and decides after each ledger visit how far each has come (C5, L4, L8).
 
-use meshpay_base::Timestamp;
+use std::collections::BTreeSet;
+
+use meshpay_base::{Address, Timestamp};
 
 use super::ChannelSet;
 use crate::channel::{Channel, CloseIntent, adds_funding_lock};
@@ -56,6 +58,7 @@ impl ChannelSet {
     /// Advances every close after a visit at `ledger_time`, and forces that of each channel with a lock
     /// that nears its claim expiry. The caller stores the consents before the next visit.
     pub fn advance_closes(&mut self, services: &mut Services, ledger_time: Timestamp) {
+        let mut next_hops = None;
         for id in Vec::from_iter(self.iter().filter(|it| !it.is_closed()).map(|it| it.id)) {
             let channel = &self[id];
             let is_expiring = (channel.find_first_claim_expiry())
@@ -63,8 +66,12 @@ impl ChannelSet {
             let consent = if is_expiring {
                 Some(Consent::Full)
             } else {
-                channel
-                    .choose_consent(ledger_time, channel.is_closing() && self.is_awaited(channel))
+                let is_awaited = channel.is_closing()
+                    && self.is_awaited(
+                        channel,
+                        next_hops.get_or_insert_with(|| self.list_next_hops()),
+                    );
+                channel.choose_consent(ledger_time, is_awaited)
             };
             if is_expiring && channel.close_intent != CloseIntent::Unilateral {
                 self.close_channel(id, true).expect("the channel is known");
@@ -78,18 +85,19 @@ impl ChannelSet {
     }
 
     /// Whether a lock is open on `channel`, or an incoming lock of another channel continues on it.
-    fn is_awaited(&self, channel: &Channel) -> bool {
-        let peer = channel.peer_address;
-        let mut incoming = self.iter().flat_map(|other| other.iter_locks(other.peer_side()));
+    fn is_awaited(&self, channel: &Channel, next_hops: &BTreeSet<Address>) -> bool {
         channel.has_unresolved_lock()
-            || self.iter_funding_locks_toward(peer).next().is_some()
-            || incoming.any(|known| {
-                known.proof.is_none()
-                    && known
-                        .lock
-                        .get_next_hop(&channel.identity)
-                        .is_some_and(|hop| hop.node == peer)
-            })
+            || self.iter_funding_locks_toward(channel.peer_address).next().is_some()
+            || next_hops.contains(&channel.peer_address)
+    }
+
+    /// The nodes to which the incoming locks without a proof continue.
+    fn list_next_hops(&self) -> BTreeSet<Address> {
+        let hops = self.iter().flat_map(|channel| {
+            let open = channel.iter_locks(channel.peer_side()).filter(|it| it.proof.is_none());
+            open.filter_map(|known| known.lock.get_next_hop(&channel.identity))
+        });
+        hops.map(|hop| hop.node).collect()
     }
 
     /// Notes that `sender` no longer uses channel `id`, so that the ledger has an update on it.
