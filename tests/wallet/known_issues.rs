@@ -1,1 +1,2 @@
 //! One test for each of the README's known issues. Each passes only while its bug exists.
+mod filings;

@@ -15,6 +15,7 @@ mod compatibility;
 mod discovery;
 mod embedding;
 mod failures;
+mod filings;
 mod funds;
 mod homes;
 mod impersonation;

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use meshpay_base::{Address, Timestamp};
 use meshpay_protocol::codec::Digest;
-use meshpay_protocol::funding::{FundingClaim, FundingCondition};
+use meshpay_protocol::funding::{FundingClaim, FundingClose, FundingCondition};
 use meshpay_protocol::ledger::{
     AccountView, Action, Fences, LedgerStatus, ListedChannel, Rejection, Signed, SubmittedRanks,
     Visit,
@@ -53,6 +53,8 @@ pub struct Ledger {
     claims: BTreeMap<FundingCondition, Arc<FundingClaim>>,
     /// The filed commit with the highest total of each condition (V14).
     commits: BTreeMap<FundingCondition, VoucherCommit>,
+    /// The filed close request with the highest total of each condition (V14).
+    funding_closes: BTreeMap<FundingCondition, FundingClose>,
     deposits: BTreeMap<DepositId, Deposit>,
     adjustments: BTreeMap<DepositId, Adjustment>,
     /// The keys that get a credential.
@@ -130,6 +132,7 @@ impl Ledger {
             filings: BTreeMap::new(),
             claims: BTreeMap::new(),
             commits: BTreeMap::new(),
+            funding_closes: BTreeMap::new(),
             deposits: BTreeMap::new(),
             funding_locks: BTreeMap::new(),
             adjustments: BTreeMap::new(),
@@ -277,6 +280,7 @@ impl Ledger {
             Action::Submit { channel, submission } => self.submit(visitor, *channel, submission),
             Action::FileClaim { condition, claim } => self.file_claims(&[(condition, claim)]),
             Action::FileCommit { condition, commit } => self.file_commit(condition, commit),
+            Action::FileClose { condition, close } => self.file_close(condition, close),
             Action::FileState { channel, evidence, .. } => {
                 self.file_state(visitor, *channel, evidence)
             }

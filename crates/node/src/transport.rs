@@ -388,7 +388,8 @@ fn may_reach_stranger(message: &Message) -> bool {
         | Message::ChannelQuery
         | Message::ChannelSummary(_)
         | Message::Certificate(_)
-        | Message::ReturnedReceipt(_) => true,
+        | Message::ReturnedReceipt(_)
+        | Message::ReturnedVoucher(_) => true,
         // The receiver may have finished with the virtual channel.
         Message::Funder(message) => matches!(message.request, Some(FunderRequest::Close(_))),
         Message::Beneficiary(message) => message.status != BeneficiaryStatus::Open,

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::amount::Amount;
 use crate::codec::{DecodeError, Digest, decode_versioned, encode_versioned, hash};
 use crate::credential::Credential;
-use crate::funding::{FundingClaim, FundingCondition, FundingSet, OpenedCondition};
+use crate::funding::{FundingClaim, FundingClose, FundingCondition, FundingSet, OpenedCondition};
 use crate::keys::{Identity, NodeKey, Signature};
 use crate::lock::{ChannelId, Lock};
 use crate::message::VoucherCommit;
@@ -171,6 +171,8 @@ pub enum Action {
     /// Sets the account holder's fence of a closed channel to `boot_nonce`, if it is `previous` (L10).
     /// No boot knows the nonce of a later one, so a delayed request cannot replace that one's fence.
     Fence { channel: ChannelId, previous: Option<BootNonce>, boot_nonce: BootNonce },
+    /// Leaves the funder's close request for the beneficiary (V14). It ends no lock.
+    FileClose { condition: FundingCondition, close: FundingClose },
 }
 
 /// What one party does at the ledger for the close of `channel` (L9).
@@ -209,6 +211,7 @@ pub struct FundingFilings {
     pub condition: FundingCondition,
     pub claim: Option<Arc<FundingClaim>>,
     pub commit: Option<VoucherCommit>,
+    pub close: Option<FundingClose>,
 }
 
 impl Action {

@@ -3,6 +3,7 @@
 mod voucher;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use meshpay_base::{Address, define_bytes};
 use serde::{Deserialize, Serialize};
@@ -13,7 +14,7 @@ pub use voucher::{
 
 use crate::clock::{ClockReading, LockTiming};
 use crate::codec::{Digest, hash};
-use crate::funding::{FundingCondition, FundingSet};
+use crate::funding::{FundingClaim, FundingCondition, FundingSet};
 use crate::keys::{NodeKey, Signature};
 use crate::ledger::{Certificate, CloseActions, CloseResult, Signed};
 use crate::lock::{ChannelId, Lock};
@@ -78,6 +79,8 @@ pub enum Message {
     CloseResult(Box<Signed<CloseResult>>),
     /// Answers [`Message::ChannelQuery`] if a channel of the pair is closing or closed (S9).
     ChannelSummary(Box<ChannelSummary>),
+    /// Funder to beneficiary: [`Message::ReturnedReceipt`] for a voucher.
+    ReturnedVoucher(Box<ReturnedVoucher>),
 }
 
 define_bytes! {
@@ -118,6 +121,15 @@ impl ChannelSummary {
     pub(crate) fn count_entries(&self) -> usize {
         self.closed.values().map(|locks| 1 + locks.len()).sum()
     }
+}
+
+/// The receipt of a voucher, and what its beneficiary may need to be paid for it (V15).
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ReturnedVoucher {
+    pub receipt: CompactReceipt,
+    /// The condition's digest and the highest claim of each virtual channel that the voucher draws on,
+    /// unless the funder's first hop has paid that claim.
+    pub claims: Vec<(Digest, Arc<FundingClaim>)>,
 }
 
 /// The committed parts of a split payment.

@@ -154,6 +154,7 @@ fn find_path_fault(run: &Run, reservation: &Reservation, time: Time) -> Option<S
 
 /// Lists the disk losses of the beneficiary that may have cost it claims: those during the life of
 /// `reservation`, unless the funder is cooperative and keeps its disk for that long, and so keeps them too.
+/// An absent funder excuses no lock that the beneficiary has ended (V14).
 fn list_end_faults(run: &Run, reservation: &Reservation) -> Vec<String> {
     let (Some(funder), Some(beneficiary)) = (reservation.funder, reservation.get_beneficiary())
     else {
@@ -164,12 +165,13 @@ fn list_end_faults(run: &Run, reservation: &Reservation) -> Vec<String> {
     let end_time = close_times.chain(payments.map(|it| get_last_change(run, it))).max();
     let life = reservation.start_time..=end_time.unwrap_or(reservation.start_time);
     let funder_loss = run.get_node(funder).find_disk_loss(reservation.start_time);
+    let is_absent = run.get_node(funder).find_departure().is_some();
+    let has_waited =
+        run.iter_funding_locks(reservation).any(|it| it.nodes[1] == beneficiary && it.is_open());
     let funder_fault = match funder_loss.filter(|time| life.contains(time)) {
         Some(time) => format!("lost its disk at {time}"),
         None if !run.is_honest(funder) => "is dishonest".to_owned(),
-        None if run.get_node(funder).find_departure().is_some_and(|time| time <= *life.end()) => {
-            "is absent".to_owned()
-        }
+        None if is_absent && has_waited => "is absent".to_owned(),
         None => return Vec::new(),
     };
     let loss_times =

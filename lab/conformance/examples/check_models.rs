@@ -14,6 +14,9 @@ struct Args {
     /// Faults per execution on top of those in the tests
     #[arg(long, default_value_t = 1)]
     extra_faults: u8,
+    /// After a disk loss, also keeps the nodes apart until all claims have expired
+    #[arg(long)]
+    absences: bool,
     #[arg(long, default_value_t = 4)]
     threads: usize,
 }
@@ -26,6 +29,9 @@ fn main() -> ExitCode {
             continue;
         }
         model.fault_count = model.fault_count.saturating_add(args.extra_faults);
+        if args.absences {
+            model = model.with_absences();
+        }
         let started_at = Instant::now();
         let report = model.check(args.threads.max(1));
         println!(

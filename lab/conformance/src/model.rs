@@ -1,6 +1,7 @@
 //! Exhaustive searches over a [`World`]: every order of deliveries and requests, with a bounded
 //! number of faults at every position. Each state must keep the promises, now and after healing.
 
+mod absence_catalog;
 mod catalog;
 mod forgeries;
 mod history_catalog;
@@ -37,6 +38,8 @@ pub struct Model {
     allows_several_losses: bool,
     /// Whether the model is trivial unless some execution pays.
     expects_payment: bool,
+    /// Whether each state must also pass [`World::check_absences`]. The last state of a walk always must.
+    checks_absences: bool,
 }
 
 /// The result of a search.
@@ -64,9 +67,16 @@ impl Counterexample {
     fn find(world: &World, steps: Vec<String>) -> Option<Self> {
         let mut healed_world = world.clone();
         healed_world.drop_packets();
-        let violation =
-            healed_world.check_prompt_closes().and_then(|()| healed_world.heal()).err()?;
-        Some(Self { violation, steps, healed_world })
+        let result = healed_world.check_prompt_closes().and_then(|()| healed_world.heal());
+        let absences = world.list_absences().into_iter().map(|absence| {
+            let mut healed_world = world.clone();
+            (healed_world.heal_after_absence(absence), healed_world, Some(format!("{absence:?}")))
+        });
+        let (result, healed_world, last_step) = std::iter::once((result, healed_world, None))
+            .chain(absences)
+            .find(|it| it.0.is_err())?;
+        let steps = steps.into_iter().chain(last_step).collect();
+        Some(Self { violation: result.err()?, steps, healed_world })
     }
 }
 
@@ -94,6 +104,12 @@ impl Model {
     pub fn with_experiments(mut self, experiments: Experiments) -> Self {
         self.setup.experiments = experiments;
         self
+    }
+
+    /// Adds [`World::check_absences`] to the checks of each state.
+    #[must_use]
+    pub fn with_absences(self) -> Self {
+        Self { checks_absences: true, ..self }
     }
 
     fn build_search(&self) -> Search {
@@ -160,7 +176,10 @@ impl stateright::Model for Search {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always(PROMISES, |_, state: &State| state.world.check_promises().is_ok()),
+            Property::always(PROMISES, |search: &Self, state: &State| {
+                state.world.check_promises().is_ok()
+                    && (!search.model.checks_absences || state.world.check_absences().is_ok())
+            }),
             Property::sometimes(PAID, |search: &Self, state: &State| {
                 !search.model.expects_payment || state.world.has_paid_lock()
             }),

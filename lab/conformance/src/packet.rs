@@ -58,7 +58,7 @@ impl Packet {
             Message::CloseNotice(_) | Message::CloseActions(_) | Message::CloseResult(_) => {
                 Kind::CloseNotice
             }
-            Message::ReturnedReceipt(_) => Kind::ReturnedReceipt,
+            Message::ReturnedReceipt(_) | Message::ReturnedVoucher(_) => Kind::ReturnedReceipt,
         }
     }
 

@@ -1,5 +1,6 @@
 //! A few nodes, the messages between them, the ledger and the clock.
 
+mod absences;
 mod adversary;
 mod clients;
 mod closes;

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use meshpay_protocol::funding::{
-    FundingClaim, FundingCondition, FundingEntry, OpenedCondition, get_claim_total,
+    FundingClaim, FundingClose, FundingCondition, FundingEntry, OpenedCondition, get_claim_total,
 };
 use meshpay_protocol::ledger::{Action, FundingFilings};
 use meshpay_protocol::message::VoucherCommit;
@@ -79,6 +79,23 @@ impl Ledger {
         Ok(())
     }
 
+    /// Keeps `close` for the beneficiary, unless a close with as high a total is filed (V14).
+    pub(super) fn file_close(
+        &mut self,
+        condition: &FundingCondition,
+        close: &FundingClose,
+    ) -> Result<(), ActionError> {
+        let filed = self.funding_closes.get(condition);
+        if filed != Some(close) && !close.verify(condition) {
+            return Err(ActionError::InvalidClaim);
+        }
+        if filed.is_none_or(|it| it.total < close.total) {
+            self.funding_closes.insert(*condition, *close);
+            self.mark_changed(RecordKey::FundingClose(*condition));
+        }
+        Ok(())
+    }
+
     /// The answers to the queries among `actions`. A commit that a claim has reached is decided.
     pub(super) fn answer_filing_queries(&self, actions: &[Action]) -> Vec<FundingFilings> {
         let answer_query = |action: &Action| {
@@ -86,7 +103,8 @@ impl Ledger {
             let claim = self.claims.get(&condition);
             let commit = self.commits.get(&condition);
             let commit = commit.filter(|it| it.offer.total > get_claim_total(claim)).cloned();
-            Some(FundingFilings { condition, claim: claim.cloned(), commit })
+            let close = self.funding_closes.get(&condition).copied();
+            Some(FundingFilings { condition, claim: claim.cloned(), commit, close })
         };
         actions.iter().take(MAX_ACTION_COUNT).filter_map(answer_query).collect()
     }

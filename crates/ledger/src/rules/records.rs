@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use meshpay_base::Timestamp;
 use meshpay_protocol::codec::{DecodeError, decode_stored, encode_versioned};
-use meshpay_protocol::funding::{FundingClaim, FundingCondition};
+use meshpay_protocol::funding::{FundingClaim, FundingClose, FundingCondition};
 use meshpay_protocol::ledger::{
     Certificate, Claim, Fences, LedgerStatus, Outcome, ProposalRefusal, SubmittedRanks,
 };
@@ -113,6 +113,7 @@ pub enum RecordKey {
     Commit(FundingCondition),
     FiledState((ChannelId, Side)),
     Fences(ChannelId),
+    FundingClose(FundingCondition),
 }
 
 /// One stored part of a [`Ledger`]. Records are replaced and never deleted.
@@ -131,6 +132,7 @@ pub enum Record {
     Commit(FundingCondition, Box<VoucherCommit>),
     FiledState((ChannelId, Side), Box<SignedState>),
     Fences(ChannelId, Fences),
+    FundingClose(FundingCondition, FundingClose),
 }
 
 impl Record {
@@ -183,6 +185,7 @@ impl Ledger {
                 Record::Commit(condition, commit) => {
                     drop(ledger.commits.insert(condition, *commit))
                 }
+                Record::FundingClose(key, close) => _ = ledger.funding_closes.insert(key, close),
                 Record::Adjustment(it) => drop(ledger.adjustments.insert(it.id, it)),
                 Record::Entry(key, index, entry) => {
                     // Format version 2 has no enrollments.
@@ -219,6 +222,7 @@ impl Ledger {
             RecordKey::Deposit(id) => Record::Deposit(self.deposits[&id]),
             RecordKey::Claim(key) => Record::Claim(key, self.claims[&key].clone()),
             RecordKey::Commit(key) => Record::Commit(key, Box::new(self.commits[&key].clone())),
+            RecordKey::FundingClose(key) => Record::FundingClose(key, self.funding_closes[&key]),
             RecordKey::Adjustment(id) => Record::Adjustment(self.adjustments[&id].clone()),
             RecordKey::Entry(key, index) => {
                 Record::Entry(key, index, self.entries[&(key, index)].clone())

@@ -141,6 +141,17 @@ impl Channel {
             || self.replica.iter_unconfirmed_operations().any(is_end)
     }
 
+    /// The total with which the incoming `entry` has ended, or with which this end has signed its end.
+    pub fn find_final_total(&self, index: u64, entry: &FundingEntry) -> Option<Amount> {
+        let signed = self.replica.iter_unconfirmed_operations().find_map(|it| match it {
+            Operation::End { index: other, claim, .. } if *other == index => {
+                Some(get_claim_total(claim.as_ref()).max(entry.get_total()))
+            }
+            _ => None,
+        });
+        entry.is_ended.then(|| entry.get_total()).or(signed)
+    }
+
     /// The highest claim that this end has redeemed, signed or queued for the incoming `entry`.
     pub fn find_highest_claim<'a>(
         &'a self,

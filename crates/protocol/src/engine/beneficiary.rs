@@ -2,6 +2,7 @@
 //! locks (V2, V6, V7).
 
 mod filings;
+mod receipts;
 mod requests;
 mod vouchers;
 
@@ -46,6 +47,9 @@ pub(super) struct Beneficiary {
     queries: BTreeMap<ReservationKey, Amount>,
     /// The requests that wait for a last hop or for a claim (V3).
     deferred_requests: BTreeMap<ReservationKey, FunderMessage>,
+    /// The claims of commits that arrived within the margin of their claim expiry. Each is shown only to
+    /// the ledger, and its voucher is paid when the ledger returns it (V14).
+    provisional_claims: BTreeMap<ReservationKey, Arc<FundingClaim>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -299,7 +303,9 @@ impl Beneficiary {
             holds: Vec::new(),
             refused: Vec::new(),
         });
+        let (funder, mut sources) = (condition.funder.to_address(), Vec::new());
         if old.is_none() && step != FundingStep::Added {
+            sources = ReservationTable::list_finished_with(scope, funder)?;
             self.start_query(scope.services, new.get_key(), Amount::ZERO);
             // The previous resume showed every lock that a boot before it had seen.
             if let Some(boot) = scope.load(Key::ResumedBoot(location.channel))? {
@@ -318,18 +324,21 @@ impl Beneficiary {
         } else if old.is_none() && !is_admissible(scope, location, &condition) {
             new.advance_status(BeneficiaryStatus::CloseRequested);
         }
+        sources.push(new.clone());
         self.apply_and_announce(scope, payee, old.as_ref(), new);
-        self.complete_claims(scope, payee, condition.funder.to_address())
+        self.complete_claims(scope, payee, funder, &sources)
     }
 
-    /// Gives each virtual channel of `funder` what the claims of the others draw on it (V16).
+    /// Gives each virtual channel of `funder` what the claims of the active ones and of `sources` draw
+    /// on it (V16).
     fn complete_claims(
         &mut self,
         scope: &mut Scope<'_>,
         payee: &mut Payee,
         funder: Address,
+        sources: &[IncomingReservation],
     ) -> Result<(), StoreError> {
-        while let Some((old, claim)) = self.reservations.find_missing_claim(funder) {
+        while let Some((old, claim)) = self.reservations.find_missing_claim(funder, sources) {
             let mut new = old.clone();
             new.adopt_claim(scope, payee, claim)?;
             self.apply_and_announce(scope, payee, Some(&old), new);
@@ -459,6 +468,11 @@ impl Beneficiary {
         if is_closed {
             new.release_holds(payee, |_| true);
             self.finish_query(scope.services, new.get_key());
+        }
+        if (self.provisional_claims.get(&new.get_key()))
+            .is_some_and(|claim| new.holds.iter().all(|offer| offer.hash != claim.voucher.hash))
+        {
+            self.provisional_claims.remove(&new.get_key());
         }
         assert!(new.get_total() <= new.condition.capacity, "no claim exceeds the capacity");
         if let Some(old) = old {

@@ -117,6 +117,8 @@ pub enum Defect {
     NoFunderFiling,
     /// A node files only the proofs and claims that pay itself.
     NoBackupFiling,
+    /// A beneficiary ends a funding lock although its funder may hold a higher claim.
+    EndWithoutFunder,
     /// A funder fails a voucher when the first of its virtual channels has ended without the claim.
     FailOnFirstDraw,
 }

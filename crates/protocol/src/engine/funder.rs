@@ -410,6 +410,13 @@ impl Funder {
         if new.get_public_phase() != ReservationPhase::Opening {
             self.hop_secrets.remove(&new.get_key());
         }
+        if new.has_lock_ended
+            && !old.has_lock_ended
+            && new.find_unpaid_claim(scope.channels).is_some()
+        {
+            let id = new.condition.id.to_reservation_id();
+            scope.services.outbox.put(Key::UnpaidReservation(id), &());
+        }
         let is_finished = new.is_finished();
         let starts_closing = new.phase == Phase::Closing && old.phase != new.phase && !is_finished;
         if starts_closing {
@@ -419,8 +426,8 @@ impl Funder {
             self.finish_query(scope.services, new.get_key());
         }
         let peer = new.get_key().peer;
-        self.reservations.put(scope, new, is_finished);
-        if let Some((old, claim)) = self.reservations.find_missing_claim(peer) {
+        self.reservations.put(scope, new.clone(), is_finished);
+        if let Some((old, claim)) = self.reservations.find_missing_claim(peer, &[new]) {
             let mut new = old.clone();
             new.adopt_claim(scope, payer, &claim);
             self.apply(scope, payer, &old, new, None);

@@ -178,7 +178,11 @@ impl Engine {
             }
             Message::ReturnedReceipt(receipt) => {
                 let receipt = receipt.expand(sender, scope.services.identity.key());
-                roles.payee.handle_returned_receipt(scope, receipt)?;
+                roles.payee.handle_returned_receipt(scope, receipt, false)?;
+            }
+            Message::ReturnedVoucher(returned) => {
+                let payee = &mut roles.payee;
+                roles.beneficiary.handle_returned_voucher(scope, payee, sender, *returned)?;
             }
         }
         let advice = times.map(|times| {

@@ -10,7 +10,7 @@ use crate::codec::{decode_stored, encode, encode_versioned};
 use crate::keys::NodeKey;
 use crate::ledger::ChannelList;
 use crate::lock::ChannelId;
-use crate::reservation::ReservationKey;
+use crate::reservation::{ReservationId, ReservationKey};
 use crate::state::Side;
 use crate::store::{Store, StoreError, WriteBatch};
 use crate::terms::{InvoiceId, PaymentId, SecretHash};
@@ -86,6 +86,8 @@ pub(crate) enum Key {
     DeferredSecrets(NodeKey, PaymentId),
     /// The secret of a payment that its first hop's settlement has saved (P6).
     SettledSecret(SecretHash),
+    /// Present if the first hop of this node's reservation ended without paying its highest claim (V15).
+    UnpaidReservation(ReservationId),
 }
 
 impl Key {

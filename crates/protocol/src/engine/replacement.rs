@@ -8,7 +8,6 @@ use super::outbox::Key;
 use super::{Context, Effect, Engine, RequestError, Scope};
 use crate::amount::Amount;
 use crate::keys::NodeKey;
-use crate::message::{CompactReceipt, Message};
 use crate::records::{
     FailureReason, IdUse, InvoiceLinks, InvoiceRecord, InvoiceStatus, Order, Payment, PaymentStatus,
 };
@@ -128,9 +127,9 @@ impl Engine {
             let Some(payment) = self.find_invoice_payment(context.store, payee, other)? else {
                 continue;
             };
-            if let PaymentStatus::Saved { receipt, .. } = &payment.status {
-                let message = Message::ReturnedReceipt(CompactReceipt::new(receipt));
-                self.services.send_to(payee, locator, message, None);
+            if let PaymentStatus::Saved { receipt, path } = &payment.status {
+                let (scope, roles) = &mut self.enter_scope(context);
+                roles.funder.return_receipt(scope, locator, receipt, path.as_ref())?;
                 return Ok(Some(payment));
             }
             unfinished.get_or_insert(payment);

@@ -82,15 +82,24 @@ impl<R: ReservationRecord> ReservationTable<R> {
 
     /// The active records whose other end is `peer`.
     pub fn iter_with(&self, peer: Address) -> impl Iterator<Item = &R> {
-        let [first, last] =
-            [0, u8::MAX].map(|byte| ReservationKey { peer, digest: Digest([byte; 32]) });
+        let [first, last] = get_key_bounds(peer);
         self.active.range(first..=last).map(|(_, record)| record)
     }
 
+    /// The finished records whose other end is `peer`.
+    pub fn list_finished_with(scope: &Scope<'_>, peer: Address) -> Result<Vec<R>, StoreError> {
+        let [first, last] = get_key_bounds(peer).map(R::FINISHED_KEY);
+        scope.services.outbox.scan(scope.store, first, last, usize::MAX)
+    }
+
     /// A copy of an active record of `peer`, and a higher claim for it that follows from the claim of
-    /// another one (V16).
-    pub fn find_missing_claim(&self, peer: Address) -> Option<(R, Arc<FundingClaim>)> {
-        self.iter_with(peer).find_map(|source| {
+    /// another active one or of one of `sources`, which may be finished (V16).
+    pub fn find_missing_claim(
+        &self,
+        peer: Address,
+        sources: &[R],
+    ) -> Option<(R, Arc<FundingClaim>)> {
+        self.iter_with(peer).chain(sources).find_map(|source| {
             let claim = source.get_claim()?;
             let lagging = claim.voucher.other_draws.iter().find_map(|draw| {
                 let other = self.get(ReservationKey { peer, digest: draw.condition })?;
@@ -132,6 +141,11 @@ impl<R: ReservationRecord> ReservationTable<R> {
         }
         is_due
     }
+}
+
+/// The lowest and the highest key of a record whose other end is `peer`.
+fn get_key_bounds(peer: Address) -> [ReservationKey; 2] {
+    [0, u8::MAX].map(|byte| ReservationKey { peer, digest: Digest([byte; 32]) })
 }
 
 /// Deletes finished records whose claim expiry has passed by the ledger's time. One whose lock a

@@ -1,5 +1,6 @@
 //! Funding locks and their conditions (V1, V6).
 
+mod close;
 mod ends;
 mod set;
 #[cfg(test)]
@@ -9,6 +10,7 @@ mod voucher;
 
 use std::sync::Arc;
 
+pub use close::FundingClose;
 pub use ends::OpenedCondition;
 use meshpay_base::{Timestamp, define_bytes};
 use serde::{Deserialize, Serialize};

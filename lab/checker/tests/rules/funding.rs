@@ -192,6 +192,15 @@ fn fault_of_the_funder_after_the_reservation_ended_excuses_no_lost_claim() {
 }
 
 #[test]
+fn absent_funder_excuses_no_lock_that_the_beneficiary_ended() {
+    let mut history = History::new_reserved();
+    history.save_payment().restart_node(PAYEE, FaultKind::EmptyDisk);
+    history.report_state(1, 1, StateCause::Resumed).end_reservation([0; 2]);
+    history.push_fault(PAYER, FaultKind::Reboot, 1e9);
+    history.assert_violations(&[SavedIsSettled, NodeBalance]);
+}
+
+#[test]
 fn absent_funder_keeps_an_invoice_checking_only_after_a_boot_of_the_payee() {
     use meshpay_history::InvoiceStatus::{Checking, Open};
     for (has_rebooted, expected) in [(true, &[][..]), (false, &[FinalInvoice])] {

@@ -32,6 +32,7 @@ impl Model {
             faults,
             allows_several_losses: false,
             expects_payment: true,
+            checks_absences: false,
         }
     }
 
@@ -64,6 +65,7 @@ pub fn list_models() -> Vec<Model> {
         super::series_catalog::list_series_models(),
         super::split_catalog::list_split_models(),
         list_ledger_models(),
+        super::absence_catalog::list_absence_models(),
         list_dishonest_models(),
         super::virtual_channels::list_models(),
     ]

@@ -208,8 +208,9 @@ fn list_recovery_models() -> Vec<Model> {
             world.deliver_matching(|packet| !packet.is_channel_message());
             world.send(answer);
         }),
-        // The two ends may have no contact until the beneficiary ends the lock unasked.
+        // The two ends may have no contact until the lock has ended.
         Model::new("filed-by-funder", 3, 1, &[Reboot, DiskLoss(&[2])])
+            .with_absences()
             .with_preparation(|world| {
                 open_and_pay(world);
                 world.pay_by_voucher([0, 2], 7, None);

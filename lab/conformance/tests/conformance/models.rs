@@ -86,6 +86,8 @@ mod defects {
         showing_paid_before_the_countersignature_is_found: ConfirmBeforeCountersignature, "abort-after-wipe", Violation::WrongBalance { node: 2, gain: 0 },
         replayed_answer_is_found: IgnoreFunderEcho, "replayed-answer", Violation::WrongInvoiceStatus(2),
         missing_filing_is_found: NoFunderFiling, "filed-by-funder", Violation::WrongBalance { .. } | Violation::FailedButPaid(_),
+        unfiled_proof_of_a_relay_is_found: NoBackupFiling, "absence-after-payment", Violation::WrongBalance { .. } | Violation::FailedButPaid(_),
+        end_without_the_funder_is_found: EndWithoutFunder, "absence-after-voucher", Violation::WrongBalance { .. } | Violation::FailedButPaid(_),
         failing_on_the_first_draw_is_found: FailOnFirstDraw, "top-up-dishonest-beneficiary", Violation::WrongBalance { node: 0, .. },
         trusting_an_unmarked_id_is_found: TrustUnmarkedId, "resent-id", Violation::FailedButPaid(_),
         trusting_a_closed_channel_is_found: TrustClosedChannel, "resent-id-after-close", Violation::FailedButPaid(_),

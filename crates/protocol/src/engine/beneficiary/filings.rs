@@ -8,7 +8,8 @@ use super::{Beneficiary, IncomingReservation};
 use crate::amount::Amount;
 use crate::engine::payee::Payee;
 use crate::engine::reservation_table::ReservationRecord;
-use crate::engine::{Effect, Scope, Services};
+use crate::engine::{Defect, Effect, Scope, Services};
+use crate::funding::{FundingClose, get_claim_total};
 use crate::ledger::{AccountView, Action, FundingFilings};
 use crate::limits::UNVERIFIED_END_DELAY;
 use crate::message::{
@@ -20,7 +21,8 @@ use crate::store::StoreError;
 const MAX_QUERY_COUNT: usize = 1024;
 
 impl Beneficiary {
-    /// Whether an answer of the ledger at `time` closes `reservation`.
+    /// Whether an answer of the ledger at `time` closes `reservation`, provided that the funder
+    /// holds no higher claim.
     fn is_end_due(&self, reservation: &IncomingReservation, time: Timestamp) -> bool {
         let end_time = reservation.unrequested_end_time;
         reservation.status != BeneficiaryStatus::Closed
@@ -29,15 +31,39 @@ impl Beneficiary {
                 || !self.queries.contains_key(&reservation.get_key()))
     }
 
+    /// Whether the funder of `reservation` holds no claim above `total`, by its answer in this boot or by
+    /// its filed `close`. Otherwise a lost copy of the store may have signed one, so the lock stays open
+    /// until its claim expiry.
+    fn is_total_verified(
+        &self,
+        services: &Services,
+        (reservation, total): (&IncomingReservation, Amount),
+        close: Option<FundingClose>,
+    ) -> bool {
+        !self.queries.contains_key(&reservation.get_key())
+            || close.is_some_and(|close| close.total <= total)
+            || total == reservation.condition.capacity
+            || services.config.has_defect(Defect::EndWithoutFunder)
+    }
+
+    /// The filings of the claims that count only once the ledger has them.
+    fn iter_filings(&self) -> impl Iterator<Item = Action> {
+        self.provisional_claims.iter().filter_map(|(key, claim)| {
+            let condition = *self.reservations.get(*key)?.condition;
+            Some(Action::FileClaim { condition, claim: claim.clone() })
+        })
+    }
+
     /// The queries for the virtual channels that are due to end, and then for those whose funder has
-    /// not answered in this boot.
+    /// not answered in this boot. They follow the filings whose effect they report.
     pub fn list_ledger_queries(&self, services: &Services) -> Vec<Action> {
         let time = services.clock.get_signed_time();
         let due = self.reservations.iter().filter(|it| self.is_end_due(it, time));
         let unanswered = self.queries.keys().filter_map(|key| self.reservations.get(*key));
         let selected = due.chain(unanswered.filter(|it| !self.is_end_due(it, time)));
         let selected = selected.take(MAX_QUERY_COUNT);
-        selected.map(|it| Action::QueryFilings { condition: *it.condition }).collect()
+        let queries = selected.map(|it| Action::QueryFilings { condition: *it.condition });
+        self.iter_filings().chain(queries).collect()
     }
 
     /// Takes the filings in `view` as if each funder had sent them, with its close request if that is due.
@@ -49,16 +75,18 @@ impl Beneficiary {
     ) -> Result<(), StoreError> {
         let mut waiting_count = 0;
         let keys = BTreeMap::from_iter(self.reservations.iter_keys().map(|key| (key.digest, key)));
-        for FundingFilings { condition, claim, commit } in &view.funding_filings {
+        for FundingFilings { condition, claim, commit, close } in &view.funding_filings {
             let Some(&key) = keys.get(&condition.to_digest()) else { continue };
             let Some(old) = self.reservations.get(key).cloned() else { continue };
             let commit = commit.clone().filter(|it| it.offer.total > old.get_total());
+            let total = old.get_total().max(get_claim_total(claim.as_ref()));
+            let is_verified = self.is_total_verified(scope.services, (&old, total), *close);
             let message = FunderMessage {
                 condition: CompactCondition::new(condition),
                 last_hop: None,
                 claim: HighestClaim::new(claim.as_ref(), Amount::ZERO),
                 aborted: Vec::new(),
-                request: match self.is_end_due(&old, view.time) {
+                request: match is_verified && self.is_end_due(&old, view.time) {
                     true => Some(FunderRequest::Close(commit)),
                     false => commit.map(FunderRequest::Commit),
                 },
@@ -68,7 +96,9 @@ impl Beneficiary {
             let mut new = old.clone();
             self.apply_message(scope, payee, &old, &mut new, &message)?;
             // A commit that no channel can decide any more must not keep the lock open until L4.
-            if self.is_end_due(&new, view.time)
+            if is_verified
+                && self.is_end_due(&new, view.time)
+                && !self.provisional_claims.contains_key(&key)
                 && scope.channels.iter().all(|it| scope.channels.is_caught_up(it.id))
             {
                 let message =

@@ -71,6 +71,7 @@ impl Beneficiary {
         let key = old.get_key();
         let mut new = old.clone();
         new.advance_status(BeneficiaryStatus::Open);
+        new.check_redeemable(scope, payee, message.claim.get_total());
         let reaction = self.apply_message(scope, payee, &old, &mut new, &message)?;
         if !self.answer_message(scope, &new, &message, reaction, echo)? && new.status != old.status
         {
@@ -135,7 +136,7 @@ impl Beneficiary {
             self.finish_query(scope.services, key);
         }
         self.apply(scope, payee, Some(old), new);
-        self.complete_claims(scope, payee, key.peer)?;
+        self.complete_claims(scope, payee, key.peer, std::slice::from_ref(new))?;
         Ok(reaction)
     }
 

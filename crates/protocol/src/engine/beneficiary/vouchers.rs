@@ -6,9 +6,9 @@ use super::{Beneficiary, IncomingReservation};
 use crate::amount::Amount;
 use crate::engine::payee::{Payability, Payee};
 use crate::engine::reservation_table::ReservationRecord;
-use crate::engine::{Defect, Scope};
+use crate::engine::{Defect, Effect, Scope};
 use crate::funding::FundingClaim;
-use crate::limits::{MAX_DEADLINE_DISTANCE, MAX_PARALLEL_ATTEMPT_COUNT};
+use crate::limits::{MAX_DEADLINE_DISTANCE, MAX_PARALLEL_ATTEMPT_COUNT, OFF_LEDGER_MARGIN};
 use crate::lock::ReleaseCause;
 use crate::message::{
     BeneficiaryStatus, CompactReceipt, VoucherCommit, VoucherDecision, VoucherOffer,
@@ -21,8 +21,13 @@ use crate::terms::{Receipt, Terms};
 enum Coverage {
     /// They do. The status is the most advanced of theirs.
     Covered(BeneficiaryStatus),
+    /// They do, if the claim reaches the ledger before a claim expiry that may precede the next visit.
+    Expiring,
     /// This node lacks a last hop's answer, a record or a claim.
     Undecided,
+    /// Another of them has closed, and a lost copy of the store may have paid the voucher there. The
+    /// funder learns that from its first hop (V16).
+    PartlyClosed,
     Refused(ReleaseCause),
 }
 
@@ -43,12 +48,16 @@ impl Beneficiary {
             let key = ReservationKey { peer, digest: draw.condition };
             others.extend(self.reservations.find(scope, key)?.map(|other| (other, draw.total)));
         }
+        let is_closed = |it: &IncomingReservation| it.status == BeneficiaryStatus::Closed;
+        if !is_closed(reservation) && others.iter().any(|(other, _)| is_closed(other)) {
+            return Ok(Coverage::PartlyClosed);
+        }
         let draws = others.iter().map(|(other, total)| (other, *total));
         let draws = Vec::from_iter(draws.chain([(reservation, offer.total)]));
         let ignores_total = scope.services.config.has_defect(Defect::AnyVoucherTotal);
         for (drawn, total) in &draws {
             let is_higher = drawn.get_total() < *total || ignores_total;
-            if drawn.status == BeneficiaryStatus::Closed {
+            if is_closed(drawn) {
                 return Ok(Coverage::Refused(ReleaseCause::UnknownPeer));
             } else if drawn.refused.contains(&offer.hash) {
                 return Ok(Coverage::Refused(ReleaseCause::Aborted));
@@ -64,10 +73,13 @@ impl Beneficiary {
         let status = draws.iter().fold(reservation.status, |status, (it, _)| status.max(it.status));
         let is_caught_up = others.len() == offer.other_draws.len()
             && draws.iter().all(|(it, _)| it.is_caught_up(scope.services, scope.channels));
+        let next_visit_time = scope.services.clock.get_signed_time() + OFF_LEDGER_MARGIN;
         Ok(if !is_caught_up || sum > offer.amount && !ignores_total {
             Coverage::Undecided
         } else if sum < offer.amount && !ignores_total {
             Coverage::Refused(ReleaseCause::InvalidTerms)
+        } else if draws.iter().any(|(it, _)| it.condition.get_claim_expiry() <= next_visit_time) {
+            Coverage::Expiring
         } else {
             Coverage::Covered(status)
         })
@@ -100,9 +112,10 @@ impl Beneficiary {
                 });
                 return Ok(Some(VoucherDecision::Deferred { has_usable_channel }));
             }
-            (_, Coverage::Covered(BeneficiaryStatus::CloseRequested)) => {
+            (_, Coverage::Covered(BeneficiaryStatus::CloseRequested) | Coverage::PartlyClosed) => {
                 Err(ReleaseCause::UnknownPeer)
             }
+            (_, Coverage::Expiring) => Err(ReleaseCause::Expired),
             _ if reservation.holds.len() >= MAX_PARALLEL_ATTEMPT_COUNT => {
                 Err(ReleaseCause::TooManyLocks)
             }
@@ -139,7 +152,8 @@ impl Beneficiary {
         let coverage = self.check_coverage(scope, reservation, offer)?;
         let decision = match (payee.check_voucher(scope, &terms)?, coverage) {
             (Payability::Paid(receipt), _) => describe_receipt(&receipt, &terms),
-            (Payability::Undecided(_), _) | (Payability::Payable, Coverage::Undecided) => {
+            (Payability::Undecided(_), _)
+            | (Payability::Payable, Coverage::Undecided | Coverage::PartlyClosed) => {
                 return Ok(None);
             }
             (Payability::Payable, Coverage::Covered(_))
@@ -157,6 +171,15 @@ impl Beneficiary {
                 );
                 VoucherDecision::Paid(signature)
             }
+            // Of several draws, the ledger might take only some in time.
+            (Payability::Payable, Coverage::Expiring)
+                if commit.derive_preimage(&condition).is_some()
+                    && offer.other_draws.is_empty()
+                    && reservation.holds.len() <= MAX_PARALLEL_ATTEMPT_COUNT =>
+            {
+                self.sign_provisional_claim(scope, payee, reservation, commit);
+                return Ok(None);
+            }
             (Payability::Payable | Payability::Refused(_), _) => {
                 reservation.refuse_voucher(payee, offer.hash);
                 VoucherDecision::Refused
@@ -164,6 +187,27 @@ impl Beneficiary {
         };
         reservation.release_holds(payee, |hash| *hash == offer.hash);
         Ok(Some(decision))
+    }
+
+    /// Signs the claim of `commit` for the ledger alone, and holds its invoice until that has answered (V14).
+    fn sign_provisional_claim(
+        &mut self,
+        scope: &mut Scope<'_>,
+        payee: &mut Payee,
+        reservation: &mut IncomingReservation,
+        commit: &VoucherCommit,
+    ) {
+        let terms = commit.offer.to_terms(&reservation.condition);
+        if !reservation.holds.contains(&commit.offer) {
+            payee.set_voucher_hold(&terms, true);
+            reservation.holds.push(commit.offer.clone());
+        }
+        scope.services.trace_secret((terms.payer, terms.payment_id), &terms.hash);
+        let signature = Receipt::sign(&scope.services.identity, terms).signature;
+        let claim = Arc::new(commit.to_claim(&reservation.condition, signature));
+        if self.provisional_claims.insert(reservation.get_key(), claim).is_none() {
+            scope.services.outbox.push(Effect::LedgerVisitNeeded);
+        }
     }
 
     /// Gives the new `claim` to `reservation` and, in the same write, to its other draws (V16).

@@ -211,7 +211,7 @@ impl Funder {
         if !self.apply(scope, payer, &old, new.clone(), None) && is_answer_due {
             self.send(scope.services, &new, reply);
         }
-        query.map_or(Ok(()), |stored_total| new.return_receipts(scope, stored_total))
+        query.map_or(Ok(()), |stored_total| self.return_receipts(scope, &new, stored_total))
     }
 }
 

@@ -1,19 +1,24 @@
 //! What the funder tells the beneficiary, directly and through the ledger (V4, V13 to V15).
 
+use std::sync::Arc;
+
 use super::{Funder, Phase, Reservation};
 use crate::amount::Amount;
 use crate::engine::channel_set::ChannelSet;
+use crate::engine::outbox::Key;
 use crate::engine::reservation_table::ReservationRecord;
 use crate::engine::{Defect, Engine, Scope, Services, Topic};
+use crate::funding::{FundingClaim, FundingClose};
 use crate::ledger::Action;
 use crate::message::{
     CompactCondition, CompactReceipt, FunderMessage, FunderRequest, HighestClaim, Message,
+    ReturnedVoucher,
 };
-use crate::records::{Activity, PaymentStatus};
+use crate::records::{Activity, Path, PaymentStatus};
 use crate::reservation::ReservationKey;
 use crate::state::BootNonce;
 use crate::store::StoreError;
-use crate::terms::SecretHash;
+use crate::terms::{Receipt, SecretHash, TermsBlinding};
 
 /// The newest history entries in which the funder looks for receipts that a beneficiary has lost.
 const RECEIPT_SEARCH_COUNT: usize = 256;
@@ -35,36 +40,77 @@ impl Reservation {
         commit.filter(|commit| !self.is_commit_refused || commit.offer.other_draws.is_empty())
     }
 
-    /// Sends the receipts of the vouchers above `stored_total` back to the beneficiary (V15).
+    /// The highest claim, unless the first hop shows it.
+    pub(super) fn find_unpaid_claim(&self, channels: &ChannelSet) -> Option<Arc<FundingClaim>> {
+        let redeemed = self.find_lock(channels).map_or(Amount::ZERO, |it| it.get_total());
+        self.claim.clone().filter(|claim| claim.voucher.total > redeemed)
+    }
+}
+
+impl Funder {
+    /// Sends the receipts of the vouchers of `reservation` above `stored_total` back to the beneficiary (V15).
     pub(super) fn return_receipts(
         &self,
         scope: &mut Scope<'_>,
+        reservation: &Reservation,
         stored_total: Amount,
     ) -> Result<(), StoreError> {
-        let (mut missing, payee) =
-            (self.get_total().saturating_sub(stored_total), self.condition.beneficiary);
+        let mut missing = reservation.get_total().saturating_sub(stored_total);
         if missing == Amount::ZERO {
             return Ok(());
         }
         for entry in Engine::list_history(scope.store, None, RECEIPT_SEARCH_COUNT)? {
             if let Activity::Sent(payment) = entry.activity
                 && let PaymentStatus::Saved { receipt, path: Some(path) } = payment.status
-                && receipt.terms.payee == payee
+                && receipt.terms.payee == reservation.condition.beneficiary
                 && missing > Amount::ZERO
                 && let Some(part) = (path.list_parts(receipt.terms.amount).into_iter())
-                    .find(|part| part.reservation == self.path.reservation)
+                    .find(|part| part.reservation == reservation.path.reservation)
             {
                 missing = missing.saturating_sub(part.amount);
-                let receipt = CompactReceipt::new(&receipt);
-                let message = Message::ReturnedReceipt(receipt);
-                scope.services.send_to(payee, &self.beneficiary_locator, message, None);
+                self.return_receipt(
+                    scope,
+                    &reservation.beneficiary_locator,
+                    &receipt,
+                    Some(&path),
+                )?;
             }
         }
         Ok(())
     }
-}
 
-impl Funder {
+    /// Sends the `receipt` of a payment along `path` back to its payee at `locator` (V15). That of a voucher
+    /// travels with its claims, and is withheld if a funding lock has ended without paying one.
+    pub fn return_receipt(
+        &self,
+        scope: &mut Scope<'_>,
+        locator: &[u8],
+        receipt: &Receipt,
+        path: Option<&Path>,
+    ) -> Result<(), StoreError> {
+        let (terms, receipt) = (&receipt.terms, CompactReceipt::new(receipt));
+        let parts = path.into_iter().flat_map(|path| path.list_parts(terms.amount));
+        let mut claims = Vec::new();
+        for id in parts.filter_map(|part| part.reservation) {
+            if scope.load::<()>(Key::UnpaidReservation(id))?.is_some() {
+                return Ok(());
+            }
+            let open = (self.reservations.iter_with(terms.payee.to_address()))
+                .filter(|it| it.path.reservation == Some(id) && !it.has_lock_ended);
+            claims.extend(open.filter_map(|it| {
+                Some((it.get_key().digest, it.find_unpaid_claim(scope.channels)?))
+            }));
+        }
+        let message = match terms.blinding {
+            Some(TermsBlinding::Voucher(_)) => {
+                Message::ReturnedVoucher(Box::new(ReturnedVoucher { receipt, claims }))
+            }
+            _ => Message::ReturnedReceipt(receipt),
+        };
+        scope.services.send_to(terms.payee, locator, message, None);
+        Ok(())
+    }
+
     /// Sends the request of the reservation `key` again. Returns `false` if it has been answered.
     pub fn retransmit(&self, services: &mut Services, key: ReservationKey) -> bool {
         let unanswered = self.reservations.get(key).filter(|it| self.expects_answer(it));
@@ -115,7 +161,8 @@ impl Funder {
         );
     }
 
-    /// The filings of each claim that its first hop does not show, and of each undecided commit (V14).
+    /// The filings of each claim that its first hop does not show, of each undecided commit, and of the
+    /// close of each expired reservation whose lock has not ended (V14).
     pub fn list_filings(&self, services: &Services, channels: &ChannelSet) -> Vec<Action> {
         let mut actions = Vec::new();
         if services.config.has_defect(Defect::NoFunderFiling) {
@@ -123,12 +170,15 @@ impl Funder {
         }
         for reservation in self.reservations.iter() {
             let condition = reservation.condition;
-            let redeemed =
-                reservation.find_lock(channels).map_or(Amount::ZERO, |it| it.get_total());
-            let claim = reservation.claim.clone().filter(|claim| claim.voucher.total > redeemed);
+            let claim = reservation.find_unpaid_claim(channels);
             actions.extend(claim.map(|claim| Action::FileClaim { condition: *condition, claim }));
             let commit = reservation.get_presented_commit().cloned().map(Box::new);
             actions.extend(commit.map(|commit| Action::FileCommit { condition, commit }));
+            if !reservation.has_lock_ended && condition.expiry <= services.clock.get_signed_time() {
+                let close =
+                    FundingClose::sign(&services.identity, &condition, reservation.get_total());
+                actions.push(Action::FileClose { condition: *condition, close });
+            }
         }
         actions
     }

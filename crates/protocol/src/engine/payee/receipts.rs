@@ -8,11 +8,13 @@ use crate::terms::{Receipt, Terms, TermsBlinding};
 
 impl Payee {
     /// Shows the payment of `receipt` as paid, if the store knows nothing of it and the receipt proves
-    /// all of it. That of a part does not, and one of format 2 may be of a part (M2).
+    /// all of it. That of a part does not, and one of format 2 may be of a part (M2). That of a voucher does
+    /// only with `is_voucher_funded`, since its funding lock may have ended without the claim.
     pub fn handle_returned_receipt(
         &mut self,
         scope: &mut Scope<'_>,
         receipt: Receipt,
+        is_voucher_funded: bool,
     ) -> Result<(), StoreError> {
         let key = (receipt.terms.payer, receipt.terms.payment_id);
         let record = load_record(scope, key)?;
@@ -27,7 +29,9 @@ impl Payee {
             return Ok(());
         }
         match receipt.terms.blinding {
-            Some(TermsBlinding::Voucher(_)) => self.confirm_payment(scope, receipt),
+            Some(TermsBlinding::Voucher(_)) if is_voucher_funded => {
+                self.confirm_payment(scope, receipt)
+            }
             // The locks of a known payment decide it (P10).
             Some(TermsBlinding::Attempt(_)) if !self.payments.contains_key(&key) => {
                 self.confirm_payment(scope, receipt)

@@ -1,0 +1,68 @@
+//! Takes back the receipt of a voucher, if the funding locks pay for it (V15).
+
+use super::{Beneficiary, IncomingReservation};
+use crate::amount::Amount;
+use crate::engine::Scope;
+use crate::engine::payee::Payee;
+use crate::keys::NodeKey;
+use crate::limits::{MAX_DRAW_COUNT, OFF_LEDGER_MARGIN};
+use crate::message::ReturnedVoucher;
+use crate::reservation::ReservationKey;
+use crate::store::StoreError;
+
+impl IncomingReservation {
+    /// Whether the funder's claim of `total` is redeemed or can be. If a higher claim cannot, the accepted
+    /// vouchers are released, so that adopting it shows none of them as paid.
+    pub(super) fn check_redeemable(
+        &mut self,
+        scope: &Scope<'_>,
+        payee: &mut Payee,
+        total: Amount,
+    ) -> bool {
+        let is_redeemable = self.can_redeem_total(scope, total);
+        if !is_redeemable && total > self.get_total() {
+            self.release_holds(payee, |_| true);
+        }
+        is_redeemable
+    }
+
+    /// Whether a last-hop lock has paid `total`, or a claim of that total can still make it pay.
+    fn can_redeem_total(&self, scope: &Scope<'_>, total: Amount) -> bool {
+        let time = scope.services.clock.get_time(scope.now);
+        let is_in_time = time + OFF_LEDGER_MARGIN < self.condition.get_claim_expiry();
+        self.iter_locks(scope.channels).any(|known| {
+            let channel = &scope.channels[known.location.channel];
+            let final_total = channel.find_final_total(known.location.index, known.entry);
+            total <= known.entry.get_total()
+                || is_in_time && final_total.is_none_or(|it| total <= it)
+        })
+    }
+}
+
+impl Beneficiary {
+    /// Adopts the claims that `funder` has `returned` with a receipt. The payment shows as paid only if
+    /// each of them is redeemed or can be.
+    pub fn handle_returned_voucher(
+        &mut self,
+        scope: &mut Scope<'_>,
+        payee: &mut Payee,
+        funder: NodeKey,
+        returned: ReturnedVoucher,
+    ) -> Result<(), StoreError> {
+        let mut is_funded = true;
+        for (digest, claim) in returned.claims.into_iter().take(MAX_DRAW_COUNT) {
+            let key = ReservationKey { peer: funder.to_address(), digest };
+            let record = self.reservations.find(scope, key)?;
+            let Some(old) = record.filter(|it| it.condition.is_met_by(&claim)) else {
+                is_funded = false;
+                continue;
+            };
+            let mut new = old.clone();
+            is_funded &= new.check_redeemable(scope, payee, claim.voucher.total);
+            new.adopt_claim(scope, payee, claim)?;
+            self.apply_and_announce(scope, payee, Some(&old), new);
+        }
+        let receipt = returned.receipt.expand(funder, scope.services.identity.key());
+        payee.handle_returned_receipt(scope, receipt, is_funded)
+    }
+}

@@ -1,0 +1,17 @@
+# Why no check saw the lost proofs and claims
+
+Every check passed while [a relay](relay-loses-proof.md) and [a vendor](vendor-loses-voucher.md) lost money with one lost disk. Both bugs need two nodes to stay apart for 50 to 104 days after the loss.
+
+| check | what it lacked |
+| --- | --- |
+| models | Healing began with every node in contact, which returns each proof by a resume. `claim-expiry` and `funding-claim-expiry` let the time pass, but the tests run them with no fault. No honest node could miss a ledger visit. |
+| random executions | A message in flight is delivered long before four visit intervals have passed. |
+| fault search | The storm lasts 10 minutes at most, and the drain connects all peers before the ledger's clock moves. An absent node never returns, and has no peer that loses its disk. |
+| checker | Any absent funder excused a lost claim. |
+| audit | Its 120 days keep only the customer apart. The kiosk resumes with the vendor at once, and the customer visits the ledger every 10 days. |
+
+**Added.** After one disk loss, a model can heal in two further ways: after 116 days in which the nodes reach only the ledger, and after 87 days without the funder of a damaged beneficiary.
+`absence-after-payment`, `absence-after-voucher` and `filed-by-funder` do that in every state, and every random execution in its last. In the first way a damaged beneficiary resumes beforehand;
+without that, the model finds the open case of a lost receipt. The checker no longer excuses a lock that the beneficiary has ended. It still excuses a funder that never returns, for which no fix exists.
+
+The fault search and the audit have no such absence yet.

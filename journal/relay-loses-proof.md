@@ -1,0 +1,33 @@
+# A relay that lost its store was never paid
+
+**Found by** a tester of channels and a tester of the core, on real processes.
+
+**Symptom.** A relay paid its next hop and lost `data/` before it was paid itself. The next node stayed out of radio range, but visited the ledger. After 90 days the
+ledger refunded the relay's incoming lock: the payer kept receipt and money, and the relay was 20.00 short. The claim of an ended reservation was lost in the same way.
+
+**Cause.** A node filed only what paid itself. C4 keeps the proof in the next channel's state, but nothing took it from there to the ledger, except a close, and L4 closes no
+channel for a settled lock. A saved payer dropped its secret.
+
+## Who holds a copy
+
+| lost disk | copy | who files it |
+| --- | --- | --- |
+| a relay's, before it countersigned downstream | the next node's own list | that node, as before |
+| a relay's, after that | the next node's state, until the relay drops the lock | **new:** that node, once the lock is 30 days old |
+| the same, and the next node stays off the ledger | a saved payer's receipt and secret; a funder's claim | **new:** the payer, until its first hop settles; the funder, as before |
+| a relay's, after upstream countersigned | the upstream state | nobody needs to |
+| the payee's | the last hop's state; before that no receipt is out (P10) | the last relay, as before |
+| the payer's or funder's | every channel after it | the first relay, as before |
+| a beneficiary's | [the funder's claim](vendor-loses-voucher.md) | the funder |
+
+No copy is in reach if the next node stays off the ledger for 60 days *and* the payer has no receipt of that lock. A payer has the receipt of only one part of a split payment.
+
+## Rejected
+
+- **Forcing the unresumed next channel closed.** The relay would submit version 0, and close a healthy channel for one lock.
+- **Filing at once.** The last settled lock of every idle channel stays in its state, so the ledger would store a proof for most payments of a quiet town.
+- **Filing the state for ended funding locks.** That is done once per lock index, so it misses a later claim, and it shows the whole channel.
+
+**Cost.** One filing per undropped lock and boot, from day 30 to day 90. A payer writes and deletes one more record per payment whose receipt precedes its settlement, in commits that it makes anyway.
+
+**Tests.** `filings.rs` in `tests/wallet` and in `lab/conformance`, and the [models with absences](long-absences.md).

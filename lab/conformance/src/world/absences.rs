@@ -1,0 +1,77 @@
+//! The promise that one lost disk costs no money, although the nodes stay apart for months (L3, V14).
+
+use meshpay_protocol::limits::CLAIM_PERIOD;
+
+use super::{DAY, NodeIndex, VISIT_INTERVAL, Violation, World};
+
+/// What happens between a state and its healing.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Absence {
+    /// Every node visits the ledger, and no message arrives until all claims have expired.
+    Partition,
+    /// This funder reaches neither the ledger nor a node until the last visit before the claim expiry.
+    Funder(NodeIndex),
+}
+
+impl World {
+    /// After the loss of one disk, checks every promise with each long absence before the healing.
+    pub fn check_absences(&self) -> Result<(), Violation> {
+        let arguments = ("absences", &self.hosts, &self.ledger, self.elapsed, &self.observations);
+        self.environment.0.verdicts.get_or_compute(&arguments, || {
+            self.list_absences().into_iter().try_for_each(|it| self.clone().heal_after_absence(it))
+        })
+    }
+
+    pub(crate) fn list_absences(&self) -> Vec<Absence> {
+        if !self.are_all_honest() || self.hosts.iter().filter(|it| it.has_lost_disk).count() != 1 {
+            return Vec::new();
+        }
+        // A funder that misses a dispute of its own channel is outside the guarantee.
+        let may_leave = self.elapsed < DAY && !self.needs_ledger();
+        let paths = self.list_paths_to_damaged_node().into_iter().filter(|_| may_leave);
+        paths.map(|path| Absence::Funder(path[0])).chain([Absence::Partition]).collect()
+    }
+
+    pub(crate) fn heal_after_absence(&mut self, absence: Absence) -> Result<(), Violation> {
+        self.iter_nodes().for_each(|node| self.set_stalled(node, false));
+        self.drop_packets();
+        match absence {
+            Absence::Partition => self.run_partition(),
+            Absence::Funder(node) => self.run_without_node(node)?,
+        }
+        match (self.heal(), absence) {
+            // A commit is paid only if it arrives before the close of its reservation.
+            (Err(Violation::CommittedButUnpaid(_)), Absence::Funder(_)) => Ok(()),
+            (result, _) => result,
+        }
+    }
+
+    /// The paths of the reservations whose beneficiary has lost its disk.
+    fn list_paths_to_damaged_node(&self) -> Vec<Vec<NodeIndex>> {
+        let paths = self.observations.reservation_paths.iter();
+        paths.filter(|path| self.hosts[path[path.len() - 1]].has_lost_disk).cloned().collect()
+    }
+
+    fn run_partition(&mut self) {
+        // A beneficiary decides a filed commit only after its resume (`journal/vendor-loses-voucher.md`).
+        for path in self.list_paths_to_damaged_node() {
+            self.exchange(path[path.len() - 2], path[path.len() - 1]);
+        }
+        let end = self.elapsed + CLAIM_PERIOD;
+        while self.elapsed <= end {
+            self.pass_visit_interval();
+        }
+        self.drop_packets();
+    }
+
+    fn run_without_node(&mut self, absent_node: NodeIndex) -> Result<(), Violation> {
+        while self.elapsed + VISIT_INTERVAL < CLAIM_PERIOD {
+            self.advance_time(VISIT_INTERVAL);
+            for node in self.iter_nodes().filter(|node| *node != absent_node) {
+                self.visit_ledger(node);
+            }
+            self.run_until_stable(|packet| !packet.involves(absent_node))?;
+        }
+        Ok(())
+    }
+}
