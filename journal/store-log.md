@@ -30,7 +30,7 @@ between the two steps of a checkpoint, and opened without its commits. A checkpo
 later commit overwrites that entry, so its presence proves that none followed. Syncing the new marker before redb's commit would also do, but changes the order that released stores rely on.
 
 **What is weaker.** If the power fails before the marker reaches the disk *and* that last commit is damaged, the store takes
-it for torn. The node then boots one commit old, which the protocol treats like any old disk.
+it for torn. The node then boots one commit old, which the protocol treats like any old disk. A [copy of the last entry](damaged-last-commit.md) has since closed that gap.
 
 ## Pruning
 

@@ -59,6 +59,9 @@ struct ServeArgs {
     /// Start even if the system clock is more than 7 days after the stored time
     #[arg(long)]
     accept_clock_jump: bool,
+    /// Start on an old database and give up its missing changes; the error at the start names the number
+    #[arg(long, value_name = "NUMBER")]
+    accept_lost_revision: Option<u64>,
 }
 
 #[derive(clap::Args)]
@@ -105,6 +108,7 @@ async fn serve_ledger(args: ServeArgs) -> anyhow::Result<ExitCode> {
         listen_address: args.listen,
         has_test_controls: args.test_controls,
         accepts_clock_jump: args.accept_clock_jump,
+        accepted_lost_revision: args.accept_lost_revision,
     };
     let directory = config.data_directory.display().to_string();
     let server = Server::bind(config).await?;

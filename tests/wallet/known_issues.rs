@@ -1,2 +1,4 @@
 //! One test for each of the README's known issues. Each passes only while its bug exists.
+
 mod filings;
+mod old_ledger;

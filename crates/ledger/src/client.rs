@@ -13,8 +13,8 @@ use tokio::time::timeout;
 
 use crate::limits::{MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, PAGE_SIZE, TRANSFER_BYTES};
 use crate::wire::{
-    AccountSummary, Adjustment, Command, Deposit, Provisioned, Reply, Request, Response, Statement,
-    WIRE_VERSION,
+    AccountSummary, Adjustment, Command, CommandNonce, Deposit, Provisioned, Reply, Request,
+    Response, Statement, WIRE_VERSION,
 };
 use crate::{Audit, RequestError};
 
@@ -106,7 +106,10 @@ impl Client {
         operator: &Identity,
         adjustment: Adjustment,
     ) -> Result<Amount, ClientError> {
-        match self.send_command(operator, Command::Adjust(adjustment)).await? {
+        match self
+            .send_command(operator, Command::Adjust(adjustment, CommandNonce(rand::random())))
+            .await?
+        {
             Reply::Balance(balance) => Ok(balance),
             _ => Err(ClientError::UnexpectedReply),
         }

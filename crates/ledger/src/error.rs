@@ -6,7 +6,10 @@ use meshpay_protocol::state::ListError;
 use meshpay_protocol::{Amount, ChannelId, NodeKey};
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{MAX_ACTION_COUNT, MAX_AGREEMENT_COUNT, MAX_NOTE_BYTES, MAX_REQUEST_BYTES};
+use crate::limits::{
+    MAX_ACTION_COUNT, MAX_AGREEMENT_COUNT, MAX_NOTE_BYTES, MAX_REQUEST_BYTES,
+    UNENROLLED_OPENING_QUOTA,
+};
 
 /// Why a request failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
@@ -59,6 +62,9 @@ pub enum RequestError {
     /// A note exceeds [`MAX_NOTE_BYTES`].
     #[error("the note has {0} bytes; the limit is {MAX_NOTE_BYTES}")]
     NoteTooLong(usize),
+    /// The ledger has answered the same bytes before, and must not apply them again.
+    #[error("the request was delivered twice; its first delivery has decided it")]
+    Repeated,
 }
 
 /// Why an action had no effect.
@@ -127,4 +133,16 @@ pub enum ActionError {
     /// Forwarded actions are not the channel peer's, or are no part of a close.
     #[error("the forwarded actions are not the peer's part in the close of channel {0}")]
     InvalidForward(ChannelId),
+    /// The visit's sequence does not exceed that of an earlier one.
+    #[error("the ledger has seen a later request of this wallet; repeat the command")]
+    OutdatedVisit,
+    /// The account has added as many filings today as its channels justify.
+    #[error("the account has reached its quota of {0} filings a day")]
+    FilingQuotaReached(u64),
+    /// [`UNENROLLED_OPENING_QUOTA`] is reached.
+    #[error(
+        "the ledger opens {UNENROLLED_OPENING_QUOTA} channels a day between accounts that its operator \
+         never funded; retry tomorrow, or ask the operator to fund one of the two"
+    )]
+    OpeningQuotaReached,
 }

@@ -33,3 +33,11 @@ pub const MAX_CLOCK_JUMP: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 pub const PAGE_SIZE: usize = 4096;
 /// Bytes of UTF-8 in the note of a withdrawal or a correction.
 pub const MAX_NOTE_BYTES: usize = 256;
+/// The period after which every quota is available again.
+pub const QUOTA_PERIOD: Duration = Duration::from_secs(24 * 60 * 60);
+/// New filings per period of an account that the operator has funded, before those for its channels.
+pub const BASE_FILING_QUOTA: u64 = 256;
+/// New filings per period for each lock that an account's channels can hold: a funding lock has several kinds.
+pub const FILING_QUOTA_PER_LOCK: u64 = 3;
+/// New channels per period, over the whole ledger, of which the operator has funded neither party.
+pub const UNENROLLED_OPENING_QUOTA: u64 = 256;

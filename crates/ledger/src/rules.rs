@@ -7,7 +7,10 @@ mod dispute;
 mod forward;
 mod funding;
 mod open;
+mod quotas;
 mod records;
+mod replay;
+mod revisions;
 mod v1;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,11 +29,14 @@ use meshpay_protocol::{Amount, ChannelId, Condition, Identity, NodeKey};
 use serde::{Deserialize, Serialize};
 
 use self::funding::FundingLocation;
+use self::quotas::Quotas;
 use self::records::{Account, Channel, Filing, Stage};
 pub use self::records::{Record, RecordKey};
+use self::replay::VisitPosition;
+use self::revisions::Revisions;
 use crate::error::{ActionError, RequestError};
 use crate::limits::MAX_ACTION_COUNT;
-use crate::wire::{Adjustment, AdjustmentKind, Deposit, DepositId, Entry};
+use crate::wire::{Adjustment, AdjustmentKind, CommandNonce, Deposit, DepositId, Entry};
 
 /// Accounts, channels and filed proofs. Every method that takes `now` first advances the ledger's
 /// time to it, unless that time is already later.
@@ -57,6 +63,15 @@ pub struct Ledger {
     funding_closes: BTreeMap<FundingCondition, FundingClose>,
     deposits: BTreeMap<DepositId, Deposit>,
     adjustments: BTreeMap<DepositId, Adjustment>,
+    /// The commands with an adjustment that was rejected.
+    rejected_commands: BTreeSet<CommandNonce>,
+    /// The visit with the highest sequence of each account.
+    last_visits: BTreeMap<NodeKey, VisitPosition>,
+    /// The same for recent keys without an account. It is not stored.
+    last_stranger_visits: BTreeMap<NodeKey, VisitPosition>,
+    revisions: Revisions,
+    /// Absent until [`start_run`](Self::start_run).
+    quotas: Option<Quotas>,
     /// The keys that get a credential.
     enrolled_keys: BTreeSet<NodeKey>,
     /// The statements, by account and index.
@@ -136,6 +151,11 @@ impl Ledger {
             deposits: BTreeMap::new(),
             funding_locks: BTreeMap::new(),
             adjustments: BTreeMap::new(),
+            rejected_commands: BTreeSet::new(),
+            last_visits: BTreeMap::new(),
+            last_stranger_visits: BTreeMap::new(),
+            revisions: Revisions::default(),
+            quotas: None,
             enrolled_keys: BTreeSet::new(),
             entries: BTreeMap::new(),
             credited: Amount::ZERO,
@@ -145,6 +165,11 @@ impl Ledger {
             timers: BTreeSet::new(),
             changes: None,
         }
+    }
+
+    /// Starts to serve the public: from now on changes get revisions of the unique `run_id`, and quotas apply.
+    pub fn start_run(&mut self, run_id: u64) {
+        (self.revisions.run_id, self.quotas) = (Some(run_id), Some(Quotas::default()));
     }
 
     /// The key that signs certificates and account views.
@@ -201,10 +226,13 @@ impl Ledger {
             return Err(RequestError::InvalidSignature);
         }
         self.advance_time(now);
+        let is_outdated = self.check_visit_order(visit)?;
         let (mut filed, mut rejections) = (Vec::new(), Vec::new());
         for (action_index, action) in (0..).zip(&visit.body.actions).take(MAX_ACTION_COUNT + 1) {
             let result = if action_index as usize == MAX_ACTION_COUNT {
                 Err(ActionError::TooManyActions)
+            } else if is_outdated && action.changes_proposal() {
+                Err(ActionError::OutdatedVisit)
             } else {
                 self.apply_action(visit.signer, action)
             };
@@ -234,6 +262,9 @@ impl Ledger {
             filed,
             funding_filings: self.answer_filing_queries(&visit.body.actions),
             rejections,
+            sequence: self.get_last_visit(&visit.signer).map_or(0, |it| it.sequence),
+            revision: self.get_revision().map(|revision| Signed::sign(&self.identity, revision)),
+            has_lost_records: self.revisions.accepted_loss_time.is_some(),
         };
         Ok(Signed::sign(&self.identity, view))
     }
@@ -278,9 +309,11 @@ impl Ledger {
             _ if !self.accounts.contains_key(&visitor) => Err(ActionError::UnknownAccount),
             Action::Withdraw { channel } => self.withdraw_proposal(visitor, *channel),
             Action::Submit { channel, submission } => self.submit(visitor, *channel, submission),
-            Action::FileClaim { condition, claim } => self.file_claims(&[(condition, claim)]),
-            Action::FileCommit { condition, commit } => self.file_commit(condition, commit),
-            Action::FileClose { condition, close } => self.file_close(condition, close),
+            Action::FileClose { condition, close } => self.file_close(visitor, condition, close),
+            Action::FileClaim { condition, claim } => self.file_claim(visitor, condition, claim),
+            Action::FileCommit { condition, commit } => {
+                self.file_commit(visitor, condition, commit)
+            }
             Action::FileState { channel, evidence, .. } => {
                 self.file_state(visitor, *channel, evidence)
             }
@@ -290,8 +323,7 @@ impl Ledger {
             }
             Action::FileProof { condition, proof } => {
                 self.check_proof(condition, proof)?;
-                self.file_proof(*condition, proof);
-                Ok(())
+                self.file_proof(visitor, *condition, proof)
             }
             Action::Settle { channel, index, proof } => {
                 self.settle_lock(visitor, *channel, *index, proof)

@@ -4,6 +4,7 @@ mod clock;
 mod connection;
 mod creation;
 mod database;
+mod revision_file;
 mod worker;
 
 use std::io;
@@ -14,6 +15,7 @@ use std::time::Duration;
 
 use meshpay_base::Timestamp;
 use meshpay_protocol::codec::DecodeError;
+use meshpay_protocol::ledger::Revision;
 use meshpay_protocol::{Identity, NodeKey};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::task::JoinSet;
@@ -39,6 +41,8 @@ pub struct ServerConfig {
     /// Whether to start when the system clock is further ahead of the stored time than
     /// [`MAX_CLOCK_JUMP`](crate::limits::MAX_CLOCK_JUMP).
     pub accepts_clock_jump: bool,
+    /// The number in the [`ServerError::OldDatabase`] despite which the ledger starts.
+    pub accepted_lost_revision: Option<u64>,
 }
 
 /// Why a server did not start, or stopped.
@@ -47,7 +51,7 @@ pub enum ServerError {
     /// The key file cannot be read or created.
     #[error(transparent)]
     KeyFile(#[from] KeyFileError),
-    /// The data directory cannot be created.
+    /// The data directory cannot be created, or its revision file cannot be written.
     #[error("{}: {cause}", path.display())]
     Directory { path: PathBuf, cause: io::Error },
     /// The key file exists, and the database does not.
@@ -66,6 +70,14 @@ pub enum ServerError {
     /// The database was written under another key.
     #[error("the database belongs to ledger key {stored}, but the key file holds {loaded}")]
     ForeignDatabase { stored: NodeKey, loaded: NodeKey },
+    /// The database lacks a change that the ledger has confirmed.
+    #[error(
+        "ledger.redb is an old copy, or is damaged: it lacks revision {number}, which this ledger confirmed \
+         at Unix time {time} s. Put the newest file back. If that is lost, pass --accept-lost-revision \
+         {number}: the ledger then forgets the later deposits, withdrawals, channels and closes",
+        number = .0.number, time = .0.time.0
+    )]
+    OldDatabase(Revision),
     /// The stored amounts do not add up to the sum of all deposits.
     #[error("the stored money does not add up: {0:?}")]
     Unbalanced(crate::Audit),

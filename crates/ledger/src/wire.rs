@@ -19,6 +19,11 @@ define_bytes! {
     DepositId, 16
 }
 
+define_bytes! {
+    /// Tells the operator's own repeat of a command from a replay of its bytes.
+    CommandNonce, 16
+}
+
 /// New money for one account.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Deposit {
@@ -117,7 +122,7 @@ pub enum Command {
     /// Asks whether the key has an account, or has visited since the ledger started.
     CheckKey(NodeKey),
     /// Withdraws from an account, or corrects it.
-    Adjust(Adjustment),
+    Adjust(Adjustment, CommandNonce),
     /// Lists one page of the accounts with a key above this one.
     ListAccounts(Option<NodeKey>),
     /// Lists one page of an account's entries, from this index on.

@@ -145,7 +145,7 @@ impl Visits {
                 Ok(signed.body)
             }
             Err(ViewError::Store(error)) => return Err(error),
-            Err(error @ ViewError::OtherLedger { .. }) => {
+            Err(error @ (ViewError::OtherLedger { .. } | ViewError::OldDatabase(_))) => {
                 Err(ApiError::OtherLedger(self.mismatch.insert(error.to_string()).clone()))
             }
             Err(error) => Err(ApiError::LedgerUnreachable(error.to_string())),

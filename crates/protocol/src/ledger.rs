@@ -71,6 +71,20 @@ impl Signable for Agreement {
 /// The ledger's statement that it funded a channel.
 pub type Certificate = Signed<Agreement>;
 
+/// Names one change of the ledger's records. A database that lacks a revision which the ledger signed is old.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Revision {
+    /// Drawn at each start of the ledger, so that a copy which has run on repeats no revision.
+    pub run_id: u64,
+    /// Counts the changes over all runs.
+    pub number: u64,
+    pub time: Timestamp,
+}
+
+impl Signable for Revision {
+    const DOMAIN: &'static str = "revision";
+}
+
 /// One request to the ledger. The account holder signs it. Every action is idempotent.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Visit {
@@ -79,12 +93,17 @@ pub struct Visit {
     /// The root hashes of the [`Outcome::funding`] sets that the visitor holds. The answer prunes
     /// those sets.
     pub known_funding: Vec<Digest>,
+    /// The ledger rejects the actions on proposals unless this exceeds [`AccountView::sequence`], so a
+    /// repeated or delayed visit cannot undo a later one. A node always sets it; without it they always apply.
+    pub sequence: Option<u64>,
+    /// The [`AccountView::revision`] of the visitor's last answer.
+    pub revision: Option<Signed<Revision>>,
 }
 
 impl Visit {
     /// A visit whose answer is complete.
     pub fn new(nonce: VisitNonce, actions: Vec<Action>) -> Self {
-        Self { nonce, actions, known_funding: Vec::new() }
+        Self { nonce, actions, known_funding: Vec::new(), sequence: None, revision: None }
     }
 }
 
@@ -215,6 +234,11 @@ pub struct FundingFilings {
 }
 
 impl Action {
+    /// Whether the action changes a proposal. A later action can undo only these.
+    pub fn changes_proposal(&self) -> bool {
+        matches!(self, Self::Open { .. } | Self::Withdraw { .. } | Self::Refuse { .. })
+    }
+
     /// The hash by which [`AccountView::filed`] confirms this action, if it files a proof, a claim or a state.
     pub fn to_filing_digest(&self) -> Option<Digest> {
         match self {
@@ -276,6 +300,12 @@ pub struct AccountView {
     pub funding_filings: Vec<FundingFilings>,
     /// The actions that had no effect.
     pub rejections: Vec<Rejection>,
+    /// The highest [`Visit::sequence`] of the account so far.
+    pub sequence: u64,
+    /// The last change that this view includes. Absent if the ledger has no database.
+    pub revision: Option<Signed<Revision>>,
+    /// Whether the operator has accepted an old database, so that channels may be missing.
+    pub has_lost_records: bool,
 }
 
 impl Signable for AccountView {

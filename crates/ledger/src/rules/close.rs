@@ -10,6 +10,7 @@ use meshpay_protocol::{Amount, ChannelId, Condition, Lock, NodeKey, Proof};
 
 use super::dispute::{Dispute, check_evidence, iter_proofs};
 use super::funding::list_claims;
+use super::quotas::FilingSubject;
 use super::records::{Channel, Filing, RecordKey, Stage};
 use super::{Ledger, Timer};
 use crate::error::ActionError;
@@ -77,9 +78,14 @@ impl Ledger {
         for (condition, proof) in iter_proofs(signer, evidence) {
             self.check_proof(condition, proof)?;
         }
-        self.file_claims(&list_claims(signer, evidence))?;
+        let claims = list_claims(signer, evidence);
+        self.check_claims(&claims)?;
+        // The evidence pays its own locks, so it counts even if a quota refuses their filings.
+        for (condition, claim) in claims {
+            self.store_claim(visitor, condition, claim).ok();
+        }
         for (condition, proof) in iter_proofs(signer, evidence) {
-            self.file_proof(*condition, proof);
+            self.file_proof(visitor, *condition, proof).ok();
         }
         Ok(side)
     }
@@ -94,15 +100,22 @@ impl Ledger {
     }
 
     /// Records the first filing of a checked proof, and pays the pending locks that it meets.
-    pub(super) fn file_proof(&mut self, condition: Condition, proof: &Proof) {
+    pub(super) fn file_proof(
+        &mut self,
+        visitor: NodeKey,
+        condition: Condition,
+        proof: &Proof,
+    ) -> Result<(), ActionError> {
         if self.filings.contains_key(&condition) {
-            return;
+            return Ok(());
         }
+        self.charge_filing(visitor, FilingSubject::Lock(&condition))?;
         self.filings.insert(condition, Filing { proof: proof.clone(), time: self.time });
         self.mark_changed(RecordKey::Filing(condition));
         for id in self.claimants.remove(&condition).unwrap_or_default() {
             self.decide_claims(id);
         }
+        Ok(())
     }
 
     /// Replaces the visitor's fence of the closed channel `id`, if it is `previous` (L10). A mismatch is
@@ -160,7 +173,7 @@ impl Ledger {
         let (_, entry) = self.find_received_lock(visitor, id, index)?;
         self.check_proof(&entry.lock.condition, proof)?;
         if entry.claim == Claim::Pending {
-            self.file_proof(entry.lock.condition, proof);
+            self.file_proof(visitor, entry.lock.condition, proof)?;
         }
         Ok(())
     }

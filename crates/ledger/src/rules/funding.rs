@@ -15,6 +15,7 @@ use meshpay_protocol::{Amount, ChannelId, NodeKey};
 use rayon::prelude::*;
 
 use super::close::get_refund_time;
+use super::quotas::FilingSubject;
 use super::records::{RecordKey, Stage};
 use super::{Ledger, Timer};
 use crate::error::ActionError;
@@ -41,23 +42,44 @@ pub(super) fn list_claims(signer: Side, evidence: &SignedState) -> Vec<ClaimFili
 }
 
 impl Ledger {
-    /// Files all of `claims`, or none if one is invalid. A claim after its expiry has no effect.
-    pub(super) fn file_claims(&mut self, claims: &[ClaimFiling<'_>]) -> Result<(), ActionError> {
+    pub(super) fn file_claim(
+        &mut self,
+        visitor: NodeKey,
+        condition: &FundingCondition,
+        claim: &Arc<FundingClaim>,
+    ) -> Result<(), ActionError> {
+        self.check_claims(&[(condition, claim)])?;
+        self.store_claim(visitor, condition, claim)
+    }
+
+    pub(super) fn check_claims(&self, claims: &[ClaimFiling<'_>]) -> Result<(), ActionError> {
         let is_valid = |(condition, claim): &ClaimFiling<'_>| {
             self.claims.get(condition) == Some(claim) || condition.is_met_by(claim)
         };
         if !claims.par_iter().with_min_len(MIN_PARALLEL_CLAIM_COUNT).all(is_valid) {
             return Err(ActionError::InvalidClaim);
         }
-        for &(condition, claim) in claims {
-            if self.time < get_refund_time(condition.get_claim_expiry())
-                && claim.voucher.total > get_claim_total(self.claims.get(condition))
-            {
-                self.claims.insert(*condition, claim.clone());
-                self.mark_changed(RecordKey::Claim(*condition));
-                for location in self.funding_locks.get(condition).cloned().unwrap_or_default() {
-                    self.pay_funding_lock(location, false);
-                }
+        Ok(())
+    }
+
+    /// Files the checked `claim`. After its expiry it has no effect.
+    pub(super) fn store_claim(
+        &mut self,
+        visitor: NodeKey,
+        condition: &FundingCondition,
+        claim: &Arc<FundingClaim>,
+    ) -> Result<(), ActionError> {
+        let filed = self.claims.get(condition);
+        if self.time < get_refund_time(condition.get_claim_expiry())
+            && claim.voucher.total > get_claim_total(filed)
+        {
+            if filed.is_none() {
+                self.charge_filing(visitor, FilingSubject::FundingLock(condition))?;
+            }
+            self.claims.insert(*condition, claim.clone());
+            self.mark_changed(RecordKey::Claim(*condition));
+            for location in self.funding_locks.get(condition).cloned().unwrap_or_default() {
+                self.pay_funding_lock(location, false);
             }
         }
         Ok(())
@@ -66,11 +88,15 @@ impl Ledger {
     /// Keeps `commit` for the beneficiary, unless a commit with as high a total is filed (V14).
     pub(super) fn file_commit(
         &mut self,
+        visitor: NodeKey,
         condition: &OpenedCondition,
         commit: &VoucherCommit,
     ) -> Result<(), ActionError> {
         if !commit.verify(condition) {
             return Err(ActionError::InvalidClaim);
+        }
+        if !self.commits.contains_key(condition) {
+            self.charge_filing(visitor, FilingSubject::FundingLock(condition))?;
         }
         if self.commits.get(condition).is_none_or(|it| it.offer.total < commit.offer.total) {
             self.commits.insert(**condition, commit.clone());
@@ -82,6 +108,7 @@ impl Ledger {
     /// Keeps `close` for the beneficiary, unless a close with as high a total is filed (V14).
     pub(super) fn file_close(
         &mut self,
+        visitor: NodeKey,
         condition: &FundingCondition,
         close: &FundingClose,
     ) -> Result<(), ActionError> {
@@ -90,6 +117,9 @@ impl Ledger {
             return Err(ActionError::InvalidClaim);
         }
         if filed.is_none_or(|it| it.total < close.total) {
+            if filed.is_none() {
+                self.charge_filing(visitor, FilingSubject::FundingLock(condition))?;
+            }
             self.funding_closes.insert(*condition, *close);
             self.mark_changed(RecordKey::FundingClose(*condition));
         }
@@ -123,7 +153,9 @@ impl Ledger {
         };
         let entry = outcome.funding[side.opposite()].get(index);
         let condition = entry.ok_or(ActionError::UnknownLock(index))?.lock.condition;
-        self.file_claims(claim.map(|claim| (&condition, claim)).as_slice())?;
+        if let Some(claim) = claim {
+            self.file_claim(visitor, &condition, claim)?;
+        }
         self.pay_funding_lock((id, side.opposite(), index), true);
         Ok(())
     }

@@ -91,6 +91,7 @@ impl Ledger {
         let mut signatures = [proposal.signature; 2];
         signatures[side] = signature;
         opening.parties.iter().try_for_each(|party| self.check_deposit(party))?;
+        self.charge_opening(opening)?;
         for party in &opening.parties {
             self.debit_account(party.key, party.deposit, Cause::Opening(opening.to_channel_id()));
         }

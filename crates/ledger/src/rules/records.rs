@@ -7,7 +7,7 @@ use meshpay_base::Timestamp;
 use meshpay_protocol::codec::{DecodeError, decode_stored, encode_versioned};
 use meshpay_protocol::funding::{FundingClaim, FundingClose, FundingCondition};
 use meshpay_protocol::ledger::{
-    Certificate, Claim, Fences, LedgerStatus, Outcome, ProposalRefusal, SubmittedRanks,
+    Certificate, Claim, Fences, LedgerStatus, Outcome, ProposalRefusal, Revision, SubmittedRanks,
 };
 use meshpay_protocol::message::VoucherCommit;
 use meshpay_protocol::migration;
@@ -17,7 +17,8 @@ use serde::{Deserialize, Serialize};
 
 use super::Ledger;
 use super::dispute::Dispute;
-use crate::wire::{Adjustment, AdjustmentKind, Cause, Deposit, DepositId, Entry};
+use super::replay::VisitPosition;
+use crate::wire::{Adjustment, AdjustmentKind, Cause, CommandNonce, Deposit, DepositId, Entry};
 
 const RECORD_VERSION: u8 = 3;
 
@@ -114,6 +115,10 @@ pub enum RecordKey {
     FiledState((ChannelId, Side)),
     Fences(ChannelId),
     FundingClose(FundingCondition),
+    LastVisit(NodeKey),
+    RejectedCommand(CommandNonce),
+    Revision(u64),
+    AcceptedLoss,
 }
 
 /// One stored part of a [`Ledger`]. Records are replaced and never deleted.
@@ -133,6 +138,10 @@ pub enum Record {
     FiledState((ChannelId, Side), Box<SignedState>),
     Fences(ChannelId, Fences),
     FundingClose(FundingCondition, FundingClose),
+    LastVisit(NodeKey, VisitPosition),
+    RejectedCommand(CommandNonce),
+    Revision(Revision),
+    AcceptedLoss(Option<Timestamp>),
 }
 
 impl Record {
@@ -176,6 +185,10 @@ impl Ledger {
                 Record::Fences(id, fences) => _ = ledger.fences.insert(id, fences),
                 Record::Filing(condition, filing) => drop(ledger.filings.insert(condition, filing)),
                 Record::FiledState(key, state) => drop(ledger.filed_states.insert(key, state)),
+                Record::LastVisit(key, position) => _ = ledger.last_visits.insert(key, position),
+                Record::RejectedCommand(nonce) => _ = ledger.rejected_commands.insert(nonce),
+                Record::Revision(revision) => ledger.revisions.insert(revision),
+                Record::AcceptedLoss(time) => ledger.revisions.accepted_loss_time = time,
                 Record::Enrollment(key) => drop(ledger.enrolled_keys.insert(key)),
                 Record::Deposit(deposit) => {
                     ledger.enrolled_keys.insert(deposit.account);
@@ -218,6 +231,10 @@ impl Ledger {
             RecordKey::Fences(id) => Record::Fences(id, self.fences[&id]),
             RecordKey::Filing(key) => Record::Filing(key, self.filings[&key].clone()),
             RecordKey::FiledState(key) => Record::FiledState(key, self.filed_states[&key].clone()),
+            RecordKey::LastVisit(key) => Record::LastVisit(key, self.last_visits[&key]),
+            RecordKey::RejectedCommand(nonce) => Record::RejectedCommand(nonce),
+            RecordKey::Revision(run_id) => Record::Revision(self.revisions.by_run[&run_id]),
+            RecordKey::AcceptedLoss => Record::AcceptedLoss(self.revisions.accepted_loss_time),
             RecordKey::Enrollment(key) => Record::Enrollment(key),
             RecordKey::Deposit(id) => Record::Deposit(self.deposits[&id]),
             RecordKey::Claim(key) => Record::Claim(key, self.claims[&key].clone()),
@@ -233,16 +250,21 @@ impl Ledger {
     pub(super) fn mark_changed(&mut self, key: RecordKey) {
         if let Some(changes) = &mut self.changes {
             changes.insert(key);
+            changes.extend(self.revisions.count_change(self.time));
         }
     }
 
     /// The account of `key`, which is created if it does not exist.
     pub(super) fn edit_account(&mut self, key: NodeKey) -> &mut Account {
         self.mark_changed(RecordKey::Account(key));
-        self.accounts.entry(key).or_insert_with(|| {
+        if !self.has_account(&key) {
+            self.accounts.insert(key, Account::default());
             self.addresses.insert(key.to_address());
-            Account::default()
-        })
+            if let Some(position) = self.last_stranger_visits.remove(&key) {
+                self.record_visit(key, position);
+            }
+        }
+        self.accounts.get_mut(&key).expect("the account exists")
     }
 
     pub(super) fn edit_stage(&mut self, id: ChannelId) -> &mut Stage {

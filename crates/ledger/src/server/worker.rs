@@ -12,6 +12,7 @@ use tokio::sync::oneshot;
 
 use super::clock::{Clock, read_system_time};
 use super::database::Database;
+use super::revision_file::RevisionFile;
 use super::{ServerConfig, ServerError};
 use crate::limits::MAX_CONNECTION_COUNT;
 use crate::wire::{Command, Reply, Request, Response, WIRE_VERSION};
@@ -37,6 +38,7 @@ pub(super) fn encode_response(response: &Response) -> Vec<u8> {
 pub(super) struct Worker {
     ledger: Ledger,
     database: Database,
+    revision_file: RevisionFile,
     clock: Clock,
     /// The time in the last commit. Absent before the first commit of this process.
     committed_time: Option<Timestamp>,
@@ -59,15 +61,27 @@ impl Worker {
             }
         }
         let is_new = records.is_empty();
-        let ledger = Ledger::restore(identity, records);
+        let mut ledger = Ledger::restore(identity, records);
         let audit = ledger.audit();
         if !audit.is_balanced() {
             return Err(ServerError::Unbalanced(audit));
         }
-        let clock = Clock::start(ledger.get_time(), is_new || config.accepts_clock_jump)?;
+        let mut clock = Clock::start(ledger.get_time(), is_new || config.accepts_clock_jump)?;
+        ledger.start_run(rand::random());
+        let revision_file = RevisionFile::open(&config.data_directory)?;
+        if let Some(revision) = revision_file.get_revision().filter(|it| ledger.lacks_revision(it))
+        {
+            if config.accepted_lost_revision != Some(revision.number) {
+                return Err(ServerError::OldDatabase(revision));
+            }
+            ledger.advance_time(clock.read_time());
+            ledger.accept_loss(&revision);
+            database.commit(&ledger.take_changes())?;
+        }
         Ok(Self {
             ledger,
             database,
+            revision_file,
             clock,
             committed_time: None,
             has_test_controls: config.has_test_controls,
@@ -85,7 +99,7 @@ impl Worker {
         self.ledger.get_time() - read_system_time()
     }
 
-    /// Returns when every sender of `queue` is dropped, or a commit fails.
+    /// Returns when every sender of `queue` is dropped, a commit fails, or the database proves to be old.
     pub fn run(mut self, queue: &Receiver<Job>) -> Result<(), ServerError> {
         loop {
             let first = match queue.recv_timeout(IDLE_COMMIT_INTERVAL) {
@@ -98,7 +112,12 @@ impl Worker {
             let jobs = first.into_iter().chain(queue.try_iter()).take(MAX_CONNECTION_COUNT);
             let (mut responses, mut byte_count) = (Vec::new(), 0);
             for Job { request, responder } in jobs {
-                let response = encode_response(&self.handle_request(&request));
+                let response = encode_response(&match decode_versioned(WIRE_VERSION, &request) {
+                    Ok(request) => {
+                        self.check_revision(&request).map(|()| self.handle_request(&request))?
+                    }
+                    Err(error) => Err(RequestError::Malformed(error.to_string())),
+                });
                 byte_count += response.len();
                 responses.push((responder, response));
                 if byte_count > MAX_BATCH_BYTES {
@@ -122,12 +141,25 @@ impl Worker {
             self.database.commit(&changes)?;
             self.committed_time = time;
         }
+        self.ledger.get_revision().map_or(Ok(()), |it| self.revision_file.write_revision(it))
+    }
+
+    /// Fails, now and at every later start, if `request` proves that the database is old.
+    fn check_revision(&mut self, request: &Request) -> Result<(), ServerError> {
+        if let Request::Visit(visit) = request
+            && let Some(signed) = &visit.body.revision
+            && self.ledger.lacks_revision(&signed.body)
+            && signed.signer == self.ledger.key()
+            && signed.verify()
+        {
+            self.revision_file.write_revision(signed.body)?;
+            return Err(ServerError::OldDatabase(signed.body));
+        }
         Ok(())
     }
 
-    fn handle_request(&mut self, bytes: &[u8]) -> Response {
-        let request = decode_versioned(WIRE_VERSION, bytes);
-        match &request.map_err(|error| RequestError::Malformed(error.to_string()))? {
+    fn handle_request(&mut self, request: &Request) -> Response {
+        match request {
             Request::Visit(_) if !self.is_reachable => Err(RequestError::Unreachable),
             Request::Visit(visit) => {
                 let view = self.ledger.handle_visit(self.clock.read_time(), visit)?;
@@ -158,7 +190,9 @@ impl Worker {
             Command::CheckKey(key) => {
                 Ok(Reply::IsKnown(self.ledger.has_account(key) || self.visitors.contains(key)))
             }
-            Command::Adjust(adjustment) => self.ledger.adjust(adjustment).map(Reply::Balance),
+            Command::Adjust(adjustment, nonce) => {
+                self.ledger.apply_adjustment_command(adjustment, *nonce).map(Reply::Balance)
+            }
             Command::ListAccounts(after) => Ok(Reply::Accounts(self.ledger.list_accounts(*after))),
             Command::GetStatement(account, start_index) => {
                 self.ledger.get_statement(*account, *start_index).map(Reply::Statement)

@@ -18,7 +18,7 @@ use meshpay_protocol::{Amount, PaymentId, Proof, Receipt, ReservationId, Secret,
 use crate::fixture::*;
 
 /// A last hop's lock that expires at [`START`].
-fn build_funding_lock(id: u64, capacity: u64) -> Arc<FundingLock> {
+pub fn build_funding_lock(id: u64, capacity: u64) -> Arc<FundingLock> {
     let [funder, beneficiary] = [200, 201].map(|seed| create_identity(seed).key());
     let (id, amount) = (FundingId::new(ReservationId(id.to_be_bytes()), [0; 4]), Amount(capacity));
     let condition = FundingCondition { id, funder, beneficiary, capacity: amount, expiry: START };
@@ -49,11 +49,11 @@ fn build_claim(lock: &FundingLock, total: u64) -> Arc<FundingClaim> {
     Arc::new(FundingClaim { voucher, proof })
 }
 
-fn build_filing(lock: &FundingLock, total: u64) -> Action {
+pub fn build_filing(lock: &FundingLock, total: u64) -> Action {
     Action::FileClaim { condition: lock.condition, claim: build_claim(lock, total) }
 }
 
-fn close_by_consent(fixture: &mut Fixture, state: &ChannelState) {
+pub fn close_by_consent(fixture: &mut Fixture, state: &ChannelState) {
     for side in Side::BOTH {
         fixture.apply(
             side,

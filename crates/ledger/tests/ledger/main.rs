@@ -7,4 +7,5 @@ mod forward;
 mod funding;
 mod open;
 mod properties;
+mod quotas;
 mod server;

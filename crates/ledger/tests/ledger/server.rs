@@ -28,6 +28,7 @@ fn build_config(data_directory: &Path) -> ServerConfig {
         listen_address: ([127, 0, 0, 1], 0).into(),
         has_test_controls: true,
         accepts_clock_jump: false,
+        accepted_lost_revision: None,
     }
 }
 

@@ -12,7 +12,7 @@ use crate::amount::Amount;
 use crate::channel::{Channel, Resolution};
 use crate::codec::{Digest, encode};
 use crate::funding::{FundingClaim, FundingLock};
-use crate::ledger::{AccountView, Action, Signed, Visit, VisitNonce};
+use crate::ledger::{AccountView, Action, Visit, VisitNonce};
 use crate::limits::{MAX_VISIT_BYTES, OFF_LEDGER_MARGIN};
 use crate::lock::Lock;
 use crate::route::RoutedLock;
@@ -59,7 +59,7 @@ impl VisitProgress {
         services: &mut Services,
         channels: &ChannelSet,
         mut actions: Vec<Action>,
-    ) -> Signed<Visit> {
+    ) -> Visit {
         let mut groups = self.remove_filed(list_groups(services, channels));
         groups.sort_by_key(|group| Reverse(group.stake));
         let mut byte_count = 0;
@@ -76,7 +76,7 @@ impl VisitProgress {
         let sets = closed.flat_map(|channel| Side::BOTH.map(|side| channel.get_funding_set(side)));
         let known_funding = sets.filter_map(|set| set.get_digest()).collect();
         let nonce = VisitNonce(services.draw_random());
-        Signed::sign(&services.identity, Visit { nonce, actions, known_funding })
+        Visit { known_funding, ..Visit::new(nonce, actions) }
     }
 
     /// Notes what the visit that `view` answers has filed, and asks for another if work is left.

@@ -1,5 +1,6 @@
 //! Takes over what the ledger says, and keeps the channel list complete (L3 to L8, S9).
 
+mod order;
 mod proposals;
 mod proxy;
 
@@ -33,6 +34,9 @@ pub enum ViewError {
     /// The signature is invalid, or the answer is for another account or visit.
     #[error("the answer has an invalid signature or belongs to another request")]
     Invalid,
+    /// The answer lacks a channel or a close that the same ledger has confirmed.
+    #[error("the ledger has forgotten what it confirmed of channel {0}, so its database is old")]
+    OldDatabase(ChannelId),
     /// The engine must be dropped.
     #[error(transparent)]
     Store(#[from] StoreError),
@@ -50,6 +54,7 @@ pub(super) struct LedgerClient {
     copy_nonce: u64,
     has_store: bool,
     visits: VisitProgress,
+    order: order::VisitOrder,
     pub proxy: proxy::CloseProxy,
 }
 
@@ -89,6 +94,7 @@ impl LedgerClient {
                 copy_nonce,
                 has_store,
                 visits,
+                order: order::VisitOrder::load(scope)?,
                 proxy,
             },
             ids,
@@ -114,7 +120,8 @@ impl LedgerClient {
         mut actions: Vec<Action>,
     ) -> Signed<Visit> {
         actions.extend(self.proxy.iter_forwards());
-        self.visits.prepare_visit(services, channels, actions)
+        let visit = self.visits.prepare_visit(services, channels, actions);
+        self.order.sign_visit(services, channels, visit)
     }
 
     /// Applies the ledger's answer to the visit with `nonce`.
@@ -138,7 +145,8 @@ impl LedgerClient {
             // Any ledger gives this answer, so it does not show which one is the node's.
             return Ok(());
         }
-        let listings = list_current_channels(scope.channels, signed)?;
+        let forgotten = self.order.accept_view(scope, signed)?;
+        let listings = list_current_channels(scope.channels, signed, &forgotten)?;
         let is_first_view = scope.channels.mark_complete();
         (self.key, self.is_restored) = (Some(signed.signer), false);
         scope.services.clock.set_signed_time(scope.now.monotonic, view.time);
@@ -240,10 +248,11 @@ impl LedgerClient {
 }
 
 /// The channels in `signed` with their pruned funding sets filled in, and as closed without a payout
-/// each channel whose certificate turns out not to be the ledger's.
+/// each channel whose certificate turns out not to be the ledger's, or that the ledger has `forgotten`.
 fn list_current_channels(
     channels: &ChannelSet,
     signed: &Signed<AccountView>,
+    forgotten: &[ChannelId],
 ) -> Result<Vec<ListedChannel>, ViewError> {
     let mut listings = signed.body.channels.clone();
     let get_id = |listing: &ListedChannel| listing.certificate.body.opening.to_channel_id();
@@ -257,7 +266,10 @@ fn list_current_channels(
             }
         }
     }
-    for channel in channels.iter().filter(|it| it.listing.certificate.signer != signed.signer) {
+    for channel in channels
+        .iter()
+        .filter(|it| it.listing.certificate.signer != signed.signer || forgotten.contains(&it.id))
+    {
         if !listings.iter().any(|listing| get_id(listing) == channel.id) {
             let certificate = channel.listing.certificate.clone();
             listings.push(ListedChannel {

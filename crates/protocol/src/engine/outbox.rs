@@ -88,6 +88,8 @@ pub(crate) enum Key {
     SettledSecret(SecretHash),
     /// Present if the first hop of this node's reservation ended without paying its highest claim (V15).
     UnpaidReservation(ReservationId),
+    /// The last sequence of this node's visits, and the last revision that the ledger has shown.
+    VisitOrder,
 }
 
 impl Key {

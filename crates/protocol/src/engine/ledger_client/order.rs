@@ -1,0 +1,97 @@
+//! Orders a node's visits and the ledger's answers, so that neither an old visit nor an old database
+//! passes for a new one.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::ViewError;
+use crate::engine::channel_set::ChannelSet;
+use crate::engine::outbox::Key;
+use crate::engine::{Scope, Services};
+use crate::ledger::{AccountView, Action, LedgerStatus, Revision, Signed, Visit};
+use crate::lock::ChannelId;
+use crate::store::StoreError;
+
+/// The sequences per second of the ledger's time.
+const SEQUENCE_RATE: u64 = 1 << 16;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct OrderRecord {
+    sequence: u64,
+    revision: Option<Signed<Revision>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct VisitOrder {
+    record: OrderRecord,
+    /// The stage of each channel when the running visit was signed. A peer can show a later one before the answer arrives.
+    stages: BTreeMap<ChannelId, u8>,
+}
+
+fn get_stage(status: &LedgerStatus) -> u8 {
+    match status {
+        LedgerStatus::Open => 0,
+        LedgerStatus::Disputed(_) => 1,
+        LedgerStatus::Closed(_) => 2,
+    }
+}
+
+impl VisitOrder {
+    pub fn load(scope: &Scope<'_>) -> Result<Self, StoreError> {
+        Ok(Self {
+            record: scope.load(Key::VisitOrder)?.unwrap_or_default(),
+            stages: BTreeMap::new(),
+        })
+    }
+
+    /// Gives `visit` its sequence and the last revision, and signs it.
+    pub fn sign_visit(
+        &mut self,
+        services: &mut Services,
+        channels: &ChannelSet,
+        visit: Visit,
+    ) -> Signed<Visit> {
+        if visit.actions.iter().any(Action::changes_proposal) {
+            // The time puts it after the visits of a lost store that are still under way.
+            let floor = services.clock.get_signed_time().0.saturating_mul(SEQUENCE_RATE);
+            self.record.sequence = self.record.sequence.max(floor).saturating_add(1);
+            services.outbox.put(Key::VisitOrder, &self.record);
+        }
+        self.stages = channels.iter().map(|it| (it.id, get_stage(&it.listing.status))).collect();
+        let OrderRecord { sequence, revision } = self.record.clone();
+        Signed::sign(&services.identity, Visit { sequence: Some(sequence), revision, ..visit })
+    }
+
+    /// Fails if `signed` contradicts what its signer had confirmed before the visit, unless it admits a
+    /// loss of records. Returns the channels that it has forgotten.
+    pub fn accept_view(
+        &mut self,
+        scope: &mut Scope<'_>,
+        signed: &Signed<AccountView>,
+    ) -> Result<Vec<ChannelId>, ViewError> {
+        let view = &signed.body;
+        let listed = view
+            .channels
+            .iter()
+            .map(|it| (it.certificate.body.opening.to_channel_id(), get_stage(&it.status)));
+        let listed = BTreeMap::from_iter(listed);
+        let mut reverted = std::mem::take(&mut self.stages);
+        reverted.retain(|id, stage| {
+            scope.channels[*id].listing.certificate.signer == signed.signer
+                && listed.get(id) < Some(stage)
+        });
+        if let Some(id) = reverted.keys().next().filter(|_| !view.has_lost_records) {
+            return Err(ViewError::OldDatabase(*id));
+        }
+        let record = OrderRecord {
+            sequence: self.record.sequence.max(view.sequence),
+            revision: view.revision.clone(),
+        };
+        if record != self.record {
+            scope.services.outbox.put(Key::VisitOrder, &record);
+            self.record = record;
+        }
+        Ok(reverted.into_keys().filter(|id| !listed.contains_key(id)).collect())
+    }
+}

@@ -1,0 +1,135 @@
+//! A ledger whose database lacks a confirmed change stops, until its operator accepts the loss.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use crate::network::Network;
+use crate::process::{Process, assert_contains, wait_until};
+
+const DATABASE: &str = "ledger.redb";
+const REVISION_FILE: &str = "ledger.revision";
+
+fn get_path(network: &Network, name: &str) -> PathBuf {
+    network.directory.path().join("ledger").join(name)
+}
+
+fn copy_ledger_files(source: &Path, target: &Path) {
+    fs::create_dir_all(target).unwrap();
+    for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
+        fs::copy(entry.path(), target.join(entry.file_name())).unwrap();
+    }
+}
+
+/// Stops the ledger, and returns a copy of its directory.
+fn back_up_ledger(network: &mut Network, name: &str) -> PathBuf {
+    network.kill_ledger();
+    let backup = network.directory.path().join(name);
+    copy_ledger_files(&get_path(network, ""), &backup);
+    backup
+}
+
+pub fn restore_ledger(network: &mut Network, backup: &Path) {
+    network.kill_ledger();
+    copy_ledger_files(backup, &get_path(network, ""));
+}
+
+/// Node 0 has withdrawn 30.00 of its 100.00 since the backup, which is returned too.
+pub fn withdraw_after_backup() -> (Network, PathBuf) {
+    let mut network = Network::start(2, &[]);
+    let address = network.nodes[0].get_address();
+    network.start_ledger();
+    network.nodes[0].run_json(&["channel", "sync"]);
+    network.run_ledger_command(&["fund", &address, "100.00"]);
+    let backup = back_up_ledger(&mut network, "old");
+    network.start_ledger();
+    network.run_ledger_command(&["withdraw", &address, "30.00"]);
+    (network, backup)
+}
+
+/// Expects the ledger to refuse its database, and returns the revision that it names.
+#[track_caller]
+fn read_lost_revision(network: &Network, arguments: &[&str]) -> String {
+    let arguments = [&["serve", "--listen=127.0.0.1:0"], arguments].concat();
+    let mut process = Process::spawn(network.create_ledger_command(&arguments));
+    process.wait_for_log("\n");
+    let log = process.get_log();
+    assert_contains(&log, "ledger.redb is an old copy, or is damaged");
+    assert_eq!(process.wait_for_exit(), Some(1));
+    let (_, rest) = log.split_once("--accept-lost-revision ").unwrap();
+    rest.chars().take_while(char::is_ascii_digit).collect()
+}
+
+#[test]
+fn old_database_file_is_refused_and_the_newest_one_starts() {
+    let (mut network, old) = withdraw_after_backup();
+    let newest = back_up_ledger(&mut network, "newest");
+    fs::copy(old.join(DATABASE), get_path(&network, DATABASE)).unwrap();
+    read_lost_revision(&network, &[]);
+    fs::copy(newest.join(DATABASE), get_path(&network, DATABASE)).unwrap();
+    network.start_ledger();
+    network.kill_ledger();
+    fs::write(get_path(&network, REVISION_FILE), [7; 64]).unwrap();
+    network.start_ledger();
+    assert_eq!(network.run_ledger_command(&["audit"]).parse_json()["in_accounts"], 7000);
+}
+
+#[test]
+fn header_that_selects_the_previous_commit_is_refused() {
+    const PRIMARY_SLOT_OFFSET: usize = 9;
+    let (mut network, _) = withdraw_after_backup();
+    let address = network.nodes[0].get_address();
+    // Without a visit after it, this withdrawal is the last commit.
+    network.nodes.iter_mut().for_each(|node| node.kill());
+    network.run_ledger_command(&["withdraw", &address, "1.00"]);
+    network.kill_ledger();
+    let mut bytes = fs::read(get_path(&network, DATABASE)).unwrap();
+    bytes[PRIMARY_SLOT_OFFSET] ^= 1;
+    fs::write(get_path(&network, DATABASE), bytes).unwrap();
+    read_lost_revision(&network, &[]);
+}
+
+#[test]
+fn visit_exposes_an_old_directory_and_the_operator_can_accept_the_loss() {
+    let (mut network, old) = withdraw_after_backup();
+    network.nodes[1].run_json(&["channel", "sync"]);
+    network.open_channel([0, 1]);
+    let addresses = [0, 1].map(|index| network.nodes[index].get_address());
+    network.nodes.iter_mut().for_each(|node| node.kill());
+    restore_ledger(&mut network, &old);
+    network.start_ledger();
+    // The copy makes more changes than it has lost.
+    for cents in 1..=20 {
+        network.run_ledger_command(&["fund", &addresses[0], &format!("{cents}c")]);
+    }
+    network.nodes[0].start();
+    network.nodes[0].run(&["channel", "sync"]).expect_code(5);
+    network.kill_ledger();
+    let revision = read_lost_revision(&network, &[]);
+    assert_eq!(read_lost_revision(&network, &["--accept-lost-revision=0"]), revision);
+
+    network.start_ledger_with(|command| _ = command.args(["--accept-lost-revision", &revision]));
+    network.start_ledger();
+    network.nodes[1].start();
+    for node in &network.nodes {
+        wait_until("the forgotten channel is void", || {
+            node.run(&["channel", "sync", "--json"]).parse_json()[0]["phase"] == "closed"
+        });
+    }
+    assert_eq!(network.nodes[0].run_json(&["balance"])["owned_cents"], 10_210);
+    assert_ne!(network.nodes[0].run(&["pay", &addresses[1], "1.00", "--timeout=2"]).code, Some(0));
+}
+
+#[test]
+fn node_without_a_revision_rejects_a_view_that_lacks_its_channel() {
+    let (mut network, old) = withdraw_after_backup();
+    network.nodes[1].run_json(&["channel", "sync"]);
+    network.open_channel([0, 1]);
+    network.nodes.iter_mut().for_each(|node| node.kill());
+    fs::remove_dir_all(network.nodes[0].home.get_data_directory()).unwrap();
+    restore_ledger(&mut network, &old);
+    network.start_ledger();
+    network.nodes[0].start();
+    network.nodes[0].run(&["channel", "sync"]).expect_error(1, "its database is old");
+    let warnings = network.nodes[0].run_json(&["status"])["node"]["warnings"].to_string();
+    assert_contains(&warnings, "its database is old");
+}
