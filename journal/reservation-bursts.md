@@ -30,7 +30,7 @@ A wallet whose probe was lost waits almost 4 s.
 | every timeout but the first is 400 ms where it is below 1 ms | 1.4, 1.3, 1.3 |
 
 The last variant is linear, but is not adopted: it makes `forced_close_of_a_middle_channel_settles_a_payment_on_every_hop` fail in every run. There a link's delay jumps to 700 ms
-just after a restart, and the payment times out. That test passed with 100 ms, but not with 200, and exempting new links did not help. The cause was not traced.
+just after a restart, and the payment times out. That test passed with 100 ms, but not with 200, and exempting new links did not help. The cause of that test's failures was [traced later](longer-link-latency.md), and the variant was not tried again.
 
 ## A close that takes 140 s
 

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use meshpay_base::{Instant, LinkId, Rate};
+use meshpay_base::{Instant, LinkId, Rate, TokenBucket};
 
 use crate::handshake::Authentication;
 use crate::id::{KioskId, ShortId};
@@ -23,6 +23,9 @@ const DEFAULT_HOLD_DOWN: Duration = Duration::from_millis(250);
 /// A phone meets new kiosks at walking speed. An offer of one that it hears itself takes 8 tokens, and
 /// each further link halves that.
 const NEW_OFFER_RATE: Rate = Rate::per_second(1, 64);
+/// The most tokens that a neighbor can owe, so that its offers count again soon after they have become
+/// stable. It is the cost of one advertisement, so a neighbor gains nothing by exceeding it.
+const MAX_OFFER_DEBT: u32 = 8 * MAX_OFFER_COUNT as u32;
 
 /// Why a route is taken only if no other exists. A later variant is worse.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -157,6 +160,11 @@ pub(crate) fn replace_advertisement(now: Instant, neighbor: &mut Neighbor, new: 
         if neighbor.kiosk.is_none() && !old.iter_offers().any(is_same) {
             neighbor.offer_bucket.consume(now, NEW_OFFER_RATE, 16 >> offer.hop_count.min(5));
         }
+    }
+    if get_damping_end(neighbor) > now + NEW_OFFER_RATE.token_interval * MAX_OFFER_DEBT {
+        let token_count = NEW_OFFER_RATE.burst_token_count + MAX_OFFER_DEBT;
+        neighbor.offer_bucket = TokenBucket::default();
+        neighbor.offer_bucket.consume(now, NEW_OFFER_RATE, token_count as usize);
     }
 }
 

@@ -7,6 +7,7 @@ use meshpay_base::{Instant, LinkId, TokenBucket};
 
 use super::map::MIN_BRIDGE_COST;
 use crate::gradient::{Distrust, iter_candidates};
+use crate::hold::MAX_HOLD_TIME;
 use crate::id::{KioskId, ShortId};
 use crate::link::LinkTable;
 use crate::wire::control::MAX_EDGE_COUNT;
@@ -110,12 +111,14 @@ impl Adjacencies {
 
     /// Derives the adjacencies from the neighbors and their offers. A bridge counts only if
     /// `is_bridge_useful`. Returns whether an adjacency came, went or changed its link or cost.
+    /// `was_reachable` tells whether any path led to a kiosk before this change.
     pub fn update(
         &mut self,
         now: Instant,
         links: &LinkTable,
         is_bridge_useful: impl Fn(KioskId) -> bool,
         is_avoided: impl Fn(KioskId) -> bool,
+        was_reachable: impl Fn(KioskId) -> bool,
     ) -> bool {
         let direct = links
             .iter_radio_neighbors()
@@ -148,6 +151,14 @@ impl Adjacencies {
                 cost
             };
             if let Some(adjacency) = self.get_or_insert(now, kiosk) {
+                // Records that were sent into the failing link wait only briefly for a route, and
+                // across a cut no other adjacency has flooded them.
+                if adjacency.link.is_none()
+                    && now - adjacency.down_since >= MAX_HOLD_TIME / 2
+                    && !was_reachable(kiosk)
+                {
+                    adjacency.summary_at = now;
+                }
                 has_changed |= adjacency.link.replace(link) != Some(link) || adjacency.cost != cost;
                 adjacency.cost = cost;
             }

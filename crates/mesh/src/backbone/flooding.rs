@@ -186,6 +186,16 @@ impl Backbone {
         schedule_earliest(&mut self.flush_at, at);
     }
 
+    /// Schedules the flush of the pending records or of the next summary, not before `earliest`.
+    pub(super) fn schedule_next_flush(&mut self, earliest: Instant) {
+        let get_due_time = |adjacency: &Adjacency| {
+            if adjacency.pending_records.is_empty() { adjacency.summary_at } else { earliest }
+        };
+        if let Some(due_at) = self.adjacencies.iter_live().map(get_due_time).min() {
+            self.schedule_flush(due_at.max(earliest));
+        }
+    }
+
     /// Appends the summaries that are due and the pending records to `output`.
     pub(super) fn flush(&mut self, now: Instant, output: &mut Vec<Outgoing>) {
         self.flush_at = None;
@@ -210,15 +220,12 @@ impl Backbone {
                 });
                 output.push((receiver, Priority::Discovery, Control::MapUpdate(records.collect())));
             }
-            let has_backlog = !adjacency.pending_records.is_empty();
             if adjacency.summary_at <= now {
                 adjacency.summary_at = now + summary_interval;
                 output.push(self.build_summary(receiver, false));
             }
-            if has_backlog {
-                self.schedule_flush(now + BACKLOG_FLUSH_DELAY);
-            }
         }
+        self.schedule_next_flush(now + BACKLOG_FLUSH_DELAY);
     }
 
     fn get_record_interval(&self) -> Duration {

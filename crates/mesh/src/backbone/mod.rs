@@ -151,7 +151,8 @@ impl Backbone {
         links.remove_offers(self.component);
         let is_settled = self.is_settled(now);
         let is_useful = |kiosk| is_settled && self.component_members.binary_search(&kiosk).is_err();
-        if !self.adjacencies.update(now, links, is_useful, is_avoided) {
+        let was_reachable = |kiosk| self.map.get_distance(&self.tree, kiosk).is_some();
+        if !self.adjacencies.update(now, links, is_useful, is_avoided, was_reachable) {
             return false;
         }
         for adjacency in self.adjacencies.iter_live() {
@@ -160,13 +161,7 @@ impl Backbone {
         self.tree_stale_since = Some(now);
         self.update_tree(now, Duration::ZERO);
         self.schedule_recomputation(now + ADJACENCY_RECOMPUTATION_DELAY);
-        if self
-            .adjacencies
-            .iter_live()
-            .any(|entry| entry.summary_at <= now || !entry.pending_records.is_empty())
-        {
-            self.schedule_flush(now + ADJACENCY_RECOMPUTATION_DELAY);
-        }
+        self.schedule_next_flush(now + ADJACENCY_RECOMPUTATION_DELAY);
         true
     }
 

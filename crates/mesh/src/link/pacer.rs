@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use meshpay_base::{Instant, LINK_QUEUE_FRAME_COUNT};
+use meshpay_base::{Instant, LINK_QUEUE_FRAME_COUNT, Rate, TokenBucket};
 
 use super::estimator::RadioEstimator;
 use crate::Priority;
@@ -22,6 +22,9 @@ const BULK_TARGET_DELAY: Duration = Duration::from_millis(25);
 /// The pause between two frames, as a multiple of the delay beyond the target.
 const PAUSE_FACTOR: u32 = 8;
 const MAX_PAUSE: Duration = Duration::from_secs(2);
+/// The bytes that a link sends whatever its `path_delay`. Round trips do not tell a queue from a longer
+/// latency, which no pause reduces. The rate is below one UDP frame per [`MAX_PAUSE`].
+const MIN_PATH_RATE: Rate = Rate::per_second(512, 8 * 1024);
 /// Optional traffic fills a link up to this utilization. Its frames cannot be preempted, so on a full
 /// link they would double the latency of urgent ones.
 const SPARE_UTILIZATION_PERCENT: u32 = 75;
@@ -62,6 +65,8 @@ pub(super) struct Pacer {
     driver_delay: Duration,
     /// The queueing delay beyond the driver, which is all that a UDP socket shows.
     pub path_delay: Duration,
+    /// Counts the bytes of data frames at [`MIN_PATH_RATE`].
+    path_bucket: TokenBucket,
     data_queued_at: Option<Instant>,
     /// When a link of [`SPARE_UTILIZATION_PERCENT`] of this one's rate would have carried the same bytes.
     virtual_idle_at: Instant,
@@ -72,6 +77,9 @@ impl Pacer {
     pub fn push(&mut self, now: Instant, byte_count: usize, sequence: Option<u8>, is_bulk: bool) {
         let follows_idle = sequence.is_some()
             && self.data_queued_at.replace(now).is_none_or(|at| now - at > DRAIN_TIMEOUT);
+        if sequence.is_some() {
+            self.path_bucket.try_consume(now, MIN_PATH_RATE, byte_count);
+        }
         self.frames.push_back(QueuedFrame {
             sequence,
             is_bulk,
@@ -165,13 +173,16 @@ impl Pacer {
 
     /// The end of the pause before the next frame of `tier`, if that is after `now`.
     pub fn find_pause_end(&self, now: Instant, tier: Tier) -> Option<Instant> {
-        let delay = self.driver_delay.max(self.path_delay);
-        let excess = delay.checked_sub(match tier {
+        let target_delay = match tier {
             Tier::Direct => return None,
             Tier::Urgent => URGENT_TARGET_DELAY,
             Tier::Bulk => BULK_TARGET_DELAY,
-        })?;
-        let end = self.data_queued_at? + (PAUSE_FACTOR * excess).min(MAX_PAUSE);
+        };
+        let queued_at = self.data_queued_at?;
+        let [driver_end, path_end] = [self.driver_delay, self.path_delay].map(|delay| {
+            queued_at + (PAUSE_FACTOR * delay.saturating_sub(target_delay)).min(MAX_PAUSE)
+        });
+        let end = driver_end.max(path_end.min(self.path_bucket.get_ready_time(MIN_PATH_RATE)));
         (end > now).then_some(end)
     }
 }

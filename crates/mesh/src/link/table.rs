@@ -182,7 +182,14 @@ impl LinkTable {
                 self.restart_session(index, session);
                 self.handle_frame(now, id, bytes, output);
             }
-            Err(SessionError::Diverged) => self.restart_session(index, session.wrapping_add(1)),
+            Err(SessionError::Diverged) => self.start_new_session(id),
+        }
+    }
+
+    /// Starts link `id` again under a new session number, which makes the neighbor restart too.
+    pub fn start_new_session(&mut self, id: LinkId) {
+        if let Some(index) = self.find_index(id) {
+            self.restart_session(index, self.slots[index].link.session.wrapping_add(1));
         }
     }
 
@@ -447,9 +454,13 @@ impl LinkTable {
 
     /// The time that `size_bytes` and their acknowledgement take on a link of the slowest radio.
     pub fn estimate_round_trip(&self, size_bytes: usize) -> Duration {
+        self.compute_airtime(size_bytes) + self.get_radio_rtt().unwrap_or_default()
+    }
+
+    /// The time that `size_bytes` occupy a link of the slowest radio.
+    pub fn compute_airtime(&self, size_bytes: usize) -> Duration {
         let radios = self.radios.iter().filter(|radio| radio.0.0 == LinkKind::Radio);
-        let airtime = radios.map(|radio| radio.1.compute_airtime(size_bytes)).max();
-        airtime.unwrap_or_default() + self.get_radio_rtt().unwrap_or_default()
+        radios.map(|radio| radio.1.compute_airtime(size_bytes)).max().unwrap_or_default()
     }
 
     /// Whether packets are probably late for an honest reason. Any neighbor can make this true.

@@ -3,6 +3,9 @@
 //! Most contacts carry nothing but their hellos, so a neighbor is challenged only once a route or a
 //! delivery depends on its address. While the proof is under way the claim is believed. After a
 //! claim has turned out false, no claim is believed for a while, and every neighbor is challenged.
+//!
+//! Frames have no tag before the proof, so a corrupted one, or one of an earlier session, can fail an
+//! honest handshake. A link whose neighbor stays distrusted therefore starts a new session.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,6 +19,7 @@ use crate::Frame;
 use crate::handshake::{Authentication, FRAME_TAG_BYTES, LinkKeys, Nonce};
 use crate::link::{LinkTable, Received};
 use crate::signature::PublicIdentity;
+use crate::timer::find_earliest;
 use crate::wire::WireError;
 use crate::wire::control::LinkMessage;
 use crate::wire::frame::{FrameHeader, clear_acknowledgement};
@@ -27,6 +31,10 @@ const MIN_PROOF_TIMEOUT: Duration = Duration::from_millis(450);
 const ROUND_TRIPS_PER_PROOF_TIMEOUT: u32 = 32;
 /// How long no claim is believed after a false one.
 const STRICT_TIME: Duration = Duration::from_secs(60);
+/// How long beyond the proof timeout a neighbor stays distrusted before its link's session restarts.
+const MIN_RESTART_DELAY: Duration = Duration::from_secs(4);
+/// How often consecutive restarts of one link double that delay.
+const MAX_RESTART_BACKOFF_COUNT: u32 = 4;
 
 #[derive(Debug)]
 struct Handshake {
@@ -44,6 +52,10 @@ pub(super) struct Authenticator {
     handshakes: BTreeMap<LinkId, Handshake>,
     /// When each requested proof is overdue.
     deadlines: Deadlines<LinkId>,
+    /// When each link's session restarts, if its neighbor is distrusted then.
+    restart_deadlines: Deadlines<LinkId>,
+    /// The consecutive restarts of each link that has had one, up to [`MAX_RESTART_BACKOFF_COUNT`].
+    restart_counts: BTreeMap<LinkId, u32>,
     strict_until: Instant,
     nonce_seed: [u8; 32],
     nonce_count: u64,
@@ -52,11 +64,20 @@ pub(super) struct Authenticator {
 impl Authenticator {
     pub fn new(nonce_seed: [u8; 32]) -> Self {
         let (handshakes, deadlines, strict_until) = Default::default();
-        Self { handshakes, deadlines, strict_until, nonce_seed, nonce_count: 0 }
+        let (restart_deadlines, restart_counts) = Default::default();
+        Self {
+            handshakes,
+            deadlines,
+            restart_deadlines,
+            restart_counts,
+            strict_until,
+            nonce_seed,
+            nonce_count: 0,
+        }
     }
 
     pub fn get_next_deadline(&self) -> Option<Instant> {
-        self.deadlines.get_next()
+        find_earliest([self.deadlines.get_next(), self.restart_deadlines.get_next()])
     }
 
     pub fn has_handshake(&self, link: LinkId) -> bool {
@@ -64,8 +85,14 @@ impl Authenticator {
     }
 
     pub fn remove_link(&mut self, link: LinkId) {
+        self.remove_session(link);
+        self.restart_counts.remove(&link);
+    }
+
+    fn remove_session(&mut self, link: LinkId) {
         self.handshakes.remove(&link);
         self.deadlines.set(link, None);
+        self.restart_deadlines.set(link, None);
     }
 
     fn get_proven_keys(&self, link: LinkId) -> Option<&LinkKeys> {
@@ -89,12 +116,15 @@ impl Authenticator {
     /// Challenges the new neighbor on `link` at once if it is certain to matter.
     pub fn handle_new_neighbor(&mut self, context: &mut Context, link: LinkId) {
         let Some(neighbor) = context.links.get_neighbor_mut(link) else { return };
-        let is_strict = context.now < self.strict_until;
+        let is_strict = context.now < self.strict_until || self.restart_counts.contains_key(&link);
         if is_strict {
             neighbor.authentication = Authentication::Distrusted;
         }
         if is_strict || !neighbor.is_radio || context.peers.get_key(neighbor.address).is_some() {
             self.challenge_neighbor(context, link);
+        }
+        if is_strict {
+            self.schedule_restart(context, link);
         }
     }
 
@@ -201,6 +231,26 @@ impl Authenticator {
         (context.links.has_changed, self.strict_until) = (true, context.now + STRICT_TIME);
         context.statistics.unproven_neighbor_count += 1;
         context.effects.push(Effect::NeighborDistrusted(address));
+        if self.restart_deadlines.get(link).is_none() {
+            self.schedule_restart(context, link);
+        }
+    }
+
+    fn schedule_restart(&mut self, context: &Context, link: LinkId) {
+        let restart_count = self.restart_counts.get(&link).copied().unwrap_or(0);
+        let delay = get_proof_timeout(context.links) + MIN_RESTART_DELAY * (1 << restart_count);
+        self.restart_deadlines.set(link, Some(context.now + delay));
+    }
+
+    /// Starts a new session on `link` if its neighbor is still distrusted.
+    fn restart_failed_session(&mut self, context: &mut Context, link: LinkId) {
+        let restart_count = self.restart_counts.remove(&link).unwrap_or(0);
+        let neighbor = context.links.get_neighbor_mut(link);
+        if neighbor.is_some_and(|it| it.authentication == Authentication::Distrusted) {
+            self.restart_counts.insert(link, MAX_RESTART_BACKOFF_COUNT.min(restart_count + 1));
+            self.remove_session(link);
+            context.links.start_new_session(link);
+        }
     }
 
     pub fn handle_timeout(&mut self, context: &mut Context) {
@@ -212,6 +262,9 @@ impl Authenticator {
             if !is_usable {
                 self.strict_until = strict_until;
             }
+        }
+        while let Some(link) = self.restart_deadlines.pop_due(context.now) {
+            self.restart_failed_session(context, link);
         }
     }
 
@@ -249,7 +302,7 @@ impl Authenticator {
             context.statistics.record_error(WireError::Unauthenticated);
         }
         if context.links.get_neighbor_mut(link).is_none() {
-            self.remove_link(link);
+            self.remove_session(link);
         }
     }
 

@@ -146,6 +146,7 @@ impl Mesh {
         // A phone names no kiosk until it has registered.
         let was_adjacent = || self.peers.get(now, phone).hop_count == Some(1);
         endpoint.kiosk.map_or_else(was_adjacent, |id| id == self.id)
+            && kiosk.backbone.get_distance(phone.into()).is_none()
             && kiosk.directory.find_remote(now, phone).is_none_or(|id| id == self.id)
             && self.find_host_link(now, phone).is_none()
     }

@@ -135,6 +135,7 @@ impl Mesh {
     /// Stops using `link`, and reroutes the messages that it held.
     pub fn handle_link_down(&mut self, now: Instant, link: LinkId) {
         self.authenticator.remove_link(link);
+        self.policer.remove_link(link);
         if let Some(neighbor) = self.links.close(link) {
             self.handle_neighbor_lost(now, neighbor);
         }
@@ -406,7 +407,7 @@ impl Mesh {
                         self.retry_held(address);
                     }
                     if neighbor.is_radio {
-                        self.replicator.open_session(now, &mut self.links, link, address, is_new);
+                        self.replicator.open_session(now, &mut self.links, neighbor, is_new);
                         // A new session on the uplink: the neighbor may have lost its host routes.
                         if is_new && old_uplink == Some(link) {
                             self.handle_path_changed(now, link);

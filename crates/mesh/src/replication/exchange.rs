@@ -12,7 +12,7 @@ use super::replica::PhoneLocation;
 use super::session::{Session, select_ids, set_bit};
 use super::{Record, Replicator};
 use crate::CONGESTED_QUEUE_DELAY;
-use crate::link::{Flow, LinkTable};
+use crate::link::{Flow, LinkTable, Neighbor};
 use crate::timer::schedule_earliest;
 use crate::wire::control::LinkMessage;
 use crate::wire::replication::{AgeReport, DeltaList, LandmarkId, ReplicationMessage};
@@ -42,12 +42,12 @@ impl Replicator {
         &mut self,
         now: Instant,
         links: &mut LinkTable,
-        link: LinkId,
-        neighbor: Address,
+        Neighbor { link, address, kiosk, .. }: Neighbor,
         is_new: bool,
     ) {
         self.close_session(now, link);
-        self.observe_neighbor(now, neighbor);
+        let is_kiosk = kiosk.is_some();
+        self.observe_neighbor(now, address, is_kiosk);
         let used_bits = self.sessions.iter().fold(0, |bits, session| bits | session.bit);
         if used_bits | self.closed_bits == u64::MAX {
             self.store.wake_all(std::mem::take(&mut self.closed_bits));
@@ -56,9 +56,9 @@ impl Replicator {
         let Some(bit) = 1u64.checked_shl((used_bits | self.closed_bits).trailing_ones()) else {
             return;
         };
-        self.sessions.push(Session::new(link, neighbor, bit, !is_new));
+        self.sessions.push(Session::new(link, address, is_kiosk, bit, !is_new));
         // One end sends its table and the other the differences. The other begins at its next update.
-        if self.address < neighbor {
+        if self.address < address {
             self.send_tables(now, links, Some(link));
         }
         self.schedule_scan(now + SCAN_DELAY);
@@ -68,7 +68,7 @@ impl Replicator {
         if let Some(index) = self.sessions.iter().position(|session| session.link == link) {
             let session = self.sessions.swap_remove(index);
             self.closed_bits |= session.bit;
-            self.observe_neighbor(now, session.neighbor);
+            self.observe_neighbor(now, session.neighbor, session.is_kiosk);
         }
     }
 
@@ -152,13 +152,14 @@ impl Replicator {
         }
     }
 
-    /// Records that `neighbor` is one link away.
-    fn observe_neighbor(&mut self, now: Instant, neighbor: Address) {
+    /// Records that `neighbor` is one link away. Only a phone has a location at another kiosk.
+    fn observe_neighbor(&mut self, now: Instant, neighbor: Address, is_kiosk: bool) {
         let (hub, now_s) = (LandmarkId::from_phone(neighbor), to_seconds(now));
         if self.ages.get_age_s(now_s, hub) < UNKNOWN_AGE_S {
             self.ages.observe(now_s, hub, LINK_AGE_S);
         }
-        if let Some(kiosk) = self.ages.get_nearest_kiosk() {
+        let kiosk = if is_kiosk { Some(neighbor.into()) } else { self.ages.get_nearest_kiosk() };
+        if let Some(kiosk) = kiosk {
             self.record_location(now, neighbor, PhoneLocation { kiosk, seen_at: now_s });
         }
     }

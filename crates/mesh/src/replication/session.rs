@@ -15,6 +15,7 @@ const MAX_OPEN_INVENTORY_COUNT: usize = 8;
 pub(crate) struct Session {
     pub link: LinkId,
     pub neighbor: Address,
+    pub is_kiosk: bool,
     /// This session's bit in [`Replica::offered_bits`](super::replica::Replica::offered_bits).
     pub bit: u64,
     /// Whether either end has sent its whole age table.
@@ -35,11 +36,12 @@ pub(crate) struct Session {
 }
 
 impl Session {
-    pub fn new(link: LinkId, neighbor: Address, bit: u64, has_ages: bool) -> Self {
+    pub fn new(link: LinkId, neighbor: Address, is_kiosk: bool, bit: u64, has_ages: bool) -> Self {
         let (unlisted_ids, unsent_tokens, requested_ids, open_inventories) = Default::default();
         Self {
             link,
             neighbor,
+            is_kiosk,
             bit,
             has_ages,
             is_urgent: false,

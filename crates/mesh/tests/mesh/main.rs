@@ -7,5 +7,7 @@ mod invalid_input;
 mod link;
 mod location;
 mod network;
+mod recovery;
 mod replication;
 mod routing;
+mod uncertified;

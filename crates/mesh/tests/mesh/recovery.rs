@@ -1,0 +1,154 @@
+//! Links and routes become usable again after a fault has ended.
+
+use std::time::Duration;
+
+use meshpay_base::{LinkId, LinkKind, NodeKind};
+use meshpay_mesh::interception::{LinkMessage, Received};
+use meshpay_mesh::{Locator, Message, PathEstimate, Priority};
+
+use crate::network::{Network, create_message, get_address, get_key};
+
+/// Two phones that are channel peers, and so challenge each other on every link.
+fn create_peers() -> Network {
+    let mut network = Network::new("PP");
+    network.meshes[0].add_peer(get_key(1), NodeKind::Phone);
+    network.meshes[1].add_peer(get_key(0), NodeKind::Phone);
+    network
+}
+
+fn has_live_path(network: &Network, source: usize, destination: usize) -> bool {
+    let estimate =
+        network.meshes[source].estimate_path(network.now, get_address(destination), None);
+    matches!(estimate, PathEstimate::Live { .. })
+}
+
+#[test]
+fn longer_latency_does_not_pause_light_traffic() {
+    let mut network = Network::new("PKK");
+    network.is_drained_at_once = true;
+    let link = network.connect_path(&[0, 1, 2])[0];
+    network.run_for_ms(10_000);
+    network.links[link].latency = Duration::from_millis(700);
+    assert!(network.is_delivered(0, 1, 3000));
+    for round in 0..20 {
+        network.send(0, create_message(1, &[round; 100]));
+        let query = Message { priority: Priority::Discovery, ..create_message(2, &[round; 100]) };
+        network.send(0, query);
+        network.run_for_ms(1000);
+        assert!(network.find_delivery(2, &[round; 100]).is_some(), "round {round}");
+    }
+}
+
+#[test]
+fn failed_handshake_is_repeated() {
+    let filters: [fn(&Received) -> bool; 3] = [
+        |message| !matches!(message, Received::Link(LinkMessage::Hello { .. })),
+        |message| !matches!(message, Received::Link(LinkMessage::Identity { .. })),
+        |message| !matches!(message, Received::Link(LinkMessage::Proof(_))),
+    ];
+    for (index, filter) in filters.into_iter().enumerate() {
+        let mut network = create_peers();
+        // The frame is acknowledged and its message has no effect, as with a corrupted one.
+        network.filters.insert(1, filter);
+        network.connect(0, 1);
+        network.run_for_ms(1000);
+        network.filters.clear();
+        network.run_for_ms(10_000);
+        assert!(network.is_delivered(0, 1, 500), "filter {index}");
+        assert!(network.is_delivered(1, 0, 500), "filter {index}");
+    }
+}
+
+#[test]
+fn link_recovers_from_the_hello_of_an_earlier_connection_with_its_id() {
+    let mut network = create_peers();
+    let mut earlier = network.create_mesh(0);
+    earlier.handle_link_up(network.now, LinkId(0), LinkKind::Radio, 512);
+    let hello = earlier.poll_frame(network.now).unwrap();
+    network.connect(0, 1);
+    network.meshes[1].handle_frame(network.now, LinkId(0), &hello.bytes);
+    network.drain_outputs(1);
+    network.run_for_ms(10_000);
+    assert!(network.is_delivered(0, 1, 500) && network.is_delivered(1, 0, 500));
+}
+
+#[test]
+fn repeated_handshakes_back_off_and_never_trust_a_false_claim() {
+    let mut network = Network::new("PP");
+    network.meshes[0].add_peer(get_key(2), NodeKind::Phone);
+    network.meshes[1].set_hello(get_address(2), NodeKind::Phone);
+    network.filters.insert(1, |_| false);
+    network.connect(0, 1);
+    network.run_for_ms(2000);
+    for _ in 0..6000 {
+        network.run_for_ms(100);
+        assert_eq!(network.meshes[0].iter_neighbors().count(), 0);
+    }
+    assert!(network.count_frames() < 100, "{} frames", network.count_frames());
+}
+
+#[test]
+fn former_neighbor_kiosk_is_reached_over_the_backbone() {
+    for has_exchange in [false, true] {
+        let mut network = Network::new("KKK");
+        network.connect_path(&[0, 1, 2]);
+        network.run_for_ms(20_000);
+        let link = network.connect(0, 2);
+        network.run_for_ms(4000);
+        assert!(!has_exchange || network.is_delivered(2, 0, 500));
+        network.run_for_ms(10_000);
+        network.disconnect(link);
+        network.run_for_ms(70_000);
+        assert!(has_live_path(&network, 0, 2), "has_exchange = {has_exchange}");
+        assert!(network.is_delivered(0, 2, 500), "has_exchange = {has_exchange}");
+    }
+}
+
+#[test]
+fn record_that_is_lost_in_an_outage_is_repaired_when_the_link_returns() {
+    for outage_ms in [2000, 4000, 7000, 10_000, 100_000] {
+        let mut network = Network::new("KKKK");
+        let link = network.connect_path(&[0, 1, 2])[0];
+        network.run_for_ms(40_000);
+        network.links[link].is_silent = true;
+        network.connect(2, 3);
+        network.run_for_ms(1000);
+        network.disconnect(link);
+        network.run_for_ms(outage_ms - 1000);
+        network.connect(0, 1);
+        network.run_for_ms(15_000);
+        assert_eq!(network.meshes[0].get_reachable_kiosk_count(), 4, "outage_ms = {outage_ms}");
+    }
+}
+
+#[test]
+fn lost_record_is_repaired_on_an_idle_backbone() {
+    let mut network = Network::new("KKKK");
+    network.connect_path(&[0, 1, 2]);
+    network.run_for_ms(40_000);
+    network.filters.insert(0, |message| matches!(message, Received::Link(_)));
+    network.connect(2, 3);
+    network.run_for_ms(30_000);
+    network.filters.clear();
+    assert_eq!(network.meshes[0].get_reachable_kiosk_count(), 3);
+    network.run_for_ms(300_000);
+    assert_eq!(network.meshes[0].get_reachable_kiosk_count(), 4);
+}
+
+#[test]
+fn offers_are_ignored_while_an_uplink_flaps_and_used_soon_afterwards() {
+    let mut network = Network::new("KPP");
+    let mut uplink = network.connect_path(&[0, 1, 2])[0];
+    network.run_for_ms(10_000);
+    for round in 0..120 {
+        network.disconnect(uplink);
+        network.run_for_ms(500);
+        uplink = network.connect(0, 1);
+        network.run_for_ms(500);
+        assert!(round < 20 || network.meshes[2].get_kiosk_hop_count().is_none(), "round {round}");
+    }
+    network.run_for_ms(30_000);
+    assert_eq!(network.meshes[2].get_kiosk_hop_count(), Some(2));
+    assert_eq!(network.meshes[2].get_locator(), Some(Locator::from_kiosk(get_address(0))));
+    assert!(network.is_delivered(0, 2, 500));
+}
