@@ -90,6 +90,8 @@ pub(crate) enum Key {
     UnpaidReservation(ReservationId),
     /// The last sequence of this node's visits, and the last revision that the ledger has shown.
     VisitOrder,
+    /// The number of payments that were closed although no lock of theirs had arrived.
+    UnknownClosureCount,
 }
 
 impl Key {

@@ -4,6 +4,7 @@ mod absence;
 mod channel;
 mod clock;
 mod closes;
+mod closure_quota;
 mod dishonest;
 mod exhaustion;
 mod filings;

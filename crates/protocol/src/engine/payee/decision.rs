@@ -1,10 +1,13 @@
 //! Acts on the payer's decision: its secret, its abort, or its request to close (P6, P12, S6).
 
+use std::time::Duration;
+
 use meshpay_base::{Address, Rate};
 
 use super::deferred::DeferredSecrets;
 use super::{IncomingLock, IncomingRecord, Payee, PaymentKey, Phase, load_record, store_record};
 use crate::channel::Channel;
+use crate::engine::outbox::Key;
 use crate::engine::{Defect, Scope};
 use crate::limits::{MAX_LOCATOR_BYTES, OFF_LEDGER_MARGIN};
 use crate::lock::{Lock, LockReference, ReleaseCause};
@@ -14,6 +17,10 @@ use crate::terms::{Proof, Receipt, Secret, SecretHash};
 /// Requests to close a payment of which no lock arrived. Each costs its sender nothing, and leaves a
 /// permanent record. A lower rate starves honest payers (`journal/independent-check.md`).
 const UNKNOWN_CLOSURE_RATE: Rate = Rate::per_second(20, 1024);
+/// The number of such records from which on [`OVER_QUOTA_CLOSURE_RATE`] applies.
+const UNKNOWN_CLOSURE_QUOTA: u64 = 65_536;
+const OVER_QUOTA_CLOSURE_RATE: Rate =
+    Rate { token_interval: Duration::from_secs(60), ..UNKNOWN_CLOSURE_RATE };
 
 impl Payee {
     pub fn handle_secret(
@@ -127,6 +134,21 @@ impl Payee {
         self.request_outcome(scope, key, Some(hash))
     }
 
+    /// Whether the store may take another record of a payment that had no lock. If so, counts it.
+    fn admit_unknown_closure(&mut self, scope: &mut Scope<'_>) -> Result<bool, StoreError> {
+        let count = scope.load::<u64>(Key::UnknownClosureCount)?.unwrap_or(0);
+        let rate = if count < UNKNOWN_CLOSURE_QUOTA {
+            UNKNOWN_CLOSURE_RATE
+        } else {
+            OVER_QUOTA_CLOSURE_RATE
+        };
+        let is_admitted = self.unknown_closures.try_consume(scope.now.monotonic, rate, 1);
+        if is_admitted {
+            scope.services.outbox.put(Key::UnknownClosureCount, &(count + 1));
+        }
+        Ok(is_admitted)
+    }
+
     pub fn handle_close_payment(
         &mut self,
         scope: &mut Scope<'_>,
@@ -140,9 +162,7 @@ impl Payee {
         let is_settling =
             self.iter_locks(key).any(|(_, tracked)| matches!(tracked.phase, Phase::Settling(_)));
         if !is_settling && load_record(scope, key)?.is_none() {
-            if !self.payments.contains_key(&key)
-                && !self.unknown_closures.try_consume(scope.now.monotonic, UNKNOWN_CLOSURE_RATE, 1)
-            {
+            if !self.payments.contains_key(&key) && !self.admit_unknown_closure(scope)? {
                 // The payer asks again.
                 return Ok(());
             }
