@@ -105,7 +105,7 @@ fn mistyped_key_is_not_funded() {
 }
 
 /// Two nodes with 100.00 each at a running ledger, and no channel.
-fn start_funded_pair() -> (Network, [String; 2]) {
+pub fn start_funded_pair() -> (Network, [String; 2]) {
     let mut network = Network::start(2, &[]);
     network.start_ledger();
     let addresses = [0, 1].map(|index| network.nodes[index].get_address());

@@ -1,7 +1,8 @@
 //! The exit codes of ledger and channel commands say whether they may have taken effect.
 
+use crate::ledger_proxy::{LedgerProxy, Verdict};
 use crate::network::Network;
-use crate::process::{assert_contains, wait_until};
+use crate::process::{Exit, assert_contains, wait_until};
 
 #[test]
 fn close_of_only_some_channels_is_undecided() {
@@ -17,4 +18,20 @@ fn close_of_only_some_channels_is_undecided() {
         channels.as_array().unwrap().iter().any(|channel| channel["phase"] == "open")
     });
     assert_contains(&node.run(&arguments).expect_code(4).stdout, "is closing");
+}
+
+#[test]
+fn ledger_command_without_a_response_is_undecided() {
+    let mut network = Network::start(2, &[]);
+    let address = network.nodes[0].get_address();
+    network.try_ledger_command(&["fund", &address, "9.00"]).expect_error(5, "was not sent");
+    network.start_ledger();
+    let proxy = LedgerProxy::start(&mut network.nodes[0]);
+    proxy.set_filter(|_| Verdict::DropResponse);
+    for (command, amount, expected_cents) in [("fund", "9.00", 900), ("withdraw", "2.00", 700)] {
+        let mut command = network.create_ledger_command(&[command, &address, amount]);
+        Exit::run(command.arg(format!("--ledger={}", proxy.address))).expect_error(4, "with --id");
+        let audit = network.run_ledger_command(&["audit"]).parse_json();
+        assert_eq!(audit["in_accounts"], expected_cents);
+    }
 }

@@ -24,8 +24,8 @@ use meshpay_protocol::ledger::{
     Visit,
 };
 use meshpay_protocol::message::VoucherCommit;
-use meshpay_protocol::state::{Side, SignedState};
-use meshpay_protocol::{Amount, ChannelId, Condition, Identity, NodeKey};
+use meshpay_protocol::state::{Opening, Side, SignedState};
+use meshpay_protocol::{Amount, ChannelId, Condition, Identity, NodeKey, Signature};
 use serde::{Deserialize, Serialize};
 
 use self::funding::FundingLocation;
@@ -76,6 +76,9 @@ pub struct Ledger {
     enrolled_keys: BTreeSet<NodeKey>,
     /// The statements, by account and index.
     entries: BTreeMap<(NodeKey, u64), Entry>,
+    /// Each proposer's signature of the opening that merges its proposal with its recipient's. It is
+    /// not stored, since a node repeats it at every visit.
+    answers: BTreeMap<[NodeKey; 2], (Opening, Signature)>,
     /// Index: the sum of the corrections that credit an account.
     credited: Amount,
     /// Index: the accounts' addresses. Routes name a peer by its address, so each has one key.
@@ -161,6 +164,7 @@ impl Ledger {
             credited: Amount::ZERO,
             addresses: BTreeSet::new(),
             proposers: BTreeMap::new(),
+            answers: BTreeMap::new(),
             claimants: BTreeMap::new(),
             timers: BTreeSet::new(),
             changes: None,
@@ -303,6 +307,9 @@ impl Ledger {
     fn apply_action(&mut self, visitor: NodeKey, action: &Action) -> Result<(), ActionError> {
         match action {
             Action::Open { opening, signature } => self.agree(visitor, opening, *signature),
+            Action::Answer { opening, signature } => {
+                self.answer_proposal(visitor, opening, *signature)
+            }
             Action::Refuse { channel, refusal } => {
                 self.refuse_proposal(visitor, *channel, *refusal)
             }

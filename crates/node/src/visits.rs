@@ -44,7 +44,7 @@ pub(crate) struct Visits {
     requested_at: Instant,
     failure_count: u32,
     waiting: Vec<(RequestId, LedgerRequest)>,
-    /// The node's own answers to proposals.
+    /// The node's own answers to the proposals of the last view. The ledger ignores outdated ones.
     answers: Vec<Action>,
     running: Option<(VisitNonce, Vec<RunningRequest>)>,
     /// Why the ledger that answered last is not this wallet's.
@@ -90,7 +90,7 @@ impl Visits {
             actions.extend(make_action(scope.engine, &request));
             requests.push((id, request, action_index));
         }
-        actions.append(&mut self.answers);
+        actions.extend(self.answers.iter().cloned());
         let visit = scope.engine.prepare_visit(actions);
         self.running = Some((visit.body.nonce, requests));
         self.earliest_at = now + MIN_INTERVAL;
@@ -115,14 +115,9 @@ impl Visits {
             scope.call_engine(now, store, |engine, context| engine.handle_visit_failure(context));
         }
         self.schedule_visit(scope, now.monotonic, view.as_ref().ok());
-        let check_action = |action_index| {
-            let rejections = &view.as_ref().map_err(ApiError::clone)?.rejections;
-            let rejection = rejections.iter().find(|it| it.action_index == action_index);
-            rejection.map_or(Ok(()), |it| Err(ApiError::LedgerRejected(it.message.clone())))
-        };
-        let outcomes = requests
-            .into_iter()
-            .map(|(id, request, index)| (id, check_action(index).map(|()| request)));
+        let outcomes = requests.into_iter().map(|(id, request, action_index)| {
+            (id, check_request(&request, action_index, &view).map(|()| request))
+        });
         Ok(outcomes.collect())
     }
 
@@ -164,9 +159,10 @@ impl Visits {
         if !view.rejections.is_empty() {
             // Repeating a rejected action at once would only be rejected again.
             self.earliest_at = now + MIN_RETRY_INTERVAL;
+            self.answers.clear();
         } else {
-            self.answers = scope.engine.answer_proposals();
-            if !self.answers.is_empty() {
+            let sent = std::mem::replace(&mut self.answers, scope.engine.answer_proposals());
+            if self.answers.iter().any(|answer| !sent.contains(answer)) {
                 interval = Duration::ZERO;
             } else if scope.engine.is_awaiting_ledger() {
                 let poll_interval = (now - self.requested_at) / POLL_DIVISOR;
@@ -175,6 +171,29 @@ impl Visits {
         }
         self.next_at = self.next_at.min(now + interval);
     }
+}
+
+/// Whether the visit that ended with `view` has carried out `request`.
+fn check_request(
+    request: &LedgerRequest,
+    action_index: u32,
+    view: &Result<AccountView, ApiError>,
+) -> Result<(), ApiError> {
+    let view = view.as_ref().map_err(ApiError::clone)?;
+    if let Some(rejection) = view.rejections.iter().find(|it| it.action_index == action_index) {
+        return Err(ApiError::LedgerRejected(rejection.message.clone()));
+    }
+    let LedgerRequest::Cancel(proposal) = request else { return Ok(()) };
+    // Two proposals that cross open a channel with a third id.
+    let opened = view.channels.iter().map(|it| &it.certificate.body.opening).find(|it| {
+        it.generation == proposal.opening.generation && it.find_side(&proposal.peer.key).is_some()
+    });
+    opened.map_or(Ok(()), |opening| {
+        let id = opening.to_channel_id();
+        Err(ApiError::LedgerRejected(format!(
+            "channel {id} has opened meanwhile; close it instead"
+        )))
+    })
 }
 
 fn make_action(engine: &Engine, request: &LedgerRequest) -> Option<Action> {

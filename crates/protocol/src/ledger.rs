@@ -192,6 +192,9 @@ pub enum Action {
     Fence { channel: ChannelId, previous: Option<BootNonce>, boot_nonce: BootNonce },
     /// Leaves the funder's close request for the beneficiary (V14). It ends no lock.
     FileClose { condition: FundingCondition, close: FundingClose },
+    /// A node's own answer to a proposal. Unlike [`Action::Open`] it makes or replaces no proposal, and
+    /// counts only while the pair's proposals give `opening` by [`Opening::to_answer`].
+    Answer { opening: Opening, signature: Signature },
 }
 
 /// What one party does at the ledger for the close of `channel` (L9).
@@ -266,7 +269,7 @@ pub enum ProposalRefusal {
     /// The recipient's user declined it.
     Declined,
     /// The recipient has [`MAX_AUTOMATIC_CHANNEL_COUNT`](crate::limits::MAX_AUTOMATIC_CHANNEL_COUNT)
-    /// channels, so only its user can agree.
+    /// channels that are not closed, or nears the limit of all, so only its user can agree.
     ChannelLimit,
     /// The opening calls the recipient a phone and it is a kiosk, or the reverse.
     WrongKind,

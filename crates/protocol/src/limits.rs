@@ -32,8 +32,8 @@ pub const MAX_LOCATOR_BYTES: usize = 32;
 pub const MAX_MEMO_BYTES: usize = 120;
 /// Channels of one node, open or closed.
 pub const MAX_CHANNEL_COUNT: usize = 4096;
-/// The number of channels from which on a node agrees to no proposal by itself. It bounds what
-/// strangers can add to the node's channel list.
+/// The number of unclosed channels from which on a node agrees to no proposal by itself. It bounds
+/// what strangers can add to the node's channel list.
 pub const MAX_AUTOMATIC_CHANNEL_COUNT: usize = 256;
 /// Bytes of evidence and proofs in one ledger visit, unless a single action is larger.
 pub const MAX_VISIT_BYTES: usize = 192 << 10;

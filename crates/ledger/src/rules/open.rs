@@ -74,13 +74,7 @@ impl Ledger {
         if self.has_channel(opening) {
             return Ok(());
         }
-        self.check_opening(opening)?;
-        if opening.sum_deposits() == Amount::ZERO {
-            return Err(ActionError::InvalidOpening);
-        }
-        if !visitor.verify(&opening.to_digest(), &signature) {
-            return Err(ActionError::InvalidSignature);
-        }
+        self.check_signed_opening(visitor, opening, &signature)?;
         let peer = opening.parties[side.opposite()].key;
         let Some(proposal) = self.find_proposal(&peer, &visitor).filter(|p| p.opening == *opening)
         else {
@@ -90,6 +84,62 @@ impl Ledger {
         };
         let mut signatures = [proposal.signature; 2];
         signatures[side] = signature;
+        self.open_channel(opening, signatures)
+    }
+
+    /// Opens the channel if the pair's proposals still give `opening`, and the peer has signed it. An
+    /// answer that a withdrawal or a new proposal has overtaken does nothing.
+    pub(super) fn answer_proposal(
+        &mut self,
+        visitor: NodeKey,
+        opening: &Opening,
+        signature: Signature,
+    ) -> Result<(), ActionError> {
+        let side = opening.find_side(&visitor).ok_or(ActionError::NotParty)?;
+        let peer = opening.parties[side.opposite()].key;
+        let [own, incoming] = [[visitor, peer], [peer, visitor]].map(|[proposer, recipient]| {
+            let proposal = self.find_proposal(&proposer, &recipient);
+            proposal.filter(|it| self.describe_proposal(it).refusal.is_none())
+        });
+        let Some(incoming) = incoming.filter(|it| {
+            it.opening.to_answer(side, own.map(|own| &own.opening)).as_ref() == Some(opening)
+        }) else {
+            return Ok(());
+        };
+        self.check_signed_opening(visitor, opening, &signature)?;
+        let mut signatures = [signature; 2];
+        signatures[side.opposite()] = match self.answers.get(&[peer, visitor]) {
+            _ if incoming.opening == *opening => incoming.signature,
+            Some((answered, peer_signature)) if answered == opening => *peer_signature,
+            _ => {
+                self.answers.insert([visitor, peer], (opening.clone(), signature));
+                return Ok(());
+            }
+        };
+        self.open_channel(opening, signatures)
+    }
+
+    fn check_signed_opening(
+        &self,
+        signer: NodeKey,
+        opening: &Opening,
+        signature: &Signature,
+    ) -> Result<(), ActionError> {
+        self.check_opening(opening)?;
+        if opening.sum_deposits() == Amount::ZERO {
+            return Err(ActionError::InvalidOpening);
+        }
+        if !signer.verify(&opening.to_digest(), signature) {
+            return Err(ActionError::InvalidSignature);
+        }
+        Ok(())
+    }
+
+    fn open_channel(
+        &mut self,
+        opening: &Opening,
+        signatures: [Signature; 2],
+    ) -> Result<(), ActionError> {
         opening.parties.iter().try_for_each(|party| self.check_deposit(party))?;
         self.charge_opening(opening)?;
         for party in &opening.parties {
@@ -257,6 +307,7 @@ impl Ledger {
     fn remove_proposal(&mut self, proposer: NodeKey, recipient: NodeKey) {
         let Some(proposers) = self.proposers.get_mut(&recipient) else { return };
         proposers.remove(&proposer);
+        self.answers.remove(&[proposer, recipient]);
         if proposers.is_empty() {
             self.proposers.remove(&recipient);
         }

@@ -73,6 +73,17 @@ impl Opening {
         a.key < b.key && a.deposit.checked_add(b.deposit).is_some()
     }
 
+    /// What the node on `side` agrees to by itself, if its peer proposes this opening and it proposes `own`.
+    /// Each end deposits what it has offered. `None` if either asks for more than the other offers.
+    pub fn to_answer(&self, side: Side, own: Option<&Opening>) -> Option<Opening> {
+        let (mut answer, peer_side) = (self.clone(), side.opposite());
+        answer.parties[side].deposit = own.map_or(Amount::ZERO, |it| it.parties[side].deposit);
+        let is_compatible = self.parties[side].deposit <= answer.parties[side].deposit
+            && own
+                .is_none_or(|it| it.parties[peer_side].deposit <= self.parties[peer_side].deposit);
+        is_compatible.then_some(answer)
+    }
+
     /// The total of the channel.
     pub fn sum_deposits(&self) -> Amount {
         self.parties.iter().map(|party| party.deposit).sum()

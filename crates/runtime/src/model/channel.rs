@@ -132,7 +132,7 @@ fn explain_proposal(proposal: &Proposal) -> String {
             .into(),
         Some(ProposalRefusal::Declined) => format!("Refused: {recipient} declined it."),
         Some(ProposalRefusal::ChannelLimit) => format!(
-            "Refused: {recipient} has {MAX_AUTOMATIC_CHANNEL_COUNT} channels and accepts no more by \
+            "Refused: {recipient} has {MAX_AUTOMATIC_CHANNEL_COUNT} channels or more, and accepts none by \
              itself. Its owner can still accept."
         ),
         Some(ProposalRefusal::WrongKind) => format!(

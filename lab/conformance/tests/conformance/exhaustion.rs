@@ -146,7 +146,7 @@ fn free_proposals_do_not_take_all_channels() {
     );
     let engine = world.get_engine(KIOSK);
     let answers = engine.answer_proposals();
-    let accepted_count = answers.iter().filter(|it| matches!(it, Action::Open { .. })).count();
+    let accepted_count = answers.iter().filter(|it| matches!(it, Action::Answer { .. })).count();
     assert_eq!(engine.iter_channels().count() + accepted_count, MAX_AUTOMATIC_CHANNEL_COUNT);
     assert_eq!(answers.len(), engine.iter_proposals().count(), "the others are refused");
 }

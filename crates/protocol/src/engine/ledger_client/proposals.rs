@@ -63,49 +63,42 @@ impl LedgerClient {
     /// Agrees to the unanswered proposals that cost this node nothing, or says why it does not. One that
     /// crosses an own proposal is answered with both deposits, if that meets the terms of both.
     pub fn answer_proposals(&self, services: &Services, channels: &ChannelSet) -> Vec<Action> {
-        let mut channel_count = channels.iter().len();
-        let proposals = self.iter_proposals(services.identity.key());
-        let unanswered = proposals.filter(|it| !it.is_outgoing && it.refusal.is_none());
+        let own_key = services.identity.key();
+        let unclosed_count = channels.iter().filter(|channel| !channel.is_closed()).count();
+        // Closed channels stay in the list, so its last entries are left to the user.
+        let mut free_count = (MAX_CHANNEL_COUNT - MAX_AUTOMATIC_CHANNEL_COUNT)
+            .saturating_sub(channels.iter().len())
+            .min(MAX_AUTOMATIC_CHANNEL_COUNT.saturating_sub(unclosed_count));
+        let (outgoing, incoming): (Vec<_>, Vec<_>) = self
+            .iter_proposals(own_key)
+            .filter(|it| it.refusal.is_none())
+            .partition(|it| it.is_outgoing);
         let answers =
-            unanswered.filter_map(|ProposalView { id, own_deposit, peer, opening, .. }| {
-                let expected = make_opening(
-                    services,
-                    channels,
-                    (peer.key, peer.kind),
-                    own_deposit,
-                    peer.deposit,
-                );
-                let crossing = (self.iter_proposals(services.identity.key()))
-                    .find(|it| it.is_outgoing && it.refusal.is_none() && it.peer.key == peer.key);
-                let refusal = match (expected, crossing) {
-                    (Ok(expected), _) if expected.parties != opening.parties => {
-                        ProposalRefusal::WrongKind
+            incoming.into_iter().filter_map(|ProposalView { id, peer, opening, .. }| {
+                let side = opening.find_side(&own_key)?;
+                if opening.parties[side].kind != services.config.kind {
+                    return Some(Action::Refuse {
+                        channel: id,
+                        refusal: ProposalRefusal::WrongKind,
+                    });
+                }
+                let crossing = outgoing.iter().find(|it| it.peer.key == peer.key);
+                let opening = opening
+                    .to_answer(side, crossing.map(|it| &it.opening))
+                    .filter(Opening::is_valid)?;
+                if crossing.is_none() {
+                    if free_count == 0 {
+                        return Some(Action::Refuse {
+                            channel: id,
+                            refusal: ProposalRefusal::ChannelLimit,
+                        });
                     }
-                    (_, Some(own)) => {
-                        let is_compatible =
-                            own_deposit <= own.own_deposit && own.peer.deposit <= peer.deposit;
-                        let merged = make_opening(
-                            services,
-                            channels,
-                            (peer.key, peer.kind),
-                            own.own_deposit,
-                            peer.deposit,
-                        );
-                        return merged
-                            .ok()
-                            .filter(|_| is_compatible)
-                            .map(|it| sign_opening(services, it));
-                    }
-                    _ if own_deposit > Amount::ZERO => return None,
-                    _ if channel_count >= MAX_AUTOMATIC_CHANNEL_COUNT => {
-                        ProposalRefusal::ChannelLimit
-                    }
-                    _ => {
-                        channel_count += 1;
-                        return Some(sign_opening(services, opening));
-                    }
-                };
-                Some(Action::Refuse { channel: id, refusal })
+                    free_count -= 1;
+                }
+                Some(Action::Answer {
+                    signature: services.identity.sign(&opening.to_digest()),
+                    opening,
+                })
             });
         answers.collect()
     }
