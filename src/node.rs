@@ -3,7 +3,7 @@
 use std::io::{self, IsTerminal};
 use std::process::ExitCode;
 
-use meshpay_runtime::{LogConfig, LogFormat, LogLevel};
+use meshpay_runtime::{LogConfig, LogFormat, LogLevel, NodeRuntime};
 use tracing::Level;
 
 use crate::wallet::HomeArgs;
@@ -27,9 +27,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
     install_logger(config.log);
-    // The one blocking thread runs commits, and exits when the node is idle.
+    // The blocking threads start on demand, and exit when the node is idle.
     let runtime = tokio::runtime::Builder::new_current_thread()
-        .max_blocking_threads(1)
+        .max_blocking_threads(NodeRuntime::MAX_BLOCKING_TASK_COUNT)
         .enable_all()
         .build()?;
     runtime.block_on(meshpay_daemon::run_node(home, config))?;

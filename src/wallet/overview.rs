@@ -124,10 +124,8 @@ pub(super) async fn show_node(context: &Context) -> anyhow::Result<Outcome> {
 }
 
 pub(super) async fn show_page_link(context: &Context, _: NoArgs) -> anyhow::Result<Outcome> {
-    let home = context.home.locate_home()?;
-    let token = home.read_token()?;
-    let not_running = || ClientError::NotRunning(home.get_directory().display().to_string());
-    let address = home.find_api_address()?.ok_or_else(not_running)?;
+    let token = context.home.locate_home()?.read_token()?;
+    let address = context.create_client(Duration::ZERO)?.verify_address().await?;
     // A browser sends no fragment, so the token is in no request line.
     let url = format!("http://{address}/#token={token}");
     context

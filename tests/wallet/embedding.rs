@@ -92,7 +92,7 @@ fn start_gateway(directory: &Path, neighbor: &Node) -> (EmbeddedNode, SocketAddr
 }
 
 /// Builds the library and its foreign sources once, and returns their directory.
-fn generate_bindings() -> &'static Path {
+pub fn generate_bindings() -> &'static Path {
     static DIRECTORY: LazyLock<PathBuf> = LazyLock::new(|| {
         let directory = Path::new(env!("CARGO_TARGET_TMPDIR")).join("bindings");
         let mut command = Command::new(format!("{BINDINGS_DIRECTORY}/generate"));

@@ -2,3 +2,4 @@
 
 mod filings;
 mod old_ledger;
+mod page;

@@ -13,13 +13,13 @@ impl Browser {
         self.find_element(&format!("//section[p='You own']/p[.='{amount}']")).await;
     }
 
-    async fn click_labels<const N: usize>(&self, labels: [&str; N]) {
+    pub async fn click_labels<const N: usize>(&self, labels: [&str; N]) {
         for label in labels {
             self.click_label(label).await;
         }
     }
 
-    async fn reserve_amount(&self, amount: &str) {
+    pub async fn reserve_amount(&self, amount: &str) {
         self.click_label("Reserve money at this payee").await;
         self.fill_field("reserved_amount", amount).await;
         self.click_label("Reserve").await;

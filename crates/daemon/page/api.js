@@ -1,6 +1,7 @@
 // Calls to the node's HTTP API, and the notice that the node does not answer.
 
-const TOKEN_KEY = "token";
+import { fetchFromNode } from "./signature.js";
+
 const POLL_INTERVAL_MS = 1000;
 /** How long a call may be unanswered, beyond the wait that it asks for, before the page says so. */
 const RESPONSE_TIMEOUT_MS = 3000;
@@ -34,15 +35,6 @@ export class ApiError extends Error {
   }
 }
 
-/** Moves a token from the URL's fragment, where it would stay in the history, to the storage. */
-export function adoptToken() {
-  const token = new URLSearchParams(location.hash.slice(1)).get("token");
-  if (token) {
-    localStorage.setItem(TOKEN_KEY, token);
-    history.replaceState(null, "", "#balance");
-  }
-}
-
 /**
  * Says why the view is out of date, or with an empty `cause` that it no longer is.
  * @param {string} cause
@@ -65,16 +57,12 @@ export function setOutage(cause) {
  * @returns {Promise<T>}
  */
 export async function callApi(path, signal, body, method = body ? "POST" : "GET") {
-  const headers = {
-    authorization: `Bearer ${localStorage.getItem(TOKEN_KEY)}`,
-    "content-type": "application/json",
-  };
   const timeoutMs = RESPONSE_TIMEOUT_MS + (path.endsWith(WAIT_QUERY) ? POLL_INTERVAL_MS : 0);
   const timer = setTimeout(() => path !== QUOTE_PATH && setOutage(NO_ANSWER_TEXT), timeoutMs);
   let response;
   let content;
   try {
-    response = await fetch(path, { method, body: JSON.stringify(body), headers, signal });
+    response = await fetchFromNode(path, { method, body: JSON.stringify(body), signal });
     const isJson = response.headers.get("content-type") === "application/json";
     content = await (isJson ? response.json() : response.text());
   } catch {

@@ -5,14 +5,15 @@ import { createLockCards } from "./channels.js";
 import {
   createCard,
   createElement,
+  createElementCache,
   createRow,
   createSection,
+  createSlot,
   createText,
   createWarningCards,
-  setChildren,
 } from "./dom.js";
 import { formatAmount } from "./format.js";
-import { createEntryCard } from "./history.js";
+import { createEntryCache } from "./history.js";
 import { createBadge, formatNode } from "./payees.js";
 import { createPaymentCard } from "./payment.js";
 import { createAutomaticSwitch, createReservationCard } from "./reservations.js";
@@ -102,43 +103,48 @@ async function loadBalance(signal) {
  * @type {View}
  */
 export function showBalance(root, signal) {
-  /** @type {Map<string, { element: HTMLElement, shown: string }>} */
-  const sections = new Map();
   /**
+   * Appends a slot, and returns the function that fills it.
    * @template T
-   * @param {string} name
-   * @param {T} data
+   * @param {string | null} title
    * @param {(data: T) => Child[]} createCards
    */
-  const update = (name, data, createCards, hasTitle = true) => {
-    const section = sections.get(name) ?? {
-      element: root.appendChild(createElement("div", {})),
-      shown: "",
-    };
-    sections.set(name, { ...section, shown: JSON.stringify(data) });
-    if (section.shown !== JSON.stringify(data)) {
-      const cards = createCards(data);
-      setChildren(section.element, ...(hasTitle ? [createSection(name, cards)] : cards));
-    }
+  const addSection = (title, createCards) => {
+    const slot = createSlot((/** @type {T} */ data) =>
+      title ? [createSection(title, createCards(data))] : createCards(data),
+    );
+    root.append(slot.element);
+    return slot.showData;
   };
+  const showWarnings = addSection(null, createWarningCards);
+  const showTotals = addSection(null, (/** @type {[Balance, Peer[]]} */ data) => [
+    createBalanceCard(...data),
+  ]);
+  const showPayments = addSection("Payments in progress", (/** @type {Payment[]} */ all) =>
+    all.map((it) => createPaymentCard(it, signal)),
+  );
+  const showParts = addSection("Where your money is", createPartCards);
+  const showLocks = addSection("Locked funds", (/** @type {Channel[]} */ all) =>
+    all.flatMap(createLockCards).slice(0, MAX_LISTED_COUNT),
+  );
+  const showPeers = addSection("Contact", createPeerCards);
+  const showEntries = addSection("Recent", createEntryCache(signal));
+  const showReservations = addSection("Reservations", createElementCache(createReservationCard));
+  const showSettings = addSection("Outages", (/** @type {boolean} */ isEnabled) => [
+    createElement("a", { href: "#prepare", className: "button" }, "Prepare for an outage"),
+    createAutomaticSwitch(isEnabled),
+  ]);
   /** @param {Awaited<ReturnType<typeof loadBalance>>} data */
   const show = ({ funds, peers, payees, channels, payments, reservations, entries }) => {
-    update("warnings", funds.warnings, createWarningCards, false);
-    update("balance", [funds, payees], () => [createBalanceCard(funds, payees)], false);
-    update("Payments in progress", payments, (all) =>
-      all.map((it) => createPaymentCard(it, signal)),
-    );
-    update("Where your money is", funds.parts, createPartCards);
-    update("Locked funds", channels, (all) =>
-      all.flatMap(createLockCards).slice(0, MAX_LISTED_COUNT),
-    );
-    update("Contact", peers, createPeerCards);
-    update("Recent", entries, (all) => all.map((entry) => createEntryCard(entry, signal)));
-    update("Reservations", reservations, (all) => all.map(createReservationCard));
-    update("Outages", funds.has_automatic_reservations, (isEnabled) => [
-      createElement("a", { href: "#prepare", className: "button" }, "Prepare for an outage"),
-      createAutomaticSwitch(isEnabled),
-    ]);
+    showWarnings(funds.warnings);
+    showTotals([funds, payees]);
+    showPayments(payments);
+    showParts(funds.parts);
+    showLocks(channels);
+    showPeers(peers);
+    showEntries(entries);
+    showReservations(reservations);
+    showSettings(funds.has_automatic_reservations);
   };
   return watchData(() => loadBalance(signal), show, signal);
 }

@@ -2,7 +2,14 @@
 
 import { callApi, watchData } from "./api.js";
 import { createForm } from "./controls.js";
-import { createCard, createRow, createSection, createText, setChildren } from "./dom.js";
+import {
+  createCard,
+  createElementCache,
+  createRow,
+  createSection,
+  createText,
+  setChildren,
+} from "./dom.js";
 import { formatAmount, formatTime } from "./format.js";
 import { createBadge, formatNode } from "./payees.js";
 import { createReservationCard } from "./reservations.js";
@@ -49,6 +56,11 @@ function createChannelCard(channel) {
     createRow("Theirs", formatAmount(channel.peer_balance_cents)),
     channel.reserved_cents > 0 &&
       createRow("In reservations", formatAmount(channel.reserved_cents)),
+    channel.reserved_cents > 0 &&
+      createText(
+        "That counts both sides, reservations that are opening, and what was paid from them until the peer confirms it.",
+        "muted",
+      ),
   ];
   return createCard(
     "channel",
@@ -81,6 +93,7 @@ export function showChannels(root, signal) {
       reservations: incoming.slice(0, MAX_LISTED_COUNT),
     };
   };
+  const createReservationCards = createElementCache(createReservationCard);
   /** @param {Awaited<ReturnType<typeof load>>} data */
   const show = ({ channels, channelCount, count, reservations }) =>
     setChildren(
@@ -89,7 +102,7 @@ export function showChannels(root, signal) {
       ...channels.map(createChannelCard),
       channelCount > channels.length &&
         createText(`\`meshpay channel list\` shows all ${channelCount}.`, "muted"),
-      createSection("Reserved for you by your payers", reservations.map(createReservationCard)),
+      createSection("Reserved for you by your payers", createReservationCards(reservations)),
       count > reservations.length &&
         createText(`\`meshpay reservation list\` shows all ${count}.`, "muted"),
     );

@@ -1,105 +1,52 @@
 // What the payer sees and chooses before a payment.
 
-import { callApi, QUOTE_PATH, sleep } from "./api.js";
+import { callApi, QUOTE_PATH, sleep, watchData } from "./api.js";
 import { createAmountInput, createButton, createForm } from "./controls.js";
 import {
   createCard,
   createElement,
+  createErrorCard,
   createRow,
+  createSlot,
   createText,
   createWarningCards,
   setChildren,
 } from "./dom.js";
 import { formatAmount, formatTime, parseAmount } from "./format.js";
+import { findPayableCents, listWarnings } from "./order.js";
 import { createBadge, createPayeeEditor } from "./payees.js";
-import { createPaymentCard } from "./payment.js";
+import { createPaymentCard, isFinal } from "./payment.js";
 import { createReservationForm } from "./reservations.js";
+import { createRandomId } from "./signature.js";
 
-/** How long after a payment another one to the same payee gets a warning. */
-const RECENT_PAYMENT_S = 300;
 /** How long the amount must stay unchanged before the page asks for its fee. */
 const QUOTE_DELAY_MS = 300;
 /** A refusal is checked again at this interval, since a device may have come into reach. */
 const QUOTE_RETRY_DELAY_MS = 5000;
 
 /**
- * Returns the most that one payment to `payeeKey` can deliver now.
- * @param {Funds} funds
- * @param {string} payeeKey
- */
-function findPayableCents({ payable_cents, peers }, payeeKey) {
-  const peer = peers.find(({ key, takes_vouchers }) => key === payeeKey && takes_vouchers);
-  return Math.max(payable_cents, peer?.reserved_cents ?? 0);
-}
-
-/**
- * @param {string} source An invoice, an address, or the receipt of a payment to refund.
- * @param {number | null} amountCents The amount to propose for an address.
+ * Returns an element that follows the status of an earlier payment of the same invoice or refund.
+ * @param {Payment} earlier
+ * @param {boolean} isRefund
  * @param {AbortSignal} signal
- * @returns {Promise<Order>}
  */
-export async function loadOrder(source, amountCents, signal) {
-  /** @type {Refund | null} */
-  const refund = /^\s*(meshpay:\/*)?mpr1/i.test(source)
-    ? await callApi("/v1/refunds", signal, { text: source })
-    : null;
-  const text = refund?.target ?? source;
-  /** @type {[Target, Funds, Payment[]]} */
-  const [target, funds, activePayments] = await Promise.all([
-    callApi("/v1/decode", signal, { text }),
-    callApi("/v1/funds", signal),
-    callApi("/v1/payments", signal),
-  ]);
-  // Read second, so that a payment that ends meanwhile is in at least one of the two lists.
-  /** @type {HistoryPage} */
-  const { entries } = await callApi("/v1/history", signal);
-  if (refund) {
-    const { amount_cents, memo, payment } = refund;
-    Object.assign(target, { amount_cents, memo, payment });
+function createEarlierPayment(earlier, isRefund, signal) {
+  const slot = createSlot((/** @type {Payment} */ payment) => {
+    const verb = payment.status === "saved" ? "paid" : "began to pay";
+    const [object, time] = [isRefund ? "this refund" : "this", formatTime(payment.created_at)];
+    return [
+      payment.status !== "failed" &&
+        createCard("advice", `You ${verb} ${object} at ${time}. Do not pay it again.`),
+      createPaymentCard(payment, signal),
+    ];
+  });
+  slot.showData(earlier);
+  if (!isFinal(earlier)) {
+    watchData(() => callApi(`/v1/payments/${earlier.id}`, signal), slot.showData, signal).catch(
+      (error) => slot.element.prepend(createErrorCard(error)),
+    );
   }
-  const peer = funds.peers.find(({ key }) => key === target.payee_key);
-  const reservedCents = peer?.reserved_cents ?? 0;
-  const payableCents = findPayableCents(funds, target.payee_key);
-  return {
-    reservedCents,
-    payableCents,
-    source,
-    text,
-    refund,
-    amountCents,
-    target,
-    funds,
-    activePayments,
-    entries,
-  };
-}
-
-/**
- * Returns the known reasons why this may pay for the same thing twice.
- * @param {Order} order
- */
-function listWarnings({ refund, target, funds, activePayments, entries }) {
-  const warnings = [...(refund?.warnings ?? [])];
-  /** @param {number} cents */
-  const isLikeAmount = (cents) => (target.amount_cents ?? cents) === cents;
-  const active = activePayments.find(
-    (payment) => payment.payee_key === target.payee_key && isLikeAmount(payment.amount_cents),
-  );
-  const recent = entries.find(
-    (entry) =>
-      entry.kind === "sent" &&
-      entry.counterparty_key === target.payee_key &&
-      isLikeAmount(entry.amount_cents) &&
-      funds.time - entry.time < RECENT_PAYMENT_S,
-  );
-  if (active) {
-    const amount = formatAmount(active.amount_cents);
-    warnings.push(`Your payment of ${amount} to this payee is still running. This is another.`);
-  } else if (recent) {
-    const [amount, time] = [formatAmount(recent.amount_cents), formatTime(recent.time)];
-    warnings.push(`You paid this payee ${amount} at ${time}. This is another payment.`);
-  }
-  return warnings;
+  return slot.element;
 }
 
 /**
@@ -111,12 +58,8 @@ function listWarnings({ refund, target, funds, activePayments, entries }) {
 export function createConfirmation(order, { pay, reserve, leave }, signal) {
   const { text, target, funds } = order;
   if (target.payment) {
-    const time = formatTime(target.payment.created_at);
-    const verb = target.payment.status === "saved" ? "paid" : "began to pay";
-    const object = order.refund ? "this refund" : "this";
     return [
-      createCard("advice", `You ${verb} ${object} at ${time}. Do not pay it again.`),
-      createPaymentCard(target.payment, signal),
+      createEarlierPayment(target.payment, order.refund !== null, signal),
       createButton("New payment", leave),
     ];
   }
@@ -155,11 +98,6 @@ export function createConfirmation(order, { pay, reserve, leave }, signal) {
   ];
 }
 
-function createPaymentId() {
-  const bytes = crypto.getRandomValues(new Uint8Array(16));
-  return Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
-}
-
 /**
  * @param {Order} order
  * @param {HTMLElement} payableSlot Shows the most that can be paid.
@@ -178,9 +116,10 @@ function createPaymentForm(
   maxFee.placeholder = "The fee above";
   const range = { type: "number", min: "1", max: "86400", required: true };
   const timeout = createElement("input", { ...range, name: "timeout", value: "30" });
-  const readAmounts = () => ({
+  /** @param {number | null} defaultFeeCents */
+  const readAmounts = (defaultFeeCents) => ({
     amount_cents: target.amount_cents ?? parseAmount(amount.value),
-    max_fee_cents: maxFee.value ? parseAmount(maxFee.value) : null,
+    max_fee_cents: maxFee.value ? parseAmount(maxFee.value) : defaultFeeCents,
   });
   const totalSlot = createElement("div", {});
   /** @param {string} fee @param {string} total */
@@ -194,11 +133,14 @@ function createPaymentForm(
     Object.assign(button, { className: "secondary", textContent: "Try anyway" });
   };
   let updateCount = 0;
+  /** @type {number | null} The quoted fee that the form shows. */
+  let shownFeeCents = null;
   // What the balance says is shown at once, and the node's quote when it has one.
   const showTotal = async () => {
     const updateIndex = ++updateCount;
+    shownFeeCents = null;
     showFee("–", "–");
-    const amounts = readAmounts();
+    const amounts = readAmounts(null);
     const cents = amounts.amount_cents;
     const limitCents = amounts.max_fee_cents ?? Math.max(Math.floor(cents / 20), 50);
     if (cents > payableCents) {
@@ -216,6 +158,7 @@ function createPaymentForm(
       if (quote.failure) {
         showRefusal(quote.failure.message);
       } else {
+        shownFeeCents = quote.fee_cents;
         showFee(formatAmount(quote.fee_cents), formatAmount(cents + quote.fee_cents));
       }
       payableCents = findPayableCents(await callApi("/v1/funds", signal), target.payee_key);
@@ -230,10 +173,10 @@ function createPaymentForm(
   const updateTotal = () => showTotal().catch(() => {});
   const submit = async () =>
     pay({
-      id: refund?.id ?? createPaymentId(),
+      id: refund?.id ?? createRandomId(),
       memo: refund?.memo ?? null,
       target: text,
-      ...readAmounts(),
+      ...readAmounts(shownFeeCents),
       timeout_ms: timeout.valueAsNumber * 1000,
       sent_at_ms: Date.now(),
       is_repeat: false,

@@ -50,6 +50,7 @@ export function createForm(buttonLabel, submit, ...fields) {
   const button = guardButton(createElement("button", { type: "submit" }, buttonLabel));
   const errorSlot = createElement("div", {});
   const form = createElement("form", {}, ...fields, errorSlot, button);
+  form.addEventListener("input", () => setChildren(errorSlot));
   form.addEventListener("submit", async (event) => {
     event.preventDefault();
     button.disabled = true;

@@ -22,6 +22,45 @@ export function setChildren(parent, ...children) {
 }
 
 /**
+ * Returns an element that `showData` draws again only when its data has changed, so that an open form
+ * in it stays open.
+ * @template T
+ * @param {(data: T) => Child[]} createChildren
+ */
+export function createSlot(createChildren) {
+  const element = createElement("div", {});
+  let shown = "";
+  /** @param {T} data */
+  const showData = (data) => {
+    if (JSON.stringify(data) !== shown) {
+      shown = JSON.stringify(data);
+      setChildren(element, ...createChildren(data));
+    }
+  };
+  return { element, showData };
+}
+
+/**
+ * Returns a function that maps items to elements, and reuses those of its previous call for
+ * unchanged items.
+ * @template T
+ * @param {(item: T) => HTMLElement} createItemElement
+ */
+export function createElementCache(createItemElement) {
+  /** @type {Map<string, HTMLElement>} */
+  let elements = new Map();
+  return (/** @type {T[]} */ items) => {
+    elements = new Map(
+      items.map((item) => {
+        const key = JSON.stringify(item);
+        return [key, elements.get(key) ?? createItemElement(item)];
+      }),
+    );
+    return [...elements.values()];
+  };
+}
+
+/**
  * @param {string} className
  * @param {...Child} children
  */

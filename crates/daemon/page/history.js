@@ -3,7 +3,7 @@
 import { callApi, watchData } from "./api.js";
 import { createCodeDisclosure } from "./codes.js";
 import { createButton, createForm } from "./controls.js";
-import { createCard, createRow, createText, setChildren } from "./dom.js";
+import { createCard, createElementCache, createRow, createText, setChildren } from "./dom.js";
 import { formatAmount, formatTime } from "./format.js";
 import { beginRefund } from "./pay.js";
 import { createBadge } from "./payees.js";
@@ -35,7 +35,7 @@ function createReceipt(receipt, isRefundable, signal) {
  * @param {HistoryEntry} entry
  * @param {AbortSignal} signal
  */
-export function createEntryCard(entry, signal) {
+function createEntryCard(entry, signal) {
   const change = `${entry.change_cents > 0 ? "+" : ""}${formatAmount(entry.change_cents)}`;
   const fee = entry.fee_cents ? `fee ${formatAmount(entry.fee_cents)}` : null;
   const refundKind = entry.kind === "sent" ? "Refund paid" : "Refund received";
@@ -55,6 +55,14 @@ export function createEntryCard(entry, signal) {
     entry.failure && createText(`${entry.failure.message} ${entry.failure.remedy}`, "failure"),
     entry.receipt && createReceipt(entry.receipt, isRefundable, signal),
   );
+}
+
+/**
+ * Returns a function that maps entries to cards, which stay open when other entries arrive.
+ * @param {AbortSignal} signal
+ */
+export function createEntryCache(signal) {
+  return createElementCache((/** @type {HistoryEntry} */ entry) => createEntryCard(entry, signal));
 }
 
 /**

@@ -22,6 +22,7 @@ const COPY_KEY = "invoice-copy";
 /** The invoice whose final status was shown last. */
 const SHOWN_KEY = "shown-invoice";
 export const FINAL_STATUSES = ["paid", "expired", "cancelled", "unknown"];
+const UNPAID_STATUSES = ["expired", "cancelled"];
 const PROBE_INTERVAL_MS = 16_000;
 const UNDECIDED_STATUSES = ["checking", "unknown"];
 
@@ -40,7 +41,11 @@ const STATUS_TEXTS = {
     "This wallet cannot tell whether it was paid before a restart.",
   ],
   paid: ["success", "Paid", "The money is yours."],
-  expired: ["failure", "Expired", "It was not paid, and can no longer be."],
+  expired: [
+    "failure",
+    "Expired",
+    "It was not paid, and can no longer be: its time ended, or this device restarted.",
+  ],
 };
 
 /**
@@ -131,6 +136,27 @@ async function loadInvoice(id, query, signal) {
 }
 
 /**
+ * Returns the id of the later invoice that has the status of the sale of `invoice`, if there is one.
+ * One that has ended unpaid does not, while `invoice` may still be paid.
+ * @param {Invoice} invoice
+ * @param {AbortSignal} signal
+ */
+async function findReplacementId({ status, replacement }, signal) {
+  if (status === "paid") {
+    return null;
+  }
+  while (replacement && !UNPAID_STATUSES.includes(status)) {
+    /** @type {Invoice} */
+    const next = await callApi(`/v1/invoices/${replacement}`, signal);
+    if (next.sale_receipt || !UNPAID_STATUSES.includes(next.status)) {
+      break;
+    }
+    replacement = next.replacement;
+  }
+  return replacement;
+}
+
+/**
  * Shows the invoice until it is final.
  * @param {HTMLElement} root
  * @param {AbortSignal} signal
@@ -179,7 +205,7 @@ export async function followInvoice(root, signal, id, showForm) {
     /** @type {Invoice} */
     const invoice = await retryCall(() => callApi(`/v1/invoices/${id}/cancel`, null, {}), signal);
     signal.throwIfAborted();
-    if (!invoice.sale_receipt && ["cancelled", "expired", shownStatus].includes(invoice.status)) {
+    if (!invoice.sale_receipt && [...UNPAID_STATUSES, shownStatus].includes(invoice.status)) {
       leave();
     } else {
       follow(id);
@@ -188,8 +214,9 @@ export async function followInvoice(root, signal, id, showForm) {
   const refreshInvoice = async () => {
     const invoice = await loadInvoice(id, shown && `?${WAIT_QUERY}`, signal);
     // Another tab or the command line has replaced it, so its own status is not the sale's.
-    if (invoice.replacement && invoice.status !== "paid") {
-      follow(invoice.replacement);
+    const replacementId = await findReplacementId(invoice, signal);
+    if (replacementId) {
+      follow(replacementId);
       return "cancelled";
     }
     /** @type {Info | null} */

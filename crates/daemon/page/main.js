@@ -1,6 +1,5 @@
 // Shows the tab that the URL's fragment names.
 
-import { adoptToken } from "./api.js";
 import { showBalance } from "./balance.js";
 import { showChannels } from "./channels.js";
 import { showHistory } from "./history.js";
@@ -8,6 +7,7 @@ import { showPay } from "./pay.js";
 import { loadPayees } from "./payees.js";
 import { showPreparation } from "./prepare.js";
 import { showScreen } from "./screen.js";
+import { adoptToken } from "./signature.js";
 import { showTill } from "./till.js";
 
 /** @type {Map<string, Tab>} */

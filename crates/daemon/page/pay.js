@@ -2,7 +2,7 @@
 // it is sent, so after a reload or a lost connection the page repeats it and cannot pay twice.
 
 import { ApiError, callApi, retryCall, WAIT_QUERY, watchData } from "./api.js";
-import { createConfirmation, loadOrder } from "./confirmation.js";
+import { createConfirmation } from "./confirmation.js";
 import { createButton, createForm } from "./controls.js";
 import {
   createCard,
@@ -13,9 +13,10 @@ import {
   setChildren,
 } from "./dom.js";
 import { formatAmount } from "./format.js";
-import { createPayeeButtons } from "./payees.js";
+import { hasNewPayment, holdSpendingLock, loadOrder, refreshOrder } from "./order.js";
+import { createPayeeButtons, resolvePayee } from "./payees.js";
 import { createPaymentCard, createResultNotice, isFinal } from "./payment.js";
-import { openReservation } from "./reservations.js";
+import { findStoredReservation, followReservation, openReservation } from "./reservations.js";
 import { showScreen } from "./screen.js";
 
 const REQUEST_KEY = "payment";
@@ -25,6 +26,8 @@ const SOURCE_KEY = "payment-source";
 const CONFIRMATION_KEY = "confirmation";
 /** Set once the stored request's final result has been shown. */
 const SHOWN_KEY = "payment-is-shown";
+/** Why the last request was not made, if the user had left the tab by then. */
+const REFUSAL_KEY = "payment-refusal";
 
 /** The reasons of failure after which the same invoice cannot be paid. */
 const INVOICE_FAILURES = ["invalid_invoice", "invoice_taken", "refused"];
@@ -47,9 +50,13 @@ export async function showPay(root, signal, isReload) {
   const source = receiptToRefund || (isReload && sessionStorage.getItem(CONFIRMATION_KEY));
   receiptToRefund = "";
   sessionStorage.setItem(CONFIRMATION_KEY, source || "");
+  const reservation = findStoredReservation(isReload);
   if (source) {
-    return retryCall(() => confirmOrder(source, null, signal), signal);
+    const notice = reservation && (await followReservation(root, signal, reservation));
+    return showConfirmation(await retryCall(() => loadOrder(source, null, signal), signal), notice);
   }
+  // The stored request may still be on its way.
+  await holdSpendingLock(async () => signal.throwIfAborted());
   const stored = sessionStorage.getItem(REQUEST_KEY);
   if (!stored || (!isReload && sessionStorage.getItem(SHOWN_KEY))) {
     return showTargetForm(root, signal);
@@ -74,13 +81,20 @@ function showTargetForm(root, signal) {
   const properties = { name: "target", required: true, rows: 4, spellcheck: false };
   const input = createElement("textarea", { ...properties, placeholder: "mpi1… or mpa1…" });
   const label = createElement("label", {}, "Paste the invoice or address that you scanned", input);
-  const form = createForm("Continue", () => confirmOrder(input.value, null, signal), label);
+  const form = createForm(
+    "Continue",
+    () => confirmOrder(resolvePayee(input.value), null, signal),
+    label,
+  );
   const buttons = createPayeeButtons((address) => {
     input.value = address;
     form.requestSubmit();
   });
   const slot = createElement("div", {});
-  setChildren(root, form, createSection("Saved payees", buttons), slot);
+  const refusal = sessionStorage.getItem(REFUSAL_KEY);
+  sessionStorage.removeItem(REFUSAL_KEY);
+  const notice = refusal && createErrorCard(`Your last payment was not made. ${refusal}`);
+  setChildren(root, notice, form, createSection("Saved payees", buttons), slot);
   /** @param {Payment[]} payments */
   const showPayments = (payments) => {
     const cards = payments.map((payment) => createPaymentCard(payment, signal));
@@ -110,15 +124,14 @@ function showConfirmation(order, notice) {
   /** @param {number} amount_cents */
   const reserve = (amount_cents) =>
     showScreen(async (root, signal) => {
-      const result = await openReservation(root, signal, {
-        target: order.target.address,
-        amount_cents,
-      });
+      const result = await openReservation(root, signal, order, amount_cents);
       const reload = () => loadOrder(order.source, order.amountCents, signal);
       showConfirmation(await retryCall(reload, signal), result);
     });
   showScreen(async (root, signal) => {
-    setChildren(root, notice, ...createConfirmation(order, { pay, reserve, leave }, signal));
+    const noticeSlot = createElement("div", {}, notice);
+    root.addEventListener("input", () => noticeSlot.querySelector(".failure")?.remove());
+    setChildren(root, noticeSlot, ...createConfirmation(order, { pay, reserve, leave }, signal));
   });
 }
 
@@ -136,6 +149,7 @@ function createRequestCard(request) {
 }
 
 /**
+ * Sends `request`, unless a payment was made that the confirmation of `order` did not show.
  * @param {HTMLElement} root
  * @param {AbortSignal} signal
  * @param {Order} order
@@ -148,20 +162,34 @@ async function sendPayment(root, signal, order, request) {
   sessionStorage.removeItem(SHOWN_KEY);
   sessionStorage.removeItem(CONFIRMATION_KEY);
   setChildren(root, createRequestCard(request));
-  /** @type {Payment | null} */
-  let payment = null;
-  try {
-    // Without the signal, so that a change of the tab does not abort the request.
-    payment = await callApi("/v1/payments", null, request);
-  } catch (error) {
-    if (error instanceof ApiError && !error.isAmbiguous && !signal.aborted) {
+  let current = order;
+  /** @param {ApiError} error */
+  const showRefusal = (error) => {
+    if (sessionStorage.getItem(REQUEST_KEY) === JSON.stringify(repeat)) {
       sessionStorage.removeItem(REQUEST_KEY);
-      return showConfirmation(
-        { ...order, amountCents: request.amount_cents },
-        createErrorCard(error),
-      );
     }
-  }
+    if (signal.aborted) {
+      sessionStorage.setItem(REFUSAL_KEY, error.message);
+    } else {
+      showConfirmation({ ...current, amountCents: request.amount_cents }, createErrorCard(error));
+    }
+  };
+  /** @type {Payment | null} */
+  const payment = await holdSpendingLock(async () => {
+    try {
+      current = await refreshOrder(order);
+      if (hasNewPayment(order, current)) {
+        throw new ApiError("conflict", "Nothing was sent, because another payment came first.");
+      }
+      // Without the signal, so that a change of the tab does not abort the request.
+      return await callApi("/v1/payments", null, request);
+    } catch (error) {
+      if (error instanceof ApiError && !error.isAmbiguous) {
+        showRefusal(error);
+      }
+      return null;
+    }
+  });
   signal.throwIfAborted();
   await followPayment(root, signal, repeat, payment);
 }

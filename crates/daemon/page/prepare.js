@@ -8,13 +8,20 @@ import {
   createRow,
   createSection,
   createText,
+  createWarningCards,
   setChildren,
 } from "./dom.js";
 import { formatAmount, formatCount, parseAmount } from "./format.js";
-import { createBadge, resolvePayee } from "./payees.js";
+import { createBadge, formatNode, resolvePayee } from "./payees.js";
 import { createReservationCard } from "./reservations.js";
 
 const PATH = "/v1/prepare";
+const NO_VENDOR_TEXT =
+  "No vendor is known yet. Add yours below. A paid invoice counts as a purchase, but a payment to an address does not.";
+const OMISSION_TEXT =
+  "is not in the plan: too little of your money is left to reserve, or your own channel with this vendor holds enough.";
+const ASKED_TEXT =
+  "Nothing is reserved yet. The wallet reserves at vendors as your channel peers name them.";
 
 /** @param {PlannedReservation} planned */
 function createPlanCard({ payee, payee_key, purchase_count, existing_cents, amount_cents }) {
@@ -51,11 +58,16 @@ function createPurchaseForm(addPurchase) {
 export function showPreparation(root, signal) {
   /** @type {PastPurchase[]} */
   const purchases = [];
-  /** @type {(string | null)[]} */
-  let openedIds = [];
+  /** @type {Map<string, string>} The names of the payees in `purchases`, by key. */
+  const addedNames = new Map();
+  /** @type {(string | null)[] | null} Null until the preparation has started. */
+  let openedIds = null;
   /** @param {PastPurchase} purchase */
   const addPurchase = async (purchase) => {
     await callApi(PATH, signal, { purchases: [purchase], is_dry_run: true });
+    /** @type {Target} */
+    const { payee, payee_key } = await callApi("/v1/decode", signal, { text: purchase.payee });
+    addedNames.set(payee_key, formatNode(payee_key, payee));
     purchases.push(purchase);
   };
   const reserve = async () => {
@@ -64,30 +76,38 @@ export function showPreparation(root, signal) {
     openedIds = reservations.map(({ id }) => id);
   };
   const load = async () => {
+    const added = [...addedNames];
     /** @type {[Preparation, Reservation[]]} */
     const [plan, all] = await Promise.all([
       callApi(PATH, signal, { purchases, is_dry_run: true }),
       callApi("/v1/reservations", signal),
     ]);
-    return { plan, opened: all.filter(({ id }) => openedIds.includes(id)) };
+    const omitted = added.filter(([key]) => !plan.reservations.some((it) => it.payee_key === key));
+    return {
+      plan,
+      omittedNames: omitted.map(([, name]) => name),
+      opened: openedIds && all.filter(({ id }) => openedIds?.includes(id)),
+    };
   };
   const [planSlot, roomSlot] = [createElement("div", {}), createElement("div", {})];
   /** @param {Awaited<ReturnType<typeof load>>} data */
-  const show = ({ plan: { reservations, vendor_budget_cents, room }, opened }) => {
+  const show = ({ plan: { reservations, vendor_budget_cents, room }, omittedNames, opened }) => {
     const totalCents = reservations.reduce((sum, { amount_cents }) => sum + amount_cents, 0);
     const label = totalCents > 0 ? `Reserve ${formatAmount(totalCents)}` : "Ask for vendors";
-    const canReserve = totalCents > 0 || (vendor_budget_cents > 0 && opened.length === 0);
+    const canReserve = totalCents > 0 || (vendor_budget_cents > 0 && !opened);
     setChildren(
       planSlot,
       ...reservations.map(createPlanCard),
-      reservations.length === 0 && createCard("advice", "No vendor is known yet. Add yours below."),
+      reservations.length === 0 && createCard("advice", NO_VENDOR_TEXT),
+      ...createWarningCards(omittedNames.map((name) => `${name} ${OMISSION_TEXT}`)),
       vendor_budget_cents > 0 &&
         createText(
           `Up to ${formatAmount(vendor_budget_cents)} more goes to vendors that your channel peers name within 15 minutes.`,
           "muted",
         ),
       canReserve && createForm(label, reserve),
-      createSection("Result", opened.map(createReservationCard)),
+      opened?.length === 0 && createCard("success", ASKED_TEXT),
+      opened && createSection("Result", opened.map(createReservationCard)),
     );
     const className = room.is_vendor && !room.has_room ? "warning" : "";
     setChildren(roomSlot, createSection("If you sell", [createCard(className, room.explanation)]));

@@ -11,9 +11,11 @@ import {
   setChildren,
 } from "./dom.js";
 import { formatAmount, formatTime, parseAmount } from "./format.js";
+import { holdSpendingLock, listManualReservations, refreshOrder } from "./order.js";
 import { createBadge } from "./payees.js";
 
 const OPENING_POLL_INTERVAL_MS = 200;
+const REQUEST_KEY = "reservation";
 
 const PHASE_TEXTS = {
   opening: "Waits for the payee to accept it. Nothing is paid.",
@@ -32,6 +34,7 @@ export function createReservationCard(reservation) {
   };
   const cents =
     phase === "open" ? reservation.available_cents : reservation.amount_cents - paid_cents;
+  const isEmpty = phase === "open" && cents === 0;
   return createCard(
     `reservation ${phase}`,
     createRow(createBadge(reservation.peer_key, reservation.peer), formatAmount(cents)),
@@ -41,7 +44,7 @@ export function createReservationCard(reservation) {
     !reservation.is_outgoing &&
       unredeemed_cents > 0 &&
       createRow("Not yet in your balance", formatAmount(unredeemed_cents)),
-    createText(PHASE_TEXTS[phase] + expiry, "muted"),
+    createText(isEmpty ? "All of it is spent." : PHASE_TEXTS[phase] + expiry, "muted"),
     failure && createText(`${failure.message} ${failure.remedy}`, "failure"),
     ["opening", "open"].includes(phase) &&
       createElement(
@@ -71,7 +74,7 @@ export function createReservationForm(reserve) {
 
 /**
  * Returns the notice of a failed reservation, with the amount that fits if that is less.
- * @param {{ target: string, amount_cents: number }} request
+ * @param {StoredReservation["request"]} request
  * @param {Failure} failure
  * @param {AbortSignal} signal
  */
@@ -87,49 +90,101 @@ async function createFailureNotice({ target, amount_cents }, failure, signal) {
   return createErrorCard(`Nothing was reserved. ${failure.message} ${remedy}`);
 }
 
+/** @param {number} amountCents */
+function createProgressCard(amountCents) {
+  return createCard(
+    "centered",
+    createText("Reserving…", "verdict pending"),
+    createText(formatAmount(amountCents), "amount"),
+  );
+}
+
 /**
- * Opens a reservation, and returns the notice of its result. Until the node has answered, `root` has
- * no button, because the request cannot be recalled.
+ * Returns the request whose progress a reload has interrupted.
+ * @param {boolean} isReload
+ * @returns {StoredReservation | null}
+ */
+export function findStoredReservation(isReload) {
+  if (!isReload) {
+    sessionStorage.removeItem(REQUEST_KEY);
+  }
+  return JSON.parse(sessionStorage.getItem(REQUEST_KEY) ?? "null");
+}
+
+/**
+ * Opens a reservation, unless one was opened that the confirmation of `order` did not show. Returns
+ * the notice of the result. Until the node has answered, `root` has no button, because the request
+ * cannot be recalled.
  * @param {HTMLElement} root
  * @param {AbortSignal} signal
- * @param {{ target: string, amount_cents: number }} request
+ * @param {Order} order
+ * @param {number} amountCents
  */
-export async function openReservation(root, signal, request) {
+export async function openReservation(root, signal, order, amountCents) {
+  setChildren(root, createProgressCard(amountCents));
+  const request = { target: order.target.address, amount_cents: amountCents };
+  const earlierIds = order.reservations.map(({ id }) => id);
+  const stored = { request, payeeKey: order.target.payee_key, earlierIds };
+  const sendRequest = async () => {
+    const { reservations } = await refreshOrder(order);
+    const other = reservations.find(({ id, failure }) => !failure && !earlierIds.includes(id));
+    if (other) {
+      const amount = formatAmount(other.amount_cents);
+      throw new Error(`Nothing was sent, because another reservation of ${amount} came first.`);
+    }
+    stored.earlierIds = reservations.map(({ id }) => id);
+    sessionStorage.setItem(REQUEST_KEY, JSON.stringify(stored));
+    await callApi("/v1/reservations", null, request);
+  };
+  try {
+    await holdSpendingLock(sendRequest);
+  } catch (error) {
+    if (!(error instanceof ApiError && error.isAmbiguous)) {
+      sessionStorage.removeItem(REQUEST_KEY);
+      return createErrorCard(error);
+    }
+  }
+  return followReservation(root, signal, stored);
+}
+
+/**
+ * Shows the progress of a request that was sent, and returns the notice of its result.
+ * @param {HTMLElement} root
+ * @param {AbortSignal} signal
+ * @param {StoredReservation} stored
+ */
+export async function followReservation(root, signal, { request, payeeKey, earlierIds }) {
   const amount = formatAmount(request.amount_cents);
+  let isWaiting = true;
+  const stopWaiting = () => {
+    isWaiting = false;
+  };
   setChildren(
     root,
-    createCard(
-      "centered",
-      createText("Reserving…", "verdict pending"),
-      createText(amount, "amount"),
-    ),
+    createProgressCard(request.amount_cents),
+    createButton("Continue without waiting", stopWaiting),
   );
-  /** @type {Reservation | undefined} */
-  let reservation;
-  try {
-    reservation = await callApi("/v1/reservations", null, request);
-  } catch (error) {
-    const isAmbiguous = error instanceof ApiError && error.isAmbiguous;
-    const advice = `${amount} may have been reserved. Look at the Balance tab before you reserve again.`;
-    return createErrorCard(isAmbiguous ? advice : error);
-  }
-  let isWaiting = true;
-  root.append(
-    createButton("Continue without waiting", () => {
-      isWaiting = false;
-    }),
-  );
-  const id = reservation?.id;
-  while (isWaiting && reservation?.phase === "opening") {
-    await sleep(signal, OPENING_POLL_INTERVAL_MS);
+  const findReservation = async () => {
     /** @type {Reservation[]} */
     const all = await retryCall(() => callApi("/v1/reservations", signal), signal);
-    reservation = all.find((other) => other.id === id);
+    return listManualReservations(all, payeeKey).find(
+      ({ id, amount_cents }) => amount_cents === request.amount_cents && !earlierIds.includes(id),
+    );
+  };
+  let reservation = await findReservation();
+  while (isWaiting && reservation?.phase === "opening") {
+    await sleep(signal, OPENING_POLL_INTERVAL_MS);
+    reservation = await findReservation();
   }
-  if (reservation?.failure) {
+  sessionStorage.removeItem(REQUEST_KEY);
+  if (!reservation) {
+    const advice = `${amount} may have been reserved. Look at the Balance tab before you reserve again.`;
+    return createCard("warning", advice);
+  }
+  if (reservation.failure) {
     return createFailureNotice(request, reservation.failure, signal);
   }
-  const phase = reservation?.phase ?? "closed";
+  const { phase } = reservation;
   return phase === "open"
     ? createCard("success", `${amount} is reserved at this payee. Nothing is paid yet.`)
     : createCard("warning", `Your reservation of ${amount}: ${PHASE_TEXTS[phase]}`);

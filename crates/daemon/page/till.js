@@ -8,11 +8,12 @@ import {
   createElement,
   createRow,
   createSection,
+  createSlot,
   createWarningCards,
   setChildren,
 } from "./dom.js";
 import { formatAmount, formatClockTime, formatCount, parseAmount } from "./format.js";
-import { createEntryCard } from "./history.js";
+import { createEntryCache } from "./history.js";
 import { FINAL_STATUSES, findStoredInvoiceId, followInvoice, probePeers } from "./invoice.js";
 import { showScreen } from "./screen.js";
 
@@ -49,6 +50,45 @@ function createInvoiceForm(signal) {
   );
 }
 
+/**
+ * Returns for each unpaid sale its newest invoice that is not final.
+ * @param {Invoice[]} invoices Newest first.
+ */
+function listUndecidedInvoices(invoices) {
+  /** @param {Invoice} invoice */
+  const getSaleId = ({ id, original }) => original ?? id;
+  const paidSaleIds = invoices.filter(({ status }) => status === "paid").map(getSaleId);
+  const undecided = invoices.filter(
+    (it) => !FINAL_STATUSES.includes(it.status) && !paidSaleIds.includes(getSaleId(it)),
+  );
+  const saleIds = undecided.map(getSaleId);
+  return undecided.filter((invoice, index) => saleIds.indexOf(getSaleId(invoice)) === index);
+}
+
+/** @param {Pick<Invoice, "id" | "status" | "amount_cents" | "created_at">[]} invoices */
+function createInvoiceList(invoices) {
+  const buttons = invoices.map(({ id, status, amount_cents, created_at }) => {
+    const label = `${status === "open" ? "Open" : "Checking"}, ${formatClockTime(created_at)}`;
+    return createButton(
+      createRow(label, formatAmount(amount_cents)),
+      () => showInvoice(id),
+      "payee",
+    );
+  });
+  return [createSection("Requests that are not final", buttons)];
+}
+
+/** @param {Takings} takings */
+function createTakingsCard(takings) {
+  return createCard(
+    "takings",
+    createRow(formatCount(takings.count, "sale"), formatAmount(takings.amount_cents)),
+    takings.refund_count > 0 &&
+      createRow(formatCount(takings.refund_count, "refund"), formatAmount(-takings.refund_cents)),
+    takings.refund_count > 0 && createRow("Net", formatAmount(takings.net_cents)),
+  );
+}
+
 /** @param {AbortSignal} signal */
 async function loadTill(signal) {
   /** @type {Info} */
@@ -65,38 +105,43 @@ async function loadTill(signal) {
     short_address,
     warnings: [...warnings, ...takings.warnings],
     takings,
-    invoices: invoices
-      .filter(({ status, replacement }) => !FINAL_STATUSES.includes(status) && !replacement)
-      .map(({ id, status, amount_cents, created_at }) => ({
-        id,
-        status,
-        amount_cents,
-        created_at,
-      })),
+    invoices: listUndecidedInvoices(invoices).map(({ id, status, amount_cents, created_at }) => ({
+      id,
+      status,
+      amount_cents,
+      created_at,
+    })),
   };
 }
 
 /** @type {View} */
 function showInvoiceForm(root, signal) {
-  const createSlot = () => createElement("div", {});
-  const [noticeSlot, addressSlot, newestSlot] = [createSlot(), createSlot(), createSlot()];
-  const takingsSlot = createElement("div", { role: "status" });
-  setChildren(root, createInvoiceForm(signal), noticeSlot, addressSlot, takingsSlot);
+  const [addressSlot, newestSlot] = [createElement("div", {}), createElement("div", {})];
+  const [warningSlot, invoiceSlot] = [
+    createSlot(createWarningCards),
+    createSlot(createInvoiceList),
+  ];
+  const createSaleCards = createEntryCache(signal);
+  const takingsSlot = createSlot((/** @type {Takings} */ takings) => [
+    createSection("Takings today", [
+      createTakingsCard(takings),
+      ...createSaleCards(takings.latest_sales),
+    ]),
+  ]);
+  takingsSlot.element.role = "status";
+  setChildren(
+    root,
+    createInvoiceForm(signal),
+    warningSlot.element,
+    invoiceSlot.element,
+    addressSlot,
+    takingsSlot.element,
+  );
   /** @param {Awaited<ReturnType<typeof loadTill>>} data */
   const showData = ({ address, short_address, warnings, takings, invoices }) => {
-    const buttons = invoices.map(({ id, status, amount_cents, created_at }) => {
-      const label = `${status === "open" ? "Open" : "Checking"}, ${formatClockTime(created_at)}`;
-      return createButton(
-        createRow(label, formatAmount(amount_cents)),
-        () => showInvoice(id),
-        "payee",
-      );
-    });
-    setChildren(
-      noticeSlot,
-      ...createWarningCards(warnings),
-      createSection("Requests that are not final", buttons),
-    );
+    warningSlot.showData(warnings);
+    invoiceSlot.showData(invoices);
+    takingsSlot.showData(takings);
     // Beside the code, so that the vendor sees a payment while a customer scans it.
     const [newest] = takings.latest_sales;
     const label = newest ? `Latest, at ${formatClockTime(newest.time)}` : "Nothing received today";
@@ -109,15 +154,6 @@ function showInvoiceForm(root, signal) {
       const disclosure = createCodeDisclosure(`Your address (${short_address})`, address, signal);
       addressSlot.append(createCard("received", newestSlot, disclosure));
     }
-    const total = createCard(
-      "takings",
-      createRow(formatCount(takings.count, "sale"), formatAmount(takings.amount_cents)),
-      takings.refund_count > 0 &&
-        createRow(formatCount(takings.refund_count, "refund"), formatAmount(-takings.refund_cents)),
-      takings.refund_count > 0 && createRow("Net", formatAmount(takings.net_cents)),
-    );
-    const cards = takings.latest_sales.map((entry) => createEntryCard(entry, signal));
-    setChildren(takingsSlot, createSection("Takings today", [total, ...cards]));
   };
   probePeers(signal);
   return watchData(() => loadTill(signal), showData, signal);

@@ -188,6 +188,7 @@ interface Channel {
 }
 
 interface HistoryEntry {
+  id: string | null;
   time: number;
   kind: "deposit" | "payout" | "sent" | "failed" | "received" | "relay_fee";
   change_cents: number;
@@ -207,6 +208,13 @@ interface HistoryPage {
   next_before: number | null;
 }
 
+/** The options of `fetch` that a call of the API sets. */
+interface RequestOptions {
+  method: string;
+  body: string | undefined;
+  signal: AbortSignal | null;
+}
+
 /** What a confirmation shows. */
 interface Order {
   /** What the user gave: `text`, or the receipt of a payment to refund. */
@@ -223,7 +231,17 @@ interface Order {
   /** The most that one payment can take from the reservations at the payee. */
   reservedCents: number;
   activePayments: Payment[];
+  /** The reservations that the user has requested at the payee. */
+  reservations: Reservation[];
   entries: HistoryEntry[];
+}
+
+/** A request to reserve, as it is stored until its result is shown. */
+interface StoredReservation {
+  request: { target: string; amount_cents: number };
+  payeeKey: string;
+  /** The reservations at the payee from before the request. */
+  earlierIds: string[];
 }
 
 /** What the buttons of a confirmation do. */

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use axum::body::{Body, Bytes, to_bytes};
 use axum::extract::{Request, State};
+use axum::http::request::Parts;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
@@ -25,6 +26,7 @@ use tokio::net::TcpListener;
 
 use self::connections::Authentication;
 pub(crate) use self::listener::bind_api;
+use crate::signature::{NONCE_HEADER, PROOF_HEADER, SCHEME, Signature, Signer};
 
 const MAX_BODY_BYTES: usize = 8 << 10;
 const PREPARE_PATH: &str = "/v1/prepare";
@@ -38,17 +40,17 @@ const IO_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) async fn serve_api(
     listener: TcpListener,
     wallet: Wallet,
-    token: String,
+    signer: Signer,
     limits: ApiLimits,
 ) -> Infallible {
-    let router = build_router(wallet, token, limits);
+    let router = build_router(wallet, signer, limits);
     connections::serve_connections(listener, router, limits.max_connection_count.get() as usize)
         .await
 }
 
-fn build_router(wallet: Wallet, token: String, limits: ApiLimits) -> Router {
+fn build_router(wallet: Wallet, signer: Signer, limits: ApiLimits) -> Router {
     let admission = Arc::new(Admission {
-        token,
+        signer,
         max_requests_per_s: limits.max_requests_per_s.get(),
         bucket: Mutex::default(),
     });
@@ -59,15 +61,38 @@ fn build_router(wallet: Wallet, token: String, limits: ApiLimits) -> Router {
         .merge(page::build_routes())
         .with_state(wallet)
         .layer(middleware::map_response(finish_response))
+        .layer(middleware::from_fn_with_state(Arc::default(), connections::throttle_request))
 }
 
 struct Admission {
-    token: String,
+    signer: Signer,
     max_requests_per_s: u32,
     bucket: Mutex<TokenBucket>,
 }
 
 impl Admission {
+    /// Accepts the token or a signature, and returns the latter.
+    fn authenticate_request(&self, head: &Parts) -> Result<Option<Signature>, ErrorBody> {
+        let authorization = head.headers.get(header::AUTHORIZATION).and_then(|it| it.to_str().ok());
+        let (scheme, credentials) =
+            authorization.and_then(|it| it.split_once(' ')).unwrap_or_default();
+        if scheme.eq_ignore_ascii_case("bearer")
+            && credentials.as_bytes().ct_eq(self.signer.token.as_bytes()).into()
+        {
+            return Ok(None);
+        }
+        if scheme.eq_ignore_ascii_case(SCHEME)
+            && let Some(signature) = Signature::parse(credentials)
+            && let Some(target) = head.uri.path_and_query()
+            && self.signer.verify_head(&head.method, target.as_str(), &signature)
+        {
+            return Ok(Some(signature));
+        }
+        let message = "expected the header `Authorization: Bearer TOKEN` or a signature, with the \
+                       token that api.token held at the node's start";
+        Err(ErrorBody::new(ErrorCode::Unauthorized, message))
+    }
+
     /// Admits one second of requests as a burst, of which the bucket lends the last.
     fn check_rate(&self) -> Result<(), ErrorBody> {
         let limit = self.max_requests_per_s;
@@ -80,34 +105,48 @@ impl Admission {
     }
 }
 
-/// Checks the token, the rate and the size of the body, in that order: a client without the token
-/// cannot use up the rate.
+/// Authenticates a request before any other check, so that a client without the token cannot use up
+/// the rate. Adds the node's proof to the response to a signed one.
 async fn admit_request(
     State(admission): State<Arc<Admission>>,
     request: Request,
     next: Next,
-) -> Result<Response, ErrorResponse> {
-    let (head, body) = request.into_parts();
-    let authorization = head.headers.get(header::AUTHORIZATION).and_then(|it| it.to_str().ok());
-    let is_authorized =
-        authorization.and_then(|it| it.split_once(' ')).is_some_and(|(scheme, token)| {
-            scheme.eq_ignore_ascii_case("bearer")
-                && token.as_bytes().ct_eq(admission.token.as_bytes()).into()
-        });
-    if !is_authorized {
-        let message =
-            "expected the header `Authorization: Bearer TOKEN`, with the token in api.token";
-        return Err(ErrorBody::new(ErrorCode::Unauthorized, message).into());
-    }
+) -> Response {
+    let ((head, body), signer) = (request.into_parts(), &admission.signer);
+    let signature = match admission.authenticate_request(&head) {
+        Ok(signature) => signature,
+        Err(error) => {
+            return ([(NONCE_HEADER, signer.nonce.clone())], ErrorResponse(error)).into_response();
+        }
+    };
     if let Some(authentication) = head.extensions.get::<Authentication>() {
         authentication.confirm();
     }
+    let proof = signature.as_ref().map(|it| [(PROOF_HEADER, signer.compute_proof(it))]);
+    let response = match read_request(&admission, head, body, signature).await {
+        // `finish_response` drops the headers of an error that it rewrites, so it runs first.
+        Ok(request) => finish_response(next.run(request).await).await,
+        Err(error) => ErrorResponse(error).into_response(),
+    };
+    (proof, response).into_response()
+}
+
+/// Checks the rate, then reads and checks the body.
+async fn read_request(
+    admission: &Admission,
+    head: Parts,
+    body: Body,
+    signature: Option<Signature>,
+) -> Result<Request, ErrorBody> {
     admission.check_rate()?;
     let is_preparation = head.uri.path() == PREPARE_PATH;
     let max_byte_count = if is_preparation { MAX_PREPARE_BODY_BYTES } else { MAX_BODY_BYTES };
     let body = read_body(body, max_byte_count).await?;
+    if signature.is_some_and(|it| !it.covers_body(&body)) {
+        return Err(ErrorBody::new(ErrorCode::Unauthorized, "the signature is of another body"));
+    }
     routes::check_unread_input(&head, &body)?;
-    Ok(next.run(Request::from_parts(head, body.into())).await)
+    Ok(Request::from_parts(head, body.into()))
 }
 
 async fn read_body(body: Body, max_byte_count: usize) -> Result<Bytes, ErrorBody> {

@@ -1,12 +1,13 @@
 //! An asynchronous client of the HTTP API.
 
 use std::error::Error;
+use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
 use http_body_util::{BodyExt, Full};
 use hyper::body::{Bytes, Incoming};
-use hyper::{Method, Request, header};
+use hyper::{Method, Request, Response, StatusCode, header};
 use hyper_util::client::legacy::Client as HttpClient;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
@@ -16,6 +17,9 @@ use meshpay_runtime::model::*;
 use meshpay_runtime::{Home, HomeError};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::sync::watch;
+
+use crate::signature::{NONCE_HEADER, PROOF_HEADER, Signer};
 
 const REPEAT_INTERVAL: Duration = Duration::from_millis(200);
 /// How long a request without an effect is repeated while the node is at a limit.
@@ -106,17 +110,22 @@ fn build_http_client(max_idle_count: usize) -> HttpClient<HttpConnector, Full<By
 
 /// Calls the node of one home directory. Each call looks the node up, so a client outlives restarts
 /// of the node. By default a call opens its own connection and has no timeout.
+///
+/// The client signs its requests and never sends the token, since another process may have the port.
 #[derive(Clone, Debug)]
 pub struct Client {
     home: Home,
     timeout: Duration,
     http: HttpClient<HttpConnector, Full<Bytes>>,
+    /// The nonce of the node's process, or empty if it is not known.
+    nonce: watch::Sender<String>,
 }
 
 impl Client {
     /// Creates a client without accessing the home directory.
     pub fn from_home(home: &Home) -> Self {
-        Self { home: home.clone(), timeout: Duration::MAX, http: build_http_client(0) }
+        let nonce = watch::Sender::default();
+        Self { home: home.clone(), timeout: Duration::MAX, http: build_http_client(0), nonce }
     }
 
     /// Reuses connections, which saves the node CPU time at thousands of calls a second
@@ -132,6 +141,19 @@ impl Client {
     #[must_use]
     pub fn with_timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
+    }
+
+    /// Returns the API's address, once the server there has proved to be the node.
+    pub async fn verify_address(&self) -> Result<SocketAddr, ClientError> {
+        run_query(|| async {
+            let (address, response) =
+                self.exchange_request(&Method::GET, "/v1/info", Bytes::new()).await?;
+            if response.headers().contains_key(PROOF_HEADER) {
+                return Ok(address);
+            }
+            Err(ClientError::Api(read_json(response.into_body()).await?))
+        })
+        .await
     }
 
     /// Returns the node's identity, funds and counters.
@@ -385,31 +407,85 @@ impl Client {
         path: &str,
         body: Vec<u8>,
     ) -> Result<Incoming, ClientError> {
-        let not_running =
-            || ClientError::NotRunning(self.home.get_directory().display().to_string());
-        let token = self.home.read_token()?;
-        // After a crash the address is stale, and the token must not go to its port's next owner.
-        let address = self.home.find_api_address()?.ok_or_else(not_running)?;
-        let request = Request::builder()
-            .method(method)
-            .uri(format!("http://{address}{path}"))
-            .header(header::AUTHORIZATION, format!("Bearer {token}"))
-            .header(header::CONTENT_TYPE, "application/json")
-            .body(Full::new(Bytes::from(body)))
-            .expect("the path and the token are visible ASCII");
-        let response = tokio::time::timeout(self.timeout, self.http.request(request)).await;
-        let timed_out =
-            |_| ClientError::Disconnected(format!("no answer within {:?}", self.timeout));
-        let response = response.map_err(timed_out)?.map_err(|error| {
-            if error.is_connect() {
-                return not_running();
-            }
-            ClientError::Disconnected(error.source().unwrap_or(&error).to_string())
-        })?;
+        let (_, response) = self.exchange_request(&method, path, body.into()).await?;
         if response.status().is_success() {
             return Ok(response.into_body());
         }
         Err(ClientError::Api(read_json(response.into_body()).await?))
+    }
+
+    /// Finds the node and sends a request, which is signed again if the node's nonce has changed.
+    async fn exchange_request(
+        &self,
+        method: &Method,
+        path: &str,
+        body: Bytes,
+    ) -> Result<(SocketAddr, Response<Incoming>), ClientError> {
+        let (token, announced) = (self.home.read_token()?, self.home.find_api_address()?);
+        let address = announced.or_else(|| self.home.predict_api_address());
+        let address = address.ok_or_else(|| self.report_not_running())?;
+        let mut signer = Signer { token, address, nonce: self.nonce.borrow().clone() };
+        let exchange = async {
+            // Without a nonce the request only fetches one, and the node would not read its body.
+            let first_body = if signer.nonce.is_empty() { Bytes::new() } else { body.clone() };
+            let response = self.send_signed_request(&signer, method, path, first_body).await?;
+            let nonce = response.headers().get(NONCE_HEADER).and_then(|it| it.to_str().ok());
+            match nonce.filter(|nonce| *nonce != signer.nonce) {
+                Some(nonce) => signer.nonce = nonce.to_owned(),
+                None => return Ok(response),
+            }
+            self.nonce.send_replace(signer.nonce.clone());
+            drop(response);
+            self.send_signed_request(&signer, method, path, body).await
+        };
+        let result = tokio::time::timeout(self.timeout, exchange).await;
+        let timed_out =
+            |_| ClientError::Disconnected(format!("no answer within {:?}", self.timeout));
+        let response =
+            result.map_err(timed_out)?.inspect_err(|_| self.nonce.send_modify(String::clear))?;
+        // Another wallet's node has the predicted address.
+        if announced.is_none() && response.status() == StatusCode::UNAUTHORIZED {
+            return Err(self.report_not_running());
+        }
+        Ok((address, response))
+    }
+
+    /// Returns a response with a valid proof, or a refusal that precedes the authentication.
+    async fn send_signed_request(
+        &self,
+        signer: &Signer,
+        method: &Method,
+        path: &str,
+        body: Bytes,
+    ) -> Result<Response<Incoming>, ClientError> {
+        let (address, signature) = (signer.address, signer.sign_request(method, path, &body));
+        let request = Request::builder()
+            .method(method)
+            .uri(format!("http://{address}{path}"))
+            .header(header::AUTHORIZATION, signature.format_authorization())
+            .header(header::CONTENT_TYPE, "application/json")
+            .body(Full::new(body))
+            .expect("the path and the signature are visible ASCII");
+        let response = self.http.request(request).await.map_err(|error| {
+            if error.is_connect() {
+                return self.report_not_running();
+            }
+            ClientError::Disconnected(error.source().unwrap_or(&error).to_string())
+        })?;
+        let is_valid = match response.headers().get(PROOF_HEADER) {
+            Some(proof) => *proof == signer.compute_proof(&signature),
+            None => matches!(
+                response.status(),
+                StatusCode::UNAUTHORIZED | StatusCode::TOO_MANY_REQUESTS
+            ),
+        };
+        is_valid.then_some(response).ok_or_else(|| {
+            ClientError::Disconnected(format!("the server at {address} is not this wallet's node"))
+        })
+    }
+
+    fn report_not_running(&self) -> ClientError {
+        ClientError::NotRunning(self.home.get_directory().display().to_string())
     }
 }
 

@@ -5,6 +5,7 @@ mod api;
 mod client;
 mod process;
 pub mod qr;
+mod signature;
 
 pub use client::{Client, ClientError, EventStream};
 pub use process::{run_node, run_node_with_drivers};

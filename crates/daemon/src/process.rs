@@ -8,6 +8,7 @@ use meshpay_runtime::{Config, DatabaseError, Home, NodeRuntime, RedbStore, RunEr
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::api;
+use crate::signature::{Signer, create_nonce};
 
 struct Signals {
     interrupt: Signal,
@@ -51,9 +52,9 @@ fn reload_settings(home: &Home, wallet: &Wallet) {
 
 /// Runs the node of `home` with the links that `config` names, until SIGINT or SIGTERM.
 pub async fn run_node(home: Home, config: Config) -> Result<(), RunError> {
-    let runtime = NodeRuntime::open(home.clone(), config.clone(), None)?;
+    let (runtime, signals) = open_runtime(&home, &config)?;
     let links = runtime.bind_links()?;
-    serve_node(runtime, &home, &config, links, RedbStore::open_file).await
+    serve_node(runtime, signals, &home, &config, links, RedbStore::open_file).await
 }
 
 /// Like [`run_node`], with the caller's links and storage. `open_store` gets the store's path at
@@ -64,24 +65,35 @@ pub async fn run_node_with_drivers(
     links: impl LinkDriver,
     open_store: impl Fn(&Path) -> Result<RedbStore, DatabaseError>,
 ) -> Result<(), RunError> {
+    let (runtime, signals) = open_runtime(&home, &config)?;
+    serve_node(runtime, signals, &home, &config, links, open_store).await
+}
+
+/// Installs the signal handlers first, because the lock of `home` may take a while.
+fn open_runtime(home: &Home, config: &Config) -> Result<(NodeRuntime, Signals), RunError> {
+    let signals = Signals::install().map_err(RunError::Signal)?;
     let runtime = NodeRuntime::open(home.clone(), config.clone(), None)?;
-    serve_node(runtime, &home, &config, links, open_store).await
+    // A read-only file system is a storage failure, which the boot reports and retries.
+    if let Err(cause) = home.remove_api_address() {
+        tracing::warn!(%cause, "cannot remove the API address of the previous process");
+    }
+    Ok((runtime, signals))
 }
 
 async fn serve_node(
     mut runtime: NodeRuntime,
+    signals: Signals,
     home: &Home,
     config: &Config,
     links: impl LinkDriver,
     open_store: impl Fn(&Path) -> Result<RedbStore, DatabaseError>,
 ) -> Result<(), RunError> {
-    home.remove_api_address()?;
-    let signals = Signals::install().map_err(RunError::Signal)?;
     let (token, wallet, node) = (home.read_token()?, runtime.get_wallet(), runtime.get_address());
     let wrap_error =
         |cause| RunError::Bind { key: "api_listen", address: config.api_listen, cause };
     let (listener, address) = api::bind_api(home, config.api_listen).await.map_err(wrap_error)?;
-    let server = tokio::spawn(api::serve_api(listener, wallet.clone(), token, config.api_limits));
+    let signer = Signer { token, address, nonce: create_nonce() };
+    let server = tokio::spawn(api::serve_api(listener, wallet.clone(), signer, config.api_limits));
     let announce = || {
         home.write_api_address(address)?;
         tracing::info!(%node, api = %address, "node started");

@@ -261,6 +261,8 @@ pub struct NodeInfo {
 pub struct ReservedFunds {
     /// What is left in this node's reservations, with the fees for it.
     pub own: Amount,
+    /// The part of `own` that is in reservations that their payees have not accepted yet.
+    pub opening: Amount,
     /// This node's money in the funding locks that it has forwarded.
     pub relayed: Amount,
     /// What payers can still pay from their reservations at this node.

@@ -183,7 +183,9 @@ impl Node {
         let locked: Amount = locks.filter(|lock| lock.is_outgoing).map(|lock| lock.amount).sum();
         let unsettled: Amount = [locked, self.engine.sum_settled_forwards()].into_iter().sum();
         let mut reserved = sum_reserved_funds(&self.engine, &all_channels);
-        reserved.own = reserved.own.saturating_sub(self.engine.sum_unsigned_reservations());
+        let unsigned = self.engine.sum_unsigned_reservations();
+        reserved.own = reserved.own.saturating_sub(unsigned);
+        reserved.opening = reserved.opening.saturating_sub(unsigned);
         // A peer can report an opening before the ledger does.
         let [proposed, deposited] = [false, true].map(|is_open| {
             let proposals = self.engine.iter_proposals().filter(|proposal| {

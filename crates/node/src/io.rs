@@ -1,5 +1,7 @@
 //! The inputs and outputs of a [`Node`](crate::Node).
 
+use std::collections::BTreeSet;
+
 use meshpay_base::{LinkId, LinkKind};
 use meshpay_history::NodeEvent;
 use meshpay_protocol::WriteBatch;
@@ -28,6 +30,9 @@ pub enum Input {
     Timeout,
     /// A client made a request. It gets exactly one [`Output::Reply`].
     Request { id: RequestId, request: Request },
+    /// The clients of these open requests have disconnected. The requests keep their effects, but
+    /// may get no reply.
+    RequestsAbandoned(BTreeSet<RequestId>),
     /// The batch of the last [`Output::Commit`] is durable. If a commit fails, the driver drops the
     /// node and boots a new one from the disk instead.
     Committed,

@@ -193,6 +193,7 @@ impl Node {
                 self.needs_exchange = true;
                 self.handle_request(now, store, id, request)?;
             }
+            Input::RequestsAbandoned(ids) => self.waiters.remove_requests(&ids),
             Input::Fees(fees) if fees == self.config.fees => {}
             Input::Fees(fees) => {
                 (self.config.fees, self.needs_exchange) = (fees, true);

@@ -1,6 +1,6 @@
 //! The client requests that wait for a payment's status.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use meshpay_base::{Deadlines, Instant};
 use meshpay_protocol::{Payment, PaymentId, PaymentStatus};
@@ -42,6 +42,12 @@ impl Waiters {
                 request
             })
             .collect()
+    }
+
+    pub fn remove_requests(&mut self, requests: &BTreeSet<RequestId>) {
+        for (key, _) in self.by_payment.extract_if(.., |(_, id), _| requests.contains(id)) {
+            self.deadlines.set(key, None);
+        }
     }
 
     /// Removes one request whose deadline has come.

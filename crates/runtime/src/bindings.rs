@@ -64,6 +64,8 @@ pub fn create_payment_id() -> PaymentId {
 #[derive(uniffi::Object)]
 pub struct Wallet {
     node: RwLock<Option<EmbeddedNode>>,
+    /// Held until the node has stopped. `node` is not, so that other calls fail without waiting.
+    stop_lock: Mutex<()>,
     radio_events: Arc<RadioEvents>,
 }
 
@@ -104,12 +106,13 @@ impl Wallet {
             (key.map(convert_key).transpose()?, Arc::<RadioEvents>::default());
         let driver = radio.map(|radio| RadioDriver { radio, events: radio_events.clone() });
         let node = EmbeddedNode::start(Home::new(directory), config, seed, || driver)?;
-        Ok(Self { node: RwLock::new(Some(node)), radio_events })
+        Ok(Self { node: RwLock::new(Some(node)), stop_lock: Mutex::default(), radio_events })
     }
 
     /// Stops the node, which is safe at any moment. Calls in progress fail as interrupted. On
     /// return the directory can be started again; the host must end its links itself.
     pub fn stop(&self) -> Result<(), WalletError> {
+        let _guard = self.stop_lock.lock().unwrap_or_else(PoisonError::into_inner);
         let node = self.node.write().unwrap_or_else(PoisonError::into_inner).take();
         Ok(node.map_or(Ok(()), EmbeddedNode::stop)?)
     }

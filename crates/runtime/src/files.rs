@@ -14,53 +14,73 @@ use rustix::io::Errno;
 
 use crate::HomeError;
 
-/// The largest file that is read from a home directory.
+/// The most that is read from a text file, a pipe or a device.
 const MAX_FILE_BYTES: u64 = 64 << 20;
 /// How long to wait for the lock of a process that is exiting, or of a client that probes it.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
-/// Exclusive use of a directory, until the value is dropped or the process ends.
+/// Exclusive use of a file or a directory, until the value is dropped or the process ends.
 #[derive(Debug)]
-pub(crate) struct DirectoryLock {
-    _directory: File,
+pub(crate) struct FileLock(File);
+
+impl FileLock {
+    /// Waits up to `timeout` for the lock of `file`, which is open at `path`. The standard library's
+    /// locks fail on Android before Rust 1.98.
+    pub fn acquire(file: File, path: &Path, timeout: Duration) -> Result<Self, HomeError> {
+        let start = Instant::now();
+        loop {
+            match flock(&file, FlockOperation::NonBlockingLockExclusive) {
+                Ok(()) => return Ok(Self(file)),
+                Err(Errno::WOULDBLOCK) if start.elapsed() < timeout => {
+                    std::thread::sleep(LOCK_POLL_INTERVAL);
+                }
+                Err(Errno::WOULDBLOCK) => return Err(HomeError::InUse(path.to_owned())),
+                Err(cause) => return Err(HomeError::wrap_io(path)(cause.into())),
+            }
+        }
+    }
+}
+
+impl Drop for FileLock {
+    fn drop(&mut self) {
+        // Closing the descriptor leaves the lock with its copy in a forked process.
+        flock(&self.0, FlockOperation::Unlock).ok();
+    }
 }
 
 pub(crate) fn create_private_directory(path: &Path) -> Result<(), HomeError> {
     directory::create_private_directory(path).map_err(HomeError::wrap_io(path))
 }
 
-/// Locks the directory itself, which needs no free space and leaves no stale file. The
-/// standard library's locks fail on Android before Rust 1.98. The lock is advisory, so this also
-/// removes other users' write access.
-pub(crate) fn lock_directory(path: &Path) -> Result<DirectoryLock, HomeError> {
+/// Locks the directory itself, which needs no free space and leaves no stale file. The lock is
+/// advisory, so this also removes other users' write access.
+pub(crate) fn lock_directory(path: &Path) -> Result<FileLock, HomeError> {
     directory::restrict_directory(path).map_err(HomeError::wrap_io(path))?;
     let directory = File::open(path).map_err(HomeError::wrap_io(path))?;
-    let start = Instant::now();
-    loop {
-        match flock(&directory, FlockOperation::NonBlockingLockExclusive) {
-            Ok(()) => return Ok(DirectoryLock { _directory: directory }),
-            Err(Errno::WOULDBLOCK) if start.elapsed() < LOCK_TIMEOUT => {
-                std::thread::sleep(LOCK_TIMEOUT / 100);
-            }
-            Err(Errno::WOULDBLOCK) => return Err(HomeError::InUse(path.to_owned())),
-            Err(cause) => return Err(HomeError::wrap_io(path)(cause.into())),
-        }
-    }
+    FileLock::acquire(directory, path, LOCK_TIMEOUT)
 }
 
+/// Reads a regular file of any size, because the node writes its channel list without a limit.
 pub(crate) fn read_bytes(path: &Path) -> Result<Vec<u8>, HomeError> {
+    let metadata = fs::metadata(path).map_err(HomeError::wrap_io(path))?;
+    read_bounded_bytes(path, metadata.len().max(MAX_FILE_BYTES))
+}
+
+fn read_bounded_bytes(path: &Path, max_byte_count: u64) -> Result<Vec<u8>, HomeError> {
     let mut bytes = Vec::new();
     File::open(path)
-        .and_then(|file| file.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes))
+        .and_then(|file| file.take(max_byte_count + 1).read_to_end(&mut bytes))
         .map_err(HomeError::wrap_io(path))?;
-    if bytes.len() as u64 > MAX_FILE_BYTES {
-        return Err(HomeError::wrap_invalid(path)(format!("exceeds {MAX_FILE_BYTES} bytes")));
+    if bytes.len() as u64 > max_byte_count {
+        return Err(HomeError::wrap_invalid(path)(format!("exceeds {max_byte_count} bytes")));
     }
     Ok(bytes)
 }
 
 pub(crate) fn read_text(path: &Path) -> Result<String, HomeError> {
-    String::from_utf8(read_bytes(path)?).map_err(HomeError::wrap_invalid(path))
+    let bytes = read_bounded_bytes(path, MAX_FILE_BYTES)?;
+    String::from_utf8(bytes).map_err(HomeError::wrap_invalid(path))
 }
 
 /// Returns `None` if the file does not exist.

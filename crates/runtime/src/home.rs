@@ -235,9 +235,19 @@ impl Home {
         write_durably(&path, format!("# Reference: docs/node.md of meshpay.\n{text}").as_bytes())
     }
 
-    /// Returns the API address of the running node, if there is one and it is ready.
+    /// Returns the API address of the running node, if there is one and it is ready. After a crash it
+    /// can be stale, and another process can have its port.
     pub fn find_api_address(&self) -> Result<Option<SocketAddr>, HomeError> {
         if self.is_in_use() { read_optional_value(&self.get_api_address_path()) } else { Ok(None) }
+    }
+
+    /// Returns where a running node listens that has not written its address, as on a full disk.
+    pub fn predict_api_address(&self) -> Option<SocketAddr> {
+        let mut address = self.is_in_use().then(|| self.read_config())?.ok()?.api_listen;
+        if address.port() == 0 {
+            address.set_port(self.read_api_port().ok()??);
+        }
+        Some(address)
     }
 
     /// Tells clients where the API listens.

@@ -2,13 +2,13 @@
 //! the device.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use meshpay_protocol::NodeKey;
 use meshpay_protocol::text::{Contact, TextError};
-use rustix::fs::{FlockOperation, flock};
 use serde::{Deserialize, Serialize};
 
-use crate::files::{create_private_file, read_optional_text, write_durably};
+use crate::files::{FileLock, create_private_file, read_optional_text, write_durably};
 use crate::model::{Payee, PayeeRequest};
 use crate::{Home, HomeError};
 
@@ -16,6 +16,8 @@ const FILE_NAME: &str = "payees.toml";
 const FORMAT_VERSION: u32 = 1;
 const MAX_PAYEE_COUNT: usize = 1000;
 const MAX_NAME_CHARACTER_COUNT: usize = 40;
+/// How long an edit waits for that of another process.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Why a change of the address book failed.
 #[derive(Debug, thiserror::Error)]
@@ -112,9 +114,8 @@ impl AddressBook {
         edit: impl FnOnce(&mut Vec<Payee>) -> Result<T, PayeeError>,
     ) -> Result<T, PayeeError> {
         let lock_path = self.path.with_extension("lock");
-        let lock = create_private_file(&lock_path)
-            .and_then(|file| Ok(flock(&file, FlockOperation::LockExclusive).map(|()| file)?));
-        let _lock = lock.map_err(HomeError::wrap_io(&lock_path))?;
+        let file = create_private_file(&lock_path).map_err(HomeError::wrap_io(&lock_path))?;
+        let _lock = FileLock::acquire(file, &lock_path, LOCK_TIMEOUT)?;
         let mut payees = self.list_payees()?;
         let result = edit(&mut payees)?;
         payees.sort_by_cached_key(|payee| payee.name.to_lowercase());

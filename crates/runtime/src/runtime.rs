@@ -21,7 +21,7 @@ use self::event_loop::EventLoop;
 use self::handle::Call;
 pub(crate) use self::handle::{Command, NodeHandle};
 use crate::clock::{Clock, Timer};
-use crate::files::{DirectoryLock, create_private_directory, lock_directory};
+use crate::files::{FileLock, create_private_directory, lock_directory};
 use crate::history_log::HistoryLog;
 use crate::link::{DriverPair, EmulatorSession, LinkDriver, NetworkDriver, UdpDriver};
 use crate::model::{ErrorBody, ErrorCode};
@@ -130,7 +130,7 @@ pub struct NodeRuntime {
     commands: mpsc::UnboundedReceiver<Command>,
     history_log: Option<HistoryLog>,
     timer: Timer,
-    _locks: [DirectoryLock; 2],
+    _locks: [FileLock; 2],
 }
 
 impl Drop for NodeRuntime {
@@ -141,6 +141,10 @@ impl Drop for NodeRuntime {
 }
 
 impl NodeRuntime {
+    /// The most blocking tasks of a node at a time: a commit, and a read and an edit of the address
+    /// book. With fewer blocking threads in the tokio runtime, a commit can wait for the others.
+    pub const MAX_BLOCKING_TASK_COUNT: usize = 3;
+
     /// Locks `home`, inside a tokio runtime. With a `seed`, the home needs no key file.
     pub fn open(home: Home, config: Config, seed: Option<&[u8; 32]>) -> Result<Self, RunError> {
         config.validate().map_err(HomeError::wrap_invalid(&home.get_config_path()))?;

@@ -23,6 +23,7 @@ use meshpay_protocol::limits::MAX_TIMEOUT;
 use tokio::sync::{Mutex, mpsc};
 
 use self::history_index::HistoryIndex;
+use self::payees::PayeeQueues;
 use self::quoted_fees::QuotedFees;
 use crate::model::{ErrorBody, ErrorCode, Event, HistoryQuery, Info, PayRequest, Wait, WaitQuery};
 use crate::runtime::{Command, NodeHandle};
@@ -48,6 +49,7 @@ use call_node;
 pub struct Wallet {
     handle: Arc<NodeHandle>,
     address_book: AddressBook,
+    payee_queues: PayeeQueues,
     history_index: Arc<Mutex<HistoryIndex>>,
     quoted_fees: Arc<Mutex<QuotedFees>>,
 }
@@ -70,7 +72,13 @@ impl Events {
 
 impl Wallet {
     pub(crate) fn new(handle: Arc<NodeHandle>, address_book: AddressBook) -> Self {
-        Self { handle, address_book, history_index: Arc::default(), quoted_fees: Arc::default() }
+        Self {
+            handle,
+            address_book,
+            payee_queues: PayeeQueues::default(),
+            history_index: Arc::default(),
+            quoted_fees: Arc::default(),
+        }
     }
 
     /// Asks the node to stop. It is as safe as a power loss.

@@ -7,6 +7,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use axum::extract::State;
+use axum::middleware::Next;
+use axum::response::Response;
 use axum::{Extension, Router};
 use futures_util::future::{Either, FutureExt};
 use hyper::Request;
@@ -17,7 +20,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use meshpay_runtime::model::{ErrorBody, ErrorCode};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::oneshot;
+use tokio::sync::{Mutex, oneshot};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio_io_timeout::TimeoutWriter;
 use tower_layer::Layer;
@@ -30,19 +33,43 @@ const MAX_REJECTED_CONNECTION_COUNT: usize = 32;
 /// How long the handler of a disconnected client runs on, to pass its request to the node.
 const DISCONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// The time between two requests that [`throttle_request`] delays.
+const THROTTLE_INTERVAL: Duration = Duration::from_millis(1);
+
+#[derive(Default)]
+struct ConnectionFlags {
+    has_request: AtomicBool,
+    is_confirmed: AtomicBool,
+}
 
 /// Whether a request of the connection had the token. An extension of each of its requests.
 #[derive(Clone, Default)]
-pub(super) struct Authentication(Arc<AtomicBool>);
+pub(super) struct Authentication(Arc<ConnectionFlags>);
 
 impl Authentication {
     pub fn confirm(&self) {
-        self.0.store(true, Ordering::Relaxed);
+        self.0.is_confirmed.store(true, Ordering::Relaxed);
     }
 
     fn is_confirmed(&self) -> bool {
-        self.0.load(Ordering::Relaxed)
+        self.0.is_confirmed.load(Ordering::Relaxed)
     }
+}
+
+/// Passes the requests of unauthenticated connections through one slow `queue`, so that they cannot
+/// occupy the node's thread. A connection's first request skips it, since it may authenticate.
+pub(super) async fn throttle_request(
+    State(queue): State<Arc<Mutex<()>>>,
+    Extension(authentication): Extension<Authentication>,
+    request: axum::extract::Request,
+    next: Next,
+) -> Response {
+    if !authentication.is_confirmed() && authentication.0.has_request.swap(true, Ordering::Relaxed)
+    {
+        let _guard = queue.lock().await;
+        tokio::time::sleep(THROTTLE_INTERVAL).await;
+    }
+    next.run(request).await
 }
 
 /// Serves `router` until the future is dropped, which closes every connection.

@@ -1,8 +1,10 @@
 //! What is served without a token: the files of the wallet page, and the OpenAPI document.
 
+use std::sync::LazyLock;
+
+use axum::Router;
 use axum::http::header;
 use axum::routing::get;
-use axum::{Json, Router};
 
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \
     img-src data:; connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
@@ -29,18 +31,24 @@ const FILES: &[(&str, &str, &str)] = &[
     include_script!("history.js"),
     include_script!("invoice.js"),
     include_script!("main.js"),
+    include_script!("order.js"),
     include_script!("pay.js"),
     include_script!("payees.js"),
     include_script!("payment.js"),
     include_script!("prepare.js"),
     include_script!("reservations.js"),
     include_script!("screen.js"),
+    include_script!("signature.js"),
     include_script!("till.js"),
 ];
 
+/// Built at the first request, because most nodes never serve it.
+static DOCUMENT: LazyLock<String> = LazyLock::new(|| {
+    super::routes::build_document().to_json().expect("the document has only string keys")
+});
+
 pub(super) fn build_routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
-    // The document is built per request, because most nodes never serve it.
-    let get_document = async || Json(super::routes::build_document());
+    let get_document = async || ([(header::CONTENT_TYPE, "application/json")], DOCUMENT.as_str());
     let router = Router::new().route("/openapi.json", get(get_document));
     FILES.iter().fold(router, |router, &(path, content_type, content)| {
         let headers = [

@@ -43,7 +43,8 @@ pub(super) struct FollowUp {
 impl ReservationPolicy {
     /// Adds `purchases` to the history, and plans a reservation at each past payee and then at the
     /// vendors in `directory`. `old_payees` has the addresses that the record lacks. The caller
-    /// opens the reservations, or discards the policy.
+    /// opens the reservations, or discards the policy. Naming a payee in `purchases` overrides an
+    /// earlier close there, as opening a reservation does.
     pub fn plan_preparation(
         &mut self,
         now: Instant,
@@ -57,6 +58,7 @@ impl ReservationPolicy {
         }
         for (address, amounts) in amounts {
             self.record.history.import_purchases(funds.time, address, &amounts);
+            self.record.unblock_payee(address);
         }
         // Of several addresses of one payee the last counts, which has the newest routing hints.
         let contacts = (old_payees.iter().chain(self.record.iter_contacts()))

@@ -101,8 +101,10 @@ pub enum FundsState {
     Available,
     /// In open channels whose peers are not.
     OutOfReach,
-    /// In this wallet's reservations.
+    /// In this wallet's reservations that have opened.
     Reserved,
+    /// In this wallet's reservations that their payees have not accepted yet.
+    Reserving,
     /// In the locks of payments that are not saved.
     Locked,
     /// Paid to this wallet from reservations, and not yet in a channel.
@@ -188,7 +190,7 @@ impl Peer {
 fn list_parts(funds: &api::Funds) -> Vec<FundsPart> {
     use FundsState::*;
     let available = funds.balance.saturating_sub(funds.closing).saturating_sub(funds.out_of_reach);
-    let api::ReservedFunds { own, unredeemed, relayed, .. } = funds.reserved;
+    let api::ReservedFunds { own, opening, unredeemed, relayed, .. } = funds.reserved;
     let account_text = match funds.proposed.0 {
         0 => "It can be paid once you put it into a channel.".to_owned(),
         cents => {
@@ -205,9 +207,15 @@ fn list_parts(funds: &api::Funds) -> Vec<FundsPart> {
         ),
         (
             Reserved,
-            own,
+            own.saturating_sub(opening),
             "Reserved",
             "It pays its payee with no relay in reach, and returns when you close the reservation.",
+        ),
+        (
+            Reserving,
+            opening,
+            "Being reserved",
+            "It pays nothing until its payee accepts the reservation, and returns if that fails.",
         ),
         (
             Locked,
@@ -304,6 +312,7 @@ impl Funds {
                 }
                 (FundsState::OutOfReach, _) => "waits for channel peers that are out of reach",
                 (FundsState::Reserved, _) => "is in your reservations",
+                (FundsState::Reserving, _) => "is in reservations that have not opened",
                 (FundsState::Locked, _) => "is locked for payments that have not ended",
                 (FundsState::Unredeemed, _) => {
                     "joins the balance when your channel peers are in contact"

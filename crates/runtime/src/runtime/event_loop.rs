@@ -1,7 +1,7 @@
 //! Drives one boot of the node. Commits run on a second thread, so frames keep flowing during a
 //! slow sync; the node itself holds back whatever depends on them.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -19,7 +19,7 @@ use crate::link::{LinkDriver, LinkEvent};
 use crate::model::{ErrorBody, ErrorCode};
 use crate::witness::save_channel_list;
 
-/// Requests that the node has not answered, including those whose client has disconnected.
+/// Requests that the node has not answered, and whose client still waits.
 const MAX_OPEN_REQUEST_COUNT: usize = 16_384;
 
 const NO_LEDGER_WARNING: &str = "This wallet has no ledger address, so it cannot open a channel or \
@@ -142,6 +142,9 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
                 }
                 self.runtime.handle.set_link_status((links, warnings));
             }
+            if self.replies.len() >= MAX_OPEN_REQUEST_COUNT {
+                self.drop_abandoned_requests()?;
+            }
             let delay = get_system_time().saturating_sub(sent_at);
             match deduct_delay(&mut request, delay).and_then(|()| self.allocate_request_id()) {
                 Ok(id) => {
@@ -153,6 +156,12 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
             next = self.runtime.calls.try_recv().ok();
         }
         Ok(())
+    }
+
+    fn drop_abandoned_requests(&mut self) -> Result<(), Fault> {
+        let ids = self.replies.extract_if(|_, reply| reply.is_closed()).map(|(id, _)| id);
+        let ids = BTreeSet::from_iter(ids);
+        if ids.is_empty() { Ok(()) } else { self.dispatch_input(Input::RequestsAbandoned(ids)) }
     }
 
     fn allocate_request_id(&mut self) -> Result<RequestId, ErrorBody> {

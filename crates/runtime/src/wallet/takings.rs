@@ -46,8 +46,10 @@ pub(super) fn describe_filling(
             format_amount(room_cents)
         );
         if is_selling {
-            let payment_count = room_cents / (amount_cents / count);
-            warning += &format!(", which is about {payment_count} of your usual payments");
+            warning += &match room_cents / (amount_cents / count) {
+                0 => ", which is less than one of your usual payments".to_owned(),
+                payment_count => format!(", which is about {payment_count} of your usual payments"),
+            };
         }
         if reserved_cents > 0 {
             let reserved = format_amount(reserved_cents);

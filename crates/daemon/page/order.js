@@ -1,0 +1,153 @@
+// Loads what a confirmation shows, and finds the payments and reservations that it may repeat.
+
+import { ApiError, callApi } from "./api.js";
+import { formatAmount, formatTime } from "./format.js";
+
+/** How long after a payment another one to the same payee gets a warning. */
+const RECENT_PAYMENT_S = 300;
+const SPENDING_LOCK_NAME = "spending";
+
+/**
+ * Returns the most that one payment to `payeeKey` can deliver now.
+ * @param {Funds} funds
+ * @param {string} payeeKey
+ */
+export function findPayableCents({ payable_cents, peers }, payeeKey) {
+  const peer = peers.find(({ key, takes_vouchers }) => key === payeeKey && takes_vouchers);
+  return Math.max(payable_cents, peer?.reserved_cents ?? 0);
+}
+
+/**
+ * Returns the fields of an order that another tab or program can change.
+ * @param {string} source
+ * @param {AbortSignal | null} signal
+ */
+async function loadActivity(source, signal) {
+  /** @type {Refund | null} */
+  const refund = /^\s*(meshpay:\/*)?mpr1/i.test(source)
+    ? await callApi("/v1/refunds", signal, { text: source })
+    : null;
+  const text = refund?.target ?? source;
+  /** @type {[Target, Payment[], Reservation[]]} */
+  const [target, activePayments, allReservations] = await Promise.all([
+    callApi("/v1/decode", signal, { text }),
+    callApi("/v1/payments", signal),
+    callApi("/v1/reservations", signal),
+  ]);
+  // Read second, so that a payment that ends meanwhile is in at least one of the two lists.
+  /** @type {HistoryPage} */
+  const { entries } = await callApi("/v1/history", signal);
+  if (refund) {
+    const { amount_cents, memo, payment } = refund;
+    Object.assign(target, { amount_cents, memo, payment });
+  }
+  const reservations = listManualReservations(allReservations, target.payee_key);
+  return { text, refund, target, activePayments, entries, reservations };
+}
+
+/**
+ * Returns those of `reservations` that the user has requested at `payeeKey`.
+ * @param {Reservation[]} reservations
+ * @param {string} payeeKey
+ */
+export function listManualReservations(reservations, payeeKey) {
+  return reservations.filter(
+    (it) => it.is_outgoing && !it.is_automatic && it.peer_key === payeeKey,
+  );
+}
+
+/**
+ * @param {string} source An invoice, an address, or the receipt of a payment to refund.
+ * @param {number | null} amountCents The amount to propose for an address.
+ * @param {AbortSignal} signal
+ * @returns {Promise<Order>}
+ */
+export async function loadOrder(source, amountCents, signal) {
+  /** @type {[Awaited<ReturnType<typeof loadActivity>>, Funds]} */
+  const [activity, funds] = await Promise.all([
+    loadActivity(source, signal),
+    callApi("/v1/funds", signal),
+  ]);
+  const { payee_key } = activity.target;
+  const reservedCents = funds.peers.find(({ key }) => key === payee_key)?.reserved_cents ?? 0;
+  const payableCents = findPayableCents(funds, payee_key);
+  return { ...activity, reservedCents, payableCents, source, amountCents, funds };
+}
+
+/**
+ * Returns `order` with its current activity, just before a request that spends. Its error is not
+ * ambiguous, because that request is not sent yet.
+ * @param {Order} order
+ * @returns {Promise<Order>}
+ */
+export async function refreshOrder(order) {
+  const activity = await loadActivity(order.source, null).catch((error) => {
+    throw new ApiError("unavailable", `Nothing was sent. ${error.message}`);
+  });
+  return { ...order, ...activity };
+}
+
+/**
+ * Runs `task` while no other tab is between its `refreshOrder` and the answer to its request.
+ * @template T
+ * @param {() => Promise<T>} task
+ * @returns {Promise<T>}
+ */
+export function holdSpendingLock(task) {
+  return navigator.locks.request(SPENDING_LOCK_NAME, task);
+}
+
+/**
+ * Returns the running and the recent payments that may be for the same thing as `order`.
+ * @param {Order} order
+ */
+function listSimilarPayments({ target, funds, activePayments, entries }) {
+  /** @param {string | null} key @param {number} cents */
+  const isSimilar = (key, cents) =>
+    key === target.payee_key && (target.amount_cents ?? cents) === cents;
+  return {
+    active: activePayments.filter((it) => isSimilar(it.payee_key, it.amount_cents)),
+    recent: entries.filter(
+      (entry) =>
+        entry.kind === "sent" &&
+        isSimilar(entry.counterparty_key, entry.amount_cents) &&
+        funds.time - entry.time < RECENT_PAYMENT_S,
+    ),
+  };
+}
+
+/**
+ * Returns whether `current` has a similar payment that the confirmation of `shown` lacked.
+ * @param {Order} shown
+ * @param {Order} current
+ */
+export function hasNewPayment(shown, current) {
+  /** @param {Order} order */
+  const listIds = (order) =>
+    [order.target.payment, ...Object.values(listSimilarPayments(order)).flat()].map((it) => it?.id);
+  const shownIds = listIds(shown);
+  return listIds(current).some((id) => id && !shownIds.includes(id));
+}
+
+/**
+ * Returns the known reasons why this may pay or reserve for the same thing twice.
+ * @param {Order} order
+ */
+export function listWarnings(order) {
+  const warnings = [...(order.refund?.warnings ?? [])];
+  const {
+    active: [active],
+    recent: [recent],
+  } = listSimilarPayments(order);
+  if (active) {
+    const amount = formatAmount(active.amount_cents);
+    warnings.push(`Your payment of ${amount} to this payee is still running. This is another.`);
+  } else if (recent) {
+    const [amount, time] = [formatAmount(recent.amount_cents), formatTime(recent.time)];
+    warnings.push(`You paid this payee ${amount} at ${time}. This is another payment.`);
+  }
+  for (const { amount_cents } of order.reservations.filter(({ phase }) => phase === "opening")) {
+    warnings.push(`Your reservation of ${formatAmount(amount_cents)} here is still opening.`);
+  }
+  return warnings;
+}
