@@ -35,6 +35,8 @@ pub(super) enum Datagram {
         session: Session,
         echo: Session,
     },
+    /// Asks a phone that has ignored a hello for one of its reserved links.
+    LinkRequest(Sender),
 }
 
 /// What a node says of itself.
@@ -108,7 +110,7 @@ mod tests {
         #![proptest_config(crate::get_proptest_config())]
 
         #[test]
-        fn decoded_datagram_survives_encoding(variant in 0..4_u8, tail in prop::collection::vec(0..3_u8, 0..130)) {
+        fn decoded_datagram_survives_encoding(variant in 0..5_u8, tail in prop::collection::vec(0..3_u8, 0..130)) {
             if let Ok(datagram) = Datagram::decode(&[&PREFIX[..], &[variant], &tail].concat()) {
                 prop_assert_eq!(Datagram::decode(&datagram.encode()), Ok(datagram));
             }

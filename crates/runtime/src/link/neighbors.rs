@@ -52,6 +52,10 @@ struct Neighbor {
     retired_session: Option<Session>,
     /// The listed addresses at which it has answered.
     listed_addresses: Vec<SocketAddr>,
+    /// Whether this end has sent the neighbor a [`Datagram::LinkRequest`].
+    is_request_sent: bool,
+    /// Whether the neighbor has sent one.
+    is_request_received: bool,
 }
 
 struct Link {
@@ -250,6 +254,7 @@ impl DatagramProtocol for NeighborTable {
             Ok(Datagram::Beacon { sender, port }) => self.handle_beacon(now, source, sender, port),
             Ok(Datagram::Reset { session, echo }) => self.handle_reset(now, [session, echo]),
             Ok(Datagram::Hello(hello)) => self.handle_hello(now, source, hello),
+            Ok(Datagram::LinkRequest(sender)) => self.handle_link_request(now, source, sender),
             Err(DatagramError::OtherVersion(version)) => {
                 self.record_other_version(now, source, version)
             }
@@ -286,6 +291,7 @@ impl DatagramProtocol for NeighborTable {
         for listed in Vec::from_iter(self.iter_silent_addresses()) {
             self.send_beacon(listed.address, listed.is_internet);
         }
+        self.send_link_requests(now);
     }
 
     fn get_next_deadline(&self) -> Option<Instant> {

@@ -1,16 +1,25 @@
 //! The set-up of a link. Nothing that is not signed changes a link that is up.
+//!
+//! The phones of a crowded network can use up their links on each other. A later one, whose hellos
+//! they ignore, asks a few of them for a reserved link, so that the mesh stays connected.
 
 use std::net::SocketAddr;
 
 use meshpay_base::{Instant, NodeKind};
+use rand::seq::IteratorRandom;
 
-use super::{HANDSHAKE_RATE, Neighbor, NeighborKey, NeighborTable};
+use super::{HANDSHAKE_RATE, Neighbor, NeighborKey, NeighborTable, TICK_INTERVAL};
 use crate::link::datagram::{Datagram, Hello, Sender, Session, hash_hello};
 
 /// The links of a kiosk.
 const MAX_KIOSK_LINK_COUNT: usize = 1024;
-/// The links from which on a phone takes only kiosks and listed neighbors, up to twice as many.
+/// The links from which on a phone takes only kiosks and listed neighbors, up to twice as many, and
+/// the phones that request a reserved link.
 const MAX_PHONE_LINK_COUNT: usize = 64;
+/// How many of the further links such requests can take.
+const RESERVED_LINK_COUNT: usize = 32;
+/// The reserved links that one node holds or waits for.
+const MAX_REQUEST_COUNT: usize = 4;
 /// The set-ups that are under way. Each is forgotten after the timeout of a link.
 const MAX_SETUP_COUNT: usize = 2048;
 
@@ -31,13 +40,39 @@ impl NeighborTable {
         if port.is_some() && is_linked {
             return;
         }
-        if let Some(key) = self.admit_sender(now, source, sender) {
+        if let Some(key) = self.admit_sender(now, source, sender, false) {
             self.send_hello(key, source, None, false);
         }
     }
 
+    pub(super) fn handle_link_request(&mut self, now: Instant, source: SocketAddr, sender: Sender) {
+        if let Some(key) = self.admit_sender(now, source, sender, true) {
+            self.send_hello(key, source, None, false);
+        }
+    }
+
+    /// Requests reserved links from random phones whose set-up has had no answer for a tick.
+    pub(super) fn send_link_requests(&mut self, now: Instant) {
+        if self.by_link.len() >= MAX_PHONE_LINK_COUNT {
+            return;
+        }
+        let request = Datagram::LinkRequest(self.describe_self(false));
+        let sent_count = self.neighbors.values().filter(|it| it.is_request_sent).count();
+        let unanswered = self.neighbors.values_mut().filter(|it| {
+            it.link.is_none()
+                && !it.is_request_sent
+                && !it.sender.is_internet
+                && it.sender.kind == NodeKind::Phone
+                && now - it.heard_at >= TICK_INTERVAL
+        });
+        for neighbor in unanswered.sample(&mut rand::rng(), MAX_REQUEST_COUNT - sent_count) {
+            neighbor.is_request_sent = true;
+            self.datagrams.push_back((neighbor.address, request.encode()));
+        }
+    }
+
     pub(super) fn handle_hello(&mut self, now: Instant, source: SocketAddr, hello: Hello) {
-        let Some(key) = self.admit_sender(now, source, hello.sender) else {
+        let Some(key) = self.admit_sender(now, source, hello.sender, false) else {
             return;
         };
         let (neighbor, own_key) = (&self.neighbors[&key], self.identity.key());
@@ -81,6 +116,7 @@ impl NeighborTable {
         now: Instant,
         source: SocketAddr,
         sender: Sender,
+        is_request: bool,
     ) -> Option<NeighborKey> {
         if sender.key == self.identity.key()
             || !self.handshake_bucket.try_consume(now, HANDSHAKE_RATE, 1)
@@ -89,9 +125,12 @@ impl NeighborTable {
         }
         let is_listed = self.listed.iter().any(|listed| listed.address == source);
         let key = (sender.key, sender.is_internet);
+        let is_request_received =
+            is_request || self.neighbors.get(&key).is_some_and(|it| it.is_request_received);
         let max_count = match self.kind {
             NodeKind::Kiosk => MAX_KIOSK_LINK_COUNT,
             _ if is_listed || sender.kind == NodeKind::Kiosk => 2 * MAX_PHONE_LINK_COUNT,
+            _ if is_request_received => MAX_PHONE_LINK_COUNT + RESERVED_LINK_COUNT,
             _ => MAX_PHONE_LINK_COUNT,
         };
         let is_linked = self.neighbors.get(&key).is_some_and(|neighbor| neighbor.link.is_some());
@@ -111,9 +150,12 @@ impl NeighborTable {
                 link: None,
                 retired_session: None,
                 listed_addresses: Vec::new(),
+                is_request_sent: false,
+                is_request_received: false,
             };
             self.neighbors.insert(key, neighbor);
         }
+        self.neighbors.get_mut(&key)?.is_request_received = is_request_received;
         Some(key)
     }
 

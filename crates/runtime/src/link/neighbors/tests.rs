@@ -180,3 +180,54 @@ fn phone_at_its_limit_refuses_phones_and_takes_kiosks() {
         ["Some devices get no link, because this one already has 65."]
     );
 }
+
+/// Runs one second of a network on which the port of each table is its index.
+fn run_multicast_network(tables: &mut [NeighborTable], time_s: u64, has_beacons: bool) {
+    let now = Instant(time_s * 1_000_000);
+    let get_address = |index| SocketAddr::from(([127, 0, 0, 1], index as u16));
+    for index in 0..tables.len() {
+        tables[index].handle_timeout(now);
+        let beacon = tables[index].make_multicast_beacon(index as u16);
+        for table in tables.iter_mut().filter(|_| has_beacons) {
+            table.handle_datagram(now, get_address(index), &beacon);
+        }
+    }
+    while let Some(index) = tables.iter().position(|table| !table.datagrams.is_empty()) {
+        while let Some((destination, bytes)) = tables[index].poll_datagram(now) {
+            tables[usize::from(destination.port())].handle_datagram(
+                now,
+                get_address(index),
+                &bytes,
+            );
+        }
+    }
+}
+
+#[test]
+fn phones_join_a_network_whose_phones_are_at_their_limit() {
+    let mut tables = Vec::from_iter((0..65).map(create_table));
+    run_multicast_network(&mut tables, 0, true);
+    assert!(tables.iter().all(|table| table.by_link.len() == 64));
+    tables.extend((65..75).map(create_table));
+    (1..=20).for_each(|time_s| run_multicast_network(&mut tables, time_s, time_s % 5 == 0));
+    for table in &tables[65..] {
+        let links =
+            table.neighbors.values().filter(|it| it.link.is_some() && it.address.port() < 65);
+        assert_eq!(links.count(), 4, "links to the earlier phones");
+    }
+    assert!(!tables.iter_mut().flat_map(describe_events).any(|event| event == "down"));
+}
+
+#[test]
+fn link_requests_leave_links_for_kiosks() {
+    let mut tables = vec![create_table(0)];
+    for seed in 1..=100 {
+        let kind = if seed == 100 { NodeKind::Kiosk } else { NodeKind::Phone };
+        let mut table = NeighborTable { kind, ..create_table(seed) };
+        let request = Datagram::LinkRequest(table.describe_self(false));
+        table.datagrams.push_back((([127, 0, 0, 1], 0).into(), request.encode()));
+        tables.push(table);
+        run_multicast_network(&mut tables, 0, false);
+        assert_eq!(tables[usize::from(seed)].has_link(), !(97..100).contains(&seed), "{seed}");
+    }
+}
