@@ -3,6 +3,7 @@
 
 mod case;
 mod disruptions;
+mod ledger_faults;
 mod reservations;
 mod splits;
 
@@ -17,7 +18,7 @@ use meshpay_history::{Entry, PaymentStatus, Record};
 use meshpay_report::{RunChecker, RunOptions};
 use meshpay_runner::{Setting, SettingError};
 
-pub use self::case::{Case, generate_case};
+pub use self::case::{Case, INTERRUPTED_SEEDS, generate_case};
 use crate::town::{CrashPoint, DiskOptions, Observer, TownResult, run_town};
 
 /// Why a seed failed.
@@ -162,6 +163,9 @@ pub fn run_case(case: &Case) -> Outcome {
                 coverage.add_count(format!("crash aimed {point:?}"), count);
             }
             coverage.add_count("replay of a link".into(), result.replay_count);
+            for (fault, count) in &result.visit_fault_counts {
+                coverage.add_count(format!("fault {fault:?} of a visit"), *count);
+            }
             match checker.finish_run() {
                 Ok((verdict, run)) => {
                     let vouchers = run.payments.values().filter_map(|it| run.find_paid_voucher(it));

@@ -17,17 +17,17 @@ mod replay;
 mod reservations;
 mod tasks;
 mod till;
+mod visits;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use meshpay_emulator::model::FrameCounts;
 use meshpay_emulator::time_queue::TimeQueue;
 use meshpay_history::{Entry, Record, Time, Traffic};
 use meshpay_ledger::provision;
 use meshpay_ledger::{Ledger, RequestError};
+use meshpay_node::NodeConfig;
 use meshpay_node::api::Statistics;
-use meshpay_node::{Input, NodeConfig};
-use meshpay_protocol::ledger::{Signed, Visit};
 use meshpay_protocol::state::Opening;
 use meshpay_protocol::{Identity, NodeKey, ReservationId};
 use meshpay_runner::{self as runner, DrainPairs, SAMPLE_INTERVAL_US};
@@ -40,14 +40,12 @@ pub(crate) use self::crash::draw_log_uniform;
 pub use self::crash::{CrashCounts, CrashPlan, CrashPoint};
 pub use self::disk::DiskOptions;
 pub use self::disruptions::{Cancellation, Disruptions, ForcedClose, Misbehavior};
-use self::machine::{Command, Machine, MachineSetup, Report};
+use self::machine::{Machine, MachineSetup, Report};
 pub use self::reservations::ReservationRequest;
 use self::tasks::Task;
 use self::till::Invoices;
+pub use self::visits::VisitFault;
 use crate::engine::{Engine, EngineOptions, Event, EventKind, get_wall_time};
-
-/// From a node's ledger request to the answer.
-const LEDGER_ROUND_TRIP_US: i64 = 100_000;
 
 /// The most simulated time between two calls of [`Observer::handle_progress`].
 const PROGRESS_INTERVAL_US: i64 = 5 * SECOND_US.cast_signed();
@@ -115,6 +113,8 @@ pub struct TownResult {
     pub crash_counts: CrashCounts,
     /// How many replays were scheduled.
     pub replay_count: u64,
+    /// How many visits had each fault.
+    pub visit_fault_counts: BTreeMap<VisitFault, u64>,
     /// The nodes with a channel that was still not resumed, countersigned or free of locks when
     /// the drain gave up.
     pub busy_nodes: Vec<NodeId>,
@@ -177,6 +177,7 @@ pub fn run_town(
         busy_nodes,
         forced_close_count: forced_indices.len(),
         stuck_channels: town.list_stuck_channels(&forced_indices),
+        visit_fault_counts: town.visit_fault_counts,
     })
 }
 
@@ -205,6 +206,7 @@ struct Town<'a> {
     random: Xoshiro256PlusPlus,
     replay_rate: f64,
     replay_count: u64,
+    visit_fault_counts: BTreeMap<VisitFault, u64>,
 }
 
 impl<'a> Town<'a> {
@@ -260,6 +262,7 @@ impl<'a> Town<'a> {
             random: Xoshiro256PlusPlus::seed_from_u64(!seed),
             replay_rate: options.replay_rate,
             replay_count: 0,
+            visit_fault_counts: BTreeMap::new(),
         })
     }
 
@@ -357,7 +360,7 @@ impl<'a> Town<'a> {
                     self.close_reservation(node, &view, None);
                 }
             }
-            EventKind::Report(Report::Visit(visit)) => self.handle_visit(time_us, node, &visit),
+            EventKind::Report(Report::Visit(visit)) => self.handle_visit(time_us, node, visit),
             EventKind::Report(Report::Recording(recording)) => {
                 self.schedule_replays(node, &recording)
             }
@@ -366,21 +369,6 @@ impl<'a> Town<'a> {
             }
         }
         Ok(())
-    }
-
-    fn handle_visit(&mut self, time_us: i64, node: NodeId, visit: &Signed<Visit>) {
-        let answer_us = time_us + LEDGER_ROUND_TRIP_US;
-        let result = if self.is_ledger_reachable(answer_us) || self.phase == Phase::Close {
-            let view = self.ledger.handle_visit(get_wall_time(time_us), visit);
-            view.map(Box::new).map_err(|error| error.to_string())
-        } else {
-            Err("the internet is down".to_owned())
-        };
-        self.engine.schedule_command(
-            answer_us,
-            node,
-            Command::Input(Box::new(Input::Ledger(result))),
-        );
     }
 
     fn sample_nodes(&mut self) {

@@ -15,11 +15,13 @@ use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 
 use crate::engine::EngineOptions;
-use crate::town::{CrashPlan, DiskOptions, TownOptions, draw_log_uniform};
+use crate::town::{CrashPlan, DiskOptions, Disruptions, TownOptions, draw_log_uniform};
 
 const MAX_TIMEOUT_US: u64 = 90 * SECOND_US;
 const MAX_AMOUNT_CENTS: u64 = 2000;
 pub(super) const YEAR_US: u64 = 365 * 24 * 3600 * SECOND_US;
+/// The seeds in which the payee of a committed split payment closes channels and reboots.
+pub const INTERRUPTED_SEEDS: Range<u64> = 1_000_000_000..2_000_000_000;
 
 /// One run of the fault search.
 #[derive(Clone, Debug)]
@@ -40,19 +42,24 @@ pub fn generate_case(seed: u64, settings: &[Setting]) -> Result<Case, SettingErr
     let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
     let node_count = random.random_range(3..=10);
     let duration_us = random.random_range(200..=600) * SECOND_US;
-    let may_exceed_guarantee = seed % 8 == 7;
+    let is_interrupted = INTERRUPTED_SEEDS.contains(&seed);
+    let may_exceed_guarantee = seed % 8 == 7 && !is_interrupted;
     let mut generator = Generator { random, node_count, duration_us, may_exceed_guarantee };
 
     let mut scenario = Scenario::new(generator.draw_settings(seed), generator.draw_nodes());
     scenario.channels = generator.draw_channels();
-    let has_splits = seed % 5 == 4;
+    let has_splits = seed % 5 == 4 || is_interrupted;
     if has_splits {
         generator.add_parallel_routes(&mut scenario.channels);
     }
     let can_lose_disk = generator.draw_disk_losers(&scenario.channels);
     scenario.payments = generator.draw_payments(&can_lose_disk);
     if has_splits {
-        scenario.payments.extend(generator.draw_large_payments(&can_lose_disk));
+        let mut payments = generator.draw_large_payments(&can_lose_disk);
+        if is_interrupted {
+            payments.iter_mut().for_each(|payment| payment.method = Method::Invoice);
+        }
+        scenario.payments.extend(payments);
     }
     let reservation_requests = match seed / 8 % 2 {
         0 => Vec::new(),
@@ -64,7 +71,7 @@ pub fn generate_case(seed: u64, settings: &[Setting]) -> Result<Case, SettingErr
     for _ in 0..partition_count {
         contacts = generator.cut_contacts(contacts);
     }
-    scenario.contacts = Contacts::Stored(merge_contacts(contacts));
+    scenario.contacts = Contacts::Stored(merge_contacts(contacts.clone()));
 
     use DiskOptions::{Memory, Redb, UncertainMemory};
     let options = TownOptions {
@@ -83,7 +90,13 @@ pub fn generate_case(seed: u64, settings: &[Setting]) -> Result<Case, SettingErr
     scenario.faults.extend(generator.draw_suspends(&scenario.payments));
     scenario.faults.extend(generator.draw_clock_errors());
     scenario.faults.sort_by_key(|fault| fault.time_us);
-    Ok(Case { scenario, options, partition_count, may_exceed_guarantee })
+    let mut case = Case { scenario, options, partition_count, may_exceed_guarantee };
+    if is_interrupted {
+        case.options.disruptions = Disruptions::default();
+        generator.interrupt_split_payment(&mut case, contacts, &can_lose_disk);
+    }
+    generator.draw_visit_faults(&mut case);
+    Ok(case)
 }
 
 pub(super) struct Generator {
@@ -329,15 +342,24 @@ impl Generator {
         let start_us = self.random.random_range(0..self.duration_us);
         let min_us = self.choose_value(&[0, MAX_TIMEOUT_US]);
         let end_us = start_us + min_us + self.draw_scale(SECOND_US..MAX_TIMEOUT_US);
-        let cut_contact = |contact: Contact| {
-            if sides[contact.node_a as usize] == sides[contact.node_b as usize] {
-                return vec![contact];
-            }
-            vec![
-                Contact { end_us: contact.end_us.min(start_us), ..contact },
-                Contact { start_us: contact.start_us.max(end_us), ..contact },
-            ]
-        };
-        contacts.into_iter().flat_map(cut_contact).collect()
+        cut_between_sides(contacts, &sides, start_us..end_us)
     }
+}
+
+/// Removes the contacts during `period_us` between nodes that have different `sides`.
+pub(super) fn cut_between_sides(
+    contacts: Vec<Contact>,
+    sides: &[bool],
+    period_us: Range<u64>,
+) -> Vec<Contact> {
+    let cut_contact = |contact: Contact| {
+        if sides[contact.node_a as usize] == sides[contact.node_b as usize] {
+            return vec![contact];
+        }
+        vec![
+            Contact { end_us: contact.end_us.min(period_us.start), ..contact },
+            Contact { start_us: contact.start_us.max(period_us.end), ..contact },
+        ]
+    };
+    contacts.into_iter().flat_map(cut_contact).collect()
 }

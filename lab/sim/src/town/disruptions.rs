@@ -65,6 +65,10 @@ pub struct Disruptions {
     pub cancellations: Vec<(u64, Cancellation)>,
     /// From when the ledger answers again, if that is before the close.
     pub ledger_return_us: Option<u64>,
+    /// The share of the visits in the storm that have a [`VisitFault`](super::VisitFault).
+    pub visit_fault_rate: f64,
+    /// From when they have.
+    pub visit_fault_start_us: u64,
 }
 
 impl Disruptions {

@@ -1,6 +1,7 @@
 //! What the clients have scheduled, and what they wait for.
 
 use meshpay_protocol::InvoiceId;
+use meshpay_protocol::ledger::{Signed, Visit};
 use meshpay_scenario::NodeId;
 
 use super::{Cancellation, ForcedClose, ReservationRequest};
@@ -33,6 +34,8 @@ pub(super) enum Task {
         node: NodeId,
     },
     ForceClose(ForcedClose),
+    /// Gives the ledger a delayed request.
+    DeliverVisit(Box<Signed<Visit>>),
     Cancel(Cancellation),
     Reserve(ReservationRequest),
     RecordContact {

@@ -1,0 +1,123 @@
+//! Lost and delayed ledger messages, and a payee that reboots while the ledger holds its locks.
+
+use std::collections::BTreeSet;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use meshpay_history::{Entry, Fingerprint, NodeEvent, PaymentStatus, Record};
+use meshpay_scenario::{
+    Contact, Contacts, Fault, FaultKind, Method, Payment, SECOND_US, merge_contacts,
+};
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+
+use super::case::{Case, Generator, cut_between_sides};
+use crate::town::{Cancellation, ForcedClose, Observer, TownOptions, run_town};
+
+/// From the commit of an interrupted payment to the end of its payee's next contact with the payer.
+const INTERRUPTION_US: u64 = 100 * SECOND_US;
+
+/// Collects the commits of split payments.
+#[derive(Default)]
+struct CommitObserver {
+    part_hashes: BTreeSet<Fingerprint>,
+    is_last_commit_split: bool,
+    /// The time and the index of each.
+    commits: Vec<(u64, u32)>,
+}
+
+impl Observer for CommitObserver {
+    fn handle_record(&mut self, record: Record) {
+        match record.entry {
+            Entry::Node { event: NodeEvent::Attempt { hash, part: Some(_), .. }, .. } => {
+                self.part_hashes.insert(hash);
+            }
+            Entry::Node { event: NodeEvent::Committed { hash, .. }, .. } => {
+                self.is_last_commit_split = self.part_hashes.contains(&hash);
+            }
+            Entry::Reply { index, status: PaymentStatus::Committed, .. }
+                if self.is_last_commit_split =>
+            {
+                self.is_last_commit_split = false;
+                self.commits.push((record.time.0.unsigned_abs(), index));
+            }
+            _ => {}
+        }
+    }
+}
+
+/// Runs the storm of `case`, and lists the commits of its split invoice payments that leave time for an interruption.
+fn list_split_commits(case: &Case) -> Vec<(u64, u32)> {
+    let (scenario, mut observer) = (&case.scenario, CommitObserver::default());
+    let options = TownOptions { skips_drain: true, ..case.options.clone() };
+    let result = catch_unwind(AssertUnwindSafe(|| run_town(scenario, &options, &mut observer)));
+    // A case that fails stays as it is, so that its own run reports the failure.
+    let is_complete = matches!(result, Ok(Ok(_)));
+    observer.commits.retain(|(time_us, index)| {
+        is_complete
+            && time_us + INTERRUPTION_US <= scenario.settings.duration_us
+            && scenario.payments[*index as usize].method == Method::Invoice
+    });
+    observer.commits
+}
+
+impl Generator {
+    /// Makes visits fail, if the ledger runs during the storm.
+    pub(super) fn draw_visit_faults(&mut self, case: &mut Case) {
+        if case.options.disruptions.ledger_return_us.is_some() {
+            case.options.disruptions.visit_fault_rate = self.choose_value(&[0.2, 0.5, 0.9]);
+        }
+    }
+
+    /// Cuts the `contacts` of a split payment's payee at the commit, which random times almost never hit.
+    /// Some of its channels close, it cancels the invoice and reboots, and then it meets the payer (L10).
+    pub(super) fn interrupt_split_payment(
+        &mut self,
+        case: &mut Case,
+        contacts: Vec<Contact>,
+        can_lose_disk: &[bool],
+    ) {
+        // A payee that keeps its store remembers the releases on its open channels.
+        let get_weight = |(_, index): &(u64, u32)| {
+            let payee = case.scenario.payments[*index as usize].payee;
+            if can_lose_disk[payee as usize] { 10 } else { 1 }
+        };
+        let commits = list_split_commits(case);
+        let Ok(&(commit_us, index)) = commits.choose_weighted(&mut self.random, get_weight) else {
+            return;
+        };
+        let cut_us = commit_us.saturating_sub(case.scenario.settings.disk.fsync_us);
+        let (scenario, disruptions) = (&mut case.scenario, &mut case.options.disruptions);
+        let Payment { payer, payee, .. } = scenario.payments[index as usize];
+        let cancel_us = cut_us + self.random.random_range(8 * SECOND_US..25 * SECOND_US);
+        let boot_us = cancel_us + self.draw_scale(SECOND_US / 2..5 * SECOND_US);
+
+        let sides = Vec::from_iter((0..self.node_count).map(|node| node == payee));
+        let mut contacts = cut_between_sides(contacts, &sides, cut_us..boot_us);
+        let end_us = cut_us + INTERRUPTION_US;
+        contacts.push(Contact { start_us: boot_us, end_us, node_a: payer, node_b: payee });
+        scenario.contacts = Contacts::Stored(merge_contacts(contacts));
+
+        for (channel_index, channel) in scenario.channels.iter().enumerate() {
+            let ends = [channel.node_a, channel.node_b];
+            if ends.contains(&payee) && self.random.random_bool(0.7) {
+                let time_us = cut_us + self.draw_scale(SECOND_US / 10..cancel_us - cut_us);
+                // An end that is not asked would learn of the close only at its next periodic visit.
+                disruptions.forced_closes.extend(ends.map(|node| ForcedClose {
+                    time_us,
+                    channel_index,
+                    node,
+                }));
+            }
+        }
+        disruptions.cancellations.push((cancel_us, Cancellation::Invoice { index }));
+        (disruptions.ledger_return_us, disruptions.visit_fault_start_us) =
+            (Some(cut_us), cancel_us);
+        let is_wiped = can_lose_disk[payee as usize] && self.random.random_bool(0.8);
+        let kind = if is_wiped { FaultKind::EmptyDisk } else { FaultKind::Reboot };
+        let position = scenario.faults.partition_point(|fault| fault.time_us <= boot_us);
+        scenario.faults.insert(
+            position,
+            Fault { time_us: boot_us, node: payee, kind, duration_us: SECOND_US / 10 },
+        );
+    }
+}
