@@ -17,7 +17,8 @@ pub const PAYEE: usize = 2;
 pub const WHOLE_CENTS: i64 = DEPOSIT_CENTS / 5;
 /// An amount that needs a second part, on a channel between payer and payee.
 pub const SPLIT_CENTS: i64 = DEPOSIT_CENTS * 3 / 2;
-const MAX_SETUP_COUNT: usize = 5;
+pub const PAYMENT_TIMEOUT: Duration = Duration::from_secs(20);
+pub const MAX_SETUP_COUNT: usize = 5;
 
 fn list_payee_peers(amount_cents: i64) -> &'static [usize] {
     if amount_cents > DEPOSIT_CENTS { &[RELAY, PAYER] } else { &[RELAY] }
@@ -35,7 +36,9 @@ pub fn commit_payment(amount_cents: i64) -> (Network, Link, String) {
         let payer = &network.nodes[PAYER];
         wait_until("a route exists", || payer.run(&["pay", &invoice, "--quote"]).code == Some(0));
         link.set_delay(Duration::from_millis(700));
-        let _payment = Process::spawn(payer.create_command(&["pay", &invoice, "--id", PAYMENT_ID]));
+        let timeout = format!("--timeout={}", PAYMENT_TIMEOUT.as_secs());
+        let _payment =
+            Process::spawn(payer.create_command(&["pay", &invoice, "--id", PAYMENT_ID, &timeout]));
         wait_until("the payer has decided", || {
             get_payment_status(&network).as_str().is_some_and(|status| status != "pending")
         });

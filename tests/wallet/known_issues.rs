@@ -1,5 +1,7 @@
 //! One test for each of the README's known issues. Each passes only while its bug exists.
 
 mod filings;
+mod invoices;
 mod old_ledger;
 mod page;
+mod parts;

@@ -43,6 +43,7 @@ mod process;
 mod proposals;
 mod quoted_fees;
 mod quotes;
+mod recovered_parts;
 mod recovery;
 mod repeats;
 mod request_effects;

@@ -433,7 +433,9 @@ fn get_mesh_topic(message: &Message) -> Option<u32> {
         Message::Handshake(handshake) => derive(&encode(&(handshake.token, handshake.echo))),
         Message::Funder(message) => derive(&message.condition.id.0),
         Message::Beneficiary(message) => derive(&message.condition.id.0),
-        Message::Accept { hash, .. } | Message::Abort { hash, .. } => derive(&hash.0),
+        Message::Accept { hash, .. }
+        | Message::PartQuery { hash, .. }
+        | Message::Abort { hash, .. } => derive(&hash.0),
         Message::Secret { secret, .. } => derive(&secret.to_hash().0),
         Message::Receipt(receipt) => derive(&receipt.hash.0),
         Message::Refusal { hash: Some(hash), .. } => derive(&hash.0),

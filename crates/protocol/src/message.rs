@@ -81,6 +81,8 @@ pub enum Message {
     ChannelSummary(Box<ChannelSummary>),
     /// Funder to beneficiary: [`Message::ReturnedReceipt`] for a voucher.
     ReturnedVoucher(Box<ReturnedVoucher>),
+    /// Payee to payer: asks for the decision on a recovered part that it cannot accept before its fence (M1).
+    PartQuery { payment_id: PaymentId, hash: SecretHash },
 }
 
 define_bytes! {

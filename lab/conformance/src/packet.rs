@@ -47,7 +47,7 @@ impl Packet {
             Message::Handshake(_) => Kind::Handshake,
             Message::ChannelQuery => Kind::ChannelQuery,
             Message::Certificate(_) | Message::ChannelSummary(_) => Kind::Certificate,
-            Message::Accept { .. } => Kind::Accept,
+            Message::Accept { .. } | Message::PartQuery { .. } => Kind::Accept,
             Message::Secret { .. } | Message::Secrets { .. } => Kind::Secret,
             Message::Abort { .. } => Kind::Abort,
             Message::ClosePayment { .. } => Kind::ClosePayment,

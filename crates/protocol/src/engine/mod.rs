@@ -144,7 +144,16 @@ impl Engine {
             }
             Message::Accept { payment_id, hash, is_recovered, history, signature } => {
                 let key = (sender, payment_id);
-                roles.payer.handle_accept(scope, key, hash, (is_recovered, history), &signature)?;
+                roles.payer.handle_accept(
+                    scope,
+                    key,
+                    (hash, nonce),
+                    (is_recovered, history),
+                    &signature,
+                )?;
+            }
+            Message::PartQuery { payment_id, hash } => {
+                roles.payer.send_decision(scope, (sender, payment_id), hash)?;
             }
             Message::Secret { payment_id, secret, last_hop } => {
                 roles.payee.handle_secret(scope, (sender, payment_id), secret, last_hop)?;

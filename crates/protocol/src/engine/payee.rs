@@ -63,6 +63,8 @@ struct IncomingLock {
     phase: Phase,
     /// Whether the ledger may have paid the channel out without this lock (L8).
     is_refund_only: bool,
+    /// Whether it is a recovered part without its fence, for which a committed set would wait (M1).
+    is_unfenced_part: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -198,6 +200,9 @@ impl Payee {
             part: details.part,
             phase: phase.clone(),
             is_refund_only,
+            is_unfenced_part: details.part.is_some()
+                && phase == Phase::Accepted { timeout: None }
+                && scope.channels[reference.channel].needs_fence,
         };
         self.locks.insert(reference, tracked);
         self.set_phase(scope, reference, phase);
@@ -256,20 +261,38 @@ impl Payee {
         }
     }
 
+    /// Accepts the recovered parts on channel `id`, if it has its fence now (M1).
+    fn accept_fenced_parts(&mut self, scope: &mut Scope<'_>, id: ChannelId) {
+        for reference in self.list_locks_on(id) {
+            let tracked = self.locks.get_mut(&reference).expect("the lock is tracked");
+            if !scope.channels[id].needs_fence && std::mem::take(&mut tracked.is_unfenced_part) {
+                self.send_accept(scope.services, reference);
+            }
+        }
+    }
+
     /// Sends the accept of the lock at `reference`, if it waits for the payer.
     pub fn send_accept(&self, services: &mut Services, reference: LockReference) -> bool {
         let Some(IncomingLock {
-            terms, phase: Phase::Accepted { timeout }, is_refund_only, ..
+            terms,
+            phase: Phase::Accepted { timeout },
+            is_refund_only,
+            is_unfenced_part,
+            ..
         }) = self.locks.get(&reference)
         else {
             return false;
         };
         let Terms { payer, payment_id, hash, .. } = *terms;
-        // This boot cannot know whether the invoice is paid, so it asks for no commit (S4).
-        let is_recovered = timeout.is_none() && terms.invoice_id.is_some() || *is_refund_only;
-        let signature = services.identity.sign(&hash_accept(&terms.to_digest(), is_recovered));
-        let history = get_history_state(services, payer);
-        let accept = Message::Accept { payment_id, hash, is_recovered, history, signature };
+        let accept = if *is_unfenced_part {
+            Message::PartQuery { payment_id, hash }
+        } else {
+            // This boot cannot know whether the invoice is paid, so it asks for no commit (S4).
+            let is_recovered = timeout.is_none() && terms.invoice_id.is_some() || *is_refund_only;
+            let signature = services.identity.sign(&hash_accept(&terms.to_digest(), is_recovered));
+            let history = get_history_state(services, payer);
+            Message::Accept { payment_id, hash, is_recovered, history, signature }
+        };
         let locator = self.payments[&(payer, payment_id)].payer_locator.clone();
         services.send_to(payer, &locator, accept, Some(Topic::Accept(reference)));
         true

@@ -97,8 +97,8 @@ struct Attempt {
     hop_secrets: Vec<SharedSecret>,
     /// Its amount, if it is a part.
     part: Option<crate::Amount>,
-    /// Whether it is a part that waits for the accepts of the others.
-    is_accepted: bool,
+    /// The payee's boot that accepted it, if it is a part that waits for the accepts of the others.
+    accepting_boot: Option<crate::state::BootNonce>,
 }
 
 impl Order {

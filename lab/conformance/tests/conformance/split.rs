@@ -233,3 +233,36 @@ fn payer_aborts_the_rest_of_a_set_whose_first_part_timed_out() {
     assert_eq!(world.assert_heals(), REFUNDED);
     assert_eq!(world.get_status(PAYMENT), Some(Status::Failed));
 }
+
+/// The payee boots after the first part, and gets the second while the first part's relay is absent.
+fn lock_parts_around_boot(boot: fn(&mut World, NodeIndex)) -> World {
+    let mut world = create_pending();
+    world.back_up(PAYEE);
+    lock_part(&mut world, 0);
+    boot(&mut world, PAYEE);
+    world.exchange(RELAY_2, PAYEE);
+    world.start_part(PAYMENT, &PATHS[1], PART_AMOUNTS[1]);
+    world.run_until_stable(|packet| !packet.involves(RELAY_1)).unwrap();
+    world
+}
+
+#[test]
+fn new_part_ends_at_the_deadline_although_the_relay_of_a_recovered_one_is_absent() {
+    for boot in [World::reboot, World::restore] {
+        let mut world = lock_parts_around_boot(boot);
+        world.advance_time(TIMEOUT);
+        world.drop_packets();
+        world.run_until_stable(|packet| !packet.involves(RELAY_1)).unwrap();
+        assert_eq!([PAYER, PAYEE].map(|peer| count_locks(&world, RELAY_2, peer)), [0, 0]);
+        assert_eq!(world.assert_heals(), REFUNDED);
+    }
+}
+
+#[test]
+fn set_with_a_recovered_part_is_committed_at_its_fence_without_a_retransmission() {
+    let mut world = lock_parts_around_boot(World::reboot);
+    world.exchange(RELAY_1, PAYEE);
+    world.deliver_all();
+    assert_eq!(world.get_status(PAYMENT), Some(Status::Saved));
+    assert_eq!(world.assert_heals(), PAID);
+}

@@ -64,7 +64,7 @@ impl Payee {
         Ok(())
     }
 
-    /// Takes the secrets that waited for the fence or the freeze of channel `id`.
+    /// Takes the secrets, and sends the accepts, that waited for the fence or the freeze of channel `id`.
     pub fn handle_deferred_secrets(
         &mut self,
         scope: &mut Scope<'_>,
@@ -82,6 +82,7 @@ impl Payee {
                 DeferredSecrets::Parts(set) => self.handle_secrets(scope, key, *set)?,
             }
         }
+        self.accept_fenced_parts(scope, id);
         Ok(())
     }
 }

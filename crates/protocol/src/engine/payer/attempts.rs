@@ -15,6 +15,7 @@ use crate::message::{Message, hash_accept};
 use crate::onion::RouteHop;
 use crate::records::{HistoryState, Path, PaymentStatus};
 use crate::route::{ReleaseReason, RoutedLock};
+use crate::state::BootNonce;
 use crate::store::StoreError;
 use crate::terms::{PaymentId, Receipt, Secret, SecretHash, Terms};
 
@@ -91,7 +92,7 @@ impl Payer {
                 path,
                 hop_secrets: hop_secrets.unwrap_or_default(),
                 part,
-                is_accepted: false,
+                accepting_boot: None,
             },
         );
         if let Err(cause) = result {
@@ -109,38 +110,51 @@ impl Payer {
         &mut self,
         scope: &mut Scope<'_>,
         (payee, id): (NodeKey, PaymentId),
-        hash: SecretHash,
+        (hash, payee_boot): (SecretHash, BootNonce),
         (is_recovered, payee_history): (bool, HistoryState),
         signature: &Signature,
     ) -> Result<(), StoreError> {
         self.expire_payments(scope);
+        let is_open =
+            self.get_payment_to((payee, id)).is_some_and(|it| it.attempts.contains(&hash));
+        if is_open && !self.is_committed_hash(id, hash) {
+            let terms = self.attempts[&hash].terms.clone();
+            if !payee.verify(&hash_accept(&terms.to_digest(), is_recovered), signature) {
+                scope.services.reject_message();
+                return Ok(());
+            }
+            if is_recovered && !scope.services.config.has_defect(Defect::CommitOnRecoveredAccept) {
+                // The payee may have forgotten that another payment paid the invoice.
+                let cause = match payee_history {
+                    HistoryState::Complete => ReleaseCause::InvalidInvoice,
+                    _ => ReleaseCause::InvoiceUnknown,
+                };
+                self.fail_attempt(scope, hash, MAX_HOP_COUNT, cause);
+            } else if !self.abandon_if_forgotten(scope, id, payee_history) {
+                match self.attempts[&hash].part {
+                    Some(_) => self.accept_part(scope, id, hash, payee_boot),
+                    None => self.commit_attempt(scope, terms),
+                }
+                return Ok(());
+            }
+        }
+
+        self.send_decision(scope, (payee, id), hash)
+    }
+
+    /// Sends the secret or the abort of attempt `hash`, unless it is undecided (P5).
+    pub fn send_decision(
+        &mut self,
+        scope: &mut Scope<'_>,
+        (payee, id): (NodeKey, PaymentId),
+        hash: SecretHash,
+    ) -> Result<(), StoreError> {
         if let Some(active) = self.get_payment_to((payee, id)) {
             if self.is_committed_hash(id, hash) {
                 self.send_message(scope.services, id);
                 return Ok(());
-            }
-            if active.attempts.contains(&hash) {
-                let terms = self.attempts[&hash].terms.clone();
-                if !payee.verify(&hash_accept(&terms.to_digest(), is_recovered), signature) {
-                    scope.services.reject_message();
-                    return Ok(());
-                }
-                if is_recovered
-                    && !scope.services.config.has_defect(Defect::CommitOnRecoveredAccept)
-                {
-                    // The payee may have forgotten that another payment paid the invoice.
-                    let cause = match payee_history {
-                        HistoryState::Complete => ReleaseCause::InvalidInvoice,
-                        _ => ReleaseCause::InvoiceUnknown,
-                    };
-                    self.fail_attempt(scope, hash, MAX_HOP_COUNT, cause);
-                } else if !self.abandon_if_forgotten(scope, id, payee_history) {
-                    match self.attempts[&hash].part {
-                        Some(_) => self.accept_part(scope, id, hash),
-                        None => self.commit_attempt(scope, terms),
-                    }
-                    return Ok(());
-                }
+            } else if active.attempts.contains(&hash) {
+                return Ok(());
             }
         } else if self.answer_saved_part(scope, (payee, id), hash)?
             || self.answer_saved_attempt(scope, (payee, id), hash)?
@@ -186,7 +200,7 @@ impl Payer {
         let Some(attempt) = self.attempts.remove(&hash) else { return };
         scope.channels.cancel_own_lock(attempt.path.nodes[0], hash);
         let Terms { payee, payment_id, .. } = attempt.terms;
-        if attempt.is_accepted && !self.is_committed_hash(payment_id, hash) {
+        if attempt.accepting_boot.is_some() && !self.is_committed_hash(payment_id, hash) {
             let locator = &self.active[&payment_id].payment.order.payee_locator;
             scope.services.send_to(payee, locator, Message::Abort { payment_id, hash }, None);
         }

@@ -82,7 +82,8 @@ impl Payer {
         else {
             return Ok(false);
         };
-        let is_saved = (order.payee, receipt.terms.hash) == (payee, hash);
+        let is_saved = (order.payee, receipt.terms.hash) == (payee, hash)
+            && !scope.services.config.has_defect(Defect::SaveWithoutReceipt);
         if is_saved && let Some(secret) = scope.load(Key::SettledSecret(hash))? {
             let lock = path.map(|path| CommittedLock::new(scope.services, secret, &path));
             let last_hop = lock.map_or(scope.services.identity.address(), |lock| lock.last_hop);

@@ -13,6 +13,7 @@ use crate::limits::INCOMPLETE_SET_TIMEOUT;
 use crate::lock::ReleaseCause;
 use crate::message::{CompactReceipt, Message, PartSet};
 use crate::records::{Path, Payment, PaymentStatus};
+use crate::state::BootNonce;
 use crate::store::StoreError;
 use crate::terms::{PaymentId, Secret, SecretHash};
 
@@ -79,11 +80,20 @@ impl Payer {
         }
     }
 
-    /// Notes the accept of the part with `hash`, and commits the set if that completes it (M1).
-    pub(super) fn accept_part(&mut self, scope: &mut Scope<'_>, id: PaymentId, hash: SecretHash) {
-        self.attempts.entry(hash).and_modify(|attempt| attempt.is_accepted = true);
+    /// Notes the accept of the part with `hash`, and commits the set if `payee_boot` has accepted all of it.
+    /// An earlier boot's accept does not show that this one can settle the part (M1).
+    pub(super) fn accept_part(
+        &mut self,
+        scope: &mut Scope<'_>,
+        id: PaymentId,
+        hash: SecretHash,
+        payee_boot: BootNonce,
+    ) {
+        self.attempts.entry(hash).and_modify(|attempt| attempt.accepting_boot = Some(payee_boot));
         let parts = Vec::from_iter(self.iter_parts(id).map(|(attempt, _)| attempt));
-        if self.get_unassigned_amount(id) > Amount::ZERO || !parts.iter().all(|it| it.is_accepted) {
+        if self.get_unassigned_amount(id) > Amount::ZERO
+            || parts.iter().any(|it| it.accepting_boot != Some(payee_boot))
+        {
             return;
         }
         assert_eq!(
