@@ -14,7 +14,7 @@ use meshpay_protocol::{Identity, NodeKey, Signature};
 use crate::network::Network;
 use crate::process::wait_until;
 
-const PREFIX: [u8; 3] = *b"MP\x03";
+const PREFIX: [u8; 3] = *b"MP\x04";
 const FRAME: u8 = 0;
 const HELLO: u8 = 2;
 const LINK: LinkId = LinkId(0);

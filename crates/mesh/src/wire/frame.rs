@@ -7,7 +7,7 @@ use crate::Priority;
 use crate::handshake::FRAME_TAG_BYTES;
 
 /// The version of the mesh's wire format. Nodes of different versions exchange nothing.
-pub const FRAME_VERSION: u8 = 3;
+pub const FRAME_VERSION: u8 = 4;
 const VERSION_SHIFT: u8 = 5;
 const HAS_SEQUENCE: u8 = 1;
 const HAS_SESSION: u8 = 2;
