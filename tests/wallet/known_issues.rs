@@ -2,6 +2,7 @@
 
 mod filings;
 mod invoices;
+mod history;
 mod old_ledger;
 mod page;
 mod parts;

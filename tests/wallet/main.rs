@@ -13,6 +13,7 @@ mod commands;
 mod committed_payment;
 mod compatibility;
 mod discovery;
+mod disk_images;
 mod embedding;
 mod failures;
 mod filings;

@@ -228,6 +228,13 @@ impl Network {
         self.ledger = None;
     }
 
+    /// Runs the stopped ledger for one visit of the node at `index`.
+    pub fn visit_ledger_once(&mut self, index: usize) {
+        self.start_ledger();
+        self.nodes[index].run_json(&["channel", "sync"]);
+        self.kill_ledger();
+    }
+
     pub fn try_ledger_command(&self, arguments: &[&str]) -> Exit {
         Exit::run(self.create_ledger_command(arguments).args(["--ledger", &self.ledger_address]))
     }

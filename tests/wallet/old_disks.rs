@@ -105,7 +105,8 @@ fn home_from_before_a_channel_denies_no_payment_on_it() {
     network.kill_ledger();
     let payment = ["pay", &address, "4.00", "--id", PAYMENT_ID];
     network.nodes[1].run_json(&payment);
-    network.nodes[2].run_json(&["pay", &invoice]);
+    network.nodes[2].run(&["pay", &invoice]).expect_code(3);
+    network.pay_invoice(2, 1, "3.00");
     network.nodes[2].kill();
     backup.restore(&mut network);
     let (later_invoice_id, _) = network.nodes[1].create_invoice("5.00", "");
@@ -341,6 +342,7 @@ fn payee_refuses_a_batch_row_whose_retry_it_was_paid() {
         network.nodes[0].run(&[&["pay-all", path.to_str().unwrap()], &options[..]].concat())
     };
     let backup = Backup::create_of_store(&mut network, 0);
+    network.visit_ledger_once(0);
     network.nodes[2].kill();
     run_batch(&network, "1").expect_code(3);
     network.nodes[2].start();

@@ -10,7 +10,7 @@ use crate::api::send_request;
 use crate::browser::Browser;
 use crate::link::Link;
 use crate::network::{DEPOSIT_CENTS, Network, Node, PAYMENT_ID, get_text};
-use crate::process::{Process, assert_contains};
+use crate::process::{Process, assert_contains, wait_until};
 
 /// Long enough to cut the link between a payer's commit and the secret's arrival.
 const SLOW_LINK_DELAY: Duration = Duration::from_millis(1200);
@@ -126,6 +126,9 @@ fn payment_without_a_lock_fails_after_a_reboot_while_the_payee_is_off() {
     payer.start();
     assert_eq!(get_status(payer, PAYMENT_ID), "recovering");
     network.nodes[1].start();
+    wait_until("the payer has resumed", || network.nodes[0].is_idle());
+    assert_eq!(get_status(&network.nodes[0], PAYMENT_ID), "recovering");
+    network.visit_ledger_once(0);
     network.nodes[0].wait_for_payment_status(PAYMENT_ID, "failed");
 }
 

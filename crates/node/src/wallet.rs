@@ -453,7 +453,7 @@ impl Node {
 
     /// The error for a payment `id` that has no record (S10).
     pub(crate) fn report_missing_payment(&self, id: PaymentId) -> ApiError {
-        match self.engine.confirm_unpaid(HistoryScope::Sent(None)) {
+        match self.engine.confirm_no_payment() {
             Ok(witness) => ApiError::UnknownPayment(id, witness),
             Err(history) => {
                 ApiError::Unrecorded { subject: "payment", id: id.to_string(), history }

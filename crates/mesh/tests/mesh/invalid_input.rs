@@ -10,11 +10,11 @@ use crate::network::Network;
 
 const LINK_STREAM: u8 = 7;
 /// A frame that opens session 7 and holds the hello of a node whose kind is the last byte.
-const HELLO_FRAME: [u8; 15] = [0x63, 0, 0, 0, 7, 0xf8, 8, 0, 9, 9, 9, 9, 9, 9, 0];
+const HELLO_FRAME: [u8; 15] = [0x83, 0, 0, 0, 7, 0xf8, 8, 0, 9, 9, 9, 9, 9, 9, 0];
 
 /// A valid frame around one complete, arbitrary message.
 fn build_frame(sequence: u8, stream: u8, message: &[u8]) -> Vec<u8> {
-    [&[0x61, 1, sequence, stream << 5 | 0x18, message.len() as u8], message].concat()
+    [&[0x81, 1, sequence, stream << 5 | 0x18, message.len() as u8], message].concat()
 }
 
 /// Mostly small values, which decode as variants, lengths and flags more often than random bytes.
@@ -55,7 +55,7 @@ proptest! {
     }
 
     #[test]
-    fn arbitrary_frames_leave_the_other_links_working(frames in vec((0x60..0x80u8, generate_message()), 1..200)) {
+    fn arbitrary_frames_leave_the_other_links_working(frames in vec((0x80..0xa0u8, generate_message()), 1..200)) {
         let (mut network, link) = build_network(1, false);
         for (flags, rest) in &frames {
             network.meshes[1].handle_frame(network.now, link, &[&[*flags], &rest[..]].concat());
@@ -92,7 +92,7 @@ fn a_message_that_never_ends_is_refused_at_the_limit() {
     let (mut network, link) = build_network(1, false);
     for index in 0..(meshpay_mesh::MAX_PAYLOAD_BYTES + 48 * 1024) / 255 {
         let flags = if index == 0 { 0x10 } else { 0 };
-        let frame = [&[0x61, 1, (index + 1) as u8, flags, 255], &[0; 255][..]].concat();
+        let frame = [&[0x81, 1, (index + 1) as u8, flags, 255], &[0; 255][..]].concat();
         network.meshes[1].handle_frame(network.now, link, &frame);
     }
     assert!(matches!(

@@ -99,6 +99,8 @@ pub(super) struct Completeness {
     arrival_boots: BTreeMap<Source, BootIndex>,
     /// Whether a channel peer or the ledger has answered. A store without a channel may predate all.
     has_answer: bool,
+    /// Whether the ledger has listed the channels. No peer can show that a disk image lacks one.
+    has_ledger_answer: bool,
     /// Whether the store held no channel at the boot although the channel list did: it is new or lost.
     was_empty: bool,
     /// The first boot with a restored channel list, until the ledger has listed the channels. The
@@ -147,6 +149,7 @@ impl Completeness {
             unverified: ids.map(|(_, id)| Source::Channel(id)).collect(),
             arrival_boots: BTreeMap::new(),
             has_answer: false,
+            has_ledger_answer: false,
             was_empty: stored.is_empty() && !list.channels.is_empty(),
             restored_boot,
             positions: BTreeMap::new(),
@@ -247,6 +250,18 @@ impl Completeness {
             HistoryState::Complete => Ok(UnpaidWitness(())),
             state => Err(state),
         }
+    }
+
+    /// As [`confirm_unpaid`](Self::confirm_unpaid), for a request that may have started after this
+    /// store was copied, and so may have used a channel that the copy does not know.
+    pub fn confirm_unpaid_on_any_channel(
+        &self,
+        scope: HistoryScope,
+        since: BootIndex,
+    ) -> Result<UnpaidWitness, HistoryState> {
+        let witness = self.confirm_unpaid(scope, since)?;
+        let knows_channels = self.has_ledger_answer || since == self.record.boot;
+        knows_channels.then_some(witness).ok_or(HistoryState::Unverified)
     }
 
     /// As [`confirm_unpaid`](Self::confirm_unpaid), for a payment that its payee, whose history is

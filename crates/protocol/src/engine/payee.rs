@@ -187,7 +187,9 @@ impl Payee {
                 Phase::Accepted { timeout: None }
             }
             None if record.is_some() => Phase::Releasing(ReleaseCause::Aborted),
-            None => self.validate_lock(scope, lock, (&terms, &details), deadline)?,
+            None => {
+                self.validate_lock(scope, (reference.channel, lock), (&terms, &details), deadline)?
+            }
         };
         let payment = self.payments.entry(key).or_default();
         payment.payer_locator = details.payer_locator;
@@ -219,7 +221,7 @@ impl Payee {
     fn validate_lock(
         &self,
         scope: &Scope<'_>,
-        lock: &Lock,
+        (channel, lock): (ChannelId, &Lock),
         (terms, details): (&Terms, &LockDetails),
         deadline: Option<Instant>,
     ) -> Result<Phase, StoreError> {
@@ -230,7 +232,9 @@ impl Payee {
             return Ok(cause.map_or(Phase::Accepted { timeout: None }, Phase::Releasing));
         }
         let timeout = now + details.hold_duration;
+        let is_too_new = self.invoices.predates_channel(scope, terms, channel);
         let cause = self.invoices.check_new_lock(scope, terms)?;
+        let cause = cause.or(is_too_new.then_some(ReleaseCause::UnknownPeer));
         let cause = cause.or(scope.check_deadline(lock, deadline.unwrap_or(timeout)).err());
         Ok(cause.map_or(Phase::Accepted { timeout: Some(timeout) }, Phase::Releasing))
     }

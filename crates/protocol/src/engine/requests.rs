@@ -202,6 +202,14 @@ impl Engine {
         self.services.completeness.confirm_unpaid(scope, BootIndex::MIN)
     }
 
+    /// As [`confirm_unpaid`](Self::confirm_unpaid), for a payment id that has no record. It needs this
+    /// boot's ledger visit.
+    pub fn confirm_no_payment(&self) -> Result<UnpaidWitness, HistoryState> {
+        self.services
+            .completeness
+            .confirm_unpaid_on_any_channel(HistoryScope::Sent(None), BootIndex::MIN)
+    }
+
     /// As [`confirm_unpaid`](Self::confirm_unpaid), for an invoice `id` that has no record.
     pub fn confirm_no_invoice(&self, id: InvoiceId) -> Result<UnpaidWitness, HistoryState> {
         self.services.confirm_no_invoice(id)

@@ -66,7 +66,7 @@ pub(super) fn list_history_models() -> Vec<Model> {
             })
             .with_script(&[Pay(&[0, 2], 10), Resend(10), PassDeadline]),
         // The same, but node 1 never gets the fence that would expose the backup.
-        Model::new("payment-on-a-hidden-channel", 3, 1, &[FileRestore(0)])
+        Model::new("payment-on-a-hidden-channel", 3, 1, &[FileRestore(0), DiskLoss(&[0])])
             .with_preparation(|world| {
                 world.back_up(0);
                 world.open_channel([0, 2]);

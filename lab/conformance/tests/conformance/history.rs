@@ -265,6 +265,8 @@ fn complete_history_fails_an_unmarked_request_but_leaves_a_repeat_to_the_payee()
         world.advance_time(TIMEOUT);
         assert_eq!(world.get_status(PAYMENT), Some(Status::Recovering));
         world.deliver_channel_messages();
+        assert_eq!(world.get_status(PAYMENT), Some(Status::Recovering));
+        world.visit_ledger(PAYER);
         assert_eq!(world.get_status(PAYMENT), Some(expected));
     }
 }

@@ -100,6 +100,11 @@ impl Beneficiary {
         let payee_cause = match payee.check_voucher(scope, &terms)? {
             Payability::Paid(receipt) => return Ok(Some(describe_receipt(&receipt, &terms))),
             Payability::Undecided(cause) | Payability::Refused(cause) => Some(cause),
+            Payability::Payable
+                if payee.invoices.predates_channel(scope, &terms, reservation.last_hop) =>
+            {
+                Some(ReleaseCause::InvalidInvoice)
+            }
             Payability::Payable => payee.invoices.check_new_lock(scope, &terms)?,
         };
         let result = match (payee_cause, self.check_coverage(scope, reservation, offer)?) {

@@ -43,6 +43,7 @@ impl Scope<'_> {
         for id in Vec::from_iter(self.channels.iter().filter(|it| it.is_closed()).map(|it| it.id)) {
             self.verify_store_by_close(id, view.submitted_ranks.get(&id).copied())?;
         }
+        self.services.completeness.has_ledger_answer = true;
         self.services.completeness.restored_boot = None;
         Ok(())
     }

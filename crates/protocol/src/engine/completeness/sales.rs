@@ -58,6 +58,13 @@ impl Scope<'_> {
         Ok(self.load(Key::FirstBoot(payer, id))?.unwrap_or(BootIndex::MIN))
     }
 
+    /// Whether an earlier boot `since` may date this node's payment `id` by its sale, and not by its
+    /// first request. An unreadable record counts as one.
+    pub fn may_be_refund(&self, id: PaymentId, since: BootIndex) -> bool {
+        since < self.services.completeness.get_current_boot()
+            && !matches!(self.load_first_boot(self.services.identity.key(), id), Ok(BootIndex::MIN))
+    }
+
     /// Notes that this node's payment `id` refunds `sale`, and so does not precede it. Returns whether
     /// the store shows every payment to that payer since.
     pub fn register_refund(

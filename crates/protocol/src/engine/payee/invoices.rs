@@ -12,7 +12,7 @@ use crate::engine::completeness::{BootIndex, HistoryScope, UnpaidWitness};
 use crate::engine::outbox::{Key, Outbox, scan_records};
 use crate::engine::{Context, Effect, Scope, Services};
 use crate::limits::{MAX_OPEN_INVOICE_COUNT, RETAINED_INVOICE_COUNT};
-use crate::lock::{LockReference, ReleaseCause};
+use crate::lock::{ChannelId, LockReference, ReleaseCause};
 use crate::records::{HistoryState, InvoiceRecord, InvoiceState, InvoiceStatus};
 use crate::store::{Store, StoreError};
 use crate::terms::{InvoiceId, SecretHash, Terms};
@@ -47,6 +47,8 @@ struct UnfinishedInvoice {
     record: InvoiceRecord,
     /// The boot that created it.
     boot: BootIndex,
+    /// The number of channels known at its creation, if that was in this boot.
+    channel_count: usize,
     /// Present once it is known that no lost copy of the store took a payment of it.
     witness: Option<UnpaidWitness>,
 }
@@ -60,7 +62,10 @@ impl Invoices {
                     let previous_boot = scope.services.completeness.get_previous_boot();
                     let boot = scope.load(Key::InvoiceBoot(id))?.unwrap_or(previous_boot);
                     scope.services.outbox.put(Key::InvoiceBoot(id), &boot);
-                    self.unfinished.insert(id, UnfinishedInvoice { record, boot, witness: None });
+                    self.unfinished.insert(
+                        id,
+                        UnfinishedInvoice { record, boot, channel_count: 0, witness: None },
+                    );
                     self.unverified_boots.insert(boot);
                 }
                 _ => scope.services.outbox.delete(Key::UnfinishedInvoice(id)),
@@ -92,7 +97,12 @@ impl Invoices {
         let completeness = &scope.services.completeness;
         let boot = completeness.get_current_boot();
         let witness = completeness.confirm_unpaid(HistoryScope::Received(None), boot);
-        let invoice = UnfinishedInvoice { record: record.clone(), boot, witness: witness.ok() };
+        let invoice = UnfinishedInvoice {
+            record: record.clone(),
+            boot,
+            channel_count: completeness.get_channel_count(),
+            witness: witness.ok(),
+        };
         self.unfinished.insert(id, invoice);
         self.expiries.set(id, Some(expires_at));
         Ok(record)
@@ -179,6 +189,15 @@ impl Invoices {
     /// Whether invoice `id` takes new locks. No earlier boot can have known such an invoice.
     pub fn is_open(&self, id: InvoiceId, now: Instant) -> bool {
         self.expiries.get(id).is_some_and(|expires_at| now < expires_at)
+    }
+
+    /// Whether `terms` name an open invoice that is older than `channel`. A disk image could hold the
+    /// invoice without the channel, and would deny its payment there (S10).
+    pub fn predates_channel(&self, scope: &Scope<'_>, terms: &Terms, channel: ChannelId) -> bool {
+        let id = terms.invoice_id.filter(|id| self.is_open(*id, scope.now.monotonic));
+        id.and_then(|id| self.unfinished.get(&id)).is_some_and(|invoice| {
+            !scope.services.completeness.is_among_first(channel, invoice.channel_count)
+        })
     }
 
     /// Why the invoice of `terms`, if they name one, takes no new lock of their payment. It holds

@@ -128,6 +128,9 @@ impl Payer {
                 let has_waited = deadline <= scope.now.monotonic;
                 completeness.confirm_refused(sent, since, payee_state, has_waited)
             }
+            None if since == BootIndex::MIN || scope.may_be_refund(id, since) => {
+                completeness.confirm_unpaid_on_any_channel(sent, since)
+            }
             None => completeness.confirm_unpaid(sent, since),
         };
         let status = match verdict {

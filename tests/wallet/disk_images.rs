@@ -1,0 +1,62 @@
+//! A rolled-back file system looks like a reboot, and denies no payment on a channel that it lacks.
+
+use std::fs;
+use std::process::Command;
+
+use rustix::process::{Signal, WaitId, WaitIdOptions, waitid};
+
+use crate::network::{Network, PAYMENT_ID};
+use crate::process::wait_until;
+
+/// Takes an image of node 1, opens its channel with node 2 and calls `use_channel`. Node 1 then boots
+/// from the image, and reaches only node 0, which has heard nothing since.
+pub fn roll_back_across_channel(network: &mut Network, use_channel: impl FnOnce(&Network)) {
+    let home = network.nodes[1].home.get_directory().to_owned();
+    let image = home.with_extension("image");
+    network.nodes[0].kill();
+    let process = network.nodes[1].get_process();
+    process.send_signal(Signal::STOP);
+    waitid(WaitId::Pid(process.get_pid()), WaitIdOptions::STOPPED).unwrap();
+    assert!(Command::new("cp").arg("-a").args([&home, &image]).status().unwrap().success());
+    // An image keeps the inode of the witness.
+    for name in fs::read_dir(&home).unwrap().map(|entry| entry.unwrap().file_name()) {
+        if name.to_string_lossy().starts_with("channels.witness-") {
+            fs::remove_file(image.join(&name)).unwrap();
+            fs::hard_link(home.join(&name), image.join(&name)).unwrap();
+        }
+    }
+    process.send_signal(Signal::CONT);
+    network.start_ledger();
+    network.open_channel([1, 2]);
+    network.kill_ledger();
+    use_channel(network);
+    network.nodes[1..].iter_mut().for_each(|node| node.kill());
+    fs::remove_dir_all(&home).unwrap();
+    fs::rename(image, home).unwrap();
+    network.nodes[..2].iter_mut().for_each(|node| node.start());
+    wait_until("the first channel has resumed", || network.nodes[1].is_idle());
+}
+
+#[test]
+fn image_denies_no_payment_on_a_later_channel() {
+    let mut network = Network::start(3, &[[0, 1]]);
+    let address = network.nodes[2].get_address();
+    let payment = ["pay", &address, "4.00", "--id", PAYMENT_ID];
+    roll_back_across_channel(&mut network, |network| _ = network.nodes[1].run_json(&payment));
+    let node = &network.nodes[1];
+    node.run(&["status", PAYMENT_ID]).expect_error(4, "cannot know");
+    let repeat = node.run(&[&payment[..], &["--timeout=1", "--json"]].concat());
+    assert_eq!(repeat.parse_json()["status"], "recovering");
+    network.nodes[2].start();
+    network.nodes[1].wait_for_payment_status(PAYMENT_ID, "saved");
+}
+
+#[test]
+fn invoice_that_an_image_shows_as_expired_was_not_paid() {
+    let mut network = Network::start(3, &[[0, 1]]);
+    let (invoice_id, invoice) = network.nodes[1].create_invoice("3.00", "");
+    roll_back_across_channel(&mut network, |network| {
+        network.nodes[2].run(&["pay", &invoice]).expect_code(3);
+    });
+    network.nodes[1].wait_for_payment_status(&invoice_id, "expired");
+}
