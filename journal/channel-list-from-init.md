@@ -5,7 +5,7 @@ ledger, although one without any list gets its channels from the peers.
 
 **Cause.** A list without a witness counted as new. A new wallet without a ledger key accepts no certificate.
 
-**Fix.** Such a list counts as restored if the home holds the witness of a list with other channels. That also covers the first list of `ledger setup`. Letting
+**Fix.** Such a list counts as restored if the home holds the witness of a list with other channels, or if it is empty beside a store with history. Letting
 every wallet without a ledger key accept certificates was rejected: a proposer could then certify, as its own ledger, an opening that a new wallet has signed.
 
-**Test.** `homes::channel_list_from_before_the_first_boot_gets_its_channel_from_the_peer`. **Cost.** None.
+**Test.** `homes::channel_list_from_before_the_first_boot_gets_its_channel_from_the_peer`. **Cost.** One more read of the store at boot.

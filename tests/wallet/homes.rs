@@ -83,15 +83,22 @@ fn wallet_that_is_restored_from_its_phrase_keeps_its_kind() {
 #[test]
 fn channel_list_from_before_the_first_boot_gets_its_channel_from_the_peer() {
     let mut network = Network::start_line(2);
-    network.pay_invoice(0, 1, "1.00");
-    network.nodes[0].kill();
     let unused = Node::initialize(&network.directory.path().join("unused"), &[]);
-    let [source, target] = [&unused, &network.nodes[0]].map(|it| it.home.get_channel_list_path());
-    fs::copy(source, target).unwrap();
-    network.nodes[0].start();
-    wait_until("the channel is back", || network.nodes[0].get_balance() == DEPOSIT_CENTS - 100);
-    network.wait_until_idle();
     network.pay_invoice(0, 1, "1.00");
+    // The store and the witness each show that the list is old.
+    for lost_prefix in ["channels.witness", "data"] {
+        let expected_cents = network.get_idle_balances()[0];
+        let node = &mut network.nodes[0];
+        node.kill();
+        fs::copy(unused.home.get_channel_list_path(), node.home.get_channel_list_path()).unwrap();
+        let mut entries = fs::read_dir(node.home.get_directory()).unwrap().flatten();
+        let lost = entries.find(|it| it.file_name().to_string_lossy().starts_with(lost_prefix));
+        fs::rename(lost.unwrap().path(), network.directory.path().join(lost_prefix)).unwrap();
+        node.start();
+        wait_until("the channel is back", || node.get_balance() == expected_cents);
+        network.wait_until_idle();
+        network.pay_invoice(0, 1, "1.00");
+    }
 }
 
 /// `ledger setup` of release 0.3 could leave such a list.

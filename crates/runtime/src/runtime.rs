@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use meshpay_node::{Node, NodeConfig};
 use meshpay_protocol::limits::RADIO_SLOT_COUNT;
-use meshpay_protocol::{Identity, StoreError};
+use meshpay_protocol::{Engine, Identity, StoreError};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
@@ -262,7 +262,9 @@ impl NodeRuntime {
         let Self { home, config, .. } = self;
         let store = open_store(&home.get_store_path())
             .map_err(|error| Fault::from_database_error(home, error))?;
-        let channel_list = load_channel_list(home)?;
+        let history = Engine::list_history(&store, None, 1)
+            .map_err(|error| Fault::from_store_error(home, error))?;
+        let channel_list = load_channel_list(home, !history.is_empty())?;
         let config = NodeConfig {
             kind: config.kind,
             fees: config.fees,

@@ -20,7 +20,8 @@ use crate::{Home, HomeError};
 const FILE_PREFIX: &str = "channels.witness-";
 
 /// Reads the channel list for a boot, marks it as restored if it is a copy, and gives it a witness.
-pub(crate) fn load_channel_list(home: &Home) -> Result<ChannelList, HomeError> {
+/// `has_history` says whether the store has a history entry, which takes a channel.
+pub(crate) fn load_channel_list(home: &Home, has_history: bool) -> Result<ChannelList, HomeError> {
     let path = home.get_channel_list_path();
     let (mut list, expected) = match read_bytes(&path) {
         Err(HomeError::Io { cause, .. }) if cause.kind() == io::ErrorKind::NotFound => {
@@ -38,9 +39,10 @@ pub(crate) fn load_channel_list(home: &Home) -> Result<ChannelList, HomeError> {
         // A crash can have interrupted `save_channel_list`.
         remove_other_witnesses(home, &path)?;
     } else {
-        // A list without a witness is new or of an earlier release, unless a later list has left one.
+        // A list without a witness is new or of an earlier release, unless the home shows a later one.
         let others = list_other_witnesses(home, &path).map_err(HomeError::wrap_io(&path))?;
-        list.is_restored |= expected.is_some() || !others.is_empty();
+        list.is_restored |=
+            expected.is_some() || !others.is_empty() || has_history && list.channels.is_empty();
         list.copy_nonce = rand::random();
         save_channel_list(home, &list)?;
     }
