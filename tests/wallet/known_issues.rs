@@ -1,8 +1,8 @@
 //! One test for each of the README's known issues. Each passes only while its bug exists.
 
 mod filings;
-mod invoices;
 mod history;
+mod invoices;
 mod old_ledger;
 mod page;
 mod parts;

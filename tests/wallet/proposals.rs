@@ -124,6 +124,17 @@ fn proposal_that_changes_during_its_acceptance_is_accepted() {
 }
 
 #[test]
+fn proposal_without_a_response_is_undecided() {
+    let (network, proxy, addresses) = start_proxied_pair();
+    proxy.set_filter(|_| Verdict::DropResponse);
+    let exit = network.nodes[0].run(&["channel", "open", &addresses[1], "50.00", "--json"]);
+    assert_eq!(exit.expect_code(4).parse_json()["error"]["code"], "interrupted");
+    network.nodes[0].run(&["channel", "sync"]).expect_code(5);
+    proxy.set_filter(|_| Verdict::Forward);
+    assert_eq!(list_balances(&synchronize_pair(&network)), [[5000, 0]]);
+}
+
+#[test]
 fn closed_channels_do_not_stop_automatic_acceptance() {
     let (network, proxy, addresses) = start_proxied_pair();
     let mut identities = derive_identities(1, MAX_AUTOMATIC_CHANNEL_COUNT as u32);

@@ -363,6 +363,11 @@ pub enum ApiError {
     /// The ledger did not answer.
     #[error("the ledger is unreachable: {0}")]
     LedgerUnreachable(String),
+    /// The request was sent to the ledger, and no valid answer arrived.
+    #[error(
+        "the ledger may have carried out the request: {0}; visit it again, and check the channels"
+    )]
+    LedgerUnconfirmed(String),
     /// Another ledger answered than the one whose key the wallet holds.
     #[error(
         "this is not the wallet's ledger: {0}; check `ledger` in config.toml and the ledger's --data-dir"

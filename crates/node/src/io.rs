@@ -39,6 +39,8 @@ pub enum Input {
     /// The answer to the last [`Output::Ledger`], or why there is none. The driver always gives
     /// one, within its own timeout.
     Ledger(Result<Box<Signed<AccountView>>, String>),
+    /// In place of [`Input::Ledger`], why a visit that the ledger may have applied has no answer.
+    LedgerUnconfirmed(String),
 }
 
 /// Something that the driver must do.

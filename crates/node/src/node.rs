@@ -10,7 +10,7 @@ use std::time::Duration;
 use meshpay_base::{Instant, LinkId, Now};
 use meshpay_mesh::{Mesh, MeshConfig};
 use meshpay_protocol::codec::hash;
-use meshpay_protocol::ledger::ChannelList;
+use meshpay_protocol::ledger::{AccountView, ChannelList, Signed};
 use meshpay_protocol::limits::MAX_HOP_COUNT;
 use meshpay_protocol::{
     ChannelId, ChannelPhase, Context, Engine, EngineConfig, Identity, NodeKey, ProposalView, Store,
@@ -20,7 +20,7 @@ use meshpay_routing::{Router, RouterConfig};
 
 use crate::admission::Policy;
 use crate::advice_sender::AdviceSender;
-use crate::api::{Response, Statistics};
+use crate::api::{ApiError, Response, Statistics};
 use crate::channel_queries::ChannelQueries;
 use crate::config::NodeConfig;
 use crate::contacts::Contacts;
@@ -205,16 +205,28 @@ impl Node {
                 self.engine.finish_commit();
             }
             Input::Ledger(answer) => {
-                self.needs_exchange = true;
-                let outcomes =
-                    self.visits.finish_visit(&mut borrow_scope!(self), now, store, answer)?;
-                for (id, outcome) in outcomes {
-                    let result = outcome.map(|it| self.make_ledger_response(now, store, it));
-                    self.emit_when_durable(Output::Reply { id, result });
-                }
-                self.mesh.set_certification(instant, self.engine.get_certification());
+                self.finish_visit(now, store, answer.map_err(ApiError::LedgerUnreachable))?;
+            }
+            Input::LedgerUnconfirmed(cause) => {
+                self.finish_visit(now, store, Err(ApiError::LedgerUnconfirmed(cause)))?;
             }
         }
+        Ok(())
+    }
+
+    fn finish_visit(
+        &mut self,
+        now: Now,
+        store: &dyn Store,
+        answer: Result<Box<Signed<AccountView>>, ApiError>,
+    ) -> Result<(), StoreError> {
+        self.needs_exchange = true;
+        let outcomes = self.visits.finish_visit(&mut borrow_scope!(self), now, store, answer)?;
+        for (id, outcome) in outcomes {
+            let result = outcome.map(|it| self.make_ledger_response(now, store, it));
+            self.emit_when_durable(Output::Reply { id, result });
+        }
+        self.mesh.set_certification(now.monotonic, self.engine.get_certification());
         Ok(())
     }
 

@@ -104,12 +104,12 @@ impl Visits {
         scope: &mut Scope,
         now: Now,
         store: &dyn Store,
-        answer: Result<Box<Signed<AccountView>>, String>,
+        answer: Result<Box<Signed<AccountView>>, ApiError>,
     ) -> Result<Vec<RequestOutcome>, StoreError> {
         let Some((nonce, requests)) = self.running.take() else { return Ok(Vec::new()) };
         let view = match answer {
             Ok(signed) => self.apply_view(scope, now, store, nonce, *signed)?,
-            Err(cause) => Err(ApiError::LedgerUnreachable(cause)),
+            Err(error) => Err(error),
         };
         if view.is_err() {
             scope.call_engine(now, store, |engine, context| engine.handle_visit_failure(context));
@@ -143,7 +143,7 @@ impl Visits {
             Err(error @ (ViewError::OtherLedger { .. } | ViewError::OldDatabase(_))) => {
                 Err(ApiError::OtherLedger(self.mismatch.insert(error.to_string()).clone()))
             }
-            Err(error) => Err(ApiError::LedgerUnreachable(error.to_string())),
+            Err(error) => Err(ApiError::LedgerUnconfirmed(error.to_string())),
         })
     }
 
@@ -179,7 +179,13 @@ fn check_request(
     action_index: u32,
     view: &Result<AccountView, ApiError>,
 ) -> Result<(), ApiError> {
-    let view = view.as_ref().map_err(ApiError::clone)?;
+    let view = match (view, request) {
+        (Ok(view), _) => view,
+        (Err(ApiError::LedgerUnconfirmed(cause)), LedgerRequest::Synchronize) => {
+            return Err(ApiError::LedgerUnreachable(cause.clone()));
+        }
+        (Err(error), _) => return Err(error.clone()),
+    };
     if let Some(rejection) = view.rejections.iter().find(|it| it.action_index == action_index) {
         return Err(ApiError::LedgerRejected(rejection.message.clone()));
     }

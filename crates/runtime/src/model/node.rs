@@ -207,7 +207,7 @@ pub enum ErrorCode {
     LedgerUnreachable,
     /// 503: the node is stopped, for example because its disk is full. The request had no effect.
     Unavailable,
-    /// 503: the node stopped during the request, which may or may not have taken effect.
+    /// 503: the node stopped, or the ledger's answer was lost. The request may have taken effect.
     Interrupted,
 }
 
@@ -247,6 +247,7 @@ impl From<api::ApiError> for ErrorBody {
                 | UnconfirmedState { .. },
             ) => ErrorCode::Conflict,
             Refused(LimitReached { .. }) => ErrorCode::LimitReached,
+            LedgerUnconfirmed(_) => ErrorCode::Interrupted,
             LedgerUnreachable(_) => ErrorCode::LedgerUnreachable,
             _ => ErrorCode::InvalidRequest,
         };

@@ -219,22 +219,22 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
     fn start_ledger_visit(&mut self, visit: Box<Signed<Visit>>) {
         let ledger = self.runtime.config.ledger;
         self.tasks.spawn(async move {
-            let result = match ledger {
-                Some(address) => meshpay_ledger::Client::new(address)
-                    .visit(*visit)
-                    .await
-                    .inspect_err(|cause| {
-                        if matches!(cause, meshpay_ledger::ClientError::OtherVersion(_)) {
-                            tracing::warn!(%cause, "the ledger runs another release");
-                        }
-                    })
-                    .map_err(|it| it.to_string()),
-                None => Err("config.toml sets no `ledger` address".to_owned()),
+            let Some(address) = ledger else {
+                return Ok(Input::Ledger(Err("config.toml sets no `ledger` address".into())));
             };
-            if let Err(cause) = &result {
-                tracing::debug!(%cause, "ledger visit failed");
+            let cause = match meshpay_ledger::Client::new(address).visit(*visit).await {
+                Ok(view) => return Ok(Input::Ledger(Ok(view))),
+                Err(cause) => cause,
+            };
+            if matches!(cause, meshpay_ledger::ClientError::OtherVersion(_)) {
+                tracing::warn!(%cause, "the ledger runs another release");
             }
-            Ok(Input::Ledger(result))
+            tracing::debug!(%cause, "ledger visit failed");
+            Ok(if cause.is_ambiguous() {
+                Input::LedgerUnconfirmed(cause.to_string())
+            } else {
+                Input::Ledger(Err(cause.to_string()))
+            })
         });
     }
 }
