@@ -61,7 +61,7 @@ pub(super) async fn pay_batch(context: &Context, args: BatchArgs) -> anyhow::Res
     let client = args.limits.create_client(context)?;
     let histories = verify_histories(&client, &recipients).await?;
     let info = client.get_info().await?;
-    let (mut statuses, doubt) = find_statuses(&client, &info, &args.batch, &recipients).await?;
+    let (mut statuses, doubt) = find_statuses(&client, &args.batch, &recipients).await?;
     if !args.force {
         check_due_rows(&statuses, &histories)?;
     }
@@ -120,7 +120,7 @@ async fn pay_recipients(
     recipients: &[Recipient],
     statuses: &mut [Status],
 ) {
-    let rows = recipients.iter().zip(statuses);
+    let rows = recipients.iter().zip(&mut *statuses);
     let rows: Vec<_> = rows.filter(|(_, status)| !matches!(status, Status::Paid { .. })).collect();
     let mut progress = results::Progress::start(context, rows.len());
     let limited_since = Cell::new(None);
@@ -131,6 +131,17 @@ async fn pay_recipients(
         .buffer_unordered(args.parallel.into());
     while payments.next().await.is_some() {
         progress.advance();
+    }
+    drop(payments);
+    // A row also fails because another of its ids has paid it, in lost history or a concurrent run.
+    if statuses.iter().any(|status| matches!(status, Status::Due { .. }))
+        && let Ok((current, _)) = find_statuses(client, &args.batch, recipients).await
+    {
+        for (status, current) in statuses.iter_mut().zip(current) {
+            if matches!(status, Status::Due { .. }) && !matches!(current, Status::Due { .. }) {
+                *status = current;
+            }
+        }
     }
 }
 
@@ -160,6 +171,7 @@ async fn pay_recipient(
         )),
         memo: Some(args.batch.to_string()),
         is_repeat,
+        may_retry: true,
         ..args.limits.create_request(id, recipient.address.clone())
     };
     let may_wait_at_limit = || {

@@ -89,14 +89,18 @@ pub async fn wait_for_verification<T>(
     }
 }
 
-/// Calls `visit` for every entry, newest first.
+/// Calls `visit` for every entry that is not proven older than `max_age_s`, newest first.
 pub async fn visit_entries(
     client: &Client,
+    max_age_s: Option<u64>,
     mut visit: impl FnMut(HistoryEntry),
 ) -> Result<(), ClientError> {
     let mut before = None;
     loop {
-        let page = client.list_history(before, PAGE_SIZE).await?;
+        let page = match max_age_s {
+            Some(max_age_s) => client.list_recent_history(before, PAGE_SIZE, max_age_s).await?,
+            None => client.list_history(before, PAGE_SIZE).await?,
+        };
         page.entries.into_iter().for_each(&mut visit);
         before = page.next_before;
         if before.is_none() {

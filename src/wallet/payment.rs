@@ -69,8 +69,8 @@ pub struct PayArgs {
     /// Learn the result of an earlier `pay` with this --id. Never starts a payment
     #[arg(long, requires = "id")]
     repeat: bool,
-    /// Pay although this wallet and the payee have both lost history. A random id needs no option
-    #[arg(long, requires = "id", conflicts_with = "repeat", hide = true)]
+    /// This --id is new: pay it although this wallet has lost history. A random id needs no option
+    #[arg(long, requires = "id", conflicts_with = "repeat")]
     first: bool,
 }
 
@@ -83,6 +83,7 @@ pub(super) async fn pay_target(context: &Context, args: PayArgs) -> anyhow::Resu
         is_repeat: args.repeat,
         skips_reservations: args.all,
         is_first: args.id.is_none(),
+        may_retry: args.first,
         ..args.limits.create_request(id, payees.resolve_target(args.target))
     };
     // The first request with this id has set the amount of `--all`, and changed the balance.

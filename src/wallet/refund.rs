@@ -12,6 +12,8 @@ use super::payee::Payees;
 use super::payment::{PaymentLimits, report_payment, send_payment};
 use super::{Context, Outcome};
 
+const EARLIER_REFUND_NOTE: &str = "This payment has a refund already:";
+
 #[derive(clap::Args)]
 pub struct RefundArgs {
     /// The id of a received payment, as `history` shows it, or its receipt (mpr1...)
@@ -41,14 +43,23 @@ pub(super) async fn refund_payment(context: &Context, args: RefundArgs) -> anyho
         bail!("{warning} To refund it all the same, add --force");
     }
     if payment.is_some() {
-        context.printer.print_note("This payment has a refund already:");
+        context.printer.print_note(EARLIER_REFUND_NOTE);
     }
     let request = PayRequest {
         amount_cents: Some(amount_cents),
         memo: Some(memo),
+        may_retry: true,
         ..args.limits.create_request(id, target)
     };
-    let payment = send_payment(&args.limits.create_client(context)?, request, args.force).await?;
+    let mut payment =
+        send_payment(&args.limits.create_client(context)?, request, args.force).await?;
+    // The payee may have returned the receipt of another attempt, which this wallet had lost.
+    if payment.failure.is_some()
+        && let Ok(Refund { payment: Some(other), .. }) = client.prepare_refund(receipt).await
+    {
+        context.printer.print_note(EARLIER_REFUND_NOTE);
+        payment = other;
+    }
     Ok(report_payment(context, &payment, &Payees::load(context)?))
 }
 

@@ -5,7 +5,9 @@ use std::fs;
 use serde_json::json;
 
 use crate::api::send_request;
+use crate::clocks::set_clock_offset;
 use crate::network::{Network, get_text};
+use crate::outcomes::wipe_store;
 use crate::process::{assert_contains, wait_until};
 use crate::storage::limit_file_size;
 
@@ -39,7 +41,7 @@ fn refund_of_a_refund_is_refused() {
 #[test]
 fn takings_equal_the_history_after_a_boot_on_a_replaced_store() {
     let network = Network::start_line(2);
-    let till = &network.nodes[1];
+    let (till, address) = (&network.nodes[1], network.nodes[1].get_address());
     for _ in 0..5 {
         network.pay_invoice(0, 1, "1.00");
     }
@@ -52,14 +54,26 @@ fn takings_equal_the_history_after_a_boot_on_a_replaced_store() {
     limit_file_size(till, None);
     wait_until("the till has booted", || send_request(till, "GET", "/v1/info", "").status == 200);
     for _ in 0..5 {
-        network.pay_invoice(0, 1, "7.00");
+        network.nodes[0].run_json(&["pay", &address, "7.00"]);
     }
-    wait_until("the history has the new sales", || {
-        let invoices = send_request(till, "GET", "/v1/invoices?limit=5", "").parse_json();
-        invoices["invoices"].as_array().unwrap().iter().all(|it| it["status"] == "paid")
-    });
+    network.wait_until_idle();
     let history = till.run_json(&["history"]);
     let sales = history["entries"].as_array().unwrap().iter().filter(|it| it["kind"] == "received");
     let expected_cents: u64 = sales.map(|it| it["amount_cents"].as_u64().unwrap()).sum();
     assert_eq!(till.run_json(&["takings"])["amount_cents"], expected_cents);
+}
+
+#[test]
+fn takings_warn_of_a_loss_that_was_found_under_a_wrong_clock() {
+    let mut network = Network::start_line(2);
+    let day =
+        (jiff::Timestamp::now() - jiff::SignedDuration::from_hours(48)).strftime("%F").to_string();
+    network.pay_invoice(0, 1, "4.00");
+    network.wait_until_idle();
+    network.nodes[1].home.write_clock_offset(60 - jiff::Timestamp::now().as_second()).unwrap();
+    wipe_store(&mut network.nodes[1]);
+    network.wait_until_idle();
+    set_clock_offset(&network.nodes[1], 0);
+    let takings = network.nodes[1].run_json(&["takings", "--since", &day]);
+    assert_contains(&takings["warnings"].to_string(), "lost history");
 }

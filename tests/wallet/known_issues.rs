@@ -3,6 +3,7 @@
 mod filings;
 mod history;
 mod invoices;
+mod lost_records;
 mod old_ledger;
 mod page;
 mod parts;

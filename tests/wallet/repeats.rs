@@ -1,10 +1,14 @@
 //! A repeated request reports what the first one did, and pays nothing twice.
 
+use std::fs;
+use std::time::Duration;
+
 use serde_json::json;
 
 use crate::api::send_request;
-use crate::network::{Network, Node, PAYMENT_ID, get_text};
+use crate::network::{DEPOSIT_CENTS, FEE_CENTS, Network, Node, PAYMENT_ID, get_text};
 use crate::outcomes::wipe_store;
+use crate::process::assert_contains;
 
 const OTHER_ID: &str = "ffeeddccbbaa99887766554433221100";
 
@@ -54,4 +58,73 @@ fn repeat_does_not_cancel_a_pending_payment_of_its_sale() {
         assert_eq!(send_request(payer, "POST", "/v1/payments", &request.to_string()).status, 200);
     }
     assert_eq!(payer.run(&["status", PAYMENT_ID, "--json"]).parse_json()["status"], "pending");
+}
+
+#[test]
+fn failed_id_does_not_pay_after_a_disk_loss() {
+    let mut network = Network::start_line(3);
+    let address = network.nodes[2].get_address();
+    let arguments = ["pay", &address, "20.00", "--id", PAYMENT_ID];
+    network.nodes[0].run(&[&arguments[..], &["--max-fee=0c"]].concat()).expect_code(3);
+    erase_history(&mut network);
+    assert_contains(&network.nodes[0].run(&arguments).expect_code(3).stdout, "--first");
+    network.nodes[0].run_json(&["pay", &address, "1.00", "--id", OTHER_ID, "--first"]);
+    assert_eq!(network.get_idle_balances()[2], DEPOSIT_CENTS + 100);
+}
+
+#[test]
+fn refund_and_batch_row_that_a_retry_paid_are_reported_as_paid_after_a_disk_loss() {
+    let mut network = Network::start_line(3);
+    let receipt = get_text(&network.pay_invoice(2, 0, "5.00")["receipt"]);
+    let path = network.directory.path().join("list.csv");
+    fs::write(&path, format!("address,amount\n{},3\n", network.nodes[2].get_address())).unwrap();
+    let run_commands = |node: &Node, option, expected_code| {
+        node.run(&["refund", &receipt, option]).expect_code(expected_code);
+        node.run(&["pay-all", path.to_str().unwrap(), "--batch=aid", option])
+            .expect_code(expected_code);
+    };
+    for (option, expected_code) in [("--max-fee=0c", 3), ("--max-fee=0c", 3), ("--json", 0)] {
+        run_commands(&network.nodes[0], option, expected_code);
+    }
+    erase_history(&mut network);
+    fs::remove_file(path.with_extension("aid.result.csv")).unwrap();
+    run_commands(&network.nodes[0], "--force", 0);
+    assert_eq!(network.get_idle_balances()[2], DEPOSIT_CENTS - FEE_CENTS + 300);
+}
+
+#[test]
+fn refund_after_an_equal_payment_needs_force() {
+    let network = Network::start_line(2);
+    let [first, second, third] =
+        [(); 3].map(|()| get_text(&network.pay_invoice(0, 1, "7.35")["receipt"]));
+    let vendor = &network.nodes[1];
+    // The refund of one sale is no repayment of another.
+    for receipt in [first, second] {
+        vendor.run_json(&["refund", &receipt]);
+    }
+    vendor.run_json(&["pay", &network.nodes[0].get_address(), "7.35"]);
+    vendor.run(&["refund", &third]).expect_error(1, "the same amount recently");
+    vendor.run_json(&["refund", &third, "--force"]);
+}
+
+#[test]
+fn only_ledger_time_ends_the_repeat_check_of_a_batch_after_a_restart() {
+    const DAY_S: u64 = 86_400;
+    let mut network = Network::start_line(2);
+    let path = network.directory.path().join("list.csv");
+    fs::write(&path, format!("address,amount\n{},3\n", network.nodes[1].get_address())).unwrap();
+    let run_batch =
+        |node: &Node, name| node.run(&["pay-all", path.to_str().unwrap(), "--batch", name]);
+    run_batch(&network.nodes[0], "January").expect_code(0);
+    for offset_s in [60 - jiff::Timestamp::now().as_second(), 2 * DAY_S as i64] {
+        network.nodes[0].kill();
+        network.nodes[0].home.write_clock_offset(offset_s).unwrap();
+        network.nodes[0].start();
+        network.wait_until_idle();
+        run_batch(&network.nodes[0], "Janury").expect_error(1, "in the last 24 hours");
+    }
+    network.start_ledger();
+    network.advance_ledger_clock(Duration::from_secs(2 * DAY_S));
+    network.nodes[0].run_json(&["channel", "sync"]);
+    run_batch(&network.nodes[0], "February").expect_code(0);
 }

@@ -182,6 +182,7 @@ function createPaymentForm(
       is_repeat: false,
       // A refund's id is derived, so it may have been used.
       is_first: !refund,
+      may_retry: refund !== null,
       wait: "none",
     });
   const options = createElement(

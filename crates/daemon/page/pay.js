@@ -230,6 +230,11 @@ async function followPayment(root, signal, repeat, answer) {
   try {
     let payment = answer ?? (await retryCall(loadPayment, signal));
     for (let shownStatus = ""; ; payment = await retryCall(loadPayment, signal)) {
+      // Another attempt has paid this refund, and its confirmation shows that one.
+      if (repeat.may_retry && payment.failure?.reason === "invoice_taken") {
+        sessionStorage.removeItem(REQUEST_KEY);
+        return await retry();
+      }
       if (payment.status !== shownStatus) {
         shownStatus = payment.status;
         const canRetry = payment.failure && !INVOICE_FAILURES.includes(payment.failure.reason);

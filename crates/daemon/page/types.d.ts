@@ -86,6 +86,7 @@ interface PayRequest {
   sent_at_ms: number;
   is_repeat: boolean;
   is_first: boolean;
+  may_retry: boolean;
   wait: "none";
 }
 

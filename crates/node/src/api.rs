@@ -73,6 +73,8 @@ pub enum Request {
     /// [`Response::History`]: the newest `limit` entries with a sequence below `before`, newest
     /// first.
     ListHistory { before: Option<u64>, limit: usize },
+    /// [`Response::EntryCount`]: how many history entries are proven to have `min_age`.
+    CountOldEntries { min_age: Duration },
     /// [`Response::Channels`].
     ListChannels,
     /// Agrees at the ledger to a channel with the node of the address `peer`. The peer must agree
@@ -219,6 +221,7 @@ pub enum Response {
     /// The cost, or why the payment would fail.
     Quote(Result<Quote, meshpay_protocol::FailureReason>),
     History(Vec<HistoryEntry>),
+    EntryCount(u64),
     Channels(Vec<ChannelView>),
     Channel(Box<ChannelView>),
     Reservation(Box<ReservationView>),

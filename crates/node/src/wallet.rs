@@ -173,6 +173,10 @@ impl Node {
                 let entries = Engine::list_history(store, before, limit.min(MAX_HISTORY_PAGE_SIZE));
                 Response::History(entries.map_err(Failure::Store)?)
             }
+            Request::CountOldEntries { min_age } => {
+                let count = self.engine.count_old_entries(now.monotonic, store, min_age);
+                Response::EntryCount(count.map_err(Failure::Store)?)
+            }
             Request::ListChannels => Response::Channels(self.engine.iter_channels().collect()),
             Request::OpenChannel { peer, deposit, peer_deposit } => {
                 let peer: Contact = peer.parse()?;

@@ -130,6 +130,15 @@ impl Clock {
         self.signed_time
     }
 
+    /// Whether the ledger has told its time in this boot.
+    pub fn has_ledger_answer(&self) -> bool {
+        self.signed_at.is_some()
+    }
+
+    pub fn get_boot_instant(&self) -> Instant {
+        self.booted_at
+    }
+
     /// Notes the `time` in the ledger's answer to a visit of this boot.
     pub fn set_signed_time(&mut self, now: Instant, time: Timestamp) {
         if time > self.signed_time || self.signed_at.is_none() {
@@ -143,7 +152,7 @@ impl Clock {
     }
 
     /// The time that the ledger's clock has reached at least.
-    fn get_min_time(&self, now: Instant) -> Timestamp {
+    pub fn get_min_time(&self, now: Instant) -> Timestamp {
         Anchor { time: self.signed_time, at: self.signed_at.unwrap_or(self.booted_at) }
             .extrapolate(now)
     }

@@ -146,6 +146,9 @@ pub enum IdUse {
     /// The client does not know. The node pays unless it has a record of the id, or it and the
     /// payee have both lost history.
     Unspecified,
+    /// As `Unspecified`, but an earlier request may have been answered `failed`. Only this node knew
+    /// that, so after a loss of history it asks the payee and pays nothing.
+    FirstOrRepeat,
     /// One may have reached the node. Without a record, the node asks the payee and pays nothing.
     Repeat,
 }

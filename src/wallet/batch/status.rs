@@ -7,15 +7,12 @@ use anyhow::ensure;
 use meshpay_daemon::{Client, ClientError};
 use meshpay_protocol::{NodeKey, PaymentId};
 use meshpay_runtime::model::{
-    Failure, HistoryEntry, HistoryKind, HistoryState, Info, Payment, PaymentStatus,
+    Failure, HistoryEntry, HistoryKind, HistoryQuery, HistoryState, Payment, PaymentStatus,
 };
 
 use super::name::BatchName;
 use super::recipients::Recipient;
 use crate::wallet::history::{visit_entries, wait_for_verification};
-
-/// How long an equal payment outside the batch suggests that the batch's name is mistyped.
-const RECENT_PAYMENT_S: u64 = 86_400;
 
 /// Where one recipient of a batch stands.
 #[derive(Clone)]
@@ -72,7 +69,7 @@ async fn collect_entries(
     names: &mut Vec<(NodeKey, BatchName)>,
 ) -> Result<HashMap<NodeKey, Vec<HistoryEntry>>, ClientError> {
     let mut entries: HashMap<_, _> = recipients.iter().map(|it| (it.key, Vec::new())).collect();
-    visit_entries(client, |entry| {
+    visit_entries(client, None, |entry| {
         let (Some(key), Some(id)) = (entry.counterparty_key, parse_payment_id(&entry)) else {
             return;
         };
@@ -155,13 +152,23 @@ fn find_status(
 /// Returns the status of each recipient, and why those that are due may have been paid after all.
 pub async fn find_statuses(
     client: &Client,
-    info: &Info,
     batch: &BatchName,
     recipients: &[Recipient],
 ) -> anyhow::Result<(Vec<Status>, Option<String>)> {
     // Read first, so that a payment that ends meanwhile is in the history.
     let payments = client.list_active_payments().await?;
     let active_payments = payments.iter().map(|it| (it.id, it.amount_cents)).collect();
+    // Read before the statuses, which then show every payment of a concurrent run that is in here.
+    let mut other_memos: HashMap<_, _> = payments
+        .iter()
+        .map(|it| ((Some(it.payee_key), it.amount_cents), it.memo.clone()))
+        .collect();
+    visit_entries(client, Some(HistoryQuery::RECENT_PAYMENT_S), |entry| {
+        if entry.kind == HistoryKind::Sent {
+            other_memos.entry((entry.counterparty_key, entry.amount_cents)).or_insert(entry.memo);
+        }
+    })
+    .await?;
     let mut names = Vec::from_iter(payments.iter().filter_map(|payment| {
         let name = batch.match_payment(payment.payee_key, payment.id, &payment.memo)?;
         Some((payment.payee_key, name))
@@ -181,21 +188,14 @@ pub async fn find_statuses(
         furthest.expect("a name has its canonical spelling")
     };
     let statuses = Vec::from_iter(recipients.iter().map(find_furthest_status));
-    let is_recent = |entry: &&HistoryEntry| {
-        entry.kind == HistoryKind::Sent && info.time.abs_diff(entry.time) < RECENT_PAYMENT_S
-    };
-    let saved = entries.values().flatten().filter(is_recent);
-    let other_memos: HashMap<_, _> = saved
-        .map(|it| ((it.counterparty_key, it.amount_cents), &it.memo))
-        .chain(payments.iter().map(|it| ((Some(it.payee_key), it.amount_cents), &it.memo)))
-        .collect();
     let due = recipients.iter().zip(&statuses).filter(|(_, it)| matches!(it, Status::Due { .. }));
     let memos: Vec<_> =
         due.filter_map(|(it, _)| other_memos.get(&(Some(it.key), it.amount_cents))).collect();
     let doubt = memos.first().map(|memo| {
         format!(
             "{} of the recipients got the same amount in the last 24 hours, outside this batch \
-             (memo {memo:?}). To continue an earlier batch, pass its name as --batch; to pay them \
+             (memo {memo:?}); an older payment counts too until the ledger or the uptime proves its \
+             age. To continue an earlier batch, pass its name as --batch; to pay them \
              again, add --force",
             memos.len()
         )

@@ -9,6 +9,7 @@ mod channel_set;
 mod completeness;
 mod config;
 mod funder;
+mod history_age;
 mod io;
 mod ledger_actions;
 mod ledger_client;
@@ -169,6 +170,7 @@ impl Engine {
             }
             Message::Receipt(receipt) => {
                 let receipt = receipt.expand(scope.services.identity.key(), sender);
+                roles.payer.handle_series_receipt(scope, &receipt)?;
                 roles.payer.handle_receipt(scope, receipt);
             }
             Message::Refusal { payment_id, hash, history, signature } => {

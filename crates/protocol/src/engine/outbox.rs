@@ -92,6 +92,8 @@ pub(crate) enum Key {
     VisitOrder,
     /// The number of payments that were closed although no lock of theirs had arrived.
     UnknownClosureCount,
+    /// The latest possible time of some history entries, by the big-endian sequence of the first.
+    HistoryPeriod([u8; 8]),
 }
 
 impl Key {

@@ -16,6 +16,7 @@ mod outcome;
 mod parts;
 mod proofs;
 mod recovery;
+mod series;
 mod vouchers;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -79,6 +80,8 @@ struct ActivePayment {
     is_aborting: bool,
     /// Why it fails if it is still pending at its deadline.
     timeout_reason: FailureReason,
+    /// Whether it may pay although lost history may hold a failure of its id.
+    may_retry: bool,
 }
 
 impl ActivePayment {
@@ -160,7 +163,12 @@ impl Payer {
                 return Ok(false);
             }
         }
-        if self.active.len() >= MAX_ACTIVE_PAYMENT_COUNT {
+        // Failures that wait for an absent payee must not keep out an id that cannot become one.
+        let exempt_count = match id_use {
+            IdUse::First => self.failing.len().min(MAX_ACTIVE_PAYMENT_COUNT),
+            _ => 0,
+        };
+        if self.active.len() - exempt_count >= MAX_ACTIVE_PAYMENT_COUNT {
             let limit = MAX_ACTIVE_PAYMENT_COUNT;
             return Err(Refusal::LimitReached { subject: "unfinished payments", limit }.into());
         }
@@ -186,16 +194,16 @@ impl Payer {
         }
         let (created_at, deadline) = (scope.now.wall, scope.now.wall + timeout);
         let payment = Payment { order, created_at, deadline, status: PaymentStatus::Pending };
-        self.insert_payment(scope, payment, scope.now.monotonic + timeout);
+        self.insert_payment(scope, payment, scope.now.monotonic + timeout).may_retry =
+            id_use != IdUse::FirstOrRepeat;
         if id_use == IdUse::Repeat
-            || id_use == IdUse::Unspecified
-                && !scope.services.config.has_defect(Defect::TrustUnmarkedId)
+            || id_use != IdUse::First && !scope.services.config.has_defect(Defect::TrustUnmarkedId)
         {
             let since = scope.load_first_boot(scope.services.identity.key(), id)?;
             self.set_provenance(scope, id, Provenance { since, failure: None });
         }
         // A repeat asks the payee in any case, which also holds if both ends of a channel are old.
-        let is_pending = id_use != IdUse::Repeat;
+        let is_pending = id_use != IdUse::Repeat && !self.may_repeat_failure(scope, id);
         self.set_status(
             scope,
             id,
@@ -277,6 +285,7 @@ impl Payer {
             parts: Vec::new(),
             is_aborting: false,
             timeout_reason: FailureReason::Timeout,
+            may_retry: true,
         };
         self.active.entry(active.payment.order.id).or_insert(active)
     }

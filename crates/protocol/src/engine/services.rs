@@ -32,6 +32,10 @@ pub(super) struct Services {
     seed: Digest,
     random_count: u64,
     pub next_history_sequence: u64,
+    /// That of this boot's first entry.
+    pub first_history_sequence: u64,
+    /// Until when a new entry belongs to the newest stored period.
+    pub history_period_end: Option<Instant>,
     rejected_message_count: u64,
 }
 
@@ -55,6 +59,8 @@ impl Services {
             seed: Digest(seed),
             random_count: 0,
             next_history_sequence,
+            first_history_sequence: next_history_sequence,
+            history_period_end: None,
             rejected_message_count: 0,
         }
     }
@@ -73,6 +79,7 @@ impl Services {
     pub fn append_history(&mut self, now: Now, activity: Activity) {
         let sequence = self.next_history_sequence;
         self.next_history_sequence += 1;
+        self.start_history_period(now.monotonic, sequence);
         let entry = HistoryEntry { sequence, time: now.wall, activity };
         self.outbox.put(Key::for_history(sequence), &entry);
     }

@@ -30,11 +30,17 @@ pub struct HistoryQuery {
     #[param(minimum = 1, maximum = 1000)]
     #[cfg_attr(feature = "uniffi", uniffi(default))]
     pub limit: Option<usize>,
+    /// Omits the entries that the node's uptime or the ledger's time proves to be older. No wall clock
+    /// affects it.
+    #[cfg_attr(feature = "uniffi", uniffi(default))]
+    pub max_age_s: Option<u64>,
 }
 
 impl HistoryQuery {
     /// The largest `limit`. One page is read without interruption, so it delays frames.
     pub const MAX_LIMIT: usize = 1000;
+    /// The `max_age_s` of an equal payment that a refund or a row of a batch may duplicate.
+    pub const RECENT_PAYMENT_S: u64 = 86_400;
 }
 
 /// Entries of the history, newest first.

@@ -92,6 +92,11 @@ pub struct PayRequest {
     #[serde(default)]
     #[cfg_attr(feature = "uniffi", uniffi(default))]
     pub skips_reservations: bool,
+    /// Whether to pay although `id` may have failed in history that this node has lost. Set it for a
+    /// refund. Without it or `is_first`, such a node only reports what the payee knows of `id`.
+    #[serde(default)]
+    #[cfg_attr(feature = "uniffi", uniffi(default))]
+    pub may_retry: bool,
 }
 
 impl PayRequest {
@@ -112,6 +117,7 @@ impl PayRequest {
             is_first: false,
             wait: None,
             skips_reservations: false,
+            may_retry: false,
         }
     }
 
@@ -134,7 +140,8 @@ impl From<PayRequest> for api::PayRequest {
             id_use: match (request.is_repeat, request.is_first) {
                 (true, _) => api::IdUse::Repeat,
                 (false, true) => api::IdUse::First,
-                (false, false) => api::IdUse::Unspecified,
+                (false, false) if request.may_retry => api::IdUse::Unspecified,
+                (false, false) => api::IdUse::FirstOrRepeat,
             },
             wait: request.wait.unwrap_or(Wait::Decided).into(),
         }
@@ -224,6 +231,15 @@ impl From<protocol::PaymentPart> for PaymentPart {
     }
 }
 
+fn describe_failure(reason: protocol::FailureReason, order: &protocol::Order) -> Failure {
+    let mut failure = Failure::new(reason, order.amount);
+    if reason == protocol::FailureReason::InvoiceTaken && order.invoice_id.is_none() {
+        failure.message = "Another attempt of this refund or batch row has paid it.".into();
+        failure.remedy = "Do not pay again. The history shows that payment.".into();
+    }
+    failure
+}
+
 impl From<&protocol::Payment> for Payment {
     fn from(payment: &protocol::Payment) -> Self {
         use protocol::PaymentStatus as Source;
@@ -235,12 +251,9 @@ impl From<&protocol::Payment> for Payment {
             Source::Saved { receipt, path } => {
                 (PaymentStatus::Saved, path.as_ref(), Some(receipt.to_string()), None)
             }
-            Source::Failed(reason, _) => (
-                PaymentStatus::Failed,
-                None,
-                None,
-                Some(Failure::new(*reason, payment.order.amount)),
-            ),
+            Source::Failed(reason, _) => {
+                (PaymentStatus::Failed, None, None, Some(describe_failure(*reason, &payment.order)))
+            }
         };
         Self {
             id: payment.order.id,

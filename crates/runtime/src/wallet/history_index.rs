@@ -2,7 +2,7 @@
 //! which. The history only grows, so each entry is read once in a boot.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::atomic::Ordering;
 
 use meshpay_node::api::{Request, Response};
@@ -57,6 +57,11 @@ impl HistoryIndex {
     /// The sequences below `before` of the payments with `id`, newest first.
     pub fn find_sequences(&self, id: PaymentId, before: u64) -> Vec<u64> {
         self.payments.range((id, 0)..(id, before)).rev().map(|(_, sequence)| *sequence).collect()
+    }
+
+    /// The ids among `ids` of sent or received payments.
+    pub fn list_payment_ids(&self, ids: RangeInclusive<PaymentId>) -> Vec<PaymentId> {
+        self.payments.range((*ids.start(), 0)..=(*ids.end(), u64::MAX)).map(|(id, _)| *id).collect()
     }
 
     /// Converts `entry`, and marks it if it is a refund or is refunded.

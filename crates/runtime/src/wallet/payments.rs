@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meshpay_node::api::{self, ApiError, Request, Response};
-use meshpay_protocol::{Amount, NodeKey, PaymentId, Refusal, text};
+use meshpay_protocol::{Amount, FailureReason, NodeKey, PaymentId, Refusal, text};
 
 use super::{Answer, Wallet, call_node};
 use crate::clock::get_system_time;
@@ -15,6 +15,10 @@ use crate::model::{
 const MAX_NODE_WAIT: Duration = Duration::from_secs(10);
 /// How long a failure waits for its cause. It is within the least margin before a deadline.
 const CAUSE_TIMEOUT: Duration = Duration::from_millis(80);
+const LOST_ID_MESSAGE: &str = "This id has not paid. This wallet has lost history, in which the id may \
+    have failed, so it starts no payment with it.";
+const LOST_ID_REMEDY: &str =
+    "Pay again. If you choose the id, take a new one and add --first (API: is_first).";
 
 impl Wallet {
     /// Pays an invoice or an address.
@@ -90,6 +94,14 @@ impl Wallet {
         {
             self.explain_shortage(failure, payment.payee_key, Amount(payment.amount_cents)).await;
             failure.set_locked_funds(locked);
+            if failure.reason == FailureReason::Interrupted.as_str()
+                && matches!(
+                    self.get_sent_history(payment.payee_key).await,
+                    Ok(api::HistoryState::Lost)
+                )
+            {
+                (failure.message, failure.remedy) = (LOST_ID_MESSAGE.into(), LOST_ID_REMEDY.into());
+            }
         }
         payment
     }

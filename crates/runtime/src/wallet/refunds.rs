@@ -3,7 +3,7 @@
 use meshpay_base::NodeKind;
 use meshpay_node::api::{HistoryState, Request, Response, Wait};
 use meshpay_protocol::text::Contact;
-use meshpay_protocol::{NodeKey, Payment, PaymentId, PaymentStatus, Receipt};
+use meshpay_protocol::{NodeKey, Payment, PaymentId, PaymentStatus, Receipt, Terms};
 
 use super::{Answer, Wallet, call_node};
 use crate::model::{
@@ -41,6 +41,44 @@ impl Wallet {
             (it.kind, it.counterparty_key) == (HistoryKind::Received, Some(payer))
         })
         .await
+    }
+
+    /// Warns of a recent payment that may have returned the sale with `terms` and the entry `sale`.
+    async fn describe_repayment(
+        &self,
+        terms: &Terms,
+        sale: Option<&HistoryEntry>,
+    ) -> Answer<Option<String>> {
+        let query = HistoryQuery {
+            max_age_s: Some(HistoryQuery::RECENT_PAYMENT_S),
+            ..HistoryQuery::default()
+        };
+        let entry = self.find_entry(query, |it| {
+            (it.kind, it.counterparty_key) == (HistoryKind::Sent, Some(terms.payer))
+                && it.amount_cents == terms.amount.0
+                && it.refund_of.or(it.refunded_by).is_none()
+                && sale.is_none_or(|sale| sale.sequence < it.sequence)
+        });
+        Ok(entry.await?.map(|entry| {
+            format!(
+                "Payment {} sent this payer the same amount recently, and may have returned this payment already.",
+                entry.id.unwrap_or_default()
+            )
+        }))
+    }
+
+    /// Returns the saved retry of the payment `first_id`. A store that has lost history can have it
+    /// without the failures before it.
+    async fn find_saved_retry(&self, first_id: PaymentId) -> Answer<Option<Box<Payment>>> {
+        let retry_ids = first_id.to_retry(1)..=first_id.to_retry(u16::MAX);
+        let ids = self.update_history_index().await?.list_payment_ids(retry_ids);
+        for id in ids {
+            let payment = self.find_payment([id; 2]).await?;
+            if payment.as_ref().is_some_and(|it| matches!(it.status, PaymentStatus::Saved { .. })) {
+                return Ok(payment);
+            }
+        }
+        Ok(None)
     }
 
     /// Returns the newest entry of `query` for which `is_match` holds.
@@ -82,9 +120,11 @@ impl Wallet {
             )));
         }
         let mut failure_count = 0;
+        let first_id = derive_payment_ids("refund", key, 0, &subject)[0];
+        let mut saved_retry = self.find_saved_retry(first_id).await?;
         let (id, payment) = loop {
             let ids = derive_payment_ids("refund", key, failure_count, &subject);
-            match self.find_payment(ids).await? {
+            match saved_retry.take().or(self.find_payment(ids).await?) {
                 Some(it) if matches!(it.status, PaymentStatus::Failed(..)) => failure_count += 1,
                 Some(payment) => break (payment.order.id, Some((&*payment).into())),
                 None => break (ids[0], None),
@@ -104,7 +144,10 @@ impl Wallet {
                  the payer, or it has not visited the ledger since its home was copied.",
             ),
         };
-        let warnings = Vec::from_iter(warning.map(str::to_owned));
+        let mut warnings = Vec::from_iter(warning.map(str::to_owned));
+        if payment.is_none() {
+            warnings.extend(self.describe_repayment(&receipt.terms, sale.as_ref()).await?);
+        }
         // A receipt holds only the key. A payment does not use the kind, and the router finds the rest.
         let contact =
             Contact { key, kind: NodeKind::Phone, locator: Vec::new(), hints: Vec::new() };

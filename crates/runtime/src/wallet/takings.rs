@@ -69,9 +69,11 @@ impl Wallet {
         let mut takings = sum_span(&index, times.clone());
         takings.warnings.extend(describe_filling(&index, &info.funds, time));
         if let Some(sequence) = info.loss_sequence {
-            let request = Request::ListHistory { before: sequence.checked_add(1), limit: 1 };
-            let entries = call_node!(self, request, Response::History);
-            if !entries.iter().any(|it| it.sequence == sequence && it.time.0 < times.start) {
+            // The dates of the entries after the loss may be those of a wrong clock.
+            let precedes_span = info.clock_error.is_none()
+                && (time < times.start
+                    || sequence < self.count_old_entries(time - times.start + 1).await?);
+            if !precedes_span {
                 takings.warnings.push(LOSS_WARNING.into());
             }
         }

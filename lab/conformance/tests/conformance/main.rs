@@ -16,6 +16,7 @@ mod invoice;
 mod invoice_paging;
 mod ledger;
 mod ledger_fence;
+mod lost_part;
 mod models;
 mod payment;
 mod pruning;

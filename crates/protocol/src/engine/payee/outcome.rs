@@ -1,6 +1,7 @@
 //! What the payee shows and tells the payer once the last hop has countersigned (P6, P10).
 
 use super::parts::SettledPart;
+use super::records::load_series_records;
 use super::{IncomingLock, IncomingRecord, Payee, PaymentKey, Phase, load_record, store_record};
 use crate::amount::Amount;
 use crate::engine::{Effect, Scope};
@@ -59,7 +60,10 @@ impl Payee {
                 None => hash.is_some(),
                 _ => true,
             };
-            if is_refused {
+            if is_refused
+                && !(hash.is_none()
+                    && self.answer_for_series(scope, key, &payment.payer_locator)?)
+            {
                 let signature =
                     scope.services.identity.sign(&hash_refusal(&payer, &payment_id, hash.as_ref()));
                 scope.services.send_to(
@@ -76,6 +80,32 @@ impl Payee {
             self.payments.insert(key, payment);
         }
         Ok(())
+    }
+
+    /// Returns whether another payment of the series of `key` is paid or being settled (S11). Its
+    /// receipt is then the answer, since a refusal would tell a payer without history that none is.
+    fn answer_for_series(
+        &self,
+        scope: &mut Scope<'_>,
+        (payer, id): PaymentKey,
+        locator: &[u8],
+    ) -> Result<bool, StoreError> {
+        let mut is_settling = false;
+        for record in load_series_records(scope, (payer, id))? {
+            is_settling |= match record {
+                IncomingRecord::Paid(receipt) => {
+                    let message = Message::Receipt(CompactReceipt::new(&receipt));
+                    scope.services.send_to(payer, locator, message, None);
+                    return Ok(true);
+                }
+                IncomingRecord::Settling { reference, .. } => self.locks.contains_key(&reference),
+                IncomingRecord::Parts(parts) => {
+                    parts.iter().any(|part| self.locks.contains_key(&part.reference))
+                }
+                IncomingRecord::Closed => false,
+            };
+        }
+        Ok(is_settling)
     }
 
     /// Shows the payment of `receipt` as paid, once.

@@ -44,10 +44,8 @@ pub(super) fn load_record(
     // Any id may be the first of a series, so that case must cost no scan.
     let mut is_closed = scope.load::<IncomingRecord>(make_key(id.to_series()))?.is_some();
     if !is_closed && id.is_retry() {
-        let [first, last] = id.get_series_bounds().map(make_key);
-        let records =
-            scope.services.outbox.scan(scope.store, first, last, MAX_SERIES_RECORD_COUNT)?;
-        is_closed = records.iter().any(IncomingRecord::has_receipt);
+        is_closed =
+            load_series_records(scope, (payer, id))?.iter().any(IncomingRecord::has_receipt);
     }
     Ok(is_closed.then_some(IncomingRecord::Closed))
 }
@@ -69,4 +67,18 @@ pub(super) fn store_record(
         outbox.put(Key::IncomingPayment(payer, id.to_series()), &IncomingRecord::Closed);
     }
     outbox.put(Key::IncomingPayment(payer, id), record);
+}
+
+/// The records of the other payments of the series of `id`, or of all if `id` is a retry.
+pub(super) fn load_series_records(
+    scope: &Scope<'_>,
+    (payer, id): PaymentKey,
+) -> Result<Vec<IncomingRecord>, StoreError> {
+    let bounds = if id.is_retry() {
+        id.get_series_bounds()
+    } else {
+        [1, u16::MAX].map(|it| id.to_retry(it))
+    };
+    let [first, last] = bounds.map(|id| Key::IncomingPayment(payer, id));
+    scope.services.outbox.scan(scope.store, first, last, MAX_SERIES_RECORD_COUNT)
 }

@@ -9,7 +9,7 @@ use crate::message::{Message, hash_refusal};
 use crate::records::{FailureReason, HistoryState, Order, Payment, PaymentStatus};
 use crate::route::RoutedLock;
 use crate::store::StoreError;
-use crate::terms::{PaymentId, Proof, Receipt, SecretHash};
+use crate::terms::{PaymentId, Proof, Receipt, Secret, SecretHash};
 
 impl Payer {
     pub fn handle_receipt(&mut self, scope: &mut Scope<'_>, receipt: Receipt) {
@@ -47,6 +47,21 @@ impl Payer {
         let Some(terms) = lock.open_own_terms(&scope.services.identity, find_payee) else {
             return Ok(());
         };
+        self.save_recovered_payment(
+            scope,
+            Receipt { terms, signature: proof.receipt },
+            Some(proof.secret),
+        )
+    }
+
+    /// Saves the payment of the valid `receipt` unless it is final. The store need not have its record.
+    pub(super) fn save_recovered_payment(
+        &mut self,
+        scope: &mut Scope<'_>,
+        receipt: Receipt,
+        secret: Option<Secret>,
+    ) -> Result<(), StoreError> {
+        let terms = &receipt.terms;
         match self.get_payment(&scope.services.outbox, scope.store, terms.payment_id)? {
             Some(payment) if payment.status == PaymentStatus::Unknown => {
                 self.insert_payment(scope, payment, scope.now.monotonic);
@@ -54,7 +69,7 @@ impl Payer {
             Some(payment) if payment.status.is_final() => return Ok(()),
             Some(_) => {}
             None => {
-                let (order, deadline) = (Order::from_terms(&terms), terms.deadline);
+                let (order, deadline) = (Order::from_terms(terms), terms.deadline);
                 let (created_at, status) = (scope.now.wall, PaymentStatus::Recovering);
                 self.insert_payment(
                     scope,
@@ -64,8 +79,10 @@ impl Payer {
             }
         }
         // The ledger may have paid a hop by a filed proof, while the last hop is still open.
-        scope.services.outbox.put(Key::SettledSecret(terms.hash), &proof.secret);
-        self.save_payment(scope, Receipt { terms, signature: proof.receipt });
+        if let Some(secret) = secret {
+            scope.services.outbox.put(Key::SettledSecret(terms.hash), &secret);
+        }
+        self.save_payment(scope, receipt);
         Ok(())
     }
 

@@ -145,7 +145,8 @@ impl Payer {
 
     /// Makes the pending payment `id` `unknown` if an earlier request with its id may have been paid,
     /// and neither this node nor its payee, whose history is `payee_state`, would know (S8). An invoice
-    /// of the payee's current boot rules that out. Returns whether it did.
+    /// of the payee's current boot rules that out. Fails it if it [may repeat a failure](Self::may_repeat_failure).
+    /// Returns whether it did either.
     pub fn abandon_if_forgotten(
         &mut self,
         scope: &mut Scope<'_>,
@@ -157,8 +158,16 @@ impl Payer {
             && self.get_history_state(scope, id) == HistoryState::Lost;
         if is_forgotten {
             self.set_status(scope, id, PaymentStatus::Unknown);
+        } else if self.get_pending_order(id).is_some() && self.may_repeat_failure(scope, id) {
+            self.fail_payment(scope, id, FailureReason::Interrupted);
+            return true;
         }
         is_forgotten
+    }
+
+    /// Whether the active payment `id` must not pay, because lost history may hold its failure (S8).
+    pub(super) fn may_repeat_failure(&self, scope: &Scope<'_>, id: PaymentId) -> bool {
+        !self.active[&id].may_retry && self.get_history_state(scope, id) == HistoryState::Lost
     }
 
     /// Whether the store shows every request with the id of the active payment `id`.

@@ -1,0 +1,84 @@
+//! A lower bound on the age of history entries, which no wall clock affects.
+
+use std::time::Duration;
+
+use meshpay_base::{Instant, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use super::completeness::BootIndex;
+use super::outbox::{Key, scan_records};
+use super::{Engine, Services};
+use crate::store::{Store, StoreError};
+
+const PERIOD_DURATION: Duration = Duration::from_secs(300);
+const SCAN_PAGE_SIZE: usize = 64;
+
+/// Bounds the time of every entry before the next period's first. It is stored with its own first entry.
+#[derive(Serialize, Deserialize)]
+struct HistoryPeriod {
+    first_sequence: u64,
+    boot: BootIndex,
+    /// The period's end on the monotonic clock of `boot`, from its zero.
+    end: Duration,
+    /// The same on the ledger's clock, if the ledger had answered in `boot`.
+    ledger_end: Option<Timestamp>,
+}
+
+fn make_key(first_sequence: u64) -> Key {
+    Key::HistoryPeriod(first_sequence.to_be_bytes())
+}
+
+impl Services {
+    /// Starts a period with the entry `first_sequence`, unless one of this boot covers `now`.
+    pub(super) fn start_history_period(&mut self, now: Instant, first_sequence: u64) {
+        if self.history_period_end.is_some_and(|end| now < end) {
+            return;
+        }
+        let end = *self.history_period_end.insert(now + PERIOD_DURATION);
+        let period = HistoryPeriod {
+            first_sequence,
+            boot: self.completeness.get_current_boot(),
+            end: end - Instant(0),
+            ledger_end: self.clock.has_ledger_answer().then(|| self.clock.get_min_time(end)),
+        };
+        self.outbox.put(make_key(first_sequence), &period);
+    }
+}
+
+impl Engine {
+    /// The number of history entries that the uptime or the ledger's time proves to have `min_age`.
+    /// They are the oldest.
+    pub fn count_old_entries(
+        &self,
+        now: Instant,
+        store: &dyn Store,
+        min_age: Duration,
+    ) -> Result<u64, StoreError> {
+        let Services { clock, completeness, .. } = &self.services;
+        let is_old = |period: &HistoryPeriod| {
+            if period.boot == completeness.get_current_boot() {
+                now - (Instant(0) + period.end) >= min_age
+            } else {
+                period.ledger_end.is_some_and(|end| clock.get_min_time(now) - end >= min_age)
+            }
+        };
+        let is_boot_old = now - clock.get_boot_instant() >= min_age;
+        let min_count = if is_boot_old { self.services.first_history_sequence } else { 0 };
+        // Only the durable entries have durable periods.
+        let mut count = Self::list_history(store, None, 1)?.first().map_or(0, |it| it.sequence + 1);
+        while count > min_count {
+            let (start, end) = (make_key(min_count), make_key(count));
+            let periods = scan_records::<HistoryPeriod>(store, start, end, SCAN_PAGE_SIZE)?;
+            if periods.is_empty() {
+                break;
+            }
+            for period in periods {
+                if is_old(&period) {
+                    return Ok(count);
+                }
+                count = period.first_sequence;
+            }
+        }
+        Ok(min_count)
+    }
+}

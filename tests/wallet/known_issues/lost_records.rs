@@ -1,0 +1,27 @@
+//! Records of which a lost disk had the only copy.
+
+use std::fs;
+
+use crate::network::{Network, PAYMENT_ID};
+
+#[test]
+#[should_panic(expected = "a failed id has paid")]
+fn failed_id_does_not_pay_on_a_backup_that_lacks_only_its_failure() {
+    let mut network = Network::start_line(2);
+    let address = network.nodes[1].get_address();
+    let arguments = ["pay", &address, "1.00", "--id", PAYMENT_ID];
+    network.nodes.iter_mut().for_each(|node| node.kill());
+    let path = network.nodes[0].home.get_store_path();
+    let backup = fs::read(&path).unwrap();
+    network.nodes[0].start();
+    let request = serde_json::json!({
+        "id": PAYMENT_ID, "target": address, "amount_cents": 100, "is_first": true, "wait": "none"
+    });
+    crate::api::send_request(&network.nodes[0], "POST", "/v1/payments", &request.to_string());
+    network.nodes[0].run(&["cancel", PAYMENT_ID]).expect_code(0);
+    network.nodes[0].kill();
+    fs::write(&path, backup).unwrap();
+    network.nodes.iter_mut().for_each(|node| node.start());
+    network.wait_until_idle();
+    assert_ne!(network.nodes[0].run(&arguments).code, Some(0), "a failed id has paid");
+}
