@@ -36,7 +36,7 @@ async function loadActivity(source, signal) {
   ]);
   // Read second, so that a payment that ends meanwhile is in at least one of the two lists.
   /** @type {HistoryPage} */
-  const { entries } = await callApi("/v1/history", signal);
+  const { entries } = await callApi(`/v1/history?max_age_s=${RECENT_PAYMENT_S}`, signal);
   if (refund) {
     const { amount_cents, memo, payment } = refund;
     Object.assign(target, { amount_cents, memo, payment });
@@ -101,17 +101,14 @@ export function holdSpendingLock(task) {
  * Returns the running and the recent payments that may be for the same thing as `order`.
  * @param {Order} order
  */
-function listSimilarPayments({ target, funds, activePayments, entries }) {
+function listSimilarPayments({ target, activePayments, entries }) {
   /** @param {string | null} key @param {number} cents */
   const isSimilar = (key, cents) =>
     key === target.payee_key && (target.amount_cents ?? cents) === cents;
   return {
     active: activePayments.filter((it) => isSimilar(it.payee_key, it.amount_cents)),
     recent: entries.filter(
-      (entry) =>
-        entry.kind === "sent" &&
-        isSimilar(entry.counterparty_key, entry.amount_cents) &&
-        funds.time - entry.time < RECENT_PAYMENT_S,
+      (entry) => entry.kind === "sent" && isSimilar(entry.counterparty_key, entry.amount_cents),
     ),
   };
 }
