@@ -55,7 +55,7 @@ struct CloseArgs {
     /// Close every channel, and withdraw your proposals
     #[arg(long, conflicts_with = "id")]
     all: bool,
-    /// Close even if the peer never agrees. The ledger then pays after 30 days
+    /// Close even if the peer never agrees. The ledger then pays after 30 days, or 31 with open locks
     #[arg(long)]
     force: bool,
     /// Force the close of a channel that has not resumed, whose stored state may be old

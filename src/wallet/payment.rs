@@ -21,7 +21,7 @@ const PAY_RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The limits of one payment.
 #[derive(clap::Args)]
 pub struct PaymentLimits {
-    /// The most to pay relays on top [default: 5% of the amount, at least 0.50]
+    /// The most to pay relays on top [default: the fee of a recent quote, else 5% of the amount, at least 0.50]
     #[arg(long, value_name = "AMOUNT", value_parser = parse_amount)]
     pub(super) max_fee: Option<u64>,
     /// Seconds until the deadline

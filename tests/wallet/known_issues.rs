@@ -1,5 +1,6 @@
 //! One test for each of the README's known issues. Each passes only while its bug exists.
 
+mod deadlines;
 mod filings;
 mod history;
 mod invoices;

@@ -14,6 +14,7 @@ mod fuzz;
 mod history;
 mod invoice;
 mod invoice_paging;
+mod known_issues;
 mod ledger;
 mod ledger_fence;
 mod lost_part;

@@ -1,0 +1,128 @@
+//! The limits of the protocol among the README's known issues. Each test passes only while its
+//! limit exists.
+
+use meshpay_conformance::{DAY, DEPOSIT, Forgery, Kind, Setup, Status, TIMEOUT, World};
+use meshpay_protocol::state::Operation::Add;
+use meshpay_protocol::{Amount, FundingLimits};
+
+use crate::dishonest::deliver_without;
+use crate::funding::{BENEFICIARY, ENDS, FUNDER, create_open, is_direct};
+use crate::*;
+
+/// Two nodes, each with a backup from before node 0's saved payment.
+fn create_paid_pair() -> World {
+    let mut world = World::new(&Setup::build_line(2));
+    world.iter_nodes().for_each(|node| world.back_up(node));
+    world.pay(&[0, 1], AMOUNT);
+    world.deliver_all();
+    assert_eq!(world.get_status(PAYMENT), Some(Status::Saved));
+    assert_eq!(world.compute_gain(1), 10);
+    world
+}
+
+#[test]
+#[should_panic(expected = "the saved payment is reversed")]
+fn saved_payment_survives_old_disks_at_both_ends() {
+    let mut world = create_paid_pair();
+    world.iter_nodes().for_each(|node| world.restore(node));
+    world.run_until_stable(|_| true).unwrap();
+    assert_eq!(world.compute_gain(1), 10, "the saved payment is reversed");
+}
+
+#[test]
+#[should_panic(expected = "the saved payment is reversed")]
+fn saved_payment_survives_a_lost_disk_and_a_close_with_an_old_state() {
+    let mut world = create_paid_pair();
+    world.restore(0);
+    world.close_channel(0, 1, true);
+    world.wipe(1);
+    (0..2).for_each(|_| world.pass_visit_interval());
+    assert_eq!(world.compute_gain(1), 10, "the saved payment is reversed");
+}
+
+#[test]
+#[should_panic(expected = "the saved payment is reversed")]
+fn saved_payment_survives_a_dispute_window_without_the_ledger() {
+    let mut world = create_paid_pair();
+    world.restore(0);
+    world.close_channel(0, 1, true);
+    world.visit_ledger(0);
+    world.advance_time(32 * DAY);
+    world.visit_with_honest_nodes();
+    assert_eq!(world.compute_gain(1), 10, "the saved payment is reversed");
+}
+
+#[test]
+#[should_panic(expected = "sold on a closed reservation")]
+fn old_vendor_that_sells_before_its_resume_takes_no_closed_reservation() {
+    let mut world = create_open(3);
+    let limits = FundingLimits { sell_before_resume: true, ..Default::default() };
+    world.set_funding_limits(BENEFICIARY, limits);
+    world.run_until_stable(|_| true).unwrap();
+    ENDS.iter().for_each(|node| world.back_up(*node));
+    world.close_reservation(FUNDER, 0);
+    world.deliver_all();
+    ENDS.iter().for_each(|node| world.restore(*node));
+    let payment = world.pay_by_voucher(ENDS, 9, None);
+    world.run_until_stable(is_direct).unwrap();
+    assert_ne!(world.get_status(payment), Some(Status::Saved), "sold on a closed reservation");
+}
+
+#[test]
+#[should_panic(expected = "the payment is undecided")]
+fn payment_is_final_although_its_payee_stays_away() {
+    let mut world = create_committed();
+    world.drop_packets();
+    world.advance_time(10 * DAY);
+    world.run_until_stable(|packet| !packet.involves(PAYEE)).unwrap();
+    assert_ne!(world.get_status(PAYMENT), Some(Status::Committed), "the payment is undecided");
+}
+
+#[test]
+#[should_panic(expected = "the first hop is still locked")]
+fn one_contact_per_channel_in_any_order_resolves_every_lock() {
+    let mut world = create_settling();
+    world.drop_packets();
+    world.advance_time(TIMEOUT);
+    for hop in PATH.windows(2) {
+        world.exchange(hop[0], hop[1]);
+    }
+    assert_eq!(count_locks(&world, RELAY_2, PAYEE), 0);
+    assert_eq!(count_locks(&world, PAYER, RELAY_1), 0, "the first hop is still locked");
+}
+
+#[test]
+#[should_panic(expected = "the money is still reserved")]
+fn reservation_closes_although_its_vendor_stays_away() {
+    let mut world = create_open(3);
+    world.close_reservation(FUNDER, 0);
+    world.pass_expiry();
+    world.run_until_stable(|packet| !packet.involves(BENEFICIARY)).unwrap();
+    assert_eq!(world.get_channel(FUNDER, 1).funding.lock_count, 0, "the money is still reserved");
+}
+
+#[test]
+#[should_panic(expected = "the first hop is still locked")]
+fn locks_across_a_frozen_channel_end_without_the_ledger() {
+    let mut world = create_committed();
+    let secret = world.take_packet(PAYER, Kind::Secret);
+    world.close_channel(RELAY_1, RELAY_2, true);
+    (0..2).for_each(|_| world.visit_with_honest_nodes());
+    world.deliver(&secret);
+    world.run_until_stable(|_| true).unwrap();
+    assert_eq!(count_locks(&world, RELAY_2, PAYEE), 0);
+    assert_eq!(count_locks(&world, PAYER, RELAY_1), 0, "the first hop is still locked");
+}
+
+#[test]
+#[should_panic(expected = "the relay's funds are frozen")]
+fn dishonest_payer_freezes_no_funds_past_the_deadline() {
+    let mut world = create_line();
+    let (lock, ..) = world.forge_lock(&PATH, DEPOSIT / 2, 0);
+    world.deliver_forged_list([PAYER, RELAY_1], Forgery::Concurrent, &[Add(lock)]);
+    deliver_without(&mut world, PAYER);
+    world.advance_time(2 * TIMEOUT);
+    deliver_without(&mut world, PAYER);
+    let balance = world.get_channel(RELAY_1, RELAY_2).own_balance;
+    assert_eq!(balance, Amount(DEPOSIT), "the relay's funds are frozen");
+}
