@@ -15,4 +15,4 @@ The store is complete if one gives the outcome to the cent, with the same open l
 **Cost.** For such a close, a rollback that the node cannot detect passes as complete if the lost payments cancel out exactly. The old record holds nothing more to compare.
 A home that release 0.3 has already marked keeps its mark.
 
-**Tests.** `tests/wallet/upgraded_close.rs`, and `upgrade.rs` of the conformance tests, which closes at every step of a payment with an intact and an old store.
+**Tests.** `tests/wallet/upgraded_close.rs`, and `upgrade.rs` of the conformance tests, which closes at every step of a payment with an intact and an old store, and shows the case under Cost.

@@ -13,7 +13,8 @@ An adjustment command has a nonce, and the ledger stores those that it has rejec
 
 **Rejected.** A record of withdrawn proposals: it grows without bound, and bars the owner from proposing the same channel again. An expiry: it leaves a window, and needs the node's clock.
 
-**Cost.** Wire format 4, and one record for each account. The sequences of keys without an account stay in memory only, 65,536 at most. If one is forgotten before the key is funded,
+**Cost.** Wire format 4, and one record for each account. After a disk loss, a command in the node's first successful visit can be rejected once.
+ The sequences of keys without an account stay in memory only, 65,536 at most. If one is forgotten before the key is funded,
 its rejected proposal can be replayed until its next visit.
 
 **Tests.** `tests/wallet/ledger_replay.rs`.

@@ -78,6 +78,7 @@ fn replayed_visit_neither_renews_nor_withdraws_a_proposal() {
     network.nodes[0].kill();
     std::fs::remove_dir_all(network.nodes[0].home.get_data_directory()).unwrap();
     network.nodes[0].start();
+    network.nodes[0].run_json(&["channel", "sync"]);
     network.nodes[0].run_json(&["channel", "open", &peer, "80.00"]);
     proxy.replay_requests(&withdrawal);
     assert_eq!(accept_proposals(&mut network), 2000, "the renewed proposal has not opened");

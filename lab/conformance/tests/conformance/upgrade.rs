@@ -54,13 +54,31 @@ fn close_with_an_open_reservation_is_no_loss() {
     }
 }
 
-#[test]
-fn restored_home_has_lost_payments_that_cancel_out() {
+/// Node 0 has received and paid the same amount since its backup.
+fn create_cancelling_payments() -> World {
     let mut world = World::new(&Setup::build_line(2));
     world.back_up(0);
     for path in [[1, 0], [0, 1]] {
         world.pay(&path, AMOUNT);
         world.deliver_all();
     }
-    assert_eq!(close_in_absence(world, 0, World::restore_files), Lost);
+    // The next lists drop the settled locks.
+    for node in 0..2 {
+        world.reboot(node);
+        world.deliver_all();
+    }
+    world
+}
+
+#[test]
+fn restored_home_has_lost_payments_that_cancel_out() {
+    assert_eq!(close_in_absence(create_cancelling_payments(), 0, World::restore_files), Lost);
+}
+
+/// A known issue (`journal/close-without-ranks.md`).
+#[test]
+#[should_panic(expected = "the rollback is not detected")]
+fn rolled_back_store_has_lost_payments_that_cancel_out() {
+    let state = close_in_absence(create_cancelling_payments(), 0, World::restore);
+    assert_eq!(state, Lost, "the rollback is not detected");
 }
