@@ -15,8 +15,8 @@ use crate::model::{
 const MAX_NODE_WAIT: Duration = Duration::from_secs(10);
 /// How long a failure waits for its cause. It is within the least margin before a deadline.
 const CAUSE_TIMEOUT: Duration = Duration::from_millis(80);
-const LOST_ID_MESSAGE: &str = "This id has not paid. This wallet has lost history, in which the id may \
-    have failed, so it starts no payment with it.";
+const LOST_ID_MESSAGE: &str = "This id has not paid. Either this device restarted during the payment, or \
+    it did not start it because the id may have failed in history that this wallet has lost.";
 const LOST_ID_REMEDY: &str =
     "Pay again. If you choose the id, take a new one and add --first (API: is_first).";
 
