@@ -1,6 +1,6 @@
 # A saved payment whose part the ledger refunded (L10, P12)
 
-**Found by** three testers of the protocol, on real processes of release 0.3, with every node honest.
+**Found by** testers of the protocol, the core and the channels, on real processes of release 0.3, with every node honest.
 
 **Symptom.** A payment of 80.00 in two parts was `saved`, and its payee had 30.00 or 50.00. With an old channel list, a payment of one part
 was `saved`, and the relay kept all of it. A plain restart while the payee's channels closed was enough.
@@ -35,8 +35,19 @@ delivered no longer survives a reboot followed by a close: that lock waits for i
 - No model delayed a ledger request, or restored the channel list alone.
 - In the fault search the ledger answered every node or none, and a visit took 0.1 s, so no boot fell between a release and its answer.
 
-The models now have the faults `DelayedVisit` and `OldChannelList`. With the defect `NoLedgerFence`, which restores the old rule, `split-ledger-release` and
-`split-forwarded-release` each end in a wrong balance; without it they pass, with 18,691 and 10,455 states.
+The models now have the faults `DelayedVisit` and `OldChannelList`.
+
+| rule | `split-ledger-release`, 2 faults | `split-forwarded-release`, 1 fault |
+| --- | --- | --- |
+| the old one, kept as the defect `NoLedgerFence` | wrong balance | wrong balance |
+| the payee waits for this boot's view, and the ledger ignores the fence | wrong balance | wrong balance |
+| the fence | passes, 42,179 states | passes, 11,593 states |
+
+The first version of both models passed the second row: they allowed a rebooted payee one visit, and it needs two. The random executions pass on fresh seeds,
+1,000 to 1,399 of `mixed-ledger-faults` and 1,000 to 1,599 of `mixed-ledger-release`. The first has no disk loss, with which it ran into [parts that wait for each other](incomplete-sets.md).
+
+The fault search now loses requests and answers, and delays requests. Its seeds from 1,000,000,000 cut a split payment's payee off at the commit, close its channels, cancel the invoice and reboot it.
+130 of them pass. **So do 400 with the old rule**, so the search is no evidence for this fix; the models are.
 
 They also found a stall. A rebooted payee without the ledger never refused a part that its stored outcome showed as refunded, so the other part stayed locked.
 It now does.

@@ -53,6 +53,14 @@ fn promises_hold_and_towns_converge_under_every_fault_kind() {
     }
 }
 
+#[test]
+fn promises_hold_if_a_split_payment_is_interrupted_at_its_commit() {
+    let start = meshpay_sim::fuzz::INTERRUPTED_SEEDS.start;
+    let summary = search_seeds(start..start + 10, &[], 2, |_| {}).unwrap();
+    assert!(summary.failures.is_empty(), "{:?}", summary.failures);
+    assert!(summary.coverage.sum_counts("forced close") > 0, "no payment was interrupted");
+}
+
 /// Each of these failed once (`journal/fault-search.md`).
 #[test]
 fn direct_exchanges_finish_in_time_on_links_full_of_replays() {

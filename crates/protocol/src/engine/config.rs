@@ -99,7 +99,7 @@ pub enum Defect {
     CloseSeriesWhenPaid,
     /// A payee files its proof although an earlier boot may have released the lock at the ledger.
     FileAfterRelease,
-    /// A payee signs the receipt for a recovered lock on a frozen channel without a fence.
+    /// A node sets no ledger fence, and signs receipts for recovered locks on a frozen channel.
     NoLedgerFence,
     /// An end never answers the peer's pending list.
     NoCountersignature,

@@ -138,6 +138,7 @@ fn prepare_fence(services: &Services, channel: &Channel) -> Option<ActionGroup> 
     let (previous, boot_nonce) = (channel.ledger_fence, services.boot_nonce);
     let is_needed = channel.is_closed()
         && previous != Some(boot_nonce)
+        && !services.config.has_defect(Defect::NoLedgerFence)
         && channel.iter_locks(channel.peer_side()).any(|known| known.proof.is_none());
     let action = Action::Fence { channel: channel.id, previous, boot_nonce };
     is_needed.then(|| ActionGroup::new(channel.replica.opening.sum_deposits(), action, true))

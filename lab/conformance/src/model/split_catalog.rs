@@ -134,7 +134,7 @@ pub(super) fn list_split_models() -> Vec<Model> {
             &[DelayedVisit(&[2]), OldChannelList(2), DiskLoss(&[2])],
         )
         .with_preparation(time_out_part_at_ledger)
-        .with_script(&[VisitOnce(2)]),
+        .with_script(&[Visit(2)]),
         // The relay holds the payee's release, and has not reached the ledger with it (L9).
         create_model("split-forwarded-release", 1, &[OldChannelList(2), DiskLoss(&[2])])
             .with_preparation(|world| {
@@ -142,7 +142,7 @@ pub(super) fn list_split_models() -> Vec<Model> {
                 world.fail_visit(2);
                 world.deliver_channel_messages();
             })
-            .with_script(&[VisitOnce(2), VisitOnce(1)]),
+            .with_script(&[Visit(2), VisitOnce(1)]),
         create_model("split-dishonest-payer", 1, &[ForgedSet, DiskLoss(&[2])])
             .with_channels(&[[0, 1], [1, 2], [0, 3], [3, 2]])
             .with_preparation(commit_dishonestly),

@@ -1,6 +1,6 @@
 //! A payee keeps a secret that it cannot take yet, and gets a lost one again (P6, P12, M3).
 
-use meshpay_conformance::{DAY, Status};
+use meshpay_conformance::{DAY, HOLD_DURATION, Status};
 
 use crate::split::{create_committed_parts, create_half_settled, drop_first_part_and_wipe};
 use crate::*;
@@ -44,6 +44,19 @@ fn secret_that_arrives_before_the_resume_survives_a_reboot() {
             assert_eq!(settle_without_payer(&mut world), AMOUNT as i64);
             assert_eq!(world.assert_heals(), PAID);
         }
+    }
+}
+
+#[test]
+fn lock_whose_secret_waits_for_a_consent_does_not_time_out() {
+    for (mut world, secret) in list_commits() {
+        world.close_channel(RELAY_2, PAYEE, false);
+        world.visit_ledger(RELAY_2);
+        world.send_one_visit(PAYEE, true);
+        world.deliver(&secret);
+        world.advance_time(2 * HOLD_DURATION);
+        assert_eq!(settle_without_payer(&mut world), AMOUNT as i64);
+        assert_eq!(world.assert_heals(), PAID);
     }
 }
 

@@ -8,7 +8,7 @@ use meshpay_scenario::{
     Contact, Contacts, Fault, FaultKind, Method, Payment, SECOND_US, merge_contacts,
 };
 use rand::RngExt;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::case::{Case, Generator, cut_between_sides};
 use crate::town::{Cancellation, ForcedClose, Observer, TownOptions, run_town};
@@ -64,7 +64,7 @@ impl Generator {
     /// Makes visits fail, if the ledger runs during the storm.
     pub(super) fn draw_visit_faults(&mut self, case: &mut Case) {
         if case.options.disruptions.ledger_return_us.is_some() {
-            case.options.disruptions.visit_fault_rate = self.choose_value(&[0.2, 0.5, 0.9]);
+            case.options.disruptions.visit_fault_rate = self.choose_value(&[0.2, 0.6, 0.9, 0.9]);
         }
     }
 
@@ -97,9 +97,11 @@ impl Generator {
         contacts.push(Contact { start_us: boot_us, end_us, node_a: payer, node_b: payee });
         scenario.contacts = Contacts::Stored(merge_contacts(contacts));
 
-        for (channel_index, channel) in scenario.channels.iter().enumerate() {
-            let ends = [channel.node_a, channel.node_b];
-            if ends.contains(&payee) && self.random.random_bool(0.7) {
+        let channels = scenario.channels.iter().map(|it| [it.node_a, it.node_b]).enumerate();
+        let mut channels = Vec::from_iter(channels.filter(|(_, ends)| ends.contains(&payee)));
+        channels.shuffle(&mut self.random);
+        for (position, (channel_index, ends)) in channels.into_iter().enumerate() {
+            if position == 0 || self.random.random_bool(0.25) {
                 let time_us = cut_us + self.draw_scale(SECOND_US / 10..cancel_us - cut_us);
                 // An end that is not asked would learn of the close only at its next periodic visit.
                 disruptions.forced_closes.extend(ends.map(|node| ForcedClose {

@@ -35,6 +35,7 @@ impl Payee {
         let deferred = DeferredSecrets::Whole { secret, last_hop };
         if let Some(reference) = accepted.as_ref().filter(|it| self.locks[it].part.is_none()) {
             if self.must_defer_secret(scope, *reference) {
+                self.suspend_timeouts(&[*reference]);
                 self.defer_secrets(scope, key, &deferred)?;
             } else {
                 self.settle_payment(scope, *reference, secret)?;

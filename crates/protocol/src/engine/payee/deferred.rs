@@ -44,6 +44,14 @@ impl Payee {
             || !scope.channels.check_enforceable(reference.channel)
     }
 
+    /// Stops the timeouts of `locks`, all of one commit, if it waits only for a consent (L8). A commit that
+    /// waits for a fence may do so until the claim expiry, so its new locks still time out.
+    pub(super) fn suspend_timeouts(&mut self, locks: &[LockReference]) {
+        if locks.iter().all(|it| self.locks[it].phase.get_timeout().is_some()) {
+            locks.iter().for_each(|reference| self.timeouts.set(*reference, None));
+        }
+    }
+
     /// Stores the `secrets` of payment `key`, unless they are a repeat or lack a receipt that is stored.
     pub(super) fn defer_secrets(
         &mut self,
@@ -75,6 +83,10 @@ impl Payee {
             let record_key = Key::DeferredSecrets(key.0, key.1);
             let Some(secrets) = scope.load(record_key)? else { continue };
             scope.services.outbox.delete(record_key);
+            let timeouts = self.iter_locks(key).map(|(it, lock)| (it, lock.phase.get_timeout()));
+            for (reference, timeout) in Vec::from_iter(timeouts) {
+                self.timeouts.set(reference, timeout);
+            }
             match secrets {
                 DeferredSecrets::Whole { secret, last_hop } => {
                     self.handle_secret(scope, key, secret, last_hop)?

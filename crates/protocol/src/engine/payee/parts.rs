@@ -66,10 +66,14 @@ impl Payee {
             requests.push(None);
         }
         let receipt_terms = self.find_receipt_terms(scope, key, &set, record.as_ref());
+        let locks = Vec::from_iter(open.iter().map(|(reference, _)| *reference));
         // Only the first receipt needs every part's fence. After it, each part needs its own.
         let deferred =
             open.extract_if(.., |(reference, _)| self.must_defer_secret(scope, *reference));
         if deferred.count() > 0 || may_lack_lock {
+            if locks.len() == hashes.len() {
+                self.suspend_timeouts(&locks);
+            }
             self.defer_secrets(scope, key, &DeferredSecrets::Parts(Box::new(set)))?;
         }
         if let Some(terms) = receipt_terms {
