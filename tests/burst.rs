@@ -39,18 +39,23 @@ fn build_scenario() -> [(&'static str, String); 6] {
 
 /// Simulates the scenario of `files`, expects no violation, and returns its directory.
 fn simulate_scenario(files: impl IntoIterator<Item = (&'static str, String)>) -> TempDir {
+    let directory = write_scenario(files);
+    run_simulator(&directory, &[]);
+    directory
+}
+
+fn write_scenario(files: impl IntoIterator<Item = (&'static str, String)>) -> TempDir {
     let directory = tempfile::tempdir().unwrap();
     for (name, content) in files {
         std::fs::write(directory.path().join(name), content).unwrap();
     }
-    run_simulator(&directory);
     directory
 }
 
-fn run_simulator(directory: &TempDir) {
+fn run_simulator(directory: &TempDir, options: &[&str]) {
     let mut command = Command::new(env!("CARGO_BIN_EXE_meshpay"));
     command.current_dir(directory).env("XDG_CACHE_HOME", directory.path());
-    let output = command.args(["sim", ".", "--out", "out"]).output().unwrap();
+    let output = command.args(["sim", ".", "--out", "out"]).args(options).output().unwrap();
     assert!(output.status.success(), "{output:?}");
 }
 
@@ -105,10 +110,20 @@ fn burst_on_a_slow_link_keeps_every_promise() {
     simulate_scenario([settings, nodes, channels, ("contacts.csv", contacts), payments, faults]);
 }
 
-/// It fails with `--set slot_count=256`, where the state takes longer to send than a contact lasts.
 #[test]
 fn full_channels_resume_over_short_contacts() {
-    let directory = simulate_scenario(build_scenario());
+    check_payments_after_burst(&[]);
+}
+
+/// With 256 slots, a channel's state takes longer to send than a contact lasts.
+#[test]
+fn state_that_outlasts_a_contact_is_transferred_over_several() {
+    check_payments_after_burst(&["--set", "slot_count=256"]);
+}
+
+fn check_payments_after_burst(options: &[&str]) {
+    let directory = write_scenario(build_scenario());
+    run_simulator(&directory, options);
     let results = csv::Reader::from_path(directory.path().join("out/results.csv"));
     let rows = results.unwrap().into_records();
     let statuses = rows.skip(BURST_PAYMENT_COUNT).map(|row| row.unwrap()[1].to_owned());
@@ -128,7 +143,7 @@ fn counter_payments_survive_a_burst_of_remote_ones() {
     scenario.settings.link.rate_bps = 40_000;
     let directory = tempfile::tempdir().unwrap();
     scenario.write(directory.path()).unwrap();
-    run_simulator(&directory);
+    run_simulator(&directory, &[]);
     let mut counts = [(0.0, 0.0); 2];
     for (payment, is_on_time) in scenario.payments.iter().zip(read_on_time_flags(&directory)) {
         if payment.method == Method::Invoice {

@@ -9,8 +9,11 @@ use crate::network::Network;
 /// The one-way delay, or `None` while the link is cut.
 type Condition = Mutex<Option<Duration>>;
 
+/// The bytes to corrupt in the next frame that holds them.
+type Corruption = Arc<Mutex<Option<Vec<u8>>>>;
+
 /// Forwards datagrams until it is dropped.
-pub struct Link(Arc<Condition>);
+pub struct Link(Arc<Condition>, Corruption);
 
 impl Link {
     /// Restarts two neighbors so that their datagrams pass through the returned link.
@@ -18,7 +21,7 @@ impl Link {
         let addresses =
             indices.map(|it| network.nodes[it].home.read_config().unwrap().udp_listen.unwrap());
         let sockets = addresses.map(|address| UdpSocket::bind((address.ip(), 0)).unwrap());
-        let link = Self(Arc::new(Mutex::new(Some(Duration::ZERO))));
+        let link = Self(Arc::new(Mutex::new(Some(Duration::ZERO))), Corruption::default());
         for (own, other) in [(0, 1), (1, 0)] {
             let node = &mut network.nodes[indices[own]];
             node.kill();
@@ -28,7 +31,13 @@ impl Link {
             });
             node.start();
             let [input, output] = [own, other].map(|it| sockets[it].try_clone().unwrap());
-            forward_datagrams(input, output, addresses[other], Arc::downgrade(&link.0));
+            forward_datagrams(
+                input,
+                output,
+                addresses[other],
+                Arc::downgrade(&link.0),
+                link.1.clone(),
+            );
         }
         network.wait_until_idle();
         link
@@ -43,6 +52,23 @@ impl Link {
     pub fn cut(&self) {
         *self.0.lock().unwrap() = None;
     }
+
+    /// Inverts one bit of `bytes` in the next frame that holds them.
+    pub fn corrupt_next_frame(&self, bytes: &[u8]) {
+        *self.1.lock().unwrap() = Some(bytes.to_vec());
+    }
+
+    pub fn is_corruption_pending(&self) -> bool {
+        self.1.lock().unwrap().is_some()
+    }
+}
+
+fn corrupt_frame(datagram: &mut [u8], corruption: &Corruption) {
+    let [b'M', b'P', _version, 0, frame @ ..] = datagram else { return };
+    corruption.lock().unwrap().take_if(|bytes| {
+        let index = frame.windows(bytes.len()).position(|window| window == bytes);
+        index.inspect(|index| frame[*index] ^= 1).is_some()
+    });
 }
 
 fn forward_datagrams(
@@ -50,6 +76,7 @@ fn forward_datagrams(
     output: UdpSocket,
     destination: SocketAddr,
     condition: Weak<Condition>,
+    corruption: Corruption,
 ) {
     let (sender, receiver) = mpsc::channel();
     let get_delay = |condition: &Weak<Condition>| *condition.upgrade()?.lock().unwrap();
@@ -61,6 +88,7 @@ fn forward_datagrams(
             if let (Ok(length), Some(delay)) =
                 (input.recv(&mut buffer), get_delay(&input_condition))
             {
+                corrupt_frame(&mut buffer[..length], &corruption);
                 sender.send((Instant::now() + delay, buffer[..length].to_vec())).unwrap();
             }
         }

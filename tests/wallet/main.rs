@@ -29,6 +29,7 @@ mod ledger_limits;
 mod ledger_proxy;
 mod ledger_replay;
 mod link;
+mod link_recovery;
 mod network;
 mod old_disks;
 mod old_ledger;

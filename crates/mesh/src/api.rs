@@ -11,6 +11,8 @@ use crate::wire::packet::Progress;
 
 /// The largest payload of one message.
 pub const MAX_PAYLOAD_BYTES: usize = 512 * 1024;
+/// The largest payload that is expected to cross a link within any contact: 0.5 s at 250 kbit/s.
+pub const MAX_SHORT_PAYLOAD_BYTES: usize = 16 * 1024;
 
 /// The scheduling class of a message, from the most to the least urgent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

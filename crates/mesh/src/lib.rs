@@ -25,8 +25,8 @@ mod timer;
 mod wire;
 
 pub use api::{
-    Alias, Arrival, Carry, Event, Frame, Locator, MAX_PAYLOAD_BYTES, MeshStatistics, Message,
-    PathEstimate, Priority, PurgeToken, Spread,
+    Alias, Arrival, Carry, Event, Frame, Locator, MAX_PAYLOAD_BYTES, MAX_SHORT_PAYLOAD_BYTES,
+    MeshStatistics, Message, PathEstimate, Priority, PurgeToken, Spread,
 };
 pub use config::{MeshConfig, MeshOptions};
 pub use congestion::CONGESTED_QUEUE_DELAY;

@@ -30,6 +30,7 @@ mod reservations;
 mod reserved_funds;
 mod retransmit;
 mod scope;
+mod transfers;
 mod transport;
 mod urgency;
 mod visits;

@@ -143,7 +143,9 @@ impl MessageSender {
         {
             priority = self.urgency.classify_handshake(outgoing);
         }
-        let mut message = layers.transport.pack(now, &marked, priority, retry_count, spread)?;
+        let has_live_path = || is_live_only || !layers.mesh.is_probably_carried(now, receiver);
+        let mut message =
+            layers.transport.pack(now, &marked, priority, retry_count, spread, has_live_path)?;
         message.carry.take_if(|_| is_live_only);
         Some((message, retry_count))
     }

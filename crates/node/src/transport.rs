@@ -6,13 +6,17 @@
 //! The first transmission of an update has a compact envelope, which a receiver in another session
 //! cannot open. To the protocol that is one lost message: every repeat has a full envelope, and so
 //! draws a challenge (`journal/radio-capacity.md`).
+//!
+//! On a live but unstable path, a large handshake or repeated update is sent in [fragments](crate::transfers).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant, Rate, TokenBucket};
-use meshpay_mesh::{Alias, Carry, Locator, Mesh, Priority, PurgeToken, Spread};
-use meshpay_protocol::codec::{decode, decode_versioned, encode, encode_versioned};
+use meshpay_mesh::{
+    Alias, Carry, Locator, MAX_SHORT_PAYLOAD_BYTES, Mesh, Priority, PurgeToken, Spread,
+};
+use meshpay_protocol::codec::{decode, decode_versioned, encode, encode_versioned, hash};
 use meshpay_protocol::envelope::{COMPACT_KIND, PeerSession, Sealer};
 use meshpay_protocol::message::{BeneficiaryStatus, FunderRequest};
 use meshpay_protocol::state::BootNonce;
@@ -22,6 +26,7 @@ use crate::advice::{Advice, Disclosure, OutgoingAdvice};
 use crate::duplicate_filter::DuplicateFilter;
 use crate::fifo_map::FifoMap;
 use crate::pseudonyms::{HiddenSource, Pseudonyms, seal_payload};
+use crate::transfers::{TransferKind, TransferMessage, TransferOutput, Transfers};
 
 /// A [`Message::ChannelQuery`] to a node whose key is unknown, version 4: the sender's key and boot
 /// nonce follow.
@@ -32,6 +37,8 @@ const KEY_QUERY_KIND: u8 = 0x93;
 const KEY_KIND: u8 = 0xa3;
 /// The first byte of the plaintext of [`Advice`], version 3. That of a protocol message is lower.
 const ADVICE_KIND: u8 = 0xb3;
+/// The same for a [`TransferKind`] and a [`TransferMessage`], version 4.
+const TRANSFER_KIND: u8 = 0xc4;
 
 /// How long the mesh may carry a protocol message.
 pub const PAYMENT_MESSAGE_LIFETIME: Duration = Duration::from_secs(3600);
@@ -58,6 +65,12 @@ pub(crate) enum Received {
     Advice {
         sender: NodeKey,
         advice: Advice,
+    },
+    /// A step of a large message's transfer, which `replies` answer.
+    Transfer {
+        sender: NodeKey,
+        kind: TransferKind,
+        replies: Vec<TransferMessage>,
     },
     KeyQuery,
     /// A copy of a protocol message that this boot has handled.
@@ -87,6 +100,7 @@ pub(crate) struct Transport {
     sealer: Sealer,
     pseudonyms: Pseudonyms,
     duplicates: DuplicateFilter,
+    pub transfers: Transfers,
     known_keys: FifoMap<Address, NodeKey, KNOWN_KEY_COUNT>,
     /// The signature of the last update to each channel peer, by which a repeat is recognized.
     last_signatures: BTreeMap<Address, Option<Signature>>,
@@ -103,6 +117,7 @@ impl Transport {
             sealer: Sealer::new(identity, boot_nonce),
             pseudonyms: Pseudonyms::default(),
             duplicates: DuplicateFilter::default(),
+            transfers: Transfers::default(),
             known_keys: FifoMap::default(),
             last_signatures: BTreeMap::new(),
             urgent_peers: FifoMap::default(),
@@ -115,7 +130,8 @@ impl Transport {
         self.known_keys.insert(address, key);
     }
 
-    /// Encrypts `outgoing`. Returns `None` if the receiver's key is invalid.
+    /// Encrypts `outgoing`. Returns `None` if the receiver's key is invalid. Only a large message asks
+    /// `has_live_path`, and is sent whole without one, since a carried round trip takes minutes.
     pub fn pack(
         &mut self,
         now: Instant,
@@ -123,6 +139,7 @@ impl Transport {
         priority: Priority,
         retry_count: u32,
         spread: Spread,
+        has_live_path: impl FnOnce() -> bool,
     ) -> Option<meshpay_mesh::Message> {
         let Outgoing { receiver, receiver_key, locator, message, .. } = outgoing;
         // A channel peer has the key unless its channel list is old, which is rare.
@@ -135,7 +152,18 @@ impl Transport {
             {
                 self.sealer.seal_update(key, *echo, update)?
             }
-            (Some(key), _) => self.sealer.seal(key, &encode(message), include_key)?,
+            (Some(key), _) => {
+                let mut plaintext = encode(message);
+                if let Some(kind) = get_transfer_kind(message)
+                    && plaintext.len() > MAX_SHORT_PAYLOAD_BYTES
+                    && self.transfers.is_path_unstable(now, *receiver, retry_count)
+                    && has_live_path()
+                {
+                    let manifest = self.transfers.start_upload(now, (*receiver, kind), &plaintext);
+                    plaintext = encode_versioned(TRANSFER_KIND, &(kind, manifest));
+                }
+                self.sealer.seal(key, &plaintext, include_key)?
+            }
             (None, _) => encode(&(CHANNEL_QUERY_KIND, self.own_key, self.boot_nonce)),
         };
         let is_urgent = has_urgent_lock(message)
@@ -155,6 +183,31 @@ impl Transport {
             topic: get_mesh_topic(message),
             payload,
         })
+    }
+
+    /// Encrypts `reply`, a step of the transfer of `kind` with the channel peer `receiver`.
+    pub fn pack_transfer_reply(
+        &mut self,
+        receiver: &NodeKey,
+        kind: TransferKind,
+        reply: &TransferMessage,
+        priority: Priority,
+    ) -> Option<Packed> {
+        let plaintext = encode_versioned(TRANSFER_KIND, &(kind, reply));
+        let payload = self.sealer.seal(receiver, &plaintext, false)?;
+        let purge_token = self.derive_purge_token(receiver, &payload);
+        // A repeat replaces an equal reply that is still queued. No other topic has the highest bit.
+        let topic = u32::from_le_bytes(hash("transfer-topic", &plaintext).truncate()) | 1 << 31;
+        let message = meshpay_mesh::Message {
+            destination: receiver.to_address(),
+            locator: None,
+            priority: priority.min(Priority::RemoteLock),
+            lifetime: PAYMENT_MESSAGE_LIFETIME,
+            carry: Some(Carry { purge_token, ..Carry::default() }),
+            topic: Some(topic),
+            payload,
+        };
+        Some(Packed(message, None))
     }
 
     /// Moves this node's address and `own_locator` from the header of `message` into its payload.
@@ -312,8 +365,33 @@ impl Transport {
         if !self.duplicates.insert_envelope(payload) {
             return Some(Received::Duplicate);
         }
+        let (sender, boot_nonce) = (opened.sender, opened.boot_nonce);
+        if opened.plaintext.starts_with(&[TRANSFER_KIND]) && peer_key.is_some() {
+            return self.unpack_transfer(now, sender, boot_nonce, &opened.plaintext);
+        }
         let message = decode(&opened.plaintext).ok()?;
-        Some(Received::Protocol { sender: opened.sender, boot_nonce: opened.boot_nonce, message })
+        Some(Received::Protocol { sender, boot_nonce, message })
+    }
+
+    /// Handles a step of a transfer with `sender`. The last one yields the protocol message.
+    fn unpack_transfer(
+        &mut self,
+        now: Instant,
+        sender: NodeKey,
+        boot_nonce: BootNonce,
+        plaintext: &[u8],
+    ) -> Option<Received> {
+        let (kind, message) = decode_versioned(TRANSFER_KIND, plaintext).ok()?;
+        let key = (sender.to_address(), kind);
+        Some(match self.transfers.handle_message(now, key, boot_nonce, message) {
+            Some(TransferOutput::Complete(boot_nonce, bytes)) => {
+                // The answer takes the same path, and has no repeats of its own to count.
+                self.transfers.record_path_change(now, key.0);
+                Received::Protocol { sender, boot_nonce, message: decode(&bytes).ok()? }
+            }
+            Some(TransferOutput::Replies(replies)) => Received::Transfer { sender, kind, replies },
+            None => Received::Transfer { sender, kind, replies: Vec::new() },
+        })
     }
 }
 
@@ -406,6 +484,15 @@ fn is_worth_carrying(message: &Message) -> bool {
     }
 }
 
+/// The messages that grow with a channel's locks have a kind.
+fn get_transfer_kind(message: &Message) -> Option<TransferKind> {
+    match message {
+        Message::Update { .. } => Some(TransferKind::Update),
+        Message::Handshake(_) => Some(TransferKind::Handshake),
+        _ => None,
+    }
+}
+
 fn has_urgent_lock(message: &Message) -> bool {
     let Message::Update { update, .. } = message else { return false };
     let mut times_left = update.timing.iter().flat_map(|timing| &timing.times_left);
@@ -479,7 +566,7 @@ mod tests {
                 topic: None,
             };
             self.sender
-                .pack(Instant(0), &outgoing, Priority::Lock, 0, Spread::Narrow)
+                .pack(Instant(0), &outgoing, Priority::Lock, 0, Spread::Narrow, || true)
                 .unwrap()
                 .payload
         }
@@ -492,7 +579,10 @@ mod tests {
             let key = self.sender.own_key;
             match self.receiver.unpack(Instant(0), key.to_address(), Some(key), session, payload)? {
                 Received::Protocol { message, .. } => Some(message),
-                Received::Advice { .. } | Received::KeyQuery | Received::Duplicate => None,
+                Received::Advice { .. }
+                | Received::Transfer { .. }
+                | Received::KeyQuery
+                | Received::Duplicate => None,
             }
         }
     }

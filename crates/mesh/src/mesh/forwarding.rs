@@ -12,7 +12,7 @@ use crate::id::KioskId;
 use crate::link::Flow;
 use crate::wire::control::{Control, hash_payload};
 use crate::wire::packet::{Endpoint, Packet};
-use crate::{Arrival, Event, Locator, Priority, PurgeToken};
+use crate::{Arrival, Event, Locator, MAX_SHORT_PAYLOAD_BYTES, Priority, PurgeToken};
 
 /// A replica that arrives within this many seconds has crossed a live path.
 const MAX_LIVE_REPLICA_AGE_S: u16 = 1;
@@ -162,6 +162,15 @@ impl Mesh {
         // A lock for the neighbor must not wait for the resolutions of others.
         if matches!(flow, Flow::Direct { .. }) && packet.priority.is_payment() {
             packet.priority = Priority::Resolve;
+        }
+        // A packet blocks its class until its end, and starts again in each contact. One that may outlast
+        // this contact too must not hold up the shorter messages with which its two ends agree.
+        if packet.payload.len() > MAX_SHORT_PAYLOAD_BYTES
+            && (packet.held_since.is_some() || packet.replica.is_some())
+            && self.links.find_direct_link(packet.destination, self.is_source(&packet))
+                == Some(link)
+        {
+            packet.priority = packet.priority.max(Priority::Lock);
         }
         self.links.send_packet(now, link, flow, packet);
     }

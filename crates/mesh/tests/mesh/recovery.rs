@@ -152,3 +152,15 @@ fn offers_are_ignored_while_an_uplink_flaps_and_used_soon_afterwards() {
     assert_eq!(network.meshes[2].get_locator(), Some(Locator::from_kiosk(get_address(0))));
     assert!(network.is_delivered(0, 2, 500));
 }
+
+#[test]
+fn interrupted_large_message_does_not_block_the_next_contact() {
+    let mut network = create_peers();
+    let link = network.connect(0, 1);
+    network.send(0, create_message(1, &vec![0; 100_000]));
+    network.run_for_ms(1000);
+    network.disconnect(link);
+    network.connect(0, 1);
+    network.run_for_ms(300);
+    assert!(network.is_delivered(0, 1, 700));
+}

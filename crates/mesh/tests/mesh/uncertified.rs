@@ -62,3 +62,11 @@ fn channel_peers_that_flood_share_one_quota() {
     let refused_count = network.meshes[0].get_statistics().rate_limited_count;
     assert!(refused_count > 1600, "{refused_count}");
 }
+
+/// A known issue: without a channel, a neighbor cannot tell a busy vendor from a flood.
+#[test]
+#[should_panic(expected = "messages of the busy phone were lost")]
+fn busy_stranger_loses_no_message() {
+    let [busy_count, _] = count_lost_messages(&mut create_network(2, false, true));
+    assert_eq!(busy_count, 0, "messages of the busy phone were lost");
+}

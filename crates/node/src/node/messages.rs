@@ -14,6 +14,7 @@ use crate::reservation_policy::EchoTarget;
 use crate::reservations::{ReservationMessage, tunnel};
 use crate::retransmit::Path;
 use crate::scope::borrow_scope;
+use crate::transfers::TransferKind;
 use crate::transport::{Packed, Received, Revealed, is_channel_message};
 
 /// Who has authenticated a payload.
@@ -32,6 +33,12 @@ impl Node {
         event: meshpay_mesh::Event,
     ) -> Result<(), StoreError> {
         let instant = now.monotonic;
+        if let meshpay_mesh::Event::Reachable(peer)
+        | meshpay_mesh::Event::Undeliverable { destination: peer } = event
+            && self.engine.get_peer_key(peer).is_some()
+        {
+            self.transport.transfers.record_path_change(instant, peer);
+        }
         match event {
             meshpay_mesh::Event::Delivered {
                 source,
@@ -165,8 +172,13 @@ impl Node {
         let known_key = peer_key.or_else(|| self.engine.find_reservation_peer_key(source));
         let received = self.transport.unpack(instant, source, known_key, session, payload);
         let is_urgent = priority < Priority::RemoteLock;
-        let is_handshake =
-            matches!(received, Some(Received::Protocol { message: Message::Handshake(_), .. }));
+        let is_handshake = matches!(
+            received,
+            Some(
+                Received::Protocol { message: Message::Handshake(_), .. }
+                    | Received::Transfer { kind: TransferKind::Handshake, .. }
+            )
+        );
         if peer_key.is_some() && is_handshake && is_urgent {
             self.message_sender.urgency.promote_resume(source);
         } else if peer_key.is_some() && !is_handshake && session.is_none() {
@@ -175,7 +187,9 @@ impl Node {
         }
         let sender = match &received {
             Some(Received::Protocol { message: Message::ChannelQuery, .. }) => Sender::Unproven,
-            Some(Received::Protocol { sender, .. }) => Sender::OfMessage(*sender),
+            Some(Received::Protocol { sender, .. } | Received::Transfer { sender, .. }) => {
+                Sender::OfMessage(*sender)
+            }
             Some(Received::Advice { sender, .. }) => Sender::OfAdvice(*sender),
             _ => Sender::Unproven,
         };
@@ -202,6 +216,17 @@ impl Node {
             }
             Some(Received::Advice { sender, advice }) => {
                 self.handle_advice(now, store, sender, advice)?
+            }
+            Some(Received::Transfer { sender, kind, replies }) => {
+                for reply in &replies {
+                    if let Some(packed) =
+                        self.transport.pack_transfer_reply(&sender, kind, reply, priority)
+                    {
+                        self.counters.payment_message_bytes += packed.0.payload.len() as u64;
+                        packed.send(instant, &mut self.mesh);
+                    }
+                }
+                true
             }
             Some(Received::KeyQuery) => {
                 self.transport.pack_own_key(source).send(instant, &mut self.mesh);
