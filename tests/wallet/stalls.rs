@@ -16,10 +16,10 @@ use crate::process::{assert_contains, wait_until};
 
 #[test]
 fn payment_is_saved_during_a_flood_of_requests_without_the_token() {
-    let network = Network::start_line(2);
+    let network = Network::start_line(3);
     let requests = "GET /openapi.json HTTP/1.1\r\nHost: localhost\r\n\r\n".repeat(200);
-    let (payer, invoice) = (&network.nodes[0], network.nodes[1].create_invoice("1.00", "").1);
-    for _ in 0..64 {
+    let (payer, invoice) = (&network.nodes[0], network.nodes[2].create_invoice("1.00", "").1);
+    for _ in 0..128 {
         let (mut reader, requests) = (open_connection(payer), requests.clone());
         let mut writer = reader.try_clone().unwrap();
         writer.write_all(requests.as_bytes()).unwrap();
@@ -27,7 +27,7 @@ fn payment_is_saved_during_a_flood_of_requests_without_the_token() {
         std::thread::spawn(move || while writer.write_all(requests.as_bytes()).is_ok() {});
         std::thread::spawn(move || std::io::copy(&mut reader, &mut std::io::sink()));
     }
-    assert_eq!(payer.run_json(&["pay", &invoice, "--timeout=10"])["status"], "saved");
+    assert_eq!(payer.run_json(&["pay", &invoice, "--timeout=5"])["status"], "saved");
 }
 
 #[test]
