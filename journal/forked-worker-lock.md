@@ -12,3 +12,5 @@
 **Test:** `embedding_program_restarts_its_wallet_beside_a_forked_worker` in `tests/wallet/start_and_stop.rs`.
 
 **Cost:** None.
+
+**Open:** `tests/wallet/known_issues/embedding.rs` shows the held port. `SO_REUSEADDR` would let two nodes bind one port without an error.

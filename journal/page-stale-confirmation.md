@@ -10,6 +10,7 @@ payment could cost more than the confirmed total.
 **Fix:** Before it sends, the page reads the payments again under a Web Lock that all tabs share. If there is a similar one that it had not
 shown, it sends nothing and asks again. It follows an earlier payment's status, and sends the shown fee as `max_fee_cents`. A corrected
 amount clears the old error, and the Pay box takes a saved name.
+The refusal of an amount above the balance names no fee, since the router prices only the balance.
 
 **Rejected:** Polling the warnings leaves a gap between the poll and the tap.
 

@@ -1,6 +1,7 @@
 //! One test for each of the README's known issues. Each passes only while its bug exists.
 
 mod deadlines;
+mod embedding;
 mod filings;
 mod history;
 mod invoices;

@@ -155,6 +155,12 @@ async fn till_lists_an_undecided_sale_whose_new_code_was_cancelled() {
     vendor.locate_label("New request").await;
     let script = "[...document.querySelectorAll('main button')].at(-1).onclick()";
     vendor.client.execute(script, vec![]).await.unwrap();
+    vendor.wait_for_text("Checking, ").await;
+    // More invoices than one default page holds.
+    for _ in 0..50 {
+        send_request(&network.nodes[2], "POST", "/v1/invoices", r#"{"amount_cents":1}"#);
+    }
+    vendor.client.refresh().await.unwrap();
     let sale = vendor.find_element("//button[not(@disabled)][starts-with(., 'Checking')]").await;
     tokio::time::sleep(READING_TIME).await;
     vendor.click_element(sale).await;
@@ -209,6 +215,8 @@ async fn saved_name_is_paid_and_the_plan_says_why_that_is_no_purchase() {
     let browser = Browser::open_wallet(&network.nodes[0]).await;
     browser.click_label("Pay").await;
     browser.enter_target("water").await;
+    browser.fill_field("amount", "500").await;
+    browser.find_element("//section[contains(., 'The payment is for 500.00, and you have')]").await;
     browser.fill_field("amount", "1.234").await;
     browser.click_label("Pay now").await;
     browser.wait_for_text("\"1.234\" is not an amount").await;

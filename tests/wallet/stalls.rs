@@ -70,6 +70,8 @@ fn abandoned_repeats_do_not_count_toward_the_limit_of_open_requests() {
     wait_until("the channel has resumed", || get_info().balance.max_sendable_cents > 0);
     network.nodes[2].kill();
     let payment = node.start_call(async move |wallet| {
+        let first = PayRequest { is_first: true, wait: Some(Wait::None), ..request.clone() };
+        wallet.create_payment(first).await?;
         for _ in 0..170 {
             for _ in 0..100 {
                 // One poll passes the request to the node. The drop is a client's disconnect.

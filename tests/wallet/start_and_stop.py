@@ -3,6 +3,7 @@
 import fcntl
 import multiprocessing
 import os
+import random
 import signal
 import sys
 import threading
@@ -60,17 +61,22 @@ def stop_from_two_threads(directory: str) -> None:
                 future.result()
 
 
-def restart_beside_worker(directory: str) -> None:
+def restart_beside_worker(directory: str, config: str = "") -> None:
     key = meshpay.create_wallet(directory)
-    wallet = meshpay.Wallet.start(directory, "", key)
+    wallet = meshpay.Wallet.start(directory, config, key)
     worker = multiprocessing.get_context("fork").Process(target=signal.pause)
     worker.start()
     try:
         wallet.stop()
-        meshpay.Wallet.start(directory, "", key).stop()
+        meshpay.Wallet.start(directory, config, key).stop()
     finally:
         worker.kill()
         worker.join()
+
+
+def restart_with_port_beside_worker(directory: str) -> None:
+    host = ".".join(str(random.randrange(1, 255)) for _ in range(3))
+    restart_beside_worker(directory, f"udp_listen = '127.{host}:7500'")
 
 
 if __name__ == "__main__":

@@ -77,7 +77,7 @@ fn channel_list_of_over_64_mib_is_read_back() {
 }
 
 /// Runs the function `name` of `start_and_stop.py` in a new interpreter.
-fn run_python_check(name: &str) {
+pub fn run_python_check(name: &str) {
     let directory = tempfile::tempdir().unwrap();
     let mut command = Command::new("python3");
     command.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/wallet/start_and_stop.py"));

@@ -17,6 +17,10 @@ import { createEntryCache } from "./history.js";
 import { FINAL_STATUSES, findStoredInvoiceId, followInvoice, probePeers } from "./invoice.js";
 import { showScreen } from "./screen.js";
 
+/** How many of the latest invoices are searched for undecided sales. */
+const SEARCHED_INVOICE_COUNT = 1000;
+const SEARCH_INTERVAL_MS = 10_000;
+
 /** @type {Tab} */
 export function showTill(root, signal, isReload) {
   const id = findStoredInvoiceId(isReload);
@@ -89,23 +93,49 @@ function createTakingsCard(takings) {
   );
 }
 
-/** @param {AbortSignal} signal */
-async function loadTill(signal) {
+/**
+ * Returns a function that loads the undecided invoices. It repeats the long search only when the
+ * first page changes, or after `SEARCH_INTERVAL_MS`.
+ * @param {AbortSignal} signal
+ */
+function createInvoiceLoader(signal) {
+  /** @type {(query: string) => Promise<{ invoices: Invoice[] }>} */
+  const loadPage = (query) => callApi(`/v1/invoices${query}`, signal);
+  /** @type {Invoice[]} */
+  let undecided = [];
+  let searchedState = "";
+  return async () => {
+    const statuses = (await loadPage("")).invoices.map(({ id, status }) => [id, status]);
+    const state = JSON.stringify([statuses, Math.floor(Date.now() / SEARCH_INTERVAL_MS)]);
+    if (state !== searchedState) {
+      const { invoices } = await loadPage(`?limit=${SEARCHED_INVOICE_COUNT}`);
+      undecided = listUndecidedInvoices(invoices);
+      searchedState = state;
+    }
+    return undecided;
+  };
+}
+
+/**
+ * @param {() => Promise<Invoice[]>} loadInvoices
+ * @param {AbortSignal} signal
+ */
+async function loadTill(loadInvoices, signal) {
   /** @type {Info} */
   const { address, short_address, time, warnings } = await callApi("/v1/info", signal);
   const midnight = new Date(time * 1000).setHours(0, 0, 0, 0) / 1000;
   const range = `since=${Math.max(midnight, 0)}&until=${time + 1}`;
-  /** @type {[Takings, { invoices: Invoice[] }]} */
-  const [takings, { invoices }] = await Promise.all([
+  /** @type {[Takings, Invoice[]]} */
+  const [takings, invoices] = await Promise.all([
     callApi(`/v1/takings?${range}`, signal),
-    callApi("/v1/invoices", signal),
+    loadInvoices(),
   ]);
   return {
     address,
     short_address,
     warnings: [...warnings, ...takings.warnings],
     takings,
-    invoices: listUndecidedInvoices(invoices).map(({ id, status, amount_cents, created_at }) => ({
+    invoices: invoices.map(({ id, status, amount_cents, created_at }) => ({
       id,
       status,
       amount_cents,
@@ -156,5 +186,6 @@ function showInvoiceForm(root, signal) {
     }
   };
   probePeers(signal);
-  return watchData(() => loadTill(signal), showData, signal);
+  const loadInvoices = createInvoiceLoader(signal);
+  return watchData(() => loadTill(loadInvoices, signal), showData, signal);
 }

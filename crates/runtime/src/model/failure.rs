@@ -179,9 +179,11 @@ fn explain_insufficient_funds(
     let required: Amount = [amount, fee].into_iter().sum();
     let [amount_text, fee_text, required_text, balance_text, channel_text] =
         [amount, fee, required, balance, channel_balance].map(|it| format_amount(it.0));
-    let requirement = match fee {
-        Amount::ZERO => format!("The payment is for {amount_text}"),
-        _ => format!("The payment needs {required_text} with the relays' fee of {fee_text}"),
+    // Above the balance, `fee` is that of spending the balance, and not that of `amount`.
+    let requirement = if fee == Amount::ZERO || balance < amount {
+        format!("The payment is for {amount_text}")
+    } else {
+        format!("The payment needs {required_text} with the relays' fee of {fee_text}")
     };
     let message = if balance < required {
         format!("{requirement}, and you have {balance_text}.")
