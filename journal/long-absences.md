@@ -14,4 +14,19 @@ Every check passed while [a relay](relay-loses-proof.md) and [a vendor](vendor-l
 `absence-after-payment`, `absence-after-voucher` and `filed-by-funder` do that in every state, and every random execution in its last. In the first way a damaged beneficiary resumes beforehand;
 without that, the model finds the open case of a lost receipt. The checker no longer excuses a lock that the beneficiary has ended. It still excuses a funder that never returns, for which no fix exists.
 
+## With and without the fixes
+
+The defects `NoBackupFiling` and `EndWithoutFunder` take the two fixes out. `absence-after-payment` finds the first and `absence-after-voucher` the second, and both pass without a defect.
+
+Checking only the last state of a random execution was not enough: `mixed-honest` and `virtual-honest` passed 600 seeds each from 8,200,000, also with `NoBackupFiling`.
+So `mixed-absences` checks after each fault. Its executions on seeds 8,300,000 to 8,300,499, which had not been used before:
+
+| nodes | seeds that fail |
+| --- | --- |
+| with both fixes | 0 |
+| `NoBackupFiling` | 5 |
+| `EndWithoutFunder` | 6 |
+
+`check_models --absences --extra-faults 0` passed eleven older models with a disk loss. It fails `top-up-disk`, on the open case of a late commit with several draws. The other models were not run that way.
+
 The fault search and the audit have no such absence yet.

@@ -38,4 +38,4 @@ can be too late: the payment fails, although the lost copy showed `paid`. Signin
 **Cost.** If the vendor has rebooted and the funder reaches neither it nor the ledger, the money returns 90 days after the expiry instead of 38, and L4 closes the relays' channels toward the vendor after 60.
 A receipt that returns before the vendor has resumed a lost channel, or in the last 30 days before the claim is redeemed, does not show `paid`. The ledger stores about 160 bytes per close request.
 
-**Tests.** `filings.rs` in `tests/wallet` and in `lab/conformance`, and the [models with absences](long-absences.md). Two tests that are expected to fail show what remains: `known_issues/filings.rs`, and `commit_whose_receipt_was_lost_…`.
+**Tests.** `filings.rs` in `tests/wallet` and in `lab/conformance`, and the [models with absences](long-absences.md). Tests that are expected to fail show what remains: `known_issues/filings.rs`, and `commit_whose_receipt_was_lost_…`.

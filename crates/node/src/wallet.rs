@@ -200,7 +200,9 @@ impl Node {
                 return Ok(None);
             }
             Request::CloseChannel { id, mode } => {
-                if let Some(proposal) = self.find_proposal(id) {
+                // A proposal stays listed until the next visit, also if its channel has opened.
+                if let (None, Some(proposal)) = (self.describe_channel(id), self.find_proposal(id))
+                {
                     let request = LedgerRequest::Cancel(Box::new(proposal));
                     self.visits.add_request(now.monotonic, request_id, request);
                     return Ok(None);

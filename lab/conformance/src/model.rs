@@ -38,7 +38,8 @@ pub struct Model {
     allows_several_losses: bool,
     /// Whether the model is trivial unless some execution pays.
     expects_payment: bool,
-    /// Whether each state must also pass [`World::check_absences`]. The last state of a walk always must.
+    /// Whether each state must also pass [`World::check_absences`]. In a walk, those after a fault
+    /// must, and the last one always.
     checks_absences: bool,
 }
 

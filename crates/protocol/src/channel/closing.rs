@@ -50,6 +50,12 @@ impl Channel {
                 || !self.is_closed() && countersigned.iter_open_locks().next().is_some())
     }
 
+    /// Whether an ordinary lock waits for the ledger, or a funding lock is pending there.
+    pub fn awaits_ledger(&self) -> bool {
+        let has_funding_lock = |side| self.get_funding_set(side).count_open() > 0;
+        self.holds_up_lock() || self.is_closed() && Side::BOTH.into_iter().any(has_funding_lock)
+    }
+
     /// Whether this end takes a new incoming lock only to release it.
     pub fn is_refund_only(&self) -> bool {
         matches!(self.consent, Some(Consent::Withheld | Consent::IfIdle)) && !self.is_closed()
@@ -105,7 +111,7 @@ impl Channel {
 
     /// Whether the ends have exchanged close flags, and a payment in flight may still end between them.
     /// Freezing the channel would make it depend on both ends reaching the ledger again.
-    fn is_resolving_directly(&self, ledger_time: Timestamp) -> bool {
+    pub fn is_resolving_directly(&self, ledger_time: Timestamp) -> bool {
         let sides = &self.replica.state.sides;
         self.is_resumed
             && sides.iter().all(|side| side.is_closing)

@@ -3,6 +3,7 @@
 mod order;
 mod proposals;
 mod proxy;
+mod unused;
 
 pub(super) use proposals::{make_opening, sign_opening};
 
@@ -81,6 +82,9 @@ impl LedgerClient {
                 .get(&id)
                 .inspect(|consent| scope.channels.set_consent(id, **consent, list.ledger_time));
             scope.channels.announce_close(scope.services, id);
+            if !has_store && !is_restored {
+                unused::record_opening(scope, id);
+            }
             ids.push(id);
         }
         let (visits, proxy) = Default::default();
@@ -147,6 +151,7 @@ impl LedgerClient {
         }
         let forgotten = self.order.accept_view(scope, signed)?;
         let listings = list_current_channels(scope.channels, signed, &forgotten)?;
+        let was_restored = self.is_restored;
         let is_first_view = scope.channels.mark_complete();
         (self.key, self.is_restored) = (Some(signed.signer), false);
         scope.services.clock.set_signed_time(scope.now.monotonic, view.time);
@@ -155,6 +160,9 @@ impl LedgerClient {
         let mut changed = Vec::new();
         for listing in listings {
             let id = listing.certificate.body.opening.to_channel_id();
+            if !was_restored && scope.channels.get(id).is_none() {
+                unused::record_opening(scope, id);
+            }
             let known =
                 scope.channels.get(id).filter(|it| it.listing.certificate.signer == signed.signer);
             match known.filter(|it| it.listing.status.is_newer_than(&listing.status)) {
@@ -176,6 +184,7 @@ impl LedgerClient {
         }
         scope.verify_store_by_ledger(view)?;
         let ledger_time = scope.services.clock.get_signed_time();
+        unused::close_unused_channels(scope)?;
         scope.channels.advance_closes(scope.services, ledger_time);
         self.store_channel_list(scope);
         if !changed.is_empty() || is_first_view {

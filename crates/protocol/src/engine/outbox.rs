@@ -94,6 +94,10 @@ pub(crate) enum Key {
     UnknownClosureCount,
     /// The latest possible time of some history entries, by the big-endian sequence of the first.
     HistoryPeriod([u8; 8]),
+    /// The first-hop channel of each lock of a committed payment, by its hash (P9).
+    CommittedChannels(PaymentId),
+    /// Present if this store has known the channel since its opening (L8).
+    OpenedChannel(ChannelId),
 }
 
 impl Key {

@@ -32,6 +32,7 @@ use super::{Defect, Effect, RequestError, Scope, Services, Topic};
 use crate::blinding::Blinding;
 use crate::keys::{Identity, NodeKey, SharedSecret};
 use crate::limits::MAX_ACTIVE_PAYMENT_COUNT;
+use crate::lock::ChannelId;
 use crate::message::{Message, PartSet};
 use crate::records::{
     Activity, FailureReason, HistoryState, IdUse, Order, Path, Payment, PaymentStatus,
@@ -76,6 +77,8 @@ struct ActivePayment {
     channel_count: usize,
     /// The committed set, if the payment is split.
     parts: Vec<CommittedLock>,
+    /// The channel of each committed lock. Release 0.3 and earlier stored none.
+    channels: BTreeMap<SecretHash, ChannelId>,
     /// Whether a part of the set can no longer be paid, so that the others are aborted (M3).
     is_aborting: bool,
     /// Why it fails if it is still pending at its deadline.
@@ -283,6 +286,7 @@ impl Payer {
             refusal: None,
             channel_count,
             parts: Vec::new(),
+            channels: BTreeMap::new(),
             is_aborting: false,
             timeout_reason: FailureReason::Timeout,
             may_retry: true,
@@ -309,9 +313,12 @@ impl Payer {
         );
         active.payment.status = status;
         let (payment, deadline) = (active.payment.clone(), active.deadline);
-        let since = active.provenance.since;
+        let (since, has_channels) = (active.provenance.since, !active.channels.is_empty());
         for hash in std::mem::take(&mut active.attempts) {
             self.cancel_attempt(scope, hash);
+        }
+        if is_commit {
+            self.store_committed_channels(scope, id);
         }
         self.incomplete_sets.set(id, None);
         self.deadlines.set(id, (payment.status == PaymentStatus::Pending).then_some(deadline));
@@ -321,6 +328,9 @@ impl Payer {
             self.failing.remove(&id);
             if since != scope.services.completeness.get_current_boot() {
                 scope.services.outbox.delete(Key::PaymentProvenance(id));
+            }
+            if has_channels {
+                scope.services.outbox.delete(Key::CommittedChannels(id));
             }
             scope.services.outbox.delete(Key::ActivePayment(id));
             scope.services.outbox.put(Key::FinalPayment(id), &payment);

@@ -346,6 +346,7 @@ pub fn list_walk_models() -> Vec<Model> {
     [
         list_ordinary_walk_models(),
         super::virtual_channels::list_walk_models(),
+        super::absence_catalog::list_walk_models(),
         super::split_catalog::list_walk_models(),
     ]
     .concat()

@@ -50,10 +50,13 @@ impl Search {
         let mut steps = Vec::new();
         for _ in 0..MAX_STEP_COUNT {
             let Some(step) = self.choose_step(&state, &weights, random) else { break };
-            let description = step.describe(&state.world);
+            let (description, is_fault) = (step.describe(&state.world), step.is_fault());
             let Some(next) = self.next_state(&state, step) else { continue };
             state = next;
             steps.push(description);
+            if is_fault && self.model.checks_absences && state.world.check_absences().is_err() {
+                break;
+            }
             if random.random_bool(CHECK_PROBABILITY) && state.world.check_promises().is_err() {
                 break;
             }

@@ -250,3 +250,17 @@ fn commit_whose_receipt_was_lost_is_paid_although_the_beneficiary_never_resumes(
     pass_intervals(&mut world, 4, &[BENEFICIARY, RELAY, FUNDER]);
     world.assert_heals();
 }
+
+/// A known issue (`journal/vendor-loses-voucher.md`).
+#[test]
+#[should_panic(expected = "FailedButPaid")]
+fn commit_whose_receipt_was_lost_is_paid_from_two_reservations_in_their_last_days() {
+    let mut world = create_open(3);
+    world.reserve(&FUNDING_PATH, 5);
+    world.deliver_all();
+    let [_, commit] = commit_voucher(&mut world, 13, None);
+    world.deliver(&commit);
+    world.wipe(BENEFICIARY);
+    pass_intervals_in_contact(&mut world, 3, &[RELAY, BENEFICIARY]);
+    world.assert_heals();
+}

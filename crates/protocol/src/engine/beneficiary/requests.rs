@@ -83,7 +83,8 @@ impl Beneficiary {
         Ok(())
     }
 
-    /// Handles the waiting requests again, or only those of `funder`.
+    /// Handles the waiting requests again, or only those of `funder`. The payment of an offer may have
+    /// failed since, and an accept would hold its invoice. So a query asks the funder to repeat the offer.
     pub fn handle_deferred_requests(
         &mut self,
         scope: &mut Scope<'_>,
@@ -93,7 +94,13 @@ impl Beneficiary {
         let is_selected = |key: &ReservationKey| funder.is_none_or(|funder| funder == key.peer);
         let requests = self.deferred_requests.extract_if(.., |key, _| is_selected(key));
         for (key, message) in Vec::from_iter(requests) {
-            if let Some(reservation) = self.reservations.find(scope, key)? {
+            let Some(reservation) = self.reservations.find(scope, key)? else { continue };
+            if matches!(message.request, Some(FunderRequest::Offer(_))) {
+                let known_total = message.claim.get_total();
+                let mut query = self.make_message(scope.services, &reservation, known_total);
+                query.query.get_or_insert(reservation.get_total());
+                self.send(scope.services, &reservation, query);
+            } else {
                 self.handle_position(scope, payee, reservation, message, None)?;
             }
         }

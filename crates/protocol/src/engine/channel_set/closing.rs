@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use meshpay_base::{Address, Timestamp};
 
 use super::ChannelSet;
-use crate::channel::{Channel, CloseIntent, adds_funding_lock};
+use crate::channel::{Channel, CloseIntent, Transmission, adds_funding_lock};
 use crate::engine::{Effect, Services, Topic};
 use crate::keys::NodeKey;
 use crate::ledger::{Consent, Fences};
@@ -81,6 +81,26 @@ impl ChannelSet {
                 self.announce_close(services, id);
                 services.outbox.push(Effect::ChannelChanged(self[id].peer_address));
             }
+            self.request_submission(services, id, ledger_time);
+        }
+    }
+
+    /// Sends a notice if both ends of channel `id` have asked for its close, a lock keeps its state from
+    /// becoming final, and the peer has not submitted. A peer without the ledger then acts through this
+    /// end, which has just reached it (L9).
+    fn request_submission(
+        &mut self,
+        services: &mut Services,
+        id: ChannelId,
+        ledger_time: Timestamp,
+    ) {
+        let (channel, state) = (&self[id], &self[id].replica.state);
+        let is_waiting = state.sides.iter().all(|side| side.is_closing) && !state.is_final();
+        if is_waiting && !channel.is_frozen() && !channel.has_peer_submitted() {
+            self.touch(id).consent_since.get_or_insert(ledger_time);
+            if !self[id].is_resolving_directly(ledger_time) {
+                self.send_close_notice(services, id);
+            }
         }
     }
 
@@ -98,6 +118,14 @@ impl ChannelSet {
             open.filter_map(|known| known.lock.get_next_hop(&channel.identity))
         });
         hops.map(|hop| hop.node).collect()
+    }
+
+    /// Sends each final state (C5) again. A peer that has had it paid out answers with a notice (L9).
+    pub fn repeat_final_states(&mut self) {
+        let is_final = |it: &&Channel| it.replica.state.is_final() && !it.is_frozen();
+        for id in Vec::from_iter(self.iter().filter(is_final).map(|it| it.id)) {
+            self.touch(id).request_transmission(Transmission::Update);
+        }
     }
 
     /// Notes that `sender` no longer uses channel `id`, so that the ledger has an update on it.

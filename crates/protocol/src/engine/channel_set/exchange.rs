@@ -188,7 +188,7 @@ impl ChannelSet {
     pub fn handle_channel_query(&self, services: &mut Services, sender: NodeKey) {
         let channel = self.get_newest(sender.to_address());
         if let Some(channel) =
-            channel.filter(|channel| channel.peer().key == sender && !channel.is_frozen())
+            channel.filter(|channel| channel.peer().key == sender && !channel.is_closed())
         {
             let certificate = Box::new(channel.listing.certificate.clone());
             services.send_to(sender, &[], Message::Certificate(certificate), None);

@@ -49,7 +49,7 @@ impl CloseProxy {
     fn handle_visit_failure(&mut self, scope: &mut Scope<'_>) -> bool {
         let is_waiting = |it: &&Channel| {
             (it.has_close_notice || it.is_frozen()) && !it.is_closed()
-                || it.holds_up_lock()
+                || it.awaits_ledger()
                 || it.is_closed() && scope.channels.is_queried(it.peer_address)
         };
         self.sent = scope.channels.iter().filter(is_waiting).map(|it| (it.id, None)).collect();
@@ -119,7 +119,7 @@ impl CloseProxy {
                 let message = Message::CloseResult(Box::new(result.clone()));
                 scope.services.send_to(received.signed.signer, &[], message, None);
             }
-            if !scope.channels[id].holds_up_lock() {
+            if !scope.channels[id].awaits_ledger() {
                 self.received.remove(&id);
             }
         }
@@ -128,6 +128,7 @@ impl CloseProxy {
 
 impl LedgerClient {
     pub fn handle_visit_failure(&mut self, scope: &mut Scope<'_>) {
+        scope.channels.repeat_final_states();
         if self.proxy.handle_visit_failure(scope) {
             self.store_channel_list(scope);
         }
@@ -140,7 +141,10 @@ impl LedgerClient {
         roles: &mut Roles,
         signed: Signed<CloseResult>,
     ) -> Result<(), StoreError> {
-        if Some(signed.signer) != self.key || !signed.verify() {
+        // A restored node that does not know its ledger's key took the channel from this signer (S9).
+        let certifier =
+            scope.channels.get(signed.body.channel).map(|it| it.listing.certificate.signer);
+        if Some(signed.signer) != self.key.or(certifier) || !signed.verify() {
             scope.services.reject_message();
             return Ok(());
         }

@@ -1,6 +1,7 @@
 //! How a receipt, a settlement or a refusal makes a payment final (P9, S6).
 
 use super::{CommittedLock, Payer, index_by_invoice};
+use crate::channel::Channel;
 use crate::engine::outbox::Key;
 use crate::engine::{Defect, Scope};
 use crate::keys::{NodeKey, Signature};
@@ -166,7 +167,8 @@ impl Payer {
     pub(super) fn fail_refused_payments(&mut self, scope: &mut Scope<'_>) {
         for (id, refused) in self.refused.clone() {
             let locks = self.list_committed(scope.services, id);
-            let gone = Vec::from_iter(locks.iter().filter(|lock| is_first_hop_gone(scope, lock)));
+            let gone =
+                Vec::from_iter(locks.iter().filter(|lock| self.is_first_hop_gone(scope, id, lock)));
             if !gone.iter().any(|lock| refused.contains(&lock.secret.to_hash())) {
                 continue;
             }
@@ -175,6 +177,42 @@ impl Payer {
             } else if !self.active[&id].is_aborting {
                 self.active.entry(id).and_modify(|active| active.is_aborting = true);
                 self.send_message(scope.services, id);
+            }
+        }
+    }
+
+    /// Stores the channels that hold the locks of the payment `id`, which has just been committed.
+    pub(super) fn store_committed_channels(&mut self, scope: &mut Scope<'_>, id: PaymentId) {
+        let locks = self.list_committed(scope.services, id);
+        let channels = &mut self.active.get_mut(&id).expect("the payment is active").channels;
+        channels.extend(locks.iter().filter_map(|lock| {
+            let hash = lock.secret.to_hash();
+            Some((
+                hash,
+                scope.channels.iter_with(lock.first_hop).find(|it| has_own_lock(it, hash))?.id,
+            ))
+        }));
+        if !channels.is_empty() {
+            scope.services.outbox.put(Key::CommittedChannels(id), channels);
+        }
+    }
+
+    /// Whether the `committed` lock of the payment `id` is neither open nor settled on its channel. If
+    /// that is not stored, it may be any channel with the first hop.
+    fn is_first_hop_gone(
+        &self,
+        scope: &Scope<'_>,
+        id: PaymentId,
+        committed: &CommittedLock,
+    ) -> bool {
+        let (hash, peer) = (committed.secret.to_hash(), committed.first_hop);
+        let lacks_lock =
+            |it: &Channel| (it.is_resumed || it.is_closed()) && !has_own_lock(it, hash);
+        match self.active[&id].channels.get(&hash) {
+            Some(channel) => scope.channels.get(*channel).is_some_and(lacks_lock),
+            None => {
+                scope.channels.get_newest(peer).is_some()
+                    && scope.channels.iter_with(peer).all(lacks_lock)
             }
         }
     }
@@ -200,12 +238,8 @@ impl Payer {
     }
 }
 
-/// Whether no channel with the first hop of `committed` holds its lock, open or settled.
-fn is_first_hop_gone(scope: &Scope<'_>, committed: &CommittedLock) -> bool {
-    let (hash, peer) = (committed.secret.to_hash(), committed.first_hop);
-    let is_own = |lock: &Lock| lock.is_own(&scope.services.identity) && lock.condition.hash == hash;
-    scope.channels.get_newest(peer).is_some()
-        && scope.channels.iter_with(peer).all(|channel| {
-            (channel.is_resumed || channel.is_closed()) && channel.find_outgoing(is_own).is_none()
-        })
+/// Whether `channel` holds this node's own lock with `hash`, open or settled.
+fn has_own_lock(channel: &Channel, hash: SecretHash) -> bool {
+    let is_own = |lock: &Lock| lock.condition.hash == hash && lock.is_own(&channel.identity);
+    channel.find_outgoing(is_own).is_some()
 }

@@ -58,7 +58,9 @@ impl Payer {
                     provenance = Provenance { since, failure: Some(FailureReason::Interrupted) };
                 }
             }
-            self.insert_payment(scope, payment, scope.now.monotonic).parts = load_parts(scope, id)?;
+            let active = self.insert_payment(scope, payment, scope.now.monotonic);
+            active.parts = load_parts(scope, id)?;
+            active.channels = scope.load(Key::CommittedChannels(id))?.unwrap_or_default();
             self.set_provenance(scope, id, provenance);
             self.set_status(scope, id, status);
         }

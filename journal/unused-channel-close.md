@@ -1,0 +1,16 @@
+# The close of a channel whose ends never met was not paid
+
+**Found by** a tester of channels, on real processes.
+
+**Symptom.** One end closed, both visited the ledger, and each said that it waited for the other.
+
+**Cause.** A copy at version 0 counted as lost, so the second end withheld its consent (L8).
+
+**Fix.** The store notes each channel that it has known since its opening: one that is new to a list that was not restored, or is in the list at a home's first start. Such an end consents
+if the peer's submission shows nothing later. A wiped or restored store has no note, and neither has a channel that 0.3 learned of; there the second user closes too.
+
+**Rejected.** Consenting whenever the peer submits version 0, which lets a peer reset a wiped node's channel at once.
+
+**Cost.** One record per channel.
+
+**Test.** `channel_whose_ends_never_met_is_paid_out_at_the_second_ends_visit` in `tests/wallet`.
