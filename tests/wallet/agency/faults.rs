@@ -118,4 +118,7 @@ fn run_ends_at_the_limit_of_unfinished_payments() {
         run.wait_for_exit() == Some(3)
             && agency.read_column("note")[0].contains("unfinished payments")
     });
+    wait_until("a payment with a fresh id is saved", || {
+        node.run(&["pay", &agency.addresses[0], "0.01"]).code == Some(0)
+    });
 }

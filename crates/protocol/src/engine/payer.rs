@@ -166,9 +166,12 @@ impl Payer {
                 return Ok(false);
             }
         }
-        // Failures that wait for an absent payee must not keep out an id that cannot become one.
+        // Failures and repeats that wait for an absent payee must not keep out an id that cannot become one.
         let exempt_count = match id_use {
-            IdUse::First => self.failing.len().min(MAX_ACTIVE_PAYMENT_COUNT),
+            IdUse::First if self.active.len() >= MAX_ACTIVE_PAYMENT_COUNT => {
+                let closing = self.active.values().filter(|active| active.is_closing());
+                closing.count().min(MAX_ACTIVE_PAYMENT_COUNT)
+            }
             _ => 0,
         };
         if self.active.len() - exempt_count >= MAX_ACTIVE_PAYMENT_COUNT {
