@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context as _, ensure};
 use meshpay_base::NodeKind;
 use meshpay_protocol::ledger::{ChannelList, Signed, Visit, VisitNonce};
-use meshpay_protocol::{Identity, NodeKey};
+use meshpay_protocol::{Amount, Credential, Identity, NodeKey};
 use meshpay_runtime::link::Endpoint;
 use meshpay_runtime::{
     Config, Home, Seed, decode_recovery_phrase, encode_recovery_phrase, read_channel_list,
@@ -120,15 +120,18 @@ pub(super) async fn restore_wallet(
     context: &Context,
     args: RestoreArgs,
 ) -> anyhow::Result<Outcome> {
-    let list = args.channel_list.as_deref().map(read_channel_list).transpose()?.unwrap_or_default();
+    let mut list =
+        args.channel_list.as_deref().map(read_channel_list).transpose()?.unwrap_or_default();
     let seed = decode_recovery_phrase(&read_phrase().context("cannot read the recovery phrase")?)?;
     let key = Identity::from_seed(&seed).key();
-    let own_parties = list.channels.iter().map(|channel| {
-        channel.certificate.body.opening.parties.iter().find(|party| party.key == key)
-    });
-    let own_parties: Vec<_> = own_parties
-        .collect::<Option<_>>()
-        .context("the channel list belongs to another wallet than the recovery phrase")?;
+    match check_list_owner(&list, key) {
+        Some(is_owner) => {
+            ensure!(is_owner, "the channel list belongs to another wallet than the recovery phrase")
+        }
+        None => list.account_balance = Amount::ZERO,
+    }
+    let parties = list.channels.iter().flat_map(|it| &it.certificate.body.opening.parties);
+    let own_parties = Vec::from_iter(parties.filter(|party| party.key == key));
     ensure!(
         args.settings.ledger.is_some() || args.no_ledger,
         "pass --ledger IP:PORT: a wallet that never visits the ledger cannot contest a close, and can \
@@ -161,6 +164,17 @@ pub(super) async fn restore_wallet(
         ]
     })?;
     Ok(Outcome::Success)
+}
+
+/// Whether the channels, the proposals and the credential in `list` are all of `key`, if it has any.
+fn check_list_owner(list: &ChannelList, key: NodeKey) -> Option<bool> {
+    let openings = (list.channels.iter().map(|channel| &channel.certificate.body.opening))
+        .chain(list.proposals.iter().map(|proposal| &proposal.opening));
+    let is_certified = list.ledger_key.zip(list.credential).map(|(ledger, credential)| {
+        ledger.verify(&Credential::hash_subject(key, credential.kind), &credential.signature)
+    });
+    let verdicts = openings.map(|opening| opening.find_side(&key).is_some()).chain(is_certified);
+    verdicts.reduce(|all, verdict| all && verdict)
 }
 
 /// Asks the ledger for the wallet's kind in its newest channel, by a visit without actions.

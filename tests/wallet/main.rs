@@ -36,6 +36,7 @@ mod old_disks;
 mod old_ledger;
 mod operator;
 mod outcomes;
+mod owned;
 mod page;
 mod page_faults;
 mod page_outage;

@@ -11,11 +11,11 @@ use meshpay_protocol::{Amount, ChannelPhase, ChannelView, NodeKey, Store};
 
 use crate::api::ReservedFunds;
 use crate::node::Node;
-use crate::reserved_funds::sum_reserved_funds;
 
 /// A node's money. [`Self::sum_owned`] counts each cent once.
 #[derive(Clone, Debug)]
 pub struct Funds {
+    owned: Amount,
     /// The node's balances in channels that are not closed, without open locks.
     pub balance: Amount,
     /// The part of `balance` that is in closing or disputed channels.
@@ -72,8 +72,7 @@ pub struct PeerFunds {
 impl Funds {
     /// Everything that the node owns. Only a saved, received or relayed payment changes it.
     pub fn sum_owned(&self) -> Amount {
-        let ReservedFunds { own, relayed, unredeemed, .. } = self.reserved;
-        [self.balance, self.unsettled, own, relayed, unredeemed, self.account].into_iter().sum()
+        self.owned
     }
 }
 
@@ -133,7 +132,7 @@ impl Node {
         missing
     }
 
-    fn list_peers(&self, now: Instant, channels: &[&ChannelView]) -> BTreeMap<NodeKey, PeerFunds> {
+    fn list_peers(&self, now: Instant, channels: &[ChannelView]) -> BTreeMap<NodeKey, PeerFunds> {
         let mut peers = BTreeMap::new();
         for channel in channels {
             let mut peer = self.describe_peer(now, channel.peer);
@@ -152,9 +151,7 @@ impl Node {
     }
 
     pub(crate) fn compute_funds(&self, now: Now, store: &dyn Store) -> Funds {
-        let all_channels = Vec::from_iter(self.engine.iter_channels());
-        let is_closed = |it: &ChannelView| matches!(it.phase, ChannelPhase::Closed { .. });
-        let channels = Vec::from_iter(all_channels.iter().filter(|it| !is_closed(it)));
+        let channels = Vec::from_iter(self.engine.iter_funded_channels());
         let mut peers = self.list_peers(now.monotonic, &channels);
         let mut releasable = Amount::ZERO;
         for (payee, amount) in self.get_release_estimator().list_releasable_funds(now) {
@@ -179,33 +176,29 @@ impl Node {
             }
         }
 
-        let locks = all_channels.iter().flat_map(|channel| &channel.locks);
-        let locked: Amount = locks.filter(|lock| lock.is_outgoing).map(|lock| lock.amount).sum();
-        let unsettled: Amount = [locked, self.engine.sum_settled_forwards()].into_iter().sum();
-        let mut reserved = sum_reserved_funds(&self.engine, &all_channels);
-        let unsigned = self.engine.sum_unsigned_reservations();
-        reserved.own = reserved.own.saturating_sub(unsigned);
-        reserved.opening = reserved.opening.saturating_sub(unsigned);
-        // A peer can report an opening before the ledger does.
-        let [proposed, deposited] = [false, true].map(|is_open| {
-            let proposals = self.engine.iter_proposals().filter(|proposal| {
-                proposal.is_outgoing && self.engine.get_channel(proposal.id).is_some() == is_open
-            });
-            proposals.map(|proposal| proposal.own_deposit).sum()
-        });
+        let holdings = self.engine.compute_holdings(store);
+        let proposals = (self.engine.iter_proposals())
+            .filter(|it| it.is_outgoing && self.engine.get_channel(it.id).is_none());
         Funds {
-            balance: sum_balances(&|_| true),
+            owned: holdings.sum_owned(),
+            balance: holdings.balance,
             closing: sum_balances(&|it| !is_usable(it)),
             out_of_reach: sum_balances(&|it| is_usable(it) && !peers[&it.peer].is_in_reach),
             unconfirmed: sum_balances(&|it| it.phase == ChannelPhase::Resuming),
-            locked,
-            unsettled: unsettled
-                .saturating_sub(self.engine.sum_spent_locks(store))
-                .saturating_sub(self.engine.sum_prepaid_forwards()),
-            reserved,
+            locked: holdings.locked,
+            unsettled: holdings.unsettled,
+            reserved: ReservedFunds {
+                own: holdings.reserved,
+                opening: holdings.opening,
+                relayed: holdings.relayed,
+                receivable: (self.engine.iter_incoming_reservations())
+                    .map(|it| it.get_available())
+                    .sum(),
+                unredeemed: holdings.unredeemed,
+            },
             releasable,
-            account: self.engine.get_account().1.saturating_sub(deposited),
-            proposed,
+            account: holdings.account,
+            proposed: proposals.map(|proposal| proposal.own_deposit).sum(),
             max_sendable,
             max_payable: self.pathfinder.router.estimate_max_sendable(now.monotonic, &outbound),
             max_receivable: inbound.iter().rev().take(MAX_PART_COUNT).copied().sum(),

@@ -27,7 +27,6 @@ mod pseudonyms;
 mod quotes;
 mod reservation_policy;
 mod reservations;
-mod reserved_funds;
 mod retransmit;
 mod scope;
 mod transfers;

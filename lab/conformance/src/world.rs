@@ -5,6 +5,7 @@ mod adversary;
 mod clients;
 mod closes;
 mod funding_adversary;
+mod holdings;
 mod ledger;
 mod network;
 mod oracle;
@@ -92,6 +93,7 @@ struct Environment {
     forgeries: Memo<Option<Packet>>,
     conditions: Memo<Option<meshpay_protocol::funding::OpenedCondition>>,
     claims: Memo<Arc<meshpay_protocol::funding::FundingClaim>>,
+    holdings: Memo<meshpay_protocol::Holdings>,
     verdicts: Memo<Result<(), Violation>>,
 }
 

@@ -11,7 +11,8 @@ use std::time::Duration;
 use meshpay_base::Timestamp;
 
 use super::{Channel, CloseIntent, Resolution};
-use crate::ledger::{Consent, DisputeStatus, LedgerStatus, Submission};
+use crate::amount::Amount;
+use crate::ledger::{Consent, DisputeStatus, LedgerStatus, Submission, SubmittedRanks};
 use crate::limits::{DISPUTE_WINDOW, OFF_LEDGER_MARGIN};
 use crate::route::RoutedLock;
 use crate::state::{Operation, Side};
@@ -90,6 +91,23 @@ impl Channel {
         let own_rank = self.replica.get_signed_rank();
         let submitted = self.get_dispute().and_then(|dispute| dispute.submitted[self.peer_side()]);
         submitted.is_some_and(|(rank, _)| rank > own_rank)
+    }
+
+    /// What the ends have submitted, while the channel is disputed.
+    pub fn get_disputed_ranks(&self) -> Option<SubmittedRanks> {
+        Some(self.get_dispute()?.submitted.map(|it| it.map(|(rank, _)| rank)))
+    }
+
+    /// Whether either end submitted a state that this copy has not reached.
+    pub fn has_newer_signature(&self, ranks: SubmittedRanks) -> bool {
+        ranks[self.peer_side()] > Some(self.replica.get_signed_rank())
+            || ranks[self.replica.side] > Some(self.replica.record.evidence.get_rank())
+    }
+
+    /// The balances that the dispute decides so far, if they are of a newer state than this copy.
+    pub fn find_newer_balances(&self) -> Option<[Amount; 2]> {
+        let ranks = self.get_disputed_ranks()?;
+        self.get_dispute()?.balances.filter(|_| self.has_newer_signature(ranks))
     }
 
     /// Whether this copy is old, or as empty as one that was lost. Every resume leaves a fence.

@@ -5,6 +5,8 @@ mod proposals;
 mod proxy;
 mod unused;
 
+use std::collections::BTreeSet;
+
 pub(super) use proposals::{make_opening, sign_opening};
 
 use super::channel_set::ChannelSet;
@@ -50,6 +52,9 @@ pub(super) struct LedgerClient {
     credential: Option<Credential>,
     account_balance: Amount,
     proposals: Vec<Proposal>,
+    /// The channels that only their peer has reported. `account_balance` still includes their deposits,
+    /// so the channel list keeps each among its proposals.
+    unlisted_ids: BTreeSet<ChannelId>,
     /// See [`ChannelList::is_restored`].
     is_restored: bool,
     copy_nonce: u64,
@@ -69,7 +74,7 @@ impl LedgerClient {
             ledger_key: key,
             credential,
             account_balance,
-            proposals,
+            mut proposals,
             is_restored,
             copy_nonce,
             has_store,
@@ -87,6 +92,8 @@ impl LedgerClient {
             }
             ids.push(id);
         }
+        let opened = proposals.extract_if(.., |it| ids.contains(&it.opening.to_channel_id()));
+        let unlisted_ids = opened.map(|proposal| proposal.opening.to_channel_id()).collect();
         let (visits, proxy) = Default::default();
         Ok((
             Self {
@@ -94,6 +101,7 @@ impl LedgerClient {
                 credential,
                 account_balance,
                 proposals,
+                unlisted_ids,
                 is_restored,
                 copy_nonce,
                 has_store,
@@ -115,6 +123,12 @@ impl LedgerClient {
 
     pub fn account_balance(&self) -> Amount {
         self.account_balance
+    }
+
+    /// The deposits that have left the account since [`Self::account_balance`] was read.
+    pub fn sum_unlisted_deposits(&self, channels: &ChannelSet) -> Amount {
+        let replicas = self.unlisted_ids.iter().map(|id| &channels[*id].replica);
+        replicas.map(|replica| replica.opening.parties[replica.side].deposit).sum()
     }
 
     pub fn prepare_visit(
@@ -163,6 +177,7 @@ impl LedgerClient {
             if !was_restored && scope.channels.get(id).is_none() {
                 unused::record_opening(scope, id);
             }
+            self.unlisted_ids.remove(&id);
             let known =
                 scope.channels.get(id).filter(|it| it.listing.certificate.signer == signed.signer);
             match known.filter(|it| it.listing.status.is_newer_than(&listing.status)) {
@@ -212,12 +227,16 @@ impl LedgerClient {
     }
 
     fn store_channel_list(&self, scope: &mut Scope<'_>) {
+        let unlisted = self.unlisted_ids.iter().map(|id| {
+            let replica = &scope.channels[*id].replica;
+            Proposal { opening: (*replica.opening).clone(), proposer: replica.side, refusal: None }
+        });
         scope.services.outbox.put_channel_list(ChannelList {
             ledger_key: self.key,
             ledger_time: scope.services.clock.get_signed_time(),
             account_balance: self.account_balance,
             channels: scope.channels.iter().map(|channel| (*channel.listing).clone()).collect(),
-            proposals: self.proposals.clone(),
+            proposals: self.proposals.iter().cloned().chain(unlisted).collect(),
             consents: (scope.channels.iter().filter(|channel| !channel.is_closed()))
                 .filter_map(|channel| Some((channel.id, channel.consent?)))
                 .collect(),
@@ -250,6 +269,9 @@ impl LedgerClient {
             return Ok(());
         }
         let id = load_channel(scope, ListedChannel { certificate, status: LedgerStatus::Open })?;
+        self.unlisted_ids.insert(id);
+        let peer = scope.channels[id].peer().key;
+        self.proposals.retain(|proposal| proposal.opening.find_side(&peer).is_none());
         self.store_channel_list(scope);
         scope.services.outbox.push(Effect::LedgerVisitNeeded);
         roles.reconcile_channels(scope, &[id])

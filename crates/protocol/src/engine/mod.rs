@@ -10,6 +10,7 @@ mod completeness;
 mod config;
 mod funder;
 mod history_age;
+pub(crate) mod holdings;
 mod io;
 mod ledger_actions;
 mod ledger_client;

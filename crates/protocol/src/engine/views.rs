@@ -5,18 +5,16 @@ use meshpay_base::{Address, Now, Timestamp};
 use super::Engine;
 use super::channel_set::prune_record;
 use crate::amount::Amount;
-use crate::channel::{Channel, Resolution};
+use crate::channel::Channel;
 use crate::clock::ClockError;
 use crate::codec::encode;
 use crate::envelope::PeerSession;
-use crate::funding::get_claim_total;
 use crate::keys::NodeKey;
 use crate::ledger::LedgerStatus;
-use crate::lock::{ChannelId, Lock, LockReference};
-use crate::records::{Payment, PaymentStatus};
+use crate::lock::{ChannelId, Lock};
+use crate::records::Payment;
 use crate::route::RoutedLock;
 use crate::state::ChannelState;
-use crate::store::Store;
 use crate::view::{ChannelPhase, ChannelView, FundingView, LockView, LockWait};
 
 impl Engine {
@@ -44,99 +42,6 @@ impl Engine {
         };
         let locks = self.channels.iter_busy().flat_map(Channel::iter_unresolved_locks);
         locks.filter(|lock| is_of_payment(lock)).map(|lock| lock.amount).sum()
-    }
-
-    /// What this node has paid out on forwarded funding locks, and has yet to redeem on their
-    /// incoming locks. The fees are not included.
-    pub fn sum_unredeemed_forwards(&self) -> Amount {
-        let amounts = self.channels.iter().flat_map(|channel| {
-            let incoming = channel.get_funding_set(channel.peer_side()).iter();
-            incoming.filter(|(_, entry)| !entry.is_ended).filter_map(move |(index, entry)| {
-                let (lock, location) = (&entry.lock, LockReference { channel: channel.id, index });
-                let forwarded =
-                    lock.amount.saturating_sub(lock.get_next_hop(&channel.identity)?.fee);
-                // A dropped outgoing lock has left its claim in the incoming channel's queue.
-                let total = (self.channels.iter_funding_locks(&lock.condition))
-                    .filter(|it| {
-                        it.is_outgoing
-                            && it.entry.lock.get_reference(&channel.identity) == Some(location)
-                    })
-                    .map(|it| it.entry.get_total())
-                    .fold(get_claim_total(channel.find_highest_claim(index, entry)), Amount::max);
-                let [paid, redeemed] = [total, entry.get_total()]
-                    .map(|total| lock.condition.compute_payout(forwarded, total));
-                Some(paid.saturating_sub(redeemed))
-            })
-        });
-        amounts.sum()
-    }
-
-    /// What the open first-hop locks of saved payments hold. That money is the payee's and the
-    /// relays'. A lock whose payment cannot be read counts as unspent.
-    pub fn sum_spent_locks(&self, store: &dyn Store) -> Amount {
-        let is_spent = |lock: &Lock| {
-            let terms = lock.open_own_terms(&self.services.identity, |_| None)?;
-            let status = self.get_payment(store, terms.payment_id).ok()??.status;
-            let PaymentStatus::Saved { receipt, path } = status else { return None };
-            let is_part = path
-                .is_some_and(|path| path.part_count > 1 && path.reservation.is_none())
-                && lock.amount < terms.amount;
-            Some(is_part || receipt.terms.hash == terms.hash)
-        };
-        let locks = self.channels.iter_busy().flat_map(Channel::iter_unresolved_locks);
-        let own = locks.filter(|lock| lock.is_own(&self.services.identity));
-        own.filter(|lock| is_spent(lock) == Some(true)).map(|lock| lock.amount).sum()
-    }
-
-    /// What the open incoming locks hold that this node has paid onward, with its fees.
-    pub fn sum_settled_forwards(&self) -> Amount {
-        let amounts = self.channels.iter_busy().flat_map(|channel| {
-            let open = channel.iter_locks(channel.peer_side()).filter(|it| it.proof.is_none());
-            open.filter(|it| it.lock.get_next_hop(&self.services.identity).is_some())
-                .filter(|it| {
-                    matches!(channel.get_resolution(it.index, it.lock), Some(Resolution::Settle(_)))
-                })
-                .map(|it| it.lock.amount)
-        });
-        amounts.sum()
-    }
-
-    /// What the open forwarded locks hold whose incoming lock is already paid, as by the ledger. That
-    /// money is the next hop's.
-    pub fn sum_prepaid_forwards(&self) -> Amount {
-        let is_prepaid = |lock: &Lock| {
-            let reference = lock.get_reference(&self.services.identity)?;
-            let upstream = self.channels.get(reference.channel)?;
-            let incoming =
-                upstream.iter_locks(upstream.peer_side()).find(|it| it.index == reference.index)?;
-            Some(incoming.proof.is_some() && incoming.lock.condition == lock.condition)
-        };
-        let locks = self.channels.iter_busy().flat_map(Channel::iter_unresolved_locks);
-        locks.filter(|lock| is_prepaid(lock) == Some(true)).map(|lock| lock.amount).sum()
-    }
-
-    /// The same for the claims that an incoming funding lock has paid and its forward does not show.
-    pub fn sum_prepaid_claims(&self) -> Amount {
-        let outgoing =
-            self.channels.iter().flat_map(|it| it.get_funding_set(it.replica.side).iter());
-        let amounts = outgoing.filter(|(_, entry)| !entry.is_ended).filter_map(|(_, entry)| {
-            let reference = entry.lock.get_reference(&self.services.identity)?;
-            let mut locks = self.channels.iter_funding_locks(&entry.lock.condition);
-            let incoming = locks.find(|it| !it.is_outgoing && it.location == reference)?;
-            let [due, paid] =
-                [incoming.entry, entry].map(|it| entry.lock.compute_payout(it.get_total()));
-            Some(due.saturating_sub(paid))
-        });
-        amounts.sum()
-    }
-
-    /// What this node's own funding locks will hold once they are signed. It is still in the balance.
-    pub fn sum_unsigned_reservations(&self) -> Amount {
-        let queued = self.channels.iter().flat_map(|channel| &channel.funding_queue.locks);
-        queued
-            .filter(|(lock, _)| lock.is_own(&self.services.identity))
-            .map(|(lock, _)| lock.amount)
-            .sum()
     }
 
     /// The committed state of channel `id`.
@@ -177,7 +82,7 @@ impl Engine {
     }
 }
 
-fn describe_channel(channel: &Channel) -> ChannelView {
+pub(super) fn describe_channel(channel: &Channel) -> ChannelView {
     let side = channel.replica.side;
     let phase = match &channel.listing.status {
         LedgerStatus::Closed(outcome) => ChannelPhase::Closed {
@@ -198,8 +103,7 @@ fn describe_channel(channel: &Channel) -> ChannelView {
     let signed = channel.replica.iter_pending_adds().filter(|_| !channel.is_closed());
     let signed: Vec<_> =
         signed.map(|(index, lock)| describe_lock(channel, true, index, lock)).collect();
-    let decided = channel.get_dispute().filter(|_| channel.is_behind_ledger());
-    let (own_balance, peer_balance, locks, funding) = match decided.and_then(|it| it.balances) {
+    let (own_balance, peer_balance, locks, funding) = match channel.find_newer_balances() {
         // The stored locks are of an older state than these balances, which may include them.
         Some(balances) => {
             let total = channel.replica.opening.sum_deposits();

@@ -51,6 +51,8 @@ pub enum Violation {
     Livelock,
     /// A node's money changed by `gain`, which the payments that it showed do not explain.
     WrongBalance { node: NodeIndex, gain: i64 },
+    /// What a node says it owns has changed by `gain`, which the payments so far do not explain.
+    WrongHoldings { node: NodeIndex, gain: i64 },
 }
 
 pub(super) fn require(condition: bool, violation: Violation) -> Result<(), Violation> {
@@ -75,6 +77,8 @@ impl World {
     /// or a channel is closing, or due to close by L4, does the ledger take part.
     pub fn heal(&mut self) -> Result<(), Violation> {
         self.check_invariants()?;
+        // A loss of money shows in the holdings too, and is the more telling violation.
+        let holdings_verdict = self.check_holdings();
         self.check_repeats_while_cut_off()?;
         // A payee waits for the secret only for the grace period (P11).
         let are_secrets_in_time = self.elapsed < HOLD_DURATION;
@@ -98,7 +102,8 @@ impl World {
             self.complete_channel_lists()?;
         }
         self.check_invariants()?;
-        self.check_outcomes(are_secrets_in_time)
+        self.check_outcomes(are_secrets_in_time)?;
+        holdings_verdict.and_then(|()| self.check_holdings())
     }
 
     /// Heals, and returns each node's gain in cents. Panics if a promise is broken.

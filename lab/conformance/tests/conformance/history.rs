@@ -402,7 +402,9 @@ fn relay_does_not_count_a_forward_whose_incoming_lock_the_ledger_has_paid() {
     world.pay_by_voucher([PAYER, PAYEE], AMOUNT, None);
     world.deliver_matching(|packet| !packet.is_channel_message());
     close_first_channel(&mut world);
-    assert_eq!(world.get_engine(RELAY_1).sum_prepaid_claims().0, AMOUNT);
+    let channels = world.get_engine(RELAY_1).iter_channels();
+    let offered: u64 = channels.map(|channel| channel.funding.outgoing_amount.0).sum();
+    assert_eq!(offered - world.compute_holdings(RELAY_1).relayed.0, AMOUNT);
 
     let mut world = create_settling();
     world.close_channel(PAYEE, RELAY_2, true);
@@ -410,7 +412,8 @@ fn relay_does_not_count_a_forward_whose_incoming_lock_the_ledger_has_paid() {
         world.visit_ledger(node);
     }
     close_first_channel(&mut world);
-    assert_eq!(world.get_engine(RELAY_1).sum_prepaid_forwards().0, AMOUNT + 1);
+    let holdings = world.compute_holdings(RELAY_1);
+    assert_eq!(holdings.locked.0 - holdings.unsettled.0, AMOUNT + 1);
 }
 
 #[test]

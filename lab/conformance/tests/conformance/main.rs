@@ -12,6 +12,7 @@ mod funding;
 mod funding_priority;
 mod fuzz;
 mod history;
+mod holdings;
 mod invoice;
 mod invoice_paging;
 mod known_issues;
@@ -29,6 +30,7 @@ mod timeout;
 mod top_up;
 mod upgrade;
 mod voucher;
+mod voucher_choice;
 mod voucher_recovery;
 
 use std::sync::Arc;

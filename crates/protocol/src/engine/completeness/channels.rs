@@ -14,8 +14,8 @@ impl Scope<'_> {
     /// Notes what channel `id` shows of the store, after its load, its resume or a ledger visit.
     pub fn verify_store_by_channel(&mut self, id: ChannelId) -> Result<(), StoreError> {
         let (channel, source) = (&self.channels[id], Source::Channel(id));
-        let ranks = channel.get_dispute().map(|it| it.submitted.map(|it| it.map(|(rank, _)| rank)));
-        if !channel.is_resumed && ranks.is_some_and(|ranks| has_newer_signature(channel, ranks)) {
+        let ranks = channel.get_disputed_ranks();
+        if !channel.is_resumed && ranks.is_some_and(|ranks| channel.has_newer_signature(ranks)) {
             self.services.record_history_loss(source);
         }
         let has_ended = channel.is_closed() && self.load::<()>(Key::EndedChannel(id))?.is_some();
@@ -59,7 +59,7 @@ impl Scope<'_> {
             return Ok(());
         }
         let is_complete = match ranks {
-            Some(ranks) => !has_newer_signature(channel, ranks) && !has_unknown_offer(channel),
+            Some(ranks) => !channel.has_newer_signature(ranks) && !has_unknown_offer(channel),
             // A void channel has no history.
             None if is_void(channel) => true,
             // A ledger of format 2 kept no ranks. Payments that cancel out leave no trace in the outcome,
@@ -78,13 +78,6 @@ impl Scope<'_> {
         self.services.completeness.verify_source(Source::Channel(id));
         Ok(())
     }
-}
-
-/// Whether either end submitted a state that the stored copy of `channel` has not reached.
-fn has_newer_signature(channel: &Channel, ranks: SubmittedRanks) -> bool {
-    let replica = &channel.replica;
-    ranks[channel.peer_side()] > Some(replica.get_signed_rank())
-        || ranks[replica.side] > Some(replica.record.evidence.get_rank())
 }
 
 /// Whether the outcome holds a lock that this end declared (L7) and its stored copy never added.

@@ -20,12 +20,14 @@ use crate::reservation::ReservationKey;
 use crate::terms::{PaymentId, SecretHash};
 
 /// A pending payment that is to be paid with a voucher.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct VoucherRequest {
     id: PaymentId,
     payee: NodeKey,
     amount: Amount,
     max_fee: Amount,
+    /// The reservations of each of its vouchers that the payee has deferred (V3).
+    deferred_draws: Vec<Vec<ReservationKey>>,
 }
 
 /// A voucher that is offered, and neither committed nor aborted.
@@ -69,6 +71,10 @@ impl<'a> DrawPlan<'a> {
         None
     }
 
+    fn includes_all(&self, keys: &[ReservationKey]) -> bool {
+        keys.iter().all(|key| self.0.iter().any(|(reservation, _)| reservation.get_key() == *key))
+    }
+
     fn compute_fee(&self) -> Amount {
         self.0.iter().map(|(reservation, amount)| reservation.compute_fee(*amount)).sum()
     }
@@ -83,6 +89,11 @@ fn group_by_keys<'a>(
 }
 
 impl Reservation {
+    /// The relay before the beneficiary.
+    fn find_last_relay(&self) -> Option<Address> {
+        self.path.nodes.iter().nth_back(1).copied()
+    }
+
     fn get_remainder(&self) -> Amount {
         self.condition.capacity.saturating_sub(self.get_total())
     }
@@ -126,8 +137,22 @@ impl Funder {
         // The best fit may have the dearest route.
         let singles =
             iter_candidates().filter_map(|it| DrawPlan::new([it].into_iter(), request.amount));
-        let mut plans = DrawPlan::new(iter_candidates(), request.amount).into_iter().chain(singles);
-        plans.find(|plan| plan.compute_fee() <= request.max_fee)
+        // The payee defers every reservation of a last hop, and does not say which one of a voucher's.
+        let is_deferred = |it: &&Reservation| {
+            request.deferred_draws.iter().any(|keys| keys.contains(&it.get_key()))
+        };
+        let alternatives = iter_candidates().filter(is_deferred).filter_map(|deferred| {
+            let relay = deferred.find_last_relay();
+            DrawPlan::new(
+                iter_candidates().filter(|it| it.find_last_relay() != relay),
+                request.amount,
+            )
+        });
+        let plans = DrawPlan::new(iter_candidates(), request.amount).into_iter().chain(singles);
+        plans.chain(alternatives).find(|plan| {
+            plan.compute_fee() <= request.max_fee
+                && !request.deferred_draws.iter().any(|keys| plan.includes_all(keys))
+        })
     }
 
     fn is_idle(&self, reservation: &Reservation) -> bool {
@@ -154,7 +179,13 @@ impl Funder {
         max_fee: Amount,
     ) -> bool {
         let Some(order) = payer.get_pending_order(id) else { return false };
-        let request = VoucherRequest { id, payee: order.payee, amount: order.amount, max_fee };
+        let request = VoucherRequest {
+            id,
+            payee: order.payee,
+            amount: order.amount,
+            max_fee,
+            deferred_draws: Vec::new(),
+        };
         let peer = order.payee.to_address();
         if self.plan_draws(&request, false).is_none() {
             return false;
@@ -174,7 +205,7 @@ impl Funder {
         self.offers.retain(|_, live| payer.get_pending_order(live.request.id).is_some());
         let mut queues = std::mem::take(&mut self.queues);
         queues.retain(|_, queue| {
-            while queue.front().is_some_and(|request| self.offer_voucher(scope, payer, *request)) {
+            while queue.front().is_some_and(|request| self.offer_voucher(scope, payer, request)) {
                 queue.pop_front();
             }
             !queue.is_empty()
@@ -187,13 +218,13 @@ impl Funder {
         &mut self,
         scope: &mut Scope<'_>,
         payer: &Payer,
-        request: VoucherRequest,
+        request: &VoucherRequest,
     ) -> bool {
         if payer.get_pending_order(request.id).is_none() {
             return true;
         }
-        let Some(plan) = self.plan_draws(&request, true) else {
-            let is_covered = self.plan_draws(&request, false).is_some();
+        let Some(plan) = self.plan_draws(request, true) else {
+            let is_covered = self.plan_draws(request, false).is_some();
             if !is_covered {
                 scope.services.outbox.push(Effect::VoucherFailed { id: request.id, cause: None });
             }
@@ -213,7 +244,7 @@ impl Funder {
             let amounts = [*amount, reservation.compute_next_total(*amount)];
             scope.services.trace_voucher(&reservation.condition, &commit.offer, amounts);
         }
-        self.offers.insert(first.get_key(), LiveOffer { commit, request, path });
+        self.offers.insert(first.get_key(), LiveOffer { commit, request: request.clone(), path });
         self.send_request(scope, &first);
         true
     }
@@ -292,15 +323,14 @@ impl Funder {
             match decision {
                 VoucherDecision::Rejected(cause) => self.fail_offer(scope, key, Some(cause)),
                 VoucherDecision::Deferred { has_usable_channel } => {
-                    let (id, last_hop) =
-                        (live.request.id, reservation.path.nodes.iter().nth_back(1));
-                    let receiver = last_hop.copied().map_or(Party::Payer, Party::Relay);
+                    let id = live.request.id;
+                    let receiver = reservation.find_last_relay().map_or(Party::Payer, Party::Relay);
                     let cause = ReleaseCause::Unreachable;
                     payer.set_timeout_reason(
                         id,
                         FailureReason::HopFailed { sender: Party::Payee, receiver, cause },
                     );
-                    if has_usable_channel {
+                    if !self.replan_offer(key) && has_usable_channel {
                         // The voucher stays live, and races with the attempts (V10).
                         scope.services.outbox.push(Effect::VoucherFailed { id, cause: None });
                     }
@@ -312,6 +342,23 @@ impl Funder {
             self.fail_offer(scope, key, None);
             self.fail_queue(scope, key.peer);
         }
+    }
+
+    /// Aborts the deferred voucher at `key` if other idle reservations cover its payment, which is then
+    /// next in turn. Returns whether they do.
+    fn replan_offer(&mut self, key: ReservationKey) -> bool {
+        let live = self.offers.remove(&key).expect("the offer is live");
+        let mut request = live.request.clone();
+        let others = live.get_offer().other_draws.iter();
+        let others = others.map(|draw| ReservationKey { digest: draw.condition, ..key });
+        request.deferred_draws.push(others.chain([key]).collect());
+        let has_alternative = self.plan_draws(&request, true).is_some();
+        if has_alternative {
+            self.queues.entry(key.peer).or_default().push_front(request);
+        } else {
+            self.offers.insert(key, live);
+        }
+        has_alternative
     }
 
     fn fail_offer(

@@ -5,13 +5,14 @@ use meshpay_base::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use super::Payer;
+use super::parts::CommittedLock;
 use crate::engine::ledger_actions::is_backup_filing_due;
-use crate::engine::outbox::Key;
+use crate::engine::outbox::{Key, Outbox};
 use crate::engine::{Scope, Services};
 use crate::ledger::Action;
 use crate::limits::CLAIM_PERIOD;
-use crate::store::StoreError;
-use crate::terms::{Proof, Receipt, Secret, SecretHash};
+use crate::store::{Store, StoreError};
+use crate::terms::{PaymentId, Proof, Receipt, Secret, SecretHash};
 
 /// A receipt, and the secret of its lock.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -64,6 +65,16 @@ impl Payer {
         for hash in Vec::from_iter(expired.map(|(hash, _)| *hash)) {
             self.delete_proof(services, hash);
         }
+    }
+
+    /// The hashes of the committed parts of the payment `id`, all of which one part's receipt pays (M1).
+    pub fn load_part_hashes(
+        outbox: &Outbox,
+        store: &dyn Store,
+        id: PaymentId,
+    ) -> Result<Vec<SecretHash>, StoreError> {
+        let parts: Option<Vec<CommittedLock>> = outbox.get(store, Key::PaymentParts(id))?;
+        Ok(parts.iter().flatten().map(|part| part.secret.to_hash()).collect())
     }
 
     /// The filings of the stored proofs that are due.

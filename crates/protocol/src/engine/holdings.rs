@@ -1,0 +1,226 @@
+//! What a node owns. Each cent is read from the one place that holds it: the ledger account, a signed
+//! balance or a signed lock. Records of payments and reservations only tell whose a lock's money is.
+
+use std::collections::BTreeMap;
+
+use super::Engine;
+use super::payer::Payer;
+use super::views::describe_channel;
+use crate::amount::Amount;
+use crate::channel::{Channel, CloseIntent, Resolution};
+use crate::funding::{FundingEntry, get_claim_total};
+use crate::lock::{Lock, LockReference};
+use crate::records::PaymentStatus;
+use crate::reservation::{ReservationId, ReservationPhase, ReservationView};
+use crate::route::RoutedLock;
+use crate::store::Store;
+use crate::view::ChannelView;
+
+/// A node's money, by where it is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Holdings {
+    /// The balances of [`Engine::iter_funded_channels`].
+    pub balance: Amount,
+    /// The open ordinary locks that the node offered, whoever owns their money.
+    pub locked: Amount,
+    /// The node's money in ordinary locks: those that it offered and that are not paid, and the incoming
+    /// ones that it has paid onward.
+    pub unsettled: Amount,
+    /// What the node's own funding locks hold beyond their payments.
+    pub reserved: Amount,
+    /// The part of `reserved` that the beneficiaries have not accepted yet.
+    pub opening: Amount,
+    /// What the forwarded funding locks hold beyond their claims.
+    pub relayed: Amount,
+    /// What incoming funding locks owe the node for their claims, without its relay fees.
+    pub unredeemed: Amount,
+    /// The ledger account's balance at the last visit, with the payouts and deposits known since.
+    pub account: Amount,
+}
+
+impl Holdings {
+    /// Everything that the node owns. Only a saved, received or relayed payment changes it.
+    pub fn sum_owned(&self) -> Amount {
+        let Self { balance, unsettled, reserved, relayed, unredeemed, account, .. } = *self;
+        [balance, unsettled, reserved, relayed, unredeemed, account].into_iter().sum()
+    }
+}
+
+fn add_amount(sum: &mut Amount, amount: Amount) {
+    *sum = sum.saturating_add(amount);
+}
+
+impl Engine {
+    /// The channels that the ledger has not paid out, as far as this node knows.
+    pub fn iter_funded_channels(&self) -> impl Iterator<Item = ChannelView> {
+        let funded = self.channels.iter().filter(|it| !it.is_closed() && !self.is_superseded(it));
+        funded.map(describe_channel)
+    }
+
+    /// Returns this node's money. A lock whose payment cannot be read from `store` counts as unspent.
+    pub fn compute_holdings(&self, store: &dyn Store) -> Holdings {
+        let mut holdings = Holdings {
+            balance: self.iter_funded_channels().map(|channel| channel.own_balance).sum(),
+            account: self.estimate_account(),
+            ..Holdings::default()
+        };
+        let own = BTreeMap::from_iter(self.iter_reservations().map(|view| (view.id, view)));
+        let mut unredeemed = BTreeMap::new();
+        for view in self.iter_incoming_reservations() {
+            let amount = view.paid.saturating_sub(view.redeemed);
+            add_amount(unredeemed.entry(view.id).or_default(), amount);
+        }
+        let has_current_locks =
+            |it: &&Channel| !self.is_superseded(it) && it.find_newer_balances().is_none();
+        for channel in self.channels.iter().filter(has_current_locks) {
+            self.add_ordinary_locks(&mut holdings, store, channel);
+            self.add_outgoing_funding(&mut holdings, channel, &own);
+            self.add_incoming_funding(&mut holdings, channel, &mut unredeemed);
+        }
+        holdings
+    }
+
+    /// Whether a later channel with its peer proves a payout of `channel` that the channel list lacks.
+    fn is_superseded(&self, channel: &Channel) -> bool {
+        let newest = self.channels.get_newest(channel.peer_address);
+        !channel.is_closed()
+            && newest.is_some_and(|it| it.id != channel.id && it.peer().key == channel.peer().key)
+    }
+
+    /// A superseded channel has paid out its stored balance, if the store has seen its close. An older
+    /// copy says nothing of the payout, and counts for nothing.
+    fn estimate_account(&self) -> Amount {
+        let has_seen_close = |channel: &Channel| {
+            channel.close_intent != CloseIntent::None
+                || channel.replica.state.sides.iter().any(|side| side.is_closing)
+        };
+        let paid_out =
+            self.channels.iter().filter(|it| self.is_superseded(it) && has_seen_close(it));
+        let payouts: Amount = paid_out.map(Channel::get_signed_balance).sum();
+        let deposits = self.ledger_client.sum_unlisted_deposits(&self.channels);
+        payouts.saturating_add(self.ledger_client.account_balance()).saturating_sub(deposits)
+    }
+
+    fn add_ordinary_locks(&self, holdings: &mut Holdings, store: &dyn Store, channel: &Channel) {
+        let committed = channel.iter_locks(channel.replica.side).filter(|it| it.proof.is_none());
+        let signed = channel.replica.iter_pending_adds().filter(|_| !channel.is_closed());
+        for lock in committed.map(|it| it.lock).chain(signed.map(|(_, lock)| lock)) {
+            add_amount(&mut holdings.locked, lock.amount);
+            let is_paid = match lock.is_own(&channel.identity) {
+                true => self.is_payment_saved(store, lock),
+                false => self.is_forward_prepaid(lock),
+            };
+            if is_paid != Some(true) {
+                add_amount(&mut holdings.unsettled, lock.amount);
+            }
+        }
+        for known in channel.iter_locks(channel.peer_side()).filter(|it| it.proof.is_none()) {
+            if self.has_forward_proof(channel, known.index, known.lock) {
+                add_amount(&mut holdings.unsettled, known.lock.amount);
+            }
+        }
+    }
+
+    /// Whether this node's own `lock` carries a saved payment, or a part of one.
+    fn is_payment_saved(&self, store: &dyn Store, lock: &Lock) -> Option<bool> {
+        let terms = lock.open_own_terms(&self.services.identity, |_| None)?;
+        let status = self.get_payment(store, terms.payment_id).ok()??.status;
+        let PaymentStatus::Saved { receipt, .. } = status else { return None };
+        let parts = Payer::load_part_hashes(&self.services.outbox, store, terms.payment_id);
+        let hashes = [terms.hash, receipt.terms.hash];
+        let is_part = parts.is_ok_and(|parts| hashes.iter().all(|hash| parts.contains(hash)));
+        Some(is_part || receipt.terms.hash == terms.hash)
+    }
+
+    /// Whether the incoming lock of the forwarded `lock` is this node's money already.
+    fn is_forward_prepaid(&self, lock: &Lock) -> Option<bool> {
+        let LockReference { channel, index } = lock.get_reference(&self.services.identity)?;
+        let upstream = self.channels.get(channel)?;
+        let incoming = (upstream.iter_locks(upstream.peer_side()))
+            .find(|it| it.index == index && it.lock.condition == lock.condition)?;
+        Some(incoming.proof.is_some() || self.has_forward_proof(upstream, index, incoming.lock))
+    }
+
+    /// Whether this node relays the incoming `lock` at `index` of `channel`, and holds its proof.
+    fn has_forward_proof(&self, channel: &Channel, index: u64, lock: &Lock) -> bool {
+        let Some(hop) = lock.get_next_hop(&channel.identity) else { return false };
+        let location = LockReference { channel: channel.id, index };
+        let is_forward = |other: &Lock| {
+            other.condition == lock.condition
+                && other.get_reference(&channel.identity) == Some(location)
+        };
+        // A boot loses the unsigned resolution, and derives it again only after the resume.
+        matches!(channel.get_resolution(index, lock), Some(Resolution::Settle(_)))
+            || (self.channels.iter_with(hop.node))
+                .any(|next| next.find_outgoing(is_forward).flatten().is_some())
+    }
+
+    fn add_outgoing_funding(
+        &self,
+        holdings: &mut Holdings,
+        channel: &Channel,
+        reservations: &BTreeMap<ReservationId, ReservationView>,
+    ) {
+        let committed = channel.get_funding_set(channel.replica.side).iter();
+        let committed =
+            committed.filter(|(_, it)| !it.is_ended).map(|(_, it)| (&it.lock, it.get_total()));
+        let signed = channel.iter_signed_funding_locks().map(|(_, lock)| (lock, Amount::ZERO));
+        for (lock, redeemed) in committed.chain(signed) {
+            let compute_unspent = |total: Option<Amount>| {
+                lock.amount
+                    .saturating_sub(lock.compute_payout(redeemed.max(total.unwrap_or_default())))
+            };
+            if lock.is_own(&channel.identity) {
+                let view = reservations.get(&lock.condition.id.to_reservation_id());
+                let unspent = compute_unspent(view.map(|view| view.paid));
+                add_amount(&mut holdings.reserved, unspent);
+                if view.is_some_and(|view| view.phase == ReservationPhase::Opening) {
+                    add_amount(&mut holdings.opening, unspent);
+                }
+            } else {
+                let reference = lock.get_reference(&channel.identity);
+                let incoming = (self.channels.iter_funding_locks(&lock.condition))
+                    .find(|it| !it.is_outgoing && Some(it.location) == reference);
+                let total = incoming.map(|it| self.find_relayed_total(it.location, it.entry));
+                add_amount(&mut holdings.relayed, compute_unspent(total));
+            }
+        }
+    }
+
+    /// Takes from `unredeemed` what the reservations whose lock is open on `channel` owe this node.
+    fn add_incoming_funding(
+        &self,
+        holdings: &mut Holdings,
+        channel: &Channel,
+        unredeemed: &mut BTreeMap<ReservationId, Amount>,
+    ) {
+        let incoming = channel.get_funding_set(channel.peer_side()).iter();
+        for (index, entry) in incoming.filter(|(_, entry)| !entry.is_ended) {
+            let (lock, location) = (&entry.lock, LockReference { channel: channel.id, index });
+            let amount = match lock.get_next_hop(&channel.identity) {
+                Some(hop) => {
+                    let forwarded = lock.amount.saturating_sub(hop.fee);
+                    let [paid, redeemed] =
+                        [self.find_relayed_total(location, entry), entry.get_total()]
+                            .map(|total| lock.condition.compute_payout(forwarded, total));
+                    paid.saturating_sub(redeemed)
+                }
+                None => {
+                    unredeemed.remove(&lock.condition.id.to_reservation_id()).unwrap_or_default()
+                }
+            };
+            add_amount(&mut holdings.unredeemed, amount);
+        }
+    }
+
+    /// The total of the highest claim that this node holds for the `incoming` funding lock at `location`.
+    fn find_relayed_total(&self, location: LockReference, incoming: &FundingEntry) -> Amount {
+        // A dropped outgoing lock has left its claim in the incoming channel's queue.
+        let claim = self.channels[location.channel].find_highest_claim(location.index, incoming);
+        (self.channels.iter_funding_locks(&incoming.lock.condition))
+            .filter(|it| it.is_outgoing)
+            .filter(|it| it.entry.lock.get_reference(&self.services.identity) == Some(location))
+            .map(|it| it.entry.get_total())
+            .fold(get_claim_total(claim), Amount::max)
+    }
+}

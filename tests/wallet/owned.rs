@@ -1,0 +1,94 @@
+//! "You own" where the channel list, the store and the ledger's last answer are of different ages.
+
+use std::fs;
+
+use crate::closes::{close_channel, find_channel, restore_from_phrase, wait_for_payout};
+use crate::funds::get_figures;
+use crate::network::{DEPOSIT_CENTS, Network, Node};
+use crate::process::wait_until;
+use crate::recovery::run_with_input;
+
+fn get_owned_cents(node: &Node) -> i64 {
+    get_figures(node, ["owned_cents"])[0]
+}
+
+fn wait_for_open_channel(node: &Node) {
+    wait_until("a channel is open", || {
+        let channels = node.run_json(&["channel", "list"]);
+        channels.as_array().unwrap().iter().any(|channel| channel["phase"] == "open")
+    });
+}
+
+#[test]
+fn deposit_of_a_channel_that_the_peer_reports_counts_once() {
+    let mut network = Network::start(2, &[]);
+    network.start_ledger();
+    let [own, peer] = [0, 1].map(|index| network.nodes[index].get_address());
+    network.run_ledger_command(&["fund", &own, "50.00"]);
+    network.nodes[0].run_json(&["channel", "sync"]);
+    let path = network.nodes[0].home.get_directory().join("channels.bin");
+    let list = fs::read(&path).unwrap();
+    network.nodes[0].run_json(&["channel", "open", &peer, "30.00"]);
+    network.nodes[1].run_json(&["channel", "sync"]);
+    network.kill_ledger();
+    network.nodes[0].kill();
+    fs::write(&path, list).unwrap();
+    for _ in 0..2 {
+        network.nodes[0].start();
+        wait_for_open_channel(&network.nodes[0]);
+        assert_eq!(get_figures(&network.nodes[0], ["owned_cents", "account_cents"]), [5000, 2000]);
+        network.nodes[0].kill();
+    }
+}
+
+#[test]
+fn old_channel_list_counts_a_replaced_channel_once() {
+    let mut network = Network::start_line(2);
+    let path = network.nodes[0].home.get_directory().join("channels.bin");
+    let list = fs::read(&path).unwrap();
+    network.pay_invoice(0, 1, "5.00");
+    network.start_ledger();
+    close_channel(&network, [0, 1], &[]);
+    for ends in [[0, 1], [1, 0]] {
+        wait_for_payout(&network, ends);
+    }
+    network.nodes[0].run_json(&["channel", "open", &network.nodes[1].get_address(), "60.00"]);
+    for index in [1, 0] {
+        network.nodes[index].run_json(&["channel", "sync"]);
+    }
+    network.kill_ledger();
+    network.nodes[0].kill();
+    fs::write(&path, list).unwrap();
+    network.nodes[0].start();
+    wait_for_open_channel(&network.nodes[0]);
+    assert_eq!(get_owned_cents(&network.nodes[0]), DEPOSIT_CENTS - 500);
+}
+
+#[test]
+fn restored_wallet_owns_what_its_lost_copy_submitted() {
+    let mut network = Network::start_line(2);
+    network.pay_invoice(0, 1, "10.00");
+    network.wait_until_idle();
+    network.nodes[0].kill();
+    network.start_ledger();
+    close_channel(&network, [1, 0], &["--force"]);
+    wait_until("the close is filed", || find_channel(&network, 1, 0)["phase"] == "disputed");
+    restore_from_phrase(&mut network, 1);
+    network.nodes[1].run_json(&["channel", "sync"]);
+    assert_eq!(get_owned_cents(&network.nodes[1]), DEPOSIT_CENTS + 1000);
+}
+
+#[test]
+fn restore_refuses_the_list_of_another_wallet_without_channels() {
+    let mut network = Network::start(2, &[]);
+    network.start_ledger();
+    network.run_ledger_command(&["fund", &network.nodes[1].get_address(), "77.00"]);
+    network.nodes[1].run_json(&["channel", "sync"]);
+    let path = network.nodes[1].home.get_directory().join("channels.bin");
+    let node = &mut network.nodes[0];
+    let phrase = node.run(&["phrase"]).stdout;
+    node.kill();
+    fs::remove_dir_all(node.home.get_directory()).unwrap();
+    let arguments = ["restore", "--no-ledger", "--channel-list", path.to_str().unwrap()];
+    run_with_input(node, &arguments, &phrase).expect_error(1, "belongs to another wallet");
+}
