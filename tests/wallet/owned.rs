@@ -92,3 +92,21 @@ fn restore_refuses_the_list_of_another_wallet_without_channels() {
     let arguments = ["restore", "--no-ledger", "--channel-list", path.to_str().unwrap()];
     run_with_input(node, &arguments, &phrase).expect_error(1, "belongs to another wallet");
 }
+
+#[test]
+fn proposer_reads_the_first_message_of_a_channel_that_it_has_not_seen_open() {
+    let mut network = Network::start(2, &[]);
+    network.start_ledger();
+    let [own, peer] = [0, 1].map(|index| network.nodes[index].get_address());
+    network.run_ledger_command(&["fund", &own, "50.00"]);
+    network.nodes[1].kill();
+    network.nodes[0].run_json(&["channel", "open", &peer, "30.00"]);
+    network.nodes[0].kill();
+    network.nodes[0].edit_config(|config| config.ledger = None);
+    network.nodes.iter_mut().for_each(Node::start);
+    network.nodes[1].run_json(&["channel", "sync"]);
+    wait_for_open_channel(&network.nodes[0]);
+    let statistics = &network.nodes[0].run_json(&["status"])["node"]["statistics"];
+    assert_eq!(statistics["rejected_message_count"], 0);
+    assert_eq!(get_figures(&network.nodes[0], ["owned_cents", "proposed_cents"]), [5000, 0]);
+}

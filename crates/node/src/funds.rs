@@ -169,7 +169,8 @@ impl Node {
             BTreeMap::from_iter(usable.map(|it| (it.peer.to_address(), it.own_balance)));
         let max_sendable = self.pathfinder.router.estimate_max_sendable(now.monotonic, &outbound);
         let total = [sum_balances(&|it| is_usable(it)), releasable].into_iter().sum();
-        for ([sender, receiver], amount) in self.get_release_estimator().predict_release(now, total)
+        for ([sender, receiver], amount) in
+            self.get_release_estimator().predict_release(now, total, Amount::ZERO)
         {
             if sender == self.key.to_address() {
                 outbound.entry(receiver).and_modify(|balance| balance.0 += amount.0);

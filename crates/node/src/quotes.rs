@@ -55,7 +55,7 @@ impl Node {
             let balances = self.engine.iter_channels().filter(is_usable).map(|it| it.own_balance);
             let funds = balances.chain([estimator.sum_releasable_funds(now)]).sum();
             batch.routed = batch.routed.saturating_add(amount).min(funds);
-            options.released = estimator.predict_release(now, batch.routed.max(amount));
+            options.released = estimator.predict_release(now, batch.routed.max(amount), max_fee);
             let own_hops =
                 options.released.iter().filter(|(hop, _)| hop[0] == self.key.to_address());
             needed = amount.saturating_sub(own_hops.map(|(_, released)| *released).sum());

@@ -13,6 +13,7 @@ mod history;
 mod preparation;
 mod record;
 mod release;
+mod restoration;
 #[cfg(test)]
 mod tests;
 

@@ -183,6 +183,8 @@ impl Node {
                 self.check_other_node(&peer)?;
                 let opening =
                     self.engine.make_opening((peer.key, peer.kind), deposit, peer_deposit)?;
+                // The channel may open although the ledger's answer is lost.
+                self.transport.remember_key(peer.key.to_address(), peer.key);
                 self.visits.add_request(now.monotonic, request_id, LedgerRequest::Open(opening));
                 return Ok(None);
             }

@@ -112,6 +112,12 @@ impl ReservationView {
         self.locked.saturating_sub(paid.saturating_sub(redeemed))
     }
 
+    /// What a close returns on the hop whose funding lock holds the capacity and `fee`.
+    pub fn compute_unspent_with_fee(&self, fee: Amount) -> Amount {
+        let lock_amount = self.capacity.saturating_add(fee);
+        lock_amount.saturating_sub(compute_payout(lock_amount, self.paid, self.capacity))
+    }
+
     /// What vouchers can still pay.
     pub fn get_available(&self) -> Amount {
         match self.phase {

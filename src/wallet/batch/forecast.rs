@@ -1,6 +1,6 @@
 //! What the due payments of a batch would do, by the node's funds and its quotes.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use anyhow::ensure;
 use futures_util::{StreamExt, stream};
@@ -11,7 +11,7 @@ use meshpay_runtime::model::{Failure, FundsState, PayRequest, QuoteRequest, form
 use super::BatchArgs;
 use super::recipients::Recipient;
 
-/// A quote that fails takes seconds, so the forecast stops after this many.
+/// A quote that fails takes seconds, so a dry run stops after this many.
 pub const MAX_FAILURE_COUNT: usize = 20;
 
 /// Why each payment would fail, by its recipient's key.
@@ -61,18 +61,35 @@ pub async fn forecast_payments(
         })
         .buffer_unordered(args.parallel.into());
     let (mut fee_cents, mut failures) = (0, Failures::new());
+    let (mut relayed_quotes, mut unpriced) = (BTreeSet::new(), Vec::new());
     while let Some((recipient, quote)) = quotes.next().await {
         let quote = quote?;
         fee_cents += compute_cost(recipient, quote.fee_cents) - compute_cost(recipient, 0);
+        if !peers.contains_key(&recipient.key) {
+            if quote.failure.is_none() {
+                relayed_quotes.insert((recipient.amount_cents, quote.fee_cents));
+            } else if quote.fee_cents == 0 {
+                unpriced.push(recipient.amount_cents);
+            }
+        }
         failures.extend(quote.failure.map(|failure| (recipient.key, failure)));
-        if failures.len() == MAX_FAILURE_COUNT {
+        if args.dry_run && failures.len() == MAX_FAILURE_COUNT {
             break;
         }
     }
+    fee_cents += unpriced.into_iter().map(|it| estimate_fee(it, &relayed_quotes)).sum::<u64>();
     ensure!(
         due_cents + fee_cents <= total_cents,
         "the batch needs {needed} and {} in fees, and you have {total}.{held}",
         format_amount(fee_cents)
     );
     Ok(failures)
+}
+
+/// The lowest fee for `amount_cents` that the amounts and fees of `quotes` suggest.
+fn estimate_fee(amount_cents: u64, quotes: &BTreeSet<(u64, u64)>) -> u64 {
+    let estimates = quotes.iter().map(|&(quoted_cents, fee_cents)| {
+        fee_cents.saturating_mul(amount_cents.min(quoted_cents)) / quoted_cents
+    });
+    estimates.min().unwrap_or(0)
 }

@@ -102,6 +102,7 @@ impl Node {
                     now,
                     id,
                 );
+                self.policy_driver.observe_route(&mut self.engine, id, &route);
                 let scope = &mut borrow_scope!(self);
                 self.reservations.start_funding_lock(scope, now, store, id, &route, is_affordable)
             }
@@ -172,7 +173,10 @@ impl Node {
             && let Some(request) = self.releaser.take_search_request(id)
             && let Ok(Some(payment)) = self.engine.get_payment(store, id)
             && self.engine.sum_locked_funds(&payment) == Amount::ZERO
-            && !self.get_release_estimator().predict_release(now, request.amount).is_empty()
+            && !self
+                .get_release_estimator()
+                .predict_release(now, request.amount, request.max_fee)
+                .is_empty()
         {
             self.pathfinder.finish_search(now.monotonic, SearchSubject::Payment(id), None);
             return self.call_releaser(|releaser, context| {
@@ -219,8 +223,11 @@ impl Node {
                 }
                 Effect::Reservation(view) => {
                     let scope = &mut borrow_scope!(self);
-                    self.policy_driver.observe_reservation(scope, now, &view);
+                    self.policy_driver.observe_reservation(instant, &view);
                     self.reservations.announce_reservation(scope, now, view)
+                }
+                Effect::CloseRequested(payee) => {
+                    self.policy_driver.observe_close_request(&mut self.engine, now, payee)
                 }
                 Effect::FundingFailed { view, hop_index, cause } => {
                     self.reservations.handle_failed_funding(
@@ -250,7 +257,8 @@ impl Node {
     fn announce_payment(&mut self, now: Instant, payment: Box<Payment>) {
         self.pathfinder.handle_status(now, &payment);
         self.policy_driver.policy.handle_payment_status(now, &payment);
-        self.releaser.handle_payment_status(&mut self.policy_driver, &payment);
+        self.releaser.handle_payment_status(&payment);
+        self.policy_driver.schedule_restorations();
         if payment.status != PaymentStatus::Pending {
             self.reservations.cancel_deferred_search(payment.order.id);
         }

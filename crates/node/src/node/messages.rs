@@ -170,6 +170,13 @@ impl Node {
         let peer_key = self.engine.get_peer_key(source);
         let session = self.engine.get_peer_session(source);
         let known_key = peer_key.or_else(|| self.engine.find_reservation_peer_key(source));
+        // The other party of a proposal may have opened the channel since the last ledger visit.
+        let known_key = known_key.or_else(|| {
+            self.engine
+                .iter_proposals()
+                .map(|it| it.peer.key)
+                .find(|key| key.to_address() == source)
+        });
         let received = self.transport.unpack(instant, source, known_key, session, payload);
         let is_urgent = priority < Priority::RemoteLock;
         let is_handshake = matches!(

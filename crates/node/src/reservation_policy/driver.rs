@@ -8,7 +8,7 @@ use meshpay_protocol::limits::MAX_RESERVATION_COUNT;
 use meshpay_protocol::text::Contact;
 use meshpay_protocol::{
     Activity, Amount, ChannelView, Engine, Identity, NodeKey, PaymentId, Refusal, ReservationId,
-    ReservationPhase, ReservationView, Store, StoreError,
+    ReservationPhase, ReservationView, RouteHop, Store, StoreError,
 };
 
 use super::advert::{AdvertRelay, Advertiser, Inbound, SignedAdvert};
@@ -47,10 +47,10 @@ pub(crate) struct PolicyDriver {
     advertiser: Advertiser,
     advert_relay: AdvertRelay,
     directory: VendorDirectory,
-    /// What the next timeout carries out.
-    due_actions: Vec<Action>,
-    /// The latest reservations whose close the policy has asked for or seen.
-    closed_ids: FifoMap<ReservationId, (), MAX_RESERVATION_COUNT>,
+    /// Whether a payment or a reservation has changed since the restorations were checked.
+    are_restorations_due: bool,
+    /// The latest reservations that replace a closed one. The budget does not apply to them.
+    restored_ids: FifoMap<ReservationId, (), MAX_RESERVATION_COUNT>,
     store_at: Option<Instant>,
 }
 
@@ -68,8 +68,8 @@ impl PolicyDriver {
             advertiser: Advertiser::default(),
             advert_relay: AdvertRelay::default(),
             directory: VendorDirectory::default(),
-            due_actions: Vec::new(),
-            closed_ids: FifoMap::default(),
+            are_restorations_due: true,
+            restored_ids: FifoMap::default(),
             store_at: None,
         })
     }
@@ -79,15 +79,43 @@ impl PolicyDriver {
             self.policy.get_next_deadline(),
             self.policy.get_follow_up_deadline(),
             self.directory.get_next_deadline(),
-            self.due_actions.first().map(|_| Instant(0)),
+            self.has_due_restorations().then_some(Instant(0)),
             self.store_at,
         ];
         deadlines.into_iter().flatten().min()
     }
 
-    /// Has the next timeout carry out `actions`.
-    pub(super) fn defer_actions(&mut self, actions: Vec<Action>) {
-        self.due_actions.extend(actions);
+    /// Has the next timeout check the restorations.
+    pub fn schedule_restorations(&mut self) {
+        self.are_restorations_due = true;
+    }
+
+    fn has_due_restorations(&self) -> bool {
+        self.are_restorations_due && !self.policy.record.release.restorations.is_empty()
+    }
+
+    fn restore_reservations(
+        &mut self,
+        scope: &mut Scope,
+        reservations: &mut Reservations,
+        now: Now,
+        store: &dyn Store,
+    ) {
+        self.are_restorations_due = false;
+        let old_count = self.policy.record.release.restorations.len();
+        let funds = measure_funds(scope.engine, reservations, now);
+        let find_status = |id| Some(scope.engine.get_payment(store, id).ok()??.status);
+        for action in self.policy.take_due_restorations(&funds, find_status) {
+            if let Action::Open { payee, capacity, origin } = action
+                && let Ok(id) =
+                    self.start_search(scope, reservations, now, &payee, capacity, origin)
+            {
+                self.restored_ids.insert(id, ());
+            }
+        }
+        if self.policy.record.release.restorations.len() < old_count {
+            self.store_policy_record(scope.engine);
+        }
     }
 
     /// Plans the reservations for an outage, and opens them unless `is_dry_run`.
@@ -182,16 +210,35 @@ impl PolicyDriver {
     }
 
     /// Tells the policy of the new phase of a reservation of either role.
-    pub fn observe_reservation(&mut self, scope: &mut Scope, now: Now, view: &ReservationView) {
-        let (instant, time) = scope.get_times(now);
+    pub fn observe_reservation(&mut self, now: Instant, view: &ReservationView) {
         if !view.is_outgoing {
-            self.directory.schedule_flush(instant);
+            self.directory.schedule_flush(now);
         } else if view.phase == ReservationPhase::Open {
-            self.policy.schedule_upkeep(instant);
-        } else if self.closed_ids.insert(view.id, ()) && time < view.expiry {
-            // The policy did not ask for this close. It respects a payee that did.
-            self.policy.record.block_payee(view.peer.to_address(), time, time + CLOSE_BACKOFF);
-            self.store_policy_record(scope.engine);
+            self.policy.schedule_upkeep(now);
+        } else {
+            self.schedule_restorations();
+        }
+    }
+
+    /// Tells the policy that `payee` has asked for the close of a reservation.
+    pub fn observe_close_request(&mut self, engine: &mut Engine, now: Now, payee: Address) {
+        let time = engine.get_time(now);
+        self.policy.record.block_payee(payee, time, time + CLOSE_BACKOFF);
+        self.store_policy_record(engine);
+    }
+
+    /// Keeps the relays' fees of the `route` that the reservation `id` is about to take.
+    pub fn observe_route(&mut self, engine: &mut Engine, id: ReservationId, route: &[RouteHop]) {
+        let fees = &mut self.policy.record.release.relay_fees;
+        fees.remove(&id);
+        if let [relays @ .., _] = route
+            && relays.len() > 1
+            && Origin::from_id(id).is_some()
+        {
+            let open_ids = Vec::from_iter(engine.iter_reservations().map(|view| view.id));
+            fees.retain(|id, _| open_ids.contains(id));
+            fees.insert(id, relays.iter().map(|hop| hop.fee).collect());
+            self.store_policy_record(engine);
         }
     }
 
@@ -281,9 +328,9 @@ impl PolicyDriver {
         let (instant, time) = scope.get_times(now);
         let is_due = |deadline: Option<Instant>| deadline.is_some_and(|due_at| due_at <= instant);
         reservations.retry_online_searches(scope, instant);
-        let mut actions = std::mem::take(&mut self.due_actions);
-        actions.retain(|action| self.policy.is_allowed(time, action));
-        self.apply_actions(scope, reservations, now, store, actions);
+        if self.has_due_restorations() {
+            self.restore_reservations(scope, reservations, now, store);
+        }
         while is_due(self.policy.get_next_deadline()) {
             let get_funds = || measure_funds(scope.engine, reservations, now);
             let coverage = estimate_coverage(scope.mesh, instant);
@@ -312,6 +359,7 @@ impl PolicyDriver {
         id: ReservationId,
     ) -> bool {
         Origin::from_id(id).is_none()
+            || self.restored_ids.get(&id).is_some()
             || self.policy.is_within_budget(&measure_funds(engine, reservations, now), id)
     }
 
@@ -374,8 +422,25 @@ impl PolicyDriver {
         self.apply_actions(scope, reservations, now, store, actions);
     }
 
+    /// Opens a newly planned reservation, which replaces the restorations at `payee`.
     fn open_automatic(
         &mut self,
+        scope: &mut Scope,
+        reservations: &mut Reservations,
+        now: Now,
+        payee: &Contact,
+        capacity: Amount,
+        origin: Origin,
+    ) -> Result<ReservationId, Refusal> {
+        let restorations = &mut self.policy.record.release.restorations;
+        if restorations.extract_if(.., |it| it.payee.key == payee.key).count() > 0 {
+            self.store_policy_record(scope.engine);
+        }
+        self.start_search(scope, reservations, now, payee, capacity, origin)
+    }
+
+    fn start_search(
+        &self,
         scope: &mut Scope,
         reservations: &mut Reservations,
         now: Now,
@@ -422,7 +487,6 @@ impl PolicyDriver {
                     self.open_automatic(scope, reservations, now, &payee, capacity, origin).ok();
                 }
                 Action::Close(id) => {
-                    self.closed_ids.insert(id, ());
                     reservations.close_reservation(scope, now, store, id);
                 }
             }
@@ -436,10 +500,10 @@ impl PolicyDriver {
         }
     }
 
-    fn store_policy_record(&mut self, engine: &mut Engine) {
+    pub(super) fn store_policy_record(&mut self, engine: &mut Engine) {
         let Self { policy, store_at, .. } = self;
         (policy.record.history.is_changed, *store_at) = (false, None);
-        engine.put_wallet_record(&policy.record);
+        policy.record.store_record(engine);
     }
 }
 

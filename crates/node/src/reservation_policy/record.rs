@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, VecDeque};
 
 use meshpay_base::{Address, Timestamp};
 use meshpay_protocol::text::Contact;
-use meshpay_protocol::{Engine, Store, StoreError};
+use meshpay_protocol::{Amount, Engine, ReservationId, Store, StoreError};
 use serde::{Deserialize, Serialize};
 
 use super::PurchaseHistory;
+use super::restoration::Restoration;
 
 const MAX_CONTACT_COUNT: usize = 48;
 
@@ -21,12 +22,25 @@ pub(crate) struct PolicyRecord {
     blocked_payees: BTreeMap<Address, Timestamp>,
     /// The addresses of the latest payees, with their routing hints, the latest first.
     contacts: VecDeque<Contact>,
+    /// Stored after the other fields, since release 0.3 lacks it.
+    #[serde(skip)]
+    pub release: ReleaseRecord,
+}
+
+/// What the wallet needs to take reserved money back for a payment, and to undo that.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ReleaseRecord {
+    pub restorations: Vec<Restoration>,
+    /// The fee of each relay of the automatic reservations that have several relays.
+    pub relay_fees: BTreeMap<ReservationId, Vec<Amount>>,
 }
 
 impl PolicyRecord {
     /// A record that does not decode is learned anew.
     pub fn load(engine: &Engine, store: &dyn Store) -> Result<Self, StoreError> {
-        let result = engine.get_wallet_record(store).or_else(|_| {
+        let current = engine.get_wallet_record::<(Self, ReleaseRecord)>(store);
+        let current = current.map(|it| it.map(|(record, release)| Self { release, ..record }));
+        let result = current.or_else(|_| engine.get_wallet_record(store)).or_else(|_| {
             let history = engine.get_wallet_record(store)?;
             Ok(history.map(|history| Self { history, ..Self::default() }))
         });
@@ -34,6 +48,10 @@ impl PolicyRecord {
             Err(StoreError::Corrupt { .. }) => Ok(Self::default()),
             result => result.map(Option::unwrap_or_default),
         }
+    }
+
+    pub fn store_record(&self, engine: &mut Engine) {
+        engine.put_wallet_record(&(self, &self.release));
     }
 
     pub fn is_blocked(&self, payee: Address, time: Timestamp) -> bool {
@@ -91,6 +109,10 @@ mod tests {
         record.is_enabled = Some(false);
         record.block_payee(payee, now.wall, Timestamp(u64::MAX));
         engine.put_wallet_record(&record);
+        assert_eq!(PolicyRecord::load(&engine, &store).unwrap(), record);
+
+        record.release.relay_fees.insert(ReservationId([4; 8]), vec![Amount(5), Amount(6)]);
+        record.store_record(&mut engine);
         assert_eq!(PolicyRecord::load(&engine, &store).unwrap(), record);
     }
 }

@@ -14,8 +14,7 @@ use meshpay_protocol::{
 };
 
 use super::driver::{PolicyDriver, measure_funds};
-use super::funds::get_unspent;
-use super::{Action, Funds, Origin, ReservationPolicy};
+use super::{Action, Funds, ReservationPolicy};
 use crate::contacts::Contacts;
 use crate::fee_limit::get_fee_limit;
 use crate::funds::is_usable;
@@ -47,6 +46,9 @@ struct WaitingPayment {
     request: RouteRequest,
     /// Present while it waits for echoes, and absent while it waits for the money.
     echo_deadline: Option<Instant>,
+    /// The reservations that it has closed, and until when it waits for them although its own channels
+    /// cover it: a later hop may need that money.
+    closed: Option<(Vec<ReservationId>, Instant)>,
 }
 
 impl WaitingPayment {
@@ -69,27 +71,22 @@ pub(crate) struct Releaser {
     /// The searches that it has started, each with its request until that is taken for a retry.
     searches: BTreeMap<PaymentId, Option<RouteRequest>>,
     echoes: BTreeMap<EchoTarget, Echo>,
-    /// What restores the reservations that were closed for each unfinished payment.
-    restorations: BTreeMap<PaymentId, Vec<Action>>,
 }
 
 impl Releaser {
     pub fn get_next_deadline(&self) -> Option<Instant> {
         let payments = self.waiting_payments.values();
-        payments.flat_map(|it| it.echo_deadline.into_iter().chain([it.get_wait_end()])).min()
+        let deadlines = payments.flat_map(|it| {
+            [it.echo_deadline, it.closed.as_ref().map(|(_, end)| *end), Some(it.get_wait_end())]
+        });
+        deadlines.flatten().min()
     }
 
-    /// If `payment` has failed, has `driver` restore the reservations that were closed for it.
-    pub fn handle_payment_status(&mut self, driver: &mut PolicyDriver, payment: &Payment) {
-        if payment.status == PaymentStatus::Pending {
-            return;
-        }
-        self.waiting_payments.remove(&payment.order.id);
-        self.searches.remove(&payment.order.id);
-        if let Some(actions) = self.restorations.remove(&payment.order.id)
-            && matches!(payment.status, PaymentStatus::Failed(..))
-        {
-            driver.defer_actions(actions);
+    /// Forgets `payment` once it is no longer pending.
+    pub fn handle_payment_status(&mut self, payment: &Payment) {
+        if payment.status != PaymentStatus::Pending {
+            self.waiting_payments.remove(&payment.order.id);
+            self.searches.remove(&payment.order.id);
         }
     }
 
@@ -133,7 +130,7 @@ impl Releaser {
         if self.waiting_payments.is_empty() {
             self.echoes.clear();
         }
-        self.waiting_payments.insert(id, WaitingPayment { request, echo_deadline });
+        self.waiting_payments.insert(id, WaitingPayment { request, echo_deadline, closed: None });
         self.resume_waiting_payments(context, now, store);
     }
 
@@ -164,6 +161,8 @@ impl Releaser {
             {
                 payment.echo_deadline = None;
                 if !ids.is_empty() {
+                    let timeout = ECHO_TIMEOUT.min((payment.get_wait_end() - now.monotonic) / 2);
+                    payment.closed = Some((ids.clone(), now.monotonic + timeout));
                     self.release_reservations(context, now, store, id, &funds, ids);
                     funds = measure_funds(context.scope.engine, context.reservations, now);
                 }
@@ -172,8 +171,11 @@ impl Releaser {
             if is_covered || payment.echo_deadline.is_some() {
                 earlier_amount = amount;
             }
-            if has_time && (payment.echo_deadline.is_some() || is_covered && funds.balance < amount)
-            {
+            payment.closed.take_if(|(ids, end)| {
+                *end <= now.monotonic || !funds.reservations.iter().any(|it| ids.contains(&it.id))
+            });
+            let awaits_money = payment.closed.is_some() || is_covered && funds.balance < amount;
+            if has_time && (payment.echo_deadline.is_some() || awaits_money) {
                 self.waiting_payments.insert(id, payment);
                 continue;
             }
@@ -201,7 +203,7 @@ impl Releaser {
         amount: Amount,
         echo_deadline: Instant,
     ) -> Option<Vec<ReservationId>> {
-        let needed = (amount, [amount, request.max_fee].into_iter().sum());
+        let needed = compute_needed_range(amount, request.max_fee);
         let ReleaseContext { scope, driver, contacts, .. } = context;
         let policy = &driver.policy;
         let best_ids = policy
@@ -241,14 +243,10 @@ impl Releaser {
         funds: &Funds,
         ids: Vec<ReservationId>,
     ) {
-        let record = &context.driver.policy.record;
-        let find_payee = |key: NodeKey| record.find_contact(key.to_address()).cloned();
-        let views = funds.reservations.iter().filter(|view| ids.contains(&view.id));
-        let restorations = views.filter_map(|view| {
-            let (payee, origin) = (find_payee(view.peer)?, Origin::from_id(view.id)?);
-            Some(Action::Open { payee, capacity: get_unspent(view), origin })
-        });
-        self.restorations.insert(payment_id, restorations.collect());
+        for view in funds.reservations.iter().filter(|view| ids.contains(&view.id)) {
+            context.driver.policy.add_restoration(payment_id, view);
+        }
+        context.driver.store_policy_record(context.scope.engine);
         context.driver.apply_actions(
             context.scope,
             context.reservations,
@@ -271,10 +269,14 @@ pub(crate) struct ReleaseEstimator<'a> {
 
 impl ReleaseEstimator<'_> {
     /// What a payment of `amount` would first take back from reservations, by hop.
-    pub fn predict_release(&self, now: Now, amount: Amount) -> BTreeMap<[Address; 2], Amount> {
+    pub fn predict_release(
+        &self,
+        now: Now,
+        amount: Amount,
+        max_fee: Amount,
+    ) -> BTreeMap<[Address; 2], Amount> {
         let funds = measure_funds(self.engine, self.reservations, now);
-        let with_fee = [amount, get_fee_limit(amount, None)].into_iter().sum();
-        let ids = self.policy.plan_release(&funds, (amount, with_fee), |view| {
+        let ids = self.policy.plan_release(&funds, compute_needed_range(amount, max_fee), |view| {
             may_return_money(self.mesh, self.contacts, now.monotonic, view)
         });
         let mut released = BTreeMap::new();
@@ -285,12 +287,12 @@ impl ReleaseEstimator<'_> {
                 view.path.as_ref().filter(|_| is_returning || ids.contains(&view.id))
             {
                 let senders = std::iter::once(self.own_address).chain(path.nodes.clone());
-                for (sender, receiver) in senders.zip(&path.nodes) {
-                    // The funder does not keep how the fee is divided among the relays.
-                    let amount = match sender == self.own_address {
-                        true => view.compute_unspent(),
-                        false => get_unspent(view),
-                    };
+                let relay_fees = self.policy.record.release.relay_fees.get(&view.id);
+                for (index, (sender, receiver)) in senders.zip(&path.nodes).enumerate() {
+                    let amount = view.compute_unspent_with_fee(match index {
+                        0 => path.fee,
+                        _ => relay_fees.into_iter().flatten().skip(index).copied().sum(),
+                    });
                     released.entry([sender, *receiver]).or_insert(Amount::ZERO).0 += amount.0;
                 }
             }
@@ -310,6 +312,12 @@ impl ReleaseEstimator<'_> {
     pub fn sum_releasable_funds(&self, now: Now) -> Amount {
         self.list_releasable_funds(now).into_iter().map(|(_, amount)| amount).sum()
     }
+}
+
+/// The least and the most that a payment of `amount` takes back, with its fees. A quote lowers the
+/// `max_fee` of its payment, which must still close the reservations that the quote counted on.
+fn compute_needed_range(amount: Amount, max_fee: Amount) -> (Amount, Amount) {
+    (amount, amount.saturating_add(max_fee.max(get_fee_limit(amount, None))))
 }
 
 /// Whether `view` has a funding lock, and its first hop and its payee may be in reach.

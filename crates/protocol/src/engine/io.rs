@@ -112,6 +112,8 @@ pub enum Effect {
     VoucherFailed { id: PaymentId, cause: Option<ReleaseCause> },
     /// A virtual channel of which this node is an end has a new phase.
     Reservation(Box<ReservationView>),
+    /// This beneficiary has asked for the close of a virtual channel that this node would have kept open.
+    CloseRequested(Address),
     /// A funding lock of this node was released before the beneficiary accepted it. `hop_index` is
     /// as in [`Effect::AttemptFailed`].
     FundingFailed { view: Box<ReservationView>, hop_index: usize, cause: ReleaseCause },

@@ -134,7 +134,7 @@ fn find_unaffordable_fee(
         let path = plan.find_path_through(edge, |hop| flow.residual[hop.edge][hop.side].0 > 0);
         let path = path.or_else(|| plan.find_path_through(edge, |_| true)).unwrap_or_default();
         let next_fee = sum_fees(&plan.price_path(step, &path, missing.min(residual)));
-        fee = fee.saturating_add(next_fee.min(residual));
+        fee = fee.saturating_add(next_fee);
         deliverable = deliverable.saturating_add(residual.saturating_sub(next_fee));
         if deliverable >= missing {
             return None;

@@ -51,6 +51,8 @@ pub struct Split {
     silent_since: Option<Instant>,
     /// The most that the known routes have carried while they fall short, and since when.
     shortfall: Option<(Amount, Instant)>,
+    /// Whether the quote is out. Events still arrive until the caller has polled it.
+    has_quoted: bool,
 }
 
 impl Split {
@@ -63,6 +65,7 @@ impl Split {
             reported: BTreeMap::new(),
             silent_since: None,
             shortfall: None,
+            has_quoted: false,
         })
     }
 
@@ -123,7 +126,7 @@ impl Split {
     ) -> Result<Option<Part>, FailureReason> {
         let locked = self.open_parts.iter().map(|part| part.amount).sum();
         let remaining = step.order.amount.saturating_sub(locked);
-        if remaining == Amount::ZERO {
+        if remaining == Amount::ZERO || self.has_quoted {
             return Ok(None);
         }
         let silence = self.silent_since.map_or(Duration::ZERO, |since| step.now - since);
@@ -328,6 +331,7 @@ impl Split {
                     .min()
                     .copied(),
             };
+            self.has_quoted = true;
             step.shared.outputs.push_back(Output::Quote { search, quote });
             if let Some(batch_id) = step.order.quote.batch_id {
                 let payer = step.get_payer();

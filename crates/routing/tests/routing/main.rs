@@ -7,4 +7,5 @@ mod discovery;
 mod failures;
 mod network;
 mod parsers;
+mod quotes;
 mod towns;

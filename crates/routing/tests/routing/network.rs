@@ -56,7 +56,7 @@ impl Mesh {
     }
 }
 
-struct NodeRadio<'a>(&'a Mesh, usize);
+pub struct NodeRadio<'a>(pub &'a Mesh, pub usize);
 
 impl Radio for NodeRadio<'_> {
     fn estimate_path(&self, destination: Address) -> PathEstimate {

@@ -64,7 +64,15 @@ impl Wallet {
             }
         }
         let request = Request::Quote { target, amount, max_fee, batch_id };
-        let result = call_node!(self, request, Response::Quote);
+        // The default limit depends on the amount, which a quote for the most that can be sent finds.
+        let result = call_node!(self, request, Response::Quote).and_then(|quote| {
+            let (fee, max_fee) = (quote.fee, api::get_fee_limit(quote.amount, max_fee));
+            if fee <= max_fee {
+                Ok(quote)
+            } else {
+                Err(FailureReason::FeeAboveLimit { fee, max_fee })
+            }
+        });
         if result.is_ok() && contact == Contact::Absent {
             contact = probe_payee(Duration::MAX, PAYEE_TIMEOUT).await?;
         }

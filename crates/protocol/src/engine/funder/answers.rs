@@ -9,7 +9,7 @@ use crate::amount::Amount;
 use crate::blinding::End;
 use crate::engine::completeness::Source;
 use crate::engine::payer::Payer;
-use crate::engine::{Defect, Scope, Services};
+use crate::engine::{Defect, Effect, Scope, Services};
 use crate::funding::FundingClaim;
 use crate::funding::OpenedCondition;
 use crate::keys::NodeKey;
@@ -181,6 +181,12 @@ impl Funder {
         }
         if let Some(claim) = claim.verify_above(&condition, new.get_total()) {
             new.adopt_claim(scope, payer, &claim);
+        }
+        if status == BeneficiaryStatus::CloseRequested
+            && old.phase < Phase::Closing
+            && scope.services.clock.get_time(scope.now) < condition.expiry
+        {
+            scope.services.outbox.push(Effect::CloseRequested(key.peer));
         }
         new.handle_status(status, claim.get_total());
         new.follow_first_hop(scope, payer);
