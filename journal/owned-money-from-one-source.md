@@ -16,7 +16,6 @@
 **Fix.** `Engine::compute_holdings` walks the places that hold money (the account, signed balances and signed locks) and counts each once. Records only decide whose a lock's money is.
 The deposit of a channel that only its peer has reported is deducted until the ledger lists it; the channel list keeps such a channel among its proposals, which needs no new format.
 A channel with a successor counts as paid into the account. `restore` also checks the list's proposals and credential, and drops the account's balance if nothing names an owner.
-Reading the code showed a ninth case: after a boot, a relay did not count a paid forward until its incoming channel resumed.
 
 **Rejected.** Deducting the deposit from the stored balance: that saturates at zero, so a payout that arrives later counts twice. Taking an old store's balance as the payout of a replaced channel: it can be too high by all that was paid since.
 

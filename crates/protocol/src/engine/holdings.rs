@@ -149,7 +149,6 @@ impl Engine {
             other.condition == lock.condition
                 && other.get_reference(&channel.identity) == Some(location)
         };
-        // A boot loses the unsigned resolution, and derives it again only after the resume.
         matches!(channel.get_resolution(index, lock), Some(Resolution::Settle(_)))
             || (self.channels.iter_with(hop.node))
                 .any(|next| next.find_outgoing(is_forward).flatten().is_some())

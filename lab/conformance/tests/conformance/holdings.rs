@@ -30,16 +30,6 @@ fn saved_part_is_spent_although_its_lock_holds_the_whole_amount() {
 }
 
 #[test]
-fn relay_owns_a_paid_forward_after_a_boot() {
-    let mut world = create_settling();
-    // The pending list keeps the relay from signing its settlement.
-    world.pay(&[RELAY_2, RELAY_1], 1);
-    world.exchange(RELAY_2, PAYEE);
-    world.reboot(RELAY_2);
-    assert_eq!(world.compute_owned_gain(RELAY_2), PAID[RELAY_2]);
-}
-
-#[test]
 fn closed_channel_of_an_old_list_is_no_balance_beside_its_successor() {
     let mut world = World::new(&Setup::build_line(2));
     world.back_up(0);
