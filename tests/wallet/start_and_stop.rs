@@ -3,7 +3,8 @@
 use std::fs::{self, File};
 use std::process::Command;
 
-use meshpay_runtime::read_channel_list;
+use meshpay_runtime::link::RadioDriver;
+use meshpay_runtime::{EmbeddedNode, read_channel_list};
 use rustix::process::Signal;
 
 use crate::embedding::generate_bindings;
@@ -101,4 +102,20 @@ fn embedding_program_has_its_directory_back_after_each_concurrent_stop() {
 #[ignore = "builds the bindings, and needs python3"]
 fn embedding_program_restarts_its_wallet_beside_a_forked_worker() {
     run_python_check("restart_beside_worker");
+}
+
+#[test]
+fn embedded_node_waits_for_a_port_that_is_about_to_be_free() {
+    let mut network = Network::start_line(2);
+    network.nodes[0].kill();
+    let home = network.nodes[0].home.clone();
+    let config = home.read_config().unwrap();
+    let socket = std::net::UdpSocket::bind(config.udp_listen.unwrap()).unwrap();
+    std::thread::spawn(move || {
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        drop(socket);
+    });
+    let node = EmbeddedNode::start(home, config, None, || None::<RadioDriver>).unwrap();
+    let get_info = || node.start_call(async |wallet| wallet.get_info().await)().unwrap();
+    wait_until("the channel has resumed", || get_info().balance.max_sendable_cents > 0);
 }

@@ -51,6 +51,22 @@ enum State {
 const RECEIVE_BUFFER_BYTES: usize = 2 << 20;
 
 impl DatagramSocket {
+    /// As [`bind`](Self::bind), but waits for the port of a node that has just stopped: a process that
+    /// its app is starting holds a copy of every socket until `exec`.
+    pub fn bind_when_free(address: SocketAddr) -> io::Result<Self> {
+        const RETRY_COUNT: usize = 200;
+        const RETRY_INTERVAL: Duration = Duration::from_millis(10);
+        for _ in 0..RETRY_COUNT {
+            match Self::bind(address) {
+                Err(error) if error.kind() == ErrorKind::AddrInUse => {
+                    std::thread::sleep(RETRY_INTERVAL)
+                }
+                result => return result,
+            }
+        }
+        Self::bind(address)
+    }
+
     /// Binds `address`. An unspecified one takes both IP versions where the system has both, since
     /// discovery also uses link-local IPv6.
     pub fn bind(mut address: SocketAddr) -> io::Result<Self> {

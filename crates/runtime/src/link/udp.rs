@@ -45,7 +45,7 @@ pub(crate) struct UdpDriver<P> {
 
 impl<P: DatagramProtocol> UdpDriver<P> {
     pub fn bind(address: SocketAddr, clock: Clock, protocol: P) -> io::Result<Self> {
-        let socket = DatagramSocket::bind(address)?;
+        let socket = DatagramSocket::bind_when_free(address)?;
         let timer = clock.create_timer()?;
         Ok(Self { socket, protocol, clock, timer, buffer: vec![0; P::MAX_DATAGRAM_BYTES] })
     }
