@@ -12,7 +12,7 @@ so a reboot must give the cautious answer too.
 
 | answer | rule | cost |
 | --- | --- | --- |
-| `expired` | An invoice takes locks and vouchers only over channels known at its creation, so an image that has the invoice knows whom to ask. | A vendor must issue an open invoice again to be paid over a new channel. |
+| `expired` | An invoice takes locks and vouchers only over channels known at its creation, so an image that has the invoice knows whom to ask. | A vendor must issue an open invoice again to be paid over a new channel, while its older peers are away. |
 | `not_found` | It needs this boot's ledger visit. | After a reboot in an outage, an unknown id is `unrecorded`. |
 | `failed` | For an id without `is_first`, it needs that visit or the payee's refusal. | After a reboot in an outage, `pay --id`, a batch row or a refund toward an absent payee stays `recovering` until that payee answers. |
 
@@ -23,5 +23,5 @@ Fresh payments and sales are unchanged. Batches and refunds still start without 
 **Tests.** `tests/wallet/disk_images.rs`, and the model `payment-on-a-hidden-channel`, which now also restores an image. Four tests expected `failed` after a reboot without the
 ledger, and now visit it first. One paid an invoice over a later channel, and now expects the refusal.
 
-**Still open.** Such an image reports its `history` as `complete`, so its takings omit the later channel's sales without a warning. The commands use that field to decide whether
-a batch or refund may start, so it needs a second one first. `known_issues::history` shows it.
+**A tester of the fix** found two gaps. An open invoice failed over a new channel even with every peer in reach; it may now use that channel once an older peer has countersigned
+the fence. And `history` still read `complete`; it is now `unverified` until the ledger visit, and `known_channel_history` has the earlier meaning.

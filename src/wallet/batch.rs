@@ -91,7 +91,7 @@ pub(super) async fn pay_batch(context: &Context, args: BatchArgs) -> anyhow::Res
     }
     let default_path = || args.file.with_extension(format!("{}.result.csv", args.batch.to_slug()));
     let result_path = args.out.clone().unwrap_or_else(default_path);
-    if info.history != HistoryState::Complete {
+    if info.known_channel_history != HistoryState::Complete {
         results::check_replaceable(&client, &result_path, &statuses).await?;
     }
     let mut interrupt = signal(SignalKind::interrupt()).context("cannot handle SIGINT")?;

@@ -32,7 +32,10 @@ pub(super) async fn refund_payment(context: &Context, args: RefundArgs) -> anyho
         Err(_) => args.payment,
     };
     let read = async || {
-        Ok((client.get_info().await?.history, client.prepare_refund(receipt.clone()).await?))
+        Ok((
+            client.get_info().await?.known_channel_history,
+            client.prepare_refund(receipt.clone()).await?,
+        ))
     };
     let (_, Refund { id, target, amount_cents, memo, payment, warnings }) =
         wait_for_verification(read, |(history, refund)| {

@@ -10,7 +10,7 @@ use crate::process::wait_until;
 
 /// Takes an image of node 1, opens its channel with node 2 and calls `use_channel`. Node 1 then boots
 /// from the image, and reaches only node 0, which has heard nothing since.
-pub fn roll_back_across_channel(network: &mut Network, use_channel: impl FnOnce(&Network)) {
+fn roll_back_across_channel(network: &mut Network, use_channel: impl FnOnce(&Network)) {
     let home = network.nodes[1].home.get_directory().to_owned();
     let image = home.with_extension("image");
     network.nodes[0].kill();
@@ -59,4 +59,22 @@ fn invoice_that_an_image_shows_as_expired_was_not_paid() {
         network.nodes[2].run(&["pay", &invoice]).expect_code(3);
     });
     network.nodes[1].wait_for_payment_status(&invoice_id, "expired");
+}
+
+#[test]
+fn image_that_lacks_a_channel_does_not_call_its_history_complete() {
+    let mut network = Network::start(3, &[[0, 1]]);
+    roll_back_across_channel(&mut network, |network| _ = network.pay_invoice(2, 1, "3.00"));
+    let history = &network.nodes[1].run_json(&["status"])["node"]["history"];
+    assert_eq!(history, "unverified");
+}
+
+#[test]
+fn invoice_is_paid_over_a_later_channel_once_an_older_peer_has_heard_of_it() {
+    let mut network = Network::start(3, &[[0, 1]]);
+    let (_, invoice) = network.nodes[1].create_invoice("3.00", "");
+    network.start_ledger();
+    network.open_channel([1, 2]);
+    network.wait_until_idle();
+    assert_eq!(network.nodes[2].run_json(&["pay", &invoice])["status"], "saved");
 }

@@ -3,7 +3,6 @@
 mod deadlines;
 mod embedding;
 mod filings;
-mod history;
 mod invoices;
 mod lost_records;
 mod old_ledger;

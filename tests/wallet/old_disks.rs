@@ -48,7 +48,7 @@ impl Backup {
 
 fn wait_for_history(node: &Node, expected: &str) {
     wait_until(&format!("the history is {expected}"), || {
-        send_request(node, "GET", "/v1/info", "").parse_json()["history"] == expected
+        send_request(node, "GET", "/v1/info", "").parse_json()["known_channel_history"] == expected
     });
 }
 

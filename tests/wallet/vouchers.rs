@@ -66,7 +66,7 @@ fn restore_store(node: &mut Node) {
 #[track_caller]
 fn wait_for_history(node: &Node, expected: &str) {
     wait_until(&format!("the history is {expected}"), || {
-        node.run(&["status", "--json"]).parse_json()["node"]["history"] == expected
+        node.run(&["status", "--json"]).parse_json()["node"]["known_channel_history"] == expected
     });
 }
 

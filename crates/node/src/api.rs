@@ -252,6 +252,8 @@ pub struct NodeInfo {
     pub clock_error: Option<ClockError>,
     /// Whether the node has a record of all its payments and invoices.
     pub history: HistoryState,
+    /// The same for the channels that the node knows, which needs no ledger visit after a plain reboot.
+    pub known_channel_history: HistoryState,
     /// If history was lost, the sequence of the first entry after the last gap.
     pub loss_sequence: Option<u64>,
     /// Whether the channel list is a copy that the ledger has not confirmed.

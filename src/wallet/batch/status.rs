@@ -210,7 +210,7 @@ pub async fn verify_histories(
 ) -> Result<Vec<HistoryState>, ClientError> {
     let histories = vec![Cell::new(HistoryState::Unverified); recipients.len()];
     let read_unverified = async || {
-        let is_complete = client.get_info().await?.history == HistoryState::Complete;
+        let is_complete = client.get_info().await?.known_channel_history == HistoryState::Complete;
         for (history, recipient) in histories.iter().zip(recipients) {
             if is_complete {
                 history.set(HistoryState::Complete);

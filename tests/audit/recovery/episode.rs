@@ -192,8 +192,8 @@ impl Episode<'_> {
 
     fn read_statuses(&mut self) {
         for node in [CUSTOMER, VENDOR] {
-            let is_complete =
-                self.town.run(node, &["status"]).json["node"]["history"] == "complete";
+            let is_complete = self.town.run(node, &["status"]).json["node"]["known_channel_history"]
+                == "complete";
             let history = self.town.run(node, &["history", "--limit=500"]).json;
             let Some(entries) = history["entries"].as_array() else { continue };
             for index in 0..self.transfers.len() {

@@ -47,6 +47,9 @@ pub(super) struct ChannelSet {
     complete_peers: BTreeSet<Address>,
     /// The nodes that were asked for a channel or a close that this node does not know (S9).
     queried_peers: BTreeSet<Address>,
+    /// For a channel that is new in this boot, the one that was fenced for it, and the last version
+    /// that this node had signed there.
+    fences_for_new: BTreeMap<ChannelId, (ChannelId, u64)>,
     /// What peers have answered this boot.
     summaries: BTreeMap<Address, ChannelSummary>,
     /// Whether something was queued since the last flush that only the ledger can execute.
@@ -125,7 +128,7 @@ impl ChannelSet {
         channel.pending_since = Some(context.now.monotonic);
         channel.needs_fence = !services.config.has_defect(Defect::NoFence);
         if is_new {
-            self.repeat_one_fence(context);
+            self.repeat_one_fence(context, id);
             store_channel(&mut services.outbox, &mut channel);
             let deposit = channel.replica.opening.parties[side].deposit;
             let activity =
@@ -143,12 +146,22 @@ impl ChannelSet {
 
     /// Signs a new state on one resumed channel, so that its peer can expose a copy of the store and
     /// the channel list that lacks a later channel (S10). An unresumed channel is fenced anyway.
-    fn repeat_one_fence(&mut self, context: Context<'_>) {
+    fn repeat_one_fence(&mut self, context: Context<'_>, new_id: ChannelId) {
         let mut resumed = self.channels.values().filter(|it| it.is_resumed && it.accepts_locks());
         let reachable = resumed.clone().find(|it| context.admission.is_reachable(it.peer_address));
         if let Some(id) = reachable.or_else(|| resumed.next()).map(|channel| channel.id) {
-            self.touch(id).repeats_fence = true;
+            let channel = self.touch(id);
+            channel.repeats_fence = true;
+            let Replica { state, record, .. } = &channel.replica;
+            let signed_version = state.version + u64::from(record.pending_list.is_some());
+            self.fences_for_new.insert(new_id, (id, signed_version));
         }
+    }
+
+    /// An older channel whose peer holds a signature that every copy without channel `id` lacks.
+    pub fn find_exposing_channel(&self, id: ChannelId) -> Option<ChannelId> {
+        let &(older, signed_version) = self.fences_for_new.get(&id)?;
+        (self[older].replica.record.evidence.state.version > signed_version).then_some(older)
     }
 
     /// Notes that the ledger has listed every channel. Returns whether that is new in this boot.

@@ -202,6 +202,16 @@ impl Engine {
         self.services.completeness.confirm_unpaid(scope, BootIndex::MIN)
     }
 
+    /// As [`get_history_state`](Self::get_history_state), but also for the channels that a disk image
+    /// may lack. It needs this boot's ledger visit.
+    pub fn get_history_state_on_any_channel(&self) -> HistoryState {
+        let result = self
+            .services
+            .completeness
+            .confirm_unpaid_on_any_channel(HistoryScope::All, BootIndex::MIN);
+        result.err().unwrap_or(HistoryState::Complete)
+    }
+
     /// As [`confirm_unpaid`](Self::confirm_unpaid), for a payment id that has no record. It needs this
     /// boot's ledger visit.
     pub fn confirm_no_payment(&self) -> Result<UnpaidWitness, HistoryState> {

@@ -29,10 +29,13 @@ pub struct Info {
     pub time: u64,
     /// The time of the last ledger visit by the ledger's clock; 0 before the first.
     pub ledger_time: u64,
-    /// `complete`; `unverified` until every channel has resumed, and a copied home has visited the
-    /// ledger; or `lost` once the node has run on an old or empty store.
+    /// `complete`; `unverified` until every channel has resumed and the node has visited the ledger
+    /// since its start; or `lost` once the node has run on an old or empty store.
     #[schema(value_type = String)]
     pub history: api::HistoryState,
+    /// The same for the channels that the node knows. Only a copied home needs the ledger for it.
+    #[schema(value_type = String)]
+    pub known_channel_history: api::HistoryState,
     pub balance: Balance,
     /// Whether the wallet opens reservations by itself.
     pub has_automatic_reservations: bool,
@@ -126,6 +129,7 @@ impl Info {
             time: time.0,
             ledger_time: info.ledger_time.0,
             history: info.history,
+            known_channel_history: info.known_channel_history,
             balance,
             has_automatic_reservations: info.has_automatic_reservations,
             links: Vec::new(),

@@ -192,11 +192,14 @@ impl Invoices {
     }
 
     /// Whether `terms` name an open invoice that is older than `channel`. A disk image could hold the
-    /// invoice without the channel, and would deny its payment there (S10).
+    /// invoice without the channel, and would deny its payment there unless an older peer exposes it (S10).
     pub fn predates_channel(&self, scope: &Scope<'_>, terms: &Terms, channel: ChannelId) -> bool {
         let id = terms.invoice_id.filter(|id| self.is_open(*id, scope.now.monotonic));
         id.and_then(|id| self.unfinished.get(&id)).is_some_and(|invoice| {
-            !scope.services.completeness.is_among_first(channel, invoice.channel_count)
+            let is_known =
+                |id| scope.services.completeness.is_among_first(id, invoice.channel_count);
+            !is_known(channel)
+                && !scope.channels.find_exposing_channel(channel).is_some_and(is_known)
         })
     }
 
