@@ -20,7 +20,7 @@ Fresh payments and sales are unchanged. Batches and refunds still start without 
 
 **Rejected.** Holding a new channel until an older peer has countersigned leaves a resident whose kiosk is dead without any channel.
 
-**Tests.** `tests/wallet/disk_images.rs`, and the model `payment-on-a-hidden-channel`, which now also restores an image. Four tests expected `failed` after a reboot without the
+**Tests.** `tests/wallet/disk_images.rs`, and the model `image-without-a-channel`. Four tests expected `failed` after a reboot without the
 ledger, and now visit it first. One paid an invoice over a later channel, and now expects the refusal.
 
 **A tester of the fix** found two gaps. An open invoice failed over a new channel even with every peer in reach; it may now use that channel once an older peer has countersigned

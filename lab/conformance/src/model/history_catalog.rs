@@ -66,11 +66,13 @@ pub(super) fn list_history_models() -> Vec<Model> {
             })
             .with_script(&[Pay(&[0, 2], 10), Resend(10), PassDeadline]),
         // The same, but node 1 never gets the fence that would expose the backup.
-        Model::new("payment-on-a-hidden-channel", 3, 1, &[FileRestore(0), DiskLoss(&[0])])
+        Model::new("payment-on-a-hidden-channel", 3, 1, &[FileRestore(0)])
+            .with_preparation(open_hidden_channel)
+            .with_script(&[Pay(&[0, 2], 10), Resend(10), PassDeadline]),
+        Model::new("image-without-a-channel", 3, 1, &[DiskLoss(&[0])])
             .with_preparation(|world| {
-                world.back_up(0);
-                world.open_channel([0, 2]);
-                world.run_until_stable(|packet| !packet.involves(1)).expect("no fault happened");
+                open_hidden_channel(world);
+                world.mark_hidden_channel();
             })
             .with_script(&[Pay(&[0, 2], 10), Resend(10), PassDeadline]),
         // The list with the lock is lost, so node 1 gets the lock from the ledger's outcome (L7).
@@ -100,4 +102,10 @@ pub(super) fn list_history_models() -> Vec<Model> {
             })
             .with_script(&[BackUp(1), Part(ONE_HOP, 10)]),
     ]
+}
+
+fn open_hidden_channel(world: &mut crate::World) {
+    world.back_up(0);
+    world.open_channel([0, 2]);
+    world.run_until_stable(|packet| !packet.involves(1)).expect("no fault happened");
 }

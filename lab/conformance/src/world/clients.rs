@@ -25,7 +25,16 @@ impl World {
     pub fn is_not_found(&self, payment: PaymentIndex) -> bool {
         let ObservedPayment { payer, order, .. } = &self.observations.payments[payment];
         let scope = HistoryScope::Sent(Some(order.payee.to_address()));
-        self.get_engine(*payer).confirm_unpaid(scope).is_ok() && self.get_status(payment).is_none()
+        let denial = match self.observations.has_hidden_channel {
+            true => self.get_engine(*payer).confirm_no_payment(),
+            false => self.get_engine(*payer).confirm_unpaid(scope),
+        };
+        denial.is_ok() && self.get_status(payment).is_none()
+    }
+
+    /// Notes that a disk image lacks a channel of which no older peer has heard.
+    pub fn mark_hidden_channel(&mut self) {
+        self.observations.edit(|all| all.has_hidden_channel = true);
     }
 
     /// Asks `node` for its payments and its newest invoice, and notes those that it denies. A peer
