@@ -16,6 +16,8 @@ pub enum Verdict {
     HoldRequest,
     HoldResponse,
     DropResponse,
+    /// Delivers the request twice, and returns the second response.
+    Duplicate,
 }
 
 /// Gets whether the request is a visit with actions.
@@ -91,10 +93,14 @@ fn forward_request(
         }
     };
     hold_if(Verdict::HoldRequest);
-    let mut server = TcpStream::connect(ledger)?;
-    server.write_all(&request)?;
-    server.shutdown(Shutdown::Write)?;
-    server.read_to_end(&mut response)?;
+    let delivery_count = if verdict == Verdict::Duplicate { 2 } else { 1 };
+    for _ in 0..delivery_count {
+        let mut server = TcpStream::connect(ledger)?;
+        server.write_all(&request)?;
+        server.shutdown(Shutdown::Write)?;
+        response.clear();
+        server.read_to_end(&mut response)?;
+    }
     hold_if(Verdict::HoldResponse);
     if verdict == Verdict::DropResponse { Ok(()) } else { client.write_all(&response) }
 }

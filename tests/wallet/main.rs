@@ -46,6 +46,7 @@ mod port_successor;
 mod prepared_funds;
 mod privacy;
 mod process;
+mod proposal_races;
 mod proposals;
 mod quoted_fees;
 mod quotes;

@@ -3,7 +3,11 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use crate::network::Network;
+use meshpay_base::NodeKind;
+use meshpay_ledger::provision::{ChannelPlan, Town};
+use meshpay_protocol::{Amount, Identity};
+
+use crate::network::{Network, Node};
 use crate::process::{Process, assert_contains, wait_until};
 
 const DATABASE: &str = "ledger.redb";
@@ -132,4 +136,126 @@ fn node_without_a_revision_rejects_a_view_that_lacks_its_channel() {
     network.nodes[0].run(&["channel", "sync"]).expect_error(1, "its database is old");
     let warnings = network.nodes[0].run_json(&["status"])["node"]["warnings"].to_string();
     assert_contains(&warnings, "its database is old");
+}
+
+/// Starts the ledger on the database of `backup`, and accepts the loss of the later changes.
+fn accept_old_database(network: &mut Network, backup: &Path) {
+    network.kill_ledger();
+    fs::copy(backup.join(DATABASE), get_path(network, DATABASE)).unwrap();
+    let revision = read_lost_revision(network, &[]);
+    network.start_ledger_with(|command| _ = command.args(["--accept-lost-revision", &revision]));
+}
+
+/// Lets the nodes visit until all channels are closed, and expects the accounts to hold `expected_cents`.
+#[track_caller]
+fn wait_for_payouts(network: &Network, expected_cents: [u64; 2]) {
+    let audit = || network.run_ledger_command(&["audit"]).parse_json();
+    wait_until("every channel is closed", || {
+        let lists = [0, 1].map(|index| network.nodes[index].run_json(&["channel", "sync"]));
+        lists.iter().flat_map(|it| it.as_array().unwrap()).all(|it| it["phase"] == "closed")
+    });
+    assert_eq!(audit()["in_channels"], 0);
+    assert_eq!(audit()["in_accounts"], expected_cents.iter().sum::<u64>());
+    for (node, cents) in network.nodes.iter().zip(expected_cents) {
+        assert_eq!(node.run_json(&["balance"])["account_cents"], cents);
+    }
+}
+
+/// Opens the pair's first channel with new money, as a roster does.
+fn provision_channel(network: &Network, deposit_cents: u64) {
+    let to_member =
+        |node: &Node| (Identity::from_seed(&node.home.read_seed().unwrap()), NodeKind::Phone);
+    let town = Town {
+        nodes: network.nodes.iter().map(to_member).collect(),
+        channels: vec![ChannelPlan { nodes: [0, 1], deposits: [deposit_cents, 0].map(Amount) }],
+    };
+    let operator = meshpay_ledger::key_file::load(&get_path(network, "")).unwrap();
+    let address = network.nodes[0].home.read_config().unwrap().ledger.unwrap();
+    let client = meshpay_ledger::Client::new(address);
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    runtime.block_on(town.provision_remotely(&client, &operator)).unwrap();
+    network.nodes.iter().for_each(|node| _ = node.run_json(&["channel", "sync"]));
+    network.wait_until_idle();
+}
+
+fn start_pair_with_backup(channels: &[[usize; 2]]) -> (Network, PathBuf) {
+    let mut network = Network::start(2, channels);
+    let backup = back_up_ledger(&mut network, "old");
+    network.start_ledger();
+    (network, backup)
+}
+
+fn restart_nodes(network: &mut Network) {
+    network.nodes.iter_mut().for_each(Node::kill);
+    network.nodes.iter_mut().for_each(Node::start);
+}
+
+#[test]
+fn forgotten_close_is_repeated() {
+    let (mut network, old) = start_pair_with_backup(&[[0, 1]]);
+    network.pay_invoice(0, 1, "20.00");
+    network.nodes[0].run_json(&["channel", "close", "--all"]);
+    wait_for_payouts(&network, [8000, 12_000]);
+    for needs_restart in [false, true] {
+        if needs_restart {
+            restart_nodes(&mut network);
+        }
+        accept_old_database(&mut network, &old);
+        wait_for_payouts(&network, [8000, 12_000]);
+    }
+    network.nodes.iter().for_each(|node| _ = node.export_history());
+}
+
+#[test]
+fn void_channel_that_is_funded_again_keeps_its_payments() {
+    for needs_restart in [false, true] {
+        let (mut network, old) = start_pair_with_backup(&[]);
+        provision_channel(&network, 5000);
+        network.pay_invoice(0, 1, "20.00");
+        network.wait_until_idle();
+        accept_old_database(&mut network, &old);
+        wait_for_payouts(&network, [0, 0]);
+        if needs_restart {
+            restart_nodes(&mut network);
+        }
+        provision_channel(&network, 5000);
+        assert_eq!(network.get_idle_balances(), [3000, 2000]);
+        network.pay_invoice(0, 1, "1.00");
+        network.nodes[0].run_json(&["channel", "close", "--all"]);
+        wait_for_payouts(&network, [2900, 2100]);
+    }
+}
+
+#[test]
+fn void_channel_does_not_hide_a_funded_one_of_its_generation() {
+    let (mut network, old) = start_pair_with_backup(&[]);
+    // Each of the two ids is the void one once, so their order does not matter.
+    for deposit_cents in [5000, 6000, 5000] {
+        provision_channel(&network, deposit_cents);
+        restart_nodes(&mut network);
+        network.wait_until_idle();
+        network.pay_invoice(0, 1, "1.00");
+        network.wait_until_idle();
+        accept_old_database(&mut network, &old);
+        wait_for_payouts(&network, [0, 0]);
+    }
+}
+
+#[test]
+fn ends_of_a_forgotten_channel_open_a_new_one() {
+    let (mut network, old) = withdraw_after_backup();
+    network.nodes[1].run_json(&["channel", "sync"]);
+    network.open_channel([0, 1]);
+    accept_old_database(&mut network, &old);
+    wait_for_payouts(&network, [10_000, 0]);
+    for paid_cents in [100, 200] {
+        network.nodes[0].run_json(&["channel", "open", &network.nodes[1].get_address(), "40.00"]);
+        for index in [1, 1, 0] {
+            network.nodes[index].run_json(&["channel", "sync"]);
+        }
+        network.wait_until_idle();
+        network.pay_invoice(0, 1, "1.00");
+        network.nodes[0].run_json(&["channel", "close", "--all"]);
+        wait_for_payouts(&network, [10_000 - paid_cents, paid_cents]);
+    }
 }

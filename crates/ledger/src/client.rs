@@ -54,7 +54,11 @@ pub enum ClientError {
 impl ClientError {
     /// Whether the ledger may have applied the request, or may still apply it.
     pub fn is_ambiguous(&self) -> bool {
-        !matches!(self, Self::Connection { .. } | Self::OtherVersion(_) | Self::Rejected(_))
+        match self {
+            Self::Connection { .. } | Self::OtherVersion(_) => false,
+            Self::Rejected(error) => *error == RequestError::RepeatedVisit,
+            _ => true,
+        }
     }
 }
 

@@ -62,9 +62,12 @@ pub enum RequestError {
     /// A note exceeds [`MAX_NOTE_BYTES`].
     #[error("the note has {0} bytes; the limit is {MAX_NOTE_BYTES}")]
     NoteTooLong(usize),
-    /// The ledger has answered the same bytes before, and must not apply them again.
+    /// The ledger has rejected the same command before, and must not apply it now.
     #[error("the request was delivered twice; its first delivery has decided it")]
     Repeated,
+    /// The ledger has applied the same visit before, and no longer has the results of its actions.
+    #[error("the visit was delivered twice, and the answer to its first delivery did not arrive")]
+    RepeatedVisit,
 }
 
 /// Why an action had no effect.
@@ -88,7 +91,7 @@ pub enum ActionError {
     /// The pair has a channel that is open or disputed.
     #[error("the pair's channel {0} is not closed")]
     PairHasChannel(ChannelId),
-    /// The generation is not the number of the pair's earlier channels.
+    /// The generation does not follow that of the pair's last channel.
     #[error("the generation is {found}, expected {expected}")]
     WrongGeneration { found: u32, expected: u32 },
     /// Another opening has the same channel id.

@@ -348,6 +348,13 @@ pub enum LedgerStatus {
     Closed(Outcome),
 }
 
+impl LedgerStatus {
+    /// Whether this is a node's mark for a channel that its ledger does not fund (S9).
+    pub fn is_void(&self) -> bool {
+        matches!(self, Self::Closed(outcome) if *outcome == Outcome::default())
+    }
+}
+
 /// A close that waits for a submission, for consent or for the end of its window.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct DisputeStatus {

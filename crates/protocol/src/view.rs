@@ -125,6 +125,9 @@ pub enum Refusal {
     /// The node already has a channel to a peer with this address.
     #[error("channel {0} with this peer is not closed yet")]
     ChannelExists(ChannelId),
+    /// The opening equals that of a channel of another ledger, whose signed states would fit it.
+    #[error("channel {0} of another ledger had the same deposits; change a deposit by one cent")]
+    ChannelIdTaken(ChannelId),
     /// The deposits are both zero or exceed [`Amount::MAX`] together.
     #[error("the deposits must total between 0.01 and {}", Amount::MAX)]
     InvalidDeposits,

@@ -63,7 +63,9 @@ pub fn find_computed_rows(rows: &[RosterRow], is_bare: impl Fn(&RosterRow) -> bo
                 let row = &rows[index];
                 let is_total = values.len() > 2 && 2 * values[position] == column.get_sum();
                 let is_computed = if has_summary_stem(row) {
-                    is_total || column.count_summands(position) >= Some(2)
+                    let is_labeled = has_summary_word(row) && may_be_filled_down(rows, index);
+                    let min_summand_count = if is_labeled { 1 } else { 2 };
+                    is_total || column.count_summands(position) >= Some(min_summand_count)
                 } else {
                     let is_long = values.len() > MIN_UNLABELED_SUMMAND_COUNT;
                     is_total && (is_bare(row) || is_long && may_be_filled_down(rows, index))
@@ -81,6 +83,12 @@ pub fn find_computed_rows(rows: &[RosterRow], is_bare: impl Fn(&RosterRow) -> bo
     indices.sort_unstable();
     indices.dedup();
     indices
+}
+
+/// Whether a whole word of the name is a label. "Sum" counts only as the first word, since it is also a surname.
+fn has_summary_word(row: &RosterRow) -> bool {
+    let mut words = row.name.split(|it: char| !it.is_alphabetic()).enumerate();
+    words.any(|(index, word)| SUMMARY_WORDS.contains(&word) && (index == 0 || word != "sum"))
 }
 
 fn has_summary_stem(row: &RosterRow) -> bool {

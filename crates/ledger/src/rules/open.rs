@@ -246,9 +246,12 @@ impl Ledger {
             if !matches!(channel.stage, Stage::Closed(_)) {
                 return Err(ActionError::PairHasChannel(channel.get_opening().to_channel_id()));
             }
-            expected += 1;
+            expected = channel.get_opening().generation + 1;
         }
-        if opening.generation != expected {
+        // The pair may have signed states for generations whose records are lost.
+        let skips_lost_generations = self.get_loss_time().is_some()
+            && (expected..MAX_CHANNEL_COUNT as u32).contains(&opening.generation);
+        if opening.generation != expected && !skips_lost_generations {
             return Err(ActionError::WrongGeneration { found: opening.generation, expected });
         }
         Ok(())

@@ -34,7 +34,7 @@ impl Ledger {
         let last = self.get_last_visit(&visit.signer);
         // The visitor may still wait for this nonce, and would take a rejection for the first delivery's.
         if last == Some(position) && visit.body.actions.iter().any(Action::changes_proposal) {
-            return Err(RequestError::Repeated);
+            return Err(RequestError::RepeatedVisit);
         }
         if sequence <= last.map_or(0, |it| it.sequence) {
             return Ok(true);

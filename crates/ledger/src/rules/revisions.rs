@@ -47,6 +47,11 @@ impl Ledger {
             && self.revisions.accepted_loss_time < Some(revision.time)
     }
 
+    /// The time up to which the operator has accepted that changes are missing.
+    pub(super) fn get_loss_time(&self) -> Option<Timestamp> {
+        self.revisions.accepted_loss_time
+    }
+
     /// Gives up `revision`, and every other missing one up to its time or the ledger's.
     pub fn accept_loss(&mut self, revision: &Revision) {
         self.revisions.accepted_loss_time = Some(self.time.max(revision.time));

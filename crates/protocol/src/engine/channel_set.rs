@@ -27,7 +27,7 @@ pub(super) use timing::{AdviceByHash, MessageTimes, find_advice};
 
 use super::{Context, Defect, Effect, Services};
 use crate::channel::{Channel, CloseIntent, Replica, ReplicaRecord, Session, Transmission};
-use crate::ledger::ListedChannel;
+use crate::ledger::{Consent, ListedChannel};
 use crate::lock::ChannelId;
 use crate::message::ChannelSummary;
 use crate::records::Activity;
@@ -95,8 +95,10 @@ impl ChannelSet {
         ids.map(|id| &self.channels[id])
     }
 
+    /// The channel of the highest generation with `peer`. A void one does not hide one that is in use.
     pub fn get_newest(&self, peer: Address) -> Option<&Channel> {
-        self.iter_with(peer).next_back()
+        let funded = self.iter_with(peer).rfind(|it| !it.listing.status.is_void());
+        funded.filter(|it| !it.is_closed()).or_else(|| self.iter_with(peer).next_back())
     }
 
     /// Adds the channel of `listing`, with what the store holds of it, and starts its resume.
@@ -109,7 +111,7 @@ impl ChannelSet {
         let opening = Arc::new(listing.certificate.body.opening.clone());
         let side =
             opening.find_side(&services.identity.key()).ok_or(StoreError::ForeignIdentity)?;
-        let (id, generation) = (opening.to_channel_id(), opening.generation);
+        let id = opening.to_channel_id();
         let stored = load_record(&services.outbox, context.store, id)?;
         let is_new = stored.is_none();
         let (record, close_intent) =
@@ -136,12 +138,22 @@ impl ChannelSet {
             services.append_history(context.now, activity);
         }
         services.outbox.push(Effect::ChannelChanged(channel.peer_address));
-        self.generations.entry(channel.peer_address).or_default().insert(generation, id);
         services.trace_state(&channel, StateCause::Loaded);
         self.funding_index.update(&channel);
         self.channels.insert(id, channel);
+        self.index_generation(id);
         self.touch(id).is_resumed = services.config.has_defect(Defect::NoResume);
         Ok(id)
+    }
+
+    /// Adds channel `id` to `generations`. A void channel does not replace another of its generation.
+    fn index_generation(&mut self, id: ChannelId) {
+        let channel = &self.channels[&id];
+        let ids = self.generations.entry(channel.peer_address).or_default();
+        let indexed_id = ids.entry(channel.replica.opening.generation).or_insert(id);
+        if !channel.listing.status.is_void() {
+            *indexed_id = id;
+        }
     }
 
     /// Signs a new state on one resumed channel, so that its peer can expose a copy of the store and
@@ -181,9 +193,18 @@ impl ChannelSet {
     /// Replaces what the ledger says of the known channel `id`.
     pub fn set_listing(&mut self, services: &mut Services, id: ChannelId, listing: ListedChannel) {
         let channel = self.touch(id);
+        let (was_closed, was_void) = (channel.is_closed(), channel.listing.status.is_void());
         channel.listing = Arc::new(listing);
+        if was_void {
+            // The ledger funds the channel again. This end has ignored its peer meanwhile.
+            channel.request_transmission(Transmission::Snapshot);
+        } else if was_closed && !channel.is_closed() {
+            // The ledger has lost the close. The channel stays frozen, and this end submits again.
+            channel.consent = Some(Consent::Full);
+        }
         services.outbox.push(Effect::ChannelChanged(channel.peer_address));
         self.funding_index.update(&self.channels[&id]);
+        self.index_generation(id);
     }
 
     /// Sends this end's update, resume or close notice again. Returns `false` if the peer has answered.

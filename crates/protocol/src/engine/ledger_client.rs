@@ -178,8 +178,9 @@ impl LedgerClient {
                 unused::record_opening(scope, id);
             }
             self.unlisted_ids.remove(&id);
-            let known =
-                scope.channels.get(id).filter(|it| it.listing.certificate.signer == signed.signer);
+            let known = scope.channels.get(id).filter(|it| {
+                it.listing.certificate.signer == signed.signer && !forgotten.contains(&id)
+            });
             match known.filter(|it| it.listing.status.is_newer_than(&listing.status)) {
                 // An outcome that the peer passed on has overtaken this answer (L9).
                 Some(channel) => self.credit_payout(
@@ -283,7 +284,7 @@ impl LedgerClient {
 fn list_current_channels(
     channels: &ChannelSet,
     signed: &Signed<AccountView>,
-    forgotten: &[ChannelId],
+    forgotten: &BTreeSet<ChannelId>,
 ) -> Result<Vec<ListedChannel>, ViewError> {
     let mut listings = signed.body.channels.clone();
     let get_id = |listing: &ListedChannel| listing.certificate.body.opening.to_channel_id();
@@ -326,7 +327,11 @@ fn update_listing(
     let id = listing.certificate.body.opening.to_channel_id();
     match scope.channels.get(id) {
         Some(channel) if *channel.listing == listing => Ok(None),
-        Some(_) => {
+        Some(channel) => {
+            if channel.listing.status.is_void() {
+                // No submissions have been compared with the store yet (S10).
+                scope.services.outbox.delete(Key::EndedChannel(id));
+            }
             scope.channels.set_listing(scope.services, id, listing);
             scope.channels.announce_close(scope.services, id);
             record_payout(scope, id).map(|()| Some(id))
@@ -372,9 +377,8 @@ impl LedgerStatus {
         }
     }
 
-    /// Whether this is an outcome that follows `other`. Every decision of the ledger pays something.
+    /// Whether this is an outcome that follows `other`.
     fn is_newer_than(&self, other: &Self) -> bool {
-        let sum_payouts = |status: &Self| Some(status.get_payouts()?.into_iter().sum::<Amount>());
-        sum_payouts(self) > sum_payouts(other)
+        matches!(self, Self::Closed(_)) && order::Progress::from(self) > other.into()
     }
 }

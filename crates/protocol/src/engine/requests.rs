@@ -298,7 +298,15 @@ impl Engine {
         deposit: Amount,
         peer_deposit: Amount,
     ) -> Result<Opening, Refusal> {
-        ledger_client::make_opening(&self.services, &self.channels, peer, deposit, peer_deposit)
+        let (ledger_key, _) = self.ledger_client.get_certification();
+        ledger_client::make_opening(
+            &self.services,
+            &self.channels,
+            ledger_key,
+            peer,
+            deposit,
+            peer_deposit,
+        )
     }
 
     /// The action that agrees to `opening`.

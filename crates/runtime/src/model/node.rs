@@ -248,6 +248,7 @@ impl From<api::ApiError> for ErrorBody {
                 | InvoiceAlreadyPaid(_)
                 | InvoiceBeingPaid(_)
                 | ChannelExists(_)
+                | ChannelIdTaken(_)
                 | UnconfirmedState { .. },
             ) => ErrorCode::Conflict,
             Refused(LimitReached { .. }) => ErrorCode::LimitReached,

@@ -53,7 +53,8 @@ impl ChannelSet {
         let is_fenced = |channel: &Channel| channel.is_resumed && !channel.needs_fence;
         let is_decided = |generation: &u32| {
             let id = self.generations.get(&peer).and_then(|ids| ids.get(generation));
-            id.is_some_and(|id| {
+            // A ledger that has lost records can lack a generation.
+            id.map_or(self.is_complete, |id| {
                 self[*id].is_closed() || newest.is_some_and(|it| it.id == *id && is_fenced(it))
             })
         };

@@ -61,7 +61,7 @@ impl Scope<'_> {
         let is_complete = match ranks {
             Some(ranks) => !channel.has_newer_signature(ranks) && !has_unknown_offer(channel),
             // A void channel has no history.
-            None if is_void(channel) => true,
+            None if channel.listing.status.is_void() => true,
             // A ledger of format 2 kept no ranks. Payments that cancel out leave no trace in the outcome,
             // so the state of a restored home must also be final.
             None => {
@@ -151,9 +151,4 @@ fn compute_payout(state: &ChannelState, outcome: &Outcome, side: Side) -> Option
     let [credit, debit] =
         [credits, debits].map(|amounts| amounts.iter().map(|it| i128::from(it.0)).sum::<i128>());
     Some(credit - debit)
-}
-
-/// Whether the ledger never funded `channel` (S9).
-fn is_void(channel: &Channel) -> bool {
-    channel.listing.status == LedgerStatus::Closed(Default::default())
 }

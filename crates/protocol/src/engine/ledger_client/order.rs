@@ -1,11 +1,12 @@
 //! Orders a node's visits and the ledger's answers, so that neither an old visit nor an old database
 //! passes for a new one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
 use super::ViewError;
+use crate::amount::Amount;
 use crate::engine::channel_set::ChannelSet;
 use crate::engine::outbox::Key;
 use crate::engine::{Scope, Services};
@@ -25,15 +26,28 @@ struct OrderRecord {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct VisitOrder {
     record: OrderRecord,
-    /// The stage of each channel when the running visit was signed. A peer can show a later one before the answer arrives.
-    stages: BTreeMap<ChannelId, u8>,
+    /// That of each channel when the running visit was signed. A peer can show a later one before the answer arrives.
+    progress: BTreeMap<ChannelId, Progress>,
 }
 
-fn get_stage(status: &LedgerStatus) -> u8 {
-    match status {
-        LedgerStatus::Open => 0,
-        LedgerStatus::Disputed(_) => 1,
-        LedgerStatus::Closed(_) => 2,
+/// How far the ledger has come with a channel. It never decreases, unless the ledger loses records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) enum Progress {
+    Unfunded,
+    Open,
+    Disputed,
+    /// With the sum of the payouts. Every decision of the ledger pays something.
+    Closed(Amount),
+}
+
+impl From<&LedgerStatus> for Progress {
+    fn from(status: &LedgerStatus) -> Self {
+        match status {
+            _ if status.is_void() => Self::Unfunded,
+            LedgerStatus::Open => Self::Open,
+            LedgerStatus::Disputed(_) => Self::Disputed,
+            LedgerStatus::Closed(outcome) => Self::Closed(outcome.payouts.into_iter().sum()),
+        }
     }
 }
 
@@ -41,7 +55,7 @@ impl VisitOrder {
     pub fn load(scope: &Scope<'_>) -> Result<Self, StoreError> {
         Ok(Self {
             record: scope.load(Key::VisitOrder)?.unwrap_or_default(),
-            stages: BTreeMap::new(),
+            progress: BTreeMap::new(),
         })
     }
 
@@ -58,28 +72,29 @@ impl VisitOrder {
             self.record.sequence = self.record.sequence.max(floor).saturating_add(1);
             services.outbox.put(Key::VisitOrder, &self.record);
         }
-        self.stages = channels.iter().map(|it| (it.id, get_stage(&it.listing.status))).collect();
+        self.progress =
+            channels.iter().map(|it| (it.id, Progress::from(&it.listing.status))).collect();
         let OrderRecord { sequence, revision } = self.record.clone();
         Signed::sign(&services.identity, Visit { sequence: Some(sequence), revision, ..visit })
     }
 
     /// Fails if `signed` contradicts what its signer had confirmed before the visit, unless it admits a
-    /// loss of records. Returns the channels that it has forgotten.
+    /// loss of records. Returns the channels of which it has forgotten the opening, the close or a payout.
     pub fn accept_view(
         &mut self,
         scope: &mut Scope<'_>,
         signed: &Signed<AccountView>,
-    ) -> Result<Vec<ChannelId>, ViewError> {
+    ) -> Result<BTreeSet<ChannelId>, ViewError> {
         let view = &signed.body;
         let listed = view
             .channels
             .iter()
-            .map(|it| (it.certificate.body.opening.to_channel_id(), get_stage(&it.status)));
+            .map(|it| (it.certificate.body.opening.to_channel_id(), Progress::from(&it.status)));
         let listed = BTreeMap::from_iter(listed);
-        let mut reverted = std::mem::take(&mut self.stages);
-        reverted.retain(|id, stage| {
+        let mut reverted = std::mem::take(&mut self.progress);
+        reverted.retain(|id, progress| {
             scope.channels[*id].listing.certificate.signer == signed.signer
-                && listed.get(id) < Some(stage)
+                && listed.get(id).copied().unwrap_or(Progress::Unfunded) < *progress
         });
         if let Some(id) = reverted.keys().next().filter(|_| !view.has_lost_records) {
             return Err(ViewError::OldDatabase(*id));
@@ -92,6 +107,6 @@ impl VisitOrder {
             scope.services.outbox.put(Key::VisitOrder, &record);
             self.record = record;
         }
-        Ok(reverted.into_keys().filter(|id| !listed.contains_key(id)).collect())
+        Ok(reverted.into_keys().collect())
     }
 }

@@ -16,6 +16,7 @@ use crate::view::{ProposalView, Refusal};
 pub(in crate::engine) fn make_opening(
     services: &Services,
     channels: &ChannelSet,
+    ledger_key: Option<NodeKey>,
     (peer, peer_kind): (NodeKey, NodeKind),
     deposit: Amount,
     peer_deposit: Amount,
@@ -29,11 +30,18 @@ pub(in crate::engine) fn make_opening(
     if channels.iter().len() >= MAX_CHANNEL_COUNT {
         return Err(Refusal::LimitReached { subject: "channels", limit: MAX_CHANNEL_COUNT });
     }
+    // The ledger does not count the channels that another ledger certified.
+    let previous = channels
+        .iter_with(peer.to_address())
+        .rfind(|it| ledger_key.is_none_or(|key| it.listing.certificate.signer == key));
     let opening = Opening::new(
         Party { key: services.identity.key(), kind: services.config.kind, deposit },
         Party { key: peer, kind: peer_kind, deposit: peer_deposit },
-        newest.map_or(0, |channel| channel.replica.opening.generation + 1),
+        previous.map_or(0, |channel| channel.replica.opening.generation + 1),
     );
+    if let Some(channel) = channels.get(opening.to_channel_id()) {
+        return Err(Refusal::ChannelIdTaken(channel.id));
+    }
     if opening.is_valid() && opening.sum_deposits() > Amount::ZERO {
         Ok(opening)
     } else {
