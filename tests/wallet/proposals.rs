@@ -165,3 +165,22 @@ fn closed_channels_do_not_stop_automatic_acceptance() {
     node.run_json(&["channel", "sync"]);
     assert_eq!(network.run_ledger_command(&["audit"]).parse_json()["in_channels"], 3000);
 }
+
+#[test]
+fn sync_succeeds_although_another_request_of_its_visit_is_rejected() {
+    let (network, proxy, addresses) = start_proxied_pair();
+    let spawn_command =
+        |arguments: &[&str]| Process::spawn(network.nodes[0].create_command(arguments));
+    proxy.set_filter(|_| Verdict::HoldResponse);
+    let _held_sync = spawn_command(&["channel", "sync"]);
+    proxy.wait_for_hold();
+    let requests = [&["channel", "sync"][..], &["channel", "open", &addresses[1], "500.00"]];
+    let commands = requests.map(|arguments| {
+        let command = spawn_command(arguments);
+        // No API shows that a request waits for a visit. The exit codes hold in any order.
+        std::thread::sleep(Duration::from_secs(1));
+        command
+    });
+    proxy.set_filter(|_| Verdict::Forward);
+    assert_eq!(commands.map(|mut command| command.wait_for_exit()), [Some(0), Some(1)]);
+}

@@ -33,8 +33,8 @@ pub(crate) enum LedgerRequest {
 /// A request that the ledger has carried out, or why it has not.
 type RequestOutcome = (RequestId, Result<LedgerRequest, ApiError>);
 
-/// A request in a running visit, with the index of its action.
-type RunningRequest = (RequestId, LedgerRequest, u32);
+/// A request in a running visit, with the index of its action if it has one.
+type RunningRequest = (RequestId, LedgerRequest, Option<u32>);
 
 #[derive(Debug)]
 pub(crate) struct Visits {
@@ -86,8 +86,9 @@ impl Visits {
         }
         let (mut requests, mut actions) = (Vec::new(), Vec::new());
         for (id, request) in std::mem::take(&mut self.waiting) {
-            let action_index = actions.len() as u32;
-            actions.extend(make_action(scope.engine, &request));
+            let action = make_action(scope.engine, &request);
+            let action_index = action.is_some().then_some(actions.len() as u32);
+            actions.extend(action);
             requests.push((id, request, action_index));
         }
         actions.extend(self.answers.iter().cloned());
@@ -176,7 +177,7 @@ impl Visits {
 /// Whether the visit that ended with `view` has carried out `request`.
 fn check_request(
     request: &LedgerRequest,
-    action_index: u32,
+    action_index: Option<u32>,
     view: &Result<AccountView, ApiError>,
 ) -> Result<(), ApiError> {
     let view = match (view, request) {
@@ -186,7 +187,8 @@ fn check_request(
         }
         (Err(error), _) => return Err(error.clone()),
     };
-    if let Some(rejection) = view.rejections.iter().find(|it| it.action_index == action_index) {
+    if let Some(rejection) = view.rejections.iter().find(|it| Some(it.action_index) == action_index)
+    {
         return Err(ApiError::LedgerRejected(rejection.message.clone()));
     }
     let LedgerRequest::Cancel(proposal) = request else { return Ok(()) };
