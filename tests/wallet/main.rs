@@ -25,6 +25,7 @@ mod impersonation;
 mod key_file;
 mod known_issues;
 mod ledger;
+mod ledger_downtime;
 mod ledger_exit_codes;
 mod ledger_fence;
 mod ledger_limits;

@@ -4,6 +4,7 @@ mod accounts;
 mod close;
 mod credentials;
 mod dispute;
+mod downtime;
 mod forward;
 mod funding;
 mod open;
@@ -70,6 +71,8 @@ pub struct Ledger {
     /// The same for recent keys without an account. It is not stored.
     last_stranger_visits: BTreeMap<NodeKey, VisitPosition>,
     revisions: Revisions,
+    /// The end of each long downtime, by its start.
+    downtimes: BTreeMap<Timestamp, Timestamp>,
     /// Absent until [`start_run`](Self::start_run).
     quotas: Option<Quotas>,
     /// The keys that get a credential.
@@ -89,7 +92,8 @@ pub struct Ledger {
     claimants: BTreeMap<Condition, BTreeSet<ChannelId>>,
     /// Index: the open funding locks of closed channels.
     funding_locks: BTreeMap<FundingCondition, BTreeSet<FundingLocation>>,
-    /// Index: the first time at which a dispute window has ended or a claim has expired.
+    /// Index: the first time at which a dispute window has ended or a claim has expired, before
+    /// [`postpone_deadline`](Self::postpone_deadline).
     timers: BTreeSet<(Timestamp, Timer)>,
     /// The records changed since [`take_changes`](Self::take_changes); absent if nothing is stored.
     changes: Option<BTreeSet<RecordKey>>,
@@ -158,6 +162,7 @@ impl Ledger {
             last_visits: BTreeMap::new(),
             last_stranger_visits: BTreeMap::new(),
             revisions: Revisions::default(),
+            downtimes: BTreeMap::new(),
             quotas: None,
             enrolled_keys: BTreeSet::new(),
             entries: BTreeMap::new(),
@@ -188,7 +193,7 @@ impl Ledger {
 
     /// The next time at which a dispute window may end or a claim may expire.
     pub fn get_next_deadline(&self) -> Option<Timestamp> {
-        self.timers.first().map(|(time, _)| *time)
+        self.timers.first().map(|(time, _)| self.postpone_deadline(*time))
     }
 
     /// The money of `account` outside channels.
@@ -203,14 +208,14 @@ impl Ledger {
 
     /// The stage of `channel`, with its payouts once it is closed.
     pub fn get_status(&self, channel: ChannelId) -> Option<LedgerStatus> {
-        self.channels.get(&channel).map(Channel::to_status)
+        self.channels.get(&channel).map(|channel| channel.to_status(self))
     }
 
     /// Ends the dispute windows and expires the claims that are due at `now`.
     pub fn advance_time(&mut self, now: Timestamp) {
         self.time = self.time.max(now);
         while let Some(&(time, timer)) = self.timers.first()
-            && time <= self.time
+            && self.postpone_deadline(time) <= self.time
         {
             self.timers.pop_first();
             match timer {
@@ -294,7 +299,7 @@ impl Ledger {
         self.iter_channels(account)
             .map(|channel| ListedChannel {
                 certificate: channel.certificate.clone(),
-                status: channel.to_status(),
+                status: channel.to_status(self),
             })
             .collect()
     }

@@ -83,8 +83,8 @@ pub enum ServerError {
     Unbalanced(crate::Audit),
     /// The system clock is far ahead of the stored time.
     #[error(
-        "the system clock ({} s) is {} days after the stored time ({} s), which would end disputes \
-         and expire claims; correct the clock or pass --accept-clock-jump",
+        "the system clock ({} s) is {} days after the stored time ({} s), and the ledger's time \
+         never decreases; correct the clock or pass --accept-clock-jump",
         system.0, (*system - *stored).as_secs() / 86_400, stored.0
     )]
     ClockJump { stored: Timestamp, system: Timestamp },

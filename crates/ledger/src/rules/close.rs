@@ -309,7 +309,7 @@ impl Ledger {
     }
 
     fn find_claim(&self, lock: &Lock) -> Option<Claim> {
-        let refund_time = get_refund_time(lock.get_claim_expiry());
+        let refund_time = self.postpone_deadline(get_refund_time(lock.get_claim_expiry()));
         match self.filings.get(&lock.condition) {
             Some(filing) if filing.time < refund_time => Some(Claim::Paid(filing.proof.clone())),
             _ => (self.time >= refund_time).then_some(Claim::Refunded),

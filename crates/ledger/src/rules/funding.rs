@@ -62,6 +62,10 @@ impl Ledger {
         Ok(())
     }
 
+    fn has_claim_expired(&self, condition: &FundingCondition) -> bool {
+        self.time >= self.postpone_deadline(get_refund_time(condition.get_claim_expiry()))
+    }
+
     /// Files the checked `claim`. After its expiry it has no effect.
     pub(super) fn store_claim(
         &mut self,
@@ -70,9 +74,7 @@ impl Ledger {
         claim: &Arc<FundingClaim>,
     ) -> Result<(), ActionError> {
         let filed = self.claims.get(condition);
-        if self.time < get_refund_time(condition.get_claim_expiry())
-            && claim.voucher.total > get_claim_total(filed)
-        {
+        if !self.has_claim_expired(condition) && claim.voucher.total > get_claim_total(filed) {
             if filed.is_none() {
                 self.charge_filing(visitor, FilingSubject::FundingLock(condition))?;
             }
@@ -163,10 +165,7 @@ impl Ledger {
     /// Pays the funding locks of the closed channel `id` what is filed, and ends the expired ones.
     pub(super) fn decide_funding_locks(&mut self, id: ChannelId) {
         for (location, condition) in self.list_open_funding_locks(id) {
-            self.pay_funding_lock(
-                location,
-                self.time >= get_refund_time(condition.get_claim_expiry()),
-            );
+            self.pay_funding_lock(location, self.has_claim_expired(&condition));
         }
     }
 

@@ -67,10 +67,14 @@ impl Channel {
         &self.certificate.body.opening
     }
 
-    pub(super) fn to_status(&self) -> LedgerStatus {
+    pub(super) fn to_status(&self, ledger: &Ledger) -> LedgerStatus {
         match &self.stage {
             Stage::Open => LedgerStatus::Open,
-            Stage::Disputed(dispute) => LedgerStatus::Disputed(dispute.to_status()),
+            Stage::Disputed(dispute) => {
+                let mut status = dispute.to_status();
+                status.ends_at = status.ends_at.map(|time| ledger.postpone_deadline(time));
+                LedgerStatus::Disputed(status)
+            }
             Stage::Closed(outcome) => LedgerStatus::Closed(outcome.clone()),
         }
     }
@@ -119,6 +123,7 @@ pub enum RecordKey {
     RejectedCommand(CommandNonce),
     Revision(u64),
     AcceptedLoss,
+    Downtime(Timestamp),
 }
 
 /// One stored part of a [`Ledger`]. Records are replaced and never deleted.
@@ -142,6 +147,7 @@ pub enum Record {
     RejectedCommand(CommandNonce),
     Revision(Revision),
     AcceptedLoss(Option<Timestamp>),
+    Downtime { start: Timestamp, end: Timestamp },
 }
 
 impl Record {
@@ -189,6 +195,7 @@ impl Ledger {
                 Record::RejectedCommand(nonce) => _ = ledger.rejected_commands.insert(nonce),
                 Record::Revision(revision) => ledger.revisions.insert(revision),
                 Record::AcceptedLoss(time) => ledger.revisions.accepted_loss_time = time,
+                Record::Downtime { start, end } => _ = ledger.downtimes.insert(start, end),
                 Record::Enrollment(key) => drop(ledger.enrolled_keys.insert(key)),
                 Record::Deposit(deposit) => {
                     ledger.enrolled_keys.insert(deposit.account);
@@ -235,6 +242,7 @@ impl Ledger {
             RecordKey::RejectedCommand(nonce) => Record::RejectedCommand(nonce),
             RecordKey::Revision(run_id) => Record::Revision(self.revisions.by_run[&run_id]),
             RecordKey::AcceptedLoss => Record::AcceptedLoss(self.revisions.accepted_loss_time),
+            RecordKey::Downtime(start) => Record::Downtime { start, end: self.downtimes[&start] },
             RecordKey::Enrollment(key) => Record::Enrollment(key),
             RecordKey::Deposit(id) => Record::Deposit(self.deposits[&id]),
             RecordKey::Claim(key) => Record::Claim(key, self.claims[&key].clone()),

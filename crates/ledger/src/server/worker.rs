@@ -74,7 +74,7 @@ impl Worker {
             if config.accepted_lost_revision != Some(revision.number) {
                 return Err(ServerError::OldDatabase(revision));
             }
-            ledger.advance_time(clock.read_time());
+            ledger.resume_at(clock.read_time());
             ledger.accept_loss(&revision);
             database.commit(&ledger.take_changes())?;
         }
@@ -108,7 +108,7 @@ impl Worker {
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),
             };
             self.clock.check_system_clock()?;
-            self.ledger.advance_time(self.clock.read_time());
+            self.ledger.resume_at(self.clock.read_time());
             let jobs = first.into_iter().chain(queue.try_iter()).take(MAX_CONNECTION_COUNT);
             let (mut responses, mut byte_count) = (Vec::new(), 0);
             for Job { request, responder } in jobs {

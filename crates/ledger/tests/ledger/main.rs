@@ -2,6 +2,7 @@
 
 mod close;
 mod compatibility;
+mod downtime;
 mod fixture;
 mod forward;
 mod funding;

@@ -1,0 +1,34 @@
+//! A long downtime of the ledger postpones the dispute windows and claim expiries that were running (L2).
+
+use meshpay_base::Timestamp;
+use meshpay_protocol::limits::DISPUTE_WINDOW;
+
+use super::Ledger;
+use super::records::RecordKey;
+use crate::limits::MAX_CLOCK_JUMP;
+
+impl Ledger {
+    /// As [`advance_time`](Self::advance_time), for a caller that has served no request since the
+    /// ledger's time. A gap above [`MAX_CLOCK_JUMP`] is recorded as a downtime.
+    pub fn resume_at(&mut self, now: Timestamp) {
+        if now - self.time > MAX_CLOCK_JUMP && !self.channels.is_empty() {
+            self.downtimes.insert(self.time, now);
+            self.mark_changed(RecordKey::Downtime(self.time));
+        }
+        self.advance_time(now);
+    }
+
+    /// When `deadline` takes effect. Each downtime that began before it adds its length, up to a
+    /// dispute window after its end. The result is monotonic in `deadline`, so timers keep their
+    /// order, and it depends on no channel, so all hops of a payment expire together.
+    pub(super) fn postpone_deadline(&self, deadline: Timestamp) -> Timestamp {
+        self.downtimes.iter().fold(deadline, |deadline, (&start, &end)| {
+            let limit = end + DISPUTE_WINDOW;
+            if start < deadline && deadline < limit {
+                limit.min(deadline + (end - start))
+            } else {
+                deadline
+            }
+        })
+    }
+}

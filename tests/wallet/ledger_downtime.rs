@@ -1,0 +1,38 @@
+//! A ledger that was down for weeks.
+
+use meshpay_protocol::limits::DISPUTE_WINDOW;
+
+use crate::network::{DEPOSIT_CENTS, Network, Node};
+use crate::outcomes::wipe_store;
+use crate::runtime::build_clock_shim;
+
+#[test]
+fn close_with_an_old_state_is_answered_after_a_downtime_longer_than_its_window() {
+    let mut network = Network::start_line(2);
+    network.pay_invoice(0, 1, "10.00");
+    network.wait_until_idle();
+    network.nodes.iter_mut().for_each(Node::kill);
+    network.start_ledger();
+    wipe_store(&mut network.nodes[0]);
+    network.nodes[0].run_json(&["channel", "sync"]);
+    network.nodes[0].run_json(&["channel", "close", "--all", "--force", "--accept-risk"]);
+    assert_eq!(network.nodes[0].run_json(&["channel", "sync"])[0]["phase"], "disputed");
+    network.nodes[0].kill();
+
+    let (library, downtime) = (build_clock_shim(network.directory.path()), 2 * DISPUTE_WINDOW);
+    // The second start has only the stored record of the downtime.
+    for options in [&["--accept-clock-jump"][..], &[]] {
+        network.start_ledger_with(|command| {
+            command.args(options).env("LD_PRELOAD", &library);
+            command.env("WALL_OFFSET_S", downtime.as_secs().to_string());
+        });
+        network.run_ledger_command(&["audit"]);
+    }
+    network.nodes[1].start();
+    for _ in 0..2 {
+        network.nodes[1].run_json(&["channel", "sync"]);
+    }
+    network.advance_ledger_clock(DISPUTE_WINDOW);
+    network.nodes[1].run_json(&["channel", "sync"]);
+    assert_eq!(network.nodes[1].run_json(&["balance"])["account_cents"], DEPOSIT_CENTS + 1000);
+}
