@@ -18,3 +18,5 @@ This narrows the fault, and does not remove it.
 **Test.** `closure_quota::closures_past_the_quota_get_one_record_a_minute_also_after_a_reboot` in `lab/conformance`.
 
 **Cost.** While a flood lasts, a `recovering` payer competes with it for the rate, and past the quota for a much lower one. It never gets a wrong answer.
+
+**Expected to fail:** `closure_quota::closures_past_the_quota_get_no_record`.

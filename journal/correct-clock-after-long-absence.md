@@ -12,3 +12,5 @@ Rejected: removing the clamp. One dishonest peer could then give any date to a n
 visit is over 60 days old still cannot pay, until one of the two is corrected.
 
 **Test.** `clocks::correct_clock_pays_long_after_the_last_ledger_visit`. **Cost.** None: a node without peers' readings already used such a wall clock.
+
+**Expected to fail:** `clock::node_with_a_reset_clock_pays_after_66_days_without_the_ledger` in `lab/conformance`.

@@ -13,3 +13,5 @@ The node rewrites it as version 2 once the store has confirmed the key. The erro
 **Cost.** Earlier releases cannot read version 2. Until its first start, a version 1 home with no channel and no credential has nothing that `phrase` could compare its key with.
 
 **Tests.** `tests/wallet/key_file.rs`.
+
+**Expected to fail:** `damaged_key_of_version_1_is_detected_without_a_channel`.

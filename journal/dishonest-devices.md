@@ -91,3 +91,5 @@ So the doubles of d44127e meet the targets on `port-halder`, and the adapted one
 - A relay that drops a sixth looks like a congested one. Stricter reputations took it from 4.8 to 3.2 points on seed 2, and cost an honest `burst` 0.6 / 1.5.
 - Answers to queries, location updates and tables have no proof.
 - Nothing changed for carried messages: ages and locations are not signed, and replicas have no proof.
+
+**Expected to fail:** `dishonest_kiosk_delays_no_payment_past_a_short_deadline` in `tests/sim.rs`. Among six nodes, a kiosk that drops packets fails a payment with a timeout of 2 s, although an honest radio path exists.

@@ -22,3 +22,5 @@ The ledger opens at most 256 channels a day of which the operator funded neither
 A restart of the ledger resets the day's counts.
 
 **Tests.** `crates/ledger/tests/ledger/quotas.rs`.
+
+**Expected to fail:** `filing_is_deleted_long_after_its_claim_expiry`.

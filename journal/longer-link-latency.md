@@ -15,3 +15,5 @@ A one-byte query took 4.2 s over the link, and the lock was signed after 12.3 s.
 **Tests.** `longer_latency_does_not_pause_light_traffic` in the mesh. With 24 runs of the wallet test at once, 1 of 24 failed before, and runs took 35 to 42 s; afterwards 0 of 72, in 24 to 30 s.
 
 **Cost.** A link whose driver hides its queue can add 8 KiB to that queue before it yields. Traffic above 512 B/s is still slowed after such a change, until the minimum has risen.
+
+**Expected to fail:** `longer_latency_does_not_slow_relayed_traffic`.

@@ -18,3 +18,5 @@ An adjustment command has a nonce, and the ledger stores those that it has rejec
 its rejected proposal can be replayed until its next visit.
 
 **Tests.** `tests/wallet/ledger_replay.rs`.
+
+**Expected to fail:** `proposal_stays_rejected_if_the_ledger_restarts_before_the_funding`. Storing these sequences would let any key write to the database.

@@ -9,3 +9,5 @@ Rejected: changing the kind when the running node sees its certificates. The lin
 its configuration, and an owner may have changed the kind on purpose.
 
 **Test.** `homes::wallet_that_is_restored_from_its_phrase_keeps_its_kind`. **Cost.** Such a restore waits 10 s for a ledger that does not answer.
+
+**Expected to fail:** `homes::kiosk_that_is_restored_without_its_list_or_the_ledger_keeps_its_kind`.

@@ -16,3 +16,5 @@ Rejected: refusing every row that equals the sum of the rows before it. Any long
 the roster still passes: nothing distinguishes it from a wallet. The run prints its totals first.
 
 **Tests.** `rosters::computed_rows_are_refused`, `rosters::ordinary_amounts_and_names_are_accepted`. **Cost.** A real 10, 20, 40, 70 needs `--wallet`.
+
+**Expected to fail:** `rosters::unlabeled_subtotal_of_one_group_gets_no_money`.

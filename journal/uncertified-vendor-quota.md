@@ -17,3 +17,5 @@ but it counts airtime, of which a UDP link has almost none. So both vendors' pac
 **Cost.** A node's uncertified channel peers can together load the mesh like one more certified neighbor.
 
 **Limit.** A neighbor that has no channel with such a vendor cannot tell it from a flood, and still drops its packets beyond 4 kB/s, about seven payments a second.
+
+**Expected to fail:** `busy_stranger_loses_no_message`.

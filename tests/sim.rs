@@ -320,3 +320,23 @@ fn dishonest_kiosk_fails_no_payment_that_has_a_path_without_it() {
         }
     }
 }
+
+/// A known issue: a neighbor avoids a device that drops packets only after it has lost some.
+#[test]
+#[should_panic(expected = "the dishonest kiosk has failed the payment")]
+fn dishonest_kiosk_delays_no_payment_past_a_short_deadline() {
+    let [honest, dishonest] = ["", "0,5,blackhole,200,\n"].map(|faults| {
+        let directory = write_chain("90,1,3,400,2,address\n", faults);
+        edit_scenario(&directory, "nodes.csv", "4,phone\n", "4,phone\n5,kiosk\n");
+        edit_scenario(&directory, "channels.csv", "0,1,1000,0\n", "0,1,1000,0\n1,5,1000,1000\n");
+        edit_scenario(
+            &directory,
+            "contacts.csv",
+            "0,200,1,2\n",
+            "0,200,1,2\n0,200,1,5\n0,200,5,3\n",
+        );
+        simulate_town(&directory, &["status"])
+    });
+    assert_eq!(honest, ["saved"]);
+    assert_eq!(dishonest, ["saved"], "the dishonest kiosk has failed the payment");
+}

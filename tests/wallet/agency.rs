@@ -210,3 +210,23 @@ fn restarted_wallet_pays_the_payee_of_a_reservation_once_that_has_answered() {
     agency.run("Week 1", &[]).expect_code(0);
     assert_eq!(agency.read_column("status"), ["paid"; 2]);
 }
+
+/// A known issue: after 24 hours, another name is another batch.
+#[test]
+#[should_panic(expected = "the batch has paid twice")]
+fn rerun_under_a_mistyped_name_pays_nothing_two_days_later() {
+    let mut agency = Agency::start();
+    agency.write_list(LIST);
+    agency.network.start_ledger();
+    agency.network.nodes[1].run_json(&["channel", "sync"]);
+    agency.run("Week 1", &[]).expect_code(0);
+    // Within one boot, only the uptime proves an entry's age.
+    agency.network.nodes[1].kill();
+    agency.network.nodes[1].start();
+    agency.expect_received([1000, 1250]);
+    agency.network.advance_ledger_clock(std::time::Duration::from_hours(48));
+    agency.network.nodes[1].run_json(&["channel", "sync"]);
+    agency.run("Weak 1", &[]);
+    let received_cents = agency.network.get_idle_balances()[0] - DEPOSIT_CENTS;
+    assert!(received_cents <= 1000, "the batch has paid twice");
+}

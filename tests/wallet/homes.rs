@@ -122,3 +122,15 @@ fn channel_of_another_ledger_carries_no_payment() {
     network.pay_invoice(0, 1, "1.00");
     assert_eq!(network.get_idle_balances(), [DEPOSIT_CENTS - 100, DEPOSIT_CENTS + 100]);
 }
+
+/// A known issue: the phrase does not encode the kind.
+#[test]
+#[should_panic(expected = "the kiosk runs as a phone")]
+fn kiosk_that_is_restored_without_its_list_or_the_ledger_keeps_its_kind() {
+    let mut network = Network::start(3, &[[0, 1]]);
+    let node = &mut network.nodes[1];
+    let ledger = format!("--ledger={}", node.home.read_config().unwrap().ledger.unwrap());
+    delete_home(node)(node, &[&ledger, "--udp-listen=127.0.0.1:0"]).expect_code(0);
+    node.start();
+    assert_eq!(node.run_json(&["status"])["node"]["kind"], "kiosk", "the kiosk runs as a phone");
+}

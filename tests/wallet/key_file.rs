@@ -62,3 +62,14 @@ fn key_of_version_1_is_upgraded_only_if_it_matches_the_store() {
     assert_eq!(node.run_json(&["phrase"]), phrase);
     assert_flipped_key_bit_is_reported(&node);
 }
+
+/// A known issue: such a home has no public key that `phrase` can read.
+#[test]
+#[should_panic(expected = "the phrase of another wallet was printed")]
+fn damaged_key_of_version_1_is_detected_without_a_channel() {
+    let directory = tempfile::tempdir().unwrap();
+    let node = Node::initialize(&directory.path().join("wallet"), &[]);
+    write_version_1_key(&node);
+    flip_key_bit(&node);
+    assert_ne!(node.run(&["phrase"]).code, Some(0), "the phrase of another wallet was printed");
+}

@@ -84,17 +84,31 @@ fn replayed_visit_neither_renews_nor_withdraws_a_proposal() {
     assert_eq!(accept_proposals(&mut network), 2000, "the renewed proposal has not opened");
 }
 
-#[test]
-fn proposal_that_was_rejected_before_the_account_existed_stays_rejected() {
+/// Replays a proposal that was rejected before its key was funded. Returns the account balance.
+fn replay_unfunded_proposal(run_before_funding: fn(&mut Network)) -> i64 {
     let (mut network, proxy) = start_recorded_network();
     let [own, peer] = [0, 1].map(|index| network.nodes[index].get_address());
     network.nodes[0].run(&["channel", "open", &peer, "80.00"]).expect_code(1);
     network.nodes[0].kill();
+    run_before_funding(&mut network);
     network.run_ledger_command(&["fund", &own, "100.00"]);
     network.start_ledger();
     proxy.replay_requests(&proxy.take_requests());
     network.nodes[0].start();
-    assert_eq!(accept_proposals(&mut network), 10_000);
+    accept_proposals(&mut network)
+}
+
+#[test]
+fn proposal_that_was_rejected_before_the_account_existed_stays_rejected() {
+    assert_eq!(replay_unfunded_proposal(|_| {}), 10_000);
+}
+
+/// A known issue: the sequence of a key without an account is not stored.
+#[test]
+#[should_panic(expected = "the rejected proposal has opened")]
+fn proposal_stays_rejected_if_the_ledger_restarts_before_the_funding() {
+    let account_cents = replay_unfunded_proposal(Network::start_ledger);
+    assert_eq!(account_cents, 10_000, "the rejected proposal has opened");
 }
 
 #[test]

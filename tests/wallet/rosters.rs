@@ -246,3 +246,12 @@ fn ordinary_amounts_and_names_are_accepted() {
         operator.run_setup(rows, &["--dry-run"]).expect_code(0);
     }
 }
+
+/// A known issue: nothing distinguishes this row from a wallet.
+#[test]
+#[should_panic(expected = "the subtotal was funded")]
+fn unlabeled_subtotal_of_one_group_gets_no_money() {
+    let operator = Operator::start();
+    operator.run_setup(&format_rows("ana=10;ben=20;North=30;cy=40;dora=5", ROW_TEMPLATES[0]), &[]);
+    assert!(operator.get_supply() <= 7500, "the subtotal was funded");
+}

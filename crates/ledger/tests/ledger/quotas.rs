@@ -1,9 +1,9 @@
 //! The daily quotas, and the filings that they never refuse.
 
-use meshpay_ledger::ActionError;
 use meshpay_ledger::limits::{
     BASE_FILING_QUOTA, FILING_QUOTA_PER_LOCK, QUOTA_PERIOD, UNENROLLED_OPENING_QUOTA,
 };
+use meshpay_ledger::{ActionError, Record};
 use meshpay_protocol::Identity;
 use meshpay_protocol::ledger::{Action, Consent};
 use meshpay_protocol::limits::{CLAIM_PERIOD, DISPUTE_WINDOW};
@@ -109,4 +109,16 @@ fn one_cent_opens_only_the_quota_of_channels_between_keys_that_were_never_funded
             assert_eq!(fixture.visit_as(party, vec![close.clone()]).rejections, []);
         }
     }
+}
+
+/// A known issue: the quotas limit the rate of growth, and no record is deleted.
+#[test]
+#[should_panic(expected = "the filing is still stored")]
+fn filing_is_deleted_long_after_its_claim_expiry() {
+    let (mut fixture, (lock, proof)) = (Fixture::fund(), build_lock(1, 1));
+    fixture.apply(B, Action::FileProof { condition: lock.condition, proof });
+    fixture.set_time(START + 40 * CLAIM_PERIOD);
+    let records = fixture.ledger.take_changes();
+    let has_filing = records.iter().any(|(_, record)| matches!(record, Record::Filing(..)));
+    assert!(!has_filing, "the filing is still stored");
 }

@@ -164,3 +164,27 @@ fn interrupted_large_message_does_not_block_the_next_contact() {
     network.run_for_ms(300);
     assert!(network.is_delivered(0, 1, 700));
 }
+
+/// Adds `latency_ms` to the first link, and relays 2 kB/s over it for 30 s. Returns how many of the 60
+/// messages have arrived 3 s later.
+fn count_relayed_messages(latency_ms: u64) -> usize {
+    let mut network = Network::new("PKK");
+    network.is_drained_at_once = true;
+    let link = network.connect_path(&[0, 1, 2])[0];
+    network.run_for_ms(10_000);
+    network.links[link].latency += Duration::from_millis(latency_ms);
+    for index in 0..60 {
+        network.send(0, create_message(2, &[index; 1000]));
+        network.run_for_ms(500);
+    }
+    network.run_for_ms(3000);
+    network.iter_deliveries(2).count()
+}
+
+/// A known issue: the pacer takes the added latency for a queue until its minimum has risen.
+#[test]
+#[should_panic(expected = "relayed messages are late")]
+fn longer_latency_does_not_slow_relayed_traffic() {
+    assert_eq!(count_relayed_messages(0), 60);
+    assert_eq!(count_relayed_messages(700), 60, "relayed messages are late");
+}

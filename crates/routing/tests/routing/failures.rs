@@ -95,3 +95,23 @@ fn payer_without_a_channel_or_a_link_is_told_so() {
     assert_eq!(payment.result, Some(Err(FailureReason::NoChannel)));
     assert_eq!(payment.duration, Duration::ZERO);
 }
+
+/// A known issue: a relay accepts any sufficient fee, and the payer's table learns a lower one late.
+#[test]
+#[should_panic(expected = "the old fee was paid")]
+fn lowered_fee_of_a_distant_relay_is_followed_at_once() {
+    let mut network =
+        create_network(3, &[[3, 0], [0, 1], [1, 2], [2, 4]], RouterOptions::default());
+    let set_fee = |network: &mut Network, base_cents| {
+        network.fees.insert(1, FeePolicy { base_cents, rate_ppm: 0 });
+        network.reboot_node(1);
+    };
+    set_fee(&mut network, 20);
+    network.run_before_storm();
+    let old_cents = network.pay_invoice(3, 4, 100).fee_cents;
+    set_fee(&mut network, 5);
+    network.run_for(Duration::from_secs(15));
+    let payment = network.pay_invoice(3, 4, 100);
+    assert_eq!(payment.result, Some(Ok(vec![0, 1, 2, 4])));
+    assert_eq!(payment.fee_cents, old_cents - 15, "the old fee was paid");
+}

@@ -91,3 +91,15 @@ fn relay_refuses_a_date_outside_the_tolerance() {
         assert_eq!(count_locks(&world, RELAY_1, RELAY_2), forwarded_count);
     }
 }
+
+/// A known issue: the peers' time counts only up to 45 days after the last signed time.
+#[test]
+#[should_panic(expected = "the payer's clock is reset")]
+fn node_with_a_reset_clock_pays_after_66_days_without_the_ledger() {
+    let mut world = create_line();
+    world.advance_time(66 * DAY);
+    PATH[1..].iter().for_each(|node| world.visit_ledger(*node));
+    assert_payment_succeeds(boot_with_offsets(world.clone(), [0; 4]), "every clock is correct");
+    let world = boot_with_offsets(world, [RESET_S, 0, 0, 0]);
+    assert_payment_succeeds(world, "the payer's clock is reset");
+}

@@ -70,3 +70,11 @@ fn closures_past_the_quota_get_one_record_a_minute_also_after_a_reboot() {
     assert_eq!([counts[0], counts[62], counts[66]], [1025, 1025, 10]);
     assert_eq!(flood_one_boot(&mut store, 200..202), [1025, 10]);
 }
+
+/// A known issue: the quota lowers the rate of new records, and does not limit their total.
+#[test]
+#[should_panic(expected = "the stranger still adds records")]
+fn closures_past_the_quota_get_no_record() {
+    let counts = flood_one_boot(&mut MemoryStore::default(), 0..67);
+    assert_eq!(counts[66], 0, "the stranger still adds records");
+}

@@ -430,3 +430,17 @@ fn wiped_payer_denies_no_payment_although_its_only_peer_is_wiped_too() {
     world.deliver_all();
     assert_eq!(world.get_status(payment), Some(Status::Saved));
 }
+
+/// A known issue: only the payer and the payee had a record of the payment.
+#[test]
+#[should_panic(expected = "the saved payment is unknown")]
+fn repeat_is_saved_although_payer_and_payee_have_lost_their_disks() {
+    let mut world = create_forgotten_payment();
+    assert_eq!(world.get_status(PAYMENT), Some(Status::Saved));
+    world.wipe(PAYER);
+    world.wipe(PAYEE);
+    world.request_payment_as(PAYMENT, IdUse::Repeat);
+    world.run_until_stable(|_| true).unwrap();
+    assert_ne!(world.get_status(PAYMENT), Some(Status::Unknown), "the saved payment is unknown");
+    assert_eq!(world.get_status(PAYMENT), Some(Status::Saved));
+}

@@ -2,8 +2,8 @@
 //! limit exists.
 
 use meshpay_conformance::{DAY, DEPOSIT, Forgery, Kind, Setup, Status, TIMEOUT, World};
-use meshpay_protocol::state::Operation::Add;
-use meshpay_protocol::{Amount, FundingLimits};
+use meshpay_protocol::state::Operation::{Add, Settle};
+use meshpay_protocol::{Amount, FundingLimits, InvoiceStatus};
 
 use crate::dishonest::deliver_without;
 use crate::funding::{BENEFICIARY, ENDS, FUNDER, create_open, is_direct};
@@ -125,4 +125,39 @@ fn dishonest_payer_freezes_no_funds_past_the_deadline() {
     deliver_without(&mut world, PAYER);
     let balance = world.get_channel(RELAY_1, RELAY_2).own_balance;
     assert_eq!(balance, Amount(DEPOSIT), "the relay's funds are frozen");
+}
+
+/// Node 1 of `copy` is the second process. It exchanges no message after the fork.
+#[test]
+#[should_panic(expected = "the paid invoice has expired")]
+fn second_process_with_the_same_key_does_not_deny_a_sale() {
+    let mut world = World::new(&Setup::build_line(2));
+    let invoice = world.create_invoice(1, AMOUNT);
+    let mut copy = world.clone();
+    let payment = world.start_payment([0, 1], AMOUNT, Some(invoice));
+    world.start_attempt(payment, &[0, 1]);
+    world.deliver_all();
+    assert_eq!(world.get_status(payment), Some(Status::Saved));
+    copy.advance_time(DAY);
+    let status = copy.get_invoice_status(1, invoice);
+    assert_ne!(status, Some(InvoiceStatus::Expired), "the paid invoice has expired");
+}
+
+#[test]
+#[should_panic(expected = "the honest relay has no fee")]
+fn relay_between_two_colluding_relays_earns_its_fee() {
+    let path @ [payer, first, honest, last, payee] = [0, 1, 2, 3, 4];
+    let mut world = World::new(&Setup::build_line(path.len()));
+    world.pay(&path, AMOUNT);
+    world.deliver_channel_messages();
+    world.make_dishonest(last);
+    deliver_without(&mut world, honest);
+    let (_, proof) = world.list_known_proofs(last).remove(0);
+    world.deliver_forged_list([first, payer], Forgery::Concurrent, &[Settle { index: 0, proof }]);
+    world.deliver_forged_list([last, honest], Forgery::Concurrent, &[build_release(0)]);
+    world.deliver_forged_list([first, honest], Forgery::Countersigning, &[]);
+    assert_eq!(world.get_status(PAYMENT), Some(Status::Saved));
+    assert_eq!([payer, payee].map(|node| world.compute_gain(node)), [-13, 10]);
+    assert_eq!([first, last].map(|peer| count_locks(&world, honest, peer)), [0, 0]);
+    assert_eq!(world.compute_gain(honest), 1, "the honest relay has no fee");
 }
