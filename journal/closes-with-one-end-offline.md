@@ -4,7 +4,7 @@
 
 | symptom | cause | fix |
 | --- | --- | --- |
-| With a reservation or lock open, both ends stayed `closing`. | Only a frozen end sent a notice, and the end at the ledger froze only after the other had submitted. | After a visit, an end with both close flags and an open lock sends the notice. A payment in flight first gets its 5 s. |
+| With a reservation or lock open, both ends stayed `closing`. | Only a frozen end sent a notice, and the end at the ledger froze only after the other had submitted. | After a visit, an end with both close flags and an open lock sends the notice. An ordinary lock first gets [its grace period](notice-after-the-grace-period.md). |
 | `channel close` exited with 5 for a channel that the proposer had learned of from its peer. | The stale proposal has the channel's id, and was found first. | A proposal whose channel is known is ignored. |
 | A wallet restored from its phrase never saw a frozen channel. | The peer sent no certificate for it, and the wallet had no key to check the outcome with. | The certificate is sent until the payout. Without a ledger key, the certificate's signer signs the outcome. |
 | A reservation across a closed channel never ended. | The proxy counted only ordinary locks. | It also runs while a funding lock is pending. |

@@ -22,12 +22,12 @@ And a release in the stored list of an old copy was repeated at the ledger, alth
 | The ledger holds one boot nonce per end, replaced by compare-and-swap | Chosen. No boot knows a later one's nonce, and the node stores nothing. |
 
 **Fix.** A release names its boot, and has no effect under another boot's fence. The answer that shows the fence also shows the outcome after it.
-A recovered lock now needs a fence on every channel: the peer's, or the ledger's once the channel is closed. The close voids a payee's stored release
-on an unresumed channel, unless the payer had aborted. The ledger's wire format is version 4, so it applies no request of release 0.3.
+A recovered lock now needs a fence on every channel: the peer's, or the ledger's once the channel is closed. The close at first voided a payee's stored release
+on an unresumed channel, which [cost a relay its money](signed-release.md). The ledger's wire format is version 4, so it applies no request of release 0.3.
 
 **Cost.** After a reboot, a lock on a frozen channel waits for the payout and then for one ledger visit, or two if an earlier boot has fenced. The peer
 can make them (L9). If the payout comes after the lock's 60th day, the payment is refunded on every hop. A timeout that was never
-delivered no longer survives a reboot followed by a close: that lock waits for its payer. Open channels are unaffected.
+delivered no longer survives a reboot followed by a close: that lock waits for its payer if it is a part. Open channels are unaffected.
 
 ## Why the checks missed it
 

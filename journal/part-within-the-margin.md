@@ -10,7 +10,7 @@ The models heal every link before any time passes. In the fault search an absent
 **Fix.** The margin applies only to a set's first receipt. It keeps the payee from giving away a receipt that it cannot enforce, and the payer already has one. There is no cost.
 The checker now excuses only an absent or dishonest payer, or last relay of a part that did not settle.
 
-**What remains.** The payee needs the lock, which only its last relay holds, and the secret, which only the payer holds. If either stays away until the claim expiry, no rule can pay that part.
+**What remains.** The payee needs the lock, which only its last relay holds unless [an old store has it](part-without-a-fence.md), and the secret, which only the payer holds. If either stays away until the claim expiry, no rule can pay that part.
 
 **Tests.** `part_of_a_saved_payment_is_settled_after_its_relay_forces_the_close` in `tests/wallet`, and
 `part_of_a_saved_payment_is_settled_within_the_margin_of_its_claim_expiry` in `lab/conformance`.

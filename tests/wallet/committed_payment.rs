@@ -101,9 +101,14 @@ pub fn assert_paid_in_full(network: &Network, amount_cents: i64) {
             channel["phase"] != "resuming" && channel["locks"][0].is_null()
         })
     });
+    let gain_cents = get_payee_gain(network, amount_cents);
+    assert_eq!(gain_cents, amount_cents, "the payee's gain from a saved payment");
+}
+
+/// The cents that the payee has gained since the [`commit_payment`] of `amount_cents`.
+pub fn get_payee_gain(network: &Network, amount_cents: i64) -> i64 {
     let balance = network.nodes[PAYEE].run_json(&["balance"]);
     let total_cents: i64 =
         ["balance_cents", "account_cents"].iter().filter_map(|it| balance[it].as_i64()).sum();
-    let gain_cents = total_cents - peers.len() as i64 * DEPOSIT_CENTS;
-    assert_eq!(gain_cents, amount_cents, "the payee's gain from a saved payment");
+    total_cents - list_payee_peers(amount_cents).len() as i64 * DEPOSIT_CENTS
 }

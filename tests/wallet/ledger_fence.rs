@@ -3,14 +3,17 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
+use meshpay_protocol::limits::OFF_LEDGER_MARGIN;
 use rustix::process::Signal;
 
 use crate::closes::{close_channel, find_channel};
 use crate::committed_payment::*;
-use crate::network::{Network, PAYMENT_ID};
+use crate::link::Link;
+use crate::network::{Network, Node, PAYMENT_ID};
 use crate::outcomes::wipe_store;
 use crate::process::{Process, wait_until};
 
@@ -41,6 +44,24 @@ fn read_bytes(stream: &mut TcpStream) -> Vec<u8> {
     let mut bytes = Vec::new();
     stream.read_to_end(&mut bytes).unwrap();
     bytes
+}
+
+/// Copies the store of the running `node`, and returns the copy's path.
+fn back_up_store(node: &Node) -> PathBuf {
+    let store = node.home.get_data_directory();
+    let backup = store.with_extension("backup");
+    node.get_process().send_signal(Signal::STOP);
+    assert!(Command::new("cp").arg("-a").args([&store, &backup]).status().unwrap().success());
+    node.get_process().send_signal(Signal::CONT);
+    backup
+}
+
+/// Kills `node`, and replaces its store with `backup`.
+fn restore_store(node: &mut Node, backup: &Path) {
+    node.kill();
+    let store = node.home.get_data_directory();
+    fs::remove_dir_all(&store).unwrap();
+    fs::rename(backup, store).unwrap();
 }
 
 #[test]
@@ -74,18 +95,12 @@ fn old_store_of_a_frozen_channel_gives_no_receipt_for_a_released_lock() {
     let (mut network, link, invoice_id) = commit_payment(WHOLE_CENTS);
     network.nodes[PAYER].kill();
     let payee = &network.nodes[PAYEE];
-    let store = payee.home.get_data_directory();
-    let backup = store.with_extension("backup");
-    payee.get_process().send_signal(Signal::STOP);
-    assert!(Command::new("cp").arg("-a").args([&store, &backup]).status().unwrap().success());
-    payee.get_process().send_signal(Signal::CONT);
+    let backup = back_up_store(payee);
     payee.run(&["cancel", &invoice_id]);
     link.set_delay(Duration::ZERO);
     wait_until("the lock is released", || find_payee_lock(&network, RELAY).is_null());
     link.cut();
-    network.nodes[PAYEE].kill();
-    fs::remove_dir_all(&store).unwrap();
-    fs::rename(backup, store).unwrap();
+    restore_store(&mut network.nodes[PAYEE], &backup);
 
     network.start_ledger();
     network.nodes[RELAY].run_json(&["channel", "close", "--all"]);
@@ -142,4 +157,64 @@ fn delayed_ledger_response_does_not_reopen_a_closed_channel() {
     // This visit starts after the delayed one has ended.
     network.nodes[PAYEE].run(&["channel", "sync"]);
     assert_eq!(find_channel(&network, PAYEE, RELAY)["phase"], "closed");
+}
+
+/// The relay has refunded the payer on the payee's release, whose countersignature the cut link has lost.
+fn forward_release() -> (Network, Link) {
+    for _ in 0..MAX_SETUP_COUNT {
+        let (network, link, invoice_id) = commit_payment(WHOLE_CENTS);
+        network.nodes[PAYEE].run(&["cancel", &invoice_id]);
+        link.set_delay(Duration::from_millis(700));
+        wait_until("the relay has the release", || {
+            find_channel(&network, RELAY, PAYEE)["locks"][0].is_null()
+        });
+        link.cut();
+        wait_until("the payer is refunded", || {
+            find_channel(&network, PAYER, RELAY)["locks"][0].is_null()
+        });
+        if find_payee_lock(&network, RELAY).is_object() {
+            return (network, link);
+        }
+    }
+    panic!("the countersignature arrived before the cut in each of {MAX_SETUP_COUNT} set-ups");
+}
+
+#[test]
+fn restarted_payee_gives_no_receipt_for_a_release_that_its_relay_has_lost() {
+    let (mut network, link) = forward_release();
+    wipe_store(&mut network.nodes[RELAY]);
+    network.nodes[PAYEE].kill();
+    network.nodes[PAYEE].start();
+    network.start_ledger();
+    close_channel(&network, [PAYEE, RELAY], &[]);
+    wait_for_close(&network, RELAY);
+    link.set_delay(Duration::ZERO);
+    wait_until("the payment is final", || {
+        network.nodes.iter().for_each(visit_ledger);
+        get_payment_status(&network) != "committed"
+    });
+    assert_eq!(get_payment_status(&network), "failed");
+}
+
+#[test]
+fn old_store_claims_the_part_of_a_saved_payment_without_its_relay() {
+    // Nothing shows the arrival of the secrets, so a slow machine needs a longer contact.
+    let is_paid_after = |contact_s| {
+        let (mut network, _link, _) = commit_payment(SPLIT_CENTS);
+        network.nodes[RELAY].kill();
+        let backup = back_up_store(&network.nodes[PAYEE]);
+        link_payer_to_payee(&mut network);
+        network.nodes[PAYER].wait_for_payment_status(PAYMENT_ID, "saved");
+        restore_store(&mut network.nodes[PAYEE], &backup);
+        network.nodes[PAYEE].start();
+        std::thread::sleep(Duration::from_secs(contact_s));
+        network.start_ledger();
+        for _ in 0..7 {
+            network.advance_ledger_clock(OFF_LEDGER_MARGIN * 16 / 30);
+            (0..3).for_each(|_| visit_ledger(&network.nodes[PAYEE]));
+        }
+        assert_eq!(find_channel(&network, PAYEE, RELAY)["phase"], "closed");
+        get_payee_gain(&network, SPLIT_CENTS) == SPLIT_CENTS
+    };
+    assert!([4, 12, 30].into_iter().any(is_paid_after), "the payee has every part");
 }

@@ -1,9 +1,11 @@
 //! Closes that finish although the ends never met, or only one of them reaches the ledger.
 
 use std::fs;
+use std::time::Duration;
 
 use crate::closes::{close_channel, find_channel};
-use crate::network::{DEPOSIT_CENTS, Network, Node, get_text};
+use crate::committed_payment::{PAYER, RELAY, WHOLE_CENTS, commit_payment, visit_ledger};
+use crate::network::{DEPOSIT_CENTS, Network, Node, PAYMENT_ID, get_text};
 use crate::process::wait_until;
 use crate::recovery::run_with_input;
 
@@ -128,4 +130,37 @@ fn end_without_the_ledger_learns_of_the_payout_of_an_idle_channel() {
         network.nodes[0].run(&["channel", "sync"]);
         find_channel(&network, 0, 1)["phase"] == "closed"
     });
+}
+
+/// The relay closes its channel with a committed payer that lacks the ledger, and visits again after 6 s.
+fn close_first_hop(network: &mut Network) {
+    restart_without_ledger(&mut network.nodes[PAYER]);
+    wait_until("the channel is open", || find_channel(network, PAYER, RELAY)["phase"] == "open");
+    network.start_ledger();
+    close_channel(network, [RELAY, PAYER], &[]);
+    for _ in 0..4 {
+        visit_ledger(&network.nodes[RELAY]);
+        std::thread::sleep(Duration::from_secs(2));
+        network.nodes[PAYER].run(&["channel", "sync"]);
+    }
+}
+
+#[test]
+fn committed_lock_on_a_closing_channel_settles_after_the_ledger_fails() {
+    let (mut network, link, _) = commit_payment(WHOLE_CENTS);
+    close_first_hop(&mut network);
+    network.kill_ledger();
+    link.set_delay(Duration::ZERO);
+    network.nodes[PAYER].wait_for_payment_status(PAYMENT_ID, "saved");
+    wait_until("the first hop is settled", || {
+        find_channel(&network, PAYER, RELAY)["locks"][0].is_null()
+    });
+}
+
+#[test]
+fn channel_with_an_overdue_lock_closes_with_one_end_at_the_ledger() {
+    let (mut network, _link, _) = commit_payment(WHOLE_CENTS);
+    close_first_hop(&mut network);
+    network.advance_ledger_clock(Duration::from_secs(3600));
+    visit_until_phase(&network, [RELAY, PAYER], "closed");
 }

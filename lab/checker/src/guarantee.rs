@@ -201,12 +201,16 @@ fn find_party_fault(run: &Run, request: &Request, time: Time) -> Option<String> 
 }
 
 /// Returns the payee's disk loss, up to `time`, that may have left a part of a split `payment`
-/// without its secret: the payer does not return it (M3), or that part's last relay does not show the lock.
+/// without its secret: the payer does not return it (M3), or the payee lacks the lock and that part's last
+/// relay does not show it.
 fn find_split_fault(run: &Run, payment: &Payment, request: &Request, time: Time) -> Option<String> {
     let secret_time = run.iter_committed_parts(payment).filter_map(|it| it.secret_time).min()?;
     let loss_time =
         run.get_node(request.payee).find_disk_loss(secret_time).filter(|&it| it <= time)?;
-    let parts = run.iter_committed_parts(payment);
+    let parts = run.iter_committed_parts(payment).filter(|part| {
+        let payee = run.get_node(request.payee);
+        part.last_accept_time.is_none_or(|time| payee.find_disk_loss(time).is_some())
+    });
     let last_locks =
         parts.flat_map(|part| run.iter_locks(part.hash)).filter(|it| it.receiver == request.payee);
     let mut unsettled = last_locks.filter(|lock| lock.outcome != Outcome::Settled);

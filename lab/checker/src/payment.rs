@@ -111,6 +111,8 @@ pub struct Attempt {
     pub failure: Option<(Time, u8, String)>,
     /// When the payee accepted it.
     pub accept_time: Option<Time>,
+    /// When the payee last accepted it, which each boot that holds its lock does.
+    pub last_accept_time: Option<Time>,
     /// When the payer committed it.
     pub commit_time: Option<Time>,
     /// When the payee received the secret.

@@ -284,23 +284,32 @@ impl Channel {
                 Operation::Settle { index: other, proof } if *other == index => {
                     Some(Resolution::Settle(proof.clone()))
                 }
-                Operation::Release { index: other, reason } if *other == index => {
-                    (!self.is_release_void(lock, *reason)).then_some(Resolution::Release(*reason))
-                }
+                Operation::Release { index: other, reason } if *other == index => (!self
+                    .is_release_withheld(lock, *reason))
+                .then_some(Resolution::Release(*reason)),
                 _ => None,
             });
         signed.or_else(|| self.resolutions.get(&(index, lock.condition)).cloned())
     }
 
-    /// Whether the close has voided the payee's release of `lock` in a list of an earlier boot. No resume
-    /// can show any more whether a later copy of the store has signed the receipt, which only the payer's
-    /// abort rules out (L10).
-    fn is_release_void(&self, lock: &Lock, reason: ReleaseReason) -> bool {
+    /// Whether the payee withholds from the ledger its release of the part `lock` in a list of an earlier
+    /// boot. No resume can show any more whether a later copy of the store has settled another part,
+    /// which only the payer's abort rules out (L10).
+    fn is_release_withheld(&self, lock: &Lock, reason: ReleaseReason) -> bool {
         self.is_closed()
             && !self.is_resumed
             && lock.get_next_hop(&self.identity).is_none()
             && lock.as_reports().read_own_report(&self.identity, reason)
                 != Some(ReleaseCause::Aborted)
+            && lock.open_terms(&self.identity).is_some_and(|(_, details)| details.part.is_some())
+    }
+
+    /// Whether an uncountersigned list of this end releases the incoming lock `index`. The peer may have
+    /// refunded the hop before it.
+    pub fn has_signed_release(&self, index: u64) -> bool {
+        let mut operations = self.replica.iter_unconfirmed_operations();
+        operations
+            .any(|it| matches!(it, Operation::Release { index: other, .. } if *other == index))
     }
 
     /// Whether the peer, or the ledger in its stead, has signed that the incoming lock `index` is

@@ -150,7 +150,7 @@ impl Payee {
                 scope.channels.resolve_lock(reference, lock, Resolution::Settle(proof.clone()))
             }
             Phase::Releasing(cause) => {
-                // A release in a stored list is not queued again, since a close may void it (L10).
+                // A release in a stored list is not queued again, since a close may withhold it (L10).
                 if scope.channels[reference.channel].get_resolution(reference.index, lock).is_none()
                 {
                     scope.channels.release_lock(reference, lock, *cause);
@@ -265,11 +265,15 @@ impl Payee {
         }
     }
 
-    /// Accepts the recovered parts on channel `id`, if it has its fence now (M1).
+    /// Accepts the unreleased recovered parts on channel `id`, if it has its fence now (M1).
     fn accept_fenced_parts(&mut self, scope: &mut Scope<'_>, id: ChannelId) {
         for reference in self.list_locks_on(id) {
             let tracked = self.locks.get_mut(&reference).expect("the lock is tracked");
-            if !scope.channels[id].needs_fence && std::mem::take(&mut tracked.is_unfenced_part) {
+            let channel = &scope.channels[id];
+            if !channel.needs_fence
+                && !channel.has_signed_release(reference.index)
+                && std::mem::take(&mut tracked.is_unfenced_part)
+            {
                 self.send_accept(scope.services, reference);
             }
         }

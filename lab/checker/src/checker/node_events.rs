@@ -52,7 +52,9 @@ impl Checker {
             }
             NodeEvent::Accepted { payer, payment, hash } => {
                 if let Ok(payer) = self.get_node_id(payer) {
-                    self.get_attempt_mut(payer, payment, hash).accept_time.get_or_insert(time);
+                    let attempt = self.get_attempt_mut(payer, payment, hash);
+                    attempt.accept_time.get_or_insert(time);
+                    attempt.last_accept_time = Some(time);
                 }
             }
             NodeEvent::SecretReceived { payer, payment, hash } => {
@@ -213,6 +215,7 @@ impl Checker {
                 fee: 0,
                 failure: None,
                 accept_time: None,
+                last_accept_time: None,
                 commit_time: None,
                 part: None,
                 secret_time: None,

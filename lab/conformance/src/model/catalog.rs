@@ -212,6 +212,24 @@ fn list_payee_models() -> Vec<Model> {
     ]
 }
 
+/// Node 1 gets the release of node 2 and refunds node 0. Its countersignature is lost, and node 2 reboots.
+pub(super) fn forward_release(world: &mut World) {
+    world.deliver_matching(|packet| packet.is_channel_message() && packet.receiver != 2);
+    assert!(world.get_channel(0, 1).locks.is_empty(), "node 1 has refunded node 0");
+    world.reboot(2);
+    world.drop_packets();
+}
+
+/// The channel of a [`forward_release`] closes, while its relay may lose the release with its disk.
+pub(super) fn create_lost_release_model(name: &'static str) -> Model {
+    Model::new(name, 3, 1, &[DiskLoss(&[1])]).without_payment().with_script(&[
+        Close { ends: [2, 1], force: false },
+        Visit(2),
+        Visit(1),
+        Visit(2),
+    ])
+}
+
 fn list_ledger_models() -> Vec<Model> {
     let close = |name, ends: [usize; 2], force| {
         Model::new(name, 3, 1, &[DiskLoss(&[0, 1, 2])]).with_script(&[
@@ -267,6 +285,12 @@ fn list_ledger_models() -> Vec<Model> {
             })
             .with_script(&[FailVisit(2), Visit(2)])
             .with_script(&[VisitOnce(1)]),
+        create_lost_release_model("lost-release").with_preparation(|world| {
+            world.pay(TWO_HOPS, 10);
+            world.deliver_matching(|packet| packet.get_kind() != Kind::Secret);
+            world.advance_time(crate::HOLD_DURATION);
+            forward_release(world);
+        }),
         // The restored relay has forgotten its lock, its close and its consent.
         Model::new("forgotten-consent", 3, 1, &[DiskLoss(&[1])])
             .without_payment()

@@ -1,6 +1,7 @@
 //! The models of split payments (M1 to M3). Node 0 pays node 2, directly and through node 1.
 
 use super::Model;
+use super::catalog::{create_lost_release_model, forward_release};
 use super::steps::Fault::{
     self, DelayedVisit, DiskLoss, ForgedSet, Forgery, LostAnswer, Network, OldChannelList, Reboot,
 };
@@ -143,6 +144,13 @@ pub(super) fn list_split_models() -> Vec<Model> {
                 world.deliver_channel_messages();
             })
             .with_script(&[Visit(2), VisitOnce(1)]),
+        create_lost_release_model("split-lost-release")
+            .with_channels(&[[0, 1], [1, 2], [0, 2]])
+            .with_preparation(|world| {
+                commit_staggered_parts(world);
+                world.advance_time(crate::TIMEOUT);
+                forward_release(world);
+            }),
         create_model("split-dishonest-payer", 1, &[ForgedSet, DiskLoss(&[2])])
             .with_channels(&[[0, 1], [1, 2], [0, 3], [3, 2]])
             .with_preparation(commit_dishonestly),

@@ -3,7 +3,7 @@
 use meshpay_conformance::{DAY, HOLD_DURATION, Packet, Status, TIMEOUT};
 use meshpay_protocol::{ChannelPhase, Message};
 
-use crate::split::{PAYMENT_ID, create_pending, lock_part};
+use crate::split::{PAYMENT_ID, create_committed_parts, create_pending, lock_part};
 use crate::*;
 
 /// Both parts are committed, and one [`TIMEOUT`] from now only the first has timed out. Returns the
@@ -128,4 +128,39 @@ fn delayed_answer_does_not_replace_a_newer_outcome_from_the_peer() {
     });
     assert_eq!(count_locks(&world, PAYEE, RELAY_1), 0);
     assert_eq!(world.assert_heals(), REFUNDED);
+}
+
+#[test]
+fn release_that_a_wiped_relay_has_passed_on_is_never_settled() {
+    let mut whole = create_pending();
+    whole.start_attempt(PAYMENT, &[PAYER, RELAY_1, PAYEE]);
+    whole.deliver_matching(|packet| packet.get_kind() != Kind::Secret);
+    whole.drop_packets();
+    for (mut world, delay) in [(whole, HOLD_DURATION), (create_staggered_parts().0, TIMEOUT)] {
+        world.advance_time(delay);
+        world.deliver_one(PAYEE, Kind::Update);
+        world.exchange(PAYER, RELAY_1);
+        assert_eq!(count_locks(&world, PAYER, RELAY_1), 0);
+        world.wipe(RELAY_1);
+        world.reboot(PAYEE);
+        close_first_channel(&mut world);
+        assert_eq!(world.assert_heals(), REFUNDED);
+    }
+}
+
+#[test]
+fn restored_payee_files_the_part_of_a_saved_payment_without_its_relay() {
+    let (mut world, secrets) = create_committed_parts();
+    world.back_up(PAYEE);
+    world.deliver(&secrets);
+    world.run_until_stable(|packet| !packet.involves(RELAY_2)).unwrap();
+    assert_eq!(world.get_status(PAYMENT), Some(Status::Saved));
+    world.drop_packets();
+    world.restore(PAYEE);
+    world.run_until_stable(|packet| !packet.involves(RELAY_2)).unwrap();
+    for _ in 0..5 {
+        world.advance_time(21 * DAY);
+        [PAYER, RELAY_1, PAYEE].into_iter().for_each(|node| world.visit_ledger(node));
+    }
+    assert_eq!(world.assert_heals(), PAID);
 }

@@ -9,10 +9,11 @@ use crate::channel::{Channel, CloseIntent, Transmission, adds_funding_lock};
 use crate::engine::{Effect, Services, Topic};
 use crate::keys::NodeKey;
 use crate::ledger::{Consent, Fences};
-use crate::limits::OFF_LEDGER_MARGIN;
+use crate::limits::{GRACE_PERIOD_RANGE, OFF_LEDGER_MARGIN};
 use crate::lock::ChannelId;
 use crate::message::{Message, Snapshot, Update};
 use crate::route::RoutedLock;
+use crate::state::Side;
 use crate::view::Refusal;
 
 impl ChannelSet {
@@ -87,7 +88,7 @@ impl ChannelSet {
 
     /// Sends a notice if both ends of channel `id` have asked for its close, a lock keeps its state from
     /// becoming final, and the peer has not submitted. A peer without the ledger then acts through this
-    /// end, which has just reached it (L9).
+    /// end, which has just reached it (L9). That freezes the channel, so a lock first gets its grace period.
     fn request_submission(
         &mut self,
         services: &mut Services,
@@ -98,7 +99,9 @@ impl ChannelSet {
         let is_waiting = state.sides.iter().all(|side| side.is_closing) && !state.is_final();
         if is_waiting && !channel.is_frozen() && !channel.has_peer_submitted() {
             self.touch(id).consent_since.get_or_insert(ledger_time);
-            if !self[id].is_resolving_directly(ledger_time) {
+            if !self[id].is_resolving_directly(ledger_time)
+                && !has_lock_in_grace_period(&self[id], ledger_time)
+            {
                 self.send_close_notice(services, id);
             }
         }
@@ -186,4 +189,11 @@ impl ChannelSet {
         }
         is_mergeable
     }
+}
+
+/// Whether an open lock of `channel` is within its shortest default grace period at `ledger_time`. Its
+/// payer may still return, or its payee release it (P11).
+fn has_lock_in_grace_period(channel: &Channel, ledger_time: Timestamp) -> bool {
+    let mut locks = Side::BOTH.into_iter().flat_map(|side| channel.iter_locks(side));
+    locks.any(|it| it.proof.is_none() && ledger_time < it.lock.deadline + GRACE_PERIOD_RANGE[0])
 }

@@ -9,7 +9,7 @@ use super::{IncomingLock, IncomingRecord, Payee, PaymentKey, Phase, load_record,
 use crate::amount::Amount;
 use crate::engine::Scope;
 use crate::limits::MAX_PART_COUNT;
-use crate::lock::LockReference;
+use crate::lock::{LockReference, ReleaseCause};
 use crate::message::PartSet;
 use crate::store::StoreError;
 use crate::terms::{Proof, Receipt, Secret, Terms};
@@ -67,9 +67,16 @@ impl Payee {
         }
         let receipt_terms = self.find_receipt_terms(scope, key, &set, record.as_ref());
         let locks = Vec::from_iter(open.iter().map(|(reference, _)| *reference));
-        // Only the first receipt needs every part's fence. After it, each part needs its own.
-        let deferred =
-            open.extract_if(.., |(reference, _)| self.must_defer_secret(scope, *reference));
+        // Only the first receipt needs every part's fence. After it, each part needs its own, unless
+        // its channel is frozen: no fence is possible before the payout, which may follow the claim expiry.
+        let deferred = open.extract_if(.., |(reference, _)| {
+            let channel = &scope.channels[reference.channel];
+            if receipt_terms.is_some() && channel.is_frozen() && !channel.is_closed() {
+                !scope.channels.check_enforceable(reference.channel)
+            } else {
+                self.must_defer_secret(scope, *reference)
+            }
+        });
         if deferred.count() > 0 || may_lack_lock {
             if locks.len() == hashes.len() {
                 self.suspend_timeouts(&locks);
@@ -118,13 +125,24 @@ impl Payee {
             .cloned()
     }
 
-    /// Signs the first receipts if the accepted `parts` add up to the amount in each of their terms.
+    /// Signs the first receipts if the accepted `parts` add up to the amount in each of their terms,
+    /// and this store has signed no release of one.
     fn decide_set(
         &mut self,
         scope: &mut Scope<'_>,
         key: PaymentKey,
         parts: &[(LockReference, Secret)],
     ) -> Result<(), StoreError> {
+        // No part is settled, so the withheld releases apply (L10).
+        let released = Vec::from_iter(
+            parts.iter().filter(|(it, _)| scope.channels[it.channel].has_signed_release(it.index)),
+        );
+        for (reference, _) in &released {
+            self.set_phase(scope, *reference, Phase::Releasing(ReleaseCause::PayerTimeout));
+        }
+        if !released.is_empty() {
+            return Ok(());
+        }
         let locks = parts.iter().map(|(reference, _)| (*reference, &self.locks[reference]));
         let Some(terms) = locks.clone().next().map(|(_, first)| first.terms.clone()) else {
             return Ok(());

@@ -26,7 +26,7 @@ impl Payee {
                 (None, _) => self.track_lock(scope, reference, &lock, None)?,
                 // The ledger paid it, by a proof that an earlier boot filed.
                 (Some(_), Some(proof)) => self.set_phase(scope, reference, Phase::Settling(proof)),
-                // The close has voided the release of an earlier boot (L10).
+                // Since the close, an earlier boot's release of this part is withheld (L10).
                 (Some(IncomingLock { phase: Phase::Releasing(_), .. }), None)
                     if scope.channels[id].is_closed()
                         && scope.channels[id].get_resolution(index, &lock).is_none() =>
