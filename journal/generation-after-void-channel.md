@@ -10,4 +10,4 @@ Nodes do not count the channels of another ledger, and refuse an opening with th
 **Rejected.** Using the generation again: equal deposits give the old id, for which signed states exist. Allowing gaps at every ledger: after a reboot without the ledger,
 a gap keeps a node from ruling out a lock (S9), so any proposer could delay its peer's refunds.
 
-**Test.** `old_ledger::ends_of_a_forgotten_channel_open_a_new_one`.
+**Test.** `old_ledger::ends_of_a_forgotten_channel_open_a_new_one`. The case of another ledger has none.

@@ -18,7 +18,7 @@ The ledger opens at most 256 channels a day of which the operator funded neither
 
 **Rejected.** Deleting old filings: a channel may close at any later time. A quota for life: a busy kiosk would reach it. Accepting only filings for locks that the ledger has seen: a relay that has lost its disk depends on others.
 
-**Cost.** The quota bounds the rate of growth, not the total. An account with a channel of 84.48 or more can add 25,600 filings a day, or twice that in a dispute, and each closed channel keeps up to 16,896 locks.
+**Cost.** The quota bounds the rate of growth, not the total. An account with a channel of 84.48 or more can add 25,600 filings a day, or [three times that](quota-dropped-needed-filings.md) in a dispute, and each closed channel keeps up to 16,896 locks.
 A restart of the ledger resets the day's counts.
 
 **Tests.** `crates/ledger/tests/ledger/quotas.rs`.

@@ -59,7 +59,7 @@ struct ServeArgs {
     /// Start even if the system clock is more than 7 days after the stored time
     #[arg(long)]
     accept_clock_jump: bool,
-    /// Start on an old database and give up its missing changes; the error at the start names the number
+    /// Start on an old database and give up its missing changes; the ledger's or a node's error names the number
     #[arg(long, value_name = "NUMBER")]
     accept_lost_revision: Option<u64>,
 }

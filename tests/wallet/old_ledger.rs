@@ -259,3 +259,26 @@ fn ends_of_a_forgotten_channel_open_a_new_one() {
         wait_for_payouts(&network, [10_000 - paid_cents, paid_cents]);
     }
 }
+
+#[test]
+fn operator_accepts_each_loss_that_only_nodes_without_a_revision_see() {
+    let (mut network, mut old) = start_pair_with_backup(&[]);
+    for deposit_cents in [5000, 6000] {
+        let get_time = || network.run_ledger_command(&["audit"]).parse_json()["time"].as_u64();
+        let start_time = get_time();
+        wait_until("the ledger's time is after the accepted loss", || get_time() > start_time);
+        provision_channel(&network, deposit_cents);
+        for node in &mut network.nodes {
+            node.kill();
+            fs::remove_dir_all(node.home.get_data_directory()).unwrap();
+        }
+        restore_ledger(&mut network, &old);
+        network.start_ledger();
+        restart_nodes(&mut network);
+        network.nodes[0].run(&["channel", "sync"]).expect_error(1, "--accept-lost-revision 0");
+        network.start_ledger_with(|command| _ = command.arg("--accept-lost-revision=0"));
+        old = back_up_ledger(&mut network, "accepted");
+        network.start_ledger();
+        wait_for_payouts(&network, [0, 0]);
+    }
+}

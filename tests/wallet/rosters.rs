@@ -207,6 +207,7 @@ fn computed_rows_are_refused() {
     for cells in [
         "ana=10;ben=20;Total=30",
         "ana=10;Grand total:=10",
+        "ana=10;Subtotal north=10;ben=3;cy=8;dora=12",
         "ana=10;ben=20;cy=40;Everyone=70",
         "ana=10;ben=20;Zwischensumme Nord=30;cy=40;dora=5",
         "ana=10;ben=20;北区小计=30;cy=40;dora=5;南区小计=45",

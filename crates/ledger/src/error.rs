@@ -148,4 +148,7 @@ pub enum ActionError {
          never funded; retry tomorrow, or ask the operator to fund one of the two"
     )]
     OpeningQuotaReached,
+    /// The proposal that the visitor accepts is no longer there.
+    #[error("proposal {0} was withdrawn or changed")]
+    UnknownProposal(ChannelId),
 }

@@ -273,7 +273,7 @@ impl Ledger {
             rejections,
             sequence: self.get_last_visit(&visit.signer).map_or(0, |it| it.sequence),
             revision: self.get_revision().map(|revision| Signed::sign(&self.identity, revision)),
-            has_lost_records: self.revisions.accepted_loss_time.is_some(),
+            loss_time: self.get_loss_time(),
         };
         Ok(Signed::sign(&self.identity, view))
     }
@@ -314,6 +314,9 @@ impl Ledger {
             Action::Open { opening, signature } => self.agree(visitor, opening, *signature),
             Action::Answer { opening, signature } => {
                 self.answer_proposal(visitor, opening, *signature)
+            }
+            Action::Accept { opening, signature } => {
+                self.accept_proposal(visitor, opening, *signature)
             }
             Action::Refuse { channel, refusal } => {
                 self.refuse_proposal(visitor, *channel, *refusal)

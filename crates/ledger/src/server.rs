@@ -41,7 +41,8 @@ pub struct ServerConfig {
     /// Whether to start when the system clock is further ahead of the stored time than
     /// [`MAX_CLOCK_JUMP`](crate::limits::MAX_CLOCK_JUMP).
     pub accepts_clock_jump: bool,
-    /// The number in the [`ServerError::OldDatabase`] despite which the ledger starts.
+    /// The number in the [`ServerError::OldDatabase`] despite which the ledger starts, or 0 for a loss
+    /// that no revision shows.
     pub accepted_lost_revision: Option<u64>,
 }
 

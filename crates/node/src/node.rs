@@ -357,7 +357,7 @@ impl Node {
     ) -> Response {
         match request {
             LedgerRequest::Synchronize => Response::Info(Box::new(self.get_info(now, store))),
-            LedgerRequest::Open(opening) => {
+            LedgerRequest::Open(opening) | LedgerRequest::Accept(opening) => {
                 let id = opening.to_channel_id();
                 self.describe_channel(id).unwrap_or(Response::Proposed(id))
             }

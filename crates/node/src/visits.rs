@@ -26,6 +26,8 @@ const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(600);
 pub(crate) enum LedgerRequest {
     Synchronize,
     Open(Opening),
+    /// Agrees to an incoming proposal.
+    Accept(Opening),
     /// Withdraws an outgoing proposal, or declines an incoming one.
     Cancel(Box<ProposalView>),
 }
@@ -192,6 +194,15 @@ fn check_request(
         return Err(ApiError::LedgerRejected(rejection.message.clone()));
     }
     let LedgerRequest::Cancel(proposal) = request else { return Ok(()) };
+    let replacement = view.proposals.iter().find(|it| {
+        let peer_side = it.opening.find_side(&proposal.peer.key);
+        peer_side.is_some_and(|side| (side != it.proposer) == proposal.is_outgoing)
+    });
+    if let Some(id) = replacement.map(|it| it.opening.to_channel_id()) {
+        return Err(ApiError::LedgerRejected(format!(
+            "proposal {id} has replaced it; close that one instead"
+        )));
+    }
     // Two proposals that cross open a channel with a third id.
     let opened = view.channels.iter().map(|it| &it.certificate.body.opening).find(|it| {
         it.generation == proposal.opening.generation && it.find_side(&proposal.peer.key).is_some()
@@ -208,6 +219,7 @@ fn make_action(engine: &Engine, request: &LedgerRequest) -> Option<Action> {
     Some(match request {
         LedgerRequest::Synchronize => return None,
         LedgerRequest::Open(opening) => engine.sign_opening(opening.clone()),
+        LedgerRequest::Accept(opening) => engine.sign_acceptance(opening.clone()),
         LedgerRequest::Cancel(it) if it.is_outgoing => Action::Withdraw { channel: it.id },
         LedgerRequest::Cancel(it) => {
             Action::Refuse { channel: it.id, refusal: ProposalRefusal::Declined }

@@ -194,11 +194,12 @@ impl Node {
                     return Ok(Some(channel));
                 }
                 let proposal = self.find_proposal(id).ok_or(Refusal::UnknownChannel(id))?;
-                self.visits.add_request(
-                    now.monotonic,
-                    request_id,
-                    LedgerRequest::Open(proposal.opening),
-                );
+                let request = if proposal.is_outgoing {
+                    LedgerRequest::Open(proposal.opening)
+                } else {
+                    LedgerRequest::Accept(proposal.opening)
+                };
+                self.visits.add_request(now.monotonic, request_id, request);
                 return Ok(None);
             }
             Request::CloseChannel { id, mode } => {

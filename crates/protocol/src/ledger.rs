@@ -195,6 +195,8 @@ pub enum Action {
     /// A node's own answer to a proposal. Unlike [`Action::Open`] it makes or replaces no proposal, and
     /// counts only while the pair's proposals give `opening` by [`Opening::to_answer`].
     Answer { opening: Opening, signature: Signature },
+    /// As [`Action::Open`], but it fails unless the peer still proposes `opening`.
+    Accept { opening: Opening, signature: Signature },
 }
 
 /// What one party does at the ledger for the close of `channel` (L9).
@@ -239,7 +241,10 @@ pub struct FundingFilings {
 impl Action {
     /// Whether the action changes a proposal. A later action can undo only these.
     pub fn changes_proposal(&self) -> bool {
-        matches!(self, Self::Open { .. } | Self::Withdraw { .. } | Self::Refuse { .. })
+        matches!(
+            self,
+            Self::Open { .. } | Self::Accept { .. } | Self::Withdraw { .. } | Self::Refuse { .. }
+        )
     }
 
     /// The hash by which [`AccountView::filed`] confirms this action, if it files a proof, a claim or a state.
@@ -307,8 +312,8 @@ pub struct AccountView {
     pub sequence: u64,
     /// The last change that this view includes. Absent if the ledger has no database.
     pub revision: Option<Signed<Revision>>,
-    /// Whether the operator has accepted an old database, so that channels may be missing.
-    pub has_lost_records: bool,
+    /// When the operator last accepted an old database. Changes up to then may be missing.
+    pub loss_time: Option<Timestamp>,
 }
 
 impl Signable for AccountView {

@@ -10,7 +10,7 @@ use meshpay_protocol::{Amount, ChannelId, Condition, Lock, NodeKey, Proof};
 
 use super::dispute::{Dispute, check_evidence, iter_proofs};
 use super::funding::list_claims;
-use super::quotas::FilingSubject;
+use super::quotas::{Filer, FilingSubject};
 use super::records::{Channel, Filing, RecordKey, Stage};
 use super::{Ledger, Timer};
 use crate::error::ActionError;
@@ -81,11 +81,12 @@ impl Ledger {
         let claims = list_claims(signer, evidence);
         self.check_claims(&claims)?;
         // The evidence pays its own locks, so it counts even if a quota refuses their filings.
+        let filer = Filer { account: visitor, evidence_channel: Some(id) };
         for (condition, claim) in claims {
-            self.store_claim(visitor, condition, claim).ok();
+            self.store_claim(filer, condition, claim).ok();
         }
         for (condition, proof) in iter_proofs(signer, evidence) {
-            self.file_proof(visitor, *condition, proof).ok();
+            self.file_proof(filer, *condition, proof).ok();
         }
         Ok(side)
     }
@@ -102,14 +103,14 @@ impl Ledger {
     /// Records the first filing of a checked proof, and pays the pending locks that it meets.
     pub(super) fn file_proof(
         &mut self,
-        visitor: NodeKey,
+        filer: impl Into<Filer>,
         condition: Condition,
         proof: &Proof,
     ) -> Result<(), ActionError> {
         if self.filings.contains_key(&condition) {
             return Ok(());
         }
-        self.charge_filing(visitor, FilingSubject::Lock(&condition))?;
+        self.charge_filing(filer, FilingSubject::Lock(&condition))?;
         self.filings.insert(condition, Filing { proof: proof.clone(), time: self.time });
         self.mark_changed(RecordKey::Filing(condition));
         for id in self.claimants.remove(&condition).unwrap_or_default() {

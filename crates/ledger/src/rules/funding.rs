@@ -15,7 +15,7 @@ use meshpay_protocol::{Amount, ChannelId, NodeKey};
 use rayon::prelude::*;
 
 use super::close::get_refund_time;
-use super::quotas::FilingSubject;
+use super::quotas::{Filer, FilingSubject};
 use super::records::{RecordKey, Stage};
 use super::{Ledger, Timer};
 use crate::error::ActionError;
@@ -69,14 +69,14 @@ impl Ledger {
     /// Files the checked `claim`. After its expiry it has no effect.
     pub(super) fn store_claim(
         &mut self,
-        visitor: NodeKey,
+        filer: impl Into<Filer>,
         condition: &FundingCondition,
         claim: &Arc<FundingClaim>,
     ) -> Result<(), ActionError> {
         let filed = self.claims.get(condition);
         if !self.has_claim_expired(condition) && claim.voucher.total > get_claim_total(filed) {
             if filed.is_none() {
-                self.charge_filing(visitor, FilingSubject::FundingLock(condition))?;
+                self.charge_filing(filer, FilingSubject::FundingLock(condition))?;
             }
             self.claims.insert(*condition, claim.clone());
             self.mark_changed(RecordKey::Claim(*condition));

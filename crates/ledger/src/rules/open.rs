@@ -87,6 +87,20 @@ impl Ledger {
         self.open_channel(opening, signatures)
     }
 
+    /// Opens the channel that the visitor's peer proposes with `opening`. It never makes a proposal.
+    pub(super) fn accept_proposal(
+        &mut self,
+        visitor: NodeKey,
+        opening: &Opening,
+        signature: Signature,
+    ) -> Result<(), ActionError> {
+        let is_proposed = self.iter_proposals_to(&visitor).any(|it| it.opening == *opening);
+        if !is_proposed && !self.has_channel(opening) {
+            return Err(ActionError::UnknownProposal(opening.to_channel_id()));
+        }
+        self.agree(visitor, opening, signature)
+    }
+
     /// Opens the channel if the pair's proposals still give `opening`, and the peer has signed it. An
     /// answer that a withdrawal or a new proposal has overtaken does nothing.
     pub(super) fn answer_proposal(

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use meshpay_protocol::funding::FundingCondition;
 use meshpay_protocol::limits::{MAX_FUNDING_LOCK_COUNT, MAX_LOCK_COUNT};
 use meshpay_protocol::state::{Opening, Operation, SignedState};
-use meshpay_protocol::{Condition, NodeKey};
+use meshpay_protocol::{ChannelId, Condition, NodeKey};
 
 use super::Ledger;
 use super::records::Stage;
@@ -25,10 +25,26 @@ pub(super) struct Quotas {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Quota {
     Filings(NodeKey),
-    /// Further filings for the locks in an account's submitted states. A channel peer can use up the
-    /// first quota by delaying its signatures, but it cannot add to these locks.
-    SubmittedLockFilings(NodeKey),
+    /// Further filings for the open locks in one channel's submitted states. A channel peer can use up
+    /// the first quota by delaying its signatures, but it cannot add to these locks.
+    SubmittedLockFilings(NodeKey, ChannelId),
+    /// Further filings of the proofs and claims inside one channel's submitted states.
+    EvidenceFilings(NodeKey, ChannelId),
     UnenrolledOpenings,
+}
+
+/// Who files a record.
+#[derive(Clone, Copy)]
+pub(super) struct Filer {
+    pub account: NodeKey,
+    /// The channel whose submitted state holds the proof or claim.
+    pub evidence_channel: Option<ChannelId>,
+}
+
+impl From<NodeKey> for Filer {
+    fn from(account: NodeKey) -> Self {
+        Self { account, evidence_channel: None }
+    }
 }
 
 /// The condition that a filing is about.
@@ -50,32 +66,40 @@ impl FilingSubject<'_> {
     fn is_in_evidence(self, evidence: &SignedState) -> bool {
         evidence.list.iter().flatten().any(|operation| self.is_added_by(operation))
             || evidence.state.sides.iter().any(|side| match self {
-                Self::Lock(condition) => {
-                    side.locks.values().any(|it| it.lock.condition == *condition)
-                }
-                Self::FundingLock(condition) => {
-                    side.funding.iter().any(|(_, it)| it.lock.condition == *condition)
-                }
+                Self::Lock(condition) => side
+                    .locks
+                    .values()
+                    .any(|it| it.proof.is_none() && it.lock.condition == *condition),
+                Self::FundingLock(condition) => side
+                    .funding
+                    .iter()
+                    .any(|(_, it)| !it.is_ended && it.lock.condition == *condition),
             })
     }
 }
 
 impl Ledger {
-    /// Counts a new record about `subject` against a quota of `visitor`, unless a pending lock waits for it.
+    /// Counts a new record about `subject` against a quota of `filer`, unless a pending lock waits for it.
     pub(super) fn charge_filing(
         &mut self,
-        visitor: NodeKey,
+        filer: impl Into<Filer>,
         subject: FilingSubject<'_>,
     ) -> Result<(), ActionError> {
         let is_awaited = match subject {
             FilingSubject::Lock(condition) => self.claimants.contains_key(condition),
             FilingSubject::FundingLock(condition) => self.funding_locks.contains_key(condition),
         };
-        let limit = self.compute_filing_quota(&visitor);
+        let Filer { account, evidence_channel } = filer.into();
+        let limit = self.compute_filing_quota(&account);
         let is_admitted = is_awaited
-            || self.try_charge(Quota::Filings(visitor), limit)
-            || self.has_submitted_lock(&visitor, subject)
-                && self.try_charge(Quota::SubmittedLockFilings(visitor), limit);
+            || self.try_charge(Quota::Filings(account), limit)
+            || evidence_channel.is_some_and(|id| {
+                self.try_charge(Quota::EvidenceFilings(account, id), self.compute_channel_quota(id))
+            })
+            || self.list_channels_with_submitted_lock(&account, subject).into_iter().any(|id| {
+                let quota = Quota::SubmittedLockFilings(account, id);
+                self.try_charge(quota, self.compute_channel_quota(id))
+            });
         if is_admitted { Ok(()) } else { Err(ActionError::FilingQuotaReached(limit)) }
     }
 
@@ -100,24 +124,36 @@ impl Ledger {
     }
 
     fn compute_filing_quota(&self, account: &NodeKey) -> u64 {
-        const SLOT_COUNT: u64 = (MAX_LOCK_COUNT + MAX_FUNDING_LOCK_COUNT) as u64;
-        let funded = self.iter_channels(account).filter(|it| !matches!(it.stage, Stage::Closed(_)));
-        // An open lock holds at least one cent.
-        let lock_count: u64 =
-            funded.map(|it| it.get_opening().sum_deposits().0.min(SLOT_COUNT)).sum();
         let base = if self.enrolled_keys.contains(account) { BASE_FILING_QUOTA } else { 0 };
-        base + FILING_QUOTA_PER_LOCK * lock_count
+        let ids = self.accounts[account].channels.iter();
+        base + ids.map(|id| self.compute_channel_quota(*id)).sum::<u64>()
     }
 
-    /// Whether a dispute of `account`, or a state that it has filed, holds a lock of `subject`.
-    fn has_submitted_lock(&self, account: &NodeKey, subject: FilingSubject<'_>) -> bool {
-        self.accounts[account].channels.iter().any(|id| {
+    /// A closed channel has no quota, since its pending locks need none.
+    fn compute_channel_quota(&self, id: ChannelId) -> u64 {
+        const SLOT_COUNT: u64 = (MAX_LOCK_COUNT + MAX_FUNDING_LOCK_COUNT) as u64;
+        let channel = &self.channels[&id];
+        if matches!(channel.stage, Stage::Closed(_)) {
+            return 0;
+        }
+        // An open lock holds at least one cent.
+        FILING_QUOTA_PER_LOCK * channel.get_opening().sum_deposits().0.min(SLOT_COUNT)
+    }
+
+    /// The channels of `account` whose dispute, or whose state that it has filed, holds an open lock of `subject`.
+    fn list_channels_with_submitted_lock(
+        &self,
+        account: &NodeKey,
+        subject: FilingSubject<'_>,
+    ) -> Vec<ChannelId> {
+        let ids = self.accounts[account].channels.iter().copied().filter(|id| {
             let channel = &self.channels[id];
             let side = channel.get_opening().find_side(account).expect("the account is a party");
             self.filed_states.get(&(*id, side)).is_some_and(|it| subject.is_in_evidence(it))
                 || matches!(&channel.stage, Stage::Disputed(dispute)
                     if dispute.submitted.iter().flatten().any(|it| subject.is_in_evidence(it))
                         || dispute.offered.iter().flatten().flatten().any(|it| subject.is_added_by(it)))
-        })
+        });
+        ids.collect()
     }
 }

@@ -124,6 +124,7 @@ pub enum RecordKey {
     Revision(u64),
     AcceptedLoss,
     Downtime(Timestamp),
+    DeclaredLoss,
 }
 
 /// One stored part of a [`Ledger`]. Records are replaced and never deleted.
@@ -148,6 +149,7 @@ pub enum Record {
     Revision(Revision),
     AcceptedLoss(Option<Timestamp>),
     Downtime { start: Timestamp, end: Timestamp },
+    DeclaredLoss(Option<Timestamp>),
 }
 
 impl Record {
@@ -196,6 +198,7 @@ impl Ledger {
                 Record::Revision(revision) => ledger.revisions.insert(revision),
                 Record::AcceptedLoss(time) => ledger.revisions.accepted_loss_time = time,
                 Record::Downtime { start, end } => _ = ledger.downtimes.insert(start, end),
+                Record::DeclaredLoss(time) => ledger.revisions.declared_loss_time = time,
                 Record::Enrollment(key) => drop(ledger.enrolled_keys.insert(key)),
                 Record::Deposit(deposit) => {
                     ledger.enrolled_keys.insert(deposit.account);
@@ -243,6 +246,7 @@ impl Ledger {
             RecordKey::Revision(run_id) => Record::Revision(self.revisions.by_run[&run_id]),
             RecordKey::AcceptedLoss => Record::AcceptedLoss(self.revisions.accepted_loss_time),
             RecordKey::Downtime(start) => Record::Downtime { start, end: self.downtimes[&start] },
+            RecordKey::DeclaredLoss => Record::DeclaredLoss(self.revisions.declared_loss_time),
             RecordKey::Enrollment(key) => Record::Enrollment(key),
             RecordKey::Deposit(id) => Record::Deposit(self.deposits[&id]),
             RecordKey::Claim(key) => Record::Claim(key, self.claims[&key].clone()),

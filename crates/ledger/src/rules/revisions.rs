@@ -17,6 +17,8 @@ pub(super) struct Revisions {
     latest: Option<Revision>,
     /// The operator has accepted the loss of the missing revisions up to this time.
     pub accepted_loss_time: Option<Timestamp>,
+    /// The same for a loss that no revision shows. A missing revision still stops the ledger.
+    pub declared_loss_time: Option<Timestamp>,
 }
 
 impl Revisions {
@@ -49,7 +51,13 @@ impl Ledger {
 
     /// The time up to which the operator has accepted that changes are missing.
     pub(super) fn get_loss_time(&self) -> Option<Timestamp> {
-        self.revisions.accepted_loss_time
+        self.revisions.accepted_loss_time.max(self.revisions.declared_loss_time)
+    }
+
+    /// Tells the nodes that changes up to `now` may be missing, although no revision is.
+    pub fn declare_loss(&mut self, now: Timestamp) {
+        self.revisions.declared_loss_time = Some(self.time.max(now));
+        self.mark_changed(RecordKey::DeclaredLoss);
     }
 
     /// Gives up `revision`, and every other missing one up to its time or the ledger's.

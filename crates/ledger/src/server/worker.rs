@@ -77,6 +77,9 @@ impl Worker {
             ledger.resume_at(clock.read_time());
             ledger.accept_loss(&revision);
             database.commit(&ledger.take_changes())?;
+        } else if config.accepted_lost_revision == Some(0) {
+            ledger.declare_loss(clock.read_time());
+            database.commit(&ledger.take_changes())?;
         }
         Ok(Self {
             ledger,

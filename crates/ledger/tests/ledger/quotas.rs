@@ -7,8 +7,8 @@ use meshpay_ledger::{ActionError, Record};
 use meshpay_protocol::Identity;
 use meshpay_protocol::ledger::{Action, Consent};
 use meshpay_protocol::limits::{CLAIM_PERIOD, DISPUTE_WINDOW};
-use meshpay_protocol::state::Operation::{Add, AddFunding};
-use meshpay_protocol::state::Side::{A, B};
+use meshpay_protocol::state::Operation::{Add, AddFunding, Settle};
+use meshpay_protocol::state::Side::{self, A, B};
 use meshpay_protocol::state::SignedState;
 
 use crate::fixture::*;
@@ -72,6 +72,61 @@ fn exhausted_quota_refuses_no_filing_for_a_submitted_or_pending_lock() {
         fixture.set_time(START + 2 * CLAIM_PERIOD);
         fixture.assert_payouts([DEPOSIT - 37, DEPOSIT + 37]);
     }
+}
+
+#[test]
+fn exhausted_quota_drops_no_proof_of_a_submission() {
+    let (mut fixture, (lock, proof)) = (Fixture::open(), build_lock(1, 30));
+    fixture.ledger.start_run(1);
+    exhaust_quota(&mut fixture, CHANNEL_QUOTA);
+    let add = [Add(lock)];
+    let state = fixture.build_state(&[[&add, &[]], [&[], &[Settle { index: 0, proof }]]]);
+    fixture.submit(B, &state, None);
+
+    // Side A relayed the lock and has lost its disk, so its incoming lock depends on that filing.
+    let relay_side = open_further_channel(&mut fixture, A, DEPOSIT);
+    let mut lists: [&[_]; 2] = [&add, &add];
+    lists[relay_side] = &[];
+    fixture.submit(relay_side.opposite(), &fixture.build_state(&[lists]), None);
+    fixture.set_time(START + 2 * CLAIM_PERIOD);
+    assert_eq!(fixture.get_outcome().payouts[relay_side].0, DEPOSIT + 30);
+}
+
+#[test]
+fn dispute_does_not_exhaust_the_quota_of_another_channel() {
+    let mut fixture = Fixture::open();
+    fixture.ledger.start_run(1);
+    let (large_parties, large_opening) = (fixture.parties.clone(), fixture.opening.clone());
+    let side = open_further_channel(&mut fixture, B, 1);
+    let (lock, proof) = build_lock(1, 1);
+    let add = [Add(lock.clone())];
+    let mut lists: [&[_]; 2] = [&add, &add];
+    lists[side] = &[];
+    fixture.submit(side, &fixture.build_state(&[lists]), None);
+
+    let mut large = Fixture { parties: large_parties, opening: large_opening, ..fixture.clone() };
+    for version in 1..=20 {
+        let ids = version * DEPOSIT..(version + 1) * DEPOSIT;
+        let locks = Vec::from_iter(ids.map(|id| build_funding_lock(id, 1)));
+        let adds = Vec::from_iter(locks.iter().cloned().map(AddFunding));
+        let mut state = large.build_state(&[[&adds, &[]]]);
+        state.version = version;
+        large.submit(B, &state, None);
+        large.visit(B, locks.iter().map(|lock| build_filing(lock, 1)).collect());
+    }
+    fixture.ledger = large.ledger;
+    fixture.apply(side, Action::FileProof { condition: lock.condition, proof });
+}
+
+/// Moves `fixture` to a channel between its party `side` and a new one. Returns the former's side there.
+fn open_further_channel(fixture: &mut Fixture, side: Side, deposit: u64) -> Side {
+    let (party, peer) = (fixture.parties[side].clone(), create_identity(3));
+    fixture.ledger.deposit(build_deposit(3, &peer, FUNDING)).unwrap();
+    fixture.opening = build_opening([&party, &peer], [deposit; 2], 0);
+    fixture.parties = [party.clone(), peer];
+    fixture.parties.sort_by_key(Identity::key);
+    fixture.open_generation(0);
+    fixture.opening.find_side(&party.key()).unwrap()
 }
 
 #[test]

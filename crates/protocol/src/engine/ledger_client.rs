@@ -38,7 +38,10 @@ pub enum ViewError {
     #[error("the answer has an invalid signature or belongs to another request")]
     Invalid,
     /// The answer lacks a channel or a close that the same ledger has confirmed.
-    #[error("the ledger has forgotten what it confirmed of channel {0}, so its database is old")]
+    #[error(
+        "the ledger has forgotten what it confirmed of channel {0}, so its database is old \
+         (if the newest one is lost, its operator starts it once with --accept-lost-revision 0)"
+    )]
     OldDatabase(ChannelId),
     /// The engine must be dropped.
     #[error(transparent)]

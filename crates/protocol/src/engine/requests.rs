@@ -314,6 +314,11 @@ impl Engine {
         ledger_client::sign_opening(&self.services, opening)
     }
 
+    /// The action that agrees to `opening` only while the peer proposes it.
+    pub fn sign_acceptance(&self, opening: Opening) -> Action {
+        Action::Accept { signature: self.services.identity.sign(&opening.to_digest()), opening }
+    }
+
     /// The proposals by and to this node, as of its last visit.
     pub fn iter_proposals(&self) -> impl Iterator<Item = ProposalView> {
         self.ledger_client.iter_proposals(self.services.identity.key())

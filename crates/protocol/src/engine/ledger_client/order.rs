@@ -96,7 +96,11 @@ impl VisitOrder {
             scope.channels[*id].listing.certificate.signer == signed.signer
                 && listed.get(id).copied().unwrap_or(Progress::Unfunded) < *progress
         });
-        if let Some(id) = reverted.keys().next().filter(|_| !view.has_lost_records) {
+        // The ledger has checked a revision. Without one, only the time rules out a later loss.
+        let is_admitted = view.loss_time.is_some_and(|time| {
+            self.record.revision.is_some() || scope.services.clock.get_signed_time() <= time
+        });
+        if let Some(id) = reverted.keys().next().filter(|_| !is_admitted) {
             return Err(ViewError::OldDatabase(*id));
         }
         let record = OrderRecord {
