@@ -21,6 +21,7 @@ channel for a settled lock. A saved payer dropped its secret.
 | a beneficiary's | [the funder's claim](vendor-loses-voucher.md) | the funder |
 
 No copy is in reach if the next node stays off the ledger for 60 days *and* the payer has no receipt of that lock. A payer has the receipt of only one part of a split payment.
+`tests/wallet/known_issues/filings.rs` shows it. The ledger cannot tell that lock from an unpaid one, which it must refund.
 
 ## Rejected
 

@@ -8,5 +8,6 @@
 Only a later choice cancels that: turning the switch off, a close by either user, or a new reservation of the policy at that payee. Not closing while the switch is off was rejected: the wallet could not spend its money.
 
 **Limit.** Reopening is one search for a route. If that fails, as when the vendor has left or a relay has no room any more, the money stays in the channel.
+A restart during the search ends it too (`tests/wallet/known_issues/funds.rs`).
 
 **Tests.** `tests/wallet/prepared_funds.rs`. **Cost:** the wallet's record has a new part; those of earlier releases load whole.

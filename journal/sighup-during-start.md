@@ -6,8 +6,8 @@
 
 **Cause:** The handlers were installed after the home was opened.
 
-**Fix:** They are installed before it. The default action still applies from `exec` until the configuration is read.
+**Fix:** They are installed before it. The one for SIGHUP also precedes the reading of the configuration. The default action applies only while the program loads and parses its arguments.
 
-**Test:** `sighup_does_not_kill_a_node_that_waits_for_its_home` in `tests/wallet/start_and_stop.rs`.
+**Test:** `sighup_does_not_kill_a_node_that_waits_for_its_home` and `sighup_does_not_kill_a_node_that_reads_its_configuration` in `tests/wallet/start_and_stop.rs`.
 
 **Cost:** SIGTERM during that wait takes effect only after it.

@@ -13,4 +13,4 @@ signed](token-at-port-successor.md). A failed removal at the start is a warning.
 **Test:** `node_that_starts_on_a_full_disk_tells_its_clients_the_cause` in `tests/wallet/start_and_stop.rs`.
 
 **Cost:** A command during a boot waits for it instead of failing. A node without a configured or stored port is still found only once it
-can write.
+can write. Until then commands say that the home is in use, and name a full disk as a possible cause (`first_start_on_a_full_disk_is_not_reported_as_no_node`).

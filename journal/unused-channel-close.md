@@ -7,7 +7,8 @@
 **Cause.** A copy at version 0 counted as lost, so the second end withheld its consent (L8).
 
 **Fix.** The store notes each channel that it has known since its opening: one that is new to a list that was not restored, or is in the list at a home's first start. Such an end consents
-if the peer's submission shows nothing later. A wiped or restored store has no note, and neither has a channel that 0.3 learned of; there the second user closes too.
+if the peer's submission shows nothing later. A wiped or restored store has no note, and neither has a channel that 0.3 learned of; there the second user closes too (`tests/wallet/known_issues/upgrades.rs`).
+The upgrade does not add the note, since 0.3 stored the same record for an unused channel and for a lost copy.
 
 **Rejected.** Consenting whenever the peer submits version 0, which lets a peer reset a wiped node's channel at once.
 

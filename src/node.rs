@@ -4,6 +4,7 @@ use std::io::{self, IsTerminal};
 use std::process::ExitCode;
 
 use meshpay_runtime::{LogConfig, LogFormat, LogLevel, NodeRuntime};
+use tokio::signal::unix::{SignalKind, signal};
 use tracing::Level;
 
 use crate::wallet::HomeArgs;
@@ -21,17 +22,20 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    // The blocking threads start on demand, and exit when the node is idle.
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .max_blocking_threads(NodeRuntime::MAX_BLOCKING_TASK_COUNT)
+        .enable_all()
+        .build()?;
+    // The handler outlives its listener, so SIGHUP does not end the process before the node listens.
+    let _guard = runtime.enter();
+    drop(signal(SignalKind::hangup())?);
     let home = args.home.locate_home()?;
     let config = home.read_config()?;
     if args.check {
         return Ok(ExitCode::SUCCESS);
     }
     install_logger(config.log);
-    // The blocking threads start on demand, and exit when the node is idle.
-    let runtime = tokio::runtime::Builder::new_current_thread()
-        .max_blocking_threads(NodeRuntime::MAX_BLOCKING_TASK_COUNT)
-        .enable_all()
-        .build()?;
     runtime.block_on(meshpay_daemon::run_node(home, config))?;
     Ok(ExitCode::SUCCESS)
 }

@@ -7,7 +7,9 @@ use std::fs;
 use std::time::SystemTime;
 
 use flate2::read::GzDecoder;
+use meshpay_protocol::Store;
 use meshpay_protocol::limits::DISPUTE_WINDOW;
+use meshpay_runtime::RedbStore;
 use serde_json::Value;
 
 use crate::clocks::set_clock_offset;
@@ -15,13 +17,14 @@ use crate::network::{Network, Node, draw_loopback_address, get_text};
 use crate::process::{assert_contains, wait_until};
 
 const VERSION_1: &[u8] = include_bytes!("releases/version-1.tar.gz");
+pub const VERSION_1_LOST: &[u8] = include_bytes!("releases/version-1-lost.tar.gz");
 const VERSION_2: &[u8] = include_bytes!("releases/version-2.tar.gz");
 const VERSION_3: &[u8] = include_bytes!("releases/version-3.tar.gz");
 const ARCHIVE_IP: &str = "127.77.77.77";
 const NODE_COUNT: usize = 5;
 
 /// Unpacks the town, with its clocks at the time of the power loss, and returns its manifest too.
-fn unpack_town(archive: &[u8]) -> (Network, Value) {
+pub fn unpack_town(archive: &[u8]) -> (Network, Value) {
     let (directory, ip) = (tempfile::tempdir().unwrap(), draw_loopback_address().to_string());
     tar::Archive::new(GzDecoder::new(archive)).unpack(directory.path()).unwrap();
     let manifest = fs::read(directory.path().join("manifest.json")).unwrap();
@@ -92,6 +95,7 @@ fn homes_of_version_1_open_whole() {
         let funds = [&balance["balance_cents"], &balance["locked_cents"]];
         let expected = [[4088, 5008], [24_100, 5904], [14_502, 5502], [10_392, 504], [10_000, 0]];
         assert_eq!(funds, expected[index], "node {index}");
+        assert_ne!(get_history_state(node), "lost", "node {index}");
         let payments = &manifest["payments"];
         if index == 0 {
             assert_eq!(get_status(node, &payments["saved"]["id"])["status"], "saved");
@@ -148,6 +152,41 @@ fn town_of_version_1_resolves_its_locks_and_dispute_and_pays_out() {
     let statement = network.run_ledger_command(&["statement", &addresses[0]]).stdout;
     assert_contains(&statement, "earlier_balance");
     network.nodes.iter().for_each(|node| drop(node.export_history()));
+}
+
+fn get_history_state(node: &Node) -> String {
+    get_text(&node.run_json(&["status"])["node"]["history"])
+}
+
+pub fn wait_for_history_state(node: &Node) -> String {
+    node.run_json(&["channel", "sync"]);
+    wait_until("the history is verified", || get_history_state(node) != "unverified");
+    get_history_state(node)
+}
+
+#[test]
+fn home_that_lost_its_store_under_version_1_denies_no_payment() {
+    let (mut network, manifest) = unpack_town(VERSION_1_LOST);
+    network.start_ledger();
+    network.nodes.iter_mut().for_each(Node::start);
+    let states = [0, 1, 2, 4].map(|index| wait_for_history_state(&network.nodes[index]));
+    assert_eq!(states, ["lost", "complete", "complete", "lost"]);
+    network.nodes[0]
+        .run(&["status", &get_text(&manifest["payments"]["lost"]["id"])])
+        .expect_code(4);
+}
+
+#[test]
+fn first_start_stores_a_record_that_version_3_refuses() {
+    let (mut network, _) = unpack_town(VERSION_3);
+    let node = &mut network.nodes[0];
+    node.start();
+    node.create_invoice("1.00", "");
+    node.kill();
+    let store = RedbStore::open_file(&node.home.get_store_path()).unwrap();
+    // Each boot of version 3 reads this record before it writes.
+    let completeness_key = [23];
+    assert!(store.get(&completeness_key).unwrap().unwrap()[0] > 3);
 }
 
 #[test]

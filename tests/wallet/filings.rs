@@ -82,7 +82,7 @@ pub fn start_with_lost_voucher() -> (Network, String) {
 
 /// The relay has paid the vendor, and has lost its store before the payer got the settlement. All nodes are
 /// off. Returns `None` if the settlement arrived first.
-fn try_losing_settlement() -> Option<Network> {
+pub fn try_losing_settlement() -> Option<Network> {
     let mut network = start_network();
     let link = Link::insert(&mut network, [PAYER, VENDOR]);
     let (invoice, text) = network.nodes[VENDOR].create_invoice("8.00", "");

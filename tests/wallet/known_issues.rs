@@ -3,8 +3,10 @@
 mod deadlines;
 mod embedding;
 mod filings;
+mod funds;
 mod invoices;
 mod lost_records;
 mod old_ledger;
 mod page;
 mod parts;
+mod upgrades;

@@ -8,11 +8,11 @@ use crate::network::{DEPOSIT_CENTS, Network, Node};
 use crate::process::wait_until;
 use crate::recovery::run_with_input;
 
-fn get_owned_cents(node: &Node) -> i64 {
+pub fn get_owned_cents(node: &Node) -> i64 {
     get_figures(node, ["owned_cents"])[0]
 }
 
-fn wait_for_open_channel(node: &Node) {
+pub fn wait_for_open_channel(node: &Node) {
     wait_until("a channel is open", || {
         let channels = node.run_json(&["channel", "list"]);
         channels.as_array().unwrap().iter().any(|channel| channel["phase"] == "open")

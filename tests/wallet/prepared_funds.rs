@@ -10,23 +10,23 @@ use crate::link::Link;
 use crate::network::{DEPOSIT_CENTS, FEE_CENTS, Network, Node};
 use crate::process::{Process, wait_until};
 
-const VENDOR: usize = 3;
+pub const VENDOR: usize = 3;
 /// What the first relay can send the second, which is less than the payer has.
-const BOTTLENECK_CENTS: i64 = DEPOSIT_CENTS - 100;
+pub const BOTTLENECK_CENTS: i64 = DEPOSIT_CENTS - 100;
 
-fn list_open_reservations(node: &Node) -> Vec<Value> {
+pub fn list_open_reservations(node: &Node) -> Vec<Value> {
     let list = node.run_json(&["reservation", "list"]);
     list.as_array().unwrap().iter().filter(|it| it["phase"] == "open").cloned().collect()
 }
 
 /// Starts a line whose first node has prepared a reservation at the last. Returns the reserved cents.
-fn start_prepared_line() -> (Network, i64) {
+pub fn start_prepared_line() -> (Network, i64) {
     let network = Network::start_line(VENDOR + 1);
     let reserved_cents = prepare_reservation(&network);
     (network, reserved_cents)
 }
 
-fn prepare_reservation(network: &Network) -> i64 {
+pub fn prepare_reservation(network: &Network) -> i64 {
     network.pay_invoice(1, 2, &format!("{}c", DEPOSIT_CENTS - BOTTLENECK_CENTS));
     network.wait_until_idle();
     let path = network.directory.path().join("purchases.csv");
@@ -36,7 +36,7 @@ fn prepare_reservation(network: &Network) -> i64 {
     result["results"][0]["available_cents"].as_i64().unwrap()
 }
 
-fn create_invoice(network: &Network, cents: i64) -> String {
+pub fn create_invoice(network: &Network, cents: i64) -> String {
     network.nodes[VENDOR].create_invoice(&format!("{cents}c"), "").1
 }
 

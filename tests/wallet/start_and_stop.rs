@@ -1,6 +1,7 @@
 //! Starts and stops of a node, as a process and inside a Python program.
 
 use std::fs::{self, File};
+use std::io::Write;
 use std::process::Command;
 
 use meshpay_runtime::link::RadioDriver;
@@ -8,7 +9,7 @@ use meshpay_runtime::{EmbeddedNode, read_channel_list};
 use rustix::process::Signal;
 
 use crate::embedding::generate_bindings;
-use crate::network::Network;
+use crate::network::{Network, Node};
 use crate::port_successor::start_isolated_node;
 use crate::process::{Exit, Process, wait_until};
 use crate::storage::limit_file_size;
@@ -51,13 +52,50 @@ fn sighup_does_not_kill_a_node_that_waits_for_its_home() {
 }
 
 #[test]
-fn node_that_starts_on_a_full_disk_tells_its_clients_the_cause() {
-    let (mut node, _directory) = start_isolated_node();
+fn sighup_does_not_kill_a_node_that_reads_its_configuration() {
+    let (mut node, directory) = start_isolated_node();
     node.kill();
+    let (path, saved_path) = (node.home.get_config_path(), directory.path().join("config.toml"));
+    let config = fs::read(&path).unwrap();
+    fs::rename(&path, &saved_path).unwrap();
+    Exit::run(Command::new("mkfifo").arg(&path)).expect_code(0);
+    let mut process = Process::spawn(node.create_command(&["node"]));
+    let fifo_path = path.clone();
+    let opener = std::thread::spawn(|| File::options().write(true).open(fifo_path).unwrap());
+    wait_until("the node has opened its configuration", || opener.is_finished());
+    let mut fifo = opener.join().unwrap();
+    fifo.write_all(&config).unwrap();
+    fs::rename(&saved_path, &path).unwrap();
+    process.send_signal(Signal::HUP);
+    drop(fifo);
+    wait_until("the node has reloaded", || {
+        assert!(process.is_running(), "SIGHUP killed the node");
+        process.get_log().contains("configuration reloaded")
+    });
+}
+
+fn start_on_full_disk(node: &mut Node) {
     let mut command = Command::new("sh");
     command.args(["-c", r#"ulimit -S -f 0 && exec "$0" node --home "$1""#]);
     command.arg(node.create_command(&[]).get_program()).arg(node.home.get_directory());
     node.process.insert(Process::spawn(command)).wait_for_log("storage failed");
+}
+
+#[test]
+fn first_start_on_a_full_disk_is_not_reported_as_no_node() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut node = Node::initialize(&directory.path().join("wallet"), &[]);
+    start_on_full_disk(&mut node);
+    node.run(&["invoice", "1.00"]).expect_error(5, "full disk");
+    limit_file_size(&node, None);
+    wait_until("the node sells", || node.run(&["invoice", "1.00"]).code == Some(0));
+}
+
+#[test]
+fn node_that_starts_on_a_full_disk_tells_its_clients_the_cause() {
+    let (mut node, _directory) = start_isolated_node();
+    node.kill();
+    start_on_full_disk(&mut node);
     node.run(&["invoice", "1.00"]).expect_error(5, "File too large");
     limit_file_size(&node, None);
     node.get_process().wait_for_log("node started");

@@ -33,8 +33,8 @@ pub enum ClientError {
     /// The home directory cannot be read. The request was not sent.
     #[error(transparent)]
     Home(#[from] HomeError),
-    /// No node is listening. The request was not sent.
-    #[error("no node is running: start it with `meshpay node --home {0}`")]
+    /// No node is listening at a known address. The request was not sent.
+    #[error("{0}")]
     NotRunning(String),
     /// The connection ended before the answer. The request may have taken effect.
     #[error("the connection to the node was lost: {0}")]
@@ -496,7 +496,15 @@ impl Client {
     }
 
     fn report_not_running(&self) -> ClientError {
-        ClientError::NotRunning(self.home.get_directory().display().to_string())
+        let directory = self.home.get_directory().display();
+        ClientError::NotRunning(if self.home.is_in_use() {
+            format!(
+                "a process uses {directory} but has published no API address: it is starting, is \
+                 embedded, or cannot write there, as on a full disk; see its log"
+            )
+        } else {
+            format!("no node is running: start it with `meshpay node --home {directory}`")
+        })
     }
 }
 

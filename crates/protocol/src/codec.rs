@@ -91,10 +91,11 @@ pub fn decode_versioned<T: DeserializeOwned>(version: u8, bytes: &[u8]) -> Resul
     }
 }
 
-/// As [`decode_versioned`], for a stored record. The encodings of format version 3 extend those of
-/// version 2, so a record of either decodes to the current type.
+/// As [`decode_versioned`], for a stored record. The encodings of each format version after 2 extend
+/// those of the one before, so a record of any from 2 to `version` decodes to the current type.
 pub fn decode_stored<T: DeserializeOwned>(version: u8, bytes: &[u8]) -> Result<T, DecodeError> {
-    decode_versioned(if bytes.first() == Some(&2) { 2 } else { version }, bytes)
+    let found = bytes.first().copied().filter(|found| (2..version).contains(found));
+    decode_versioned(found.unwrap_or(version), bytes)
 }
 
 /// Hashes `value` in `domain`: SHA-256 over `meshpay/1/`, `domain`, a zero byte and the encoding.

@@ -4,6 +4,7 @@
 //! Fields and variants are converted by name, so a new variant needs nothing, and a new, renamed or
 //! retyped field fails to compile until the conversion gives it a value.
 
+mod history_loss;
 pub mod v1;
 
 use std::collections::BTreeMap;
@@ -13,6 +14,7 @@ use meshpay_base::{Address, Timestamp};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub use self::history_loss::find_history_loss;
 use crate::codec::{DecodeError, Digest, decode, decode_versioned, encode, encode_versioned};
 use crate::engine::{Key, RECORD_VERSION};
 use crate::ledger::ChannelList;

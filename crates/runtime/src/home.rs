@@ -276,7 +276,8 @@ impl Home {
         write_durably(&self.directory.join(API_PORT_FILE), format!("{port}\n").as_bytes())
     }
 
-    fn is_in_use(&self) -> bool {
+    /// Whether a process holds the lock of this home.
+    pub fn is_in_use(&self) -> bool {
         File::open(&self.directory).is_ok_and(|file| {
             flock(file, FlockOperation::NonBlockingLockShared) == Err(Errno::WOULDBLOCK)
         })

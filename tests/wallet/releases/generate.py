@@ -3,7 +3,7 @@
 
 Usage: generate.py N MESHPAY, where MESHPAY is a build of commit e099bb6 for format version 1, of
 cdf1f41 for version 2, or of a627776 for version 3. Needs libfaketime. An archive is never
-regenerated; this script records how each was made.
+regenerated; this script records how each was made. N may also be 1-lost or 3-unused.
 """
 
 import glob
@@ -19,7 +19,8 @@ import tempfile
 import threading
 import time
 
-VERSION = int(sys.argv[1])
+NAME = sys.argv[1]
+VERSION = int(NAME.partition("-")[0])
 CHANNELS = [(0, 1), (1, 2), (2, 3), (1, 4)]
 LINKS = CHANNELS + [(0, 3), (3, 4)] * (VERSION >= 2)
 IP = "127.77.77.77"
@@ -255,9 +256,43 @@ def run_version_3():
     run_version_2()
 
 
+def run_version_1_with_lost_stores() -> None:
+    """Nodes 0, 3 and 4 lose their stores and resume. The lost payments of 3 and 4 sum to zero."""
+    for link in CHANNELS:
+        open_channel(*link)
+    wait_until_idle(range(5))
+    finish_payment("lost", 0, 3, "5.00")
+    for index, (payer, payee, amount) in enumerate(
+        [(3, 0, "2.00"), (3, 2, "2.96"), (2, 3, "1.00"), (4, 1, "2.00"), (1, 4, "2.00")]
+    ):
+        finish_payment(str(index), payer, payee, amount)
+        wait_until_idle(range(5))
+    finish_payment("final", 4, 1, "1.00")
+    wait_until_idle(range(5))
+    for node in (0, 3, 4):
+        processes[node].kill()
+        processes[node].wait()
+        shutil.rmtree(f"{root}/{node}/data")
+        processes[node] = spawn("node", f"--home={node}")
+    wait_until_idle(range(5))
+
+
+def run_version_3_with_unused_channel() -> None:
+    """Nodes 0 and 2 open a channel, and never exchange a message."""
+    for node in (1, 3):
+        processes[node].kill()
+    open_channel(0, 2)
+
+
 try:
     start_town()
-    {1: run_version_1, 2: run_version_2, 3: run_version_3}[VERSION]()
+    {
+        "1": run_version_1,
+        "1-lost": run_version_1_with_lost_stores,
+        "2": run_version_2,
+        "3": run_version_3,
+        "3-unused": run_version_3_with_unused_channel,
+    }[NAME]()
     manifest["time"] = run_wallet(0, "status")["node"]["time"]
 finally:
     for process in processes.values():
@@ -270,7 +305,7 @@ for node in range(5):
 with open(f"{root}/manifest.json", "w") as file:
     json.dump(manifest, file, indent=1)
 with tarfile.open(
-    f"{os.path.dirname(os.path.abspath(__file__))}/version-{VERSION}.tar.gz", "w:gz"
+    f"{os.path.dirname(os.path.abspath(__file__))}/version-{NAME}.tar.gz", "w:gz"
 ) as archive:
     archive.add(root, ".")
 shutil.rmtree(root)

@@ -95,6 +95,14 @@ impl ReplicaRecord {
         let evidence = SignedState::new(opening);
         Self { evidence, last_list: None, pending_list: None, signature: None }
     }
+
+    /// The committed state of the end at `side`.
+    pub fn compute_state(&self, side: Side) -> Result<ChannelState, ListError> {
+        match (&self.evidence.list, &self.last_list) {
+            (Some(peer_list), Some(list)) => self.evidence.state.advance(side, list, peer_list),
+            _ => Ok(self.evidence.state.clone()),
+        }
+    }
 }
 
 impl Replica {
@@ -103,12 +111,7 @@ impl Replica {
         side: Side,
         record: ReplicaRecord,
     ) -> Result<Self, ListError> {
-        let state = match (&record.evidence.list, &record.last_list) {
-            (Some(peer_list), Some(list)) => {
-                record.evidence.state.advance(side, list, peer_list)?
-            }
-            _ => record.evidence.state.clone(),
-        };
+        let state = record.compute_state(side)?;
         let (opening_hash, state_hash) = (opening.to_digest(), state.to_digest());
         let download = Default::default();
         Ok(Self {

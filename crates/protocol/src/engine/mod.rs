@@ -38,7 +38,7 @@ use ledger_client::LedgerClient;
 pub use ledger_client::ViewError;
 use meshpay_base::Instant;
 use outbox::scan_records;
-pub(crate) use outbox::{Key, RECORD_VERSION};
+pub(crate) use outbox::{Key, RECORD_VERSION, read_record};
 pub(crate) use payee::IncomingRecord;
 use roles::Roles;
 use services::{Scope, Services};

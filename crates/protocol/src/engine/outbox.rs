@@ -15,7 +15,7 @@ use crate::state::Side;
 use crate::store::{Store, StoreError, WriteBatch};
 use crate::terms::{InvoiceId, PaymentId, SecretHash};
 
-pub(crate) const RECORD_VERSION: u8 = 3;
+pub(crate) const RECORD_VERSION: u8 = 4;
 
 /// The key of a stored record. Its encoding starts with the index of the variant, so new variants
 /// go last.
@@ -42,7 +42,7 @@ pub(crate) enum Key {
     PaymentRecovery(PaymentId),
     /// Present once the store has been compared with the end of a closed channel (S10).
     EndedChannel(ChannelId),
-    /// Format 2 only: present once the node has run on an old or empty store.
+    /// Formats 1 and 2 only: present once the node has run on an old or empty store.
     HistoryLoss,
     /// A funding lock of a channel's evidence, by offerer and big-endian index.
     FundingLock(ChannelId, Side, [u8; 8]),
@@ -150,13 +150,12 @@ impl Outbox {
         store: &dyn Store,
         key: Key,
     ) -> Result<Option<T>, StoreError> {
-        let key = encode(&key);
+        let bytes = encode(&key);
         let mut transactions = std::iter::once(&self.open).chain(&self.committing);
-        let value = match transactions.find_map(|transaction| transaction.batch.records.get(&key)) {
-            Some(value) => value.clone(),
-            None => store.get(&key)?,
-        };
-        value.map(|value| decode_record(key, &value)).transpose()
+        match transactions.find_map(|transaction| transaction.batch.records.get(&bytes)) {
+            Some(value) => value.as_ref().map(|value| decode_record(bytes, value)).transpose(),
+            None => read_record(store, key),
+        }
     }
 
     /// The last `limit` durable records from `first` to `last`, with the writes that are not durable yet.
@@ -225,6 +224,15 @@ pub(crate) fn scan_records<T: DeserializeOwned>(
 ) -> Result<Vec<T>, StoreError> {
     let entries = store.scan_backward(&encode(&start), &encode(&end), limit)?;
     entries.into_iter().map(|(key, value)| decode_record(key, &value)).collect()
+}
+
+/// Reads the durable record `key`.
+pub(crate) fn read_record<T: DeserializeOwned>(
+    store: &dyn Store,
+    key: Key,
+) -> Result<Option<T>, StoreError> {
+    let key = encode(&key);
+    store.get(&key)?.map(|value| decode_record(key, &value)).transpose()
 }
 
 fn decode_record<T: DeserializeOwned>(key: Vec<u8>, value: &[u8]) -> Result<T, StoreError> {

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use meshpay_ledger::verified_backend::open_verified_database;
-use meshpay_protocol::migration::upgrade_record;
+use meshpay_protocol::migration::{find_history_loss, upgrade_record};
+use meshpay_protocol::{StoreError, WriteBatch};
 use redb::{ReadableDatabase, ReadableTable, StorageBackend};
 
 use super::{CACHE_BYTES, DatabaseError, METADATA, RECORDS, RedbStore, begin_transaction};
@@ -39,6 +40,14 @@ impl RedbStore {
         }
         drop(table);
         transaction.commit()?;
+        let loss = find_history_loss(&store).map_err(|error| match error {
+            StoreError::Read(cause) => DatabaseError::Device(cause),
+            error => DatabaseError::Corrupt(error.to_string()),
+        })?;
+        if let Some((key, value)) = loss {
+            store
+                .commit(&WriteBatch { records: [(key, Some(value))].into(), channel_list: None })?;
+        }
         Ok(store)
     }
 }

@@ -1,0 +1,110 @@
+//! Money that is not counted or not reserved again.
+
+use std::fs;
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use crate::closes::{close_channel, wait_for_payout};
+use crate::link::Link;
+use crate::network::{DEPOSIT_CENTS, Network, PAYMENT_ID};
+use crate::owned::{get_owned_cents, wait_for_open_channel};
+use crate::prepared_funds::{
+    BOTTLENECK_CENTS, VENDOR, create_invoice, list_open_reservations, prepare_reservation,
+    start_prepared_line,
+};
+use crate::process::{Exit, Process, wait_until};
+
+fn pay_out_channel(network: &mut Network, [own, peer]: [usize; 2]) {
+    network.start_ledger();
+    close_channel(network, [own, peer], &[]);
+    for ends in [[own, peer], [peer, own]] {
+        wait_for_payout(network, ends);
+    }
+}
+
+/// See `journal/owned-money-from-one-source.md`.
+#[test]
+#[should_panic(expected = "the payout is counted")]
+fn old_home_counts_the_payout_of_a_close_that_it_has_not_seen() {
+    let mut network = Network::start_line(2);
+    let [home, copy] = ["0", "copy"].map(|name| network.directory.path().join(name));
+    network.nodes[0].kill();
+    Exit::run(Command::new("cp").arg("-a").args([&home, &copy])).expect_code(0);
+    network.nodes[0].start();
+    network.wait_until_idle();
+    pay_out_channel(&mut network, [0, 1]);
+    network.nodes[0].run_json(&["channel", "open", &network.nodes[1].get_address(), "60.00"]);
+    for index in [1, 0] {
+        network.nodes[index].run_json(&["channel", "sync"]);
+    }
+    wait_for_open_channel(&network.nodes[0]);
+    network.kill_ledger();
+    let node = &mut network.nodes[0];
+    node.kill();
+    fs::remove_dir_all(&home).unwrap();
+    fs::rename(&copy, &home).unwrap();
+    node.start();
+    wait_until("the peer has reported the new channel", || node.get_balance() == 6000);
+    let owned_cents = get_owned_cents(node);
+    network.visit_ledger_once(0);
+    assert_eq!(get_owned_cents(&network.nodes[0]), DEPOSIT_CENTS);
+    assert_eq!(owned_cents, DEPOSIT_CENTS, "the payout is counted");
+}
+
+/// See `journal/close-blocks-payee.md`.
+#[test]
+#[should_panic(expected = "the vendor is in the plan")]
+fn preparation_reserves_again_after_the_vendor_refills_its_channel() {
+    let (mut network, reserved_cents) = start_prepared_line();
+    pay_out_channel(&mut network, [VENDOR, 2]);
+    network.open_channel([VENDOR, 2]);
+    network.wait_until_idle();
+    let result = network.nodes[0].run(&["prepare", "--json"]).parse_json();
+    let available_cents = &result["results"][0]["available_cents"];
+    assert_eq!(*available_cents, reserved_cents, "the vendor is in the plan: {result}");
+}
+
+/// A failed payment has closed a reservation, and the search for its replacement has ended with the link to
+/// the vendor cut. Returns `None` if the replacement was funded first.
+fn try_interrupting_restoration() -> Option<(Network, Link)> {
+    let mut network = Network::start_line(VENDOR + 1);
+    let link = Link::insert(&mut network, [2, VENDOR]);
+    prepare_reservation(&network);
+    let payer = &network.nodes[0];
+    payer.run_json(&["reservation", "automatic", "off"]);
+    let list_ids = || {
+        let list = payer.run_json(&["reservation", "list"]);
+        Vec::from_iter(list.as_array().unwrap().iter().map(|it| it["id"].clone()))
+    };
+    let closed_id = list_ids().remove(0);
+    let invoice = create_invoice(&network, BOTTLENECK_CENTS + 50);
+    wait_until("the vendor answers", || payer.run_json(&["balance"])["releasable_cents"] != 0);
+    link.set_delay(Duration::from_millis(400));
+    let _payment = Process::spawn(payer.create_command(&["pay", &invoice, "--id", PAYMENT_ID]));
+    wait_until("the reservation is closed", || !list_ids().contains(&closed_id));
+    link.cut();
+    payer.wait_for_payment_status(PAYMENT_ID, "failed");
+    wait_until("the search has started", || !list_ids().is_empty());
+    // The reply follows a commit, so the start of the search is durable.
+    payer.create_invoice("1.00", "");
+    // A restart ends the search sooner than its timeout.
+    let payer = &mut network.nodes[0];
+    payer.kill();
+    payer.start();
+    (payer.run_json(&["balance"])["reserved_cents"] == 0).then_some((network, link))
+}
+
+/// See `journal/reservation-restoration.md`.
+#[test]
+#[should_panic(expected = "the reservation is open again")]
+fn reservation_is_reopened_when_its_vendor_returns() {
+    let (network, link) =
+        (0..10).find_map(|_| try_interrupting_restoration()).expect("a link is cut in time");
+    link.set_delay(Duration::ZERO);
+    network.wait_until_idle();
+    let start = Instant::now();
+    wait_until("the wallet has reopened the reservation", || {
+        assert!(start.elapsed() < Duration::from_secs(10), "the reservation is open again");
+        !list_open_reservations(&network.nodes[0]).is_empty()
+    });
+}
