@@ -34,3 +34,14 @@ fn every_kind_of_record_of_version_1_is_readable() {
     records.retain(|(_, record)| !matches!(record, Record::Entry(..) | Record::SubmittedRanks(..)));
     assert_eq!(decoded, Vec::from_iter(records.into_iter().map(|(_, record)| record)));
 }
+
+#[test]
+fn header_has_version_4_and_no_later_one_is_read() {
+    let (_, header) = Fixture::fund().ledger.take_changes().remove(0);
+    let mut bytes = header.encode();
+    assert_eq!(bytes[0], 4);
+    for (version, expected) in [(2, true), (3, true), (4, true), (5, false)] {
+        bytes[0] = version;
+        assert_eq!(Record::decode(&bytes).is_ok_and(|it| it == header), expected, "{version}");
+    }
+}
