@@ -251,3 +251,21 @@ async fn reservation_that_has_not_opened_is_not_shown_as_reserved() {
     browser.wait_for_row("In reservations", "8.04").await;
     browser.wait_for_text("That counts both sides, reservations that are opening").await;
 }
+
+#[tokio::test]
+#[ignore = "needs chromium and chromedriver"]
+async fn confirmation_finds_a_later_payment_behind_many_sales() {
+    let network = Network::start_line(2);
+    let (browser, address) =
+        (Browser::open_wallet(&network.nodes[0]).await, network.nodes[1].get_address());
+    browser.confirm_in_new_tab(&address).await;
+    browser.fill_field("amount", "3").await;
+    browser.wait_for_row("Total", "3.00").await;
+    network.nodes[0].run_json(&["pay", &address, "3.00"]);
+    for _ in 0..60 {
+        network.pay_invoice(1, 0, "0.01");
+    }
+    browser.click_label("Pay now").await;
+    browser.wait_for_text("Nothing was sent").await;
+    assert_eq!(network.get_idle_balances()[1], DEPOSIT_CENTS + 300 - 60);
+}

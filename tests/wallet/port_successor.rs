@@ -23,10 +23,14 @@ pub struct Successor {
 impl Successor {
     /// Kills `node`, and serves `body` on its port.
     pub fn replace_node(node: &mut Node, content_type: &str, body: &str) -> Self {
+        let response = format!("HTTP/1.0 200 OK\r\nContent-Type: {content_type}\r\n\r\n{body}");
+        Self::serve_response(node, response)
+    }
+
+    fn serve_response(node: &mut Node, response: String) -> Self {
         let address = node.home.find_api_address().unwrap().unwrap();
         node.kill();
         let listener = TcpListener::bind(address).unwrap();
-        let response = format!("HTTP/1.0 200 OK\r\nContent-Type: {content_type}\r\n\r\n{body}");
         let (heads, is_stopped) = <(Arc<Mutex<Vec<String>>>, Arc<AtomicBool>)>::default();
         let (shared_heads, shared_flag) = (heads.clone(), is_stopped.clone());
         let thread = std::thread::spawn(move || {
@@ -122,4 +126,13 @@ async fn page_gives_a_successor_no_credential_and_rejects_its_answers() {
     assert!(!readable.contains(&node.home.read_token().unwrap()), "the token is in {readable}");
     browser.client.refresh().await.unwrap();
     browser.wait_for_text("Checking…").await;
+}
+
+#[test]
+fn command_advises_a_restart_of_a_node_that_takes_no_signed_requests() {
+    let (mut node, _directory) = start_isolated_node();
+    let _server = Successor::serve_response(&mut node, "HTTP/1.0 401 Unauthorized\r\n\r\n".into());
+    let lock = File::open(node.home.get_directory()).unwrap();
+    lock.lock().unwrap();
+    node.run(&["balance"]).expect_error(5, "restart the node");
 }

@@ -5,6 +5,7 @@ import { formatAmount, formatTime } from "./format.js";
 
 /** How long after a payment another one to the same payee gets a warning. */
 const RECENT_PAYMENT_S = 300;
+const HISTORY_PAGE_SIZE = 1000;
 const SPENDING_LOCK_NAME = "spending";
 
 /**
@@ -18,11 +19,31 @@ export function findPayableCents({ payable_cents, peers }, payeeKey) {
 }
 
 /**
- * Returns the fields of an order that another tab or program can change.
- * @param {string} source
+ * Returns the history entries from `startSequence` on, and at least the recent ones.
+ * @param {number} startSequence
  * @param {AbortSignal | null} signal
  */
-async function loadActivity(source, signal) {
+async function loadEntries(startSequence, signal) {
+  const path = `/v1/history?limit=${HISTORY_PAGE_SIZE}`;
+  /** @type {HistoryPage} */
+  const { entries } = await callApi(`${path}&max_age_s=${RECENT_PAYMENT_S}`, signal);
+  let before = entries.at(-1)?.sequence ?? Number.MAX_SAFE_INTEGER;
+  while (before > startSequence) {
+    /** @type {HistoryPage} */
+    const page = await callApi(`${path}&before=${before}`, signal);
+    entries.push(...page.entries.filter(({ sequence }) => sequence >= startSequence));
+    before = page.next_before ?? 0;
+  }
+  return entries;
+}
+
+/**
+ * Returns the fields of an order that another tab or program can change.
+ * @param {string} source
+ * @param {number} startSequence
+ * @param {AbortSignal | null} signal
+ */
+async function loadActivity(source, startSequence, signal) {
   /** @type {Refund | null} */
   const refund = /^\s*(meshpay:\/*)?mpr1/i.test(source)
     ? await callApi("/v1/refunds", signal, { text: source })
@@ -35,8 +56,7 @@ async function loadActivity(source, signal) {
     callApi("/v1/reservations", signal),
   ]);
   // Read second, so that a payment that ends meanwhile is in at least one of the two lists.
-  /** @type {HistoryPage} */
-  const { entries } = await callApi(`/v1/history?max_age_s=${RECENT_PAYMENT_S}`, signal);
+  const entries = await loadEntries(startSequence, signal);
   if (refund) {
     const { amount_cents, memo, payment } = refund;
     Object.assign(target, { amount_cents, memo, payment });
@@ -63,15 +83,18 @@ export function listManualReservations(reservations, payeeKey) {
  * @returns {Promise<Order>}
  */
 export async function loadOrder(source, amountCents, signal) {
+  /** @type {HistoryPage} */
+  const newest = await callApi("/v1/history?limit=1", signal);
+  const startSequence = (newest.entries[0]?.sequence ?? -1) + 1;
   /** @type {[Awaited<ReturnType<typeof loadActivity>>, Funds]} */
   const [activity, funds] = await Promise.all([
-    loadActivity(source, signal),
+    loadActivity(source, Number.MAX_SAFE_INTEGER, signal),
     callApi("/v1/funds", signal),
   ]);
   const { payee_key } = activity.target;
   const reservedCents = funds.peers.find(({ key }) => key === payee_key)?.reserved_cents ?? 0;
   const payableCents = findPayableCents(funds, payee_key);
-  return { ...activity, reservedCents, payableCents, source, amountCents, funds };
+  return { ...activity, reservedCents, payableCents, source, amountCents, funds, startSequence };
 }
 
 /**
@@ -81,7 +104,7 @@ export async function loadOrder(source, amountCents, signal) {
  * @returns {Promise<Order>}
  */
 export async function refreshOrder(order) {
-  const activity = await loadActivity(order.source, null).catch((error) => {
+  const activity = await loadActivity(order.source, order.startSequence, null).catch((error) => {
     throw new ApiError("unavailable", `Nothing was sent. ${error.message}`);
   });
   return { ...order, ...activity };

@@ -458,6 +458,13 @@ impl Client {
         if announced.is_none() && response.status() == StatusCode::UNAUTHORIZED {
             return Err(self.report_not_running());
         }
+        if response.status() == StatusCode::UNAUTHORIZED
+            && !response.headers().contains_key(NONCE_HEADER)
+        {
+            return Err(ClientError::NotRunning(format!(
+                "the server at {address} takes no signed requests: if meshpay was upgraded, restart the node"
+            )));
+        }
         Ok((address, response))
     }
 

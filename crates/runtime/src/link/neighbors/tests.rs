@@ -183,12 +183,21 @@ fn phone_at_its_limit_refuses_phones_and_takes_kiosks() {
 
 /// Runs one second of a network on which the port of each table is its index.
 fn run_multicast_network(tables: &mut [NeighborTable], time_s: u64, has_beacons: bool) {
+    run_segments(tables, time_s, |_, _| has_beacons);
+}
+
+/// The same, where `hears_beacon` selects by the indices of sender and receiver.
+fn run_segments(
+    tables: &mut [NeighborTable],
+    time_s: u64,
+    hears_beacon: impl Fn(usize, usize) -> bool,
+) {
     let now = Instant(time_s * 1_000_000);
     let get_address = |index| SocketAddr::from(([127, 0, 0, 1], index as u16));
     for index in 0..tables.len() {
         tables[index].handle_timeout(now);
         let beacon = tables[index].make_multicast_beacon(index as u16);
-        for table in tables.iter_mut().filter(|_| has_beacons) {
+        for (_, table) in tables.iter_mut().enumerate().filter(|it| hears_beacon(index, it.0)) {
             table.handle_datagram(now, get_address(index), &beacon);
         }
     }
@@ -230,4 +239,19 @@ fn link_requests_leave_links_for_kiosks() {
         run_multicast_network(&mut tables, 0, false);
         assert_eq!(tables[usize::from(seed)].has_link(), !(97..100).contains(&seed), "{seed}");
     }
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "no link joins the segments")]
+fn two_segments_whose_phones_are_at_their_limit_get_a_link() {
+    let mut tables = Vec::from_iter((0..130).map(create_table));
+    run_segments(&mut tables, 1, |sender, receiver| sender / 65 == receiver / 65);
+    assert!(tables.iter().all(|table| table.by_link.len() == 64));
+    (2..=20).for_each(|time_s| run_multicast_network(&mut tables, time_s, time_s % 5 == 0));
+    let mut neighbors = tables[65..].iter().flat_map(|table| table.neighbors.values());
+    assert!(
+        neighbors.any(|it| it.link.is_some() && it.address.port() < 65),
+        "no link joins the segments"
+    );
 }
