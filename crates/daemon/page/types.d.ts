@@ -189,6 +189,7 @@ interface Channel {
 }
 
 interface HistoryEntry {
+  sequence: number;
   id: string | null;
   time: number;
   kind: "deposit" | "payout" | "sent" | "failed" | "received" | "relay_fee";
