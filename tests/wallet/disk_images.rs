@@ -78,3 +78,15 @@ fn invoice_is_paid_over_a_later_channel_once_an_older_peer_has_heard_of_it() {
     network.wait_until_idle();
     assert_eq!(network.nodes[2].run_json(&["pay", &invoice])["status"], "saved");
 }
+
+#[test]
+fn invoice_that_cannot_use_a_later_channel_is_replaced() {
+    let mut network = Network::start(3, &[[0, 1]]);
+    let (id, _) = network.nodes[1].create_invoice("3.00", "");
+    network.nodes[0].kill();
+    network.start_ledger();
+    network.open_channel([1, 2]);
+    let replacement = network.nodes[1].run_json(&["invoice", "3.00", "--replaces", &id]);
+    let payment = network.nodes[2].run_json(&["pay", replacement["text"].as_str().unwrap()]);
+    assert_eq!(payment["status"], "saved");
+}

@@ -50,6 +50,9 @@ fn wait_for_history(node: &Node, expected: &str) {
     wait_until(&format!("the history is {expected}"), || {
         send_request(node, "GET", "/v1/info", "").parse_json()["known_channel_history"] == expected
     });
+    if expected != "complete" {
+        assert_eq!(node.run_json(&["status"])["node"]["history"], expected);
+    }
 }
 
 #[test]
@@ -143,6 +146,7 @@ fn copied_home_pays_and_sells_and_is_complete_after_one_ledger_visit() {
     network.start_ledger();
     network.nodes[0].run_json(&["channel", "sync"]);
     wait_for_history(&network.nodes[0], "complete");
+    assert_eq!(network.nodes[0].run_json(&["status"])["node"]["history"], "complete");
     network.kill_ledger();
     network.nodes[0].kill();
     network.nodes[0].start();

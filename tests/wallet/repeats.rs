@@ -45,19 +45,48 @@ fn repeat_of_a_paid_replacement_is_reported_while_another_of_its_sale_is_recover
 
 #[test]
 fn repeat_does_not_cancel_a_pending_payment_of_its_sale() {
+    request_older_replacement(true);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the newer invoice's payment has ended")]
+fn payment_of_an_older_replacement_does_not_cancel_that_of_the_newer() {
+    request_older_replacement(false);
+}
+
+fn request_older_replacement(is_repeat: bool) {
     let mut network = Network::start_line(2);
     let (original_id, _) = network.nodes[1].create_invoice("5.00", "");
     let (older_id, older) = replace_invoice(&network.nodes[1], &original_id);
     let (_, newer) = replace_invoice(&network.nodes[1], &older_id);
     network.nodes[1].kill();
     let payer = &network.nodes[0];
-    for (id, target, is_repeat) in [(PAYMENT_ID, newer, false), (OTHER_ID, older, true)] {
+    for (id, target, is_repeat) in [(PAYMENT_ID, newer, false), (OTHER_ID, older, is_repeat)] {
         let request = json!({
             "id": id, "target": target, "is_repeat": is_repeat, "wait": "none", "timeout_ms": 600_000
         });
         assert_eq!(send_request(payer, "POST", "/v1/payments", &request.to_string()).status, 200);
     }
-    assert_eq!(payer.run(&["status", PAYMENT_ID, "--json"]).parse_json()["status"], "pending");
+    assert_eq!(
+        payer.run(&["status", PAYMENT_ID, "--json"]).parse_json()["status"],
+        "pending",
+        "the newer invoice's payment has ended"
+    );
+}
+
+#[test]
+fn unknown_payment_does_not_hold_a_fresh_invoice() {
+    let mut network = Network::start_line(3);
+    for index in [0, 2] {
+        crate::outcomes::wipe_store(&mut network.nodes[index]);
+    }
+    network.wait_until_idle();
+    let (_, invoice) = network.nodes[2].create_invoice("5.00", "");
+    network.nodes[0].run(&["pay", &invoice, "--id", PAYMENT_ID]).expect_code(4);
+    network.nodes[0].wait_for_payment_status(PAYMENT_ID, "unknown");
+    network.nodes[0].run_json(&["pay", &invoice]);
+    assert_eq!(network.get_idle_balances()[2], DEPOSIT_CENTS + 500);
 }
 
 #[test]

@@ -68,6 +68,9 @@ fn wait_for_history(node: &Node, expected: &str) {
     wait_until(&format!("the history is {expected}"), || {
         node.run(&["status", "--json"]).parse_json()["node"]["known_channel_history"] == expected
     });
+    if expected != "complete" {
+        assert_eq!(node.run_json(&["status"])["node"]["history"], expected);
+    }
 }
 
 #[track_caller]

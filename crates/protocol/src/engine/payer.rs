@@ -191,6 +191,10 @@ impl Payer {
                 PaymentStatus::Saved { .. } => {
                     return Err(Refusal::InvoiceAlreadyPaid(earlier_id).into());
                 }
+                // A payee that has lost history takes locks only for an invoice of this boot (P6).
+                PaymentStatus::Unknown if id_use == IdUse::First => {
+                    index_by_invoice(scope.services, &order)
+                }
                 // A repeat pays nothing, and may be of the request that did pay.
                 _ if id_use == IdUse::Repeat => {}
                 _ => return Err(Refusal::InvoiceBeingPaid(earlier_id).into()),

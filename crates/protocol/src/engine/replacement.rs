@@ -63,7 +63,14 @@ impl Engine {
                     }
                     .into());
                 }
-                Some((_, InvoiceStatus::Paid(_) | InvoiceStatus::Open)) => return Ok(id),
+                Some((_, InvoiceStatus::Paid(_))) => return Ok(id),
+                Some((_, InvoiceStatus::Open)) => {
+                    let (scope, roles) = &mut self.enter_scope(context);
+                    roles.payee.invoices.cancel_if_outdated(scope, id);
+                    if roles.payee.invoices.is_open(id, context.now.monotonic) {
+                        return Ok(id);
+                    }
+                }
                 _ => {}
             }
         }

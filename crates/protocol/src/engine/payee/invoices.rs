@@ -194,7 +194,20 @@ impl Invoices {
     /// Whether `terms` name an open invoice that is older than `channel`. A disk image could hold the
     /// invoice without the channel, and would deny its payment there unless an older peer exposes it (S10).
     pub fn predates_channel(&self, scope: &Scope<'_>, terms: &Terms, channel: ChannelId) -> bool {
-        let id = terms.invoice_id.filter(|id| self.is_open(*id, scope.now.monotonic));
+        terms.invoice_id.is_some_and(|id| self.excludes_channel(scope, id, channel))
+    }
+
+    /// Cancels the open invoice `id` if no payment holds it and it cannot use an open channel.
+    pub fn cancel_if_outdated(&mut self, scope: &mut Scope<'_>, id: InvoiceId) {
+        let is_outdated = (scope.channels.iter())
+            .any(|it| it.accepts_locks() && self.excludes_channel(scope, id, it.id));
+        if is_outdated && !self.holds.contains_key(&id) {
+            self.cancel(scope, id);
+        }
+    }
+
+    fn excludes_channel(&self, scope: &Scope<'_>, id: InvoiceId, channel: ChannelId) -> bool {
+        let id = Some(id).filter(|id| self.is_open(*id, scope.now.monotonic));
         id.and_then(|id| self.unfinished.get(&id)).is_some_and(|invoice| {
             let is_known =
                 |id| scope.services.completeness.is_among_first(id, invoice.channel_count);
