@@ -54,6 +54,8 @@ pub(crate) struct Disk {
 
 #[derive(Clone, Debug, Hash)]
 pub(crate) enum Input {
+    /// Signs a visit in the engine itself, which then compares the next view with its current listings.
+    PrepareVisit,
     Message {
         sender: NodeKey,
         nonce: BootNonce,
@@ -191,6 +193,7 @@ impl Node {
             Input::Close { channel, force } => engine.close_channel(channel, force).unwrap_or(()),
             Input::VisitFailure => engine.handle_visit_failure(context),
             Input::QueryChannel(peer) => engine.query_channel(peer),
+            Input::PrepareVisit => _ = engine.prepare_visit(Vec::new()),
             Input::View(view) => {
                 engine.handle_account_view(context, view.body.nonce, &view).unwrap()
             }

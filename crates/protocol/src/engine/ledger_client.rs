@@ -3,6 +3,7 @@
 mod order;
 mod proposals;
 mod proxy;
+mod reverted;
 mod unused;
 
 use std::collections::BTreeSet;
@@ -334,6 +335,9 @@ fn update_listing(
             if channel.listing.status.is_void() {
                 // No submissions have been compared with the store yet (S10).
                 scope.services.outbox.delete(Key::EndedChannel(id));
+            }
+            if channel.listing.status.is_newer_than(&listing.status) {
+                scope.store_reverted_claims(id)?;
             }
             scope.channels.set_listing(scope.services, id, listing);
             scope.channels.announce_close(scope.services, id);

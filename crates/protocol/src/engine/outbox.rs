@@ -98,6 +98,8 @@ pub(crate) enum Key {
     CommittedChannels(PaymentId),
     /// Present if this store has known the channel since its opening (L8).
     OpenedChannel(ChannelId),
+    /// The decisions on a channel's incoming locks that the ledger has lost.
+    RevertedClaims(ChannelId),
 }
 
 impl Key {

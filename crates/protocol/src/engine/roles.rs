@@ -197,6 +197,7 @@ impl Roles {
         ids: &[ChannelId],
     ) -> Result<(), StoreError> {
         for id in ids {
+            scope.repeat_reverted_claims(*id)?;
             self.reconcile_own_locks(scope, *id)?;
             self.payee.handle_deferred_secrets(scope, *id)?;
         }

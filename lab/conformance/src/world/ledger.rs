@@ -2,6 +2,7 @@
 
 use meshpay_base::NodeKind;
 use meshpay_ledger::Ledger;
+use meshpay_ledger::provision::{ChannelPlan, Town};
 use meshpay_ledger::wire::{Deposit, DepositId};
 use meshpay_protocol::ledger::{
     AccountView, Action, Agreement, Certificate, Signed, Visit, VisitNonce,
@@ -23,6 +24,18 @@ impl World {
     pub fn advance_ledger_time(&mut self, lead: std::time::Duration) {
         let time = self.get_time() + lead;
         self.ledger.edit(|ledger| ledger.advance_time(time));
+    }
+
+    /// Replaces the ledger's records with the first openings of `channels`, between kiosks, and declares the loss.
+    pub fn reset_ledger(&mut self, channels: &[[NodeIndex; 2]]) {
+        let deposits = [Amount(DEPOSIT); 2];
+        let nodes = self.iter_nodes().map(|it| (self.get_identity(it).clone(), NodeKind::Kiosk));
+        let channels = channels.iter().map(|&nodes| ChannelPlan { nodes, deposits }).collect();
+        let mut ledger = Ledger::new(Identity::from_seed(&[255; 32]));
+        Town { nodes: nodes.collect(), channels }.provision(&mut ledger, super::START).unwrap();
+        ledger.declare_loss(self.get_time());
+        self.ledger = Shared::new(ledger);
+        self.iter_nodes().for_each(|node| self.apply_input(node, Input::PrepareVisit));
     }
 
     /// Asks `node` to close its channel with `peer`: cooperatively, or with `force` unilaterally.

@@ -79,6 +79,24 @@ fn payment_is_final_although_its_payee_stays_away() {
 }
 
 #[test]
+#[should_panic(expected = "the payment is undecided")]
+fn payment_is_final_when_its_payee_returns_within_the_off_ledger_margin() {
+    let mut world = create_committed();
+    world.reboot(PAYEE);
+    let return_time = world.get_time() + 61 * DAY;
+    while world.get_time() < return_time {
+        world.advance_time(6 * DAY);
+        world.visit_with_honest_nodes();
+    }
+    world.drop_packets();
+    for _ in 0..3 {
+        world.run_until_stable(|_| true).unwrap();
+        world.visit_with_honest_nodes();
+    }
+    assert_ne!(world.get_status(PAYMENT), Some(Status::Committed), "the payment is undecided");
+}
+
+#[test]
 #[should_panic(expected = "the first hop is still locked")]
 fn one_contact_per_channel_in_any_order_resolves_every_lock() {
     let mut world = create_settling();

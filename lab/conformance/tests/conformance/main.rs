@@ -20,6 +20,7 @@ mod ledger;
 mod ledger_fence;
 mod lost_part;
 mod models;
+mod old_ledger;
 mod payment;
 mod pruning;
 mod replacement;

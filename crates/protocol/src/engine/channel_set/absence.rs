@@ -10,7 +10,7 @@ use crate::channel::Channel;
 use crate::engine::{Services, Topic};
 use crate::keys::NodeKey;
 use crate::message::{ChannelSummary, LockFingerprint, Message};
-use crate::state::BootNonce;
+use crate::state::{BootNonce, Operation};
 
 /// Generations and fingerprints in one [`ChannelSummary`], so that it crosses a short contact.
 const MAX_SUMMARY_ENTRY_COUNT: usize = 1024;
@@ -45,6 +45,29 @@ impl ChannelSet {
             }
             Absence::Undecided => false,
         }
+    }
+
+    /// Whether this node has offered `peer` the lock with `fingerprint` on a void channel that the ledger
+    /// with `ledger_key` can fund again. A funded channel of the same or a later generation rules that out.
+    pub fn has_void_lock(
+        &self,
+        ledger_key: NodeKey,
+        peer: Address,
+        fingerprint: LockFingerprint,
+    ) -> bool {
+        let void = self.iter_with(peer).rev().take_while(|it| it.listing.status.is_void());
+        void.filter(|it| it.listing.certificate.signer == ledger_key).any(|channel| {
+            let state = channel.own_state();
+            let ordinary = state.locks.values().map(|it| LockFingerprint::from(&it.lock.condition));
+            let funding = state.funding.iter().map(|(_, it)| (&it.lock.condition).into());
+            let pending =
+                channel.replica.get_pending_operations().iter().filter_map(|it| match it {
+                    Operation::Add(lock) => Some((&lock.condition).into()),
+                    Operation::AddFunding(lock) => Some((&lock.condition).into()),
+                    _ => None,
+                });
+            ordinary.chain(funding).chain(pending).any(|it| it == fingerprint)
+        })
     }
 
     /// Without a `fingerprint`, the answer is for a lock that no summary lists.
