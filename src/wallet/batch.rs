@@ -63,7 +63,11 @@ pub(super) async fn pay_batch(context: &Context, args: BatchArgs) -> anyhow::Res
     let info = client.get_info().await?;
     let (mut statuses, doubt) = find_statuses(&client, &args.batch, &recipients).await?;
     if !args.force {
-        check_due_rows(&statuses, &histories)?;
+        // `--force` overrides both causes, so the refusal names both.
+        check_due_rows(&statuses, &histories).map_err(|error| match &doubt {
+            Some(cause) => anyhow::anyhow!("{cause}.\nFor a second reason too, {error}"),
+            None => error,
+        })?;
     }
     let summary = Summary::count(&recipients, &statuses);
     let doubt = doubt.filter(|_| !args.force && summary.get_due_cents() > 0);

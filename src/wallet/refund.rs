@@ -42,8 +42,8 @@ pub(super) async fn refund_payment(context: &Context, args: RefundArgs) -> anyho
             *history != HistoryState::Unverified || refund.warnings.is_empty()
         })
         .await?;
-    if let Some(warning) = warnings.first().filter(|_| !args.force) {
-        bail!("{warning} To refund it all the same, add --force");
+    if !warnings.is_empty() && !args.force {
+        bail!("{} To refund it all the same, add --force", warnings.join(" "));
     }
     if payment.is_some() {
         context.printer.print_note(EARLIER_REFUND_NOTE);

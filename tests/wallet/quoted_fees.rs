@@ -1,6 +1,6 @@
 //! A quote limits the fee of its payment.
 
-use crate::network::{FEE_CENTS, Network, Node, get_text};
+use crate::network::{FEE_CENTS, Network, Node, PAYMENT_ID, get_text};
 use crate::process::wait_until;
 
 fn set_relay_fee(network: &mut Network, base_cents: u64) {
@@ -49,4 +49,17 @@ fn quote_outlasts_other_quotes_and_failures_but_not_its_saved_payment() {
         expect_failure(payer, &address);
     }
     assert_eq!(payer.run_json(&["pay", &address, "2.00"])["fee_cents"], 40);
+}
+
+#[test]
+fn repeat_of_a_saved_payment_does_not_use_up_a_later_quote() {
+    let mut network = Network::start_line(3);
+    let address = network.nodes[2].get_address();
+    let arguments = ["pay", &address, "1.00", "--id", PAYMENT_ID];
+    network.nodes[0].run_json(&arguments);
+    wait_for_quote(&network.nodes[0], &address, "1.00", FEE_CENTS);
+    network.nodes[0].run_json(&arguments);
+    set_relay_fee(&mut network, 40);
+    wait_for_quote(&network.nodes[0], &address, "3.00", 40);
+    expect_failure(&network.nodes[0], &address);
 }

@@ -20,7 +20,7 @@ fn replace_invoice(vendor: &Node, id: &str) -> (String, String) {
 }
 
 /// Wipes the store of node 0 once its channel holds no receipt of node 2.
-fn erase_history(network: &mut Network) {
+pub fn erase_history(network: &mut Network) {
     network.pay_invoice(0, 1, "0.01");
     network.wait_until_idle();
     wipe_store(&mut network.nodes[0]);
@@ -156,4 +156,48 @@ fn only_ledger_time_ends_the_repeat_check_of_a_batch_after_a_restart() {
     network.advance_ledger_clock(Duration::from_secs(2 * DAY_S));
     network.nodes[0].run_json(&["channel", "sync"]);
     run_batch(&network.nodes[0], "February").expect_code(0);
+}
+
+#[test]
+fn refund_during_an_equal_payment_needs_force() {
+    let mut network = Network::start_line(2);
+    let [first, second] = [(); 2].map(|()| get_text(&network.pay_invoice(0, 1, "3.00")["receipt"]));
+    let address = network.nodes[0].get_address();
+    network.wait_until_idle();
+    network.nodes[0].kill();
+    let vendor = &network.nodes[1];
+    let start_payment = |id: &str| {
+        let request = json!({
+            "id": id, "target": address, "amount_cents": 300, "wait": "none", "timeout_ms": 600_000
+        });
+        assert_eq!(send_request(vendor, "POST", "/v1/payments", &request.to_string()).status, 200);
+    };
+    let prepare_refund = |receipt: &str| -> serde_json::Value {
+        let request = json!({ "text": receipt }).to_string();
+        serde_json::from_str(&send_request(vendor, "POST", "/v1/refunds", &request).body).unwrap()
+    };
+    // The active refund of one sale is no repayment of another.
+    start_payment(&get_text(&prepare_refund(&first)["id"]));
+    assert_eq!(prepare_refund(&second)["warnings"], json!([]));
+    start_payment(PAYMENT_ID);
+    vendor.run(&["refund", &second, "--timeout=1"]).expect_error(1, PAYMENT_ID);
+}
+
+#[test]
+fn refusal_for_unverified_history_also_names_an_equal_payment() {
+    let mut network = Network::start_line(3);
+    let receipt = get_text(&network.pay_invoice(0, 1, "3.00")["receipt"]);
+    let (path, address) =
+        (network.directory.path().join("list.csv"), network.nodes[0].get_address());
+    fs::write(&path, format!("address,amount\n{address},3\n")).unwrap();
+    network.nodes[1].run_json(&["pay", &address, "3.00"]);
+    network.nodes.iter_mut().for_each(Node::kill);
+    network.nodes[1].start();
+    for arguments in
+        [&["refund", &receipt][..], &["pay-all", path.to_str().unwrap(), "--batch=aid"]]
+    {
+        let exit = network.nodes[1].run(arguments).expect_code(1);
+        assert_contains(&exit.stderr, "from a backup");
+        assert_contains(&exit.stderr, "the same amount");
+    }
 }

@@ -112,11 +112,15 @@ fn run_ends_at_the_limit_of_unfinished_payments() {
     };
     std::thread::scope(|scope| (0..THREAD_COUNT).for_each(|_| _ = scope.spawn(send_repeats)));
     agency.write_list("address,amount\n{0},10\n");
-    // On a loaded machine, a request can expire before the node refuses it.
+    // On a loaded machine, a request can expire before the node refuses it. That answer is correct
+    // too, and only it starts another run.
     wait_until("a run has ended at the limit", || {
         let mut run = Process::spawn(agency.create_command("Week 1", &["--timeout=5"]));
-        run.wait_for_exit() == Some(3)
-            && agency.read_column("note")[0].contains("unfinished payments")
+        assert_eq!(run.wait_for_exit(), Some(3));
+        let note = &agency.read_column("note")[0];
+        let is_at_limit = note.contains("unfinished payments");
+        assert!(is_at_limit || note.contains("to reach the node"), "unexpected note {note:?}");
+        is_at_limit
     });
     wait_until("a payment with a fresh id is saved", || {
         node.run(&["pay", &agency.addresses[0], "0.01"]).code == Some(0)

@@ -64,6 +64,16 @@ impl HistoryIndex {
         self.payments.range((*ids.start(), 0)..=(*ids.end(), u64::MAX)).map(|(id, _)| *id).collect()
     }
 
+    /// Whether `id` is that of the refund of a payment with the payer, payee and amount of `terms`.
+    pub fn is_refund_id(&self, terms: &Terms, id: PaymentId) -> bool {
+        let originals = self.unmatched.get(&(terms.payer, terms.payee, terms.amount));
+        self.refund_ids.contains_key(&id)
+            || originals.into_iter().flatten().any(|(_, original_id)| {
+                let ids = derive_payment_ids("refund", terms.payer, 0, &original_id.to_string());
+                ids[0].to_retry(0) == id.to_retry(0)
+            })
+    }
+
     /// Converts `entry`, and marks it if it is a refund or is refunded.
     pub fn describe_entry(&self, entry: protocol::HistoryEntry) -> HistoryEntry {
         HistoryEntry {

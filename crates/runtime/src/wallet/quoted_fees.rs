@@ -6,9 +6,10 @@ use std::time::Duration;
 use meshpay_base::Instant;
 use meshpay_node::api::{PayRequest, Request, Response, Wait, get_fee_limit};
 use meshpay_protocol::text::Target;
-use meshpay_protocol::{Amount, NodeKey, PaymentId, PaymentStatus};
+use meshpay_protocol::{Amount, NodeKey, PaymentId};
 
 use super::Wallet;
+use crate::model::{Payment, PaymentStatus};
 
 const QUOTE_LIFETIME: Duration = Duration::from_secs(120);
 
@@ -62,8 +63,14 @@ impl Wallet {
             Target::Address(contact) => (contact.key, request.amount?),
         };
         let earlier_id = self.quoted_fees.lock().await.fees.get(&key)?.payment_id;
+        // A repeated request keeps the fee limit of its payment, and must not use up a later quote.
+        if let Some(PaymentStatus::Pending | PaymentStatus::Committed | PaymentStatus::Saved) =
+            self.find_payment_status(request.id).await
+        {
+            return None;
+        }
         let is_used = match earlier_id.filter(|id| *id != request.id) {
-            Some(id) => self.is_payment_saved(id).await,
+            Some(id) => self.find_payment_status(id).await == Some(PaymentStatus::Saved),
             None => false,
         };
         let mut quotes = self.quoted_fees.lock().await;
@@ -74,11 +81,11 @@ impl Wallet {
         quoted.payment_id.map(|_| quoted.fee.min(get_fee_limit(key.1, None)))
     }
 
-    async fn is_payment_saved(&self, id: PaymentId) -> bool {
+    async fn find_payment_status(&self, id: PaymentId) -> Option<PaymentStatus> {
         let request = Request::GetPayment { id, wait: Wait::None, timeout: Duration::ZERO };
         let Ok(Response::Payment(payment)) = self.handle.call_node(request).await else {
-            return false;
+            return None;
         };
-        matches!(payment.status, PaymentStatus::Saved { .. })
+        Some(Payment::from(&*payment).status)
     }
 }

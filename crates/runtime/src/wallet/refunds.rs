@@ -43,12 +43,23 @@ impl Wallet {
         .await
     }
 
-    /// Warns of a recent payment that may have returned the sale with `terms` and the entry `sale`.
+    /// Warns of an active or recent payment that may return the sale with `terms` and the entry `sale`.
     async fn describe_repayment(
         &self,
         terms: &Terms,
         sale: Option<&HistoryEntry>,
     ) -> Answer<Option<String>> {
+        // Read first, so that a payment that ends meanwhile is in the history.
+        for payment in self.list_active_payments().await? {
+            if (payment.payee_key, payment.amount_cents) == (terms.payer, terms.amount.0)
+                && !self.update_history_index().await?.is_refund_id(terms, payment.id)
+            {
+                return Ok(Some(format!(
+                    "Payment {} of the same amount to this payer is still running, and may return this payment.",
+                    payment.id
+                )));
+            }
+        }
         let query = HistoryQuery {
             max_age_s: Some(HistoryQuery::RECENT_PAYMENT_S),
             ..HistoryQuery::default()
@@ -144,10 +155,11 @@ impl Wallet {
                  the payer, or it has not visited the ledger since its home was copied.",
             ),
         };
-        let mut warnings = Vec::from_iter(warning.map(str::to_owned));
+        let mut warnings = Vec::new();
         if payment.is_none() {
             warnings.extend(self.describe_repayment(&receipt.terms, sale.as_ref()).await?);
         }
+        warnings.extend(warning.map(str::to_owned));
         // A receipt holds only the key. A payment does not use the kind, and the router finds the rest.
         let contact =
             Contact { key, kind: NodeKind::Phone, locator: Vec::new(), hints: Vec::new() };
