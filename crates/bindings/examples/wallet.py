@@ -78,7 +78,11 @@ def main(directory: str, ledger: str, gateway: str, peer: str, payee: str) -> No
     wait_until(lambda: wallet.visit_ledger().balance.max_sendable_cents > 0)
 
     request = meshpay.PayRequest(
-        id=meshpay.create_payment_id(), target=payee, amount_cents=250, wait=meshpay.Wait.FINAL
+        id=meshpay.create_payment_id(),
+        is_first=True,
+        target=payee,
+        amount_cents=250,
+        wait=meshpay.Wait.FINAL,
     )
     print("payment", wallet.create_payment(request).status.name, flush=True)
 
@@ -94,13 +98,15 @@ def main(directory: str, ledger: str, gateway: str, peer: str, payee: str) -> No
     print("received", event.receipt.amount_cents, flush=True)
 
     # An app stores the request before it sends it, and repeats it after a restart.
-    request = meshpay.PayRequest(id=meshpay.create_payment_id(), target=payee, amount_cents=400)
+    request = meshpay.PayRequest(
+        id=meshpay.create_payment_id(), is_first=True, target=payee, amount_cents=400
+    )
     print("stopping at", wallet.create_payment(request).status.name, flush=True)
     wallet.stop()
     radio.reset_links()
 
     wallet, radio = start_wallet(directory, key, ledger, gateway)
-    request.is_repeat, request.wait = True, meshpay.Wait.FINAL
+    request.is_first, request.is_repeat, request.wait = False, True, meshpay.Wait.FINAL
     payment = wallet.create_payment(request)
     print("restarted", payment.status.name, payment.receipt, flush=True)
     wait_until(lambda: wallet.get_info().statistics.busy_channel_count == 0)
