@@ -14,3 +14,5 @@ Silence alone was rejected: it holds the lock for 60 days and closes the channel
 
 **Tests.** `payer_does_not_abort_a_payment_that_a_filed_proof_has_saved` in `tests/wallet`, and
 `payer_that_a_filed_proof_has_saved_returns_the_secret_to_a_wiped_payee` in `lab/conformance`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

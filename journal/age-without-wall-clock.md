@@ -20,3 +20,5 @@ limit: every weekly payout would need `--force`, which also overrides the check 
 **Cost:** One small record per five minutes with entries, in an existing commit. After a restart, an equal batch under a new name
 needs `--force` until the node has run for a day or the ledger's time proves the age. Entries of 0.3, and those of a boot without
 the ledger, get a ledger time only from a later entry.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

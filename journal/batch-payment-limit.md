@@ -15,3 +15,5 @@
 request that expired before it reached the node, which is a correct answer under load, starts another run.
 
 **Cost:** A node can hold twice as many unfinished payments.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

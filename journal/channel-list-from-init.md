@@ -9,3 +9,5 @@ ledger, although one without any list gets its channels from the peers.
 every wallet without a ledger key accept certificates was rejected: a proposer could then certify, as its own ledger, an opening that a new wallet has signed.
 
 **Test.** `homes::channel_list_from_before_the_first_boot_gets_its_channel_from_the_peer`. **Cost.** One more read of the store at boot.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -8,3 +8,5 @@
 A vendor that closes its own channel sends the same request, so that still counts as its close (`tests/wallet/known_issues/funds.rs`). Telling the two apart needs a cause in the beneficiary's message.
 
 **Test.** `preparation_reserves_again_after_a_channel_refill` in `tests/wallet/prepared_funds.rs`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -8,3 +8,5 @@
 was rejected, since each visit would still block the node.
 
 **Test.** None of its own, since only the time differs; the conformance tests of closes cover the result. **Cost.** None.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -16,3 +16,5 @@ The store is complete if one gives the outcome to the cent, with the same open l
 A home that release 0.3 has already marked keeps its mark.
 
 **Tests.** `tests/wallet/upgraded_close.rs`, and `upgrade.rs` of the conformance tests, which closes at every step of a payment with an intact and an old store, and shows the case under Cost.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -15,3 +15,5 @@
 **Cost.** An end that gets the notice and cannot reach the ledger freezes the channel, so its locks then depend on the peer's access. Each failed visit sends one message per such channel.
 
 **Tests.** `tests/wallet/stalled_closes.rs`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -20,3 +20,5 @@ This narrows the fault, and does not remove it.
 **Cost.** While a flood lasts, a `recovering` payer competes with it for the rate, and past the quota for a much lower one. It never gets a wrong answer.
 
 **Expected to fail:** `closure_quota::closures_past_the_quota_get_no_record`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -13,3 +13,5 @@
 **Cost.** One small record per routed payment, written and deleted in commits that happen anyway.
 
 **Test.** `refunded_payment_fails_although_a_later_channel_has_not_resumed` in `tests/wallet`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

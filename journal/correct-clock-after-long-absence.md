@@ -14,3 +14,5 @@ visit is over 60 days old still cannot pay, until one of the two is corrected.
 **Test.** `clocks::correct_clock_pays_long_after_the_last_ledger_visit`. **Cost.** None: a node without peers' readings already used such a wall clock.
 
 **Expected to fail:** `clock::node_with_a_reset_clock_pays_after_66_days_without_the_ledger` in `lab/conformance`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -14,3 +14,5 @@ Two slots alternate, so a torn copy never affects that of the last confirmed ent
 **Cost.** A second sync for commits above 2 kB. The format version stays, since each release ignores what it does not find or know in that page.
 
 **Test.** `confirmed_commit_that_is_damaged_after_a_power_loss_is_recovered_or_reported`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

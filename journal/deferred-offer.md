@@ -13,3 +13,5 @@
 **Cost.** One more round trip for a sale that was deferred.
 
 **Test.** `deferred_offer_of_a_failed_payment_does_not_take_its_invoice` in `tests/wallet`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -9,3 +9,5 @@
 **Rejected.** Marking the reservation instead of the payment saves a round trip, but needs a rule for clearing the mark. Cycling through deferred sets would never go quiet; if all are deferred, the payment waits on the last one and on routes.
 
 **Test.** `voucher_choice.rs` of the conformance tests. **Cost:** one more round trip with the vendor for each deferred set.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

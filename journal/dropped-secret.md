@@ -14,3 +14,5 @@ of those. Relying on the payer's repeats was the old rule.
 **Cost.** One write for each secret that waits. A payment between running nodes has none.
 
 **Tests.** `secret_that_arrives_on_a_closing_channel_is_taken_without_the_payer` in `tests/wallet`, and the first two in `secrets.rs` of `lab/conformance`. All three fail without the fix.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -20,3 +20,5 @@ pay; refunds and batches set the latter, because they retry failures anyway.
 ledger are then in the same state as if the failed request had never been sent. So the node cannot treat the second request
 differently from a first one, unless it refuses every chosen id after every reboot. `--repeat` is safe there.
 `tests/wallet/known_issues/lost_records.rs` shows it.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

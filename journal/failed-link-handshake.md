@@ -15,3 +15,5 @@ is distrusted until its proof arrives, so a false claim gains no time.
 **Tests** in the mesh: `failed_handshake_is_repeated`, `link_recovers_from_the_hello_of_an_earlier_connection_with_its_id` and `repeated_handshakes_back_off_and_never_trust_a_false_claim`.
 
 **Cost.** A neighbor that never proves its key draws a handshake about once a minute.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -13,3 +13,5 @@
 **Test.** `offers_are_ignored_while_an_uplink_flaps_and_used_soon_afterwards` in the mesh.
 
 **Cost.** A dishonest phone is also believed again after 24 s without a change.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

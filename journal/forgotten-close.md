@@ -14,3 +14,5 @@ the node takes the view's listing. The channel stays frozen, and both ends submi
 **Cost.** The locks of that close are decided again ([as before](repeated-close-changed-a-decision.md)). A proof that is filed again after its claim expiry comes too late.
 
 **Test.** `old_ledger::forgotten_close_is_repeated`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

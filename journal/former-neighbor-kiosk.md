@@ -11,3 +11,5 @@
 **Rejected.** Preferring the map in `resolve_endpoint`: a kiosk id has 32 bits, so a kiosk with a matching key could attract a phone's packets.
 
 **Test.** `former_neighbor_kiosk_is_reached_over_the_backbone` in the mesh. The fix sends nothing more.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

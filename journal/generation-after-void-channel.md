@@ -11,3 +11,5 @@ Nodes do not count the channels of another ledger, and refuse an opening with th
 a gap keeps a node from ruling out a lock (S9), so any proposer could delay its peer's refunds.
 
 **Test.** `old_ledger::ends_of_a_forgotten_channel_open_a_new_one`. The case of another ledger has none.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

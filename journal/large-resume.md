@@ -18,3 +18,5 @@ Fragments on every live path: on a stable link of 5 kbit/s, `burst_on_a_slow_lin
 In the first one's scenario, 597 of the burst's 1,200 payments are saved instead of 187, but with 48 slots 489 instead of 595.
 
 **Cost.** One round trip per 16 KiB of such a message, a new message kind in version 4 of the link format, and up to 32 MiB of memory. A reboot restarts a transfer.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -54,3 +54,5 @@ It now does.
 
 **Tests.** `tests/wallet/ledger_fence.rs`, in which release 0.3 pays 100.00 of 150.00; `ledger_fence.rs` in `lab/conformance`; the two models, and the random
 executions `mixed-ledger-faults` and `mixed-ledger-release`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -14,3 +14,5 @@ and the messages of nodes, mesh and routing. Requests wait encoded, so the ledge
 **Cost.** The commit thread now also decodes and encodes. A ledger whose budget is used up drops a large response, and the node repeats its visit.
 
 **Tests.** `request_that_decodes_to_many_times_its_size_is_refused` and `nested_sequences_share_one_memory_limit`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

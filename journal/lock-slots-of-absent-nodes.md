@@ -17,3 +17,5 @@ Dropping a proof earlier would cost a relay its money after a disk loss.
 **Tests.** The last two of `tests/wallet/stuck_locks.rs`.
 
 **Cost.** The resume of such a channel carries up to 256 locks in place of 48.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -20,3 +20,5 @@ loses the channel. Two ends that both know their lists to be restored wait for t
 **Tests.** `tests/wallet/stuck_locks.rs`, and `lab/conformance/tests/conformance/absence.rs`, which also shows that a pending forward is kept.
 
 **Cost.** One more message after a query, and a new version of the query.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

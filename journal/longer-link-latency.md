@@ -17,3 +17,5 @@ A one-byte query took 4.2 s over the link, and the lock was signed after 12.3 s.
 **Cost.** A link whose driver hides its queue can add 8 KiB to that queue before it yields. Traffic above 512 B/s is still slowed after such a change, until the minimum has risen.
 
 **Expected to fail:** `longer_latency_does_not_slow_relayed_traffic`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -14,3 +14,5 @@ had no timer of its own, so an idle backbone never sent it.
 **Tests** in the mesh: `record_that_is_lost_in_an_outage_is_repaired_when_the_link_returns` and `lost_record_is_repaired_on_an_idle_backbone`.
 
 **Cost.** An idle backbone sends one summary per adjacency and direction every five minutes, or less often in a large town. The receiver's rate limit for summaries is unchanged.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -15,3 +15,5 @@ after which a payee that has not restarted releases the lock (P11). Funding lock
 **Cost.** With such a lock and one end off the ledger, the payout comes that much later. A lock that is still open then moves to the ledger, and needs it.
 
 **Tests.** `committed_lock_on_a_closing_channel_settles_after_the_ledger_fails` and `channel_with_an_overdue_lock_closes_with_one_end_at_the_ledger` in `tests/wallet`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -23,3 +23,5 @@ Views then admit the loss, and nodes treat the forgotten channels as void.
 that was only switched off, so no rule can tell the two apart.
 
 **Tests.** `tests/wallet/old_ledger.rs`, and `known_issues/old_ledger.rs` for the open case.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

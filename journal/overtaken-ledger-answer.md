@@ -11,3 +11,5 @@ only as good as the outcome that came with it. Discarding the whole answer was r
 
 **Tests.** `delayed_ledger_response_does_not_reopen_a_closed_channel` in `tests/wallet`, which fails on release 0.3, and
 `delayed_answer_does_not_replace_a_newer_outcome_from_the_peer` in `lab/conformance`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -22,3 +22,5 @@ A channel with a successor counts as paid into the account. `restore` also check
 **Limit.** A wallet with an old store or list cannot know what happened after the copy until its peers or the ledger answer. If its store has not seen a channel's close, that payout counts as zero until the ledger reports it (`tests/wallet/known_issues/funds.rs`).
 
 **Tests.** `tests/wallet/owned.rs`, and `holdings.rs` of the conformance tests. Every state that the models check now compares the figure of each node that kept its disk with the range that the payments allow (`Violation::WrongHoldings`).
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

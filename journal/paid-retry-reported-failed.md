@@ -17,3 +17,5 @@ the receipt beside the refusal: only the refusal might arrive.
 **Test:** `refund_and_batch_row_that_a_retry_paid_are_reported_as_paid_after_a_disk_loss` in `tests/wallet/repeats.rs`.
 
 **Cost:** One range scan at the payee for each request to close a payment.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

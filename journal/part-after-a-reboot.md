@@ -17,3 +17,5 @@ Releasing the new part at the deadline was rejected: it fails a `committed` paym
 **What remains.** If the payee reboots after it has accepted every part, they wait for each other. [No rule avoids that](incomplete-sets.md), and `known_issues/parts.rs` in `tests/wallet` shows it.
 
 **Tests.** `tests/wallet/recovered_parts.rs`, and `new_part_ends_at_the_deadline_although_the_relay_of_a_recovered_one_is_absent` in `lab/conformance`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -14,3 +14,5 @@ The checker now excuses only an absent or dishonest payer, or last relay of a pa
 
 **Tests.** `part_of_a_saved_payment_is_settled_after_its_relay_forces_the_close` in `tests/wallet`, and
 `part_of_a_saved_payment_is_settled_within_the_margin_of_its_claim_expiry` in `lab/conformance`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -12,3 +12,5 @@ it as paid only by the ledger's outcome. There is no cost. The checker no longer
 **Rejected.** No fence at all after the first receipt. An open or paid-out channel can get its fence in time, which also keeps the proof of a refunded lock from the peer.
 
 **Tests.** `old_store_claims_the_part_of_a_saved_payment_without_its_relay` in `tests/wallet`, and `restored_payee_files_the_part_of_a_saved_payment_without_its_relay` in `lab/conformance`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -16,3 +16,5 @@ other omission, and both other cases.
 `saved_name_is_paid_and_the_plan_says_why_that_is_no_purchase` in `tests/wallet/page_repeats.rs`.
 
 **Cost:** Repeating `prepare --purchases` reserves again at a listed vendor after a close.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -7,3 +7,5 @@
 **Fix.** A node also looks for a sender's key among its proposals, and remembers the key of a peer when it proposes. Sending the key earlier was rejected: it adds 32 bytes to every resume.
 
 **Test.** `proposer_reads_the_first_message_of_a_channel_that_it_has_not_seen_open` in `tests/wallet/owned.rs`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

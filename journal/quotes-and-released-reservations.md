@@ -10,3 +10,5 @@
 Planning with the quoted fee alone was rejected: the quote does not know it yet. A reservation from release 0.3 has no fees on record, so its quote can still be short by them.
 
 **Tests.** `tests/wallet/prepared_funds.rs`. **Cost:** a quoted payment within 5% of the free balance closes a reservation, as an unquoted one did.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

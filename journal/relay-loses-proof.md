@@ -32,3 +32,5 @@ No copy is in reach if the next node stays off the ledger for 60 days *and* the 
 **Cost.** One filing per undropped lock and boot, from day 30 to day 90. A payer writes and deletes one more record per payment whose receipt precedes its settlement, in commits that it makes anyway.
 
 **Tests.** `filings.rs` in `tests/wallet` and in `lab/conformance`, and the [models with absences](long-absences.md).
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -13,3 +13,5 @@ reported before an unfinished one.
 **Test:** The tests `repeat_of_a_paid_replacement_*` and `repeat_does_not_cancel_*` in `tests/wallet/repeats.rs`.
 
 **Cost:** None.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

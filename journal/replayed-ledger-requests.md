@@ -20,3 +20,5 @@ its rejected proposal can be replayed until its next visit.
 **Tests.** `tests/wallet/ledger_replay.rs`.
 
 **Expected to fail:** `proposal_stays_rejected_if_the_ledger_restarts_before_the_funding`. Storing these sequences would let any key write to the database.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

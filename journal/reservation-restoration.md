@@ -11,3 +11,5 @@ Only a later choice cancels that: turning the switch off, a close by either user
 A restart during the search ends it too (`tests/wallet/known_issues/funds.rs`).
 
 **Tests.** `tests/wallet/prepared_funds.rs`. **Cost:** the wallet's record has a new part; those of earlier releases load whole.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

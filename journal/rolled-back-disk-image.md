@@ -26,3 +26,5 @@ ledger, and now visit it first. One paid an invoice over a later channel, and no
 **A tester of the fix** found two gaps. An open invoice failed over a new channel even with every peer in reach; it may now use that channel once an older peer has countersigned
 the fence. And `history` still read `complete`; it is now `unverified` until the ledger visit, and `known_channel_history` has the earlier meaning.
 Another tester found that `--replaces` returned such an unpayable invoice, as after a restore without the channel list. It now cancels and replaces it.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

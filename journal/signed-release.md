@@ -16,3 +16,5 @@ payer answers. The payee settles it if a receipt of the set exists. It releases 
 
 **Tests.** `restarted_payee_gives_no_receipt_for_a_release_that_its_relay_has_lost` in `tests/wallet`, and `release_that_a_wiped_relay_has_passed_on_is_never_settled` in `lab/conformance`.
 No exhaustive model had combined a timeout, a close and faults of two nodes. `lost-release` and `split-lost-release` do, and both find a wrong balance without the fix.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

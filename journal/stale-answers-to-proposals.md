@@ -17,3 +17,5 @@ still replace the id that the user was told to withdraw.
 **Tests.** `tests/wallet/proposals.rs`.
 
 **Cost.** A new ledger action. If the ledger restarts between the two answers to crossing proposals, the first end must visit again.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -13,3 +13,5 @@ They keep running while it waits for a fence, since that peer may never return.
 That was already past the lock bound, and failed a committed payment too.
 
 **Test.** `lock_whose_secret_waits_for_a_consent_does_not_time_out` in `lab/conformance`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

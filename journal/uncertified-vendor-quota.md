@@ -19,3 +19,5 @@ but it counts airtime, of which a UDP link has almost none. So both vendors' pac
 **Limit.** A neighbor that has no channel with such a vendor cannot tell it from a flood, and still drops its packets beyond 4 kB/s, about seven payments a second.
 
 **Expected to fail:** `busy_stranger_loses_no_message`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

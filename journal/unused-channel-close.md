@@ -15,3 +15,5 @@ The upgrade does not add the note, since 0.3 stored the same record for an unuse
 **Cost.** One record per channel.
 
 **Test.** `channel_whose_ends_never_met_is_paid_out_at_the_second_ends_visit` in `tests/wallet`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -39,3 +39,5 @@ can be too late: the payment fails, although the lost copy showed `paid`. Signin
 A receipt that returns before the vendor has resumed a lost channel, or in the last 30 days before the claim is redeemed, does not show `paid`. The ledger stores about 160 bytes per close request.
 
 **Tests.** `filings.rs` in `tests/wallet` and in `lab/conformance`, and the [models with absences](long-absences.md). Tests that are expected to fail show what remains: `known_issues/filings.rs`, and `commit_whose_receipt_was_lost_…`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

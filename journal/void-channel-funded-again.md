@@ -13,3 +13,5 @@ The first attempt closed such channels again: the end that visited first resumed
 **Cost.** An end that has not visited since the loss does not learn of it from its peer. A lock that was open when the channel became void counts as refunded, and is open again afterward ([a relay waits](relay-refunded-a-void-lock.md)).
 
 **Tests.** `old_ledger::void_channel_that_is_funded_again_keeps_its_payments`, `old_ledger::void_channel_does_not_hide_a_funded_one_of_its_generation`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).
