@@ -19,7 +19,10 @@ A channel with a successor counts as paid into the account. `restore` also check
 
 **Rejected.** Deducting the deposit from the stored balance: that saturates at zero, so a payout that arrives later counts twice. Taking an old store's balance as the payout of a replaced channel: it can be too high by all that was paid since.
 
-**Limit.** A wallet with an old store or list cannot know what happened after the copy until its peers or the ledger answer. If its store has not seen a channel's close, that payout counts as zero until the ledger reports it (`tests/wallet/known_issues/funds.rs`).
+**Where no figure is right.** Take a copy of a home, after which the wallet pays 1.00 in one run and 2.00 in another, closes its channel, and opens a new one with the same deposit.
+Restored without the ledger, the copy has the same disk and hears of the same new channel in both runs, but owns different amounts. It used to state its lower bound as a fact.
+`is_owned_estimated` now marks the figure, in the API, the bindings, `balance` and the page, while a channel has not resumed, or the account predates a restore, a payout or a deposit.
+A rolled-back disk looks like a reboot, so the mark also shows after each start until every peer has answered.
 
 **Tests.** `tests/wallet/owned.rs`, and `holdings.rs` of the conformance tests. Every state that the models check now compares the figure of each node that kept its disk with the range that the payments allow (`Violation::WrongHoldings`).
 

@@ -50,8 +50,12 @@ fn describe_rest(count: usize, command: &str) -> Option<String> {
 
 fn describe_limits(Funds { balance, peers, .. }: &Funds, payees: &Payees) -> Vec<String> {
     let describe = |label, cents, scope: &str| format_field(label, format_amount(cents) + scope);
+    let qualifier = match balance.is_owned_estimated {
+        true => " (estimated: a channel peer or the ledger has yet to confirm it)",
+        false => "",
+    };
     let mut lines = vec![
-        describe("You own", balance.owned_cents, ""),
+        describe("You own", balance.owned_cents, qualifier),
         describe("Can pay now", balance.payable_cents, " to anyone"),
     ];
     lines.extend(peers.iter().filter(|it| it.reserved_cents > 0).take(MAX_LISTED_COUNT).map(

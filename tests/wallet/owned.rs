@@ -1,11 +1,12 @@
 //! "You own" where the channel list, the store and the ledger's last answer are of different ages.
 
 use std::fs;
+use std::process::Command;
 
 use crate::closes::{close_channel, find_channel, restore_from_phrase, wait_for_payout};
 use crate::funds::get_figures;
 use crate::network::{DEPOSIT_CENTS, Network, Node};
-use crate::process::wait_until;
+use crate::process::{Exit, assert_contains, wait_until};
 use crate::recovery::run_with_input;
 
 pub fn get_owned_cents(node: &Node) -> i64 {
@@ -109,4 +110,39 @@ fn proposer_reads_the_first_message_of_a_channel_that_it_has_not_seen_open() {
     let statistics = &network.nodes[0].run_json(&["status"])["node"]["statistics"];
     assert_eq!(statistics["rejected_message_count"], 0);
     assert_eq!(get_figures(&network.nodes[0], ["owned_cents", "proposed_cents"]), [5000, 0]);
+}
+
+#[test]
+fn old_home_that_has_missed_a_payout_states_its_money_as_an_estimate() {
+    let mut network = Network::start_line(2);
+    let [home, copy] = ["0", "copy"].map(|name| network.directory.path().join(name));
+    network.nodes[0].kill();
+    Exit::run(Command::new("cp").arg("-a").args([&home, &copy])).expect_code(0);
+    network.nodes[0].start();
+    network.wait_until_idle();
+    network.start_ledger();
+    close_channel(&network, [0, 1], &[]);
+    for ends in [[0, 1], [1, 0]] {
+        wait_for_payout(&network, ends);
+    }
+    network.nodes[0].run_json(&["channel", "open", &network.nodes[1].get_address(), "60.00"]);
+    for index in [1, 0] {
+        network.nodes[index].run_json(&["channel", "sync"]);
+    }
+    wait_for_open_channel(&network.nodes[0]);
+    network.kill_ledger();
+    let node = &mut network.nodes[0];
+    node.kill();
+    fs::remove_dir_all(&home).unwrap();
+    fs::rename(&copy, &home).unwrap();
+    node.start();
+    wait_until("the peer has reported the new channel", || node.get_balance() == 6000);
+    let is_estimated = |node: &Node| node.run_json(&["balance"])["is_owned_estimated"] == true;
+    assert!(is_estimated(node), "{} cents are stated as certain", get_owned_cents(node));
+    assert_contains(&node.run(&["balance"]).stdout, "(estimated");
+    network.visit_ledger_once(0);
+    network.nodes[0].kill();
+    network.nodes[0].start();
+    wait_until("a reboot needs no ledger visit", || !is_estimated(&network.nodes[0]));
+    assert_eq!(get_owned_cents(&network.nodes[0]), DEPOSIT_CENTS);
 }

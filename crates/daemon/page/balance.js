@@ -32,6 +32,8 @@ function createBalanceCard(balance, payees) {
     "balance",
     createText("You own"),
     createText(formatAmount(balance.owned_cents), "amount"),
+    balance.is_owned_estimated &&
+      createText("Estimated: a channel peer or the ledger has yet to confirm it."),
     createRow("You can pay anyone now", formatAmount(balance.payable_cents)),
     ...reachable.map(({ key, short_address, reserved_cents }) =>
       createRow(`Reserved at ${formatNode(key, short_address)}`, formatAmount(reserved_cents)),

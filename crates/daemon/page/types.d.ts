@@ -11,6 +11,7 @@ interface Info {
 
 interface Balance {
   owned_cents: number;
+  is_owned_estimated: boolean;
   payable_cents: number;
   locked_cents: number;
   reserved_by_payers_cents: number;

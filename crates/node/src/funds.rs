@@ -16,6 +16,8 @@ use crate::node::Node;
 #[derive(Clone, Debug)]
 pub struct Funds {
     owned: Amount,
+    /// Whether an answer of the ledger or of a channel peer may still correct [`Self::sum_owned`].
+    pub is_owned_estimated: bool,
     /// The node's balances in channels that are not closed, without open locks.
     pub balance: Amount,
     /// The part of `balance` that is in closing or disputed channels.
@@ -182,6 +184,8 @@ impl Node {
             .filter(|it| it.is_outgoing && self.engine.get_channel(it.id).is_none());
         Funds {
             owned: holdings.sum_owned(),
+            is_owned_estimated: self.engine.is_account_stale()
+                || channels.iter().any(|it| it.phase == ChannelPhase::Resuming),
             balance: holdings.balance,
             closing: sum_balances(&|it| !is_usable(it)),
             out_of_reach: sum_balances(&|it| is_usable(it) && !peers[&it.peer].is_in_reach),

@@ -1,18 +1,15 @@
 //! Money that is not counted or not reserved again.
 
-use std::fs;
-use std::process::Command;
 use std::time::{Duration, Instant};
 
 use crate::closes::{close_channel, wait_for_payout};
 use crate::link::Link;
-use crate::network::{DEPOSIT_CENTS, Network, PAYMENT_ID};
-use crate::owned::{get_owned_cents, wait_for_open_channel};
+use crate::network::{Network, PAYMENT_ID};
 use crate::prepared_funds::{
     BOTTLENECK_CENTS, VENDOR, create_invoice, list_open_reservations, prepare_reservation,
     start_prepared_line,
 };
-use crate::process::{Exit, Process, wait_until};
+use crate::process::{Process, wait_until};
 
 fn pay_out_channel(network: &mut Network, [own, peer]: [usize; 2]) {
     network.start_ledger();
@@ -20,35 +17,6 @@ fn pay_out_channel(network: &mut Network, [own, peer]: [usize; 2]) {
     for ends in [[own, peer], [peer, own]] {
         wait_for_payout(network, ends);
     }
-}
-
-/// See `journal/owned-money-from-one-source.md`.
-#[test]
-#[should_panic(expected = "the payout is counted")]
-fn old_home_counts_the_payout_of_a_close_that_it_has_not_seen() {
-    let mut network = Network::start_line(2);
-    let [home, copy] = ["0", "copy"].map(|name| network.directory.path().join(name));
-    network.nodes[0].kill();
-    Exit::run(Command::new("cp").arg("-a").args([&home, &copy])).expect_code(0);
-    network.nodes[0].start();
-    network.wait_until_idle();
-    pay_out_channel(&mut network, [0, 1]);
-    network.nodes[0].run_json(&["channel", "open", &network.nodes[1].get_address(), "60.00"]);
-    for index in [1, 0] {
-        network.nodes[index].run_json(&["channel", "sync"]);
-    }
-    wait_for_open_channel(&network.nodes[0]);
-    network.kill_ledger();
-    let node = &mut network.nodes[0];
-    node.kill();
-    fs::remove_dir_all(&home).unwrap();
-    fs::rename(&copy, &home).unwrap();
-    node.start();
-    wait_until("the peer has reported the new channel", || node.get_balance() == 6000);
-    let owned_cents = get_owned_cents(node);
-    network.visit_ledger_once(0);
-    assert_eq!(get_owned_cents(&network.nodes[0]), DEPOSIT_CENTS);
-    assert_eq!(owned_cents, DEPOSIT_CENTS, "the payout is counted");
 }
 
 /// See `journal/close-blocks-payee.md`.

@@ -80,6 +80,13 @@ impl Engine {
         holdings
     }
 
+    /// Whether the account's balance is known to predate a payout, a deposit or a restore.
+    pub fn is_account_stale(&self) -> bool {
+        self.ledger_client.is_restored()
+            || self.ledger_client.sum_unlisted_deposits(&self.channels) > Amount::ZERO
+            || self.channels.iter().any(|channel| self.is_superseded(channel))
+    }
+
     /// Whether a later channel with its peer proves a payout of `channel` that the channel list lacks.
     fn is_superseded(&self, channel: &Channel) -> bool {
         let newest = self.channels.get_newest(channel.peer_address);

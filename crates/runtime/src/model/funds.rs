@@ -15,7 +15,8 @@ use super::{Info, format_amount, format_duration, get_variant_name};
 #[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
 pub struct Balance {
     /// Everything that the wallet owns, wherever it is. It falls by the amount and the fee when a
-    /// payment is saved, and rises by what is received or earned. Nothing else changes it.
+    /// payment is saved, and rises by what is received or earned. Nothing else changes it, unless
+    /// `is_owned_estimated`.
     pub owned_cents: u64,
     /// The most that one payment along routes can deliver now: over the channels whose peers are in
     /// reach, with `releasable_cents`, after those peers' fees. Further relays may charge more.
@@ -46,6 +47,11 @@ pub struct Balance {
     pub max_receivable_cents: u64,
     /// The ledger account's balance at the last ledger visit.
     pub account_cents: u64,
+    /// Whether `owned_cents` rests on data that may be old: a channel peer has not answered since the
+    /// node started, or the ledger has not since a restore, a payout or a deposit.
+    #[serde(default)]
+    #[cfg_attr(feature = "uniffi", uniffi(default = false))]
+    pub is_owned_estimated: bool,
 }
 
 impl From<&api::Funds> for Balance {
@@ -66,6 +72,7 @@ impl From<&api::Funds> for Balance {
             max_sendable_cents: funds.max_sendable.0,
             max_receivable_cents: funds.max_receivable.0,
             account_cents: funds.account.0,
+            is_owned_estimated: funds.is_owned_estimated,
         }
     }
 }
