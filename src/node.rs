@@ -3,7 +3,7 @@
 use std::io::{self, IsTerminal};
 use std::process::ExitCode;
 
-use meshpay_runtime::{LogConfig, LogFormat, LogLevel, NodeRuntime};
+use meshpay_runtime::{LogConfig, LogFormat, LogLevel, NodeRuntime, check_history_log};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::Level;
 
@@ -33,6 +33,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let home = args.home.locate_home()?;
     let config = home.read_config()?;
     if args.check {
+        check_history_log(&home, &config)?;
         return Ok(ExitCode::SUCCESS);
     }
     install_logger(config.log);

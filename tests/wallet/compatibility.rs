@@ -16,7 +16,7 @@ use crate::clocks::set_clock_offset;
 use crate::network::{Network, Node, draw_loopback_address, get_text};
 use crate::process::{assert_contains, wait_until};
 
-const VERSION_1: &[u8] = include_bytes!("releases/version-1.tar.gz");
+pub const VERSION_1: &[u8] = include_bytes!("releases/version-1.tar.gz");
 pub const VERSION_1_LOST: &[u8] = include_bytes!("releases/version-1-lost.tar.gz");
 const VERSION_2: &[u8] = include_bytes!("releases/version-2.tar.gz");
 const VERSION_3: &[u8] = include_bytes!("releases/version-3.tar.gz");

@@ -64,6 +64,7 @@ mod split;
 mod stalled_closes;
 mod stalls;
 mod start_and_stop;
+mod start_faults;
 mod storage;
 mod stuck_locks;
 mod tutorial;

@@ -27,7 +27,7 @@ mod witness;
 pub use config::{ApiLimits, Config, ConfigError, EmulatorConfig, LogConfig, LogFormat, LogLevel};
 pub use embedded::EmbeddedNode;
 pub use files::write_durably;
-pub use history_log::HistoryLine;
+pub use history_log::{HistoryLine, check_history_log};
 pub use home::{Home, HomeError, Seed, read_channel_list};
 pub use payees::{AddressBook, PayeeError};
 pub use phrase::{PhraseError, decode_recovery_phrase, encode_recovery_phrase};

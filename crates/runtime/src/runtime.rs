@@ -157,8 +157,7 @@ impl NodeRuntime {
         create_private_directory(&home.get_data_directory())?;
         // Two homes can share one data directory through a link or a mount.
         let _locks = [home_lock, lock_directory(&home.get_data_directory())?];
-        let history_path = config.history_log.as_ref().map(|path| home.get_directory().join(path));
-        let history_log = history_path.as_deref().map(HistoryLog::open).transpose()?;
+        let history_log = HistoryLog::open(&home, &config)?;
         let (handle, calls, commands) = NodeHandle::create();
         handle.clock.set_offset(home.read_clock_offset()?);
         let timer = handle.clock.create_timer().map_err(RunError::Timer)?;

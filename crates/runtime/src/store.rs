@@ -93,7 +93,7 @@ impl RedbStore {
         let backend = FileBackend::new(OpenOptions::new().read(true).write(true).open(path)?);
         if backend.len().map_err(convert_backend_error)? == 0 {
             Err(DatabaseError::Corrupt("the file is empty".into()))
-        } else if migration::is_version_1(&backend) {
+        } else if migration::is_version_1(&backend)? {
             Self::replace_file(path, |new| Self::migrate_backend(backend, new))
         } else {
             Self::open_backend(backend)

@@ -7,11 +7,15 @@ use meshpay_protocol::migration::{find_history_loss, upgrade_record};
 use meshpay_protocol::{StoreError, WriteBatch};
 use redb::{ReadableDatabase, ReadableTable, StorageBackend};
 
-use super::{CACHE_BYTES, DatabaseError, METADATA, RECORDS, RedbStore, begin_transaction};
+use super::{
+    CACHE_BYTES, DatabaseError, METADATA, RECORDS, RedbStore, begin_transaction,
+    convert_backend_error,
+};
 
-pub(super) fn is_version_1(backend: &impl StorageBackend) -> bool {
+pub(super) fn is_version_1(backend: &impl StorageBackend) -> Result<bool, DatabaseError> {
     let mut magic = [0; 4];
-    backend.read(0, &mut magic).is_ok() && magic == *b"redb"
+    backend.read(0, &mut magic).map_err(convert_backend_error)?;
+    Ok(magic == *b"redb")
 }
 
 impl RedbStore {
