@@ -340,3 +340,11 @@ fn dishonest_kiosk_delays_no_payment_past_a_short_deadline() {
     assert_eq!(honest, ["saved"]);
     assert_eq!(dishonest, ["saved"], "the dishonest kiosk has failed the payment");
 }
+
+#[test]
+fn fee_rate_with_which_no_real_node_starts_is_refused() {
+    let directory = write_chain("20,0,4,10,30,invoice\n", "");
+    edit_scenario(&directory, "scenario.toml", "base_cents = 2", "rate_ppm = 1000001");
+    let output = run_meshpay(directory.path(), "sim town --out out", 1);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("fees.rate_ppm is 1000001"));
+}

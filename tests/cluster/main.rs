@@ -63,6 +63,13 @@ fn max_hops_above_the_limit_counts_as_the_limit() {
 }
 
 #[test]
+fn timeout_above_a_day_counts_as_a_day() {
+    let town = Town::create(3, "1,0,4,100,90000,invoice\n1,4,0,30,90000,address\n", "");
+    town.start_command(RUN).expect_exit(0);
+    assert_eq!(town.read_column("results.csv", "status"), ["saved", "saved"]);
+}
+
+#[test]
 fn until_ends_the_storm_early_and_drops_later_payments() {
     let town = Town::create(600, "1,0,4,100,60,invoice\n9,4,0,30,60,address\n", "3,2,pause,500,\n");
     town.start_command(&format!("{RUN} --until 4")).expect_exit(0);

@@ -61,6 +61,9 @@ pub struct FeePolicy {
 }
 
 impl FeePolicy {
+    /// The highest `rate_ppm` with which a node starts.
+    pub const MAX_RATE_PPM: u64 = 1_000_000;
+
     /// The fee for forwarding `outgoing`, at most [`Amount::MAX`].
     pub fn compute_fee(&self, outgoing: Amount) -> Amount {
         let proportional = u128::from(outgoing.0) * u128::from(self.rate_ppm) / 1_000_000;

@@ -191,7 +191,7 @@ impl Config {
         require(is_in_range, "max_hop_count", max_hop_count, "expected 1 to 12")?;
         let grace_s = self.grace_period_s.unwrap_or(1);
         require((1..=86_400).contains(&grace_s), "grace_period_s", grace_s, "expected 1 to 86400")?;
-        let is_in_range = fees.rate_ppm <= 1_000_000;
+        let is_in_range = fees.rate_ppm <= FeePolicy::MAX_RATE_PPM;
         require(is_in_range, "fees.rate_ppm", fees.rate_ppm, "expected at most 1000000")?;
         let funding = self.funding.unwrap_or_default();
         for (key, percent) in [

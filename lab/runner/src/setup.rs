@@ -34,6 +34,9 @@ pub enum SettingError {
     /// Nodes would ignore every radio link of the scenario.
     #[error("link.mtu_bytes is {0}; a node needs at least {MIN_MTU_BYTES}")]
     MtuTooSmall(u32),
+    /// No real node starts with this fee rate.
+    #[error("fees.rate_ppm is {0}; expected at most {max}", max = FeePolicy::MAX_RATE_PPM)]
+    FeeRateTooHigh(u64),
 }
 
 /// A value for one field of [`NodeConfig`], written `dotted.path=VALUE`. The value is JSON, or a
@@ -105,6 +108,9 @@ pub fn build_node_config(
         ..NodeConfig::default()
     };
     let config = settings.iter().try_fold(config, |config, setting| setting.apply_to(&config))?;
+    if config.fees.rate_ppm > FeePolicy::MAX_RATE_PPM {
+        return Err(SettingError::FeeRateTooHigh(config.fees.rate_ppm));
+    }
     Ok(NodeConfig { max_hop_count: config.max_hop_count.min(MAX_HOP_COUNT), ..config })
 }
 

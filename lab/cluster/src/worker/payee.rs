@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use meshpay_daemon::ClientError;
 use meshpay_history::{Entry, Time};
 use meshpay_protocol::PaymentId;
+use meshpay_protocol::limits::MAX_TIMEOUT;
 use meshpay_runner::parse_payment_id;
 use meshpay_runtime::model::{Event, HistoryKind, HistoryQuery, InvoiceRequest};
 use meshpay_scenario::SECOND_US;
@@ -27,7 +28,8 @@ impl Run {
             return Ok(None);
         }
         node.wait_for_phase(&[Phase::Running, Phase::Down]).await;
-        let lifetime_s = Some(payment.timeout_us.div_ceil(SECOND_US).max(1));
+        let lifetime_s =
+            Some(payment.timeout_us.div_ceil(SECOND_US).clamp(1, MAX_TIMEOUT.as_secs()));
         let request =
             InvoiceRequest { amount_cents: payment.amount_cents, lifetime_s, ..Default::default() };
         match node.client.create_invoice(&request).await {

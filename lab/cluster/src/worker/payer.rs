@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use meshpay_daemon::ClientError;
 use meshpay_history::{Entry, PaymentStatus, Time};
+use meshpay_protocol::limits::MAX_TIMEOUT;
 use meshpay_runner::{self as runner, MIN_TIMEOUT};
 use meshpay_runtime::model::{self, ErrorBody, ErrorCode, PayRequest, Wait};
 use meshpay_scenario::{Method, Payment};
@@ -130,7 +131,7 @@ impl PayerClient {
         };
         while !self.is_final() {
             self.node.wait_for_phase(&[Phase::Running]).await;
-            request.timeout_ms = Some(self.get_remaining().as_millis() as u64);
+            request.timeout_ms = Some(self.get_remaining().min(MAX_TIMEOUT).as_millis() as u64);
             request.wait = Some(if request.is_repeat { Wait::None } else { Wait::Decided });
             self.run.record_entry(runner::build_request_entry(
                 self.index,
