@@ -10,6 +10,7 @@ use meshpay_base::NodeKind;
 use meshpay_protocol::ledger::{ChannelList, Signed, Visit, VisitNonce};
 use meshpay_protocol::{Amount, Credential, Identity, NodeKey};
 use meshpay_runtime::link::Endpoint;
+use meshpay_runtime::model::get_variant_name;
 use meshpay_runtime::{
     Config, Home, Seed, decode_recovery_phrase, encode_recovery_phrase, read_channel_list,
 };
@@ -58,6 +59,9 @@ pub struct RestoreArgs {
     /// Restore without --ledger. Set `ledger` in config.toml within 30 days, or money can be lost
     #[arg(long, conflicts_with = "ledger")]
     no_ledger: bool,
+    /// Make the node a phone. Without a channel list or the ledger's answer, this or --kiosk is required
+    #[arg(long, conflicts_with = "kiosk")]
+    phone: bool,
     #[command(flatten)]
     settings: InitArgs,
 }
@@ -130,23 +134,22 @@ pub(super) async fn restore_wallet(
         }
         None => list.account_balance = Amount::ZERO,
     }
-    let parties = list.channels.iter().flat_map(|it| &it.certificate.body.opening.parties);
-    let own_parties = Vec::from_iter(parties.filter(|party| party.key == key));
     ensure!(
         args.settings.ledger.is_some() || args.no_ledger,
         "pass --ledger IP:PORT: a wallet that never visits the ledger cannot contest a close, and can \
          lose money. Other wallets have the address in config.toml. To set it later, pass --no-ledger"
     );
-    let was_kiosk = match args.settings.ledger {
-        Some(ledger) if own_parties.is_empty() && !args.settings.kiosk => {
-            fetch_certified_kind(ledger, &seed).await == Some(NodeKind::Kiosk)
-        }
-        _ => own_parties.iter().any(|party| party.kind == NodeKind::Kiosk),
+    let kind = match (find_listed_kind(&list, key), args.settings.ledger) {
+        _ if args.settings.kiosk => Some(NodeKind::Kiosk),
+        _ if args.phone => Some(NodeKind::Phone),
+        (None, Some(ledger)) => fetch_certified_kind(ledger, &seed).await,
+        (kind, _) => kind,
     };
+    let kind = kind.context(
+        "pass --phone or --kiosk: neither a channel list nor the ledger has told this wallet's kind",
+    )?;
     let channel_count = list.channels.len();
-    let settings = InitArgs { kiosk: args.settings.kiosk || was_kiosk, ..args.settings };
-    let kind =
-        if settings.kiosk { "kiosk" } else { "phone (for a kiosk, set `kind` in config.toml)" };
+    let settings = InitArgs { kiosk: kind == NodeKind::Kiosk, ..args.settings };
     let home = settings.create_home(context, &seed, ChannelList { is_restored: true, ..list })?;
     let directory = home.get_directory().display().to_string();
     let result = json!({ "home": directory, "key": key, "channel_count": channel_count });
@@ -154,7 +157,7 @@ pub(super) async fn restore_wallet(
         vec![
             format!("Restored the wallet into {directory}."),
             format_field("Account key", key),
-            format_field("Kind", kind),
+            format_field("Kind", get_variant_name(kind)),
             format_field("Channels", channel_count),
             format!(
                 "Start it with `{}`; the balances come back as the channel peers answer.",
@@ -175,6 +178,13 @@ fn check_list_owner(list: &ChannelList, key: NodeKey) -> Option<bool> {
     });
     let verdicts = openings.map(|opening| opening.find_side(&key).is_some()).chain(is_certified);
     verdicts.reduce(|all, verdict| all && verdict)
+}
+
+/// The kind of `key` in the channels of `list`: a kiosk if any of them says so.
+fn find_listed_kind(list: &ChannelList, key: NodeKey) -> Option<NodeKind> {
+    let parties = list.channels.iter().flat_map(|it| &it.certificate.body.opening.parties);
+    let kinds = parties.filter(|party| party.key == key).map(|party| party.kind);
+    kinds.max_by_key(|kind| *kind == NodeKind::Kiosk)
 }
 
 /// Asks the ledger for the wallet's kind in its newest channel, by a visit without actions.

@@ -108,6 +108,8 @@ impl Node {
         let mut command = create_command(&["restore", "--home", self.get_home_text()]);
         if has_channel_list {
             command.arg("--channel-list").arg(self.get_backup_path("channels"));
+        } else {
+            command.arg(format!("--{}", meshpay_runtime::model::get_variant_name(config.kind)));
         }
         command.arg(format!("--ledger={}", config.ledger.unwrap()));
         read_output(command.stdin(File::open(self.get_backup_path("phrase")).unwrap())).unwrap();

@@ -167,7 +167,7 @@ pub fn restore_from_phrase(network: &mut Network, index: usize) {
     let (config, phrase) = (node.home.read_config().unwrap(), node.run(&["phrase"]).stdout);
     node.kill();
     std::fs::remove_dir_all(node.home.get_directory()).unwrap();
-    run_with_input(node, &["restore", "--no-ledger"], &phrase).expect_code(0);
+    run_with_input(node, &["restore", "--no-ledger", "--phone"], &phrase).expect_code(0);
     node.edit_config(|restored| *restored = config);
     node.start();
 }

@@ -63,7 +63,7 @@ fn restore_needs_the_address_of_the_ledger() {
     let mut node = Node::initialize(&directory.path().join("home"), &[]);
     let run_restore = delete_home(&mut node);
     run_restore(&node, &[]).expect_error(1, "pass --ledger");
-    run_restore(&node, &["--no-ledger", "--udp-listen=127.0.0.1:0"]).expect_code(0);
+    run_restore(&node, &["--no-ledger", "--phone", "--udp-listen=127.0.0.1:0"]).expect_code(0);
     node.start();
     assert_contains(&node.run(&["balance"]).stdout, "has no ledger address");
 }
@@ -123,14 +123,16 @@ fn channel_of_another_ledger_carries_no_payment() {
     assert_eq!(network.get_idle_balances(), [DEPOSIT_CENTS - 100, DEPOSIT_CENTS + 100]);
 }
 
-/// A known issue: the phrase does not encode the kind.
 #[test]
-#[should_panic(expected = "the kiosk runs as a phone")]
 fn kiosk_that_is_restored_without_its_list_or_the_ledger_keeps_its_kind() {
     let mut network = Network::start(3, &[[0, 1]]);
     let node = &mut network.nodes[1];
     let ledger = format!("--ledger={}", node.home.read_config().unwrap().ledger.unwrap());
-    delete_home(node)(node, &[&ledger, "--udp-listen=127.0.0.1:0"]).expect_code(0);
+    let run_restore = delete_home(node);
+    for option in [&ledger, "--no-ledger"] {
+        run_restore(node, &[option]).expect_error(1, "pass --phone or --kiosk");
+    }
+    run_restore(node, &[&ledger, "--kiosk", "--udp-listen=127.0.0.1:0"]).expect_code(0);
     node.start();
     assert_eq!(node.run_json(&["status"])["node"]["kind"], "kiosk", "the kiosk runs as a phone");
 }

@@ -97,7 +97,7 @@ fn repeat_keeps_the_list_of_a_restored_or_used_home() {
     fs::write(&phrase_path, ana.run(&["phrase"]).expect_code(0).stdout).unwrap();
     fs::remove_dir_all(ana.home.get_directory()).unwrap();
     let phrase = fs::File::open(phrase_path).unwrap();
-    Exit::run(ana.create_command(&["restore", "--ledger=127.0.0.1:0"]).stdin(phrase))
+    Exit::run(ana.create_command(&["restore", "--phone", "--ledger=127.0.0.1:0"]).stdin(phrase))
         .expect_code(0);
     let mut ben = operator.start_node("ben");
     ben.run_json(&["channel", "sync"]);
@@ -248,11 +248,17 @@ fn ordinary_amounts_and_names_are_accepted() {
     }
 }
 
-/// A known issue: nothing distinguishes this row from a wallet.
 #[test]
-#[should_panic(expected = "the subtotal was funded")]
 fn unlabeled_subtotal_of_one_group_gets_no_money() {
     let operator = Operator::start();
-    operator.run_setup(&format_rows("ana=10;ben=20;North=30;cy=40;dora=5", ROW_TEMPLATES[0]), &[]);
-    assert!(operator.get_supply() <= 7500, "the subtotal was funded");
+    for cells in [
+        "ana=10;ben=20;North=30;cy=40;dora=5",
+        "cy=40;dora=5;North=30;ana=10;ben=20",
+        "a=10;b=10;c=10;d=10;North=40;e=10;f=10",
+    ] {
+        for template in ROW_TEMPLATES {
+            operator.expect_refusal(&format_rows(cells, template), "looks like a sum");
+        }
+    }
+    assert_eq!(operator.get_supply(), 0, "the subtotal was funded");
 }

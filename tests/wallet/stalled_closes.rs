@@ -86,7 +86,7 @@ fn wallet_restored_from_its_phrase_finishes_a_close_through_its_peer() {
     let node = &mut network.nodes[2];
     let (config, phrase) = (node.home.read_config().unwrap(), node.run(&["phrase"]).stdout);
     fs::remove_dir_all(node.home.get_directory()).unwrap();
-    run_with_input(node, &["restore", "--no-ledger"], &phrase).expect_code(0);
+    run_with_input(node, &["restore", "--no-ledger", "--phone"], &phrase).expect_code(0);
     node.edit_config(|restored| *restored = config);
     restart_without_ledger(node);
     wait_until("the restored wallet has its payout", || {
