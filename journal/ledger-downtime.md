@@ -24,4 +24,4 @@ so a filing is in time for every hop or for none, whenever each channel closes. 
 **Cost.** One record for each downtime. A payout or refund that waits for an absent node comes up to 30 days after the restart, instead of at once.
 
 **Still open.** Shorter downtimes count, and so does time in which the ledger runs but no node can reach it: it cannot tell that from an absent node
-(`known_issues::saved_payment_survives_a_dispute_window_without_the_ledger` in `lab/conformance`). Nodes still stop filing proofs for a peer that has lost its disk at the signed expiry.
+(`known_issues::saved_payment_survives_a_dispute_window_without_the_ledger` in `lab/conformance`).

@@ -21,7 +21,20 @@ channel for a settled lock. A saved payer dropped its secret.
 | a beneficiary's | [the funder's claim](vendor-loses-voucher.md) | the funder |
 
 No copy is in reach if the next node stays off the ledger for 60 days *and* the payer has no receipt of that lock. A payer has the receipt of only one part of a split payment.
-`tests/wallet/known_issues/filings.rs` shows it. The ledger cannot tell that lock from an unpaid one, which it must refund.
+`tests/wallet/known_issues/filings.rs` shows it.
+
+## No rule pays a relay without a copy
+
+Take a payer, a relay and a payee. The payer sends its secret, and from then on nothing from the payee reaches the payer or the ledger.
+
+- In execution A the secret arrives. The payee settles, the relay countersigns, and it loses its disk before it sends anything upstream.
+- In execution B the secret is lost. The payee times out and releases, the relay countersigns, and it loses its disk at the same moment as in A.
+
+Afterwards the payee meets nobody. The payer, the relay and the ledger have equal states and inputs in both. A needs the payer's lock paid, or the relay is poorer; B needs it refunded,
+or the payer pays for nothing. So each decision is wrong in one of them. Leaving the lock undecided until the payee returns would keep an honest payer's money for ever whenever a payee's device is gone,
+which is the commoner fault, and the claim expiry exists to bound that. Having the relay wait for upstream before it countersigns does not help: the payee's own signed settlement binds it.
+
+The proof does not cover the other parts of a saved split payment. The payee could send the payer a receipt for every part, at up to 11 more signatures in that message. That is not built.
 
 ## Rejected
 
@@ -29,7 +42,7 @@ No copy is in reach if the next node stays off the ledger for 60 days *and* the 
 - **Filing at once.** The last settled lock of every idle channel stays in its state, so the ledger would store a proof for most payments of a quiet town.
 - **Filing the state for ended funding locks.** That is done once per lock index, so it misses a later claim, and it shows the whole channel.
 
-**Cost.** One filing per undropped lock and boot, from day 30 to day 90. A payer writes and deletes one more record per payment whose receipt precedes its settlement, in commits that it makes anyway.
+**Cost.** One filing per undropped lock and boot, from day 30 [on](filing-after-a-downtime.md). A payer writes and deletes one more record per payment whose receipt precedes its settlement, in commits that it makes anyway.
 
 **Tests.** `filings.rs` in `tests/wallet` and in `lab/conformance`, and the [models with absences](long-absences.md).
 

@@ -8,6 +8,6 @@
 
 **Cost.** One more store read per channel at a boot or a changed listing.
 
-**Not covered.** The ends of funding locks are not stored. A receiver that is dishonest, or has lost its disk too, can still decide otherwise.
+**Not covered.** A receiver that is dishonest, or has lost its disk too, can still decide otherwise. Funding locks have [their own entry](repeated-close-lost-a-claim.md).
 
 **Tests.** `old_ledger::repeated_close_refunds_a_refunded_lock` and `old_ledger::repeated_close_pays_a_paid_lock` in `lab/conformance`. The second also passes without the fix, and guards against releasing a paid lock.

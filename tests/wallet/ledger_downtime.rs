@@ -1,8 +1,11 @@
 //! A ledger that was down for weeks.
 
-use meshpay_protocol::limits::DISPUTE_WINDOW;
+use meshpay_protocol::limits::{CLAIM_PERIOD, DISPUTE_WINDOW};
 
-use crate::network::{DEPOSIT_CENTS, Network, Node};
+use crate::filings::{
+    AMOUNT_CENTS, PAYER, RELAY, VENDOR, get_account_gain, pass_intervals, try_losing_settlement,
+};
+use crate::network::{DEPOSIT_CENTS, FEE_CENTS, Network, Node};
 use crate::outcomes::wipe_store;
 use crate::runtime::build_clock_shim;
 
@@ -35,4 +38,19 @@ fn close_with_an_old_state_is_answered_after_a_downtime_longer_than_its_window()
     network.advance_ledger_clock(DISPUTE_WINDOW);
     network.nodes[1].run_json(&["channel", "sync"]);
     assert_eq!(network.nodes[1].run_json(&["balance"])["account_cents"], DEPOSIT_CENTS + 1000);
+}
+
+#[test]
+fn relay_that_lost_a_settlement_is_paid_after_a_downtime_longer_than_the_claim_period() {
+    let mut network = (0..10).find_map(|_| try_losing_settlement()).expect("a link is cut in time");
+    let library = build_clock_shim(network.directory.path());
+    network.start_ledger_with(|command| {
+        command.arg("--accept-clock-jump").env("LD_PRELOAD", &library);
+        command.env("WALL_OFFSET_S", (CLAIM_PERIOD + DISPUTE_WINDOW).as_secs().to_string());
+    });
+    [PAYER, VENDOR].into_iter().for_each(|index| network.nodes[index].start());
+    pass_intervals(&network, 4);
+    network.nodes[VENDOR].kill();
+    network.nodes[RELAY].start();
+    assert_eq!(get_account_gain(&network.nodes[RELAY]), AMOUNT_CENTS + FEE_CENTS);
 }

@@ -205,9 +205,9 @@ fn iter_backup_filings(
 
 /// Whether a node files a proof or claim that only another node may need (L3). A visit is prepared with
 /// the time of the previous one, so two margins before `claim_expiry` leave room for one that is in time.
+/// It stays due after `claim_expiry`, which the ledger may have postponed (L2).
 pub(super) fn is_backup_filing_due(services: &Services, claim_expiry: Timestamp) -> bool {
-    let time = services.clock.get_signed_time();
-    (time..=time + 2 * OFF_LEDGER_MARGIN).contains(&claim_expiry)
+    claim_expiry <= services.clock.get_signed_time() + 2 * OFF_LEDGER_MARGIN
         && !services.config.has_defect(Defect::NoBackupFiling)
 }
 

@@ -26,6 +26,12 @@ impl World {
         self.ledger.edit(|ledger| ledger.advance_time(time));
     }
 
+    /// Starts the ledger after a downtime since its last visit.
+    pub fn resume_ledger(&mut self) {
+        let time = self.get_time();
+        self.ledger.edit(|ledger| ledger.resume_at(time));
+    }
+
     /// Replaces the ledger's records with the first openings of `channels`, between kiosks, and declares the loss.
     pub fn reset_ledger(&mut self, channels: &[[NodeIndex; 2]]) {
         let deposits = [Amount(DEPOSIT); 2];

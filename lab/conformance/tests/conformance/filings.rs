@@ -53,6 +53,17 @@ fn saved_payer_files_the_proof_that_a_relay_has_lost() {
 }
 
 #[test]
+fn saved_payer_files_the_proof_until_a_postponed_claim_expiry() {
+    let mut world = create_wiped_relay(RELAY_1);
+    world.deliver_one(PAYEE, Kind::Receipt);
+    world.advance_time(4 * VISIT_INTERVAL);
+    world.resume_ledger();
+    world.visit_ledger(PAYER);
+    pass_intervals(&mut world, 3, &[PAYER, RELAY_1]);
+    assert_eq!(world.assert_heals(), PAID);
+}
+
+#[test]
 fn payer_deletes_its_proof_when_the_first_hop_settles() {
     let record_counts = [true, false].map(|is_receipt_first| {
         let mut world = create_settling();

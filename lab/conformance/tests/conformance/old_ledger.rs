@@ -1,7 +1,8 @@
 //! Locks that are open again after the ledger has lost records.
 
-use meshpay_conformance::TIMEOUT;
+use meshpay_conformance::{DAY, TIMEOUT};
 
+use crate::funding::{BENEFICIARY, FUNDER, RELAY, create_open, is_direct, save_voucher};
 use crate::*;
 
 const CHANNELS: [[NodeIndex; 2]; 3] = [[PAYER, RELAY_1], [RELAY_1, RELAY_2], [RELAY_2, PAYEE]];
@@ -65,4 +66,36 @@ fn repeated_close_pays_a_paid_lock() {
     run_visits(&mut world);
     assert_eq!(PATH.map(|node| world.compute_gain(node)), PAID);
     assert_eq!(world.count_sales(PAYMENT), 1);
+}
+
+/// The relay closes the funder's channel without the funder, and resolves its pending locks.
+fn close_without_funder(world: &mut World) {
+    world.close_channel(RELAY, FUNDER, true);
+    for delay in [TIMEOUT, 16 * DAY, 16 * DAY] {
+        world.advance_time(delay);
+        (0..3).for_each(|_| world.visit_ledger(RELAY));
+    }
+    world.exchange(RELAY, BENEFICIARY);
+    (0..3).for_each(|_| world.visit_ledger(RELAY));
+}
+
+#[test]
+fn repeated_close_pays_a_funding_lock_whose_next_hop_was_dropped() {
+    let mut world = create_open(3);
+    save_voucher(&mut world, 4);
+    world.close_reservation(FUNDER, 0);
+    world.deliver_matching(is_direct);
+    close_without_funder(&mut world);
+    // The fence of a boot takes the drop along.
+    world.reboot(RELAY);
+    world.visit_ledger(RELAY);
+    world.exchange(RELAY, BENEFICIARY);
+    assert!(world.list_funding_locks(RELAY, BENEFICIARY).is_empty());
+    assert_eq!([RELAY, BENEFICIARY].map(|node| world.compute_gain(node)), [0, 4]);
+
+    world.reset_ledger(&[[FUNDER, RELAY], [RELAY, BENEFICIARY]]);
+    world.visit_ledger(RELAY);
+    world.reboot(RELAY);
+    close_without_funder(&mut world);
+    assert_eq!([RELAY, BENEFICIARY].map(|node| world.compute_gain(node)), [0, 4]);
 }

@@ -232,7 +232,7 @@ impl Payer {
         for (lock, proof) in settled {
             self.save_settled_payment(scope, &lock, &proof)?;
         }
-        self.prune_proofs(scope.services);
+        self.prune_proofs(scope);
         self.fail_refused_payments(scope);
         Ok(())
     }

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Payer;
 use super::parts::CommittedLock;
+use crate::channel::Channel;
 use crate::engine::ledger_actions::is_backup_filing_due;
 use crate::engine::outbox::{Key, Outbox};
 use crate::engine::{Scope, Services};
@@ -58,12 +59,16 @@ impl Payer {
         }
     }
 
-    /// Deletes the proofs whose claim expiry has passed by the ledger's time.
-    pub(super) fn prune_proofs(&mut self, services: &mut Services) {
-        let time = services.clock.get_signed_time();
+    /// Deletes the proofs whose claim expiry has passed by the ledger's time, unless their first-hop lock
+    /// is still open: the ledger may have postponed the expiry (L2).
+    pub(super) fn prune_proofs(&mut self, scope: &mut Scope<'_>) {
+        let time = scope.services.clock.get_signed_time();
         let expired = self.unsettled_proofs.iter().filter(|(_, it)| it.get_claim_expiry() < time);
         for hash in Vec::from_iter(expired.map(|(hash, _)| *hash)) {
-            self.delete_proof(services, hash);
+            let mut locks = scope.channels.iter().flat_map(Channel::iter_unresolved_locks);
+            if !locks.any(|lock| lock.condition.hash == hash) {
+                self.delete_proof(scope.services, hash);
+            }
         }
     }
 
