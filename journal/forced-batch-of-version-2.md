@@ -1,15 +1,24 @@
-# A forced batch can repeat a payment of release 0.2 (open)
+# A forced batch or refund repeated a payment of release 0.2
 
 **Found by:** a tester of the clients.
 
-**Symptom:** A batch is paid under 0.2; the payer upgrades and loses its store. `pay-all --force` then pays a recipient again if the
-batch's name is not in its canonical spelling, as with a typographic apostrophe, or if that row was paid after a failure. By reading,
-`refund --force` has the second case too.
+**Symptom:** A batch was paid under 0.2; the payer upgraded and lost its store. `pay-all --force` then paid a recipient again if the
+batch's name was not in its canonical spelling, as with a typographic apostrophe, or if that row was paid after a failure.
+`refund --force` had the second case too.
 
-**Cause:** Those payments have other ids than today's. The command looks for the old ids only in the payer's history.
+**Cause:** Those payments have ids that the payee cannot relate to today's. The commands looked for them only in the payer's history.
 
-**Not fixed,** and not attempted, for lack of time. A candidate: if the history is not complete, send each old id with `is_repeat`
-before paying. It needs a bound on the failure count, and finds only the spelling that the user types.
+**Fix:** If that history is not complete, the command first asks the payee for the ids of all payments from this wallet to its address
+(`GET /v1/history/{key}/paid`). It compares them with the first 1,000 ids of 0.2, for the typed and the canonical spelling, and
+recovers a match with `is_repeat`. Without an answer it pays nothing. After a known loss, `POST /v1/refunds` asks too, for up to 2 s,
+and returns the paid id; the page thus finds it if the payer is in reach, and otherwise keeps its warning.
 
-**Test:** `forced_batch_finds_a_payment_with_an_id_of_version_2_after_a_disk_loss` in `tests/wallet/known_issues/upgrades.rs` is
-expected to fail. It covers the spelling, with the old id passed to `pay --id`.
+**Rejected:** Sending every old id with `is_repeat`. Each would leave a failed entry at the payer and a record at the payee, for every
+row of every later batch.
+
+**Tests:** `tests/wallet/legacy_ids.rs`.
+
+**Cost:** One round trip per forced row for each 64 payments that the payee has from this wallet, and it is carried only after
+30 s. The query is a new kind of advice, and stores nothing.
+
+**What remains:** The ids are hashes, so a name that 0.2 got in a spelling other than the canonical one must be typed in that spelling again.

@@ -24,7 +24,7 @@ use self::name::BatchName;
 use self::recipients::{Recipient, read_recipients};
 use self::results::{ResultFile, Summary};
 use self::status::{Status, check_due_rows, find_statuses, verify_histories};
-use super::payment::{PaymentLimits, send_payment};
+use super::payment::{PaymentLimits, send_payment, send_unverified_payment};
 use super::{Context, Outcome};
 use crate::console::print_diagnostic;
 
@@ -102,7 +102,7 @@ pub(super) async fn pay_batch(context: &Context, args: BatchArgs) -> anyhow::Res
     let mut terminate = signal(SignalKind::terminate()).context("cannot handle SIGTERM")?;
     let result_file = ResultFile::create(result_path, &args.file, &recipients, &statuses)?;
     tokio::select! {
-        () = pay_recipients(context, &client, &args, &recipients, &mut statuses) => {}
+        () = pay_recipients(context, &client, &args, &recipients, &histories, &mut statuses) => {}
         _ = interrupt.recv() => {}
         _ = terminate.recv() => {}
     }
@@ -122,16 +122,15 @@ async fn pay_recipients(
     client: &Client,
     args: &BatchArgs,
     recipients: &[Recipient],
+    histories: &[HistoryState],
     statuses: &mut [Status],
 ) {
-    let rows = recipients.iter().zip(&mut *statuses);
+    let rows = recipients.iter().zip(histories.iter().copied()).zip(&mut *statuses);
     let rows: Vec<_> = rows.filter(|(_, status)| !matches!(status, Status::Paid { .. })).collect();
     let mut progress = results::Progress::start(context, rows.len());
     let limited_since = Cell::new(None);
     let mut payments = stream::iter(rows)
-        .map(async |(recipient, status)| {
-            pay_recipient(client, args, recipient, status, &limited_since).await
-        })
+        .map(async |(row, status)| pay_recipient(client, args, row, status, &limited_since).await)
         .buffer_unordered(args.parallel.into());
     while payments.next().await.is_some() {
         progress.advance();
@@ -154,7 +153,7 @@ async fn pay_recipients(
 async fn pay_recipient(
     client: &Client,
     args: &BatchArgs,
-    recipient: &Recipient,
+    (recipient, history): (&Recipient, HistoryState),
     status: &mut Status,
     limited_since: &Cell<Option<Instant>>,
 ) {
@@ -184,7 +183,13 @@ async fn pay_recipient(
         start.elapsed() < Duration::from_secs(args.limits.timeout) + RATE_LIMIT_INTERVAL
     };
     loop {
-        match send_payment(client, request.clone(), args.force).await {
+        let result = if is_repeat || history == HistoryState::Complete {
+            send_payment(client, request.clone(), args.force).await
+        } else {
+            let legacy_ids = args.batch.iter_legacy_ids(recipient.key);
+            send_unverified_payment(client, request.clone(), recipient.key, legacy_ids).await
+        };
+        match result {
             Ok(payment) => {
                 limited_since.set(None);
                 *status = Status::from_payment(payment);

@@ -1,11 +1,15 @@
 //! `pay`, and a payment in other commands.
 
+use std::collections::HashSet;
 use std::time::Duration;
 
 use meshpay_daemon::{Client, ClientError};
-use meshpay_protocol::PaymentId;
+use meshpay_protocol::text::Target;
+use meshpay_protocol::{NodeKey, PaymentId};
+use meshpay_runtime::clock::get_boot_time;
 use meshpay_runtime::model::{
-    ErrorBody, ErrorCode, Failure, PayRequest, Payment, PaymentStatus, Wait, format_amount,
+    ErrorBody, ErrorCode, Failure, HistoryState, PayRequest, Payment, PaymentStatus, Wait,
+    format_amount,
 };
 use serde_json::json;
 
@@ -17,6 +21,8 @@ use crate::console::print_diagnostic;
 
 /// How long `pay` waits past the deadline for a node that does not answer.
 const PAY_RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The shortest timeout that the node accepts.
+const MIN_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The limits of one payment.
 #[derive(clap::Args)]
@@ -110,6 +116,17 @@ pub(super) async fn pay_target(context: &Context, args: PayArgs) -> anyhow::Resu
         }
         request.amount_cents = Some(quote.amount_cents);
     }
+    // A script may rerun its command unchanged, so `--first` counts only if the peers show no loss.
+    if args.first
+        && let Ok(target) = request.target.parse()
+    {
+        let payee = match target {
+            Target::Address(contact) => contact.key,
+            Target::Invoice(invoice) => invoice.payee.key,
+        };
+        let history = args.limits.create_client(context)?.get_sent_history(payee).await?;
+        request.is_first = history == HistoryState::Complete;
+    }
     // Printed first, so that the id survives an interruption of this command.
     context.printer.print_note(&format!("Payment {id}"));
     let (client, target) = (args.limits.create_client(context)?, request.target.clone());
@@ -141,6 +158,30 @@ pub(super) async fn send_payment(
         return client.pay_with_repeats(PayRequest { is_first: true, ..request }).await;
     }
     Ok(payment)
+}
+
+/// As [`send_payment`] with `force`, for a payment that release 0.2 may have made with one of
+/// `legacy_ids` in lost history. Its `payee` cannot relate those to the id of `request`, and so must
+/// first list what it was paid.
+pub(super) async fn send_unverified_payment(
+    client: &Client,
+    mut request: PayRequest,
+    payee: NodeKey,
+    legacy_ids: impl Iterator<Item = PaymentId>,
+) -> Result<Payment, ClientError> {
+    let deadline = get_boot_time() + request.get_timeout();
+    let paid_ids: HashSet<_> =
+        client.list_paid_ids(payee, request.get_timeout()).await?.into_iter().collect();
+    let timeout = deadline.saturating_sub(get_boot_time()).max(MIN_TIMEOUT);
+    request.timeout_ms = Some(timeout.as_millis() as u64);
+    for id in legacy_ids.take_while(|_| !paid_ids.is_empty()).filter(|id| paid_ids.contains(id)) {
+        let repeat = PayRequest { id, is_repeat: true, ..request.clone() };
+        let payment = client.pay_with_repeats(repeat).await?;
+        if payment.status != PaymentStatus::Failed {
+            return Ok(payment);
+        }
+    }
+    send_payment(client, request, true).await
 }
 
 /// Reports that a request was refused because this wallet has the `earlier` payment of its invoice.

@@ -4,12 +4,15 @@ use std::time::Duration;
 
 use anyhow::bail;
 use meshpay_daemon::{Client, ClientError};
-use meshpay_protocol::PaymentId;
-use meshpay_runtime::model::{ErrorBody, ErrorCode, HistoryKind, HistoryState, PayRequest, Refund};
+use meshpay_protocol::{PaymentId, Receipt};
+use meshpay_runtime::model::{
+    ErrorBody, ErrorCode, HistoryKind, HistoryState, PayRequest, PaymentStatus, Refund,
+    iter_legacy_payment_ids,
+};
 
 use super::history::wait_for_verification;
 use super::payee::Payees;
-use super::payment::{PaymentLimits, report_payment, send_payment};
+use super::payment::{PaymentLimits, report_payment, send_payment, send_unverified_payment};
 use super::{Context, Outcome};
 
 const EARLIER_REFUND_NOTE: &str = "This payment has a refund already:";
@@ -54,8 +57,19 @@ pub(super) async fn refund_payment(context: &Context, args: RefundArgs) -> anyho
         may_retry: true,
         ..args.limits.create_request(id, target)
     };
-    let mut payment =
-        send_payment(&args.limits.create_client(context)?, request, args.force).await?;
+    let (pay_client, sale) =
+        (args.limits.create_client(context)?, receipt.parse::<Receipt>()?.terms);
+    let is_in_doubt =
+        !warnings.is_empty() || payment.is_some_and(|it| it.status == PaymentStatus::Unknown);
+    let mut payment = if args.force
+        && is_in_doubt
+        && client.get_sent_history(sale.payer).await? != HistoryState::Complete
+    {
+        let legacy_ids = iter_legacy_payment_ids("refund", sale.payer, sale.payment_id.to_string());
+        send_unverified_payment(&pay_client, request, sale.payer, legacy_ids).await?
+    } else {
+        send_payment(&pay_client, request, args.force).await?
+    };
     // The payee may have returned the receipt of another attempt, which this wallet had lost.
     if payment.failure.is_some()
         && let Ok(Refund { payment: Some(other), .. }) = client.prepare_refund(receipt).await

@@ -31,6 +31,7 @@ mod ledger_fence;
 mod ledger_limits;
 mod ledger_proxy;
 mod ledger_replay;
+mod legacy_ids;
 mod link;
 mod link_recovery;
 mod network;

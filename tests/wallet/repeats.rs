@@ -3,12 +3,14 @@
 use std::fs;
 use std::time::Duration;
 
+use meshpay_protocol::text::Contact;
+use meshpay_runtime::model::derive_payment_ids;
 use serde_json::json;
 
 use crate::api::send_request;
 use crate::network::{DEPOSIT_CENTS, FEE_CENTS, Network, Node, PAYMENT_ID, get_text};
 use crate::outcomes::wipe_store;
-use crate::process::assert_contains;
+use crate::process::{assert_contains, wait_until};
 
 const OTHER_ID: &str = "ffeeddccbbaa99887766554433221100";
 
@@ -200,4 +202,30 @@ fn refusal_for_unverified_history_also_names_an_equal_payment() {
         assert_contains(&exit.stderr, "from a backup");
         assert_contains(&exit.stderr, "the same amount");
     }
+}
+
+#[test]
+fn refund_is_linked_to_its_sale_after_many_failed_attempts() {
+    let network = Network::start_line(2);
+    let (sale_id, address) =
+        (get_text(&network.pay_invoice(0, 1, "3.00")["id"]), network.nodes[0].get_address());
+    let key = address.parse::<Contact>().unwrap().key;
+    let id = derive_payment_ids("refund", key, 500, &sale_id)[0].to_string();
+    network.nodes[1].run_json(&["pay", &address, "3.00", "--id", &id]);
+    network.wait_until_idle();
+    for node in &network.nodes {
+        assert_eq!(node.run_json(&["history"])["entries"][0]["refund_of"], sale_id);
+    }
+}
+
+#[test]
+fn first_request_of_a_chosen_id_fails_without_the_ledger_after_a_reboot() {
+    let mut network = Network::start_line(3);
+    let address = network.nodes[2].get_address();
+    [0, 2].into_iter().for_each(|index| network.nodes[index].kill());
+    network.nodes[0].start();
+    let payer = &network.nodes[0];
+    wait_until("the channel has resumed", || payer.is_idle());
+    let exit = payer.run(&["pay", &address, "5000.00", "--id", PAYMENT_ID, "--first"]);
+    assert_contains(&exit.expect_code(3).stdout, "no_liquidity");
 }

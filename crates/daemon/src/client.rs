@@ -252,6 +252,15 @@ impl Client {
         self.get(&format!("/v1/history/{payee}")).await
     }
 
+    /// Asks `payee` for the ids with which the node has paid its address.
+    pub async fn list_paid_ids(
+        &self,
+        payee: NodeKey,
+        timeout: Duration,
+    ) -> Result<Vec<PaymentId>, ClientError> {
+        self.get(&format!("/v1/history/{payee}/paid?timeout_ms={}", timeout.as_millis())).await
+    }
+
     /// Prepares the refund of the payment that `receipt` names. It pays nothing.
     pub async fn prepare_refund(&self, receipt: String) -> Result<Refund, ClientError> {
         let request = TextRequest { text: receipt };

@@ -2,10 +2,11 @@
 
 use meshpay_base::Address;
 use meshpay_mesh::{Locator, Priority};
-use meshpay_protocol::NodeKey;
+use meshpay_protocol::{NodeKey, PaidIdPage};
 use serde::{Deserialize, Serialize};
 
 use crate::key_directory::MAX_KEY_COUNT;
+use crate::paid_ids::PaidIdQuery;
 use crate::probes::ProbeMessage;
 use crate::reservations::ReservationMessage;
 
@@ -18,6 +19,9 @@ pub(crate) enum Advice {
     /// Asks for the keys of nodes in the receiver's table.
     KeyRequest(KeyUse, Vec<Address>),
     Keys(Vec<NodeKey>),
+    PaidIdQuery(PaidIdQuery),
+    /// Answers the [`PaidIdQuery`] with this nonce.
+    PaidIds(u64, PaidIdPage),
 }
 
 impl Advice {
@@ -26,7 +30,8 @@ impl Advice {
             Self::Routing(_, keys) | Self::Keys(keys) => keys.len() <= MAX_KEY_COUNT,
             Self::KeyRequest(_, addresses) => addresses.len() <= MAX_KEY_COUNT,
             Self::Reservation(message) => message.is_well_formed(),
-            Self::Probe(_) => true,
+            Self::PaidIds(_, page) => page.ids.len() <= PaidIdPage::MAX_RECORD_COUNT,
+            Self::Probe(_) | Self::PaidIdQuery(_) => true,
         }
     }
 }

@@ -19,6 +19,7 @@ use crate::ReservationOptions;
 pub use crate::contacts::{Contact, InvoiceQuery};
 pub use crate::fee_limit::get_fee_limit;
 pub use crate::funds::{Funds, PeerFunds};
+pub use crate::paid_ids::PaidIdQuery;
 
 /// The most entries that one [`Request::ListHistory`] or [`Request::ListInvoices`] returns.
 pub const MAX_HISTORY_PAGE_SIZE: usize = 10_000;
@@ -65,6 +66,9 @@ pub enum Request {
     GetLockedFunds { id: PaymentId },
     /// [`Response::HistoryState`]: whether the node has a record of every payment to `payee`.
     GetSentHistory { payee: NodeKey },
+    /// [`Response::PaidIds`], at once: the reply of `payee` to `query`, if it has arrived. If not, and
+    /// `is_due`, it sends `query`.
+    PollPaidIds { payee: NodeKey, query: PaidIdQuery, is_due: bool },
     /// [`Response::HistoryState`]: whether the node would have a record of an earlier refund of `sale`.
     /// The payment `id` then counts as no older than `sale`.
     RegisterRefund { sale: Box<meshpay_protocol::Terms>, id: PaymentId },
@@ -217,6 +221,7 @@ pub enum Response {
     LockedFunds(Amount),
     Contacts(Vec<Contact>),
     HistoryState(HistoryState),
+    PaidIds(Option<meshpay_protocol::PaidIdPage>),
     Payments(Vec<Payment>),
     /// The cost, or why the payment would fail.
     Quote(Result<Quote, meshpay_protocol::FailureReason>),

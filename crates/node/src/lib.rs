@@ -21,6 +21,7 @@ mod message_sender;
 mod node;
 mod output_queue;
 mod own_address;
+mod paid_ids;
 mod pathfinding;
 mod probes;
 mod pseudonyms;

@@ -30,6 +30,7 @@ use crate::key_directory::KeyDirectory;
 use crate::message_sender::MessageSender;
 use crate::output_queue::OutputQueue;
 use crate::own_address::AddressBuilder;
+use crate::paid_ids::PaidIdQueries;
 use crate::pathfinding::{MeshRadio, Pathfinder};
 use crate::probes::Probes;
 use crate::quotes::{MAX_BATCH_COUNT, QuoteBatch};
@@ -56,6 +57,7 @@ pub struct Node {
     pub(crate) waiters: Waiters,
     pub(crate) visits: Visits,
     pub(crate) contacts: Contacts,
+    pub(crate) paid_id_queries: PaidIdQueries,
     pub(crate) quote_batches: FifoMap<u64, QuoteBatch, MAX_BATCH_COUNT>,
     pub(crate) reservations: Reservations,
     pub(crate) channel_queries: ChannelQueries,
@@ -145,6 +147,7 @@ impl Node {
             pathfinder: Pathfinder::new(router),
             waiters: Waiters::default(),
             contacts: Contacts::default(),
+            paid_id_queries: PaidIdQueries::default(),
             quote_batches: FifoMap::default(),
             visits: Visits::new(now.monotonic),
             reservations: Reservations::default(),

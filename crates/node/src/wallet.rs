@@ -160,6 +160,15 @@ impl Node {
                     self.engine.confirm_unpaid(HistoryScope::Sent(Some(payee.to_address())));
                 Response::HistoryState(result.err().unwrap_or(HistoryState::Complete))
             }
+            Request::PollPaidIds { payee, query, is_due } => {
+                let (scope, now) = (&mut borrow_scope!(self), now.monotonic);
+                Response::PaidIds(self.paid_id_queries.poll_reply(
+                    scope,
+                    now,
+                    (payee, query),
+                    is_due,
+                ))
+            }
             Request::RegisterRefund { sale, id } => Response::HistoryState(
                 self.call_engine(now, store, |engine, context| {
                     engine.register_refund(context, &sale, id)

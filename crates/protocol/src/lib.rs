@@ -34,6 +34,7 @@ pub use blinding::{Blinding, End, OneTimeKey};
 pub use channel::UpdateError;
 pub use credential::Credential;
 pub use engine::holdings::Holdings;
+pub use engine::paid_ids::PaidIdPage;
 pub use engine::{
     Admission, Context, Defect, Effect, Engine, EngineConfig, Experiments, FundingHop,
     FundingLimits, HistoryScope, LockOffer, Outgoing, RequestError, Topic, UnpaidWitness,

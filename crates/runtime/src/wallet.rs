@@ -5,6 +5,7 @@ mod funds;
 mod history;
 mod history_index;
 mod invoices;
+mod paid_ids;
 mod payees;
 mod payments;
 mod quoted_fees;

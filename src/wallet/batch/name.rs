@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use meshpay_protocol::limits::MAX_MEMO_BYTES;
 use meshpay_protocol::{NodeKey, PaymentId};
-use meshpay_runtime::model::derive_payment_ids;
+use meshpay_runtime::model::{derive_payment_ids, iter_legacy_payment_ids};
 use unicode_properties::{GeneralCategoryGroup, UnicodeGeneralCategory};
 
 use crate::names::fold_name;
@@ -87,6 +87,12 @@ impl BatchName {
                 || window[0].is_numeric() && window[2].is_numeric()
         };
         characters.windows(3).filter(is_significant).map(|window| window[1]).collect()
+    }
+
+    /// Returns the ids that release 0.2 may have paid `payee` with, for this spelling or the canonical one.
+    pub fn iter_legacy_ids(&self, payee: NodeKey) -> impl Iterator<Item = PaymentId> {
+        let spellings = self.list_spellings(std::iter::empty()).into_iter();
+        spellings.flat_map(move |name| iter_legacy_payment_ids("batch", payee, name.to_slug()))
     }
 
     pub fn derive_ids(&self, payee: NodeKey, failure_count: u64) -> [PaymentId; 2] {

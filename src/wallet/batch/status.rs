@@ -124,7 +124,12 @@ fn find_status(
     // A store that has lost history can have a saved retry without the failures before it.
     let series_id = batch.derive_ids(key, 0)[0].to_retry(0);
     for entry in entries.iter().filter(|entry| entry.kind == HistoryKind::Sent) {
-        if let Some(id) = parse_payment_id(entry).filter(|id| id.to_retry(0) == series_id) {
+        // Only a payment that was recovered from its receipt lacks the fee.
+        let is_legacy =
+            |id| entry.fee_cents.is_none() && batch.iter_legacy_ids(key).any(|it| it == id);
+        if let Some(id) = parse_payment_id(entry)
+            && (id.to_retry(0) == series_id || is_legacy(id))
+        {
             return describe_paid(id, entry);
         }
     }

@@ -236,6 +236,21 @@ pub(super) async fn get_sent_history(
     Ok(Json(wallet.get_sent_history(key).await?))
 }
 
+/// Asks the node with this public key for the ids with which this node has paid its address.
+///
+/// The error is `expired` if it does not answer in time. A request with `is_repeat` recovers the
+/// receipt of each.
+#[utoipa::path(get, path = "/v1/history/{key}/paid",
+    params(("key" = String, Path, pattern = "^[0-9a-f]{64}$"), PaidIdsQuery),
+    responses((status = OK, description = "The payment ids", body = Vec<String>)))]
+pub(super) async fn list_paid_ids(
+    State(wallet): State<Wallet>,
+    Path(key): Path<NodeKey>,
+    Query(query): Query<PaidIdsQuery>,
+) -> Answer<Vec<PaymentId>> {
+    Ok(Json(wallet.list_paid_ids(key, query).await?))
+}
+
 /// Prepares the refund of the payment that a receipt of this node names. It pays nothing.
 ///
 /// To refund, send the answer's `id`, `target`, `amount_cents` and `memo` to `/v1/payments`. The

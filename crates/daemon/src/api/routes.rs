@@ -33,6 +33,7 @@ pub(super) fn build_routes() -> Router<Wallet> {
         .route(super::PREPARE_PATH, post(prepare_for_outage))
         .route("/v1/history", get(list_history))
         .route("/v1/history/{key}", get(get_sent_history))
+        .route("/v1/history/{key}/paid", get(list_paid_ids))
         .route("/v1/takings", get(get_takings))
         .route("/v1/payees", get(list_payees).post(save_payee))
         .route("/v1/payees/{key}", delete(remove_payee))
@@ -46,8 +47,14 @@ pub(super) fn build_routes() -> Router<Wallet> {
 }
 
 /// The routes whose GET handler reads the query.
-const QUERY_PATHS: [&str; 5] =
-    ["/v1/invoices", "/v1/invoices/{id}", "/v1/payments/{id}", "/v1/history", "/v1/takings"];
+const QUERY_PATHS: [&str; 6] = [
+    "/v1/invoices",
+    "/v1/invoices/{id}",
+    "/v1/payments/{id}",
+    "/v1/history",
+    "/v1/history/{key}/paid",
+    "/v1/takings",
+];
 /// The routes whose POST handler reads no body.
 const BODILESS_PATHS: [&str; 5] = [
     "/v1/invoices/{id}/cancel",
@@ -84,7 +91,7 @@ pub(super) fn check_unread_input(head: &Parts, body: &[u8]) -> Result<(), ErrorB
         description = "Amounts are cents, and times are seconds since the Unix epoch."
     ),
     paths(
-        get_sent_history,
+        get_sent_history, list_paid_ids,
         get_info, create_invoice, get_invoice, list_invoices, cancel_invoice, list_active_payments,
         create_payment, get_payment, cancel_payment, decode_target, list_history, list_channels,
         open_channel, accept_proposal, close_channel, visit_ledger, stream_events, render_qr_code,

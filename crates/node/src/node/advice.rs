@@ -9,6 +9,7 @@ use crate::advice::{Advice, Disclosure, OutgoingAdvice};
 use crate::layers::borrow_layers;
 use crate::pathfinding::MeshRadio;
 use crate::probes::{ProbeMessage, ProbeStep};
+use crate::scope::borrow_scope;
 
 impl Node {
     /// Sends `outgoing` once its receiver's key is known.
@@ -49,6 +50,11 @@ impl Node {
                 &addresses,
             ),
             Advice::Keys(keys) => self.learn_keys(keys),
+            Advice::PaidIdQuery(query) => {
+                let scope = &mut borrow_scope!(self);
+                self.paid_id_queries.answer_query(scope, instant, store, (sender, query))?
+            }
+            Advice::PaidIds(nonce, page) => self.paid_id_queries.record_reply(sender, nonce, page),
         }
         Ok(true)
     }

@@ -15,6 +15,7 @@ mod io;
 mod ledger_actions;
 mod ledger_client;
 mod outbox;
+pub(crate) mod paid_ids;
 mod payee;
 mod payer;
 mod relay;

@@ -3,9 +3,24 @@
 use meshpay_protocol::{NodeKey, PaymentId};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use super::Payment;
+
+/// How many attempts of release 0.2 at one payment are recognized without a record of the failed ones.
+const LEGACY_ATTEMPT_COUNT: u64 = 1000;
+
+/// How long to wait for a payee's list of payments.
+#[derive(Clone, Copy, Debug, Deserialize, IntoParams)]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct PaidIdsQuery {
+    /// The longest wait; 30,000 by default and at most one day.
+    #[param(maximum = 86_400_000)]
+    #[cfg_attr(feature = "uniffi", uniffi(default))]
+    pub timeout_ms: Option<u64>,
+}
 
 /// The payment that returns a received one to its payer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -28,19 +43,32 @@ pub struct Refund {
 ///
 /// An old store lacks failures too, and so derives an earlier id. The payee refuses that after a paid
 /// retry, except one of release 0.2. Pay only if
-/// [`Wallet::get_sent_history`](crate::Wallet::get_sent_history) is complete.
+/// [`Wallet::get_sent_history`](crate::Wallet::get_sent_history) is complete, or
+/// [`Wallet::list_paid_ids`](crate::Wallet::list_paid_ids) has none of [`iter_legacy_payment_ids`].
 pub fn derive_payment_ids(
     purpose: &str,
     payee: NodeKey,
     failure_count: u64,
     subject: &str,
 ) -> [PaymentId; 2] {
-    let [first, earlier] = [0, failure_count].map(|count| {
-        let digest = Sha256::digest(format!("meshpay {purpose}\n{payee}\n{count}\n{subject}"));
-        PaymentId(*digest.first_chunk().expect("a digest has 32 bytes"))
-    });
+    let [first, earlier] =
+        [0, failure_count].map(|count| hash_payment_id(purpose, payee, count, subject));
     match u16::try_from(failure_count) {
         Ok(count @ 1..) => [first.to_retry(count), earlier],
         _ => [earlier; 2],
     }
+}
+
+/// Returns the ids that release 0.2 gave its attempts at the payment to `payee` for `subject`.
+pub fn iter_legacy_payment_ids(
+    purpose: &str,
+    payee: NodeKey,
+    subject: String,
+) -> impl Iterator<Item = PaymentId> {
+    (0..LEGACY_ATTEMPT_COUNT).map(move |count| hash_payment_id(purpose, payee, count, &subject))
+}
+
+fn hash_payment_id(purpose: &str, payee: NodeKey, failure_count: u64, subject: &str) -> PaymentId {
+    let digest = Sha256::digest(format!("meshpay {purpose}\n{payee}\n{failure_count}\n{subject}"));
+    PaymentId(*digest.first_chunk().expect("a digest has 32 bytes"))
 }

@@ -14,7 +14,7 @@ use tokio::sync::MutexGuard;
 use super::{Answer, Wallet, call_node};
 use crate::model::{HistoryEntry, HistoryQuery, TakingsInterval, derive_payment_ids};
 
-/// A refund that follows more failed attempts than this is listed as an ordinary payment.
+/// A refund that release 0.2 paid after more failed attempts than this is listed as an ordinary payment.
 const MAX_REFUND_FAILURE_COUNT: u64 = 31;
 
 /// The sequence of a payment's history entry, and the payment's id.
@@ -34,7 +34,7 @@ pub(super) struct HistoryIndex {
     intervals: BTreeMap<u64, Interval>,
     /// The payments that no opposite payment of their amount has followed, by payer and payee.
     unmatched: HashMap<(NodeKey, NodeKey, Amount), Vec<PaymentEntry>>,
-    /// The other payments, by each id that their refund can have, with their group's index.
+    /// The other payments, by their refund's series and each of its ids in release 0.2, with their group's index.
     refund_ids: HashMap<PaymentId, (usize, PaymentEntry)>,
     group_indexes: HashMap<(NodeKey, NodeKey, Amount), usize>,
     /// The id of the refund, by the sequence of the payment that it returns.
@@ -67,11 +67,16 @@ impl HistoryIndex {
     /// Whether `id` is that of the refund of a payment with the payer, payee and amount of `terms`.
     pub fn is_refund_id(&self, terms: &Terms, id: PaymentId) -> bool {
         let originals = self.unmatched.get(&(terms.payer, terms.payee, terms.amount));
-        self.refund_ids.contains_key(&id)
+        self.find_original(id).is_some()
             || originals.into_iter().flatten().any(|(_, original_id)| {
                 let ids = derive_payment_ids("refund", terms.payer, 0, &original_id.to_string());
                 ids[0].to_retry(0) == id.to_retry(0)
             })
+    }
+
+    /// The entry of `refund_ids` for `id` or for its series.
+    fn find_original(&self, id: PaymentId) -> Option<(usize, PaymentEntry)> {
+        self.refund_ids.get(&id).or_else(|| self.refund_ids.get(&id.to_retry(0))).copied()
     }
 
     /// Converts `entry`, and marks it if it is a refund or is refunded.
@@ -132,16 +137,16 @@ impl HistoryIndex {
                 let subject = original.1.to_string();
                 self.refund_ids.extend((0..=MAX_REFUND_FAILURE_COUNT).flat_map(|failure_count| {
                     let ids = derive_payment_ids("refund", payee, failure_count, &subject);
-                    ids.map(|id| (id, (group_index, original)))
+                    [ids[0].to_retry(0), ids[1]].map(|id| (id, (group_index, original)))
                 }));
             }
         }
         if let Some((group_index, (original_sequence, original_id))) =
-            self.refund_ids.get(&payment_id)
-            && self.group_indexes.get(&opposite) == Some(group_index)
+            self.find_original(payment_id)
+            && self.group_indexes.get(&opposite) == Some(&group_index)
         {
-            self.refunded_by.insert(*original_sequence, payment_id);
-            self.refund_of.insert(sequence, *original_id);
+            self.refunded_by.insert(original_sequence, payment_id);
+            self.refund_of.insert(sequence, original_id);
             return true;
         }
         self.unmatched.entry((payer, payee, amount)).or_default().push((sequence, payment_id));

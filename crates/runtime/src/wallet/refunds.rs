@@ -7,9 +7,12 @@ use meshpay_protocol::{NodeKey, Payment, PaymentId, PaymentStatus, Receipt, Term
 
 use super::{Answer, Wallet, call_node};
 use crate::model::{
-    ErrorBody, ErrorCode, HistoryEntry, HistoryKind, HistoryQuery, Refund, TextRequest,
-    derive_payment_ids,
+    ErrorBody, ErrorCode, HistoryEntry, HistoryKind, HistoryQuery, PaidIdsQuery, Refund,
+    TextRequest, derive_payment_ids, iter_legacy_payment_ids,
 };
+
+/// How long a wallet that has lost history waits to hear of an earlier refund from the payer.
+const PAYER_TIMEOUT_MS: u64 = 2000;
 
 impl Wallet {
     /// Returns whether the node has a record of every payment that it has made to `payee`.
@@ -78,11 +81,14 @@ impl Wallet {
         }))
     }
 
-    /// Returns the saved retry of the payment `first_id`. A store that has lost history can have it
-    /// without the failures before it.
-    async fn find_saved_retry(&self, first_id: PaymentId) -> Answer<Option<Box<Payment>>> {
-        let retry_ids = first_id.to_retry(1)..=first_id.to_retry(u16::MAX);
-        let ids = self.update_history_index().await?.list_payment_ids(retry_ids);
+    /// Returns the saved payment with one of `legacy_ids` or the id of a retry of their first. A store
+    /// that has lost history can have it without the failures before it.
+    async fn find_saved_retry(&self, legacy_ids: &[PaymentId]) -> Answer<Option<Box<Payment>>> {
+        let index = self.update_history_index().await?;
+        let mut ids =
+            index.list_payment_ids(legacy_ids[0].to_retry(1)..=legacy_ids[0].to_retry(u16::MAX));
+        ids.extend(legacy_ids.iter().flat_map(|&id| index.list_payment_ids(id..=id)));
+        drop(index);
         for id in ids {
             let payment = self.find_payment([id; 2]).await?;
             if payment.as_ref().is_some_and(|it| matches!(it.status, PaymentStatus::Saved { .. })) {
@@ -131,9 +137,9 @@ impl Wallet {
             )));
         }
         let mut failure_count = 0;
-        let first_id = derive_payment_ids("refund", key, 0, &subject)[0];
-        let mut saved_retry = self.find_saved_retry(first_id).await?;
-        let (id, payment) = loop {
+        let legacy_ids = Vec::from_iter(iter_legacy_payment_ids("refund", key, subject.clone()));
+        let mut saved_retry = self.find_saved_retry(&legacy_ids).await?;
+        let (mut id, payment) = loop {
             let ids = derive_payment_ids("refund", key, failure_count, &subject);
             match saved_retry.take().or(self.find_payment(ids).await?) {
                 Some(it) if matches!(it.status, PaymentStatus::Failed(..)) => failure_count += 1,
@@ -143,6 +149,16 @@ impl Wallet {
         };
         let request = Request::RegisterRefund { sale: Box::new(receipt.terms.clone()), id };
         let history = call_node!(self, request, Response::HistoryState);
+        if payment.is_none() && history == HistoryState::Lost {
+            // The payer answers a request with that id by its receipt, but cannot relate it to `id`.
+            let query = PaidIdsQuery { timeout_ms: Some(PAYER_TIMEOUT_MS) };
+            let paid_ids = self.list_paid_ids(key, query).await.unwrap_or_default();
+            for paid_id in legacy_ids.into_iter().filter(|it| paid_ids.contains(it)) {
+                if self.find_payment([paid_id; 2]).await?.is_none() {
+                    id = paid_id;
+                }
+            }
+        }
         let warning = match history {
             _ if payment.is_some() => None,
             HistoryState::Complete => None,
