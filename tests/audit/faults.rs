@@ -73,9 +73,12 @@ impl Injector {
         let node = &network.nodes[self.index];
         match kind {
             FaultKind::Pause => {
-                node.service.stop().await;
-                let duration_ms = self.rng.random_range(10..5_000);
-                self.record_isolation(sleep(Duration::from_millis(duration_ms))).await;
+                let duration = Duration::from_millis(self.rng.random_range(10..5_000));
+                let elapsed_us =
+                    node.service.stop_during(|| sleep(duration)).await.elapsed().as_micros();
+                let end = network.get_time();
+                let isolation = Isolation { node: self.index, start: end - elapsed_us as u64, end };
+                network.lock_record().isolations.push(isolation);
                 node.service.send_signal(Signal::CONT);
             }
             FaultKind::Suspend => {
@@ -84,11 +87,9 @@ impl Injector {
                 self.record_isolation(async {
                     // Payments that start now are undecided when the process stops.
                     sleep(Duration::from_millis(500)).await;
-                    node.service.stop().await;
-                    sleep(Duration::from_millis(1_000 * duration_s + 100)).await;
-                    if !node.service.is_executing() {
-                        node.service.delay_monotonic_clock(duration_s);
-                    }
+                    let duration = Duration::from_millis(1_000 * duration_s + 100);
+                    node.service.stop_during(|| sleep(duration)).await;
+                    node.service.delay_monotonic_clock(duration_s);
                 })
                 .await;
                 node.is_partitioned.store(false, Ordering::Relaxed);
@@ -127,17 +128,12 @@ impl Injector {
         }
     }
 
-    /// Records that the node is isolated while `fault` runs, unless its pause has ended early.
+    /// Records that the node is isolated while `fault` runs.
     async fn record_isolation(&self, fault: impl Future<Output = ()>) {
         let start = self.network.get_time();
         fault.await;
         let isolation = Isolation { node: self.index, start, end: self.network.get_time() };
-        let node = &self.network.nodes[self.index];
-        if node.is_partitioned.load(Ordering::Relaxed) || !node.service.is_executing() {
-            self.network.lock_record().isolations.push(isolation);
-        } else {
-            println!("node {} received a SIGCONT that the audit did not send", self.index);
-        }
+        self.network.lock_record().isolations.push(isolation);
     }
 
     async fn restart_node(&mut self, node: &Node, kind: FaultKind) {

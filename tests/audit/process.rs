@@ -13,6 +13,9 @@ use rustix::process::{
 /// Bounds every wait, so that a defect fails the audit instead of hanging it.
 pub const TIMEOUT: Duration = Duration::from_secs(180);
 
+/// A process group is orphaned only once, so more early ends of one pause have an unknown cause.
+const MAX_PAUSE_ATTEMPT_COUNT: usize = 2;
+
 /// `AUDIT_BINARY` selects another build of `meshpay`, such as an earlier release.
 pub fn create_command(arguments: &[&str]) -> Command {
     let binary = std::env::var_os("AUDIT_BINARY").unwrap_or(env!("CARGO_BIN_EXE_meshpay").into());
@@ -111,9 +114,27 @@ impl Service {
         }
     }
 
+    /// Stops the process for one whole call of `wait`, and leaves it stopped. Returns the start of
+    /// that call. A pause that ends early is injected again, and then fails the audit.
+    pub async fn stop_during<F: Future<Output = ()>>(
+        &self,
+        mut wait: impl FnMut() -> F,
+    ) -> Instant {
+        for _ in 0..MAX_PAUSE_ATTEMPT_COUNT {
+            self.stop().await;
+            let start = Instant::now();
+            wait().await;
+            if !self.is_executing() {
+                return start;
+            }
+            println!("{:?} received a SIGCONT that the audit did not send", self.arguments);
+        }
+        panic!("none of {MAX_PAUSE_ATTEMPT_COUNT} pauses of {:?} held", self.arguments);
+    }
+
     /// Whether the process is neither stopped nor ended. The kernel continues a stopped process when
     /// its process group is orphaned, such as by the exit of the shell that started the audit.
-    pub fn is_executing(&self) -> bool {
+    fn is_executing(&self) -> bool {
         let options = WaitIdOptions::STOPPED
             | WaitIdOptions::EXITED
             | WaitIdOptions::NOHANG
@@ -130,6 +151,7 @@ impl Service {
     pub fn delay_monotonic_clock(&self, duration_s: u64) {
         let file = File::options().create(true).append(true).open(self.get_suspend_path()).unwrap();
         file.set_len(file.metadata().unwrap().len() + duration_s).unwrap();
+        assert!(!self.is_executing(), "the clock of {:?} was delayed as it ran", self.arguments);
     }
 
     /// While `is_full`, every write of the process to a file fails.
@@ -146,4 +168,35 @@ impl Drop for Service {
     fn drop(&mut self) {
         self.kill();
     }
+}
+
+/// Pauses a ledger process, and sends it SIGCONT in each of the first `interruption_count` attempts.
+async fn check_interrupted_pause(interruption_count: usize) {
+    let directory = tempfile::tempdir().unwrap();
+    let data_option = format!("--data-dir={}/ledger", directory.path().display());
+    let arguments = ["ledger", "serve", "--listen=127.0.0.1:0", &data_option];
+    let service = Service::spawn(&arguments, directory.path().join("ledger.log"), None);
+    let (mut attempt_count, mut interruption_time) = (0, Instant::now());
+    let interrupt_pause = || {
+        attempt_count += 1;
+        if attempt_count <= interruption_count {
+            service.send_signal(Signal::CONT);
+            interruption_time = Instant::now();
+        }
+        async {}
+    };
+    let start = service.stop_during(interrupt_pause).await;
+    assert!(start >= interruption_time, "the pause includes an interruption");
+    assert!(!service.is_executing());
+}
+
+#[tokio::test]
+async fn pause_that_ends_early_is_injected_again() {
+    check_interrupted_pause(1).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "none of 2 pauses")]
+async fn pause_that_never_holds_fails_the_audit() {
+    check_interrupted_pause(MAX_PAUSE_ATTEMPT_COUNT).await;
 }

@@ -46,6 +46,7 @@ async fn hidden_old_disks_give_no_wrong_answer() {
     let voucher = [Reserve, BackUp, Stop(KIOSK), PayInvoice, restore, Start(KIOSK)];
     let absent_funder = [Reserve, BackUp, Stop(KIOSK), PayInvoice, Stop(CUSTOMER), restore];
     let closed_reservation = [Reserve, BackUp, CloseReservations, Stop(KIOSK), restore, PayInvoice];
+    let lost_failure = [Stop(VENDOR), PayAddress, Start(VENDOR), Restore(Disk::Empty), RepeatAll];
     let plans = [
         build_plan(
             1,
@@ -57,8 +58,9 @@ async fn hidden_old_disks_give_no_wrong_answer() {
         build_plan(4, &[VENDOR], &voucher),
         Plan { ending: Ending::OnlyLedger, ..build_plan(5, &[VENDOR], &absent_funder) },
         build_plan(6, &[CUSTOMER, VENDOR], &closed_reservation),
+        build_plan(7, &[CUSTOMER], &lost_failure),
     ];
-    assert_no_violation(plans, 6).await;
+    assert_no_violation(plans, 7).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

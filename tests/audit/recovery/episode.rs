@@ -1,13 +1,14 @@
 //! Runs one plan, and records every answer.
 
 use std::fs;
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rustix::process::Signal;
 
-use super::plan::{Ending, Plan, Step};
+use super::plan::{Disk, Ending, Plan, Step};
 use super::town::{CUSTOMER, DEPOSIT_CENTS, KIOSK, Town, VENDOR};
 use super::verdict::{Answer, Claim, Transfer, sum_vendor_gain_cents};
 use crate::process::{TIMEOUT, wait_until};
@@ -24,7 +25,15 @@ pub async fn run_episode(plan: Plan) -> Report {
     let mut directory = tempfile::Builder::new().prefix("meshpay-episode-").tempdir().unwrap();
     let town = Town::start(directory.path(), plan.has_direct_channel).await;
     let rng = StdRng::seed_from_u64(plan.seed);
-    let mut episode = Episode { plan: &plan, town, rng, transfers: Vec::new(), step_index: 0 };
+    let mut episode = Episode {
+        plan: &plan,
+        town,
+        rng,
+        transfers: Vec::new(),
+        step_index: 0,
+        backup_index: 0,
+        reverted_steps: 0..0,
+    };
     for step in &plan.steps {
         episode.take_step(*step).await;
     }
@@ -50,6 +59,10 @@ struct Episode<'a> {
     rng: StdRng,
     transfers: Vec<Transfer>,
     step_index: usize,
+    /// The step that took the victims' backup.
+    backup_index: usize,
+    /// The steps that the victims' stores lack, if their last restore was from that backup.
+    reverted_steps: Range<usize>,
 }
 
 impl Episode<'_> {
@@ -73,11 +86,16 @@ impl Episode<'_> {
             Step::Stop(node) => self.town.stop_node(node),
             Step::Start(node) => self.town.start_node(node).await,
             Step::BackUp => {
+                self.backup_index = self.step_index;
                 for node in &self.plan.victims {
                     self.town.back_up_home(*node).await;
                 }
             }
             Step::Restore(disk) => {
+                self.reverted_steps = match disk {
+                    Disk::OldStore | Disk::OldHome => self.backup_index..self.step_index,
+                    Disk::Empty => 0..0,
+                };
                 self.plan.victims.iter().for_each(|node| self.town.replace_disk(*node, disk));
                 for node in &self.plan.victims {
                     self.town.start_node(*node).await;
@@ -154,12 +172,14 @@ impl Episode<'_> {
 
     fn repeat_command(&mut self, index: usize) {
         let transfer = &self.transfers[index];
-        // Only its payer knows of a failure, so after a disk loss the plain command is a new request.
+        // Only its payer knows of a failure, and a backup that lacks nothing else cannot be detected.
+        let failures = transfer.answers.iter();
+        let mut failures = failures
+            .filter(|it| it.node == transfer.payer && it.claim == Claim::NeverPaid)
+            .peekable();
         let is_new_request = self.plan.victims.contains(&transfer.payer)
-            && transfer
-                .answers
-                .iter()
-                .any(|it| it.node == transfer.payer && it.claim == Claim::NeverPaid);
+            && failures.peek().is_some()
+            && failures.all(|it| self.reverted_steps.contains(&it.step_index));
         if !transfer.command.is_empty() && !is_new_request {
             self.run_command(index, "command", &[TIMEOUT_OPTION]);
         }
