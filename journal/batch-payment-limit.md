@@ -11,8 +11,7 @@
 
 **Rejected:** A timeout per row: a long list would take that time again for each group of rows.
 
-**Test:** `run_ends_at_the_limit_of_unfinished_payments` in `tests/wallet/agency/faults.rs`. Every run must end with code 3. Only a
-request that expired before it reached the node, which is a correct answer under load, starts another run.
+**Test:** `run_ends_at_the_limit_of_unfinished_payments` in `tests/wallet/agency/faults.rs`.
 
 **Cost:** A node can hold twice as many unfinished payments.
 

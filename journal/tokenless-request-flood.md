@@ -11,6 +11,6 @@ request a millisecond. That also covers the page's files, 401 and 404.
 
 **Rejected:** Answering 429 costs as much as serving a file, and would let a flood keep the page from loading.
 
-**Test:** `payment_is_saved_during_a_flood_of_requests_without_the_token` in `tests/wallet/stalls.rs`.
+**Test:** `payment_is_saved_during_a_flood_of_requests_without_the_token` and `requests_without_the_token_take_a_millisecond_each` in `tests/wallet/stalls.rs`.
 
 **Cost:** A node that has served the document keeps it in memory. During a flood the page's files load slowly.

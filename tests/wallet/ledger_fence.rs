@@ -7,7 +7,10 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
+use meshpay_protocol::codec::encode;
 use meshpay_protocol::limits::OFF_LEDGER_MARGIN;
+use meshpay_protocol::message::CompactReceipt;
+use meshpay_protocol::{Identity, Receipt};
 use rustix::process::Signal;
 
 use crate::closes::{close_channel, find_channel};
@@ -196,25 +199,37 @@ fn restarted_payee_gives_no_receipt_for_a_release_that_its_relay_has_lost() {
     assert_eq!(get_payment_status(&network), "failed");
 }
 
+/// Whether the payee has stored the payer's secrets together with `receipt`. No command shows that.
+fn has_stored_secrets(network: &Network, receipt: &Receipt) -> bool {
+    // In a `PartSet`, the receipt follows the last hop of a part.
+    let patterns = [PAYER, RELAY].map(|node| {
+        let identity = Identity::from_seed(&network.nodes[node].home.read_seed().unwrap());
+        encode(&(identity.address(), Some(CompactReceipt::new(receipt))))
+    });
+    fs::read_dir(network.nodes[PAYEE].home.get_data_directory()).unwrap().any(|entry| {
+        let bytes = fs::read(entry.unwrap().path()).unwrap_or_default();
+        patterns.iter().any(|pattern| bytes.windows(pattern.len()).any(|it| it == pattern))
+    })
+}
+
 #[test]
 fn old_store_claims_the_part_of_a_saved_payment_without_its_relay() {
-    // Nothing shows the arrival of the secrets, so a slow machine needs a longer contact.
-    let is_paid_after = |contact_s| {
-        let (mut network, _link, _) = commit_payment(SPLIT_CENTS);
-        network.nodes[RELAY].kill();
-        let backup = back_up_store(&network.nodes[PAYEE]);
-        link_payer_to_payee(&mut network);
-        network.nodes[PAYER].wait_for_payment_status(PAYMENT_ID, "saved");
-        restore_store(&mut network.nodes[PAYEE], &backup);
-        network.nodes[PAYEE].start();
-        std::thread::sleep(Duration::from_secs(contact_s));
-        network.start_ledger();
-        for _ in 0..7 {
-            network.advance_ledger_clock(OFF_LEDGER_MARGIN * 16 / 30);
-            (0..3).for_each(|_| visit_ledger(&network.nodes[PAYEE]));
-        }
-        assert_eq!(find_channel(&network, PAYEE, RELAY)["phase"], "closed");
-        get_payee_gain(&network, SPLIT_CENTS) == SPLIT_CENTS
-    };
-    assert!([4, 12, 30].into_iter().any(is_paid_after), "the payee has every part");
+    let (mut network, _link, _) = commit_payment(SPLIT_CENTS);
+    network.nodes[RELAY].kill();
+    let backup = back_up_store(&network.nodes[PAYEE]);
+    link_payer_to_payee(&mut network);
+    network.nodes[PAYER].wait_for_payment_status(PAYMENT_ID, "saved");
+    let payment = network.nodes[PAYER].run_json(&["status", PAYMENT_ID]);
+    let receipt = payment["receipt"].as_str().unwrap().parse().unwrap();
+    restore_store(&mut network.nodes[PAYEE], &backup);
+    assert!(!has_stored_secrets(&network, &receipt));
+    network.nodes[PAYEE].start();
+    wait_until("the payee has the secrets", || has_stored_secrets(&network, &receipt));
+    network.start_ledger();
+    for _ in 0..7 {
+        network.advance_ledger_clock(OFF_LEDGER_MARGIN * 16 / 30);
+        (0..3).for_each(|_| visit_ledger(&network.nodes[PAYEE]));
+    }
+    assert_eq!(find_channel(&network, PAYEE, RELAY)["phase"], "closed");
+    assert_eq!(get_payee_gain(&network, SPLIT_CENTS), SPLIT_CENTS, "the payee has every part");
 }

@@ -2,6 +2,9 @@
 
 use std::fs::File;
 use std::io::{Read, Write};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Instant;
 
 use futures_util::FutureExt;
 use meshpay_protocol::PaymentId;
@@ -16,18 +19,54 @@ use crate::process::{assert_contains, wait_until};
 
 #[test]
 fn payment_is_saved_during_a_flood_of_requests_without_the_token() {
+    const CONNECTION_COUNT: usize = 128;
+    const MAX_HEAD_BYTES: usize = 1024;
     let network = Network::start_line(3);
     let requests = "GET /openapi.json HTTP/1.1\r\nHost: localhost\r\n\r\n".repeat(200);
     let (payer, invoice) = (&network.nodes[0], network.nodes[2].create_invoice("1.00", "").1);
-    for _ in 0..128 {
+    let document_length = send_request(payer, "GET", "/openapi.json", "").body.len();
+    let (start, byte_count) = (Instant::now(), Arc::new(AtomicUsize::new(0)));
+    for _ in 0..CONNECTION_COUNT {
         let (mut reader, requests) = (open_connection(payer), requests.clone());
         let mut writer = reader.try_clone().unwrap();
         writer.write_all(requests.as_bytes()).unwrap();
         // Both threads end with the node.
         std::thread::spawn(move || while writer.write_all(requests.as_bytes()).is_ok() {});
-        std::thread::spawn(move || std::io::copy(&mut reader, &mut std::io::sink()));
+        let (byte_count, mut buffer) = (byte_count.clone(), vec![0; 1 << 16]);
+        std::thread::spawn(move || {
+            while let Ok(length @ 1..) = reader.read(&mut buffer) {
+                byte_count.fetch_add(length, Ordering::Relaxed);
+            }
+        });
     }
-    assert_eq!(payer.run_json(&["pay", &invoice, "--timeout=5"])["status"], "saved");
+    assert_eq!(payer.run_json(&["pay", &invoice, "--timeout=60"])["status"], "saved");
+    // A count, unlike a timeout, holds on a slow machine. Each connection's first request is free.
+    let response_count = byte_count.load(Ordering::Relaxed) / (document_length + MAX_HEAD_BYTES);
+    let max_count = CONNECTION_COUNT + start.elapsed().as_millis() as usize;
+    assert!(
+        response_count <= max_count,
+        "{response_count} responses; expected at most {max_count}"
+    );
+}
+
+#[test]
+fn requests_without_the_token_take_a_millisecond_each() {
+    const REQUEST_COUNT: usize = 500;
+    let network = Network::start_line(2);
+    let request = "GET /missing HTTP/1.1\r\nHost: localhost\r\n";
+    let requests =
+        format!("{request}\r\n").repeat(REQUEST_COUNT) + request + "Connection: close\r\n\r\n";
+    let mut streams = [(); 4].map(|()| open_connection(&network.nodes[0]));
+    let start = Instant::now();
+    streams.iter_mut().for_each(|stream| stream.write_all(requests.as_bytes()).unwrap());
+    for stream in &streams {
+        let responses = std::io::read_to_string(stream).unwrap();
+        assert_eq!(responses.matches("HTTP/1.1 40").count(), REQUEST_COUNT + 1);
+    }
+    // All connections share one queue.
+    let (elapsed_ms, min_ms) =
+        (start.elapsed().as_millis() as usize, streams.len() * REQUEST_COUNT);
+    assert!(elapsed_ms >= min_ms, "the requests took {elapsed_ms} ms; expected at least {min_ms}");
 }
 
 #[test]

@@ -13,7 +13,7 @@ use super::{Agency, LIST};
 use crate::api::send_request;
 use crate::network::DEPOSIT_CENTS;
 use crate::outcomes::wipe_store;
-use crate::process::{Exit, Process, wait_until};
+use crate::process::{Exit, Process, assert_contains, wait_until};
 
 /// Returns a list of 0.01 for each of `row_count` wallets that do not run.
 fn format_absent_recipients(row_count: usize) -> String {
@@ -112,16 +112,10 @@ fn run_ends_at_the_limit_of_unfinished_payments() {
     };
     std::thread::scope(|scope| (0..THREAD_COUNT).for_each(|_| _ = scope.spawn(send_repeats)));
     agency.write_list("address,amount\n{0},10\n");
-    // On a loaded machine, a request can expire before the node refuses it. That answer is correct
-    // too, and only it starts another run.
-    wait_until("a run has ended at the limit", || {
-        let mut run = Process::spawn(agency.create_command("Week 1", &["--timeout=5"]));
-        assert_eq!(run.wait_for_exit(), Some(3));
-        let note = &agency.read_column("note")[0];
-        let is_at_limit = note.contains("unfinished payments");
-        assert!(is_at_limit || note.contains("to reach the node"), "unexpected note {note:?}");
-        is_at_limit
-    });
+    // A request expires unless it reaches the node within `--timeout`, so a short one would assert speed.
+    let mut run = Process::spawn(agency.create_command("Week 1", &["--timeout=30"]));
+    assert_eq!(run.wait_for_exit(), Some(3));
+    assert_contains(&agency.read_column("note")[0], "unfinished payments");
     wait_until("a payment with a fresh id is saved", || {
         node.run(&["pay", &agency.addresses[0], "0.01"]).code == Some(0)
     });

@@ -43,15 +43,18 @@ fn a_new_link_is_flooded_at_once_only_if_it_has_no_short_detour() {
 
 #[test]
 fn the_record_of_a_minor_change_is_delayed() {
-    let mut network = build_ring(19);
+    // A minor change saves one link, so it changes a route only by breaking a tie.
+    let mut network = build_ring(20);
     network.connect(0, 2);
-    for (duration_ms, is_flooded, expected_hop_count) in [(20_000, false, 6), (60_000, true, 12)] {
+    for (duration_ms, is_flooded, expected_hop_count) in
+        [(20_000, false, 10), (60_000, true, 10 + 9)]
+    {
         let frame_count = network.links[4].frames.len();
         network.run_for_ms(duration_ms);
         assert_eq!(network.links[4].frames.len() > frame_count, is_flooded);
         network.events.clear();
-        assert!(network.is_delivered(15, 3, 500));
-        assert_eq!(network.meshes[3].get_statistics().delivered_hop_count, expected_hop_count);
+        assert!(network.is_delivered(6, 16, 500));
+        assert_eq!(network.meshes[16].get_statistics().delivered_hop_count, expected_hop_count);
     }
 }
 

@@ -25,11 +25,13 @@ impl World {
     pub fn is_not_found(&self, payment: PaymentIndex) -> bool {
         let ObservedPayment { payer, order, .. } = &self.observations.payments[payment];
         let scope = HistoryScope::Sent(Some(order.payee.to_address()));
-        let denial = match self.observations.has_hidden_channel {
-            true => self.get_engine(*payer).confirm_no_payment(),
-            false => self.get_engine(*payer).confirm_unpaid(scope),
-        };
-        denial.is_ok() && self.get_status(payment).is_none()
+        let engine = self.get_engine(*payer);
+        // A payee's history state covers only the known channels, since a plain reboot must show it too.
+        let lacks_channel = self.observations.has_hidden_channel
+            && engine.get_channel_with(order.payee.to_address()).is_none();
+        let is_denied = engine.confirm_no_payment().is_ok()
+            || engine.confirm_unpaid(scope).is_ok() && !lacks_channel;
+        is_denied && self.get_status(payment).is_none()
     }
 
     /// Notes that a disk image lacks a channel of which no older peer has heard.
