@@ -90,3 +90,43 @@ fn invoice_that_cannot_use_a_later_channel_is_replaced() {
     let payment = network.nodes[2].run_json(&["pay", replacement["text"].as_str().unwrap()]);
     assert_eq!(payment["status"], "saved");
 }
+
+/// Restarts node 1 with only its key and configuration while node 0 is away, and returns a new invoice.
+fn create_invoice_without_channels(network: &mut Network) -> (String, String) {
+    network.pay_invoice(0, 1, "1.00");
+    network.wait_until_idle();
+    network.nodes.iter_mut().for_each(|node| node.kill());
+    let home = network.nodes[1].home.get_directory();
+    fs::remove_dir_all(home.join("data")).unwrap();
+    fs::remove_file(home.join("channels.bin")).unwrap();
+    network.nodes[1].start();
+    network.nodes[1].create_invoice("3.00", "")
+}
+
+#[test]
+fn first_invoice_after_a_restore_is_paid_over_a_relearned_channel_and_never_denied() {
+    for has_ledger in [false, true] {
+        let mut network = Network::start_line(2);
+        let (id, invoice) = create_invoice_without_channels(&mut network);
+        let (home, process) = (&network.nodes[1].home, network.nodes[1].get_process());
+        process.send_signal(Signal::STOP);
+        waitid(WaitId::Pid(process.get_pid()), WaitIdOptions::STOPPED).unwrap();
+        let paths = [home.get_store_path(), home.get_directory().join("channels.bin")];
+        let image = paths.map(|path| (fs::read(&path).ok(), path));
+        process.send_signal(Signal::CONT);
+        if has_ledger {
+            network.visit_ledger_once(1);
+        }
+        network.nodes[0].start();
+        network.wait_until_idle();
+        network.nodes[0].run(&["pay", &invoice]).expect_code(0);
+        network.pay_invoice(0, 1, "1.00");
+        network.nodes[1].kill();
+        for (content, path) in image {
+            content.map_or_else(|| fs::remove_file(&path), |it| fs::write(&path, it)).unwrap();
+        }
+        network.nodes[1].start();
+        network.wait_until_idle();
+        network.nodes[1].run(&["status", &id]).expect_code(4);
+    }
+}

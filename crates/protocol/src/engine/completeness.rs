@@ -108,6 +108,8 @@ pub(super) struct Completeness {
     restored_boot: Option<BootIndex>,
     /// The order in which this boot learned of its channels.
     positions: BTreeMap<ChannelId, usize>,
+    /// How many of those precede the end of `restored_boot`: all until then, and none without one.
+    restored_channel_count: usize,
 }
 
 impl Completeness {
@@ -153,6 +155,7 @@ impl Completeness {
             was_empty: stored.is_empty() && !list.channels.is_empty(),
             restored_boot,
             positions: BTreeMap::new(),
+            restored_channel_count: if list.is_restored { usize::MAX } else { 0 },
         })
     }
 
@@ -286,9 +289,20 @@ impl Completeness {
         }
     }
 
+    fn assign_position(&mut self, id: ChannelId) {
+        let position = self.positions.len();
+        self.positions.entry(id).or_insert(position);
+    }
+
     /// The number of channels that this boot has learned of so far.
     pub fn get_channel_count(&self) -> usize {
         self.positions.len()
+    }
+
+    /// The number of channels that only a disk image with a restored channel list can lack. Such an
+    /// image denies nothing since [`BootIndex::MIN`].
+    pub fn get_restored_channel_count(&self) -> usize {
+        self.restored_channel_count
     }
 
     /// Whether channel `id` is one of the first `channel_count` that this boot learned of.

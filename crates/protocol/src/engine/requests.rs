@@ -285,6 +285,16 @@ impl Engine {
         self.roles.payee.invoices.list(&self.services.outbox, context, before, limit)
     }
 
+    /// As [`list_invoices`](Self::list_invoices), for those that are open or checking.
+    pub fn list_unfinished_invoices(
+        &self,
+        context: Context<'_>,
+        before: Option<u64>,
+        limit: usize,
+    ) -> Result<Vec<(InvoiceRecord, InvoiceStatus)>, StoreError> {
+        self.roles.payee.invoices.list_unfinished(&self.services.outbox, context, before, limit)
+    }
+
     /// Makes invoice `id` take no new lock, and releases those that can be released (P13).
     pub fn cancel_invoice(&mut self, context: Context<'_>, id: InvoiceId) {
         let (scope, roles) = &mut self.enter_scope(context);

@@ -20,8 +20,7 @@ impl Scope<'_> {
         }
         let has_ended = channel.is_closed() && self.load::<()>(Key::EndedChannel(id))?.is_some();
         let completeness = &mut self.services.completeness;
-        let position = completeness.positions.len();
-        completeness.positions.entry(id).or_insert(position);
+        completeness.assign_position(id);
         if channel.is_resumed {
             completeness.has_answer = true;
             self.services.outbox.put(Key::ResumedBoot(id), &completeness.get_current_boot());
@@ -43,8 +42,12 @@ impl Scope<'_> {
         for id in Vec::from_iter(self.channels.iter().filter(|it| it.is_closed()).map(|it| it.id)) {
             self.verify_store_by_close(id, view.submitted_ranks.get(&id).copied())?;
         }
-        self.services.completeness.has_ledger_answer = true;
-        self.services.completeness.restored_boot = None;
+        let completeness = &mut self.services.completeness;
+        completeness.has_ledger_answer = true;
+        if completeness.restored_boot.take().is_some() {
+            self.channels.iter().for_each(|channel| completeness.assign_position(channel.id));
+            completeness.restored_channel_count = completeness.positions.len();
+        }
         Ok(())
     }
 

@@ -103,6 +103,10 @@ impl Invoices {
             channel_count: completeness.get_channel_count(),
             witness: witness.ok(),
         };
+        if invoice.channel_count == 0 && completeness.get_restored_channel_count() > 0 {
+            // It uses the channels that the node has yet to learn again.
+            scope.services.outbox.put(Key::InvoiceBoot(id), &BootIndex::MIN);
+        }
         self.unfinished.insert(id, invoice);
         self.expiries.set(id, Some(expires_at));
         Ok(record)
@@ -186,6 +190,23 @@ impl Invoices {
         }
     }
 
+    /// The newest `limit` open or checking invoices with a sequence below `before`, newest first.
+    pub fn list_unfinished(
+        &self,
+        outbox: &Outbox,
+        context: Context<'_>,
+        before: Option<u64>,
+        limit: usize,
+    ) -> Result<Vec<(InvoiceRecord, InvoiceStatus)>, StoreError> {
+        let ids =
+            BTreeMap::from_iter(self.unfinished.iter().map(|(id, it)| (it.record.sequence, *id)));
+        let newest = ids.range(..before.unwrap_or(u64::MAX)).rev();
+        newest
+            .filter_map(|(_, id)| self.get(outbox, context, *id).transpose())
+            .take(limit)
+            .collect()
+    }
+
     /// Whether invoice `id` takes new locks. No earlier boot can have known such an invoice.
     pub fn is_open(&self, id: InvoiceId, now: Instant) -> bool {
         self.expiries.get(id).is_some_and(|expires_at| now < expires_at)
@@ -209,8 +230,12 @@ impl Invoices {
     fn excludes_channel(&self, scope: &Scope<'_>, id: InvoiceId, channel: ChannelId) -> bool {
         let id = Some(id).filter(|id| self.is_open(*id, scope.now.monotonic));
         id.and_then(|id| self.unfinished.get(&id)).is_some_and(|invoice| {
-            let is_known =
-                |id| scope.services.completeness.is_among_first(id, invoice.channel_count);
+            let completeness = &scope.services.completeness;
+            let channel_count = match invoice.channel_count {
+                0 => completeness.get_restored_channel_count(),
+                count => count,
+            };
+            let is_known = |id| completeness.is_among_first(id, channel_count);
             !is_known(channel)
                 && !scope.channels.find_exposing_channel(channel).is_some_and(is_known)
         })
@@ -418,7 +443,7 @@ impl Invoices {
     fn remove(&mut self, services: &mut Services, id: InvoiceId) -> InvoiceRecord {
         let invoice = self.unfinished.remove(&id).expect("the invoice is unfinished");
         services.outbox.delete(Key::UnfinishedInvoice(id));
-        if invoice.boot < services.completeness.get_current_boot() {
+        if invoice.boot < services.completeness.get_current_boot() || invoice.channel_count == 0 {
             services.outbox.delete(Key::InvoiceBoot(id));
         }
         invoice.record
