@@ -16,9 +16,12 @@ pay; refunds and batches set the latter, because they retry failures anyway.
 
 **Cost:** After a loss, a script that chooses ids must add `--first` to the first request of each.
 
-**Still open:** a store restored from a copy that lacks only failed payments which signed nothing. Its disk, its peers and the
-ledger are then in the same state as if the failed request had never been sent. So the node cannot treat the second request
-differently from a first one, unless it refuses every chosen id after every reboot. `--repeat` is safe there.
-`tests/wallet/known_issues/lost_records.rs` shows it.
+**Still open:** a copy of the disk that lacks only failed payments which signed nothing. `tests/wallet/known_issues/lost_records.rs` shows it.
+
+**No fix exists for an unmarked id.** Take a stopped node with the disk D. In one execution it boots out of everyone's reach, fails the id X,
+and is rolled back to D. In another it just stays off. In both it then boots, meets its peers and gets a request for X without a mark. Disk,
+clocks, peers, ledger and request are equal, so the node acts alike. In the second this is a first request after a plain reboot, which must
+pay, as it did in 0.3. An undecided answer would have to be given in both, and no later message could decide it. A counter in
+another file is rolled back with D. Only the client knows the difference, and `--repeat` states it.
 
 The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -211,10 +211,32 @@ fn restarted_wallet_pays_the_payee_of_a_reservation_once_that_has_answered() {
     assert_eq!(agency.read_column("status"), ["paid"; 2]);
 }
 
-/// A known issue: after 24 hours, another name is another batch.
+#[test]
+fn rerun_under_a_mistyped_name_pays_nothing_two_days_later() {
+    let agency = rerun_two_days_later("Weak 1");
+    agency.run("Weak 1", &[]).expect_error(1, "a typo of the earlier batch \"Week 1\"");
+    agency.run("Weak 1", &["--force"]).expect_code(0);
+    agency.expect_received([2000, 2500]);
+}
+
+/// A known issue: after 24 hours, a name with another number is another batch.
 #[test]
 #[should_panic(expected = "the batch has paid twice")]
-fn rerun_under_a_mistyped_name_pays_nothing_two_days_later() {
+fn rerun_under_a_mistyped_number_pays_nothing_two_days_later() {
+    rerun_two_days_later("Week 2");
+}
+
+#[test]
+fn list_is_read_from_a_named_pipe() {
+    let agency = Agency::start();
+    Exit::run(Command::new("mkfifo").arg(&agency.path)).expect_code(0);
+    let mut process = Process::spawn(agency.create_command("Week 1", &[]));
+    agency.write_list(LIST);
+    assert_eq!(process.wait_for_exit(), Some(0));
+    agency.expect_received([1000, 1250]);
+}
+
+fn rerun_two_days_later(name: &str) -> Agency {
     let mut agency = Agency::start();
     agency.write_list(LIST);
     agency.network.start_ledger();
@@ -226,7 +248,8 @@ fn rerun_under_a_mistyped_name_pays_nothing_two_days_later() {
     agency.expect_received([1000, 1250]);
     agency.network.advance_ledger_clock(std::time::Duration::from_hours(48));
     agency.network.nodes[1].run_json(&["channel", "sync"]);
-    agency.run("Weak 1", &[]);
+    agency.run(name, &[]);
     let received_cents = agency.network.get_idle_balances()[0] - DEPOSIT_CENTS;
     assert!(received_cents <= 1000, "the batch has paid twice");
+    agency
 }

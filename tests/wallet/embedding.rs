@@ -204,3 +204,19 @@ fn embedded_node_starts_again_on_its_home_and_port_and_serves_no_http() {
     network.nodes[0].start();
     assert_eq!(network.get_idle_balances(), [DEPOSIT_CENTS - 300, DEPOSIT_CENTS + 300]);
 }
+
+#[test]
+#[ignore = "builds the bindings, and needs python3"]
+fn every_route_is_a_method_of_the_bindings() {
+    let (node, directory) = crate::network::start_single_node(|_| {});
+    let body = crate::api::send_request(&node, "GET", "/openapi.json", "").body;
+    let document: serde_json::Value = serde_json::from_str(&body).unwrap();
+    let routes = document["paths"].as_object().unwrap().values();
+    let operations = routes.flat_map(|route| route.as_object().unwrap().values());
+    let mut command = Command::new("python3");
+    command.env("PYTHONPATH", generate_bindings());
+    command.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/wallet/operations.py"));
+    command.arg(directory.path().join("app"));
+    command.args(operations.map(|operation| operation["operationId"].as_str().unwrap()));
+    Exit::run(&mut command).expect_code(0);
+}

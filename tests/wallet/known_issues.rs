@@ -1,6 +1,5 @@
 //! One test for each of the README's known issues. Each passes only while its bug exists.
 
-mod deadlines;
 mod embedding;
 mod filings;
 mod funds;

@@ -88,7 +88,7 @@ fun main(arguments: Array<String>) {
         wallet.openChannel(OpenChannelRequest(peer, depositCents = 5000u))
         waitUntil { wallet.visitLedger().balance.maxSendableCents > 0u }
 
-        val request = PayRequest(createPaymentId(), payee, amountCents = 250u, wait = Wait.FINAL)
+        val request = PayRequest(createPaymentId(), payee, amountCents = 250u, isFirst = true, wait = Wait.FINAL)
         println("payment ${wallet.createPayment(request).status}")
 
         val events = wallet.subscribeEvents()
@@ -96,7 +96,7 @@ fun main(arguments: Array<String>) {
         val event = generateSequence(events::waitForEvent).filterIsInstance<Event.Received>().first()
         println("received ${event.receipt.amountCents}")
 
-        println("stopping at ${wallet.createPayment(interruptedRequest).status}")
+        println("stopping at ${wallet.createPayment(interruptedRequest.copy(isFirst = true)).status}")
     }
     runWallet { wallet ->
         val payment = wallet.createPayment(interruptedRequest.copy(isRepeat = true, wait = Wait.FINAL))

@@ -11,7 +11,7 @@ const STATUS_TEXTS = {
   recovering: [
     "pending",
     "Checking…",
-    "This device restarted during the payment, and asks the payee how it ended. Do not pay again.",
+    "The payment was interrupted, and this device asks the payee how it ended. Do not pay again.",
   ],
   committed: [
     "pending",

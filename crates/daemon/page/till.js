@@ -1,6 +1,6 @@
 // The Receive tab: the form for a request, the static address, and what has come in.
 
-import { callApi, watchData } from "./api.js";
+import { ApiError, callApi, watchData } from "./api.js";
 import { createCodeDisclosure } from "./codes.js";
 import { createAmountInput, createButton, createForm } from "./controls.js";
 import {
@@ -14,11 +14,10 @@ import {
 } from "./dom.js";
 import { formatAmount, formatClockTime, formatCount, parseAmount } from "./format.js";
 import { createEntryCache } from "./history.js";
-import { FINAL_STATUSES, findStoredInvoiceId, followInvoice, probePeers } from "./invoice.js";
+import { findStoredInvoiceId, followInvoice, probePeers } from "./invoice.js";
 import { showScreen } from "./screen.js";
 
-/** How many of the latest invoices are searched for undecided sales. */
-const SEARCHED_INVOICE_COUNT = 1000;
+const UNFINISHED_INVOICES_PATH = "/v1/invoices?is_unfinished=true&limit=1000";
 const SEARCH_INTERVAL_MS = 10_000;
 
 /** @type {Tab} */
@@ -55,18 +54,50 @@ function createInvoiceForm(signal) {
 }
 
 /**
- * Returns for each unpaid sale its newest invoice that is not final.
- * @param {Invoice[]} invoices Newest first.
+ * Returns whether another invoice of the sale of `invoice` is paid.
+ * @param {Invoice} invoice
+ * @param {AbortSignal} signal
  */
-function listUndecidedInvoices(invoices) {
-  /** @param {Invoice} invoice */
-  const getSaleId = ({ id, original }) => original ?? id;
-  const paidSaleIds = invoices.filter(({ status }) => status === "paid").map(getSaleId);
-  const undecided = invoices.filter(
-    (it) => !FINAL_STATUSES.includes(it.status) && !paidSaleIds.includes(getSaleId(it)),
-  );
-  const saleIds = undecided.map(getSaleId);
-  return undecided.filter((invoice, index) => saleIds.indexOf(getSaleId(invoice)) === index);
+async function isSalePaid(invoice, signal) {
+  for (let id = invoice.original ?? invoice.replacement; id;) {
+    try {
+      /** @type {Invoice} */
+      const other = await callApi(`/v1/invoices/${id}`, signal);
+      if (other.status === "paid") {
+        return true;
+      }
+      id = other.replacement;
+    } catch (error) {
+      if (!(error instanceof ApiError && ["not_found", "unrecorded"].includes(error.code))) {
+        throw error;
+      }
+      id = id === invoice.original ? invoice.replacement : null;
+    }
+  }
+  return false;
+}
+
+/**
+ * Returns for each unpaid sale its newest invoice that is not final.
+ * @param {AbortSignal} signal
+ */
+async function listUndecidedInvoices(signal) {
+  const [undecided, saleIds] = [/** @type {Invoice[]} */ ([]), new Set()];
+  for (let path = UNFINISHED_INVOICES_PATH; ;) {
+    /** @type {{ invoices: Invoice[], next_before: number | null }} */
+    const { invoices, next_before } = await callApi(path, signal);
+    for (const invoice of invoices) {
+      const saleId = invoice.original ?? invoice.id;
+      if (!saleIds.has(saleId) && !(await isSalePaid(invoice, signal))) {
+        undecided.push(invoice);
+      }
+      saleIds.add(saleId);
+    }
+    if (next_before === null) {
+      return undecided;
+    }
+    path = `${UNFINISHED_INVOICES_PATH}&before=${next_before}`;
+  }
 }
 
 /** @param {Pick<Invoice, "id" | "status" | "amount_cents" | "created_at">[]} invoices */
@@ -99,17 +130,16 @@ function createTakingsCard(takings) {
  * @param {AbortSignal} signal
  */
 function createInvoiceLoader(signal) {
-  /** @type {(query: string) => Promise<{ invoices: Invoice[] }>} */
-  const loadPage = (query) => callApi(`/v1/invoices${query}`, signal);
   /** @type {Invoice[]} */
   let undecided = [];
   let searchedState = "";
   return async () => {
-    const statuses = (await loadPage("")).invoices.map(({ id, status }) => [id, status]);
+    /** @type {{ invoices: Invoice[] }} */
+    const { invoices } = await callApi("/v1/invoices", signal);
+    const statuses = invoices.map(({ id, status }) => [id, status]);
     const state = JSON.stringify([statuses, Math.floor(Date.now() / SEARCH_INTERVAL_MS)]);
     if (state !== searchedState) {
-      const { invoices } = await loadPage(`?limit=${SEARCHED_INVOICE_COUNT}`);
-      undecided = listUndecidedInvoices(invoices);
+      undecided = await listUndecidedInvoices(signal);
       searchedState = state;
     }
     return undecided;

@@ -1,5 +1,6 @@
 //! The HTTP server: connections, authentication, limits and the error format.
 
+mod arrival;
 mod connections;
 mod handlers;
 mod listener;

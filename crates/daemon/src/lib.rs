@@ -4,8 +4,8 @@
 mod api;
 mod client;
 mod process;
-pub mod qr;
 mod signature;
 
 pub use client::{Client, ClientError, EventStream};
+pub use meshpay_runtime::qr;
 pub use process::{run_node, run_node_with_drivers};

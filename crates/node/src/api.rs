@@ -44,7 +44,8 @@ pub enum Request {
     /// payment is under way, which may still pay it. A final status stays as it is.
     CancelInvoice { id: InvoiceId },
     /// [`Response::Invoices`]: the newest `limit` with a sequence below `before`, newest first.
-    ListInvoices { before: Option<u64>, limit: usize },
+    /// With `is_unfinished`, only those that are open or checking.
+    ListInvoices { before: Option<u64>, limit: usize, is_unfinished: bool },
     /// [`Response::Payments`]: this node's payment of the `invoice` text, unless there is none or it
     /// has failed.
     FindInvoicePayment { invoice: String },

@@ -99,9 +99,14 @@ impl Node {
                 self.call_engine(now, store, |engine, context| engine.cancel_invoice(context, id));
                 return self.describe_invoice(now, store, id);
             }
-            Request::ListInvoices { before, limit } => {
+            Request::ListInvoices { before, limit, is_unfinished } => {
+                let list = if is_unfinished {
+                    Engine::list_unfinished_invoices
+                } else {
+                    Engine::list_invoices
+                };
                 let invoices = self.call_engine(now, store, |engine, context| {
-                    engine.list_invoices(context, before, limit.min(MAX_HISTORY_PAGE_SIZE))
+                    list(engine, context, before, limit.min(MAX_HISTORY_PAGE_SIZE))
                 });
                 let invoices = invoices.map_err(Failure::Store)?.into_iter();
                 let views = invoices.map(|it| self.make_invoice_view(now, store, it));

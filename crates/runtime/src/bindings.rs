@@ -123,6 +123,18 @@ impl Wallet {
         self.access_node(|node| node.get_wallet().reload_config(config))
     }
 
+    /// Returns the Prometheus metrics, also while the node is stopped by a storage failure.
+    pub fn get_metrics(&self) -> Result<String, WalletError> {
+        let operation = async |wallet: crate::Wallet| Ok(wallet.encode_metrics().await);
+        let wait_for_answer = self.access_node(|node| node.start_call(operation))?;
+        Ok(wait_for_answer()?)
+    }
+
+    /// Renders an invoice, an address or a receipt as a QR code in an SVG document.
+    pub fn render_qr_code(&self, request: TextRequest) -> Result<String, WalletError> {
+        crate::qr::render_svg(&request.text).map_err(WalletError::reject)
+    }
+
     /// Subscribes to every later event.
     pub fn subscribe_events(&self) -> Result<EventStream, WalletError> {
         self.access_node(|node| EventStream(Mutex::new(node.get_wallet().subscribe_events())))

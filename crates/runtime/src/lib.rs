@@ -18,6 +18,7 @@ mod metrics;
 pub mod model;
 mod payees;
 mod phrase;
+pub mod qr;
 mod runtime;
 mod store;
 mod unused_home;

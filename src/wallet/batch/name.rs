@@ -12,6 +12,8 @@ use crate::names::fold_name;
 
 /// These change a name's meaning, but not its payment ids.
 const IGNORED_SYMBOLS: &str = "$%+<=>^|~";
+/// A shorter word often numbers a batch, as in "Zone B", "Phase II" or "May".
+const MIN_MISTYPED_WORD_LENGTH: usize = 4;
 
 /// One spelling of a name. Letter case, spacing, punctuation and the encoding of accents do not
 /// distinguish two names.
@@ -74,6 +76,17 @@ impl BatchName {
         .then_some(name)
     }
 
+    /// Whether the names have the same digits, and differ by one letter or transposition in a long word.
+    pub fn may_be_typo_of(&self, other: &Self) -> bool {
+        let [own, other] = [self, other].map(|name| name.to_canonical().to_slug());
+        let is_long = |word: &str| word.chars().count() >= MIN_MISTYPED_WORD_LENGTH;
+        let [own_digits, other_digits] = [&own, &other].map(|it| it.matches(char::is_numeric));
+        strsim::osa_distance(&own, &other) == 1
+            && own_digits.eq(other_digits)
+            && (own.split('-').zip(other.split('-')).find(|(first, second)| first != second))
+                .is_some_and(|(first, second)| is_long(first) || is_long(second))
+    }
+
     /// Whether the names differ in a symbol, or in the punctuation within a number.
     pub fn differs_in_symbols(&self, other: &Self) -> bool {
         self.list_significant_characters() != other.list_significant_characters()
@@ -127,6 +140,25 @@ mod tests {
         ] {
             let [first_name, second_name] = [first, second].map(|it| BatchName(it.into()));
             assert_eq!(first_name.differs_in_symbols(&second_name), is_different, "{first}");
+        }
+    }
+
+    #[test]
+    fn numbered_batches_are_no_typos() {
+        for (first, second, is_typo) in [
+            ("Week 1", "weak 1!", true),
+            ("Week 1", "Week1", true),
+            ("January water", "Janaury water", true),
+            ("January", "Janury", true),
+            ("Week 1", "WEEK 1", false),
+            ("Week1", "Week2", false),
+            ("Zone A", "Zone B", false),
+            ("Phase II", "Phase III", false),
+            ("Mar 2027", "May 2027", false),
+            ("June", "July", false),
+        ] {
+            let [first_name, second_name] = [first, second].map(|it| BatchName(it.into()));
+            assert_eq!(first_name.may_be_typo_of(&second_name), is_typo, "{second}");
         }
     }
 

@@ -194,8 +194,10 @@ pub async fn find_statuses(
     };
     let statuses = Vec::from_iter(recipients.iter().map(find_furthest_status));
     let due = recipients.iter().zip(&statuses).filter(|(_, it)| matches!(it, Status::Due { .. }));
-    let memos: Vec<_> =
-        due.filter_map(|(it, _)| other_memos.get(&(Some(it.key), it.amount_cents))).collect();
+    let memos: Vec<_> = due
+        .clone()
+        .filter_map(|(it, _)| other_memos.get(&(Some(it.key), it.amount_cents)))
+        .collect();
     let doubt = memos.first().map(|memo| {
         format!(
             "{} of the recipients got the same amount in the last 24 hours, outside this batch \
@@ -205,7 +207,33 @@ pub async fn find_statuses(
             memos.len()
         )
     });
+    let doubt = doubt.or_else(|| {
+        // A batch that has paid has been confirmed as new.
+        let name = due
+            .filter(|_| names.is_empty())
+            .find_map(|(it, _)| find_similar_batch(batch, it, &entries[&it.key]))?;
+        Some(format!(
+            "--batch {:?} may be a typo of the earlier batch {:?}, which paid a recipient the same \
+             amount. To continue that batch, pass its name; for a new one, add a number or --force",
+            batch.to_string(),
+            name.to_string()
+        ))
+    });
     Ok((statuses, doubt))
+}
+
+/// Returns a batch among `entries` that paid `recipient` its amount, if `batch` may be a typo of its name.
+fn find_similar_batch(
+    batch: &BatchName,
+    recipient: &Recipient,
+    entries: &[HistoryEntry],
+) -> Option<BatchName> {
+    let mut equal_entries = (entries.iter())
+        .filter(|it| (it.kind, it.amount_cents) == (HistoryKind::Sent, recipient.amount_cents));
+    equal_entries.find_map(|entry| {
+        let name = entry.memo.parse().ok().filter(|name| batch.may_be_typo_of(name))?;
+        name.match_payment(recipient.key, parse_payment_id(entry)?, &entry.memo)
+    })
 }
 
 /// Returns for each recipient whether the node has a record of every payment to it.

@@ -19,12 +19,14 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use meshpay_runtime::model::{ErrorBody, ErrorCode};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Mutex, oneshot};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio_io_timeout::TimeoutWriter;
 use tower_layer::Layer;
 
+use super::arrival::{ArrivalTime, TimestampedReader, enable_timestamps};
 use super::{ErrorResponse, IO_TIMEOUT};
 
 const MAX_HEAD_BYTES: usize = 16 << 10;
@@ -78,6 +80,7 @@ pub(super) async fn serve_connections(
     router: Router,
     max_count: usize,
 ) -> Infallible {
+    enable_timestamps(&listener);
     let (mut tasks, mut rejections) = (JoinSet::new(), JoinSet::new());
     // By the order of arrival.
     let mut connections = BTreeMap::<u64, (AbortHandle, Authentication)>::new();
@@ -104,7 +107,8 @@ pub(super) async fn serve_connections(
         if connections.len() < max_count || free_slot(&mut connections, max_count) {
             let authentication = Authentication::default();
             let service = Extension(authentication.clone()).layer(router.clone());
-            let service = TowerToHyperService::new(service);
+            let arrival_time = ArrivalTime::default();
+            let service = TowerToHyperService::new(Extension(arrival_time.clone()).layer(service));
             let service = service_fn(move |request: Request<Incoming>| {
                 if request.method().is_safe() {
                     Either::Left(service.call(request).map(|Ok(response)| Ok(response)))
@@ -112,14 +116,15 @@ pub(super) async fn serve_connections(
                     Either::Right(spawn_handler(service.call(request).map(|Ok(response)| response)))
                 }
             });
-            let task = tasks.spawn(create_builder().serve_connection(wrap_stream(stream), service));
+            let stream = wrap_stream(stream, arrival_time);
+            let task = tasks.spawn(create_builder().serve_connection(stream, service));
             connections.insert(accepted_count, (task, authentication));
             accepted_count += 1;
         } else if rejections.len() < MAX_REJECTED_CONNECTION_COUNT {
             let message = format!("api_limits.max_connection_count = {max_count} is reached");
             let error = ErrorResponse(ErrorBody::new(ErrorCode::LimitReached, message));
             let service = TowerToHyperService::new(Router::new().fallback(async || error));
-            let stream = wrap_stream(stream);
+            let stream = wrap_stream(stream, ArrivalTime::default());
             rejections.spawn(create_builder().keep_alive(false).serve_connection(stream, service));
         }
     }
@@ -163,8 +168,12 @@ fn create_builder() -> http1::Builder {
     builder
 }
 
-fn wrap_stream(stream: TcpStream) -> TokioIo<std::pin::Pin<Box<TimeoutWriter<TcpStream>>>> {
-    let mut writer = TimeoutWriter::new(stream);
+fn wrap_stream(
+    stream: TcpStream,
+    arrival_time: ArrivalTime,
+) -> TokioIo<impl AsyncRead + AsyncWrite + Unpin> {
+    let (reader, writer) = stream.into_split();
+    let mut writer = TimeoutWriter::new(writer);
     writer.set_timeout(Some(IO_TIMEOUT));
-    TokioIo::new(Box::pin(writer))
+    TokioIo::new(tokio::io::join(TimestampedReader(reader, arrival_time), Box::pin(writer)))
 }

@@ -1,15 +1,16 @@
 //! The handlers of the API. Their doc comments are the text of the OpenAPI document.
 
-use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::header;
 use axum::response::IntoResponse;
 use axum::response::sse::{self, KeepAlive, Sse};
+use axum::{Extension, Json};
 use meshpay_protocol::{ChannelId, InvoiceId, NodeKey, PaymentId, ReservationId};
 use meshpay_runtime::Wallet;
 use meshpay_runtime::model::*;
 
 use super::ErrorResponse;
+use super::arrival::ArrivalTime;
 use crate::qr;
 
 const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -43,8 +44,10 @@ pub(super) async fn visit_ledger(State(wallet): State<Wallet>) -> Answer<Info> {
     responses((status = OK, description = "The payment", body = Payment)))]
 pub(super) async fn create_payment(
     State(wallet): State<Wallet>,
-    Json(request): Json<PayRequest>,
+    Extension(arrival_time): Extension<ArrivalTime>,
+    Json(mut request): Json<PayRequest>,
 ) -> Answer<Payment> {
+    request.sent_at_ms = request.sent_at_ms.or(arrival_time.get_unix_ms());
     Ok(Json(wallet.create_payment(request).await?))
 }
 

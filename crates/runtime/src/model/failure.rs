@@ -163,7 +163,8 @@ fn explain_reason(reason: FailureReason, amount: Amount) -> Explanation {
         ),
         FailureReason::Interrupted => (
             Some(Party::Payer),
-            "This device restarted during the payment, before it had paid anything.",
+            "The payment was interrupted before it had paid anything: either its request did not \
+             reach the wallet, or the wallet restarted.",
             "Pay again.",
         ),
     };

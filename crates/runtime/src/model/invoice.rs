@@ -129,6 +129,10 @@ pub struct InvoiceQuery {
     #[param(minimum = 1, maximum = 1000)]
     #[cfg_attr(feature = "uniffi", uniffi(default))]
     pub limit: Option<usize>,
+    /// Whether to list only the invoices that are `open` or `checking`.
+    #[serde(default)]
+    #[cfg_attr(feature = "uniffi", uniffi(default))]
+    pub is_unfinished: bool,
 }
 
 /// Invoices, newest first.

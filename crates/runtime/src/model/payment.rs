@@ -70,6 +70,7 @@ pub struct PayRequest {
     pub timeout_ms: Option<u64>,
     /// The system clock when the client sent the request, in milliseconds since the Unix epoch.
     /// The timeout then counts from that time, also if the request waits for a frozen node.
+    /// Over HTTP on Linux, the default is the time at which the kernel received the request.
     #[cfg_attr(feature = "uniffi", uniffi(default))]
     pub sent_at_ms: Option<u64>,
     /// For the payer's own history; the invoice's memo by default.

@@ -78,10 +78,11 @@ impl Wallet {
     /// Returns one page of the invoices, newest first.
     pub async fn list_invoices(
         &self,
-        InvoiceQuery { before, limit }: InvoiceQuery,
+        InvoiceQuery { before, limit, is_unfinished }: InvoiceQuery,
     ) -> Answer<InvoicePage> {
         let limit = check_page_limit(limit)?;
-        let views = call_node!(self, Request::ListInvoices { before, limit }, Response::Invoices);
+        let request = Request::ListInvoices { before, limit, is_unfinished };
+        let views = call_node!(self, request, Response::Invoices);
         let next_before = views.get(limit - 1).map(|it| it.record.sequence).filter(|&it| it > 0);
         Ok(InvoicePage { invoices: views.into_iter().map(Invoice::from).collect(), next_before })
     }

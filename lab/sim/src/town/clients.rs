@@ -275,7 +275,11 @@ impl Town<'_> {
         }
         let request = Request::ListHistory { before: None, limit: RECONNECT_ENTRY_COUNT };
         self.send_request(node, request, Purpose::History);
-        let request = Request::ListInvoices { before: None, limit: RECONNECT_ENTRY_COUNT };
+        let request = Request::ListInvoices {
+            before: None,
+            limit: RECONNECT_ENTRY_COUNT,
+            is_unfinished: false,
+        };
         self.send_request(node, request, Purpose::Invoices);
     }
 
