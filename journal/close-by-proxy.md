@@ -26,3 +26,9 @@ Every state with a frozen channel and a lock must now also resolve with each end
 - A forwarded release can be applied after its payee has rebooted and taken the secret. The filed proof would then pay the hops before
   a refunded lock. A receiver now names the lock with its proof, and the ledger drops the proof of a refunded one. `release-by-proxy` finds
   the defect `FileAfterRelease`.
+
+## The peer reads the actions
+
+A code review asked whether a dishonest peer could take such a proof out of the actions, and use it upstream. Since the [ledger fence](ledger-fence.md) there is none to take:
+a rebooted payee signs no receipt until the ledger has signed an outcome with its fence, which either shows the refund or voids the release.
+`ledger_fence::peer_that_withholds_the_result_of_a_release_gets_no_proof` in `lab/conformance` checks that, and passed without a change.

@@ -11,7 +11,7 @@ the node takes the view's listing. The channel stays frozen, and both ends submi
 
 **Rejected.** Presenting the signed outcome to the ledger: a node keeps no signature of it.
 
-**Cost.** The locks of that close are decided again ([as before](repeated-close-changed-a-decision.md)). A proof that is filed again after its claim expiry comes too late.
+**Cost.** The locks of that close are decided again ([as before](repeated-close-changed-a-decision.md)). The running deadlines [are postponed](deadline-in-a-lost-period.md) for that.
 
 **Test.** `old_ledger::forgotten_close_is_repeated`.
 

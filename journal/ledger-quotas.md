@@ -23,4 +23,8 @@ A restart of the ledger resets the day's counts.
 
 **Tests.** `crates/ledger/tests/ledger/quotas.rs`.
 
+**Why no filing is deleted.** Take a proof that was filed in time, and a channel that is still open years later. In one execution that channel holds a lock with this condition, and its receiver is a relay that lost its disk;
+in the other it holds none. The ledger sees no open channel's state, so the two look alike, and in the first the filing is the relay's only way to be paid (L1). It could go only once every channel that was open before its claim expiry has closed,
+which one kiosk's channel prevents. Handing the filer a signed confirmation instead would make the relay depend on another node's disk.
+
 **Expected to fail:** `filing_is_deleted_long_after_its_claim_expiry`.

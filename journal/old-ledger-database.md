@@ -19,9 +19,8 @@ Views then admit the loss, and nodes treat the forgotten channels as void.
 
 **Cost.** One more sync for each commit with a change, and one more signature for each visit. A wallet that has visited a test copy of a ledger stops the real one.
 
-**Still open.** An old copy of the whole directory serves until the first visit of a node that has seen a later revision. Until then its files and its inputs equal those of a ledger
-that was only switched off, so no rule can tell the two apart.
+Before any visit, [a witness file](copied-ledger-directory.md) exposes a copy of the whole directory.
 
-**Tests.** `tests/wallet/old_ledger.rs`, and `known_issues/old_ledger.rs` for the open case.
+**Tests.** `tests/wallet/old_ledger.rs`.
 
 The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -14,11 +14,8 @@ An adjustment command has a nonce, and the ledger stores those that it has rejec
 **Rejected.** A record of withdrawn proposals: it grows without bound, and bars the owner from proposing the same channel again. An expiry: it leaves a window, and needs the node's clock.
 
 **Cost.** Wire format 4, and one record for each account. After a disk loss, a command in the node's first successful visit can be rejected once.
- The sequences of keys without an account stay in memory only, 65,536 at most. If one is forgotten before the key is funded,
-its rejected proposal can be replayed until its next visit.
+The sequences of keys without an account stay in memory only, 65,536 at most, so such a node [signs no proposal](proposal-without-an-account.md).
 
 **Tests.** `tests/wallet/ledger_replay.rs`.
-
-**Expected to fail:** `proposal_stays_rejected_if_the_ledger_restarts_before_the_funding`. Storing these sequences would let any key write to the database.
 
 The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -10,6 +10,9 @@
 if the peer's submission shows nothing later. A wiped or restored store has no note, and neither has a channel that 0.3 learned of; there the second user closes too (`tests/wallet/known_issues/upgrades.rs`).
 The upgrade does not add the note, since 0.3 stored the same record for an unused channel and for a lost copy.
 
+No rule can add it. In execution A the ends never met under 0.3. In B the peer paid this end, whose home was then restored from a copy made before they met. This end upgrades, and the peer closes with version 0, honestly in A.
+The files and the ledger's answers are equal. Consent is right in A, and in B gives up the payment while a newer backup could still prove it. So the node leaves the close undecided, for its user or the window.
+
 **Rejected.** Consenting whenever the peer submits version 0, which lets a peer reset a wiped node's channel at once.
 
 **Cost.** One record per channel.

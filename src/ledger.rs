@@ -9,6 +9,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use meshpay_base::Timestamp;
 use meshpay_ledger::{Client, Server, ServerConfig, key_file};
 use meshpay_protocol::Identity;
 use serde_json::json;
@@ -59,9 +60,12 @@ struct ServeArgs {
     /// Start even if the system clock is more than 7 days after the stored time
     #[arg(long)]
     accept_clock_jump: bool,
-    /// Start on an old database and give up its missing changes; the ledger's or a node's error names the number
+    /// Start on an old database and give up its missing changes; the ledger's error names the number
     #[arg(long, value_name = "NUMBER")]
     accept_lost_revision: Option<u64>,
+    /// Accept a directory that was copied or restored before this Unix time; a withdrawal's or a node's error names it
+    #[arg(long, value_name = "TIME")]
+    accept_restore: Option<u64>,
 }
 
 #[derive(clap::Args)]
@@ -109,6 +113,7 @@ async fn serve_ledger(args: ServeArgs) -> anyhow::Result<ExitCode> {
         has_test_controls: args.test_controls,
         accepts_clock_jump: args.accept_clock_jump,
         accepted_lost_revision: args.accept_lost_revision,
+        accepted_restore_time: args.accept_restore.map(Timestamp),
     };
     let directory = config.data_directory.display().to_string();
     let server = Server::bind(config).await?;

@@ -103,9 +103,7 @@ fn proposal_that_was_rejected_before_the_account_existed_stays_rejected() {
     assert_eq!(replay_unfunded_proposal(|_| {}), 10_000);
 }
 
-/// A known issue: the sequence of a key without an account is not stored.
 #[test]
-#[should_panic(expected = "the rejected proposal has opened")]
 fn proposal_stays_rejected_if_the_ledger_restarts_before_the_funding() {
     let account_cents = replay_unfunded_proposal(Network::start_ledger);
     assert_eq!(account_cents, 10_000, "the rejected proposal has opened");

@@ -5,15 +5,18 @@ use std::path::{Path, PathBuf};
 
 use meshpay_base::NodeKind;
 use meshpay_ledger::provision::{ChannelPlan, Town};
+use meshpay_protocol::limits::{DISPUTE_WINDOW, DRAIN_PERIOD};
 use meshpay_protocol::{Amount, Identity};
 
 use crate::network::{Network, Node};
-use crate::process::{Process, assert_contains, wait_until};
+use crate::outcomes::wipe_store;
+use crate::process::{Exit, Process, assert_contains, wait_until};
+use crate::runtime::build_clock_shim;
 
 const DATABASE: &str = "ledger.redb";
 const REVISION_FILE: &str = "ledger.revision";
 
-fn get_path(network: &Network, name: &str) -> PathBuf {
+pub fn get_path(network: &Network, name: &str) -> PathBuf {
     network.directory.path().join("ledger").join(name)
 }
 
@@ -25,7 +28,7 @@ fn copy_ledger_files(source: &Path, target: &Path) {
 }
 
 /// Stops the ledger, and returns a copy of its directory.
-fn back_up_ledger(network: &mut Network, name: &str) -> PathBuf {
+pub fn back_up_ledger(network: &mut Network, name: &str) -> PathBuf {
     network.kill_ledger();
     let backup = network.directory.path().join(name);
     copy_ledger_files(&get_path(network, ""), &backup);
@@ -260,25 +263,124 @@ fn ends_of_a_forgotten_channel_open_a_new_one() {
     }
 }
 
+fn wait_for_next_second(network: &Network) {
+    let get_time = || network.run_ledger_command(&["audit"]).parse_json()["time"].as_u64();
+    let start_time = get_time();
+    wait_until("the ledger's time is after the accepted loss", || get_time() > start_time);
+}
+
+/// Expects `exit` to be a refusal, and returns the option that it names.
+#[track_caller]
+fn read_restore_option(exit: Exit) -> String {
+    let (_, rest) = exit.stderr.split_once("--accept-restore ").expect("the restore is reported");
+    assert_eq!(exit.code, Some(1));
+    format!("--accept-restore={}", String::from_iter(rest.chars().take_while(char::is_ascii_digit)))
+}
+
 #[test]
 fn operator_accepts_each_loss_that_only_nodes_without_a_revision_see() {
     let (mut network, mut old) = start_pair_with_backup(&[]);
+    // It stays on the command line, as in a service file.
+    let mut option = None;
     for deposit_cents in [5000, 6000] {
-        let get_time = || network.run_ledger_command(&["audit"]).parse_json()["time"].as_u64();
-        let start_time = get_time();
-        wait_until("the ledger's time is after the accepted loss", || get_time() > start_time);
+        wait_for_next_second(&network);
         provision_channel(&network, deposit_cents);
         for node in &mut network.nodes {
             node.kill();
             fs::remove_dir_all(node.home.get_data_directory()).unwrap();
         }
         restore_ledger(&mut network, &old);
-        network.start_ledger();
+        network.start_ledger_with(|command| _ = command.args(&option));
         restart_nodes(&mut network);
-        network.nodes[0].run(&["channel", "sync"]).expect_error(1, "--accept-lost-revision 0");
-        network.start_ledger_with(|command| _ = command.arg("--accept-lost-revision=0"));
+        option = Some(read_restore_option(network.nodes[0].run(&["channel", "sync"])));
+        network.start_ledger_with(|command| _ = command.args(&option));
         old = back_up_ledger(&mut network, "accepted");
         network.start_ledger();
         wait_for_payouts(&network, [0, 0]);
     }
+}
+
+#[test]
+fn old_directory_refuses_a_withdrawal_before_any_visit() {
+    let (mut network, old) = withdraw_after_backup();
+    let address = network.nodes[0].get_address();
+    network.nodes.iter_mut().for_each(Node::kill);
+    let restores: [fn(&Path, &Path); 3] = [
+        copy_ledger_files,
+        |source, target| {
+            for name in [DATABASE, REVISION_FILE] {
+                fs::copy(source.join(name), target.join(name)).unwrap();
+            }
+        },
+        |source, target| {
+            fs::remove_dir_all(target).unwrap();
+            copy_ledger_files(source, target);
+        },
+    ];
+    let (mut option, withdrawal) = (None, ["withdraw", &address, "50.00"]);
+    for restore_files in restores {
+        wait_for_next_second(&network);
+        network.kill_ledger();
+        restore_files(&old, &get_path(&network, ""));
+        for _ in 0..2 {
+            network.start_ledger_with(|command| _ = command.args(&option));
+        }
+        option = Some(read_restore_option(network.try_ledger_command(&withdrawal)));
+        network.start_ledger_with(|command| _ = command.args(&option));
+        network.run_ledger_command(&["withdraw", &address, "30.00"]);
+        network.start_ledger();
+        network.run_ledger_command(&withdrawal);
+    }
+}
+
+#[test]
+fn accepted_revision_number_does_not_cover_a_later_loss() {
+    let (mut network, old) = withdraw_after_backup();
+    let address = network.nodes[0].get_address();
+    network.nodes.iter_mut().for_each(Node::kill);
+    for cents in 1..=5 {
+        network.run_ledger_command(&["fund", &address, &format!("{cents}c")]);
+    }
+    let numbers = [(); 2].map(|()| {
+        network.kill_ledger();
+        fs::copy(old.join(DATABASE), get_path(&network, DATABASE)).unwrap();
+        let number: u64 = read_lost_revision(&network, &[]).parse().unwrap();
+        accept_old_database(&mut network, &old);
+        network.run_ledger_command(&["audit"]);
+        number
+    });
+    assert!(numbers[0] < numbers[1], "later changes would reach the accepted number: {numbers:?}");
+}
+
+#[test]
+fn answer_to_a_close_is_repeated_although_its_window_ended_before_the_restore() {
+    let mut network = Network::start_line(2);
+    network.pay_invoice(0, 1, "10.00");
+    network.wait_until_idle();
+    network.nodes.iter_mut().for_each(Node::kill);
+    network.start_ledger();
+    wipe_store(&mut network.nodes[0]);
+    network.nodes[0].run_json(&["channel", "sync"]);
+    network.nodes[0].run_json(&["channel", "close", "--all", "--force", "--accept-risk"]);
+    assert_eq!(network.nodes[0].run_json(&["channel", "sync"])[0]["phase"], "disputed");
+    network.nodes[0].kill();
+    network.advance_ledger_clock(DISPUTE_WINDOW - DRAIN_PERIOD);
+    let old = back_up_ledger(&mut network, "old");
+    network.start_ledger();
+    network.nodes[1].start();
+    wait_until("the payee has answered the close", || {
+        network.nodes[1].run_json(&["channel", "sync"])[0]["phase"] == "closed"
+    });
+    network.nodes[1].kill();
+
+    network.kill_ledger();
+    fs::copy(old.join(DATABASE), get_path(&network, DATABASE)).unwrap();
+    let revision = read_lost_revision(&network, &[]);
+    let library = build_clock_shim(network.directory.path());
+    network.start_ledger_with(|command| {
+        command.args(["--accept-lost-revision", &revision]).env("LD_PRELOAD", &library);
+        command.env("WALL_OFFSET_S", (DISPUTE_WINDOW + 2 * DRAIN_PERIOD).as_secs().to_string());
+    });
+    restart_nodes(&mut network);
+    wait_for_payouts(&network, [9000, 11_000]);
 }

@@ -2,8 +2,11 @@
 
 use std::fs::{self, DirBuilder, File, Permissions};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::Path;
+use std::time::UNIX_EPOCH;
+
+use meshpay_protocol::codec::{Digest, hash};
 
 /// Creates `path` and its missing ancestors with mode 700, and syncs the parent of each.
 pub fn create_private_directory(path: &Path) -> io::Result<()> {
@@ -37,4 +40,12 @@ pub fn restrict_directory(path: &Path) -> io::Result<()> {
 pub fn sync_parent_directory(path: &Path) -> io::Result<()> {
     let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
     File::open(parent.unwrap_or(Path::new(".")))?.sync_all()
+}
+
+/// A hash of a file's inode number and birth time, which no copy of the file has.
+/// Uses the change time only where there is no birth time, since `chmod` and `chown` also set it.
+pub fn hash_metadata(metadata: &fs::Metadata) -> Digest {
+    let birth_time = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    let time = birth_time.ok_or((metadata.ctime(), metadata.ctime_nsec()));
+    hash("witness", &(metadata.ino(), time))
 }

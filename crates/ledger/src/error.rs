@@ -1,6 +1,6 @@
 //! Why the ledger rejects a request or one action.
 
-use meshpay_base::Address;
+use meshpay_base::{Address, Timestamp};
 use meshpay_protocol::limits::MAX_CHANNEL_COUNT;
 use meshpay_protocol::state::ListError;
 use meshpay_protocol::{Amount, ChannelId, NodeKey};
@@ -68,6 +68,14 @@ pub enum RequestError {
     /// The ledger has applied the same visit before, and no longer has the results of its actions.
     #[error("the visit was delivered twice, and the answer to its first delivery did not arrive")]
     RepeatedVisit,
+    /// The ledger runs on a copy of its directory. The value is the ledger's time.
+    #[error(
+        "the ledger runs on a copy of its directory, which may lack later withdrawals. If it is the \
+         newest copy that exists, restart the ledger with --accept-restore {}, and enter any missing \
+         withdrawals first",
+        .0.0
+    )]
+    UnacceptedCopy(Timestamp),
 }
 
 /// Why an action had no effect.

@@ -73,6 +73,8 @@ pub struct Ledger {
     revisions: Revisions,
     /// The end of each long downtime, by its start.
     downtimes: BTreeMap<Timestamp, Timestamp>,
+    /// The starts of those `downtimes` in which a lost database may have served requests.
+    lost_periods: BTreeSet<Timestamp>,
     /// Absent until [`start_run`](Self::start_run).
     quotas: Option<Quotas>,
     /// The keys that get a credential.
@@ -163,6 +165,7 @@ impl Ledger {
             last_stranger_visits: BTreeMap::new(),
             revisions: Revisions::default(),
             downtimes: BTreeMap::new(),
+            lost_periods: BTreeSet::new(),
             quotas: None,
             enrolled_keys: BTreeSet::new(),
             entries: BTreeMap::new(),

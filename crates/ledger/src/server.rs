@@ -5,6 +5,7 @@ mod connection;
 mod creation;
 mod database;
 mod revision_file;
+mod witness_file;
 mod worker;
 
 use std::io;
@@ -41,9 +42,10 @@ pub struct ServerConfig {
     /// Whether to start when the system clock is further ahead of the stored time than
     /// [`MAX_CLOCK_JUMP`](crate::limits::MAX_CLOCK_JUMP).
     pub accepts_clock_jump: bool,
-    /// The number in the [`ServerError::OldDatabase`] despite which the ledger starts, or 0 for a loss
-    /// that no revision shows.
+    /// The number in the [`ServerError::OldDatabase`] despite which the ledger starts.
     pub accepted_lost_revision: Option<u64>,
+    /// The operator accepts a restore up to this time, and the loss of changes that no revision shows.
+    pub accepted_restore_time: Option<Timestamp>,
 }
 
 /// Why a server did not start, or stopped.
@@ -52,7 +54,7 @@ pub enum ServerError {
     /// The key file cannot be read or created.
     #[error(transparent)]
     KeyFile(#[from] KeyFileError),
-    /// The data directory cannot be created, or its revision file cannot be written.
+    /// The data directory cannot be created, or its revision or witness file cannot be written.
     #[error("{}: {cause}", path.display())]
     Directory { path: PathBuf, cause: io::Error },
     /// The key file exists, and the database does not.
@@ -79,6 +81,12 @@ pub enum ServerError {
         number = .0.number, time = .0.time.0
     )]
     OldDatabase(Revision),
+    /// [`ServerConfig::accepted_restore_time`] would also cover a later restore.
+    #[error(
+        "--accept-restore {} is after the ledger's time ({} s); pass the value that the error named",
+        accepted.0, now.0
+    )]
+    FutureRestore { accepted: Timestamp, now: Timestamp },
     /// The stored amounts do not add up to the sum of all deposits.
     #[error("the stored money does not add up: {0:?}")]
     Unbalanced(crate::Audit),

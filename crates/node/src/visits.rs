@@ -5,7 +5,7 @@ use std::time::Duration;
 use meshpay_base::{Instant, Now};
 use meshpay_protocol::ledger::{AccountView, Action, ProposalRefusal, Signed, VisitNonce};
 use meshpay_protocol::state::Opening;
-use meshpay_protocol::{Engine, ProposalView, Store, StoreError, ViewError};
+use meshpay_protocol::{Amount, Engine, NodeKey, ProposalView, Store, StoreError, ViewError};
 
 use crate::api::ApiError;
 use crate::io::{Output, RequestId};
@@ -49,6 +49,8 @@ pub(crate) struct Visits {
     /// The node's own answers to the proposals of the last view. The ledger ignores outdated ones.
     answers: Vec<Action>,
     running: Option<(VisitNonce, Vec<RunningRequest>)>,
+    /// Whether this boot's last view showed an account.
+    has_account: Option<bool>,
     /// Why the ledger that answered last is not this wallet's.
     pub mismatch: Option<String>,
 }
@@ -63,6 +65,7 @@ impl Visits {
             waiting: Vec::new(),
             answers: Vec::new(),
             running: None,
+            has_account: None,
             mismatch: None,
         }
     }
@@ -87,8 +90,13 @@ impl Visits {
             return;
         }
         let (mut requests, mut actions) = (Vec::new(), Vec::new());
+        let has_account = self.has_account.unwrap_or_else(|| {
+            scope.engine.get_certification().1.is_some()
+                || scope.engine.iter_channels().next().is_some()
+        });
         for (id, request) in std::mem::take(&mut self.waiting) {
-            let action = make_action(scope.engine, &request);
+            let is_sendable = has_account || !needs_account(&request, scope.key);
+            let action = make_action(scope.engine, &request).filter(|_| is_sendable);
             let action_index = action.is_some().then_some(actions.len() as u32);
             actions.extend(action);
             requests.push((id, request, action_index));
@@ -118,10 +126,19 @@ impl Visits {
             scope.call_engine(now, store, |engine, context| engine.handle_visit_failure(context));
         }
         self.schedule_visit(scope, now.monotonic, view.as_ref().ok());
-        let outcomes = requests.into_iter().map(|(id, request, action_index)| {
-            (id, check_request(&request, action_index, &view).map(|()| request))
-        });
-        Ok(outcomes.collect())
+        let mut outcomes = Vec::new();
+        for (id, request, action_index) in requests {
+            let is_unsent = action_index.is_none() && needs_account(&request, scope.key);
+            match &view {
+                Ok(view) if is_unsent => match check_account(request, view) {
+                    Ok(request) => self.add_request(now.monotonic, id, request),
+                    Err(error) => outcomes.push((id, Err(error))),
+                },
+                _ => outcomes
+                    .push((id, check_request(&request, action_index, &view).map(|()| request))),
+            }
+        }
+        Ok(outcomes)
     }
 
     fn apply_view(
@@ -137,13 +154,14 @@ impl Visits {
         });
         Ok(match result {
             Ok(()) => {
+                self.has_account = Some(signed.body.balance.is_some());
                 self.mismatch = scope.engine.is_restored().then(|| {
                     format!("ledger {} has no account for this restored wallet", signed.signer)
                 });
                 Ok(signed.body)
             }
             Err(ViewError::Store(error)) => return Err(error),
-            Err(error @ (ViewError::OtherLedger { .. } | ViewError::OldDatabase(_))) => {
+            Err(error @ (ViewError::OtherLedger { .. } | ViewError::OldDatabase { .. })) => {
                 Err(ApiError::OtherLedger(self.mismatch.insert(error.to_string()).clone()))
             }
             Err(error) => Err(ApiError::LedgerUnconfirmed(error.to_string())),
@@ -176,15 +194,43 @@ impl Visits {
     }
 }
 
+/// Whether the ledger rejects `request` while `own_key` has no account. It stores no sequence for such a
+/// key, so a replay could take effect after the funding. The node therefore first asks for its account.
+fn needs_account(request: &LedgerRequest, own_key: NodeKey) -> bool {
+    match request {
+        LedgerRequest::Open(_) => true,
+        LedgerRequest::Accept(opening) => {
+            opening.parties.iter().any(|it| it.key == own_key && it.deposit > Amount::ZERO)
+        }
+        LedgerRequest::Synchronize | LedgerRequest::Cancel(_) => false,
+    }
+}
+
+/// What the next visit sends for a `request` that has waited for `view`.
+fn check_account(request: LedgerRequest, view: &AccountView) -> Result<LedgerRequest, ApiError> {
+    let request = match request {
+        _ if view.balance.is_some() => return Ok(request),
+        LedgerRequest::Open(opening) if view.proposals.iter().any(|it| it.opening == opening) => {
+            LedgerRequest::Accept(opening)
+        }
+        _ => request,
+    };
+    if needs_account(&request, view.account) {
+        let message = "the ledger has no account for this key; ask its operator to fund one";
+        return Err(ApiError::LedgerRejected(message.to_owned()));
+    }
+    Ok(request)
+}
+
 /// Whether the visit that ended with `view` has carried out `request`.
 fn check_request(
     request: &LedgerRequest,
     action_index: Option<u32>,
     view: &Result<AccountView, ApiError>,
 ) -> Result<(), ApiError> {
-    let view = match (view, request) {
+    let view = match (view, action_index) {
         (Ok(view), _) => view,
-        (Err(ApiError::LedgerUnconfirmed(cause)), LedgerRequest::Synchronize) => {
+        (Err(ApiError::LedgerUnconfirmed(cause)), None) => {
             return Err(ApiError::LedgerUnreachable(cause.clone()));
         }
         (Err(error), _) => return Err(error.clone()),

@@ -7,10 +7,9 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::io;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::UNIX_EPOCH;
 
+use meshpay_ledger::directory::hash_metadata;
 use meshpay_protocol::codec::{Digest, hash};
 use meshpay_protocol::ledger::{ChannelList, LedgerStatus, Outcome};
 
@@ -86,13 +85,6 @@ fn read_or_create_witness(path: &Path) -> io::Result<Digest> {
     file.sync_all()?;
     sync_parent_directory(path)?;
     Ok(hash_metadata(&file.metadata()?))
-}
-
-/// Uses the change time only where there is no birth time, since `chmod` and `chown` also set it.
-fn hash_metadata(metadata: &fs::Metadata) -> Digest {
-    let birth_time = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-    let time = birth_time.ok_or((metadata.ctime(), metadata.ctime_nsec()));
-    hash("witness", &(metadata.ino(), time))
 }
 
 fn list_other_witnesses(home: &Home, current_path: &Path) -> io::Result<Vec<PathBuf>> {

@@ -48,6 +48,9 @@ impl Ledger {
             None if !self.deposits.contains_key(&id) => {}
             _ => return Err(RequestError::DepositIdReused),
         }
+        if kind == AdjustmentKind::Withdrawal && self.revisions.copy_time.is_some() {
+            return Err(RequestError::UnacceptedCopy(self.time));
+        }
         let (balance, cause) =
             (self.get_balance(&account), Cause::Adjustment(id, kind, note.clone()));
         if kind == AdjustmentKind::Credit {

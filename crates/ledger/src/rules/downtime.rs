@@ -1,4 +1,4 @@
-//! A long downtime of the ledger postpones the dispute windows and claim expiries that were running (L2).
+//! A long downtime or a restore of the ledger postpones the dispute windows and claim expiries that were running (L2).
 
 use meshpay_base::Timestamp;
 use meshpay_protocol::limits::DISPUTE_WINDOW;
@@ -18,16 +18,30 @@ impl Ledger {
         self.advance_time(now);
     }
 
+    /// As [`resume_at`](Self::resume_at), for records that may lack the requests since the ledger's time.
+    /// The nodes get a whole dispute window to repeat them.
+    pub(super) fn resume_after_loss(&mut self, now: Timestamp) {
+        let start = self.time;
+        self.downtimes.insert(start, now.max(start));
+        self.lost_periods.insert(start);
+        self.mark_dirty(RecordKey::Downtime(start));
+        self.mark_dirty(RecordKey::LostPeriod(start));
+        self.advance_time(now);
+    }
+
     /// When `deadline` takes effect. Each downtime that began before it adds its length, up to a
-    /// dispute window after its end. The result is monotonic in `deadline`, so timers keep their
-    /// order, and it depends on no channel, so all hops of a payment expire together.
+    /// dispute window after its end; a lost period moves it to that limit. The result is monotonic in
+    /// `deadline`, so timers keep their order, and it depends on no channel, so all hops of a payment
+    /// expire together.
     pub(super) fn postpone_deadline(&self, deadline: Timestamp) -> Timestamp {
         self.downtimes.iter().fold(deadline, |deadline, (&start, &end)| {
             let limit = end + DISPUTE_WINDOW;
-            if start < deadline && deadline < limit {
-                limit.min(deadline + (end - start))
-            } else {
+            if deadline <= start || limit <= deadline {
                 deadline
+            } else if self.lost_periods.contains(&start) {
+                limit
+            } else {
+                limit.min(deadline + (end - start))
             }
         })
     }

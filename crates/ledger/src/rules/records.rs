@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use meshpay_base::Timestamp;
-use meshpay_protocol::codec::{DecodeError, decode_stored, encode_versioned};
+use meshpay_protocol::codec::{DecodeError, Digest, decode_stored, encode_versioned};
 use meshpay_protocol::funding::{FundingClaim, FundingClose, FundingCondition};
 use meshpay_protocol::ledger::{
     Certificate, Claim, Fences, LedgerStatus, Outcome, ProposalRefusal, Revision, SubmittedRanks,
@@ -125,6 +125,8 @@ pub enum RecordKey {
     AcceptedLoss,
     Downtime(Timestamp),
     DeclaredLoss,
+    Witness,
+    LostPeriod(Timestamp),
 }
 
 /// One stored part of a [`Ledger`]. Records are replaced and never deleted.
@@ -150,6 +152,8 @@ pub enum Record {
     AcceptedLoss(Option<Timestamp>),
     Downtime { start: Timestamp, end: Timestamp },
     DeclaredLoss(Option<Timestamp>),
+    Witness { digest: Option<Digest>, copy_time: Option<Timestamp> },
+    LostPeriod(Timestamp),
 }
 
 impl Record {
@@ -199,6 +203,10 @@ impl Ledger {
                 Record::AcceptedLoss(time) => ledger.revisions.accepted_loss_time = time,
                 Record::Downtime { start, end } => _ = ledger.downtimes.insert(start, end),
                 Record::DeclaredLoss(time) => ledger.revisions.declared_loss_time = time,
+                Record::Witness { digest, copy_time } => {
+                    (ledger.revisions.witness, ledger.revisions.copy_time) = (digest, copy_time);
+                }
+                Record::LostPeriod(start) => _ = ledger.lost_periods.insert(start),
                 Record::Enrollment(key) => drop(ledger.enrolled_keys.insert(key)),
                 Record::Deposit(deposit) => {
                     ledger.enrolled_keys.insert(deposit.account);
@@ -247,6 +255,11 @@ impl Ledger {
             RecordKey::AcceptedLoss => Record::AcceptedLoss(self.revisions.accepted_loss_time),
             RecordKey::Downtime(start) => Record::Downtime { start, end: self.downtimes[&start] },
             RecordKey::DeclaredLoss => Record::DeclaredLoss(self.revisions.declared_loss_time),
+            RecordKey::Witness => Record::Witness {
+                digest: self.revisions.witness,
+                copy_time: self.revisions.copy_time,
+            },
+            RecordKey::LostPeriod(start) => Record::LostPeriod(start),
             RecordKey::Enrollment(key) => Record::Enrollment(key),
             RecordKey::Deposit(id) => Record::Deposit(self.deposits[&id]),
             RecordKey::Claim(key) => Record::Claim(key, self.claims[&key].clone()),
@@ -263,6 +276,14 @@ impl Ledger {
         if let Some(changes) = &mut self.changes {
             changes.insert(key);
             changes.extend(self.revisions.count_change(self.time));
+        }
+    }
+
+    /// As [`mark_changed`](Self::mark_changed), without a revision. Merely starting a copy then does not
+    /// make the newest database count as old.
+    pub(super) fn mark_dirty(&mut self, key: RecordKey) {
+        if let Some(changes) = &mut self.changes {
+            changes.insert(key);
         }
     }
 

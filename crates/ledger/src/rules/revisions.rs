@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use meshpay_base::Timestamp;
+use meshpay_protocol::codec::Digest;
 use meshpay_protocol::ledger::Revision;
 
 use super::Ledger;
@@ -19,6 +20,10 @@ pub(super) struct Revisions {
     pub accepted_loss_time: Option<Timestamp>,
     /// The same for a loss that no revision shows. A missing revision still stops the ledger.
     pub declared_loss_time: Option<Timestamp>,
+    /// See [`Ledger::get_witness`].
+    pub witness: Option<Digest>,
+    /// When the ledger last started on a copy. It pays no withdrawal until the operator accepts that.
+    pub copy_time: Option<Timestamp>,
 }
 
 impl Revisions {
@@ -43,6 +48,11 @@ impl Ledger {
         self.revisions.latest
     }
 
+    /// The number of that revision, or 0 before the first.
+    pub fn get_revision_number(&self) -> u64 {
+        self.revisions.latest.map_or(0, |it| it.number)
+    }
+
     /// Whether the records lack `revision`, and the operator has not accepted that.
     pub fn lacks_revision(&self, revision: &Revision) -> bool {
         self.revisions.by_run.get(&revision.run_id).is_none_or(|last| last.number < revision.number)
@@ -54,15 +64,58 @@ impl Ledger {
         self.revisions.accepted_loss_time.max(self.revisions.declared_loss_time)
     }
 
-    /// Tells the nodes that changes up to `now` may be missing, although no revision is.
-    pub fn declare_loss(&mut self, now: Timestamp) {
-        self.revisions.declared_loss_time = Some(self.time.max(now));
+    /// Tells the nodes that changes up to `time` may be missing, although no revision is.
+    pub fn declare_loss(&mut self, time: Timestamp) {
+        self.revisions.declared_loss_time = Some(time);
         self.mark_changed(RecordKey::DeclaredLoss);
     }
 
-    /// Gives up `revision`, and every other missing one up to its time or the ledger's.
-    pub fn accept_loss(&mut self, revision: &Revision) {
+    /// Accepts the restores up to `time`. A repeat does nothing, and neither does a `time` before the
+    /// start of the last copy.
+    pub fn accept_restore(&mut self, now: Timestamp, time: Timestamp) {
+        let Revisions { declared_loss_time, copy_time, .. } = self.revisions;
+        if declared_loss_time < Some(time) && copy_time <= Some(time) {
+            self.accept_records(now);
+            self.declare_loss(time);
+        }
+    }
+
+    /// Gives up `revision`, and every other missing one up to its time or `now`.
+    pub fn accept_loss(&mut self, now: Timestamp, revision: &Revision) {
+        self.accept_records(now);
+        if let Some(run_id) = self.revisions.run_id {
+            // No later loss may have the number that the operator has accepted.
+            let number = revision.number.max(self.get_revision_number());
+            self.revisions.insert(Revision { run_id, number, time: self.time });
+        }
         self.revisions.accepted_loss_time = Some(self.time.max(revision.time));
         self.mark_changed(RecordKey::AcceptedLoss);
+    }
+
+    fn accept_records(&mut self, now: Timestamp) {
+        self.resume_after_loss(now);
+        self.revisions.copy_time = None;
+        self.mark_dirty(RecordKey::Witness);
+    }
+
+    /// The digest of the witness file beside which the records were stored. Earlier releases had none.
+    pub fn get_witness(&self) -> Option<Digest> {
+        self.revisions.witness
+    }
+
+    /// Returns whether `digest` differs from the stored one.
+    pub fn set_witness(&mut self, digest: Digest) -> bool {
+        let is_changed = self.revisions.witness.replace(digest) != Some(digest);
+        if is_changed {
+            self.mark_dirty(RecordKey::Witness);
+        }
+        is_changed
+    }
+
+    /// Notes that the records are a copy, which may lack changes up to `now`.
+    pub fn mark_copied(&mut self, now: Timestamp) {
+        self.resume_after_loss(now);
+        self.revisions.copy_time = Some(self.time);
+        self.mark_dirty(RecordKey::Witness);
     }
 }

@@ -13,6 +13,7 @@ use tokio::sync::oneshot;
 use super::clock::{Clock, read_system_time};
 use super::database::Database;
 use super::revision_file::RevisionFile;
+use super::witness_file::WitnessFile;
 use super::{ServerConfig, ServerError};
 use crate::limits::MAX_CONNECTION_COUNT;
 use crate::wire::{Command, Reply, Request, Response, WIRE_VERSION};
@@ -39,6 +40,7 @@ pub(super) struct Worker {
     ledger: Ledger,
     database: Database,
     revision_file: RevisionFile,
+    witness_file: WitnessFile,
     clock: Clock,
     /// The time in the last commit. Absent before the first commit of this process.
     committed_time: Option<Timestamp>,
@@ -69,22 +71,30 @@ impl Worker {
         let mut clock = Clock::start(ledger.get_time(), is_new || config.accepts_clock_jump)?;
         ledger.start_run(rand::random());
         let revision_file = RevisionFile::open(&config.data_directory)?;
-        if let Some(revision) = revision_file.get_revision().filter(|it| ledger.lacks_revision(it))
-        {
-            if config.accepted_lost_revision != Some(revision.number) {
-                return Err(ServerError::OldDatabase(revision));
-            }
-            ledger.resume_at(clock.read_time());
-            ledger.accept_loss(&revision);
-            database.commit(&ledger.take_changes())?;
-        } else if config.accepted_lost_revision == Some(0) {
-            ledger.declare_loss(clock.read_time());
-            database.commit(&ledger.take_changes())?;
+        let lost = revision_file.get_revision().filter(|it| ledger.lacks_revision(it));
+        if let Some(revision) = lost.filter(|it| config.accepted_lost_revision != Some(it.number)) {
+            return Err(ServerError::OldDatabase(revision));
+        }
+        let now = clock.read_time();
+        if let Some(accepted) = config.accepted_restore_time.filter(|time| *time > now) {
+            return Err(ServerError::FutureRestore { accepted, now });
+        }
+        let (expected, number) = (ledger.get_witness(), ledger.get_revision_number());
+        let witness_file = WitnessFile::open(&config.data_directory, expected, number)?;
+        if ledger.set_witness(witness_file.get_digest()) && expected.is_some() {
+            ledger.mark_copied(now);
+        }
+        lost.inspect(|revision| ledger.accept_loss(now, revision));
+        config.accepted_restore_time.inspect(|time| ledger.accept_restore(now, *time));
+        let changes = ledger.take_changes();
+        if changes.len() > 1 {
+            database.commit(&changes)?;
         }
         Ok(Self {
             ledger,
             database,
             revision_file,
+            witness_file,
             clock,
             committed_time: None,
             has_test_controls: config.has_test_controls,
@@ -143,6 +153,10 @@ impl Worker {
         if !has_only_header || time != self.committed_time {
             self.database.commit(&changes)?;
             self.committed_time = time;
+        }
+        self.witness_file.set_number(self.ledger.get_revision_number())?;
+        if self.ledger.set_witness(self.witness_file.get_digest()) {
+            self.database.commit(&self.ledger.take_changes())?;
         }
         self.ledger.get_revision().map_or(Ok(()), |it| self.revision_file.write_revision(it))
     }

@@ -29,6 +29,7 @@ fn build_config(data_directory: &Path) -> ServerConfig {
         has_test_controls: true,
         accepts_clock_jump: false,
         accepted_lost_revision: None,
+        accepted_restore_time: None,
     }
 }
 

@@ -8,6 +8,7 @@ mod unused;
 
 use std::collections::BTreeSet;
 
+use meshpay_base::Timestamp;
 pub(super) use proposals::{make_opening, sign_opening};
 
 use super::channel_set::ChannelSet;
@@ -40,10 +41,11 @@ pub enum ViewError {
     Invalid,
     /// The answer lacks a channel or a close that the same ledger has confirmed.
     #[error(
-        "the ledger has forgotten what it confirmed of channel {0}, so its database is old \
-         (if the newest one is lost, its operator starts it once with --accept-lost-revision 0)"
+        "the ledger has forgotten what it confirmed of channel {channel}, so its database is old \
+         (if the newest one is lost, its operator restarts it with --accept-restore {})",
+        time.0
     )]
-    OldDatabase(ChannelId),
+    OldDatabase { channel: ChannelId, time: Timestamp },
     /// The engine must be dropped.
     #[error(transparent)]
     Store(#[from] StoreError),

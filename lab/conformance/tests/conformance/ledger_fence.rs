@@ -1,6 +1,8 @@
 //! A release by another boot of the payee never refunds a part of a saved payment (L10, P12).
 
 use meshpay_conformance::{DAY, HOLD_DURATION, Packet, Status, TIMEOUT};
+use meshpay_protocol::codec::decode;
+use meshpay_protocol::ledger::Action;
 use meshpay_protocol::{ChannelPhase, Message};
 
 use crate::split::{PAYMENT_ID, create_committed_parts, create_pending, lock_part};
@@ -163,4 +165,29 @@ fn restored_payee_files_the_part_of_a_saved_payment_without_its_relay() {
         [PAYER, RELAY_1, PAYEE].into_iter().for_each(|node| world.visit_ledger(node));
     }
     assert_eq!(world.assert_heals(), PAID);
+}
+
+#[test]
+fn peer_that_withholds_the_result_of_a_release_gets_no_proof() {
+    for boot in [World::reboot as fn(&mut World, NodeIndex), World::wipe, World::restore] {
+        let (mut world, secrets) = create_staggered_parts();
+        close_first_channel(&mut world);
+        world.back_up(PAYEE);
+        world.advance_time(TIMEOUT);
+        world.fail_visit(PAYEE);
+        world.exchange(RELAY_1, PAYEE);
+        world.visit_ledger(RELAY_1);
+        world.drop_packets();
+        assert_eq!(count_locks(&world, RELAY_1, PAYEE), 0);
+        boot(&mut world, PAYEE);
+        world.exchange(RELAY_2, PAYEE);
+        world.deliver(&secrets);
+        world.drop_packets();
+        world.fail_visit(PAYEE);
+        let actions = world.get_packets().iter().find_map(|packet| match packet.get_message() {
+            Message::CloseActions(it) => decode::<Vec<Action>>(&it.body.encoded_actions).ok(),
+            _ => None,
+        });
+        assert!(matches!(actions.as_deref(), Some([Action::Fence { .. }])), "{actions:?}");
+    }
 }

@@ -101,7 +101,8 @@ impl VisitOrder {
             self.record.revision.is_some() || scope.services.clock.get_signed_time() <= time
         });
         if let Some(id) = reverted.keys().next().filter(|_| !is_admitted) {
-            return Err(ViewError::OldDatabase(*id));
+            let time = view.time.max(scope.services.clock.get_signed_time());
+            return Err(ViewError::OldDatabase { channel: *id, time });
         }
         let record = OrderRecord {
             sequence: self.record.sequence.max(view.sequence),

@@ -34,6 +34,9 @@ pub(in crate::engine) struct CloseProxy {
     /// The channels whose peer acts for this node, with the hash of the actions last sent to it.
     sent: BTreeMap<ChannelId, Option<Digest>>,
     received: BTreeMap<ChannelId, ReceivedActions>,
+    /// Whether the last visit failed. The next one then omits oversized actions, so that they cannot keep
+    /// this node's own from crossing a slow uplink.
+    has_visit_failed: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -43,10 +46,15 @@ struct ReceivedActions {
     answer: Option<Signature>,
 }
 
+fn is_oversized(signed: &Signed<CloseActions>) -> bool {
+    signed.body.encoded_actions.len() > MAX_VISIT_BYTES
+}
+
 impl CloseProxy {
     /// Turns to the peer of each channel whose locks wait for the ledger. A peer that has sent a notice
     /// signs nothing more, so this end freezes the channel too. Returns whether a consent changed.
     fn handle_visit_failure(&mut self, scope: &mut Scope<'_>) -> bool {
+        self.has_visit_failed = true;
         let is_waiting = |it: &&Channel| {
             (it.has_close_notice || it.is_frozen()) && !it.is_closed()
                 || it.awaits_ledger()
@@ -84,7 +92,8 @@ impl CloseProxy {
         }
     }
 
-    /// Takes the actions of `sender` to the ledger. Together, all peers get the room of one visit.
+    /// Takes the actions of `sender` to the ledger. Together, all peers get the room of one visit, and
+    /// one at a time may send actions that exceed it by themselves.
     pub fn handle_actions(
         &mut self,
         scope: &mut Scope<'_>,
@@ -98,20 +107,29 @@ impl CloseProxy {
         }
         scope.channels.handle_close_notice(scope.services, sender, id);
         self.received.remove(&id);
-        let all = self.received.values().map(|it| &it.signed).chain([&signed]);
-        if all.map(|it| it.body.encoded_actions.len()).sum::<usize>() <= MAX_VISIT_BYTES {
+        let mut others = self.received.values().map(|it| &it.signed);
+        let has_capacity = if is_oversized(&signed) {
+            !others.any(is_oversized)
+        } else {
+            let all = others.filter(|it| !is_oversized(it)).chain([&signed]);
+            all.map(|it| it.body.encoded_actions.len()).sum::<usize>() <= MAX_VISIT_BYTES
+        };
+        if has_capacity {
             self.received.insert(id, ReceivedActions { signed, answer: None });
             scope.services.outbox.push(Effect::LedgerVisitNeeded);
         }
     }
 
     pub fn iter_forwards(&self) -> impl Iterator<Item = Action> {
-        self.received.values().map(|it| Action::Forward(Box::new(it.signed.clone())))
+        let all = self.received.values().map(|it| &it.signed);
+        all.filter(|it| !self.has_visit_failed || !is_oversized(it))
+            .map(|it| Action::Forward(Box::new(it.clone())))
     }
 
     /// Passes the new results in `view` on, and acts for this node itself again.
     pub fn handle_view(&mut self, scope: &mut Scope<'_>, view: &AccountView) {
         self.sent.clear();
+        self.has_visit_failed = false;
         for result in &view.close_results {
             let id = result.body.channel;
             let Some(received) = self.received.get_mut(&id) else { continue };
