@@ -73,3 +73,22 @@ fn secret_that_arrives_on_a_closing_channel_is_taken_without_the_payer() {
     };
     assert!([3, 20].into_iter().any(is_paid_after), "the payee has dropped the secret");
 }
+
+#[test]
+fn split_sale_is_shown_after_a_disk_loss_between_its_parts() {
+    let (mut network, link, invoice_id) = commit_payment(SPLIT_CENTS);
+    link_payer_to_payee(&mut network);
+    network.nodes[PAYER].wait_for_payment_status(PAYMENT_ID, "saved");
+    // The payer's next list drops the settled part.
+    for [payer, payee] in [[PAYEE, PAYER], [PAYER, PAYEE]] {
+        network.pay_invoice(payer, payee, "1.00");
+    }
+    wipe_store(&mut network.nodes[PAYEE]);
+    link.set_delay(Duration::ZERO);
+    network.start_ledger();
+    assert_paid_in_full(&network, SPLIT_CENTS);
+    wait_until("the payee shows the sale", || {
+        let output = network.nodes[PAYEE].run(&["status", &invoice_id, "--json"]);
+        output.parse_json()["status"] == "paid"
+    });
+}

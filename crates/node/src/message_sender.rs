@@ -130,7 +130,7 @@ impl MessageSender {
             };
             self.retransmitter.handle_send(now, topic, receiver, path)
         });
-        if let (Some(Topic::Payment(_) | Topic::Accept(_)), Some(key)) =
+        if let (Some(Topic::Payment(_) | Topic::Accept(_) | Topic::ReceiptQuery(..)), Some(key)) =
             (outgoing.topic, outgoing.receiver_key)
         {
             layers.transport.remember_key(receiver, key);

@@ -466,6 +466,8 @@ fn may_reach_stranger(message: &Message) -> bool {
         | Message::ChannelQuery
         | Message::ChannelSummary(_)
         | Message::Certificate(_)
+        | Message::ReceiptQuery { .. }
+        | Message::ReturnedParts(_)
         | Message::ReturnedReceipt(_)
         | Message::ReturnedVoucher(_) => true,
         // The receiver may have finished with the virtual channel.
@@ -528,6 +530,7 @@ fn get_mesh_topic(message: &Message) -> Option<u32> {
         Message::Refusal { hash: Some(hash), .. } => derive(&hash.0),
         Message::Secrets { payment_id, .. }
         | Message::ClosePayment { payment_id, .. }
+        | Message::ReceiptQuery { payment_id }
         | Message::Refusal { payment_id, .. } => derive(&payment_id.0),
         _ => None,
     }

@@ -83,6 +83,10 @@ pub enum Message {
     ReturnedVoucher(Box<ReturnedVoucher>),
     /// Payee to payer: asks for the decision on a recovered part that it cannot accept before its fence (M1).
     PartQuery { payment_id: PaymentId, hash: SecretHash },
+    /// Payee to payer: asks for [`Message::ReturnedParts`], since its store lacks a settled part (M4).
+    ReceiptQuery { payment_id: PaymentId },
+    /// Payer to payee: the receipt of each part of a payment, and the node from which its lock arrived (M4).
+    ReturnedParts(Vec<(CompactReceipt, Address)>),
 }
 
 define_bytes! {

@@ -72,14 +72,16 @@ pub enum TermsBlinding {
     Voucher(Blinding),
     /// That of one attempt. The payee's key commits to the terms, so its locks need no terms hash.
     Attempt(Blinding),
-    /// The same for a part of a split payment, whose receipt does not prove the other parts paid (M2).
+    /// The same for a part of a split payment of format 3, whose receipt does not prove the other parts paid (M2).
     Part(Blinding),
+    /// The same with the part's amount, so that the receipts of all parts prove the payment (M4).
+    SizedPart(Blinding, Amount),
 }
 
 impl TermsBlinding {
-    /// That of a lock for the whole payment, or with `is_part` for a part.
-    pub fn for_lock(blinding: Blinding, is_part: bool) -> Self {
-        if is_part { Self::Part(blinding) } else { Self::Attempt(blinding) }
+    /// That of a lock for the whole payment, or for `part` of its amount.
+    pub fn for_lock(blinding: Blinding, part: Option<Amount>) -> Self {
+        part.map_or(Self::Attempt(blinding), |amount| Self::SizedPart(blinding, amount))
     }
 }
 
@@ -94,6 +96,7 @@ enum OptionalTerms {
     Voucher(Option<InvoiceId>, Blinding),
     Attempt(Option<InvoiceId>, Blinding),
     Part(Option<InvoiceId>, Blinding),
+    SizedPart(Option<InvoiceId>, Blinding, Amount),
 }
 
 impl From<Terms> for TermsEncoding {
@@ -104,6 +107,9 @@ impl From<Terms> for TermsEncoding {
             Some(TermsBlinding::Voucher(it)) => OptionalTerms::Voucher(invoice_id, it),
             Some(TermsBlinding::Attempt(it)) => OptionalTerms::Attempt(invoice_id, it),
             Some(TermsBlinding::Part(it)) => OptionalTerms::Part(invoice_id, it),
+            Some(TermsBlinding::SizedPart(it, part)) => {
+                OptionalTerms::SizedPart(invoice_id, it, part)
+            }
             None => invoice_id.map_or(OptionalTerms::None, OptionalTerms::Invoice),
         };
         (payer, payee, payment_id, optional, hash, amount, deadline)
@@ -118,6 +124,9 @@ impl From<TermsEncoding> for Terms {
             OptionalTerms::Voucher(id, it) => (id, Some(TermsBlinding::Voucher(it))),
             OptionalTerms::Attempt(id, it) => (id, Some(TermsBlinding::Attempt(it))),
             OptionalTerms::Part(id, it) => (id, Some(TermsBlinding::Part(it))),
+            OptionalTerms::SizedPart(id, it, part) => {
+                (id, Some(TermsBlinding::SizedPart(it, part)))
+            }
         };
         Self { payer, payee, payment_id, invoice_id, hash, amount, deadline, blinding }
     }
@@ -129,13 +138,21 @@ impl Terms {
         hash("terms", self)
     }
 
+    /// What the payee receives by this attempt, if it is a part of format 4 or later.
+    pub fn get_part_amount(&self) -> Option<Amount> {
+        match self.blinding? {
+            TermsBlinding::SizedPart(_, amount) => Some(amount),
+            _ => None,
+        }
+    }
+
     /// The blinding of the payee's one-time key. For an attempt it covers all terms but the payee, as in a
     /// pay-to-contract key. So a payer that lost its disk gets the payee back, and no other terms give the
     /// same one-time key with that payee.
     pub(crate) fn derive_payee_offset(&self) -> Option<KeyOffset> {
         Some(match self.blinding? {
             TermsBlinding::Voucher(blinding) => blinding.to_offset(End::Payee),
-            TermsBlinding::Attempt(_) | TermsBlinding::Part(_) => {
+            TermsBlinding::Attempt(_) | TermsBlinding::Part(_) | TermsBlinding::SizedPart(..) => {
                 KeyOffset::new(End::Payee, &encode(&Self { payee: NodeKey([0; 32]), ..*self }))
             }
         })
@@ -155,9 +172,11 @@ impl Terms {
     /// The value of [`Condition::terms_hash`].
     fn derive_signed_field(&self) -> Option<Digest> {
         match self.blinding {
-            Some(TermsBlinding::Attempt(blinding) | TermsBlinding::Part(blinding)) => {
-                blinding.blind_key(End::Payer, &self.payer).map(|key| Digest(key.0))
-            }
+            Some(
+                TermsBlinding::Attempt(blinding)
+                | TermsBlinding::Part(blinding)
+                | TermsBlinding::SizedPart(blinding, _),
+            ) => blinding.blind_key(End::Payer, &self.payer).map(|key| Digest(key.0)),
             _ => Some(self.to_digest()),
         }
     }

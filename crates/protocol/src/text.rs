@@ -11,7 +11,7 @@ use crate::amount::Amount;
 use crate::codec::{DecodeError, decode_versioned, encode, encode_versioned};
 use crate::keys::NodeKey;
 use crate::limits::{MAX_LOCATOR_BYTES, MAX_MEMO_BYTES};
-use crate::terms::{InvoiceId, Receipt};
+use crate::terms::{InvoiceId, Receipt, TermsBlinding};
 
 /// The longest text form, in characters.
 pub const MAX_TEXT_LENGTH: usize = 400;
@@ -21,6 +21,8 @@ const TEXT_VERSION: u8 = 1;
 const REPLACEMENT_VERSION: u8 = 3;
 /// The version of a receipt whose terms have a blinding.
 const BLINDED_VERSION: u8 = 3;
+/// The version of a receipt whose terms have the amount of a part.
+const SIZED_PART_VERSION: u8 = 4;
 const URI_SCHEME: &str = "meshpay:";
 const ADDRESS_PREFIX: &str = "mpa";
 const INVOICE_PREFIX: &str = "mpi";
@@ -227,7 +229,11 @@ impl std::str::FromStr for Target {
 
 impl Receipt {
     fn get_text_version(&self) -> u8 {
-        if self.terms.blinding.is_some() { BLINDED_VERSION } else { TEXT_VERSION }
+        match self.terms.blinding {
+            Some(TermsBlinding::SizedPart(..)) => SIZED_PART_VERSION,
+            Some(_) => BLINDED_VERSION,
+            None => TEXT_VERSION,
+        }
     }
 }
 
@@ -252,11 +258,11 @@ impl std::str::FromStr for Receipt {
                 Err(TextError::NotCanonical)
             }
         };
-        match parse_version(BLINDED_VERSION) {
+        match parse_version(SIZED_PART_VERSION) {
             Err(TextError::Content(DecodeError::UnsupportedVersion {
-                found: TEXT_VERSION,
+                found: version @ (TEXT_VERSION | BLINDED_VERSION),
                 ..
-            })) => parse_version(TEXT_VERSION),
+            })) => parse_version(version),
             result => result,
         }
     }

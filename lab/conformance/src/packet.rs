@@ -23,6 +23,7 @@ pub enum Kind {
     Beneficiary,
     CloseNotice,
     ReturnedReceipt,
+    ReceiptQuery,
 }
 
 /// An authenticated message from one boot of `sender`.
@@ -58,7 +59,10 @@ impl Packet {
             Message::CloseNotice(_) | Message::CloseActions(_) | Message::CloseResult(_) => {
                 Kind::CloseNotice
             }
-            Message::ReturnedReceipt(_) | Message::ReturnedVoucher(_) => Kind::ReturnedReceipt,
+            Message::ReturnedReceipt(_)
+            | Message::ReturnedVoucher(_)
+            | Message::ReturnedParts(_) => Kind::ReturnedReceipt,
+            Message::ReceiptQuery { .. } => Kind::ReceiptQuery,
         }
     }
 

@@ -71,6 +71,8 @@ pub enum Topic {
     Funder(ReservationKey),
     /// The beneficiary's funding accept, accept of a voucher or request to close.
     Beneficiary(ReservationKey),
+    /// The payee's query for the receipts of this payer's split payment (M4).
+    ReceiptQuery(NodeKey, PaymentId),
 }
 
 /// A message to send.

@@ -93,6 +93,7 @@ impl Engine {
         roles.payer.load_payments(scope)?;
         roles.beneficiary = Beneficiary::load(scope, &mut roles.payee)?;
         roles.payee.invoices.load(scope)?;
+        roles.payee.load_receipt_queries(scope)?;
         roles.reconcile_channels(scope, &channel_ids)?;
         Ok(Self { services, channels, roles, ledger_client })
     }
@@ -193,6 +194,12 @@ impl Engine {
                 let receipt = receipt.expand(sender, scope.services.identity.key());
                 roles.payee.handle_returned_receipt(scope, receipt, false)?;
             }
+            Message::ReceiptQuery { payment_id } => {
+                roles.payer.return_part_receipts(scope, (sender, payment_id))?;
+            }
+            Message::ReturnedParts(parts) => {
+                roles.payee.handle_returned_parts(scope, sender, parts)?
+            }
             Message::ReturnedVoucher(returned) => {
                 let payee = &mut roles.payee;
                 roles.beneficiary.handle_returned_voucher(scope, payee, sender, *returned)?;
@@ -242,6 +249,7 @@ impl Engine {
             Topic::Channel(id) => channels.retransmit(services, id),
             Topic::Payment(id) => roles.payer.send_message(services, id),
             Topic::Accept(reference) => roles.payee.send_accept(services, reference),
+            Topic::ReceiptQuery(payer, id) => roles.payee.send_receipt_query(services, (payer, id)),
             Topic::ChannelQuery(peer) => channels.send_channel_query(services, peer),
             Topic::Funder(key) => roles.funder.retransmit(services, key),
             Topic::Beneficiary(key) => roles.beneficiary.retransmit(services, key),

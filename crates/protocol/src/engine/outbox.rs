@@ -100,6 +100,10 @@ pub(crate) enum Key {
     OpenedChannel(ChannelId),
     /// The decisions on a channel's incoming locks that the ledger has lost.
     RevertedClaims(ChannelId),
+    /// The receipt of a part whose first hop has settled, at its payer (M4).
+    PartReceipt(SecretHash),
+    /// The payee's unanswered query for the receipts of a split payment (M4).
+    ReceiptQuery(NodeKey, PaymentId),
 }
 
 impl Key {

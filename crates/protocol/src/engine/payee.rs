@@ -3,6 +3,7 @@
 mod decision;
 mod deferred;
 mod invoices;
+mod lost_parts;
 mod outcome;
 mod parts;
 mod receipts;
@@ -41,6 +42,7 @@ pub(super) struct Payee {
     /// When the accepted locks that no earlier boot has seen are released (P11).
     timeouts: Deadlines<LockReference>,
     pub invoices: invoices::Invoices,
+    receipt_queries: BTreeMap<PaymentKey, lost_parts::ReceiptQuery>,
     unknown_closures: TokenBucket,
     /// The secrets that this boot has stored without a lock of their payment.
     unmatched_secret_count: usize,

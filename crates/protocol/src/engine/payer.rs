@@ -119,11 +119,11 @@ impl Order {
         payer: &Identity,
         hash: SecretHash,
         deadline: Timestamp,
-        is_part: bool,
+        part: Option<crate::Amount>,
     ) -> Terms {
         let Order { id: payment_id, payee, invoice_id, amount, .. } = *self;
         let (payer, blinding) =
-            (payer.key(), Some(TermsBlinding::for_lock(Blinding::derive(payer, &hash), is_part)));
+            (payer.key(), Some(TermsBlinding::for_lock(Blinding::derive(payer, &hash), part)));
         Terms { payer, payee, payment_id, invoice_id, hash, amount, deadline, blinding }
     }
 

@@ -28,8 +28,18 @@ struct Offer {
     hold_s: u64,
     /// Of the whole payment.
     amount: Amount,
-    /// The terms name only the whole, so a relay could otherwise shrink a part.
-    part: Option<Amount>,
+    part: OfferedPart,
+}
+
+/// The amount of a part, which a relay could otherwise shrink. The first two variants encode like the
+/// optional amount of format 3.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum OfferedPart {
+    Whole,
+    /// The terms are of a [`TermsBlinding::Part`], or have no blinding.
+    Part(Amount),
+    /// The terms are of a [`TermsBlinding::SizedPart`].
+    SizedPart(Amount),
 }
 
 impl Lock {
@@ -43,14 +53,17 @@ impl Lock {
         details: &LockDetails,
     ) -> Option<(Self, Vec<SharedSecret>)> {
         let Terms { payment_id, invoice_id, amount, deadline, .. } = *terms;
-        let (TermsBlinding::Attempt(blinding) | TermsBlinding::Part(blinding)) = terms.blinding?
-        else {
-            return None;
+        let (blinding, offered_part) = match terms.blinding? {
+            TermsBlinding::Attempt(it) => (it, OfferedPart::Whole),
+            TermsBlinding::Part(it) => (it, OfferedPart::Part(details.part?)),
+            TermsBlinding::SizedPart(it, amount) => (it, OfferedPart::SizedPart(amount)),
+            TermsBlinding::Voucher(_) => return None,
         };
         let condition = terms.to_condition()?;
         let LockDetails { payer_locator, hold_duration, part } = details.clone();
         let hold_s = hold_duration.as_secs() + 1;
-        let offer = Offer { payment_id, invoice_id, payer_locator, hold_s, amount, part };
+        let offer =
+            Offer { payment_id, invoice_id, payer_locator, hold_s, amount, part: offered_part };
         let mut payload = encode_padded(&offer, OFFER_BYTES);
         mask_offer(blinding, &mut payload);
         payload.extend(
@@ -114,7 +127,11 @@ impl Lock {
         let mut bytes = self.payload.split_last_chunk::<MAC_BYTES>()?.0.to_vec();
         mask_offer(blinding, &mut bytes);
         let offer: Offer = decode_padded(&bytes)?;
-        let blinding = TermsBlinding::for_lock(blinding, offer.part.is_some());
+        let blinding = match offer.part {
+            OfferedPart::Whole => TermsBlinding::Attempt(blinding),
+            OfferedPart::Part(_) => TermsBlinding::Part(blinding),
+            OfferedPart::SizedPart(amount) => TermsBlinding::SizedPart(blinding, amount),
+        };
         Some(self.expand_offer(offer, keys, Some(blinding)))
     }
 
@@ -132,7 +149,7 @@ impl Lock {
         let delivered = self.amount.checked_sub(hops.iter().map(|hop| hop.fee).sum())?;
         let [part, amount] = split.unwrap_or([delivered; 2]);
         (part == delivered).then_some(())?;
-        let part = split.map(|_| part);
+        let part = split.map_or(OfferedPart::Whole, |_| OfferedPart::Part(part));
         let offer = Offer { payment_id, invoice_id, payer_locator, hold_s, amount, part };
         Some(self.expand_offer(offer, [payer, payee], None)).filter(|(terms, _)| {
             terms.amount <= Amount::MAX && terms.to_condition() == Some(self.condition)
@@ -149,6 +166,10 @@ impl Lock {
         let terms =
             Terms { payer, payee, payment_id, invoice_id, hash, amount, deadline, blinding };
         let hold_duration = LockDetails::default().hold_duration.min(Duration::from_secs(hold_s));
+        let part = match part {
+            OfferedPart::Whole => None,
+            OfferedPart::Part(amount) | OfferedPart::SizedPart(amount) => Some(amount),
+        };
         (terms, LockDetails { payer_locator, hold_duration, part })
     }
 }
@@ -232,6 +253,26 @@ mod tests {
                 (incoming.open_terms(&relay), incoming.open_own_terms(&relay, |_| None)),
                 (None, None)
             );
+        }
+    }
+
+    #[test]
+    fn parts_of_formats_3_and_4_open_to_their_terms() {
+        let (part, terms) = (Amount(4), create_terms());
+        assert_eq!(
+            crate::codec::encode(&OfferedPart::Part(part)),
+            crate::codec::encode(&Some(part))
+        );
+        let (payer, payee) = (create_node(0), create_node(3));
+        let blinding = Blinding::derive(&payer, &terms.hash);
+        for blinding in [TermsBlinding::Part(blinding), TermsBlinding::SizedPart(blinding, part)] {
+            let terms = Terms { blinding: Some(blinding), ..terms };
+            let details = LockDetails { part: Some(part), ..LockDetails::default() };
+            let route = [RouteHop { key: payee.key(), fee: Amount::ZERO }];
+            let (lock, _) = Lock::new(&payer, &terms, &route, &details).unwrap();
+            assert_eq!(lock.open_terms(&payee), Some((terms.clone(), details)));
+            let receipt = Receipt::sign(&payee, terms);
+            assert_eq!(receipt.to_string().parse(), Ok(receipt));
         }
     }
 

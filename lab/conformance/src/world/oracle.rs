@@ -318,12 +318,14 @@ impl World {
     }
 
     /// Whether the payment is saved, and its payee cannot show that: it lost its disk, and with it
-    /// the settlement of one part (M2). [`check_balance`](Self::check_balance) still expects the money.
+    /// the settlement of one part, and so did the payer, which held the other copy (M4).
+    /// [`check_balance`](Self::check_balance) still expects the money.
     fn is_paid_unseen(&self, index: PaymentIndex) -> bool {
         let payment = &self.observations.payments[index];
         payment.is_split
             && payment.shown.contains(&Status::Saved)
             && self.hosts[payment.payee].has_lost_disk
+            && self.hosts[payment.payer].has_lost_disk
             && self.count_sales(index) == 0
     }
 

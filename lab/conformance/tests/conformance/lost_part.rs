@@ -1,14 +1,68 @@
-//! A known issue, whose test passes only while it exists.
+//! A payee that has lost the record of a settled part gets its receipt back (M4).
+
+use meshpay_conformance::Packet;
+use meshpay_protocol::{Message, TermsBlinding};
 
 use crate::split::{create_half_settled, drop_first_part_and_wipe};
 use crate::*;
 
+/// Both parts are settled, and the payee has lost the first. Returns the payer's answer to the query.
+fn create_lost_part() -> (World, Packet) {
+    let mut world = create_half_settled();
+    drop_first_part_and_wipe(&mut world);
+    world.run_until_stable(|packet| packet.get_kind() != Kind::ReturnedReceipt).unwrap();
+    assert_eq!(PATH.map(|node| world.compute_gain(node)), PAID);
+    world.retransmit(PAYEE);
+    world.deliver_one(PAYEE, Kind::ReceiptQuery);
+    let answer = world.take_packet(PAYER, Kind::ReturnedReceipt);
+    assert_eq!(world.count_sales(PAYMENT), 0);
+    (world, answer)
+}
+
 #[test]
-#[should_panic(expected = "the payee shows the sale")]
 fn split_payment_is_shown_after_a_disk_loss_between_its_parts() {
     let mut world = create_half_settled();
     drop_first_part_and_wipe(&mut world);
     assert_eq!(world.assert_heals(), PAID);
     world.deliver_all();
     assert_eq!(world.count_sales(PAYMENT), 1, "the payee shows the sale");
+}
+
+#[test]
+fn query_survives_reboots_of_both_ends_and_ends_with_its_answer() {
+    let (mut world, _) = create_lost_part();
+    [PAYER, PAYEE].into_iter().for_each(|node| world.reboot(node));
+    world.run_until_stable(|_| true).unwrap();
+    assert_eq!(world.count_sales(PAYMENT), 1);
+    world.reboot(PAYEE);
+    world.retransmit(PAYEE);
+    assert!(world.get_packets().iter().all(Packet::is_channel_message));
+}
+
+#[test]
+fn returned_parts_count_only_after_their_last_hops_have_resumed() {
+    let (mut world, answer) = create_lost_part();
+    world.wipe(PAYEE);
+    for (relay, sale_count) in [(RELAY_1, 0), (RELAY_2, 1)] {
+        world.exchange(relay, PAYEE);
+        world.deliver(&answer);
+        assert_eq!(world.count_sales(PAYMENT), sale_count);
+    }
+}
+
+#[test]
+fn receipt_of_one_part_shows_no_sale_if_it_is_repeated_or_resized() {
+    let (mut world, answer) = create_lost_part();
+    let Message::ReturnedParts(parts) = answer.get_message() else { panic!("{answer:?}") };
+    for part in parts {
+        let mut resized = part.clone();
+        let Some(TermsBlinding::SizedPart(_, amount)) = &mut resized.0.blinding else {
+            panic!("{part:?}")
+        };
+        amount.0 = AMOUNT;
+        for forged in [vec![part.clone()], vec![part.clone(); 3], vec![resized]] {
+            world.deliver_forged(PAYER, PAYEE, Message::ReturnedParts(forged));
+        }
+    }
+    assert_eq!(world.count_sales(PAYMENT), 0);
 }

@@ -237,7 +237,7 @@ impl Funder {
         let parts =
             plan.0.iter().map(|(it, amount)| it.path.to_part(*amount, it.compute_fee(*amount)));
         let (first, path) = (plan.0[0].0.clone(), Path::from_parts(parts.collect()));
-        let attempt = payer.draw_attempt(scope, request.id, false);
+        let attempt = payer.draw_attempt(scope, request.id, None);
         let identity = &scope.services.identity;
         let commit = VoucherCommit::sign(identity, &first.condition, draws.collect(), attempt);
         for (reservation, amount) in &plan.0 {

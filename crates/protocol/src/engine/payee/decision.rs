@@ -55,10 +55,15 @@ impl Payee {
         hash: SecretHash,
         last_hop: Address,
     ) -> bool {
+        Self::is_lock_refunded(scope, hash, last_hop)
+            || scope.channels.check_up_to_date(scope.services, last_hop)
+    }
+
+    /// Whether the ledger has refunded a lock with `hash` on a channel with `last_hop`.
+    pub(super) fn is_lock_refunded(scope: &Scope<'_>, hash: SecretHash, last_hop: Address) -> bool {
         let mut refunded =
             scope.channels.iter_with(last_hop).flat_map(Channel::iter_refunded_locks);
         refunded.any(|entry| entry.lock.condition.hash == hash)
-            || scope.channels.check_up_to_date(scope.services, last_hop)
     }
 
     /// The accepted lock of `secret`. One that came by the payer's route, from `last_hop`, is

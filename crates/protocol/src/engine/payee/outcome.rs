@@ -120,6 +120,7 @@ impl Payee {
         }
         let (memo, receipt) = (self.invoices.mark_paid(scope, &receipt.terms)?, Box::new(receipt));
         store_record(scope, key, &IncomingRecord::Paid(receipt.clone()));
+        self.finish_receipt_query(scope.services, key);
         self.cancel_replacements(scope, &receipt.terms)?;
         scope.append_history(Activity::Received { receipt: receipt.clone(), memo });
         scope.services.outbox.push(Effect::Received(receipt));

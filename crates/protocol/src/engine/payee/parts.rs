@@ -32,7 +32,7 @@ impl SettledPart {
 }
 
 /// Whether two attempts of one payment ask for the same thing.
-fn is_same_order(first: &Terms, second: &Terms) -> bool {
+pub(super) fn is_same_order(first: &Terms, second: &Terms) -> bool {
     (first.invoice_id, first.amount) == (second.invoice_id, second.amount)
 }
 
@@ -208,6 +208,7 @@ impl Payee {
             Some(first) => self.confirm_payment(scope, first.receipt.clone()),
             None => {
                 store_record(scope, (terms.payer, terms.payment_id), &IncomingRecord::Parts(parts));
+                self.start_receipt_query(scope.services, &terms);
                 Ok(())
             }
         }

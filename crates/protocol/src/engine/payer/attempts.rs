@@ -25,14 +25,14 @@ impl Payer {
         &self,
         scope: &mut Scope<'_>,
         id: PaymentId,
-        is_part: bool,
+        part: Option<Amount>,
     ) -> (Terms, Secret) {
         let (active, secret) = (&self.active[&id], Secret(scope.services.draw_random()));
         // The estimate of the time may have improved since the payment started.
         let date =
             scope.services.clock.get_time(scope.now) + (active.deadline - scope.now.monotonic);
         let payer = &scope.services.identity;
-        (active.payment.order.make_terms(payer, secret.to_hash(), date, is_part), secret)
+        (active.payment.order.make_terms(payer, secret.to_hash(), date, part), secret)
     }
 
     /// Offers a lock along `route` if the payment `id` is pending: for `part` of its amount, or all.
@@ -49,7 +49,7 @@ impl Payer {
             return;
         }
         let (deadline, attempt_count) = (active.deadline, active.attempts.len());
-        let (terms, secret) = self.draw_attempt(scope, id, part.is_some());
+        let (terms, secret) = self.draw_attempt(scope, id, part);
         let nodes: Vec<Address> = route.iter().map(|hop| hop.key.to_address()).collect();
         let path = Path {
             part_count: 1,

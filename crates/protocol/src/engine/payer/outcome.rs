@@ -6,7 +6,7 @@ use crate::engine::outbox::Key;
 use crate::engine::{Defect, Scope};
 use crate::keys::{NodeKey, Signature};
 use crate::lock::{ChannelId, Lock};
-use crate::message::{Message, hash_refusal};
+use crate::message::{CompactReceipt, Message, hash_refusal};
 use crate::records::{FailureReason, HistoryState, Order, Payment, PaymentStatus};
 use crate::route::RoutedLock;
 use crate::store::StoreError;
@@ -48,11 +48,12 @@ impl Payer {
         let Some(terms) = lock.open_own_terms(&scope.services.identity, find_payee) else {
             return Ok(());
         };
-        self.save_recovered_payment(
-            scope,
-            Receipt { terms, signature: proof.receipt },
-            Some(proof.secret),
-        )
+        let receipt = Receipt { terms, signature: proof.receipt };
+        if receipt.terms.get_part_amount().is_some() {
+            let key = Key::PartReceipt(receipt.terms.hash);
+            scope.services.outbox.put(key, &CompactReceipt::new(&receipt));
+        }
+        self.save_recovered_payment(scope, receipt, Some(proof.secret))
     }
 
     /// Saves the payment of the valid `receipt` unless it is final. The store need not have its record.

@@ -116,6 +116,28 @@ impl Payer {
         self.set_status(scope, id, status);
     }
 
+    /// Sends `payee` the receipt of each part of the payment `id`, once every first hop has settled (M4).
+    pub fn return_part_receipts(
+        &self,
+        scope: &mut Scope<'_>,
+        (payee, id): (NodeKey, PaymentId),
+    ) -> Result<(), StoreError> {
+        let payment = self.get_payment(&scope.services.outbox, scope.store, id)?;
+        let Some(payment) = payment.filter(|it| it.order.payee == payee) else { return Ok(()) };
+        let mut receipts = Vec::new();
+        for part in load_parts(scope, id)? {
+            let Some(receipt) = scope.load(Key::PartReceipt(part.secret.to_hash()))? else {
+                return Ok(());
+            };
+            receipts.push((receipt, part.last_hop));
+        }
+        if !receipts.is_empty() {
+            let message = Message::ReturnedParts(receipts);
+            scope.services.send_to(payee, &payment.order.payee_locator, message, None);
+        }
+        Ok(())
+    }
+
     /// Answers the accept of a part of the saved payment `id` to `payee` with the secrets and the
     /// receipt (M3). Returns whether `hash` is that of such a part.
     pub(super) fn answer_saved_part(
