@@ -50,9 +50,7 @@ fn repeat_does_not_cancel_a_pending_payment_of_its_sale() {
     request_older_replacement(true);
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the newer invoice's payment has ended")]
 fn payment_of_an_older_replacement_does_not_cancel_that_of_the_newer() {
     request_older_replacement(false);
 }
@@ -64,17 +62,34 @@ fn request_older_replacement(is_repeat: bool) {
     let (_, newer) = replace_invoice(&network.nodes[1], &older_id);
     network.nodes[1].kill();
     let payer = &network.nodes[0];
+    let mut statuses = Vec::new();
     for (id, target, is_repeat) in [(PAYMENT_ID, newer, false), (OTHER_ID, older, is_repeat)] {
         let request = json!({
             "id": id, "target": target, "is_repeat": is_repeat, "wait": "none", "timeout_ms": 600_000
         });
-        assert_eq!(send_request(payer, "POST", "/v1/payments", &request.to_string()).status, 200);
+        statuses.push(send_request(payer, "POST", "/v1/payments", &request.to_string()).status);
     }
     assert_eq!(
         payer.run(&["status", PAYMENT_ID, "--json"]).parse_json()["status"],
         "pending",
         "the newer invoice's payment has ended"
     );
+    assert_eq!(statuses, [200, if is_repeat { 200 } else { 409 }]);
+}
+
+#[test]
+fn newer_replacement_is_paid_once_the_payee_has_refused_the_older() {
+    let mut network = Network::start_line(2);
+    let (original_id, _) = network.nodes[1].create_invoice("5.00", "");
+    let (older_id, older) = replace_invoice(&network.nodes[1], &original_id);
+    network.nodes[1].kill();
+    let request = json!({ "id": PAYMENT_ID, "target": older, "is_first": true, "wait": "none", "timeout_ms": 600_000 });
+    send_request(&network.nodes[0], "POST", "/v1/payments", &request.to_string());
+    network.nodes[1].start();
+    let newer = network.nodes[1].run_json(&["invoice", "5.00", "--replaces", &older_id]);
+    network.nodes[0].wait_for_payment_status(PAYMENT_ID, "failed");
+    network.nodes[0].run_json(&["pay", &get_text(&newer["text"])]);
+    assert_eq!(network.get_idle_balances()[1], DEPOSIT_CENTS + 500);
 }
 
 #[test]

@@ -463,7 +463,8 @@ impl Node {
         let other = self.call_engine(now, store, |engine, context| {
             engine.resolve_replacement(context, (payee.key, &payee.locator), *id, *original)
         });
-        let is_binding = |it: &Payment| it.status != PaymentStatus::Pending || original.is_none();
+        let is_binding =
+            |it: &Payment| it.status != PaymentStatus::Pending || it.order.invoice_id != *original;
         Ok(own.or(other.map_err(Failure::Store)?.filter(is_binding)))
     }
 

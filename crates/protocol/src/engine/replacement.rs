@@ -164,8 +164,10 @@ impl Engine {
             // A repeat pays nothing, and may be of the request that did pay.
             earlier.take_if(|it| !matches!(it.status, PaymentStatus::Saved { .. }));
         }
-        if let Some(pending) = earlier.take_if(|it| it.status == PaymentStatus::Pending) {
-            // A replaced invoice takes no new lock.
+        // A replaced invoice takes no new lock. Of two replacements, either may be the older.
+        if let Some(pending) = earlier
+            .take_if(|it| it.status == PaymentStatus::Pending && it.order.invoice_id == original)
+        {
             self.give_up(context, pending.order.id, FailureReason::Cancelled);
             earlier = self.resolve_replacement(context, payee, id, original)?;
         }
