@@ -168,6 +168,21 @@ fn fee_that_was_too_high_stops_no_payment_once_it_is_lowered() {
 }
 
 #[test]
+fn lowered_fee_of_a_distant_relay_is_paid_without_a_quote() {
+    let town = RosterTown::start(&[
+        make_channel("payer", "kiosk-a", 10_000, 0),
+        make_channel("kiosk-a", "kiosk-b", 10_000, 0),
+        make_channel("kiosk-b", "kiosk-c", 10_000, 0),
+        make_channel("kiosk-c", "payee", 10_000, 0),
+    ]);
+    town.wait_until_idle();
+    for fee_cents in [20, 5] {
+        town.change_fee("kiosk-b", fee_cents);
+        assert_eq!(town.pay_payee(&["1.00"])["fee_cents"], fee_cents as i64 + 2 * FEE_CENTS);
+    }
+}
+
+#[test]
 fn payment_never_costs_more_than_its_quote() {
     let town = start_line();
     assert_eq!(town.pay_payee(&["1.00", "--quote"])["fee_cents"], FEE_CENTS);

@@ -164,7 +164,7 @@ fn check_forward(
     let visited = [scope.channels[source].peer_address, scope.services.identity.address()];
     if visited.contains(&hop.node) {
         Err(ReleaseCause::InvalidTerms)
-    } else if forwarded.0 == 0 || hop.fee < fees.compute_fee(forwarded) {
+    } else if forwarded.0 == 0 || hop.fee != fees.compute_fee(forwarded) {
         Err(ReleaseCause::Fee(fees))
     } else {
         Ok(())

@@ -142,10 +142,11 @@ impl WholePayment {
             // The other relays' fees are missing from `graph` if the overlay was evicted.
             hops.iter_mut()
                 .zip(&attempt.hops)
-                .for_each(|(new, old)| new.fee = new.fee.max(old.fee));
+                .filter(|(new, _)| new.fee.0 == 0)
+                .for_each(|(new, old)| new.fee = old.fee);
             hops[index].fee =
                 policy.compute_fee(amount.saturating_add(sum_fees(&hops[index + 1..])));
-            if hops[index].fee > attempt.hops[index].fee {
+            if hops[index].fee != attempt.hops[index].fee {
                 if check_affordable(step, &hops).is_ok() && !self.attempts.is_exhausted() {
                     self.start_attempt(step, hops, attempt.delay);
                 }

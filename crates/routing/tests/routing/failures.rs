@@ -96,9 +96,7 @@ fn payer_without_a_channel_or_a_link_is_told_so() {
     assert_eq!(payment.duration, Duration::ZERO);
 }
 
-/// A known issue: a relay accepts any sufficient fee, and the payer's table learns a lower one late.
 #[test]
-#[should_panic(expected = "the old fee was paid")]
 fn lowered_fee_of_a_distant_relay_is_followed_at_once() {
     let mut network =
         create_network(3, &[[3, 0], [0, 1], [1, 2], [2, 4]], RouterOptions::default());

@@ -499,8 +499,10 @@ impl Network {
         let (mut from, mut failure) = (payer, None);
         for (index, to) in route.iter().copied().map(get_node).enumerate() {
             let policy = self.fees.get(&from).copied().filter(|_| index > 0).unwrap_or_default();
+            let later_fees = hops[index + 1..].iter().map(|hop| hop.fee);
+            let forwarded = later_fees.chain([Amount(self.payment.amount_cents)]).sum();
             let cause = match self.balances[from].get(&to) {
-                _ if hops[index].fee < policy.compute_fee(Amount(self.payment.amount_cents)) => {
+                _ if hops[index].fee != policy.compute_fee(forwarded) => {
                     Some(ReleaseCause::Fee(policy))
                 }
                 None => Some(ReleaseCause::UnknownPeer),
