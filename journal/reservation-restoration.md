@@ -7,9 +7,9 @@
 **Fix.** The policy's record keeps each reservation that is closed for a payment, in the same write as the close. Once the payment has failed and the money is back, the wallet opens it again with what was left.
 Only a later choice cancels that: turning the switch off, a close by either user, or a new reservation of the policy at that payee. Not closing while the switch is off was rejected: the wallet could not spend its money.
 
-**Limit.** Reopening is one search for a route. If that fails, as when the vendor has left or a relay has no room any more, the money stays in the channel.
-A restart during the search ends it too (`tests/wallet/known_issues/funds.rs`).
+At first, reopening was one search, which an absent vendor or a restart ended. The record now stays until the replacement is open. The wallet searches up to ten times,
+at intervals that triple from 5 s and at each boot. Endless retries were rejected: each costs funding locks on the radio.
 
-**Tests.** `tests/wallet/prepared_funds.rs`. **Cost:** the wallet's record has a new part; those of earlier releases load whole.
+**Tests.** `tests/wallet/prepared_funds.rs`, `reopened_reservations::reservation_is_reopened_when_its_vendor_returns`. **Cost:** the wallet's record has a new part; those of earlier releases load whole.
 
 The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

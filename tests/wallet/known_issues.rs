@@ -2,7 +2,6 @@
 
 mod embedding;
 mod filings;
-mod funds;
 mod invoices;
 mod lost_records;
 mod old_ledger;

@@ -56,6 +56,7 @@ mod quoted_fees;
 mod quotes;
 mod recovered_parts;
 mod recovery;
+mod reopened_reservations;
 mod repeats;
 mod request_effects;
 mod reservations;

@@ -15,8 +15,8 @@ use super::advert::{AdvertRelay, Advertiser, Inbound, SignedAdvert};
 use super::funds::take_percent;
 use super::record::PolicyRecord;
 use super::{
-    Action, Advert, Coverage, Funds, Listing, Origin, ReservationOptions, ReservationPolicy,
-    VendorDirectory,
+    Action, Advert, Coverage, Funds, Listing, Origin, PurchaseHistory, ReservationOptions,
+    ReservationPolicy, VendorDirectory,
 };
 use crate::api::Preparation;
 use crate::fee_limit::get_fee_limit;
@@ -79,7 +79,7 @@ impl PolicyDriver {
             self.policy.get_next_deadline(),
             self.policy.get_follow_up_deadline(),
             self.directory.get_next_deadline(),
-            self.has_due_restorations().then_some(Instant(0)),
+            self.get_restoration_deadline(),
             self.store_at,
         ];
         deadlines.into_iter().flatten().min()
@@ -90,8 +90,9 @@ impl PolicyDriver {
         self.are_restorations_due = true;
     }
 
-    fn has_due_restorations(&self) -> bool {
-        self.are_restorations_due && !self.policy.record.release.restorations.is_empty()
+    fn get_restoration_deadline(&self) -> Option<Instant> {
+        let due_at = self.are_restorations_due.then_some(Instant(0));
+        self.policy.record.release.restorations.iter().filter_map(|it| due_at.or(it.retry_at)).min()
     }
 
     fn restore_reservations(
@@ -102,18 +103,19 @@ impl PolicyDriver {
         store: &dyn Store,
     ) {
         self.are_restorations_due = false;
-        let old_count = self.policy.record.release.restorations.len();
         let funds = measure_funds(scope.engine, reservations, now);
-        let find_status = |id| Some(scope.engine.get_payment(store, id).ok()??.status);
-        for action in self.policy.take_due_restorations(&funds, find_status) {
-            if let Action::Open { payee, capacity, origin } = action
-                && let Ok(id) =
-                    self.start_search(scope, reservations, now, &payee, capacity, origin)
-            {
-                self.restored_ids.insert(id, ());
-            }
-        }
-        if self.policy.record.release.restorations.len() < old_count {
+        let statuses = (self.policy.record.release.restorations.iter())
+            .map(|it| Some(scope.engine.get_payment(store, it.payment_id).ok()??.status))
+            .collect();
+        let history = self.policy.record.history.clone();
+        let open = |payee: &Contact, capacity, origin| {
+            let id =
+                Self::start_search(&history, scope, reservations, now, payee, capacity, origin)
+                    .ok()?;
+            self.restored_ids.insert(id, ());
+            Some(id)
+        };
+        if self.policy.advance_restorations(now.monotonic, &funds, statuses, open) {
             self.store_policy_record(scope.engine);
         }
     }
@@ -170,6 +172,7 @@ impl PolicyDriver {
     ) {
         self.policy.record.is_enabled = Some(is_enabled);
         if !is_enabled {
+            self.policy.cancel_restoration_retries(|_| true);
             self.cancel_opening(scope, reservations, now, store, |_| true);
         }
         self.store_policy_record(scope.engine);
@@ -185,6 +188,7 @@ impl PolicyDriver {
         payee: NodeKey,
         is_declined: bool,
     ) {
+        self.policy.cancel_restoration_retries(|key| key == payee);
         let record = &mut self.policy.record;
         if is_declined {
             record.block_payee(payee.to_address(), scope.engine.get_time(now), Timestamp(u64::MAX));
@@ -215,9 +219,8 @@ impl PolicyDriver {
             self.directory.schedule_flush(now);
         } else if view.phase == ReservationPhase::Open {
             self.policy.schedule_upkeep(now);
-        } else {
-            self.schedule_restorations();
         }
+        self.are_restorations_due |= view.is_outgoing;
     }
 
     /// Tells the policy that `payee` has asked for the close of a reservation.
@@ -328,7 +331,7 @@ impl PolicyDriver {
         let (instant, time) = scope.get_times(now);
         let is_due = |deadline: Option<Instant>| deadline.is_some_and(|due_at| due_at <= instant);
         reservations.retry_online_searches(scope, instant);
-        if self.has_due_restorations() {
+        if is_due(self.get_restoration_deadline()) {
             self.restore_reservations(scope, reservations, now, store);
         }
         while is_due(self.policy.get_next_deadline()) {
@@ -436,11 +439,19 @@ impl PolicyDriver {
         if restorations.extract_if(.., |it| it.payee.key == payee.key).count() > 0 {
             self.store_policy_record(scope.engine);
         }
-        self.start_search(scope, reservations, now, payee, capacity, origin)
+        Self::start_search(
+            &self.policy.record.history,
+            scope,
+            reservations,
+            now,
+            payee,
+            capacity,
+            origin,
+        )
     }
 
     fn start_search(
-        &self,
+        history: &PurchaseHistory,
         scope: &mut Scope,
         reservations: &mut Reservations,
         now: Now,
@@ -462,9 +473,7 @@ impl PolicyDriver {
             timeout,
         )?;
         // In a partition a retry is expensive, and most meet the same full channel.
-        if scope.mesh.is_partitioned(now.monotonic)
-            && !self.policy.record.history.has_paid(payee.key.to_address())
-        {
+        if scope.mesh.is_partitioned(now.monotonic) && !history.has_paid(payee.key.to_address()) {
             reservations.disable_retries(id);
         }
         Ok(id)

@@ -1,21 +1,35 @@
 //! Opens the reservations again that were closed for a payment that then failed.
 
+use std::time::Duration;
+
+use meshpay_base::Instant;
 use meshpay_protocol::text::Contact;
-use meshpay_protocol::{Amount, PaymentId, PaymentStatus, ReservationId, ReservationView};
+use meshpay_protocol::{
+    Amount, NodeKey, PaymentId, PaymentStatus, ReservationId, ReservationPhase, ReservationView,
+};
 use serde::{Deserialize, Serialize};
 
 use super::funds::get_unspent;
 use super::{Action, Funds, Origin, ReservationPolicy};
 
+/// The time from the first search to the second. It triples with each, so the searches span 14 hours.
+const MIN_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+const MAX_SEARCH_COUNT: u32 = 10;
+
 /// A reservation that was closed for the payment `payment_id`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Restoration {
-    payment_id: PaymentId,
+    pub payment_id: PaymentId,
+    /// Once a search has started, the id of the latest replacement.
     closed_id: ReservationId,
     pub payee: Contact,
     capacity: Amount,
     /// The user's switch at the close. Only turning it off later cancels the restoration.
     was_enabled: bool,
+    search_count: u32,
+    /// The earliest start of the next search. A boot resets it.
+    #[serde(skip)]
+    pub retry_at: Option<Instant>,
 }
 
 impl ReservationPolicy {
@@ -23,35 +37,68 @@ impl ReservationPolicy {
     pub(super) fn add_restoration(&mut self, payment_id: PaymentId, view: &ReservationView) {
         let Some(payee) = self.record.find_contact(view.peer.to_address()).cloned() else { return };
         let (closed_id, capacity, was_enabled) = (view.id, get_unspent(view), self.is_enabled());
-        let restoration = Restoration { payment_id, closed_id, payee, capacity, was_enabled };
+        let restoration = Restoration {
+            payment_id,
+            closed_id,
+            payee,
+            capacity,
+            was_enabled,
+            search_count: 0,
+            retry_at: None,
+        };
         self.record.release.restorations.push(restoration);
     }
 
-    /// Removes the restorations whose payment is final and whose money has returned. Returns what opens
-    /// those of the failed payments.
-    pub(super) fn take_due_restorations(
+    /// Removes the restorations that have started a search at a payee for which `is_match`.
+    pub(super) fn cancel_restoration_retries(&mut self, is_match: impl Fn(NodeKey) -> bool) {
+        self.record
+            .release
+            .restorations
+            .retain(|it| it.search_count == 0 || !is_match(it.payee.key));
+    }
+
+    /// Removes the restorations that have ended, and searches for those whose payment has failed and
+    /// whose money has returned. `statuses` has the payment of each, and `start_search` returns the
+    /// replacement's id. Returns whether the record has changed.
+    pub(super) fn advance_restorations(
         &mut self,
+        now: Instant,
         funds: &Funds,
-        find_status: impl Fn(PaymentId) -> Option<PaymentStatus>,
-    ) -> Vec<Action> {
-        let mut actions = Vec::new();
-        for restoration in std::mem::take(&mut self.record.release.restorations) {
-            let status = find_status(restoration.payment_id);
+        statuses: Vec<Option<PaymentStatus>>,
+        mut start_search: impl FnMut(&Contact, Amount, Origin) -> Option<ReservationId>,
+    ) -> bool {
+        let (old_count, mut has_searched) = (statuses.len(), false);
+        let restorations = std::mem::take(&mut self.record.release.restorations);
+        for (mut restoration, status) in restorations.into_iter().zip(statuses) {
+            restoration.retry_at.take_if(|retry_at| *retry_at <= now);
+            let Restoration { closed_id, capacity, was_enabled, search_count, .. } = restoration;
+            let phase = funds.reservations.iter().find(|it| it.id == closed_id).map(|it| it.phase);
+            if search_count > 0 && phase == Some(ReservationPhase::Open) {
+                continue;
+            }
             if status.as_ref().is_some_and(|status| !status.is_final())
-                || funds.reservations.iter().any(|view| view.id == restoration.closed_id)
+                || phase.is_some()
+                || restoration.retry_at.is_some()
             {
                 self.record.release.restorations.push(restoration);
             } else if let Some(PaymentStatus::Failed(..)) = status
-                && let Some(origin) = Origin::from_id(restoration.closed_id)
+                && let Some(origin) = Origin::from_id(closed_id)
+                && search_count < MAX_SEARCH_COUNT
             {
-                let Restoration { payee, capacity, was_enabled, .. } = restoration;
+                let payee = &restoration.payee;
                 let is_blocked = self.record.is_blocked(payee.key.to_address(), funds.time);
-                let action = Action::Open { payee, capacity, origin };
+                let action = Action::Open { payee: payee.clone(), capacity, origin };
                 if self.is_allowed(funds.time, &action) || !was_enabled && !is_blocked {
-                    actions.push(action);
+                    has_searched = true;
+                    self.record.release.restorations.push(Restoration {
+                        closed_id: start_search(payee, capacity, origin).unwrap_or(closed_id),
+                        search_count: search_count + 1,
+                        retry_at: Some(now + MIN_RETRY_INTERVAL * 3u32.pow(search_count)),
+                        ..restoration
+                    });
                 }
             }
         }
-        actions
+        has_searched || self.record.release.restorations.len() < old_count
     }
 }

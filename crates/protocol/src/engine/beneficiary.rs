@@ -68,6 +68,9 @@ struct IncomingReservation {
     holds: Vec<VoucherOffer>,
     /// The vouchers since `claim` that were aborted or refused.
     refused: Vec<SecretHash>,
+    /// Whether the channel of a funding lock takes no more locks. Each boot derives it anew.
+    #[serde(skip)]
+    is_last_hop_closing: bool,
 }
 
 impl ReservationRecord for IncomingReservation {
@@ -166,17 +169,20 @@ impl IncomingReservation {
         }
     }
 
+    fn has_closing_channel(&self, channels: &ChannelSet) -> bool {
+        self.iter_locks(channels).any(|known| !channels[known.location.channel].accepts_locks())
+    }
+
     /// Asks for the close from the expiry on, or when a last hop closes (V7).
     fn follow_last_hops(&mut self, scope: &Scope<'_>) {
         let (clock, expiry) = (&scope.services.clock, self.condition.expiry);
-        let mut locks = self.iter_locks(scope.channels).peekable();
         // An old channel list may lack the last hop (S9).
-        let is_gone = locks.peek().is_none() && scope.channels.get(self.last_hop).is_some();
-        let is_closing = locks.any(|known| !scope.channels[known.location.channel].accepts_locks());
-        drop(locks);
+        let is_gone = self.iter_locks(scope.channels).next().is_none()
+            && scope.channels.get(self.last_hop).is_some();
+        self.is_last_hop_closing = self.has_closing_channel(scope.channels);
         if is_gone {
             self.advance_status(BeneficiaryStatus::Closed);
-        } else if is_closing || expiry <= clock.get_time(scope.now) {
+        } else if self.is_last_hop_closing || expiry <= clock.get_time(scope.now) {
             self.advance_status(BeneficiaryStatus::CloseRequested);
         }
     }
@@ -222,7 +228,15 @@ impl IncomingReservation {
 
 impl Beneficiary {
     pub fn load(scope: &mut Scope<'_>, payee: &mut Payee) -> Result<Self, StoreError> {
-        let reservations = ReservationTable::<IncomingReservation>::load(scope)?;
+        let mut reservations = ReservationTable::<IncomingReservation>::load(scope)?;
+        let closing = reservations.iter().filter(|it| it.has_closing_channel(scope.channels));
+        for old in Vec::from_iter(closing.cloned()) {
+            reservations.put(
+                scope,
+                IncomingReservation { is_last_hop_closing: true, ..old },
+                false,
+            );
+        }
         let totals = Vec::from_iter(reservations.iter().map(|it| (it.get_key(), it.get_total())));
         for reservation in reservations.iter() {
             for offer in &reservation.holds {
@@ -302,6 +316,7 @@ impl Beneficiary {
             claim: None,
             holds: Vec::new(),
             refused: Vec::new(),
+            is_last_hop_closing: false,
         });
         let (funder, mut sources) = (condition.funder.to_address(), Vec::new());
         if old.is_none() && step != FundingStep::Added {
@@ -418,7 +433,12 @@ impl Beneficiary {
     ) -> BeneficiaryMessage {
         BeneficiaryMessage {
             condition: CompactCondition::new(&reservation.condition),
-            status: reservation.status,
+            status: match reservation.status {
+                BeneficiaryStatus::CloseRequested if reservation.is_last_hop_closing => {
+                    BeneficiaryStatus::LastHopClosing
+                }
+                status => status,
+            },
             claim: HighestClaim::new(reservation.claim.as_ref(), known_total),
             accepted: reservation.holds.iter().map(|offer| offer.hash).collect(),
             decision: None,

@@ -115,12 +115,14 @@ pub enum BeneficiaryStatus {
     Absent,
     /// There is no record, and the last hop has not resumed. This decides nothing (V3).
     Resuming,
+    /// Sent for [`Self::CloseRequested`] while the last hop closes. The funder is welcome to reserve again.
+    LastHopClosing,
 }
 
 impl BeneficiaryStatus {
     /// Whether the beneficiary repeats this status until the funder answers.
     pub fn expects_answer(self) -> bool {
-        matches!(self, Self::Accepted | Self::CloseRequested)
+        matches!(self, Self::Accepted | Self::CloseRequested | Self::LastHopClosing)
     }
 }
 

@@ -114,6 +114,7 @@ impl Reservation {
             }
             BeneficiaryStatus::Absent if is_commit_decided => self.phase = Phase::Closed,
             BeneficiaryStatus::CloseRequested
+            | BeneficiaryStatus::LastHopClosing
             | BeneficiaryStatus::Closed
             | BeneficiaryStatus::Absent => self.close(),
             BeneficiaryStatus::Resuming => {}

@@ -1,6 +1,6 @@
-//! Money that is not counted or not reserved again.
+//! Reservations that open again after a close that nobody chose.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use crate::closes::{close_channel, wait_for_payout};
 use crate::link::Link;
@@ -19,9 +19,7 @@ fn pay_out_channel(network: &mut Network, [own, peer]: [usize; 2]) {
     }
 }
 
-/// See `journal/close-blocks-payee.md`.
 #[test]
-#[should_panic(expected = "the vendor is in the plan")]
 fn preparation_reserves_again_after_the_vendor_refills_its_channel() {
     let (mut network, reserved_cents) = start_prepared_line();
     pay_out_channel(&mut network, [VENDOR, 2]);
@@ -55,24 +53,21 @@ fn try_interrupting_restoration() -> Option<(Network, Link)> {
     wait_until("the search has started", || !list_ids().is_empty());
     // The reply follows a commit, so the start of the search is durable.
     payer.create_invoice("1.00", "");
+    let is_unfunded = payer.run_json(&["balance"])["reserved_cents"] == 0;
     // A restart ends the search sooner than its timeout.
     let payer = &mut network.nodes[0];
     payer.kill();
     payer.start();
-    (payer.run_json(&["balance"])["reserved_cents"] == 0).then_some((network, link))
+    is_unfunded.then_some((network, link))
 }
 
-/// See `journal/reservation-restoration.md`.
 #[test]
-#[should_panic(expected = "the reservation is open again")]
 fn reservation_is_reopened_when_its_vendor_returns() {
     let (network, link) =
         (0..10).find_map(|_| try_interrupting_restoration()).expect("a link is cut in time");
     link.set_delay(Duration::ZERO);
     network.wait_until_idle();
-    let start = Instant::now();
     wait_until("the wallet has reopened the reservation", || {
-        assert!(start.elapsed() < Duration::from_secs(10), "the reservation is open again");
         !list_open_reservations(&network.nodes[0]).is_empty()
     });
 }
