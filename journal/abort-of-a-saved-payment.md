@@ -6,8 +6,8 @@
 
 **Cause.** The payee recovered the open lock and sent its accept. A payer aborted the accept of any finished payment, except for the parts of a split one.
 
-**Fix.** A payer never aborts the attempt of its receipt. If a settlement saved the payment, it stores the secret, and answers such an accept with it. The payee's own receipt
-needs no record, since it follows the last hop's countersignature. For a payment of an earlier release the payer stays silent, and the filed proof pays the lock at the close.
+**Fix.** A payer never aborts the attempt of its receipt. If a settlement saved the payment, it stores the secret, and answers such an accept with it. [So it does](reverted-settlement.md)
+after the payee's own receipt. For a payment of an earlier release the payer stays silent, and the filed proof pays the lock at the close.
 Silence alone was rejected: it holds the lock for 60 days and closes the channel.
 
 **Cost.** One record with a hash and a secret for each such payment, in a commit that is made anyway.

@@ -14,4 +14,4 @@ The fixes after 33f6f24 were not measured.
 ## A seed that fails
 
 Of the 20,000 seeds from 92000000 at 33f6f24, seed 92002295 fails. Both ends of one channel lose their disks with no exchange in between, which is outside the guarantee. A lock of 9 cents
-then stays open through the drain, so the ledger has paid out 9 cents less than the channel's total. The checker does not excuse that. Why the lock stays open was not traced.
+then stays open through the drain, so the ledger has paid out 9 cents less than the channel's total. The checker does not excuse that. It is [fixed since](reverted-settlement.md).

@@ -526,7 +526,7 @@ fn get_mesh_topic(message: &Message) -> Option<u32> {
         | Message::PartQuery { hash, .. }
         | Message::Abort { hash, .. } => derive(&hash.0),
         Message::Secret { secret, .. } => derive(&secret.to_hash().0),
-        Message::Receipt(receipt) => derive(&receipt.hash.0),
+        Message::Receipt(receipt, _) => derive(&receipt.hash.0),
         Message::Refusal { hash: Some(hash), .. } => derive(&hash.0),
         Message::Secrets { payment_id, .. }
         | Message::ClosePayment { payment_id, .. }

@@ -52,8 +52,9 @@ pub enum Message {
     Abort { payment_id: PaymentId, hash: SecretHash },
     /// Payer to payee: say whether the payment was paid, and if not, never take it (S6).
     ClosePayment { payment_id: PaymentId, payer_locator: Vec<u8> },
-    /// Payee to payer: the payment is paid (P6).
-    Receipt(CompactReceipt),
+    /// Payee to payer: the payment is paid (P6). The secret is for a payer that has lost it. It is absent
+    /// for a voucher, a split payment and a payment of format 3.
+    Receipt(CompactReceipt, Option<Secret>),
     /// Payee to payer: the attempt, or without `hash` the whole payment, is not paid (P6, S6),
     /// as far as the payee's `history` shows (S10).
     /// `signature` is of [`hash_refusal`].

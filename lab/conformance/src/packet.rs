@@ -52,7 +52,7 @@ impl Packet {
             Message::Secret { .. } | Message::Secrets { .. } => Kind::Secret,
             Message::Abort { .. } => Kind::Abort,
             Message::ClosePayment { .. } => Kind::ClosePayment,
-            Message::Receipt(_) => Kind::Receipt,
+            Message::Receipt(..) => Kind::Receipt,
             Message::Refusal { .. } => Kind::Refusal,
             Message::Funder(_) => Kind::Funder,
             Message::Beneficiary(_) => Kind::Beneficiary,

@@ -171,10 +171,11 @@ impl Engine {
             Message::ClosePayment { payment_id, payer_locator } => {
                 roles.payee.handle_close_payment(scope, (sender, payment_id), payer_locator)?;
             }
-            Message::Receipt(receipt) => {
+            Message::Receipt(receipt, secret) => {
                 let receipt = receipt.expand(scope.services.identity.key(), sender);
-                roles.payer.handle_series_receipt(scope, &receipt)?;
-                roles.payer.handle_receipt(scope, receipt);
+                let secret = secret.filter(|secret| secret.to_hash() == receipt.terms.hash);
+                roles.payer.handle_series_receipt(scope, &receipt, secret)?;
+                roles.payer.handle_receipt_with_secret(scope, receipt, secret);
             }
             Message::Refusal { payment_id, hash, history, signature } => {
                 roles.payer.handle_refusal(scope, (sender, payment_id), hash, history, &signature);

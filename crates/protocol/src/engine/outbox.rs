@@ -84,7 +84,7 @@ pub(crate) enum Key {
     UnsettledProof(SecretHash),
     /// The payer's secrets that the payee cannot take yet (P12).
     DeferredSecrets(NodeKey, PaymentId),
-    /// The secret of a payment that its first hop's settlement has saved (P6).
+    /// The secret of a saved or received payment, for the other end if that loses it (P5, P6).
     SettledSecret(SecretHash),
     /// Present if the first hop of this node's reservation ended without paying its highest claim (V15).
     UnpaidReservation(ReservationId),

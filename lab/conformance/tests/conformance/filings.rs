@@ -73,8 +73,7 @@ fn payer_deletes_its_proof_when_the_first_hop_settles() {
         assert_eq!(world.get_status(PAYMENT), Some(Status::Saved));
         world.count_records(PAYER)
     });
-    // A payment that its settlement saves keeps its secret instead (P6).
-    assert_eq!(record_counts[0] + 1, record_counts[1]);
+    assert_eq!(record_counts[0], record_counts[1]);
 }
 
 #[test]

@@ -25,6 +25,7 @@ mod payment;
 mod pruning;
 mod replacement;
 mod restart;
+mod reverted_settlement;
 mod secrets;
 mod split;
 mod timeout;

@@ -4,6 +4,7 @@ use super::parts::SettledPart;
 use super::records::load_series_records;
 use super::{IncomingLock, IncomingRecord, Payee, PaymentKey, Phase, load_record, store_record};
 use crate::amount::Amount;
+use crate::engine::outbox::Key;
 use crate::engine::{Effect, Scope};
 use crate::lock::{ChannelId, LockReference};
 use crate::message::{CompactReceipt, Message, hash_refusal};
@@ -39,7 +40,7 @@ impl Payee {
         if let Some(IncomingRecord::Paid(receipt)) = &record
             && !std::mem::take(&mut payment.outcome_requests).is_empty()
         {
-            let message = Message::Receipt(CompactReceipt::new(receipt));
+            let message = build_receipt_message(scope, receipt)?;
             scope.services.send_to(payer, &payment.payer_locator, message, None);
         }
         for hash in std::mem::take(&mut payment.outcome_requests) {
@@ -94,7 +95,7 @@ impl Payee {
         for record in load_series_records(scope, (payer, id))? {
             is_settling |= match record {
                 IncomingRecord::Paid(receipt) => {
-                    let message = Message::Receipt(CompactReceipt::new(&receipt));
+                    let message = build_receipt_message(scope, &receipt)?;
                     scope.services.send_to(payer, locator, message, None);
                     return Ok(true);
                 }
@@ -138,7 +139,10 @@ impl Payee {
         proof: &Proof,
     ) -> Result<(), StoreError> {
         let (receipt, secret) = (Receipt { terms, signature: proof.receipt }, proof.secret);
-        let Some(amount) = part else { return self.confirm_payment(scope, receipt) };
+        let Some(amount) = part else {
+            scope.services.outbox.put(Key::SettledSecret(receipt.terms.hash), &secret);
+            return self.confirm_payment(scope, receipt);
+        };
         self.record_part(
             scope,
             SettledPart { reference, amount, secret, receipt, is_countersigned: true },
@@ -177,6 +181,11 @@ impl Payee {
         }
         Ok(())
     }
+}
+
+fn build_receipt_message(scope: &Scope<'_>, receipt: &Receipt) -> Result<Message, StoreError> {
+    let secret = scope.load(Key::SettledSecret(receipt.terms.hash))?;
+    Ok(Message::Receipt(CompactReceipt::new(receipt), secret))
 }
 
 /// Whether channel `id` is known, and shows every lock that is open on it.

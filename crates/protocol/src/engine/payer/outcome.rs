@@ -14,6 +14,17 @@ use crate::terms::{PaymentId, Proof, Receipt, Secret, SecretHash};
 
 impl Payer {
     pub fn handle_receipt(&mut self, scope: &mut Scope<'_>, receipt: Receipt) {
+        self.handle_receipt_with_secret(scope, receipt, None);
+    }
+
+    /// Saves the payment of `receipt`, and keeps its `secret`. The payee needs that again if both ends of
+    /// its channel return to a state with the open lock (P5).
+    pub fn handle_receipt_with_secret(
+        &mut self,
+        scope: &mut Scope<'_>,
+        receipt: Receipt,
+        secret: Option<Secret>,
+    ) {
         let terms = &receipt.terms;
         let Some(active) = self.get_payment_to((terms.payee, terms.payment_id)) else { return };
         let payment = &active.payment;
@@ -27,6 +38,9 @@ impl Payer {
             && (may_differ || payment.order.is_for(terms.payee, terms.invoice_id, terms.amount));
         if is_expected && receipt.verify() {
             self.store_proof(scope.services, &receipt);
+            if let Some(secret) = secret {
+                scope.services.outbox.put(Key::SettledSecret(terms.hash), &secret);
+            }
             self.save_payment(scope, receipt);
         } else {
             scope.services.reject_message();

@@ -5,7 +5,7 @@ use super::recovery::Provenance;
 use crate::engine::Scope;
 use crate::records::{FailureReason, HistoryState};
 use crate::store::StoreError;
-use crate::terms::Receipt;
+use crate::terms::{Receipt, Secret};
 
 impl Payer {
     /// If `receipt` answers the request to close another payment of its series, saves the payment of
@@ -14,6 +14,7 @@ impl Payer {
         &mut self,
         scope: &mut Scope<'_>,
         receipt: &Receipt,
+        secret: Option<Secret>,
     ) -> Result<(), StoreError> {
         let (payee, paid_id) = (receipt.terms.payee, receipt.terms.payment_id);
         let [first, last] = paid_id.get_series_bounds();
@@ -29,7 +30,7 @@ impl Payer {
         if !self.active.contains_key(&paid_id)
             && self.get_history_state(scope, *other_id) != HistoryState::Complete
         {
-            self.save_recovered_payment(scope, receipt.clone(), None)?;
+            self.save_recovered_payment(scope, receipt.clone(), secret)?;
         }
         for id in other_ids {
             let failure = Some(FailureReason::InvoiceTaken);
