@@ -47,9 +47,11 @@ The first version of both models passed the second row: they allowed a rebooted 
 1,000 to 1,399 of `mixed-ledger-faults` and 1,000 to 1,599 of `mixed-ledger-release`. The first has no disk loss, with which it ran into [parts that wait for each other](incomplete-sets.md).
 
 The fault search now loses requests and answers, and delays requests. Its seeds from 1,000,000,000 cut a split payment's payee off at the commit, close its channels, cancel the invoice and reboot it.
-130 of them pass. **So do 400 with the old rule**, so the search is no evidence for this fix; the models are.
+130 of them pass, and so do 400 with the old rule. A simulated empty disk also reverts the channel list, so no payee booted with a stored outcome that showed the part as pending,
+and a plain reboot kept the release of the other part. The seeds from 2,000,000,000 restore an old store beside the newest list, answer no visit, and have no other fault of a node.
+With the old rule 15 of the first 60 fail, and with the fence none of the first 100.
 
-They also found a stall. A rebooted payee without the ledger never refused a part that its stored outcome showed as refunded, so the other part stayed locked.
+The first kind also found a stall. A rebooted payee without the ledger never refused a part that its stored outcome showed as refunded, so the other part stayed locked.
 It now does.
 
 **Tests.** `tests/wallet/ledger_fence.rs`, in which release 0.3 pays 100.00 of 150.00; `ledger_fence.rs` in `lab/conformance`; the two models, and the random

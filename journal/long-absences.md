@@ -29,4 +29,5 @@ So `mixed-absences` checks after each fault. Its executions on seeds 8,300,000 t
 
 `check_models --absences --extra-faults 0` passed eleven older models with a disk loss. It fails `top-up-disk`, on the open case of a late commit with several draws. The other models were not run that way.
 
-The fault search and the audit have no such absence yet.
+The fault search's seeds from 3,000,000,000 wipe a relay between the settlements of its two hops. Before the drain, the nodes then reach only the ledger for 140 days.
+With `NoBackupFiling` 2 of the first 60 fail, and without a defect none of the first 100. No node misses its visits there, so they do not cover `EndWithoutFunder`. The audit has no such absence.

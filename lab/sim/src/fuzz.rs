@@ -1,6 +1,7 @@
 //! The fault search: runs random small towns under heavy faults, heals them, and demands that every
 //! promise is kept and that every channel converges. A seed replays its case exactly.
 
+mod absences;
 mod case;
 mod disruptions;
 mod ledger_faults;
@@ -18,7 +19,7 @@ use meshpay_history::{Entry, PaymentStatus, Record};
 use meshpay_report::{RunChecker, RunOptions};
 use meshpay_runner::{Setting, SettingError};
 
-pub use self::case::{Case, INTERRUPTED_SEEDS, generate_case};
+pub use self::case::{ABSENCE_SEEDS, Case, INTERRUPTED_SEEDS, UNANSWERED_SEEDS, generate_case};
 use crate::town::{CrashPoint, DiskOptions, Observer, TownResult, run_town};
 
 /// Why a seed failed.

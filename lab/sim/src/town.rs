@@ -156,6 +156,9 @@ pub fn run_town(
     let traffic = town.run_storm()?;
     let (mut busy_nodes, mut forced_indices) = (Vec::new(), Vec::new());
     if !options.skips_drain {
+        if options.disruptions.has_absence {
+            town.run_absence()?;
+        }
         busy_nodes = town.run_drain()?;
         if options.repeats_finished_payments {
             town.repeat_finished_payments()?;

@@ -115,7 +115,7 @@ fn timeout_that_ignores_a_suspend_breaks_promise_4() {
 
 /// Each test gives every node one deliberate bug, and expects the checker to name the promise.
 mod defects {
-    use meshpay_sim::fuzz::Failure;
+    use meshpay_sim::fuzz::{ABSENCE_SEEDS, Failure, UNANSWERED_SEEDS};
     use meshpay_sim::town::Misbehavior;
 
     use super::{generate_case, run_case};
@@ -123,13 +123,17 @@ mod defects {
     const MAX_SEED_COUNT: u64 = 300;
 
     fn assert_caught(defect: &str, promise_number: usize) {
+        assert_caught_from(0, defect, promise_number);
+    }
+
+    fn assert_caught_from(first_seed: u64, defect: &str, promise_number: usize) {
         let settings = [format!("experiments.defect={defect}").parse().unwrap()];
         let breaks_promise =
             |seed: &u64| match run_case(&generate_case(*seed, &settings).unwrap()).failure {
                 Some(Failure::Violation(verdict)) => !verdict.promises[promise_number - 1].is_kept,
                 _ => false,
             };
-        let seed = (0..MAX_SEED_COUNT).find(breaks_promise);
+        let seed = (first_seed..first_seed + MAX_SEED_COUNT).find(breaks_promise);
         let seed = seed.unwrap_or_else(|| {
             panic!("no seed shows that {defect} breaks promise {promise_number}")
         });
@@ -193,6 +197,16 @@ mod defects {
     #[test]
     fn ending_a_funding_lock_without_its_claim_breaks_promise_2() {
         assert_caught("end_without_claim", 2);
+    }
+
+    #[test]
+    fn signing_a_receipt_without_the_ledger_fence_breaks_promise_1() {
+        assert_caught_from(UNANSWERED_SEEDS.start, "no_ledger_fence", 1);
+    }
+
+    #[test]
+    fn filing_no_proof_for_a_wiped_relay_breaks_promise_2() {
+        assert_caught_from(ABSENCE_SEEDS.start, "no_backup_filing", 2);
     }
 
     #[test]

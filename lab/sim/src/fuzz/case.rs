@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use meshpay_emulator::model::Impairments;
 use meshpay_runner::{Setting, SettingError, build_node_config};
@@ -15,13 +16,20 @@ use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 
 use crate::engine::EngineOptions;
-use crate::town::{CrashPlan, DiskOptions, Disruptions, TownOptions, draw_log_uniform};
+use crate::town::{
+    CrashPlan, DiskOptions, Disruptions, Observer, TownOptions, draw_log_uniform, run_town,
+};
 
 const MAX_TIMEOUT_US: u64 = 90 * SECOND_US;
 const MAX_AMOUNT_CENTS: u64 = 2000;
 pub(super) const YEAR_US: u64 = 365 * 24 * 3600 * SECOND_US;
 /// The seeds in which the payee of a committed split payment closes channels and reboots.
 pub const INTERRUPTED_SEEDS: Range<u64> = 1_000_000_000..2_000_000_000;
+/// As [`INTERRUPTED_SEEDS`], but without other faults of a node, and no visit is answered after the cancellation.
+pub const UNANSWERED_SEEDS: Range<u64> = 2_000_000_000..3_000_000_000;
+/// The seeds in which a relay loses its disk before it is paid, and the nodes then stay apart for months.
+/// The even ones have no other fault of a node.
+pub const ABSENCE_SEEDS: Range<u64> = 3_000_000_000..4_000_000_000;
 
 /// One run of the fault search.
 #[derive(Clone, Debug)]
@@ -37,13 +45,33 @@ pub struct Case {
     pub may_exceed_guarantee: bool,
 }
 
+impl Case {
+    /// Runs the storm with a new observer. A case that fails yields an empty one, and so stays as it is
+    /// until its own run reports the failure.
+    pub(super) fn observe_storm<T: Observer + Default>(&self) -> T {
+        let mut observer = T::default();
+        let options = TownOptions { skips_drain: true, ..self.options.clone() };
+        let result =
+            catch_unwind(AssertUnwindSafe(|| run_town(&self.scenario, &options, &mut observer)));
+        if matches!(result, Ok(Ok(_))) { observer } else { T::default() }
+    }
+
+    /// Schedules a short power loss of `kind`.
+    pub(super) fn insert_boot(&mut self, time_us: u64, node: NodeId, kind: FaultKind) {
+        let faults = &mut self.scenario.faults;
+        let position = faults.partition_point(|fault| fault.time_us <= time_us);
+        faults.insert(position, Fault { time_us, node, kind, duration_us: SECOND_US / 10 });
+    }
+}
+
 /// Returns the case of `seed`, with `settings` applied to every node.
 pub fn generate_case(seed: u64, settings: &[Setting]) -> Result<Case, SettingError> {
     let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
     let node_count = random.random_range(3..=10);
     let duration_us = random.random_range(200..=600) * SECOND_US;
-    let is_interrupted = INTERRUPTED_SEEDS.contains(&seed);
-    let may_exceed_guarantee = seed % 8 == 7 && !is_interrupted;
+    let is_interrupted = INTERRUPTED_SEEDS.contains(&seed) || UNANSWERED_SEEDS.contains(&seed);
+    let has_absence = ABSENCE_SEEDS.contains(&seed);
+    let may_exceed_guarantee = seed % 8 == 7 && !is_interrupted && !has_absence;
     let mut generator = Generator { random, node_count, duration_us, may_exceed_guarantee };
 
     let mut scenario = Scenario::new(generator.draw_settings(seed), generator.draw_nodes());
@@ -52,7 +80,7 @@ pub fn generate_case(seed: u64, settings: &[Setting]) -> Result<Case, SettingErr
     if has_splits {
         generator.add_parallel_routes(&mut scenario.channels);
     }
-    let can_lose_disk = generator.draw_disk_losers(&scenario.channels);
+    let mut can_lose_disk = generator.draw_disk_losers(&scenario.channels);
     scenario.payments = generator.draw_payments(&can_lose_disk);
     if has_splits {
         let mut payments = generator.draw_large_payments(&can_lose_disk);
@@ -91,6 +119,16 @@ pub fn generate_case(seed: u64, settings: &[Setting]) -> Result<Case, SettingErr
     scenario.faults.extend(generator.draw_clock_errors());
     scenario.faults.sort_by_key(|fault| fault.time_us);
     let mut case = Case { scenario, options, partition_count, may_exceed_guarantee };
+    if UNANSWERED_SEEDS.contains(&seed) || has_absence && seed.is_multiple_of(2) {
+        // Other faults mostly prevent the aimed one. A single disk loss is within the guarantee at any node.
+        (case.scenario.faults, case.options.crash_plans) = Default::default();
+        can_lose_disk.fill(true);
+    }
+    if has_absence {
+        (case.options.disruptions, case.options.forces_closes) = (Disruptions::default(), true);
+        generator.isolate_unpaid_relay(&mut case, contacts, &can_lose_disk);
+        return Ok(case);
+    }
     if is_interrupted {
         case.options.disruptions = Disruptions::default();
         generator.interrupt_split_payment(&mut case, contacts, &can_lose_disk);

@@ -1,17 +1,14 @@
 //! Lost and delayed ledger messages, and a payee that reboots while the ledger holds its locks.
 
 use std::collections::BTreeSet;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use meshpay_history::{Entry, Fingerprint, NodeEvent, PaymentStatus, Record};
-use meshpay_scenario::{
-    Contact, Contacts, Fault, FaultKind, Method, Payment, SECOND_US, merge_contacts,
-};
+use meshpay_scenario::{Contact, Contacts, FaultKind, Method, Payment, SECOND_US, merge_contacts};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 
-use super::case::{Case, Generator, cut_between_sides};
-use crate::town::{Cancellation, ForcedClose, Observer, TownOptions, run_town};
+use super::case::{Case, Generator, UNANSWERED_SEEDS, cut_between_sides};
+use crate::town::{Cancellation, ForcedClose, Observer};
 
 /// From the commit of an interrupted payment to the end of its payee's next contact with the payer.
 const INTERRUPTION_US: u64 = 100 * SECOND_US;
@@ -47,14 +44,9 @@ impl Observer for CommitObserver {
 
 /// Runs the storm of `case`, and lists the commits of its split invoice payments that leave time for an interruption.
 fn list_split_commits(case: &Case) -> Vec<(u64, u32)> {
-    let (scenario, mut observer) = (&case.scenario, CommitObserver::default());
-    let options = TownOptions { skips_drain: true, ..case.options.clone() };
-    let result = catch_unwind(AssertUnwindSafe(|| run_town(scenario, &options, &mut observer)));
-    // A case that fails stays as it is, so that its own run reports the failure.
-    let is_complete = matches!(result, Ok(Ok(_)));
+    let (scenario, mut observer) = (&case.scenario, case.observe_storm::<CommitObserver>());
     observer.commits.retain(|(time_us, index)| {
-        is_complete
-            && time_us + INTERRUPTION_US <= scenario.settings.duration_us
+        time_us + INTERRUPTION_US <= scenario.settings.duration_us
             && scenario.payments[*index as usize].method == Method::Invoice
     });
     observer.commits
@@ -63,7 +55,9 @@ fn list_split_commits(case: &Case) -> Vec<(u64, u32)> {
 impl Generator {
     /// Makes visits fail, if the ledger runs during the storm.
     pub(super) fn draw_visit_faults(&mut self, case: &mut Case) {
-        if case.options.disruptions.ledger_return_us.is_some() {
+        if UNANSWERED_SEEDS.contains(&case.options.engine.seed) {
+            case.options.disruptions.visit_fault_rate = 1.0;
+        } else if case.options.disruptions.ledger_return_us.is_some() {
             case.options.disruptions.visit_fault_rate = self.choose_value(&[0.2, 0.6, 0.9, 0.9]);
         }
     }
@@ -85,7 +79,8 @@ impl Generator {
         let Ok(&(commit_us, index)) = commits.choose_weighted(&mut self.random, get_weight) else {
             return;
         };
-        let cut_us = commit_us.saturating_sub(case.scenario.settings.disk.fsync_us);
+        // A cut at the arrival of the last accept would drop it, and with it the commit.
+        let cut_us = commit_us.saturating_sub(case.scenario.settings.disk.fsync_us) + 1;
         let (scenario, disruptions) = (&mut case.scenario, &mut case.options.disruptions);
         let Payment { payer, payee, .. } = scenario.payments[index as usize];
         let cancel_us = cut_us + self.random.random_range(8 * SECOND_US..25 * SECOND_US);
@@ -95,10 +90,21 @@ impl Generator {
         let mut contacts = cut_between_sides(contacts, &sides, cut_us..boot_us);
         let end_us = cut_us + INTERRUPTION_US;
         contacts.push(Contact { start_us: boot_us, end_us, node_a: payer, node_b: payee });
-        scenario.contacts = Contacts::Stored(merge_contacts(contacts));
-
         let channels = scenario.channels.iter().map(|it| [it.node_a, it.node_b]).enumerate();
         let mut channels = Vec::from_iter(channels.filter(|(_, ends)| ends.contains(&payee)));
+        let is_unanswered = UNANSWERED_SEEDS.contains(&case.options.engine.seed);
+        if is_unanswered {
+            // The payee needs every part back before the ledger shows it the release.
+            let build_contact = |&(_, [node_a, node_b]): &(usize, [_; 2])| Contact {
+                start_us: boot_us,
+                end_us,
+                node_a,
+                node_b,
+            };
+            contacts.extend(channels.iter().map(build_contact));
+        }
+        scenario.contacts = Contacts::Stored(merge_contacts(contacts));
+
         channels.shuffle(&mut self.random);
         for (position, (channel_index, ends)) in channels.into_iter().enumerate() {
             if position == 0 || self.random.random_bool(0.25) {
@@ -115,11 +121,12 @@ impl Generator {
         (disruptions.ledger_return_us, disruptions.visit_fault_start_us) =
             (Some(cut_us), cancel_us);
         let is_wiped = can_lose_disk[payee as usize] && self.random.random_bool(0.8);
-        let kind = if is_wiped { FaultKind::EmptyDisk } else { FaultKind::Reboot };
-        let position = scenario.faults.partition_point(|fault| fault.time_us <= boot_us);
-        scenario.faults.insert(
-            position,
-            Fault { time_us: boot_us, node: payee, kind, duration_us: SECOND_US / 10 },
-        );
+        let kind = match is_wiped {
+            // An empty disk also loses the newest channel list, which shows the part as pending.
+            true if is_unanswered => FaultKind::StaleDisk { age_us: boot_us - cut_us },
+            true => FaultKind::EmptyDisk,
+            false => FaultKind::Reboot,
+        };
+        case.insert_boot(boot_us, payee, kind);
     }
 }

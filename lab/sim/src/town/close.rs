@@ -22,6 +22,9 @@ const MAX_COOPERATIVE_ROUND_COUNT: usize = 150;
 /// The ledger's clock advances by this much at a time, so that no node stays away for 30 days.
 const LEDGER_STEP: Duration = Duration::from_secs(20 * 86_400);
 
+/// From the storm's end to the first step of an absence. It exceeds every fault of the fault search.
+const ABSENCE_DELAY_US: u64 = 200 * SECOND_US;
+
 impl Town<'_> {
     /// Records both ends' views, closes every channel and records the payouts. Returns the indices
     /// of the channels that were closed unilaterally.
@@ -49,7 +52,8 @@ impl Town<'_> {
         }
         forced_indices.extend(open_indices);
         if !forced_indices.is_empty() {
-            self.force_closes(&forced_indices)?;
+            self.request_closes(&forced_indices, true);
+            self.pass_claim_expiries(&forced_indices)?;
         }
         self.record_payouts();
         Ok(forced_indices)
@@ -79,10 +83,22 @@ impl Town<'_> {
         Ok(())
     }
 
+    /// Keeps all nodes apart until every lock has expired, and records the closes that they start (L4).
+    pub(super) fn run_absence(&mut self) -> Result<(), TownError> {
+        self.run_for(ABSENCE_DELAY_US)?;
+        self.pass_claim_expiries(&Vec::from_iter(0..self.openings.len()))?;
+        for (index, channel) in self.scenario.channels.iter().enumerate() {
+            let status = self.ledger.get_status(self.openings[index].to_channel_id());
+            if !matches!(status, Some(LedgerStatus::Open)) {
+                self.push_record(Entry::ForcedClose { node: channel.node_a, peer: channel.node_b });
+            }
+        }
+        Ok(())
+    }
+
     /// Lets the ledger's clock pass the dispute window and the claim expiries. Both ends visit the
     /// ledger before each step.
-    fn force_closes(&mut self, indices: &[usize]) -> Result<(), TownError> {
-        self.request_closes(indices, true);
+    fn pass_claim_expiries(&mut self, indices: &[usize]) -> Result<(), TownError> {
         let end_time = self.ledger.get_time() + DISPUTE_WINDOW + CLAIM_PERIOD + LEDGER_STEP;
         while self.ledger.get_time() < end_time {
             for _ in 0..=self.scenario.settings.max_hop_count {

@@ -69,6 +69,9 @@ pub struct Disruptions {
     pub visit_fault_rate: f64,
     /// From when they have.
     pub visit_fault_start_us: u64,
+    /// Whether the storm is followed by months of the ledger's time, in which the nodes reach only the
+    /// ledger. `ledger_return_us` must be within the storm.
+    pub has_absence: bool,
 }
 
 impl Disruptions {
@@ -77,6 +80,7 @@ impl Disruptions {
         self.dishonest_nodes.is_empty()
             && self.departure_times_us.is_empty()
             && self.forced_closes.is_empty()
+            && !self.has_absence
     }
 
     /// Returns whether `node` is honest and takes part in the drain.
