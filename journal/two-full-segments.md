@@ -1,8 +1,13 @@
-# Two full segments of one network get no link
+# Two full segments of one network got no link
 
 **Found by** a tester of the links' fixes. Two segments with 65 phones each and no kiosk were joined, and no link formed between them.
 
-**Cause.** A phone with 64 links asks for no reserved link, so neither side asks.
+**Cause.** A phone with 64 links asked for no reserved link, so neither side asked.
 
-**Still open.** No fix was tried. A full phone could hold one requested link to a random phone that it hears.
-`two_segments_whose_phones_are_at_their_limit_get_a_link` shows it.
+**Fix.** A phone with room answers beacons. So a full phone that hears two beacons of another, and no hello between them, knows that it is full too. It asks that one for a reserved link, unless it holds one already.
+
+**Rejected.** Asking on every refused beacon would give each newcomer a link to every full phone, and use up the reserved links.
+
+**Test.** `two_segments_whose_phones_are_at_their_limit_get_a_link`. With 130 processes, 95 links joined the segments, and the first payment across was saved.
+
+**Cost.** One more link per full phone. By the code, segments of about 130 phones each have spent these links among themselves before they are joined.

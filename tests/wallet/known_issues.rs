@@ -1,6 +1,5 @@
 //! One test for each of the README's known issues. Each passes only while its bug exists.
 
-mod embedding;
 mod filings;
 mod invoices;
 mod lost_records;

@@ -140,6 +140,7 @@ fn embedding_program_has_its_directory_back_after_each_concurrent_stop() {
 #[ignore = "builds the bindings, and needs python3"]
 fn embedding_program_restarts_its_wallet_beside_a_forked_worker() {
     run_python_check("restart_beside_worker");
+    run_python_check("restart_with_port_beside_worker");
 }
 
 #[test]

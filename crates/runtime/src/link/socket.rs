@@ -1,8 +1,10 @@
 //! A UDP socket that outlasts what phones do to it: iOS invalidates sockets in the background, and
 //! Android routes local IPv4 addresses to the cellular network.
 
+use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::sync::Mutex;
 use std::time::Duration;
 
 use socket2::{Domain, Socket, Type};
@@ -11,6 +13,9 @@ use tokio::io::unix::AsyncFd;
 use tokio::time::Instant;
 
 const REBIND_DELAY: Duration = Duration::from_millis(250);
+
+/// The ports of the sockets that this process has dropped. A forked process may hold a copy of each.
+static RELEASED_PORTS: Mutex<BTreeSet<u16>> = Mutex::new(BTreeSet::new());
 
 /// An IPv4 network that an interface of this device is on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,6 +55,29 @@ enum State {
 /// Holds a few datagrams from each of a kiosk's links. Linux's default overflows at about 250.
 const RECEIVE_BUFFER_BYTES: usize = 2 << 20;
 
+/// Binds `address`, also beside the copy of a dropped socket. No later socket can share it.
+fn bind_socket(socket: Socket, address: SocketAddr) -> io::Result<UdpSocket> {
+    socket.set_reuse_address(RELEASED_PORTS.lock().is_ok_and(|it| it.contains(&address.port())))?;
+    socket.bind(&address.into())?;
+    socket.set_reuse_address(false)?;
+    Ok(socket.into())
+}
+
+impl Drop for DatagramSocket {
+    /// Closing the descriptor leaves the port with its copy in a forked process. So the socket admits a
+    /// successor, and connects to itself to receive none of the successor's datagrams.
+    fn drop(&mut self) {
+        let State::Bound { socket, .. } = &self.state else { return };
+        let socket = socket2::SockRef::from(socket.get_ref());
+        if socket.local_addr().and_then(|address| socket.connect(&address)).is_ok()
+            && socket.set_reuse_address(true).is_ok()
+            && let Ok(mut ports) = RELEASED_PORTS.lock()
+        {
+            ports.insert(self.address.port());
+        }
+    }
+}
+
 impl DatagramSocket {
     /// As [`bind`](Self::bind), but waits for the port of a node that has just stopped: a process that
     /// its app is starting holds a copy of every socket until `exec`.
@@ -74,10 +102,9 @@ impl DatagramSocket {
             address.ip().is_unspecified().then(|| Socket::new(Domain::IPV6, Type::DGRAM, None));
         let socket = if let Some(Ok(socket)) = dual_stack {
             socket.set_only_v6(false)?;
-            socket.bind(&SocketAddr::from((Ipv6Addr::UNSPECIFIED, address.port())).into())?;
-            socket.into()
+            bind_socket(socket, (Ipv6Addr::UNSPECIFIED, address.port()).into())?
         } else {
-            UdpSocket::bind(address)?
+            bind_socket(Socket::new(Domain::for_address(address), Type::DGRAM, None)?, address)?
         };
         socket.set_nonblocking(true)?;
         // A system that refuses the size keeps its default, which only costs retransmissions.
@@ -111,7 +138,8 @@ impl DatagramSocket {
             },
             State::Closed { rebind_at } => {
                 tokio::time::sleep_until(*rebind_at).await;
-                Self::bind(self.address).map(|bound| self.state = bound.state)
+                Self::bind(self.address)
+                    .map(|mut bound| std::mem::swap(&mut self.state, &mut bound.state))
             }
         };
         result.unwrap_or_else(|cause| self.close(&cause));
@@ -188,6 +216,24 @@ fn send_on_interface(
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn copy_of_a_dropped_socket_neither_holds_its_port_nor_takes_datagrams() {
+        for address in ["127.77.80.2:0", "0.0.0.0:0"] {
+            let old = DatagramSocket::bind(address.parse().unwrap()).unwrap();
+            let State::Bound { socket: bound, .. } = &old.state else { panic!("not bound") };
+            let (address, _copy) = (old.get_address(), bound.get_ref().try_clone().unwrap());
+            drop(old);
+            let mut socket = DatagramSocket::bind(address).unwrap();
+            assert!(DatagramSocket::bind(address).is_err(), "two live sockets share {address}");
+            let sender = UdpSocket::bind("127.77.80.3:0").unwrap();
+            sender.send_to(b"hello", ("127.77.80.2", address.port())).unwrap();
+            let readable = socket.wait_until_readable();
+            tokio::time::timeout(Duration::from_secs(90), readable).await.unwrap();
+            let expected = Some((5, sender.local_addr().unwrap()));
+            assert_eq!(socket.receive_datagram(&mut [0; 8]), expected);
+        }
+    }
 
     #[tokio::test]
     async fn invalid_socket_is_replaced_on_its_port() {

@@ -1,14 +1,15 @@
 //! The set-up of a link. Nothing that is not signed changes a link that is up.
 //!
 //! The phones of a crowded network can use up their links on each other. A later one, whose hellos
-//! they ignore, asks a few of them for a reserved link, so that the mesh stays connected.
+//! they ignore, asks a few of them for a reserved link, so that the mesh stays connected. So does a
+//! phone at its limit that hears another one at its limit.
 
 use std::net::SocketAddr;
 
 use meshpay_base::{Instant, NodeKind};
 use rand::seq::IteratorRandom;
 
-use super::{HANDSHAKE_RATE, Neighbor, NeighborKey, NeighborTable, TICK_INTERVAL};
+use super::{HANDSHAKE_RATE, LINK_TIMEOUT, Neighbor, NeighborKey, NeighborTable, TICK_INTERVAL};
 use crate::link::datagram::{Datagram, Hello, Sender, Session, hash_hello};
 
 /// The links of a kiosk.
@@ -42,6 +43,28 @@ impl NeighborTable {
         }
         if let Some(key) = self.admit_sender(now, source, sender, false) {
             self.send_hello(key, source, None, false);
+        } else if port.is_some()
+            && sender.kind == NodeKind::Phone
+            && sender.key != self.identity.key()
+        {
+            self.handle_refused_beacon(now, source, sender);
+        }
+    }
+
+    /// A phone below its limit answers this one's beacons. Two of its beacons with no hello between them
+    /// show that it is at its limit too, so neither would ask the other in `send_link_requests`.
+    fn handle_refused_beacon(&mut self, now: Instant, source: SocketAddr, sender: Sender) {
+        let (refused_key, refused_at) = *self.refused_beacon.get_or_insert((sender.key, now));
+        if refused_key != sender.key || now - refused_at < LINK_TIMEOUT {
+            return;
+        }
+        self.refused_beacon = None;
+        if self.neighbors.values().all(|it| !it.is_request_sent)
+            && let Some(key) = self.admit_sender(now, source, sender, true)
+        {
+            self.neighbors.get_mut(&key).expect("the sender is admitted").is_request_sent = true;
+            let request = Datagram::LinkRequest(self.describe_self(false));
+            self.datagrams.push_back((source, request.encode()));
         }
     }
 
@@ -72,6 +95,7 @@ impl NeighborTable {
     }
 
     pub(super) fn handle_hello(&mut self, now: Instant, source: SocketAddr, hello: Hello) {
+        self.refused_beacon.take_if(|(key, _)| *key == hello.sender.key);
         let Some(key) = self.admit_sender(now, source, hello.sender, false) else {
             return;
         };

@@ -241,9 +241,7 @@ fn link_requests_leave_links_for_kiosks() {
     }
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "no link joins the segments")]
 fn two_segments_whose_phones_are_at_their_limit_get_a_link() {
     let mut tables = Vec::from_iter((0..130).map(create_table));
     run_segments(&mut tables, 1, |sender, receiver| sender / 65 == receiver / 65);
