@@ -11,6 +11,10 @@ right, and every payment failed with `clock`.
 Rejected: removing the clamp. One dishonest peer could then give any date to a node that boots at 1970. So a node whose clock is wrong *and* whose last
 visit is over 60 days old still cannot pay, until one of the two is corrected.
 
+Without a signed time, no rule does better. Take a node that boots at 1970, whose only peer says that 66 days have passed. In one run that is true, and the node must use the date to pay.
+In another, one day has passed and the peer lies: a lock with that date could be held 65 days beyond its bound. The node sees the same in both.
+A peer that has visited the ledger could prove the date, but only with a new statement that the ledger signs and nodes store. That was not built.
+
 **Test.** `clocks::correct_clock_pays_long_after_the_last_ledger_visit`. **Cost.** None: a node without peers' readings already used such a wall clock.
 
 **Expected to fail:** `clock::node_with_a_reset_clock_pays_after_66_days_without_the_ledger` in `lab/conformance`.

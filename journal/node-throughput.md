@@ -65,6 +65,8 @@ mesh reports that the path has returned. That is just past these payments' deadl
 was not traced. The likely fix is to treat any authenticated message from the receiver as that report. It is not
 built, since it changes retransmission in every town and needs its own measurements.
 
+`handle_live_message` has done that since. After 40 restarts of a payer, its kiosk and the payee, 400 of 400 payments that were started as soon as the APIs listened were saved.
+
 ## Phones as payees, and a regression in 0.2.0
 
 Single runs of 3 s on 8 cores, 110 payments in flight per payer.

@@ -348,3 +348,29 @@ fn fee_rate_with_which_no_real_node_starts_is_refused() {
     let output = run_meshpay(directory.path(), "sim town --out out", 1);
     assert!(String::from_utf8_lossy(&output.stderr).contains("fees.rate_ppm is 1000001"));
 }
+
+/// The payment to the absent node 8 starts the exchange of reports, which ends again with its replicas.
+#[test]
+fn phone_with_six_channels_stays_payable_in_a_quiet_mesh_without_a_kiosk() {
+    let directory = write_chain("10,1,8,10,100,address\n1400,6,0,10,30,address\n", "");
+    edit_scenario(&directory, "scenario.toml", "duration_s = 200", "duration_s = 1500");
+    let nodes = String::from_iter((0..9).map(|id| format!("{id},phone\n")));
+    let channels = String::from_iter((1..7).map(|id| format!("0,{id},1000,1000\n")));
+    let contacts = String::from_iter((0..7).map(|id| format!("0,1500,{id},{}\n", id + 1)));
+    for (name, header, rows) in [
+        ("nodes.csv", "id,kind", nodes),
+        ("channels.csv", "node_a,node_b,balance_a,balance_b", channels + "1,8,1000,1000\n"),
+        ("contacts.csv", "start_s,end_s,node_a,node_b", contacts),
+    ] {
+        let path = directory.path().join("town").join(name);
+        std::fs::write(path, format!("{header}\n{rows}")).unwrap();
+    }
+    assert_eq!(simulate_town(&directory, &["status"]), ["failed", "saved"]);
+}
+
+#[test]
+fn drain_waits_for_the_commits_of_a_slow_disk() {
+    let directory = write_chain("20,0,4,10,120,invoice\n", "");
+    edit_scenario(&directory, "scenario.toml", "[fees]", "[disk]\nfsync_ms = 6000\n[fees]");
+    assert_eq!(simulate_town(&directory, &["status"]), ["saved"]);
+}

@@ -436,7 +436,18 @@ impl LinkTable {
 
     /// Tells the neighbors that registered through this node to register again.
     pub fn notify_children(&mut self) {
-        for slot in &mut self.slots {
+        self.notify_matching_children(|_| true);
+    }
+
+    /// The same for the child `address`, if its link is stalled. It gets the message once that recovers.
+    pub fn notify_stalled_child(&mut self, address: Address) {
+        self.notify_matching_children(|slot| {
+            slot.is_stalled && slot.neighbor.is_some_and(|it| it.address == address)
+        });
+    }
+
+    fn notify_matching_children(&mut self, is_match: impl Fn(&Slot) -> bool) {
+        for slot in self.slots.iter_mut().filter(|slot| is_match(slot)) {
             if slot.neighbor.as_mut().is_some_and(|neighbor| std::mem::take(&mut neighbor.is_child))
             {
                 let bytes = encode(&LinkMessage::PathChanged);

@@ -128,8 +128,7 @@ impl Mesh {
         // A kiosk in the same cloud of phones would have offered itself.
         let is_cut_off = endpoint.get_phone().is_none() && self.get_kiosk_hop_count().is_none();
         // Without demand, ages grow even on live paths.
-        let is_far = self.is_far(now, endpoint)
-            && (self.replicator.has_demand() || self.get_reachable_kiosk_count() <= 1);
+        let is_far = self.is_far(now, endpoint) && self.replicator.has_demand();
         let is_unmapped = endpoint.get_phone().is_none()
             && matches!(self.role, Role::Kiosk(_))
             && !self.replicator.is_hedging_useful(now);

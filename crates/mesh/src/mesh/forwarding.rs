@@ -319,7 +319,7 @@ impl Mesh {
                 (progress.is_descending, progress.is_bounced) = (true, false);
                 return link;
             }
-            self.search.remove_host_route(now, destination);
+            self.remove_failed_route(now, destination);
             progress.is_bounced |= std::mem::take(&mut progress.is_descending);
         }
         if uplink.is_some() {

@@ -30,13 +30,13 @@ impl Mesh {
         if !registration.binding.is_authentic() {
             return self.statistics.record_error(WireError::Unauthenticated);
         }
+        if let Some(neighbor) = self.links.get_neighbor_mut(link) {
+            neighbor.is_child = true;
+        }
         let Role::Phone(own) = &self.role else {
             return self.accept_registration(now, (link, sender), registration, &peers);
         };
         let next_link = own.gradient.find_link(&self.links, kiosk.into());
-        if let Some(neighbor) = self.links.get_neighbor_mut(link) {
-            neighbor.is_child = true;
-        }
         // Without a route, the sender is told to register again when there is one.
         let Some(next_link) =
             next_link.filter(|next| *next != link && phone != self.config.address)

@@ -29,7 +29,7 @@ impl Mesh {
         if std::mem::take(&mut packet.progress.is_bounced)
             && self.search.get_route_age(now, phone).is_some_and(|age| age > FRESH_ROUTE_AGE)
         {
-            self.search.remove_host_route(now, phone);
+            self.remove_failed_route(now, phone);
         }
         if let Some(link) = self.find_host_link(now, phone) {
             packet.progress.is_descending = true;
@@ -97,6 +97,15 @@ impl Mesh {
         packet.progress.redirect_count = 0;
         packet.set_target(resolver);
         Step::Retarget
+    }
+
+    /// Removes the host route to `phone`, on which a packet has failed. The next hop may not notice a
+    /// stall of its link, so it is told that the phones behind it must register again.
+    pub(super) fn remove_failed_route(&mut self, now: Instant, phone: Address) {
+        if let Some(next_hop) = self.search.get_next_hop(now, phone) {
+            self.links.notify_stalled_child(next_hop);
+        }
+        self.search.remove_host_route(now, phone);
     }
 
     /// The usable link on which the host route to `destination` starts.

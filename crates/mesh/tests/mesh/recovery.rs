@@ -188,3 +188,31 @@ fn longer_latency_does_not_slow_relayed_traffic() {
     assert_eq!(count_relayed_messages(0), 60);
     assert_eq!(count_relayed_messages(700), 60, "relayed messages are late");
 }
+
+/// Only the upstream end of the link notices the stall, and the kiosk's search ends after three links.
+#[test]
+fn distant_phone_registers_again_after_a_stall_on_its_host_route() {
+    for link_index in 0..3 {
+        let mut network = Network::new("KPPPPP");
+        let link = network.connect_path(&[0, 1, 2, 3, 4, 5])[link_index];
+        network.run_for_ms(60_000);
+        network.links[link].is_silent = true;
+        assert!(!network.is_delivered(0, 5, 1500));
+        network.links[link].is_silent = false;
+        network.run_for_ms(20_000);
+        assert!(network.is_delivered(0, 5, 1000), "link {link_index}");
+    }
+}
+
+/// A known issue: an offer of a foreign kiosk crosses at most eight links.
+#[test]
+#[should_panic(expected = "9 phones form no bridge")]
+fn long_chain_of_phones_bridges_two_kiosks() {
+    for phone_count in [8, 9] {
+        let mut network = Network::new(&format!("K{}K", "P".repeat(phone_count)));
+        network.connect_path(&Vec::from_iter(0..phone_count + 2));
+        network.run_for_ms(60_000);
+        let is_delivered = network.is_delivered(0, phone_count + 1, 10_000);
+        assert!(is_delivered, "{phone_count} phones form no bridge");
+    }
+}

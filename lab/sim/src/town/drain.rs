@@ -40,13 +40,15 @@ impl Town<'_> {
     pub(super) fn run_until_quiet(&mut self) -> Result<Vec<NodeId>, TownError> {
         let deadlines = self.scenario.payments.iter().map(|payment| payment.get_deadline_us());
         let start_us = deadlines.max().unwrap_or(0).cast_signed().max(self.engine.get_now_us());
+        // A change shows only after the commit in flight and its own, at each end of a message.
+        let quiet_us = DRAIN_QUIET_US.max(4 * self.scenario.settings.disk.fsync_us);
         loop {
             self.run_for(DRAIN_QUIET_US)?;
             let now_us = self.engine.get_now_us();
             let is_timed_out = now_us - self.last_change_us.max(start_us)
                 > DRAIN_TIMEOUT_US.cast_signed()
                 || now_us - start_us > MAX_DRAIN_US.cast_signed();
-            let is_quiet = now_us - self.last_change_us >= DRAIN_QUIET_US.cast_signed();
+            let is_quiet = now_us - self.last_change_us >= quiet_us.cast_signed();
             if is_timed_out || (is_quiet && !self.clients.has_unfinished_payment()) {
                 let is_busy = |statistics: Statistics| statistics.busy_channel_count > 0;
                 let busy_nodes: Vec<_> = self
