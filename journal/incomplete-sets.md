@@ -21,14 +21,22 @@ and `last-channel-closes`.
 
 It also waited when the payer returned the receipt of one part, although the set was then decided. Each part now needs only its own fence.
 
-Without a receipt the wait cannot be removed. Take parts A and B, a payee that boots, and A's last hop absent. A lost copy of the payee may have settled A and
-crashed before B's settlement left, or released A on its timeout and crashed before B's release left. The payer, the payee and all of B's
-route are in the same state in both cases. Releasing B in the first, or settling it in the second, pays a part of the amount against a receipt
-for all of it. More rounds only move the point at which one hop has learned of the decision and the others have not; this is the blocking
-of atomic commit under a partition.
+Without a receipt the wait cannot be removed. Let D be the payee's disk with parts A and B accepted, and let the payer have committed. All nodes are honest.
 
-Parts that never time out would leave only the payer's aborts, which an honest payer can rule out. But a payer that vanishes would then freeze every
-route, and a lying one could get a receipt for a part of the amount from any restored payee.
+1. The secrets arrive. The payee settles both, and only A's settlement is delivered.
+2. The vendor cancels the invoice, or the grace period ends. The payee releases both, and only A's release is delivered.
+
+In both, A's last relay then leaves and the payee boots from D. The payer, the payee and all of B's route are in the same state, which is also that after a plain reboot.
+Releasing B in the first, or settling it in the second, pays a part of the amount against a receipt for all of it. So B has to wait.
+`connected_part_waits_since_a_lost_copy_may_have_settled_or_released_the_other` in `lab/conformance` runs both and compares the states.
+
+The proof needs only that a payee can release an accepted part without its payer. The ways around that each break another promise:
+
+| option | what breaks |
+| --- | --- |
+| Only the payer's abort releases a part | A payer that vanishes freezes every route, also without a reboot (P11). A lying one aborts A at the lost copy, which is the second execution again. |
+| `cancel` releases no part, and the payer states that the grace period has not ended | The payee has no clock across boots, so a lying payer gets the whole receipt for B from any restored payee. |
+| Each last hop records the decision before any part is resolved | A payee that has not rebooted then waits for the absent relay too. |
 
 The checker excused every part of a set with an absent node. It now does so only if the payee lost power while a part was open, and neither end has a receipt.
 

@@ -1,9 +1,19 @@
-# A payment stays committed if its payee returns within the margin (open)
+# A payment stayed committed if its payee returned within the margin (L5)
 
-**Found by** a tester who checked a record of clients' requests. A payee restarted before the secret arrived, and had no radio contact for 66 days. With everybody in contact again, the payment stayed `committed` until day 90. No money is lost.
+**Found by** a tester who checked a record of clients' requests.
 
-**Cause** (by reading). Within the off-ledger margin, `settle_payment` neither settles nor releases, since an earlier boot may have filed the proof (L5).
+**Symptom.** A payee restarted before the secret arrived, and had no radio contact for 66 days. With everybody in contact again, the payment stayed `committed` until day 90, and then failed.
 
-**Not fixed.** It was found too late for an attempt. A payee with a complete history could release once a view of this boot shows the lock pending on the closed channel.
+**Cause.** Within the off-ledger margin the payee neither settled nor released. A peer could keep its receipt while the lock expires, and an earlier boot may have filed the proof.
 
-**Test.** `known_issues::payment_is_final_when_its_payee_returns_within_the_off_ledger_margin` in `lab/conformance`, expected to fail.
+**Fix.** Once every lock of the payment is pending at the ledger, the payee signs the proofs for the ledger alone. The new action `SettleAll` files all of them, or none if one lock is refunded.
+The locks stay accepted until the outcome shows which. Meanwhile nothing else pays the payment or its series, and the invoice stays `checking` even after an abort.
+
+| rejected | why |
+| --- | --- |
+| Release the locks | A delayed filing of a lost copy could still pay one part. It also fails a payment whose secret arrived in time and waited for a fence. |
+| Settle as usual | A peer that forwards the actions (L9) gets the receipt, and the parts' claim expiries can differ. |
+
+**Cost.** The payment needs one ledger visit of the payee itself. If a last relay stays off the ledger, its channel is not paid out before the claim expiry, and the payment is refunded then.
+
+**Tests.** `late_commit.rs` in `lab/conformance`, and `payment_is_saved_when_its_payee_returns_within_the_margin` in `tests/wallet`.

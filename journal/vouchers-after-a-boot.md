@@ -11,7 +11,7 @@ Counter payments on time on days 3 and 4 of another generator's `scattered-days`
 
 | the vendor sells after a boot | build A | build B |
 | --- | --- | --- |
-| at once (`funding.sell_before_resume`) | 59.4% | |
+| at once ([since removed](sale-before-the-resume.md)) | 59.4% | |
 | after the resume, two round trips | | 55.5% |
 | after the fence is countersigned, three | 55.8% | 55.6% |
 

@@ -160,7 +160,8 @@ async fn abandon_payment(network: &Arc<Network>) {
     call.await.unwrap();
 }
 
-/// Reserves money, kills every other node, restarts both ends, and pays over their direct link.
+/// Reserves money, kills every other node, restarts the customer, and pays over the direct link. Pays again
+/// after the vendor and the others have restarted.
 async fn pay_without_relays(network: &Arc<Network>) {
     let is_reserved = || async {
         let views = list_reservations(network, CUSTOMER).await.unwrap_or_default();
@@ -174,15 +175,11 @@ async fn pay_without_relays(network: &Arc<Network>) {
     others.clone().for_each(|node| network.kill_service(&network.nodes[node].service));
     restart_node(network, CUSTOMER).await;
     expect_payment(network.clone(), [CUSTOMER, VENDOR], true).await;
-    // By default a restarted vendor would wait for its kiosk (V3).
-    restart_with_config(network, VENDOR, |config| {
-        config.funding.get_or_insert_default().sell_before_resume = true
-    })
-    .await;
-    expect_payment(network.clone(), [CUSTOMER, VENDOR], true).await;
-    for node in others {
+    // A restarted vendor waits for its kiosk (V3).
+    for node in [VENDOR].into_iter().chain(others) {
         restart_node(network, node).await;
     }
+    expect_payment(network.clone(), [CUSTOMER, VENDOR], true).await;
     // Both ends may lose their disks under the load, which would exceed the guarantee.
     let is_closed = || close_reservations(network, CUSTOMER, |_| true);
     network.expect_progress("the reservation is closed", is_closed).await;

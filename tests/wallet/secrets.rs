@@ -92,3 +92,15 @@ fn split_sale_is_shown_after_a_disk_loss_between_its_parts() {
         output.parse_json()["status"] == "paid"
     });
 }
+
+#[test]
+fn payment_is_saved_when_its_payee_returns_within_the_margin() {
+    let (mut network, link, _) = commit_payment(WHOLE_CENTS);
+    network.nodes[PAYEE].kill();
+    network.nodes[PAYEE].start();
+    network.start_ledger();
+    advance_ledger_time(&network, 4);
+    wait_for_close(&network, RELAY);
+    link.set_delay(Duration::ZERO);
+    assert_paid_in_full(&network, WHOLE_CENTS);
+}

@@ -241,7 +241,7 @@ fn two_old_disks_make_no_sale_on_a_closed_reservation() {
 }
 
 #[test]
-fn restarted_vendor_sells_when_its_kiosk_returns_or_with_the_switch() {
+fn restarted_vendor_sells_when_its_kiosk_returns_whatever_the_switch() {
     let (mut network, id) = start_reserved_town();
     network.nodes[1..].iter_mut().for_each(Node::kill);
     network.nodes[VENDOR].start();
@@ -254,6 +254,9 @@ fn restarted_vendor_sells_when_its_kiosk_returns_or_with_the_switch() {
     let limits = FundingLimits { sell_before_resume: true, ..Default::default() };
     network.nodes[VENDOR].edit_config(|config| config.funding = Some(limits));
     network.nodes[VENDOR].start();
+    let output = network.nodes[CUSTOMER].run(&["pay", "Water", "3.00", "--timeout=5"]);
+    assert_eq!(output.code, Some(3), "the vendor has sold before its resume");
+    network.nodes[VENDOR - 1].start();
     assert_eq!(network.pay_invoice(CUSTOMER, VENDOR, "2.00")["reservation_id"], id);
 }
 

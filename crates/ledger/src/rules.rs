@@ -346,6 +346,8 @@ impl Ledger {
             Action::Settle { channel, index, proof } => {
                 self.settle_lock(visitor, *channel, *index, proof)
             }
+            Action::SettleAll { proofs } => self.settle_all_locks(visitor, proofs),
+            Action::FileAllClaims { claims } => self.file_all_claims(visitor, claims),
             Action::Forward(signed) => self.apply_forwarded(visitor, signed),
             Action::Release { channel, index, boot_nonce } => {
                 self.release_lock(visitor, *channel, *index, *boot_nonce)

@@ -12,7 +12,7 @@ use crate::codec::{DecodeError, Digest, decode_versioned, encode_versioned, hash
 use crate::credential::Credential;
 use crate::funding::{FundingClaim, FundingClose, FundingCondition, FundingSet, OpenedCondition};
 use crate::keys::{Identity, NodeKey, Signature};
-use crate::lock::{ChannelId, Lock};
+use crate::lock::{ChannelId, Lock, LockReference};
 use crate::message::VoucherCommit;
 use crate::migration;
 use crate::state::{BootNonce, Opening, OperationList, Side, SignedState};
@@ -197,6 +197,10 @@ pub enum Action {
     Answer { opening: Opening, signature: Signature },
     /// As [`Action::Open`], but it fails unless the peer still proposes `opening`.
     Accept { opening: Opening, signature: Signature },
+    /// [`Action::Settle`] for each lock of one payment, or for none if one of them is refunded (L5).
+    SettleAll { proofs: Vec<(LockReference, Proof)> },
+    /// [`Action::FileClaim`] for each draw of one voucher, or for none after the claim expiry of one (V14).
+    FileAllClaims { claims: Vec<(FundingCondition, Arc<FundingClaim>)> },
 }
 
 /// What one party does at the ledger for the close of `channel` (L9).

@@ -5,8 +5,9 @@ use std::time::Duration;
 use meshpay_base::Timestamp;
 use meshpay_protocol::funding::FundingEntry;
 use meshpay_protocol::ledger::{Claim, Fences, LockOutcome, OfferedLocks, Outcome, Submission};
+use meshpay_protocol::limits::MAX_PART_COUNT;
 use meshpay_protocol::state::{BootNonce, ChannelState, Operation, Side, SignedState};
-use meshpay_protocol::{Amount, ChannelId, Condition, Lock, NodeKey, Proof};
+use meshpay_protocol::{Amount, ChannelId, Condition, Lock, LockReference, NodeKey, Proof};
 
 use super::dispute::{Dispute, check_evidence, iter_proofs};
 use super::funding::list_claims;
@@ -177,6 +178,28 @@ impl Ledger {
             self.file_proof(visitor, entry.lock.condition, proof)?;
         }
         Ok(())
+    }
+
+    /// Files all `proofs`, unless one of their locks is refunded.
+    pub(super) fn settle_all_locks(
+        &mut self,
+        visitor: NodeKey,
+        proofs: &[(LockReference, Proof)],
+    ) -> Result<(), ActionError> {
+        if proofs.len() > MAX_PART_COUNT {
+            return Err(ActionError::InvalidProof);
+        }
+        for (reference, proof) in proofs {
+            let (_, entry) =
+                self.find_received_lock(visitor, reference.channel, reference.index)?;
+            self.check_proof(&entry.lock.condition, proof)?;
+            if entry.claim == Claim::Refunded {
+                return Ok(());
+            }
+        }
+        proofs
+            .iter()
+            .try_for_each(|(it, proof)| self.settle_lock(visitor, it.channel, it.index, proof))
     }
 
     /// The lock `index` that `visitor` received on the closed channel `id`, and its position in the outcome.

@@ -9,6 +9,7 @@ use meshpay_protocol::funding::{
     FundingClaim, FundingClose, FundingCondition, FundingEntry, OpenedCondition, get_claim_total,
 };
 use meshpay_protocol::ledger::{Action, FundingFilings};
+use meshpay_protocol::limits::MAX_DRAW_COUNT;
 use meshpay_protocol::message::VoucherCommit;
 use meshpay_protocol::state::{Side, SignedState};
 use meshpay_protocol::{Amount, ChannelId, NodeKey};
@@ -52,6 +53,32 @@ impl Ledger {
         self.store_claim(visitor, condition, claim)
     }
 
+    /// Files all `claims`, unless one has expired or exceeds the quota of `visitor`.
+    pub(super) fn file_all_claims(
+        &mut self,
+        visitor: NodeKey,
+        claims: &[(FundingCondition, Arc<FundingClaim>)],
+    ) -> Result<(), ActionError> {
+        if claims.len() > MAX_DRAW_COUNT {
+            return Err(ActionError::InvalidClaim);
+        }
+        self.check_claims(&Vec::from_iter(claims.iter().map(|it| (&it.0, &it.1))))?;
+        if claims.iter().any(|(condition, _)| self.has_claim_expired(condition)) {
+            return Ok(());
+        }
+        for (condition, _) in claims {
+            if !self.claims.contains_key(condition) {
+                self.charge_filing(visitor, FilingSubject::FundingLock(condition))?;
+            }
+        }
+        for (condition, claim) in claims {
+            if claim.voucher.total > get_claim_total(self.claims.get(condition)) {
+                self.insert_claim(condition, claim);
+            }
+        }
+        Ok(())
+    }
+
     pub(super) fn check_claims(&self, claims: &[ClaimFiling<'_>]) -> Result<(), ActionError> {
         let is_valid = |(condition, claim): &ClaimFiling<'_>| {
             self.claims.get(condition) == Some(claim) || condition.is_met_by(claim)
@@ -78,13 +105,17 @@ impl Ledger {
             if filed.is_none() {
                 self.charge_filing(filer, FilingSubject::FundingLock(condition))?;
             }
-            self.claims.insert(*condition, claim.clone());
-            self.mark_changed(RecordKey::Claim(*condition));
-            for location in self.funding_locks.get(condition).cloned().unwrap_or_default() {
-                self.pay_funding_lock(location, false);
-            }
+            self.insert_claim(condition, claim);
         }
         Ok(())
+    }
+
+    fn insert_claim(&mut self, condition: &FundingCondition, claim: &Arc<FundingClaim>) {
+        self.claims.insert(*condition, claim.clone());
+        self.mark_changed(RecordKey::Claim(*condition));
+        for location in self.funding_locks.get(condition).cloned().unwrap_or_default() {
+            self.pay_funding_lock(location, false);
+        }
     }
 
     /// Keeps `commit` for the beneficiary, unless a commit with as high a total is filed (V14).

@@ -114,9 +114,8 @@ impl IncomingReservation {
     }
 
     /// Whether this boot knows that a last hop still holds the funding lock (V3).
-    fn is_caught_up(&self, services: &Services, channels: &ChannelSet) -> bool {
-        services.config.funding.sell_before_resume
-            || self.iter_locks(channels).any(|known| channels.is_caught_up(known.location.channel))
+    fn is_caught_up(&self, channels: &ChannelSet) -> bool {
+        self.iter_locks(channels).any(|known| channels.is_caught_up(known.location.channel))
     }
 
     /// Keeps the valid `claim` if it is the highest. Unless it pays an accepted voucher,
@@ -266,9 +265,9 @@ impl Beneficiary {
     }
 
     /// The last hops of the open virtual channels that take no voucher yet (V3).
-    pub fn list_awaited_peers(&self, services: &Services, channels: &ChannelSet) -> Vec<Address> {
+    pub fn list_awaited_peers(&self, channels: &ChannelSet) -> Vec<Address> {
         let open = self.reservations.iter().filter(|it| it.status <= BeneficiaryStatus::Open);
-        let waiting = open.filter(|it| !it.is_caught_up(services, channels));
+        let waiting = open.filter(|it| !it.is_caught_up(channels));
         let peers = waiting.filter_map(|it| Some(channels.get(it.last_hop)?.peer_address));
         Vec::from_iter(BTreeSet::from_iter(peers))
     }

@@ -32,10 +32,8 @@ pub struct FundingLimits {
     pub max_funder_percent: u8,
     /// How long a claim waits for a list that is sent anyway, while the peer is not reachable.
     pub max_redeem_delay_s: u32,
-    /// Takes vouchers after a boot without waiting for the last hop (V3), which gains the sales of that
-    /// wait. It is off because an old disk then shows payments as paid on a virtual channel that has
-    /// closed. Turn it on only for a vendor whose kiosk is gone and whose disk was not restored
-    /// (`journal/vouchers-after-a-boot.md`).
+    /// Has no effect. A configuration of release 0.3 may contain it (`journal/sale-before-the-resume.md`).
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub sell_before_resume: bool,
 }
 

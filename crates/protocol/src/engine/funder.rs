@@ -80,7 +80,7 @@ enum Phase {
     Open,
     /// No voucher is signed or committed any more, and the close request is repeated.
     Closing,
-    /// The beneficiary has answered the close request.
+    /// The beneficiary has answered the close request, or the lock has ended and its claim expiry has passed.
     Closed,
 }
 

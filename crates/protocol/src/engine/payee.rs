@@ -6,6 +6,7 @@ mod invoices;
 mod lost_parts;
 mod outcome;
 mod parts;
+mod provisional;
 mod receipts;
 mod records;
 mod recovery;
@@ -43,6 +44,8 @@ pub(super) struct Payee {
     timeouts: Deadlines<LockReference>,
     pub invoices: invoices::Invoices,
     receipt_queries: BTreeMap<PaymentKey, lost_parts::ReceiptQuery>,
+    /// The proofs that only the ledger may see (L5).
+    provisional_proofs: BTreeMap<PaymentKey, Vec<(LockReference, Proof)>>,
     unknown_closures: TokenBucket,
     /// The secrets that this boot has stored without a lock of their payment.
     unmatched_secret_count: usize,
@@ -126,6 +129,13 @@ impl Payee {
         let key = (tracked.terms.payer, tracked.terms.payment_id);
         self.invoices.set_hold(&tracked.terms, Hold::Lock(reference), false);
         self.timeouts.set(reference, None);
+        if self
+            .provisional_proofs
+            .get(&key)
+            .is_some_and(|set| set.iter().any(|it| it.0 == reference))
+        {
+            self.provisional_proofs.remove(&key);
+        }
         if let Some(payment) = self.payments.get_mut(&key) {
             payment.locks.remove(&reference);
         }
@@ -145,7 +155,11 @@ impl Payee {
         self.timeouts.set(reference, phase.get_timeout());
         tracked.phase = phase;
         let IncomingLock { lock, terms, phase, .. } = tracked;
-        self.invoices.set_hold(terms, Hold::Lock(reference), phase.holds_invoice());
+        // Within the margin, a provisional proof may reach the ledger before the release (L5).
+        let is_held = phase.holds_invoice()
+            || scope.channels[reference.channel].is_closed()
+                && !Self::check_settleable(scope, lock);
+        self.invoices.set_hold(terms, Hold::Lock(reference), is_held);
         match phase {
             Phase::Accepted { .. } => {}
             Phase::Settling(proof) => {
@@ -186,6 +200,13 @@ impl Payee {
             }
             // It may be of the set that a lost disk took, and only the payer can tell (M3).
             None if matches!(record, Some(IncomingRecord::Parts(_))) && deadline.is_none() => {
+                Phase::Accepted { timeout: None }
+            }
+            // Its receipt came back before the lock did (V15).
+            None if matches!(&record, Some(IncomingRecord::Paid(it)) if it.terms == terms)
+                && deadline.is_none()
+                && details.part.is_none() =>
+            {
                 Phase::Accepted { timeout: None }
             }
             None if record.is_some() => Phase::Releasing(ReleaseCause::Aborted),

@@ -104,7 +104,7 @@ impl Engine {
     /// The channel peers that this node must hear from in this boot, before the reservations that they
     /// forward can pay it (V3).
     pub fn list_voucher_waits(&self) -> Vec<Address> {
-        self.roles.beneficiary.list_awaited_peers(&self.services, &self.channels)
+        self.roles.beneficiary.list_awaited_peers(&self.channels)
     }
 
     /// A new name for a reservation.
@@ -392,6 +392,7 @@ impl Engine {
     /// A visit that starts with `actions` and does what the channels need. Send it only after a
     /// barrier, since it may depend on state that is not durable yet.
     pub fn prepare_visit(&mut self, mut actions: Vec<Action>) -> Signed<Visit> {
+        actions.extend(self.roles.payee.iter_filings());
         actions.extend(self.roles.payer.list_filings(&self.services));
         actions.extend(self.roles.funder.list_filings(&self.services, &self.channels));
         actions.extend(self.roles.beneficiary.list_ledger_queries(&self.services));

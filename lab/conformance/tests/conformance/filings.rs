@@ -261,9 +261,7 @@ fn commit_whose_receipt_was_lost_is_paid_although_the_beneficiary_never_resumes(
     world.assert_heals();
 }
 
-/// A known issue (`journal/vendor-loses-voucher.md`).
 #[test]
-#[should_panic(expected = "FailedButPaid")]
 fn commit_whose_receipt_was_lost_is_paid_from_two_reservations_in_their_last_days() {
     let mut world = create_open(3);
     world.reserve(&FUNDING_PATH, 5);

@@ -3,10 +3,10 @@
 
 use meshpay_conformance::{DAY, DEPOSIT, Forgery, Kind, Setup, Status, TIMEOUT, World};
 use meshpay_protocol::state::Operation::{Add, Settle};
-use meshpay_protocol::{Amount, FundingLimits, InvoiceStatus};
+use meshpay_protocol::{Amount, InvoiceStatus};
 
 use crate::dishonest::deliver_without;
-use crate::funding::{BENEFICIARY, ENDS, FUNDER, create_open, is_direct};
+use crate::funding::{BENEFICIARY, FUNDER, create_open};
 use crate::*;
 
 /// Two nodes, each with a backup from before node 0's saved payment.
@@ -53,46 +53,12 @@ fn saved_payment_survives_a_dispute_window_without_the_ledger() {
 }
 
 #[test]
-#[should_panic(expected = "sold on a closed reservation")]
-fn old_vendor_that_sells_before_its_resume_takes_no_closed_reservation() {
-    let mut world = create_open(3);
-    let limits = FundingLimits { sell_before_resume: true, ..Default::default() };
-    world.set_funding_limits(BENEFICIARY, limits);
-    world.run_until_stable(|_| true).unwrap();
-    ENDS.iter().for_each(|node| world.back_up(*node));
-    world.close_reservation(FUNDER, 0);
-    world.deliver_all();
-    ENDS.iter().for_each(|node| world.restore(*node));
-    let payment = world.pay_by_voucher(ENDS, 9, None);
-    world.run_until_stable(is_direct).unwrap();
-    assert_ne!(world.get_status(payment), Some(Status::Saved), "sold on a closed reservation");
-}
-
-#[test]
 #[should_panic(expected = "the payment is undecided")]
 fn payment_is_final_although_its_payee_stays_away() {
     let mut world = create_committed();
     world.drop_packets();
     world.advance_time(10 * DAY);
     world.run_until_stable(|packet| !packet.involves(PAYEE)).unwrap();
-    assert_ne!(world.get_status(PAYMENT), Some(Status::Committed), "the payment is undecided");
-}
-
-#[test]
-#[should_panic(expected = "the payment is undecided")]
-fn payment_is_final_when_its_payee_returns_within_the_off_ledger_margin() {
-    let mut world = create_committed();
-    world.reboot(PAYEE);
-    let return_time = world.get_time() + 61 * DAY;
-    while world.get_time() < return_time {
-        world.advance_time(6 * DAY);
-        world.visit_with_honest_nodes();
-    }
-    world.drop_packets();
-    for _ in 0..3 {
-        world.run_until_stable(|_| true).unwrap();
-        world.visit_with_honest_nodes();
-    }
     assert_ne!(world.get_status(PAYMENT), Some(Status::Committed), "the payment is undecided");
 }
 

@@ -1,6 +1,6 @@
-//! A payee that has lost the record of a settled part gets its receipt back (M4).
+//! A payee that has lost the record of a settled lock gets its receipt back (M4, V15).
 
-use meshpay_conformance::Packet;
+use meshpay_conformance::{Packet, Status};
 use meshpay_protocol::{Message, TermsBlinding};
 
 use crate::split::{create_half_settled, drop_first_part_and_wipe};
@@ -65,4 +65,27 @@ fn receipt_of_one_part_shows_no_sale_if_it_is_repeated_or_resized() {
         }
     }
     assert_eq!(world.count_sales(PAYMENT), 0);
+}
+
+#[test]
+fn open_lock_is_settled_although_its_receipt_has_returned_before_the_resume() {
+    let mut world = create_line();
+    let invoice = world.create_invoice(PAYEE, AMOUNT);
+    world.pay_invoice(&PATH, AMOUNT, Some(invoice));
+    world.deliver_matching(|packet| packet.get_kind() != Kind::Secret);
+    world.deliver_one(PAYER, Kind::Secret);
+    // The payee's filed proof pays the middle hop, and the last hop stays open.
+    world.close_channel(RELAY_1, RELAY_2, false);
+    (0..2).for_each(|_| world.pass_visit_interval());
+    world.visit_ledger(RELAY_1);
+    world.exchange(PAYER, RELAY_1);
+    assert_eq!(world.get_status(PAYMENT), Some(Status::Saved));
+    world.drop_packets();
+    world.wipe(PAYEE);
+    let replacement = world.replace_invoice(PAYEE, invoice, AMOUNT);
+    world.pay_invoice(&PATH, AMOUNT, Some(replacement));
+    world.deliver_one(PAYER, Kind::ReturnedReceipt);
+    world.deliver_all();
+    assert_eq!(world.compute_gain(PAYEE), AMOUNT as i64);
+    assert_eq!(world.assert_heals(), PAID);
 }

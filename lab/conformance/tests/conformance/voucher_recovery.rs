@@ -53,12 +53,18 @@ fn rebooted_beneficiary_sells_as_soon_as_its_fence_is_countersigned() {
 }
 
 #[test]
-fn beneficiary_with_the_switch_sells_before_its_resume() {
+fn old_vendor_that_sells_before_its_resume_takes_no_closed_reservation() {
     let mut world = create_open(3);
     let limits = FundingLimits { sell_before_resume: true, ..Default::default() };
     world.set_funding_limits(BENEFICIARY, limits);
-    save_voucher(&mut world, 1);
-    assert_saved(&mut world, 0, &[-1, 0, 1]);
+    world.run_until_stable(|_| true).unwrap();
+    ENDS.iter().for_each(|node| world.back_up(*node));
+    world.close_reservation(FUNDER, 0);
+    world.deliver_all();
+    ENDS.iter().for_each(|node| world.restore(*node));
+    let payment = world.pay_by_voucher(ENDS, 9, None);
+    world.run_until_stable(is_direct).unwrap();
+    assert_ne!(world.get_status(payment), Some(Status::Saved), "sold on a closed reservation");
 }
 
 #[test]

@@ -15,6 +15,7 @@ use crate::limits::UNVERIFIED_END_DELAY;
 use crate::message::{
     BeneficiaryStatus, CompactCondition, FunderMessage, FunderRequest, HighestClaim,
 };
+use crate::reservation::ReservationKey;
 use crate::store::StoreError;
 
 /// The conditions that one visit asks for. Each has about 90 bytes.
@@ -46,11 +47,18 @@ impl Beneficiary {
             || services.config.has_defect(Defect::EndWithoutFunder)
     }
 
-    /// The filings of the claims that count only once the ledger has them.
+    /// The filings of the claims that count only once the ledger has them. Each draw of a voucher gets the
+    /// commit by itself (V16), and the one with the lowest key files for all once they have.
     fn iter_filings(&self) -> impl Iterator<Item = Action> {
         self.provisional_claims.iter().filter_map(|(key, claim)| {
-            let condition = *self.reservations.get(*key)?.condition;
-            Some(Action::FileClaim { condition, claim: claim.clone() })
+            let others = claim.voucher.other_draws.iter().map(|draw| draw.condition);
+            let claims = others.chain([key.digest]).map(|digest| {
+                let drawn = ReservationKey { digest, ..*key };
+                let drawn_claim = (self.provisional_claims.get(&drawn))
+                    .filter(|it| it.voucher.hash == claim.voucher.hash && *key <= drawn)?;
+                Some((*self.reservations.get(drawn)?.condition, drawn_claim.clone()))
+            });
+            Some(Action::FileAllClaims { claims: claims.collect::<Option<_>>()? })
         })
     }
 

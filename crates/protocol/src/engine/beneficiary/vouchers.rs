@@ -72,7 +72,7 @@ impl Beneficiary {
             draws.iter().map(|(it, total)| total.saturating_sub(it.get_total())).sum();
         let status = draws.iter().fold(reservation.status, |status, (it, _)| status.max(it.status));
         let is_caught_up = others.len() == offer.other_draws.len()
-            && draws.iter().all(|(it, _)| it.is_caught_up(scope.services, scope.channels));
+            && draws.iter().all(|(it, _)| it.is_caught_up(scope.channels));
         let next_visit_time = scope.services.clock.get_signed_time() + OFF_LEDGER_MARGIN;
         Ok(if !is_caught_up || sum > offer.amount && !ignores_total {
             Coverage::Undecided
@@ -176,10 +176,8 @@ impl Beneficiary {
                 );
                 VoucherDecision::Paid(signature)
             }
-            // Of several draws, the ledger might take only some in time.
             (Payability::Payable, Coverage::Expiring)
                 if commit.derive_preimage(&condition).is_some()
-                    && offer.other_draws.is_empty()
                     && reservation.holds.len() <= MAX_PARALLEL_ATTEMPT_COUNT =>
             {
                 self.sign_provisional_claim(scope, payee, reservation, commit);

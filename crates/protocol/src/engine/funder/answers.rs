@@ -67,6 +67,13 @@ impl Reservation {
         {
             self.close();
         }
+        // No hop takes a claim any more, so the beneficiary need not answer.
+        if self.has_lock_ended
+            && self.commit.is_none()
+            && self.condition.get_claim_expiry() < scope.services.clock.get_signed_time()
+        {
+            self.phase = Phase::Closed;
+        }
     }
 
     /// Removes a refused commit once the lock has ended without its claim (V10).

@@ -10,6 +10,7 @@ use crate::engine::reservation_table::ReservationRecord;
 use crate::engine::{Defect, Engine, Scope, Services, Topic};
 use crate::funding::{FundingClaim, FundingClose};
 use crate::ledger::Action;
+use crate::limits::{CLOCK_TOLERANCE, MAX_EXPIRY_DISTANCE};
 use crate::message::{
     CompactCondition, CompactReceipt, FunderMessage, FunderRequest, HighestClaim, Message,
     ReturnedVoucher,
@@ -20,8 +21,8 @@ use crate::state::BootNonce;
 use crate::store::StoreError;
 use crate::terms::{Receipt, SecretHash, TermsBlinding};
 
-/// The newest history entries in which the funder looks for receipts that a beneficiary has lost.
-const RECEIPT_SEARCH_COUNT: usize = 256;
+/// The history entries that the funder reads at a time, when it looks for receipts that a beneficiary has lost.
+const RECEIPT_PAGE_SIZE: usize = 256;
 
 /// What a message takes from the beneficiary's message that it answers.
 #[derive(Default)]
@@ -56,24 +57,34 @@ impl Funder {
         stored_total: Amount,
     ) -> Result<(), StoreError> {
         let mut missing = reservation.get_total().saturating_sub(stored_total);
-        if missing == Amount::ZERO {
-            return Ok(());
-        }
-        for entry in Engine::list_history(scope.store, None, RECEIPT_SEARCH_COUNT)? {
-            if let Activity::Sent(payment) = entry.activity
-                && let PaymentStatus::Saved { receipt, path: Some(path) } = payment.status
-                && receipt.terms.payee == reservation.condition.beneficiary
-                && missing > Amount::ZERO
-                && let Some(part) = (path.list_parts(receipt.terms.amount).into_iter())
-                    .find(|part| part.reservation == reservation.path.reservation)
-            {
-                missing = missing.saturating_sub(part.amount);
-                self.return_receipt(
-                    scope,
-                    &reservation.beneficiary_locator,
-                    &receipt,
-                    Some(&path),
-                )?;
+        let max_age = MAX_EXPIRY_DISTANCE + 2 * CLOCK_TOLERANCE;
+        let mut before = None;
+        while missing > Amount::ZERO {
+            let page = Engine::list_history(scope.store, before, RECEIPT_PAGE_SIZE)?;
+            let Some(last) = page.last() else { break };
+            before = Some(last.sequence);
+            for entry in page {
+                let Activity::Sent(payment) = entry.activity else { continue };
+                let PaymentStatus::Saved { receipt, path: Some(path) } = payment.status else {
+                    continue;
+                };
+                // The deadline of a saved payment shows that it precedes the reservation.
+                if receipt.terms.deadline + max_age < reservation.condition.expiry {
+                    return Ok(());
+                }
+                if receipt.terms.payee == reservation.condition.beneficiary
+                    && missing > Amount::ZERO
+                    && let Some(part) = (path.list_parts(receipt.terms.amount).into_iter())
+                        .find(|part| part.reservation == reservation.path.reservation)
+                {
+                    missing = missing.saturating_sub(part.amount);
+                    self.return_receipt(
+                        scope,
+                        &reservation.beneficiary_locator,
+                        &receipt,
+                        Some(&path),
+                    )?;
+                }
             }
         }
         Ok(())

@@ -94,12 +94,20 @@ impl Payee {
     ) -> Result<(), StoreError> {
         let IncomingLock { lock, terms, .. } = self.locks[&reference].clone();
         let (key, hash) = ((terms.payer, terms.payment_id), terms.hash);
-        if !Self::check_settleable(scope, &lock) {
+        let record = load_record(scope, key)?;
+        if let Some(IncomingRecord::Paid(receipt)) = &record
+            && receipt.terms == terms
+        {
+            let proof = Proof { secret, receipt: receipt.signature };
+            self.set_phase(scope, reference, Phase::Settling(proof));
             return Ok(());
         }
-        if self.invoices.check_commit(scope, &terms)?.is_none()
-            && load_record(scope, key)?.is_none()
+        if !Self::check_settleable(scope, &lock)
+            || record.as_ref().is_some_and(IncomingRecord::is_provisional)
         {
+            return self.sign_provisional_proofs(scope, key, &[(reference, secret)]);
+        }
+        if self.invoices.check_commit(scope, &terms)?.is_none() && record.is_none() {
             self.invoices.take(scope, &terms)?;
             let receipt = Receipt::sign_condition(&scope.services.identity, terms, &lock.condition);
             let proof = Proof { secret, receipt: receipt.signature };

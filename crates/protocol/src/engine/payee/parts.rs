@@ -91,7 +91,9 @@ impl Payee {
                 tracked.phase.get_timeout().is_none() && is_same_order(&tracked.terms, &terms)
             });
             self.settle_parts(scope, key, &open)?;
-        } else if record.is_none() && open.len() == hashes.len() {
+        } else if record.as_ref().is_none_or(IncomingRecord::is_provisional)
+            && open.len() == hashes.len()
+        {
             self.decide_set(scope, key, &open)?;
         } else if matches!(record, Some(IncomingRecord::Closed)) {
             self.release_accepted(scope, key, None);
@@ -149,12 +151,14 @@ impl Payee {
         };
         let is_payable = locks.clone().filter_map(|(_, it)| it.part).sum::<Amount>()
             == terms.amount
-            && locks.clone().all(|(_, tracked)| {
-                is_same_order(&tracked.terms, &terms)
-                    && Self::check_settleable(scope, &tracked.lock)
-            });
+            && locks.clone().all(|(_, tracked)| is_same_order(&tracked.terms, &terms));
         if !is_payable {
             return Ok(());
+        }
+        if locks.clone().any(|(_, tracked)| !Self::check_settleable(scope, &tracked.lock))
+            || load_record(scope, key)?.is_some_and(|it| it.is_provisional())
+        {
+            return self.sign_provisional_proofs(scope, key, parts);
         }
         if self.invoices.check_commit(scope, &terms)?.is_none() {
             self.invoices.take(scope, &terms)?;

@@ -22,11 +22,16 @@ pub(crate) enum IncomingRecord {
     Paid(Box<Receipt>),
     /// The payer closed the payment unpaid (S6).
     Closed,
-    /// The payee signed receipts for these parts, and the countersigned ones fall short (M2).
+    /// The payee signed receipts for these parts, and the countersigned ones fall short (M2). It is empty
+    /// while only the ledger may have a receipt, of a part or of a whole lock (L5).
     Parts(Vec<SettledPart>),
 }
 
 impl IncomingRecord {
+    pub(super) fn is_provisional(&self) -> bool {
+        matches!(self, Self::Parts(parts) if parts.is_empty())
+    }
+
     fn has_receipt(&self) -> bool {
         !matches!(self, Self::Closed)
     }

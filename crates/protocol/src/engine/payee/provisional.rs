@@ -1,0 +1,51 @@
+//! Takes a commit that arrives within the margin of its claim expiry, by showing its proofs only to the
+//! ledger. Any other node could keep the receipt while the lock expires (L5).
+
+use super::{IncomingLock, IncomingRecord, Payee, PaymentKey, Phase, load_record, store_record};
+use crate::engine::{Effect, Scope};
+use crate::ledger::Action;
+use crate::lock::LockReference;
+use crate::store::StoreError;
+use crate::terms::{Proof, Receipt, Secret};
+
+impl Payee {
+    /// Signs the proofs of the accepted `locks`, which make up the payment `key`, once all are pending at
+    /// the ledger. They stay accepted until its outcome shows them paid or refunded.
+    pub(super) fn sign_provisional_proofs(
+        &mut self,
+        scope: &mut Scope<'_>,
+        key: PaymentKey,
+        locks: &[(LockReference, Secret)],
+    ) -> Result<(), StoreError> {
+        let terms = self.locks[&locks[0].0].terms.clone();
+        if locks.iter().any(|(it, _)| !scope.channels[it.channel].is_closed())
+            || self.provisional_proofs.contains_key(&key)
+            || self.invoices.check_commit(scope, &terms)?.is_some()
+            || load_record(scope, key)?.is_some_and(|it| !it.is_provisional())
+        {
+            return Ok(());
+        }
+        // The ledger may pay from now on, so nothing else may pay the invoice, the payment or its series.
+        self.invoices.take(scope, &terms)?;
+        store_record(scope, key, &IncomingRecord::Parts(Vec::new()));
+        let proofs = locks.iter().map(|&(reference, secret)| {
+            let IncomingLock { lock, terms, .. } = &self.locks[&reference];
+            let identity = &scope.services.identity;
+            let receipt = Receipt::sign_condition(identity, terms.clone(), &lock.condition);
+            scope.services.trace_secret(key, &terms.hash);
+            (reference, Proof { secret, receipt: receipt.signature })
+        });
+        self.provisional_proofs.insert(key, proofs.collect());
+        scope.services.outbox.push(Effect::LedgerVisitNeeded);
+        Ok(())
+    }
+
+    /// The settlement of each payment with provisional proofs whose locks are all still accepted.
+    pub fn iter_filings(&self) -> impl Iterator<Item = Action> {
+        let is_accepted = |(reference, _): &(LockReference, Proof)| {
+            self.locks.get(reference).is_some_and(|it| matches!(it.phase, Phase::Accepted { .. }))
+        };
+        let sets = self.provisional_proofs.values().filter(move |it| it.iter().all(is_accepted));
+        sets.map(|proofs| Action::SettleAll { proofs: proofs.clone() })
+    }
+}

@@ -1,0 +1,14 @@
+# A funder returned only the receipts in its last 256 history entries (V15)
+
+**Found by** a code review, and reproduced in `lab/conformance`.
+
+**Symptom.** A restored vendor's paid invoice stayed `unknown`, although the customer was in contact and had the receipt.
+
+**Cause.** The search read one page of the customer's history.
+
+**Fix.** It goes on until the missing total is found, or a saved payment's deadline precedes the reservation. One query can now cost a read of the history back to 44 days before the expiry.
+
+**Still open.** A returned receipt is sent once per query. If that message is lost, the invoice stays `unknown` until the customer is shown a replacement, which returns it again. The money is not affected.
+A retransmission needs a stored list of the totals that the vendor has not shown, and was not built.
+
+**Tests.** `funder_records.rs` in `lab/conformance`. `lost_returned_receipt_is_sent_again` is expected to fail.

@@ -1,0 +1,55 @@
+//! What a funder keeps for a beneficiary that is absent or has lost its disk (V7, V15).
+
+use meshpay_conformance::VISIT_INTERVAL;
+use meshpay_protocol::HistoryState;
+
+use crate::funding::{BENEFICIARY, ENDS, FUNDER, RELAY, create_open, is_direct, save_voucher};
+use crate::voucher_recovery::get_invoice_status;
+
+#[test]
+fn record_with_a_claim_finishes_after_the_claim_expiry_without_the_beneficiary() {
+    let mut world = create_open(3);
+    save_voucher(&mut world, 4);
+    world.drop_packets();
+    for _ in 0..6 {
+        world.advance_time(VISIT_INTERVAL);
+        world.reboot(FUNDER);
+        [RELAY, FUNDER].into_iter().for_each(|node| world.visit_ledger(node));
+        world.run_until_stable(|packet| !packet.involves(BENEFICIARY)).unwrap();
+    }
+    assert_eq!(world.get_engine(FUNDER).get_history_state(), HistoryState::Complete);
+    world.retransmit(FUNDER);
+    assert!(!world.get_packets().iter().any(is_direct));
+    assert_eq!(world.assert_heals(), [-4, 0, 4]);
+}
+
+#[test]
+fn lost_receipt_is_returned_from_behind_300_history_entries() {
+    let mut world = create_open(3);
+    let invoice = world.create_invoice(BENEFICIARY, 4);
+    world.back_up(BENEFICIARY);
+    world.pay_by_voucher(ENDS, 4, Some(invoice));
+    world.deliver_all();
+    for _ in 0..300 {
+        world.start_payment([FUNDER, RELAY], 1, None);
+    }
+    world.advance_time(meshpay_conformance::TIMEOUT);
+    world.restore(BENEFICIARY);
+    world.run_until_stable(|_| true).unwrap();
+    assert_eq!(get_invoice_status(&world, invoice), "paid");
+}
+
+/// A known issue (`journal/returned-receipt-search.md`).
+#[test]
+#[should_panic(expected = "the vendor shows the sale")]
+fn lost_returned_receipt_is_sent_again() {
+    let mut world = create_open(3);
+    let invoice = world.create_invoice(BENEFICIARY, 4);
+    world.back_up(BENEFICIARY);
+    world.pay_by_voucher(ENDS, 4, Some(invoice));
+    world.deliver_all();
+    world.restore(BENEFICIARY);
+    world.run_until_stable(|packet| packet.get_kind() != crate::Kind::ReturnedReceipt).unwrap();
+    world.run_until_stable(|_| true).unwrap();
+    assert_eq!(get_invoice_status(&world, invoice), "paid", "the vendor shows the sale");
+}
