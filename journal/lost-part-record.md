@@ -18,7 +18,7 @@ and shows the sale once each part's last hop has resumed without an open or refu
 | The channel keeps a settled part until the payee allows its drop | It changes the ledger's rules, and lets a payee occupy a relay's slots. |
 | The payer sends the receipts with the secrets (M3) | It lacks the last part's then, and a payee that finds that part settled asks for no secret. |
 
-**Cost.** The payer stores one more record per part. The receipt of a split payment has text version 4, which release 0.3 cannot read.
+**Cost.** The payer stores one more record per part. The receipt of a split payment has text version 4, which neither release 0.3 nor a verifier written for it can read.
 The sale stays missing if the payer loses its disk too, as any sale does when both lose theirs, or if release 0.3 sent the parts.
 The models excused every split payment whose payee had lost its disk; they now do so only if the payer has too.
 

@@ -5,10 +5,11 @@ use ed25519_dalek::{Signature, VerifyingKey};
 use sha2::{Digest, Sha256, Sha512};
 
 const VERSION: u8 = 3;
+const PART_VERSION: u8 = 4;
 
 const VOUCHER_TAG: u8 = 2;
 const ATTEMPT_TAG: u8 = 3;
-const PART_TAG: u8 = 4;
+const PART_TAG: u8 = 5;
 
 /// What a payee signed.
 #[derive(Debug)]
@@ -40,12 +41,16 @@ fn derive_one_time_key(end: &[u8], key: &[u8; 32], secret: &[u8]) -> Option<Veri
 /// Returns the terms of the receipt `text`, if the payee that they name signed them.
 pub fn verify_receipt(text: &str) -> Option<Terms> {
     let (prefix, bytes) = bech32::decode(text).ok()?;
-    let (encoded_terms, signature) = bytes.strip_prefix(&[VERSION])?.split_last_chunk()?;
+    let (version, body) = bytes.split_first()?;
+    let (encoded_terms, signature) = body.split_last_chunk()?;
     let rest = &mut &*encoded_terms;
     let (payer, payee, payment_id) = (take_array(rest)?, take_array(rest)?, take_array(rest)?);
     let [tag] = take_array(rest)?;
     let invoice_id = if take_array(rest)? == [0] { None } else { Some(take_array(rest)?) };
     let blinding = take_array::<16>(rest)?;
+    if tag == PART_TAG {
+        let _part_cents = take_number(rest)?;
+    }
     let secret_hash = take_array::<20>(rest)?;
     let (amount_cents, _deadline_s) = (take_number(rest)?, take_number(rest)?);
 
@@ -66,5 +71,6 @@ pub fn verify_receipt(text: &str) -> Option<Terms> {
     let digest = Sha256::digest([b"meshpay/1/receipt\0", &secret_hash[..], &field].concat());
     key.verify_strict(&digest, &Signature::from_bytes(signature)).ok()?;
     let terms = Terms { payer, payee, payment_id, invoice_id, amount_cents };
-    (prefix.as_str() == "mpr" && rest.is_empty()).then_some(terms)
+    let expected_version = if tag == PART_TAG { PART_VERSION } else { VERSION };
+    (prefix.as_str() == "mpr" && *version == expected_version && rest.is_empty()).then_some(terms)
 }

@@ -19,6 +19,7 @@ enum OptionalTerms {
     Voucher(Option<[u8; 8]>, [u8; 16]),
     Attempt(Option<[u8; 8]>, [u8; 16]),
     Part(Option<[u8; 8]>, [u8; 16]),
+    SizedPart(Option<[u8; 8]>, [u8; 16], u64),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -61,7 +62,9 @@ fn derive_signed_fields(terms: &Terms) -> Result<[[u8; 32]; 2], String> {
         OptionalTerms::Voucher(_, blinding) => {
             [derive_one_time_key("payee", terms.payee, &blinding)?, compute_digest("terms", terms)?]
         }
-        OptionalTerms::Attempt(_, blinding) | OptionalTerms::Part(_, blinding) => {
+        OptionalTerms::Attempt(_, blinding)
+        | OptionalTerms::Part(_, blinding)
+        | OptionalTerms::SizedPart(_, blinding, _) => {
             let contract = postcard::to_vec(&Terms { payee: PublicKey([0; 32]), ..*terms })
                 .map_err(|error| error.to_string())?;
             [
@@ -77,12 +80,11 @@ fn decode_receipt(text: &str) -> Result<Receipt, String> {
     let checked = CheckedHrpstring::new::<Bech32m>(text).map_err(|error| error.to_string())?;
     let bytes: Vec<u8> = checked.byte_iter().collect();
     let receipt: Receipt = postcard::from_bytes_exact(&bytes).map_err(|error| error.to_string())?;
-    let version =
-        if matches!(receipt.terms.optional, OptionalTerms::None | OptionalTerms::Invoice(_)) {
-            1
-        } else {
-            3
-        };
+    let version = match receipt.terms.optional {
+        OptionalTerms::None | OptionalTerms::Invoice(_) => 1,
+        OptionalTerms::SizedPart(..) => 4,
+        _ => 3,
+    };
     if checked.hrp().to_lowercase() != TEXT_PREFIX || receipt.version != version {
         return Err(format!("expected prefix {TEXT_PREFIX} and version {version}"));
     }
