@@ -9,9 +9,10 @@ use std::ops::Index;
 use meshpay_protocol::Amount;
 use meshpay_runtime::Home;
 use rustix::process::Signal;
-use serde_json::Value;
+use serde_json::{Value, json};
 
-use crate::network::{FEE_CENTS, Network, Node, draw_loopback_address};
+use crate::api::send_request;
+use crate::network::{FEE_CENTS, Network, Node, PAYMENT_ID, draw_loopback_address};
 use crate::process::{assert_contains, wait_until};
 
 /// Both ends of a channel, and the cents of each. A name that starts with `kiosk` is a kiosk.
@@ -250,10 +251,26 @@ fn nothing_is_locked_toward_a_phone_that_has_just_left() {
             true => town["payee"].create_invoice("40.00", "").1,
             false => town["payee"].get_address(),
         };
-        town.nodes.remove("payee");
-        let get_statistics = || town["kiosk"].run_json(&["status"])["node"]["statistics"].clone();
-        wait_until("the kiosk has lost the link", || get_statistics()["link_count"] == 1);
-        town["payer"].run(&["pay", &target, "40.00", "--timeout", "4"]).expect_code(3);
+        let payee_key =
+            town.nodes.remove("payee").unwrap().run_json(&["status"])["node"]["key"].take();
+        let get_info = || town["kiosk"].run_json(&["status"])["node"].take();
+        let get_statistics = || get_info()["statistics"].take();
+        // A stalled payer can lose its link first, so the number of links shows nothing.
+        wait_until("the kiosk's only link is the payer's", || {
+            let links = get_info()["links"].take();
+            matches!(&links.as_array().unwrap()[..], [link] if link["key"] != payee_key)
+        });
+        let request = json!({
+            "id": PAYMENT_ID, "target": target, "amount_cents": 4000, "is_first": true, "timeout_ms": 4000
+        });
+        // A request that a stalled payer reads too late starts no payment.
+        let mut payment = Value::Null;
+        wait_until("the payer has taken the request", || {
+            payment = send_request(&town["payer"], "POST", "/v1/payments", &request.to_string())
+                .parse_json();
+            payment["code"] != "expired"
+        });
+        assert_eq!(payment["status"], "failed", "{payment}");
         wait_until("the payer is idle", || {
             assert_ne!(get_statistics()["open_lock_count"], 2, "is_invoice: {is_invoice}");
             town["payer"].is_idle()
