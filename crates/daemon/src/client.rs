@@ -248,6 +248,8 @@ impl Client {
     }
 
     /// Returns whether the node has a record of every payment that it has made to `payee`.
+    ///
+    /// Like `known_channel_history`, it cannot show a channel that a disk image lacks before a ledger visit.
     pub async fn get_sent_history(&self, payee: NodeKey) -> Result<HistoryState, ClientError> {
         self.get(&format!("/v1/history/{payee}")).await
     }

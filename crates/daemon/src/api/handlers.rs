@@ -228,6 +228,8 @@ pub(super) async fn remove_payee(
 }
 
 /// Returns whether the node has a record of every payment that it has made to this public key.
+///
+/// Like `known_channel_history`, it cannot show a channel that a disk image lacks before a ledger visit.
 #[utoipa::path(get, path = "/v1/history/{key}",
     params(("key" = String, Path, pattern = "^[0-9a-f]{64}$")),
     responses((status = OK, description = "`complete`, `unverified` or `lost`", body = String,

@@ -16,6 +16,8 @@ const PAYER_TIMEOUT_MS: u64 = 2000;
 
 impl Wallet {
     /// Returns whether the node has a record of every payment that it has made to `payee`.
+    ///
+    /// Like `known_channel_history`, it cannot show a channel that a disk image lacks before a ledger visit.
     pub async fn get_sent_history(&self, payee: NodeKey) -> Answer<HistoryState> {
         Ok(call_node!(self, Request::GetSentHistory { payee }, Response::HistoryState))
     }
