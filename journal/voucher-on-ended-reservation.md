@@ -14,6 +14,6 @@ It then refused the repeated commit on B, which ended at 0. The payer learned A'
 
 **Cost.** Such a commit fails after the closed reservation's end has reached the funder, and only then do the others start to close.
 
-**Test.** `voucher_on_two_reservations_is_paid_whole_although_one_has_ended_before_the_disk_loss` in `lab/conformance`.
+**Test.** `voucher_on_two_reservations_is_paid_whole_although_one_has_ended_before_the_disk_loss` in `lab/conformance`, and `tests/wallet/voucher_draws.rs`, in which release 0.3 pays 24.00 of 40.00.
 
 The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -18,6 +18,13 @@ pub struct Link(Arc<Condition>, Corruption);
 impl Link {
     /// Restarts two neighbors so that their datagrams pass through the returned link.
     pub fn insert(network: &mut Network, indices: [usize; 2]) -> Self {
+        let link = Self::insert_without_waiting(network, indices);
+        network.wait_until_idle();
+        link
+    }
+
+    /// As [`insert`](Self::insert), for a network with a reservation, which is never idle.
+    pub fn insert_without_waiting(network: &mut Network, indices: [usize; 2]) -> Self {
         let addresses =
             indices.map(|it| network.nodes[it].home.read_config().unwrap().udp_listen.unwrap());
         let sockets = addresses.map(|address| UdpSocket::bind((address.ip(), 0)).unwrap());
@@ -39,7 +46,6 @@ impl Link {
                 link.1.clone(),
             );
         }
-        network.wait_until_idle();
         link
     }
 

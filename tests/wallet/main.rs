@@ -74,4 +74,5 @@ mod stuck_locks;
 mod tutorial;
 mod upgraded_close;
 mod vendor;
+mod voucher_draws;
 mod vouchers;
