@@ -7,6 +7,8 @@
 **Cause.** A process that has verified its store assumes that nothing else signs with its key.
 
 **No complete fix exists.** A second process that receives no message has the same inputs as a single one that is out of range, which must still give final answers.
-A peer that hears both could notice them; that is not built.
+
+**On real processes** (91689e5), a payer and a later started copy of its home, both in range of their kiosk, each tried six payments of 1.00 in turn. The kiosk served only the later boot (S1):
+the copy's six were saved, the original's six failed, and the final accounts were exact. So a peer that hears both already keeps one of them from moving money on its channel.
 
 **Expected to fail:** `known_issues::second_process_with_the_same_key_does_not_deny_a_sale` in `lab/conformance`, on a clone of the running engine.
