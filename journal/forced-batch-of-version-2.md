@@ -22,3 +22,5 @@ row of every later batch.
 30 s. The query is a new kind of advice, and stores nothing.
 
 **What remains:** The ids are hashes, so a name that 0.2 got in a spelling other than the canonical one must be typed in that spelling again.
+
+**Expected to fail:** `forced_batch_finds_a_payment_of_version_2_under_another_spelling` and `api_finds_a_refund_retry_of_version_2_without_the_customer`.

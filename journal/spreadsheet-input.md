@@ -40,7 +40,7 @@ numbers above the header is an error.
 | Same result as the clean file | 227 | 285 |
 | Wrong result without a warning | 8 | 1 |
 
-The remaining one is the id `Ana.` beside `Ana`, which may well be another node. The other variants change the content
+The remaining one is the id `Ana.` beside `Ana`, which is [now refused](ambiguous-trace-ids.md). The other variants change the content
 on purpose or are refused with their line and value: missing columns, `NaN`, units in cells, rows of totals. Text is
 decoded as UTF-8 only, and an error says so.
 

@@ -86,3 +86,35 @@ fn payee_lists_every_page_of_paid_ids_only_to_their_payer() {
         assert_eq!(serde_json::from_str::<Vec<String>>(&body).unwrap(), expected_ids);
     }
 }
+
+/// A known issue (`journal/forced-batch-of-version-2.md`).
+#[test]
+#[should_panic(expected = "the batch has paid twice")]
+fn forced_batch_finds_a_payment_of_version_2_under_another_spelling() {
+    let mut network = Network::start_line(3);
+    let path = network.directory.path().join("list.csv");
+    std::fs::write(&path, format!("address,amount\n{},2\n", network.nodes[2].get_address()))
+        .unwrap();
+    pay_legacy_id(&network, "batch", 0, "lucia’s-aid");
+    erase_history(&mut network);
+    network.nodes[0].run(&["pay-all", path.to_str().unwrap(), "--batch", "Lucia's aid", "--force"]);
+    assert_eq!(network.get_idle_balances()[2], DEPOSIT_CENTS + 200, "the batch has paid twice");
+}
+
+/// A known issue (`journal/forced-batch-of-version-2.md`).
+#[test]
+#[should_panic(expected = "the API offers an id that would refund the sale again")]
+fn api_finds_a_refund_retry_of_version_2_without_the_customer() {
+    let mut network = Network::start_line(3);
+    let sale = network.pay_invoice(2, 0, "2.00");
+    let paid_id = pay_legacy_id(&network, "refund", 1, &get_text(&sale["id"]));
+    erase_history(&mut network);
+    network.nodes[2].kill();
+    let request = json!({ "text": sale["receipt"] }).to_string();
+    let body = send_request(&network.nodes[0], "POST", "/v1/refunds", &request).body;
+    let id = &serde_json::from_str::<Value>(&body).unwrap()["id"];
+    assert!(
+        id.is_null() || *id == paid_id,
+        "the API offers an id that would refund the sale again"
+    );
+}

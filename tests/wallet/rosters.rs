@@ -262,3 +262,12 @@ fn unlabeled_subtotal_of_one_group_gets_no_money() {
     }
     assert_eq!(operator.get_supply(), 0, "the subtotal was funded");
 }
+
+/// A known issue (`journal/setup-rows-of-totals.md`).
+#[test]
+#[should_panic(expected = "the subtotal was funded")]
+fn subtotal_that_equals_an_ordinary_row_gets_no_money() {
+    let operator = Operator::start();
+    operator.run_setup(&format_rows("a=10;b=10;c=10;North=30;e=10;f=10", ROW_TEMPLATES[0]), &[]);
+    assert_eq!(operator.get_supply(), 0, "the subtotal was funded");
+}

@@ -67,7 +67,7 @@ pub struct ImportOptions {
     /// When the nodes of a movement trace exist
     #[arg(long, value_enum, default_value_t)]
     pub presence: Presence,
-    /// Treat ids that differ only in letter case as different nodes
+    /// Treat ids that differ only in letter case or final punctuation as different nodes
     #[arg(long = "case-sensitive-ids")]
     pub has_case_sensitive_ids: bool,
     /// The channels and payments to add.

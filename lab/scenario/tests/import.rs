@@ -109,6 +109,18 @@ fn ids_differ_in_letter_case_only_on_request() {
 }
 
 #[test]
+fn ids_that_differ_only_in_final_punctuation_are_ambiguous() {
+    for [first, second] in [["Ana", "ana."], ["Ana.", "Ana"]] {
+        let text = format!("start,end,a,b\n0,9,{first},1.1.11\n0,9,{second},1.11.1\n");
+        let error = import_text(&text, &create_options(Csv)).err().map(|it| it.to_string());
+        let expected = format!("{first:?} and {second:?} differ only in their final punctuation");
+        assert!(error.as_ref().is_some_and(|it| it.contains(&expected)), "{error:?}");
+        let options = ImportOptions { has_case_sensitive_ids: true, ..create_options(Csv) };
+        assert_eq!(import_text(&text, &options).unwrap().nodes.len(), 4);
+    }
+}
+
+#[test]
 fn options_select_the_window_and_the_workload() {
     let workload = WorkloadOptions {
         kiosk_count: Some(0),

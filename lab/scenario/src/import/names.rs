@@ -18,6 +18,8 @@ pub(super) struct NodeNames {
     names: Vec<String>,
     /// The index of each spelling seen, and of each normalized one.
     indices: HashMap<String, NodeId>,
+    /// The index of each normalized spelling without its final punctuation.
+    indices_by_stem: HashMap<String, NodeId>,
 }
 
 impl NodeNames {
@@ -41,11 +43,21 @@ impl NodeNames {
         let name = parse_numeric_id(cell).map_or(cell.text.to_owned(), |id| id.to_string());
         let key: String = name.nfkc().collect();
         let key = if self.is_case_sensitive { key } else { key.to_lowercase() };
+        let stem = key.trim_end_matches(['.', ',', ';', ':', '!', '?']).to_owned();
         let next_index = self.names.len() as NodeId;
         let index = *self.indices.entry(key).or_insert(next_index);
         if index == next_index {
             if self.names.len() == MAX_NODE_COUNT {
                 return Err(format!("more than {MAX_NODE_COUNT} nodes"));
+            }
+            if !self.is_case_sensitive
+                && let Some(other) = self.indices_by_stem.insert(stem, index)
+            {
+                return Err(format!(
+                    "the ids {:?} and {name:?} differ only in their final punctuation; spell them \
+                     alike, or pass --case-sensitive-ids if they are two nodes",
+                    self.names[other as usize]
+                ));
             }
             self.names.push(name);
         }
