@@ -139,6 +139,7 @@ fn check_example(mut command: Command) {
     assert_eq!(verdict["receipt"]["amount_cents"], 400);
     assert_eq!(read_line(&mut example, "balance"), (5000 - 550 - 4 * FEE_CENTS).to_string());
     assert_eq!(example.wait_for_exit(), Some(0));
+    assert!(!example.get_log().contains("Exception in thread"), "{}", example.get_log());
     wait_until("the payee is idle", || payee.is_idle());
     assert_eq!(payee.get_balance(), DEPOSIT_CENTS + 550 - 2 * FEE_CENTS);
 }

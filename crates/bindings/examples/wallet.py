@@ -12,6 +12,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from typing import Any
 
 import meshpay
@@ -40,14 +41,15 @@ class TcpRadio(meshpay.Radio):
             threading.Thread(target=loop, args=(wallet,), daemon=True).start()
 
     def write_frames(self, wallet: meshpay.Wallet) -> None:
-        with self.socket:
+        # The reader reports the end of the connection.
+        with suppress(OSError), self.socket:
             for frame in iter(self.frames.get, None):
                 self.socket.sendall(len(frame).to_bytes(2, "big") + frame)
                 wallet.report_frame_sent(LINK)
             self.socket.shutdown(socket.SHUT_RDWR)
 
     def read_frames(self, wallet: meshpay.Wallet) -> None:
-        with self.socket.makefile("rb") as stream:
+        with suppress(OSError), self.socket.makefile("rb") as stream:
             while header := stream.read(2):
                 wallet.report_frame_received(LINK, stream.read(int.from_bytes(header, "big")))
         wallet.report_link_down(LINK)
