@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use meshpay_ledger::ClientError;
+use meshpay_ledger::{ClientError, RequestError};
 
 use crate::console::print_diagnostic;
 use crate::wallet::Outcome;
@@ -23,7 +23,10 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
     let outcome = match error.downcast_ref::<ClientError>() {
         _ if error.is::<Unconfirmed>() => Outcome::Undecided,
         Some(ClientError::Connection { .. }) => Outcome::Unreachable,
-        // The request only read.
+        // The request only read. A retry does not resolve these two errors.
+        Some(ClientError::OtherVersion(_) | ClientError::Unsigned(RequestError::NotOperator)) => {
+            Outcome::Error
+        }
         Some(error) if error.is_ambiguous() => Outcome::Unreachable,
         _ => Outcome::Error,
     };

@@ -8,11 +8,12 @@ use std::time::Duration;
 use anyhow::{Context as _, ensure};
 use meshpay_base::NodeKind;
 use meshpay_protocol::ledger::{ChannelList, Signed, Visit, VisitNonce};
-use meshpay_protocol::{Amount, Credential, Identity, NodeKey};
+use meshpay_protocol::{Identity, NodeKey};
 use meshpay_runtime::link::Endpoint;
 use meshpay_runtime::model::get_variant_name;
 use meshpay_runtime::{
-    Config, Home, Seed, decode_recovery_phrase, encode_recovery_phrase, read_channel_list,
+    Config, Home, Seed, decode_recovery_phrase, encode_recovery_phrase, has_other_owner,
+    read_channel_list,
 };
 use serde_json::json;
 use zeroize::Zeroizing;
@@ -124,16 +125,14 @@ pub(super) async fn restore_wallet(
     context: &Context,
     args: RestoreArgs,
 ) -> anyhow::Result<Outcome> {
-    let mut list =
-        args.channel_list.as_deref().map(read_channel_list).transpose()?.unwrap_or_default();
+    let list = args.channel_list.as_deref().map(read_channel_list).transpose()?.unwrap_or_default();
     let seed = decode_recovery_phrase(&read_phrase().context("cannot read the recovery phrase")?)?;
     let key = Identity::from_seed(&seed).key();
-    match check_list_owner(&list, key) {
-        Some(is_owner) => {
-            ensure!(is_owner, "the channel list belongs to another wallet than the recovery phrase")
-        }
-        None => list.account_balance = Amount::ZERO,
-    }
+    ensure!(
+        !has_other_owner(&list, key)
+            && list.proposals.iter().all(|it| it.opening.find_side(&key).is_some()),
+        "the channel list belongs to another wallet than the recovery phrase"
+    );
     ensure!(
         args.settings.ledger.is_some() || args.no_ledger,
         "pass --ledger IP:PORT: a wallet that never visits the ledger cannot contest a close, and can \
@@ -167,17 +166,6 @@ pub(super) async fn restore_wallet(
         ]
     })?;
     Ok(Outcome::Success)
-}
-
-/// Whether the channels, the proposals and the credential in `list` are all of `key`, if it has any.
-fn check_list_owner(list: &ChannelList, key: NodeKey) -> Option<bool> {
-    let openings = (list.channels.iter().map(|channel| &channel.certificate.body.opening))
-        .chain(list.proposals.iter().map(|proposal| &proposal.opening));
-    let is_certified = list.ledger_key.zip(list.credential).map(|(ledger, credential)| {
-        ledger.verify(&Credential::hash_subject(key, credential.kind), &credential.signature)
-    });
-    let verdicts = openings.map(|opening| opening.find_side(&key).is_some()).chain(is_certified);
-    verdicts.reduce(|all, verdict| all && verdict)
 }
 
 /// The kind of `key` in the channels of `list`: a kiosk if any of them says so.

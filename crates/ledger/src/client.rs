@@ -4,7 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use meshpay_base::Timestamp;
-use meshpay_protocol::codec::{DecodeError, decode_versioned, encode_versioned};
+use meshpay_protocol::codec::{DecodeError, decode, decode_versioned, encode_versioned};
 use meshpay_protocol::ledger::{AccountView, Agreement, ChannelList, Signed, Visit};
 use meshpay_protocol::{Amount, Identity, NodeKey};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -13,8 +13,8 @@ use tokio::time::timeout;
 
 use crate::limits::{MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, PAGE_SIZE, TRANSFER_BYTES};
 use crate::wire::{
-    AccountSummary, Adjustment, Command, CommandNonce, Deposit, Provisioned, Reply, Request,
-    Response, Statement, WIRE_VERSION,
+    AccountSummary, Adjustment, Command, CommandNonce, CommandRequest, Deposit, Provisioned, Reply,
+    Request, Response, Statement, WIRE_VERSION,
 };
 use crate::{Audit, RequestError};
 
@@ -43,9 +43,12 @@ pub enum ClientError {
          the one with the lower version"
     )]
     OtherVersion(u8),
-    /// The response is of another type than the request expects.
+    /// The response is of another type than the request expects, or is not signed for it by the ledger.
     #[error("the ledger's response does not match the request")]
     UnexpectedReply,
+    /// A rejection without a signature. A host on the path can forge it after forwarding the request.
+    #[error(transparent)]
+    Unsigned(RequestError),
     /// The ledger rejected the request.
     #[error(transparent)]
     Rejected(#[from] RequestError),
@@ -54,11 +57,7 @@ pub enum ClientError {
 impl ClientError {
     /// Whether the ledger may have applied the request, or may still apply it.
     pub fn is_ambiguous(&self) -> bool {
-        match self {
-            Self::Connection { .. } | Self::OtherVersion(_) => false,
-            Self::Rejected(error) => *error == RequestError::RepeatedVisit,
-            _ => true,
-        }
+        !matches!(self, Self::Connection { .. } | Self::Rejected(_))
     }
 }
 
@@ -110,10 +109,7 @@ impl Client {
         operator: &Identity,
         adjustment: Adjustment,
     ) -> Result<Amount, ClientError> {
-        match self
-            .send_command(operator, Command::Adjust(adjustment, CommandNonce(rand::random())))
-            .await?
-        {
+        match self.send_command(operator, Command::Adjust(adjustment)).await? {
             Reply::Balance(balance) => Ok(balance),
             _ => Err(ClientError::UnexpectedReply),
         }
@@ -237,7 +233,15 @@ impl Client {
         operator: &Identity,
         command: Command,
     ) -> Result<Reply, ClientError> {
-        self.send_request(&Request::Command(Signed::sign(operator, command))).await
+        let request = CommandRequest { command, nonce: CommandNonce(rand::random()) };
+        let expected = (operator.key(), request.to_digest());
+        match self.send_request(&Request::Command(Signed::sign(operator, request))).await? {
+            Reply::Signed(it) if (it.signer, it.body.request_digest) == expected && it.verify() => {
+                let response = decode::<Response>(&it.body.encoded_response);
+                Ok(response.map_err(ClientError::Malformed)??)
+            }
+            _ => Err(ClientError::UnexpectedReply),
+        }
     }
 
     async fn send_request(&self, request: &Request) -> Result<Reply, ClientError> {
@@ -258,7 +262,7 @@ impl Client {
                 DecodeError::UnsupportedVersion { found, .. } => ClientError::OtherVersion(found),
                 error => ClientError::Malformed(error),
             })?;
-        Ok(response?)
+        response.map_err(ClientError::Unsigned)
     }
 
     /// The timeout applies to each chunk, so a large response also arrives over a slow connection.

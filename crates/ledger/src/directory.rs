@@ -1,12 +1,14 @@
 //! Private directories that survive a power loss.
 
-use std::fs::{self, DirBuilder, File, Permissions};
+use std::fs::{self, DirBuilder, File, Metadata, Permissions};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 use std::time::UNIX_EPOCH;
 
 use meshpay_protocol::codec::{Digest, hash};
+
+pub(crate) const ACCESSIBLE_BY_OTHERS: u32 = 0o077;
 
 /// Creates `path` and its missing ancestors with mode 700, and syncs the parent of each.
 pub fn create_private_directory(path: &Path) -> io::Result<()> {
@@ -16,22 +18,65 @@ pub fn create_private_directory(path: &Path) -> io::Result<()> {
     missing.into_iter().try_for_each(sync_parent_directory)
 }
 
-/// Sets the mode of an existing directory to 700 if other users can replace its files, or if it is
-/// empty. Fails if they still can. It never changes a directory that is shared by design, like `/tmp`.
+/// Creates a file of mode 600. It replaces an existing one, which may have other links or readers.
+pub fn create_private_file(path: &Path) -> io::Result<File> {
+    match fs::remove_file(path) {
+        Err(cause) if cause.kind() != io::ErrorKind::NotFound => Err(cause),
+        _ => File::options().read(true).write(true).create_new(true).mode(0o600).open(path),
+    }
+}
+
+/// Sets the mode of an existing directory to 700 if other users can replace or write its files, or if
+/// it has only private entries. Fails if they still can, or if one of them owns it or an entry. It
+/// never changes a directory that is shared by design, like `/tmp`.
 pub fn restrict_directory(path: &Path) -> io::Result<()> {
     const WRITABLE_BY_OTHERS: u32 = 0o022;
     const STICKY: u32 = 0o1000;
+    check_owner(&fs::metadata(path)?, "the directory")?;
     let read_mode = || fs::metadata(path).map(|it| it.permissions().mode() & 0o7777);
-    let (mode, is_empty) = (read_mode()?, path.read_dir()?.next().is_none());
-    if mode & STICKY == 0 && (mode & WRITABLE_BY_OTHERS != 0 || is_empty) {
+    let (mode, entries) = (read_mode()?, list_entries(path)?);
+    let needs_restriction = mode & WRITABLE_BY_OTHERS != 0
+        || entries.iter().any(|(_, it)| it.is_file() && it.mode() & WRITABLE_BY_OTHERS != 0)
+        || entries.iter().all(|(_, it)| it.mode() & ACCESSIBLE_BY_OTHERS == 0);
+    if mode & STICKY == 0 && mode & ACCESSIBLE_BY_OTHERS != 0 && needs_restriction {
         // The check below decides whether a failure matters.
         fs::set_permissions(path, Permissions::from_mode(0o700)).ok();
     }
     match read_mode()? {
-        mode if mode & WRITABLE_BY_OTHERS == 0 => Ok(()),
+        // Another user could add an entry until the mode changed.
+        mode if mode & WRITABLE_BY_OTHERS == 0 => {
+            list_entries(path)?.iter().try_for_each(|(name, it)| check_owner(it, name))
+        }
         mode => Err(io::Error::other(format!(
             "the directory has mode {mode:03o}, so other users can write to it; use one that you own, \
              with mode 700"
+        ))),
+    }
+}
+
+/// The quoted name and the metadata of each entry. It omits one that a running process has just removed.
+fn list_entries(path: &Path) -> io::Result<Vec<(String, Metadata)>> {
+    let mut entries = Vec::new();
+    for entry in path.read_dir()? {
+        let entry = entry?;
+        match entry.metadata() {
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound => {}
+            metadata => {
+                let name = entry.file_name();
+                entries.push((format!("{:?}", name.to_string_lossy()), metadata?));
+            }
+        }
+    }
+    Ok(entries)
+}
+
+/// Fails unless the file belongs to the effective user or to root.
+fn check_owner(metadata: &Metadata, name: &str) -> io::Result<()> {
+    match metadata.uid() {
+        uid if uid == 0 || uid == rustix::process::geteuid().as_raw() => Ok(()),
+        uid => Err(io::Error::other(format!(
+            "{name} belongs to another user (uid {uid}); run meshpay as that user, or chown it if you \
+             trust its content"
         ))),
     }
 }
@@ -44,7 +89,7 @@ pub fn sync_parent_directory(path: &Path) -> io::Result<()> {
 
 /// A hash of a file's inode number and birth time, which no copy of the file has.
 /// Uses the change time only where there is no birth time, since `chmod` and `chown` also set it.
-pub fn hash_metadata(metadata: &fs::Metadata) -> Digest {
+pub fn hash_metadata(metadata: &Metadata) -> Digest {
     let birth_time = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
     let time = birth_time.ok_or((metadata.ctime(), metadata.ctime_nsec()));
     hash("witness", &(metadata.ino(), time))

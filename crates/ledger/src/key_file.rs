@@ -1,13 +1,12 @@
 //! The ledger's private key: `ledger.key` in its data directory, readable by its owner only.
 
-use std::fs::OpenOptions;
 use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use meshpay_protocol::Identity;
 
-use crate::directory::sync_parent_directory;
+use crate::directory::{ACCESSIBLE_BY_OTHERS, create_private_file, sync_parent_directory};
 
 /// The name of the key file in the data directory.
 pub const FILE_NAME: &str = "ledger.key";
@@ -37,8 +36,7 @@ pub(crate) fn is_staged(data_directory: &Path) -> bool {
 pub(crate) fn stage(data_directory: &Path, seed: &[u8; 32]) -> Result<(), KeyFileError> {
     let path = data_directory.join(STAGED_FILE_NAME);
     let write = || {
-        let mut options = OpenOptions::new();
-        let mut file = options.write(true).create(true).truncate(true).mode(0o600).open(&path)?;
+        let mut file = create_private_file(&path)?;
         writeln!(file, "{PREFIX}{}", hex::encode(seed))?;
         file.sync_all()?;
         sync_parent_directory(&path)
@@ -64,6 +62,13 @@ pub fn load(data_directory: &Path) -> Result<Identity, KeyFileError> {
             let message = format!("expected `{PREFIX}` and 64 hexadecimal digits");
             io::Error::new(io::ErrorKind::InvalidData, message)
         })?;
+        let modes = [path.metadata()?.mode(), data_directory.metadata()?.mode()];
+        if modes.iter().all(|mode| mode & ACCESSIBLE_BY_OTHERS != 0) {
+            return Err(io::Error::other(format!(
+                "the key has mode {:03o}, so other users can access it; run `chmod 600` on it",
+                modes[0] & 0o777
+            )));
+        }
         Ok(Identity::from_seed(&seed))
     };
     read().map_err(|cause| KeyFileError { path, cause })

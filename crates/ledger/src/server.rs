@@ -5,6 +5,7 @@ mod connection;
 mod creation;
 mod database;
 mod revision_file;
+mod scheduler;
 mod witness_file;
 mod worker;
 

@@ -2,6 +2,7 @@
 //! ends where the client shuts down its write half, and then one response.
 
 use meshpay_base::{Timestamp, define_bytes};
+use meshpay_protocol::codec::{Digest, hash};
 use meshpay_protocol::ledger::{
     AccountView, Agreement, Certificate, ChannelList, Signable, Signed, Visit,
 };
@@ -103,7 +104,7 @@ pub enum Request {
     /// From an account holder.
     Visit(Signed<Visit>),
     /// From the operator, who signs with the ledger's key.
-    Command(Signed<Command>),
+    Command(Signed<CommandRequest>),
 }
 
 /// What only the operator may do. Every command is idempotent.
@@ -122,7 +123,7 @@ pub enum Command {
     /// Asks whether the key has an account, or has visited since the ledger started.
     CheckKey(NodeKey),
     /// Withdraws from an account, or corrects it.
-    Adjust(Adjustment, CommandNonce),
+    Adjust(Adjustment),
     /// Lists one page of the accounts with a key above this one.
     ListAccounts(Option<NodeKey>),
     /// Lists one page of an account's entries, from this index on.
@@ -131,8 +132,34 @@ pub enum Command {
     GetChannelList(NodeKey),
 }
 
-impl Signable for Command {
+/// One transmission of a command.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommandRequest {
+    pub command: Command,
+    pub nonce: CommandNonce,
+}
+
+impl Signable for CommandRequest {
     const DOMAIN: &'static str = "ledger-command";
+}
+
+impl CommandRequest {
+    /// The value of [`CommandResponse::request_digest`].
+    pub fn to_digest(&self) -> Digest {
+        hash(Self::DOMAIN, self)
+    }
+}
+
+/// The ledger's answer to one [`CommandRequest`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommandResponse {
+    pub request_digest: Digest,
+    /// A [`Response`]. It is encoded, so that the decoder does not recurse.
+    pub encoded_response: Vec<u8>,
+}
+
+impl Signable for CommandResponse {
+    const DOMAIN: &'static str = "ledger-command-response";
 }
 
 /// The result of [`Command::Provision`].
@@ -167,6 +194,8 @@ pub enum Reply {
     Statement(Statement),
     /// The channels, balance and credential of one key.
     ChannelList(Box<ChannelList>),
+    /// Wraps the response to every command that the operator has signed, rejections included.
+    Signed(Box<Signed<CommandResponse>>),
 }
 
 /// The answer to a [`Request`].

@@ -48,6 +48,8 @@ pub(crate) struct Visits {
     waiting: Vec<(RequestId, LedgerRequest)>,
     /// The node's own answers to the proposals of the last view. The ledger ignores outdated ones.
     answers: Vec<Action>,
+    /// The indices of the channel peers' actions in the last visit.
+    forwarded_indices: Vec<u32>,
     running: Option<(VisitNonce, Vec<RunningRequest>)>,
     /// Whether this boot's last view showed an account.
     has_account: Option<bool>,
@@ -64,6 +66,7 @@ impl Visits {
             failure_count: 0,
             waiting: Vec::new(),
             answers: Vec::new(),
+            forwarded_indices: Vec::new(),
             running: None,
             has_account: None,
             mismatch: None,
@@ -103,6 +106,10 @@ impl Visits {
         }
         actions.extend(self.answers.iter().cloned());
         let visit = scope.engine.prepare_visit(actions);
+        self.forwarded_indices = (0..)
+            .zip(&visit.body.actions)
+            .filter_map(|(index, action)| matches!(action, Action::Forward(_)).then_some(index))
+            .collect();
         self.running = Some((visit.body.nonce, requests));
         self.earliest_at = now + MIN_INTERVAL;
         self.next_at = now + MAX_RETRY_INTERVAL;
@@ -177,18 +184,18 @@ impl Visits {
         };
         self.failure_count = 0;
         let mut interval = Duration::from_secs(scope.config.ledger_interval_s);
-        if !view.rejections.is_empty() {
+        let has_own_rejection =
+            view.rejections.iter().any(|it| !self.forwarded_indices.contains(&it.action_index));
+        if has_own_rejection {
             // Repeating a rejected action at once would only be rejected again.
             self.earliest_at = now + MIN_RETRY_INTERVAL;
-            self.answers.clear();
-        } else {
-            let sent = std::mem::replace(&mut self.answers, scope.engine.answer_proposals());
-            if self.answers.iter().any(|answer| !sent.contains(answer)) {
-                interval = Duration::ZERO;
-            } else if scope.engine.is_awaiting_ledger() {
-                let poll_interval = (now - self.requested_at) / POLL_DIVISOR;
-                interval = interval.min(poll_interval.max(MIN_POLL_INTERVAL));
-            }
+        }
+        let sent = std::mem::replace(&mut self.answers, scope.engine.answer_proposals());
+        if self.answers.iter().any(|answer| !sent.contains(answer)) {
+            interval = Duration::ZERO;
+        } else if !has_own_rejection && scope.engine.is_awaiting_ledger() {
+            let poll_interval = (now - self.requested_at) / POLL_DIVISOR;
+            interval = interval.min(poll_interval.max(MIN_POLL_INTERVAL));
         }
         self.next_at = self.next_at.min(now + interval);
     }
@@ -232,6 +239,10 @@ fn check_request(
         (Ok(view), _) => view,
         (Err(ApiError::LedgerUnconfirmed(cause)), None) => {
             return Err(ApiError::LedgerUnreachable(cause.clone()));
+        }
+        // An old ledger applies the action, and a host on the path can sign a view with its own key.
+        (Err(ApiError::OtherLedger(cause)), Some(_)) => {
+            return Err(ApiError::LedgerUnconfirmed(cause.clone()));
         }
         (Err(error), _) => return Err(error.clone()),
     };

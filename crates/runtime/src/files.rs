@@ -1,14 +1,13 @@
 //! Private files and directories: bounded reads, atomic replacement and locks.
 
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, File};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::str::FromStr;
 use std::time::{Duration, Instant};
 
 use meshpay_ledger::directory;
-pub(crate) use meshpay_ledger::directory::sync_parent_directory;
+pub(crate) use meshpay_ledger::directory::{create_private_file, sync_parent_directory};
 use rustix::fs::{FlockOperation, flock};
 use rustix::io::Errno;
 
@@ -114,9 +113,4 @@ pub(crate) fn replace_file(path: &Path, content: &[u8], is_durable: bool) -> Res
         if is_durable { sync_parent_directory(path) } else { Ok(()) }
     });
     result.map_err(HomeError::wrap_io(path))
-}
-
-/// Creates or truncates a file of mode 600.
-pub(crate) fn create_private_file(path: &Path) -> io::Result<File> {
-    OpenOptions::new().read(true).write(true).create(true).truncate(true).mode(0o600).open(path)
 }

@@ -7,6 +7,7 @@ use std::net::SocketAddr;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
+use meshpay_protocol::Identity;
 use meshpay_protocol::ledger::ChannelList;
 use rustix::fs::{FlockOperation, flock};
 use rustix::io::Errno;
@@ -16,6 +17,7 @@ use crate::files::{
     create_private_directory, lock_directory, read_bytes, read_optional_value, read_text,
     replace_file, write_durably,
 };
+use crate::list_owner::has_other_owner;
 use crate::{Config, key_file};
 
 const KEY_FILE: &str = "identity.key";
@@ -176,7 +178,7 @@ impl Home {
         // An unreadable channel list does not block the key. The node reports it at its start.
         if key_file::is_version_1(&text)
             && let Ok(list) = read_channel_list(&self.get_channel_list_path())
-            && key_file::has_other_owner(&list, &seed)
+            && has_other_owner(&list, Identity::from_seed(&seed).key())
         {
             return Err(report("the file is damaged, or channels.bin belongs to another identity"));
         }

@@ -1,7 +1,6 @@
 //! The text of `identity.key`. Version 2 holds the public key after the seed, which shows damage to either.
 
-use meshpay_protocol::ledger::ChannelList;
-use meshpay_protocol::{Credential, Identity};
+use meshpay_protocol::Identity;
 use zeroize::Zeroizing;
 
 use crate::Seed;
@@ -27,13 +26,4 @@ pub(crate) fn decode_key_file(text: &str) -> Option<Seed> {
         .or_else(|| text.strip_prefix(PREFIX)?.split(' ').next())?;
     hex::decode_to_slice(digits, &mut *seed).ok()?;
     (is_version_1(text) || encode_key_file(&seed).trim_end() == text).then_some(seed)
-}
-
-/// Whether the ledger issued a certificate or the credential in `list` to a key other than that of `seed`.
-pub(crate) fn has_other_owner(list: &ChannelList, seed: &[u8; 32]) -> bool {
-    let key = Identity::from_seed(seed).key();
-    list.channels.iter().any(|it| it.certificate.body.opening.find_side(&key).is_none())
-        || list.ledger_key.zip(list.credential).is_some_and(|(ledger_key, it)| {
-            !ledger_key.verify(&Credential::hash_subject(key, it.kind), &it.signature)
-        })
 }

@@ -1,6 +1,8 @@
 //! The address book: the payees that the wallet's owner has saved under a name. Names never leave
 //! the device.
 
+use std::fs::File;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -8,7 +10,7 @@ use meshpay_protocol::NodeKey;
 use meshpay_protocol::text::{Contact, TextError};
 use serde::{Deserialize, Serialize};
 
-use crate::files::{FileLock, create_private_file, read_optional_text, write_durably};
+use crate::files::{FileLock, read_optional_text, write_durably};
 use crate::model::{Payee, PayeeRequest};
 use crate::{Home, HomeError};
 
@@ -114,7 +116,8 @@ impl AddressBook {
         edit: impl FnOnce(&mut Vec<Payee>) -> Result<T, PayeeError>,
     ) -> Result<T, PayeeError> {
         let lock_path = self.path.with_extension("lock");
-        let file = create_private_file(&lock_path).map_err(HomeError::wrap_io(&lock_path))?;
+        let file = File::options().append(true).create(true).mode(0o600).open(&lock_path);
+        let file = file.map_err(HomeError::wrap_io(&lock_path))?;
         let _lock = FileLock::acquire(file, &lock_path, LOCK_TIMEOUT)?;
         let mut payees = self.list_payees()?;
         let result = edit(&mut payees)?;

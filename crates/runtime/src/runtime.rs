@@ -263,7 +263,7 @@ impl NodeRuntime {
             .map_err(|error| Fault::from_database_error(home, error))?;
         let history = Engine::list_history(&store, None, 1)
             .map_err(|error| Fault::from_store_error(home, error))?;
-        let channel_list = load_channel_list(home, !history.is_empty())?;
+        let channel_list = load_channel_list(home, self.identity.key(), !history.is_empty())?;
         if config.funding.is_some_and(|funding| funding.sell_before_resume) {
             tracing::warn!(
                 "funding.sell_before_resume has no effect; remove it from config.toml. After a boot, \

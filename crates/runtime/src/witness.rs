@@ -10,17 +10,24 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use meshpay_ledger::directory::hash_metadata;
+use meshpay_protocol::NodeKey;
 use meshpay_protocol::codec::{Digest, hash};
 use meshpay_protocol::ledger::{ChannelList, LedgerStatus, Outcome};
 
 use crate::files::{create_private_file, read_bytes, sync_parent_directory, write_durably};
+use crate::list_owner::{clear_unverified_balance, has_other_owner};
 use crate::{Home, HomeError};
 
 const FILE_PREFIX: &str = "channels.witness-";
 
 /// Reads the channel list for a boot, marks it as restored if it is a copy, and gives it a witness.
 /// `has_history` says whether the store has a history entry, which takes a channel.
-pub(crate) fn load_channel_list(home: &Home, has_history: bool) -> Result<ChannelList, HomeError> {
+/// Fails without a write if a new or copied list is not that of `key`.
+pub(crate) fn load_channel_list(
+    home: &Home,
+    key: NodeKey,
+    has_history: bool,
+) -> Result<ChannelList, HomeError> {
     let path = home.get_channel_list_path();
     let (mut list, expected) = match read_bytes(&path) {
         Err(HomeError::Io { cause, .. }) if cause.kind() == io::ErrorKind::NotFound => {
@@ -38,10 +45,15 @@ pub(crate) fn load_channel_list(home: &Home, has_history: bool) -> Result<Channe
         // A crash can have interrupted `save_channel_list`.
         remove_other_witnesses(home, &path)?;
     } else {
+        if has_other_owner(&list, key) {
+            let cause = "the channel list belongs to another identity key";
+            return Err(HomeError::wrap_invalid(&home.get_channel_list_path())(cause));
+        }
         // A list without a witness is new or of an earlier release, unless the home shows a later one.
         let others = list_other_witnesses(home, &path).map_err(HomeError::wrap_io(&path))?;
         list.is_restored |=
             expected.is_some() || !others.is_empty() || has_history && list.channels.is_empty();
+        clear_unverified_balance(&mut list);
         list.copy_nonce = rand::random();
         save_channel_list(home, &list)?;
     }

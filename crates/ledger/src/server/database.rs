@@ -1,6 +1,7 @@
 //! The ledger's records in redb.
 
-use std::fs::OpenOptions;
+use std::fs::{OpenOptions, Permissions};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -9,7 +10,7 @@ use redb::backends::FileBackend;
 use redb::{ReadableTable, TableDefinition};
 
 use super::ServerError;
-use crate::directory::sync_parent_directory;
+use crate::directory::{create_private_file, sync_parent_directory};
 use crate::verified_backend::open_verified_database;
 use crate::{Record, RecordKey};
 
@@ -37,7 +38,7 @@ impl Database {
         let temporary_path = path.with_added_extension("new");
         let wrap_error = |cause| ServerError::Database { path: path.clone(), cause };
         let create = || -> Result<_, redb::Error> {
-            std::fs::File::create(&temporary_path)?;
+            create_private_file(&temporary_path)?;
             Ok(redb::Database::create(&temporary_path)?)
         };
         Self { path: path.clone(), database: create().map_err(wrap_error)? }.commit(records)?;
@@ -57,6 +58,8 @@ impl Database {
                 return Err(redb::Error::Corrupted("the file is empty".into()));
             }
             let file = OpenOptions::new().read(true).write(true).open(&path)?;
+            // Release 0.3 created the file with the mode of the umask. Only its owner can change that.
+            file.set_permissions(Permissions::from_mode(0o600)).ok();
             Ok(open_verified_database(Arc::new(FileBackend::new(file)), 0, CACHE_BYTES)?)
         };
         match open() {

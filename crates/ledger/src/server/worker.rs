@@ -1,22 +1,24 @@
-//! The thread that owns the ledger. It applies every waiting request, commits once, then answers.
+//! The thread that owns the ledger. It applies a batch of requests, commits once, then answers.
 
 use std::collections::BTreeSet;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::Duration;
 
 use meshpay_base::Timestamp;
-use meshpay_protocol::NodeKey;
-use meshpay_protocol::codec::{decode_versioned, encode_versioned};
+use meshpay_protocol::codec::{decode_versioned, encode, encode_versioned};
 use meshpay_protocol::ledger::Signed;
+use meshpay_protocol::{Identity, NodeKey};
 use tokio::sync::oneshot;
 
 use super::clock::{Clock, read_system_time};
 use super::database::Database;
 use super::revision_file::RevisionFile;
+use super::scheduler::Scheduler;
 use super::witness_file::WitnessFile;
 use super::{ServerConfig, ServerError};
-use crate::limits::MAX_CONNECTION_COUNT;
-use crate::wire::{Command, Reply, Request, Response, WIRE_VERSION};
+use crate::wire::{
+    Command, CommandRequest, CommandResponse, Reply, Request, Response, WIRE_VERSION,
+};
 use crate::{Ledger, Record, RequestError, key_file};
 
 /// An idle ledger stores its time this often, so that a restart can tell downtime from idleness.
@@ -25,6 +27,8 @@ const IDLE_COMMIT_INTERVAL: Duration = Duration::from_secs(60 * 60);
 const MAX_VISITOR_COUNT: usize = 65_536;
 /// The size of the waiting responses from which on the worker commits and sends them.
 const MAX_BATCH_BYTES: usize = 16 << 20;
+/// The processing time from which on it does so.
+const MAX_BATCH_DURATION: Duration = Duration::from_millis(250);
 
 pub(super) struct Job {
     /// Encoded, so that only one request at a time occupies the memory of its decoded form.
@@ -37,6 +41,7 @@ pub(super) fn encode_response(response: &Response) -> Vec<u8> {
 }
 
 pub(super) struct Worker {
+    identity: Identity,
     ledger: Ledger,
     database: Database,
     revision_file: RevisionFile,
@@ -63,7 +68,7 @@ impl Worker {
             }
         }
         let is_new = records.is_empty();
-        let mut ledger = Ledger::restore(identity, records);
+        let mut ledger = Ledger::restore(identity.clone(), records);
         let audit = ledger.audit();
         if !audit.is_balanced() {
             return Err(ServerError::Unbalanced(audit));
@@ -91,6 +96,7 @@ impl Worker {
             database.commit(&changes)?;
         }
         Ok(Self {
+            identity,
             ledger,
             database,
             revision_file,
@@ -114,28 +120,26 @@ impl Worker {
 
     /// Returns when every sender of `queue` is dropped, a commit fails, or the database proves to be old.
     pub fn run(mut self, queue: &Receiver<Job>) -> Result<(), ServerError> {
+        let mut scheduler = Scheduler::default();
         loop {
-            let first = match queue.recv_timeout(IDLE_COMMIT_INTERVAL) {
-                Ok(job) => Some(job),
-                Err(RecvTimeoutError::Timeout) => None,
+            let timeout = if scheduler.is_empty() { IDLE_COMMIT_INTERVAL } else { Duration::ZERO };
+            match queue.recv_timeout(timeout) {
+                Ok(job) => scheduler.add_job(job),
+                Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),
-            };
+            }
             self.clock.check_system_clock()?;
             self.ledger.resume_at(self.clock.read_time());
-            let jobs = first.into_iter().chain(queue.try_iter()).take(MAX_CONNECTION_COUNT);
-            let (mut responses, mut byte_count) = (Vec::new(), 0);
-            for Job { request, responder } in jobs {
-                let response = encode_response(&match decode_versioned(WIRE_VERSION, &request) {
-                    Ok(request) => {
-                        self.check_revision(&request).map(|()| self.handle_request(&request))?
-                    }
-                    Err(error) => Err(RequestError::Malformed(error.to_string())),
-                });
+            let (mut responses, mut byte_count, mut duration) = (Vec::new(), 0, Duration::ZERO);
+            while byte_count <= MAX_BATCH_BYTES && duration < MAX_BATCH_DURATION {
+                queue.try_iter().for_each(|job| scheduler.add_job(job));
+                let next =
+                    scheduler.run_job(|job| (job.responder, self.answer_request(&job.request)));
+                let Some(((responder, response), job_duration)) = next else { break };
+                let response = response?;
                 byte_count += response.len();
+                duration += job_duration;
                 responses.push((responder, response));
-                if byte_count > MAX_BATCH_BYTES {
-                    break;
-                }
             }
             self.commit_changes()?;
             for (responder, response) in responses {
@@ -143,6 +147,14 @@ impl Worker {
                 let _ = responder.send(response);
             }
         }
+    }
+
+    /// Applies the encoded `request`, and returns the encoded response.
+    fn answer_request(&mut self, request: &[u8]) -> Result<Vec<u8>, ServerError> {
+        Ok(encode_response(&match decode_versioned(WIRE_VERSION, request) {
+            Ok(request) => self.check_revision(&request).map(|()| self.handle_request(&request))?,
+            Err(error) => Err(RequestError::Malformed(error.to_string())),
+        }))
     }
 
     /// Commits the time too, so that no signed time is ever followed by an earlier one.
@@ -192,14 +204,21 @@ impl Worker {
         }
     }
 
-    fn handle_command(&mut self, command: &Signed<Command>) -> Response {
+    fn handle_command(&mut self, command: &Signed<CommandRequest>) -> Response {
         if command.signer != self.ledger.key() {
             return Err(RequestError::NotOperator);
         }
         if !command.verify() {
             return Err(RequestError::InvalidSignature);
         }
-        match &command.body {
+        let encoded_response = encode(&self.apply_command(&command.body));
+        let response =
+            CommandResponse { request_digest: command.body.to_digest(), encoded_response };
+        Ok(Reply::Signed(Box::new(Signed::sign(&self.identity, response))))
+    }
+
+    fn apply_command(&mut self, request: &CommandRequest) -> Response {
+        match &request.command {
             Command::Deposit(deposit) => self.ledger.deposit(*deposit).map(Reply::Balance),
             Command::Provision(agreements) => {
                 self.ledger.provision(self.clock.read_time(), agreements).map(Reply::Provisioned)
@@ -207,8 +226,8 @@ impl Worker {
             Command::CheckKey(key) => {
                 Ok(Reply::IsKnown(self.ledger.has_account(key) || self.visitors.contains(key)))
             }
-            Command::Adjust(adjustment, nonce) => {
-                self.ledger.apply_adjustment_command(adjustment, *nonce).map(Reply::Balance)
+            Command::Adjust(adjustment) => {
+                self.ledger.apply_adjustment_command(adjustment, request.nonce).map(Reply::Balance)
             }
             Command::ListAccounts(after) => Ok(Reply::Accounts(self.ledger.list_accounts(*after))),
             Command::GetStatement(account, start_index) => {

@@ -127,7 +127,8 @@ async fn commands_need_the_ledger_key_and_controls_need_the_flag() {
     let server = RunningServer::start(config).await;
     let (client, stranger) = (&server.client, create_identity(1));
     let deposit = build_deposit(1, &stranger, 5);
-    assert_rejected(client.deposit(&stranger, deposit).await, &RequestError::NotOperator);
+    let result = client.deposit(&stranger, deposit).await;
+    assert!(matches!(result, Err(ClientError::Unsigned(RequestError::NotOperator))), "{result:?}");
     let disabled = RequestError::TestControlsDisabled;
     assert_rejected(client.advance_clock(&server.operator, Timestamp(u64::MAX)).await, &disabled);
     assert_rejected(client.set_reachable(&server.operator, false).await, &disabled);
@@ -140,7 +141,8 @@ async fn unreachable_ledger_answers_no_visit() {
     let server = RunningServer::start(build_config(directory.path())).await;
     let visit = sign_visit(&create_identity(1), vec![]);
     server.client.set_reachable(&server.operator, false).await.unwrap();
-    assert_rejected(server.client.visit(visit.clone()).await, &RequestError::Unreachable);
+    let result = server.client.visit(visit.clone()).await;
+    assert!(matches!(result, Err(ClientError::Unsigned(RequestError::Unreachable))), "{result:?}");
     server.client.set_reachable(&server.operator, true).await.unwrap();
     assert!(server.client.visit(visit).await.unwrap().verify());
     server.stop().await;

@@ -1,0 +1,60 @@
+//! Actions that the ledger rejects do not hold up other work, at the ledger or at the node.
+
+use std::io::Write;
+use std::net::Shutdown;
+
+use meshpay_base::NodeKind;
+use meshpay_ledger::limits::MAX_ACTION_COUNT;
+use meshpay_ledger::wire::{Request, WIRE_VERSION};
+use meshpay_protocol::codec::{Digest, encode_versioned};
+use meshpay_protocol::ledger::{Action, Signed, Visit, VisitNonce};
+use meshpay_protocol::state::{Opening, Party};
+use meshpay_protocol::{Amount, Identity};
+
+use crate::ledger_limits::connect_to_ledger;
+use crate::network::Network;
+
+#[test]
+fn node_accepts_a_proposal_although_each_visit_has_a_rejection() {
+    let mut network = Network::start(3, &[]);
+    network.start_ledger();
+    let [newcomer, kiosk, other] = [0, 1, 2].map(|index| network.nodes[index].get_address());
+    for address in [&newcomer, &kiosk] {
+        network.run_ledger_command(&["fund", address, "50.00"]);
+    }
+    network.nodes[1].run_json(&["channel", "sync"]);
+    network.nodes[0].run_json(&["channel", "open", &kiosk, "50.00"]);
+    for _ in 0..2 {
+        let exit = network.nodes[1].run(&["channel", "open", &other, "500.00"]);
+        exit.expect_error(1, "less than its deposit");
+    }
+    assert_eq!(network.run_ledger_command(&["audit"]).parse_json()["in_channels"], 5000);
+}
+
+#[test]
+fn small_request_is_served_before_a_backlog_of_large_visits() {
+    const VISIT_COUNT: usize = 48;
+    let mut network = Network::start(2, &[]);
+    network.start_ledger();
+    network.run_ledger_command(&["fund", &network.nodes[0].get_address(), "0.01"]);
+    let [own, peer] =
+        [0, 1].map(|index| Identity::from_seed(&network.nodes[index].home.read_seed().unwrap()));
+    let [first, second] =
+        [&own, &peer].map(|it| Party { key: it.key(), kind: NodeKind::Phone, deposit: Amount(1) });
+    let (opening, signature) = (Opening::new(first, second, 0), own.sign(&Digest([0; 32])));
+    let actions = vec![Action::Open { opening, signature }; MAX_ACTION_COUNT];
+    let visit = Signed::sign(&own, Visit::new(VisitNonce([0; 16]), actions));
+    let request = encode_versioned(WIRE_VERSION, &Request::Visit(visit));
+    let mut streams = [(); VISIT_COUNT].map(|()| connect_to_ledger(&network));
+    streams.iter_mut().for_each(|stream| stream.write_all(&request).unwrap());
+    for stream in &streams {
+        stream.shutdown(Shutdown::Write).unwrap();
+        stream.set_nonblocking(true).unwrap();
+    }
+    // The first command can arrive before the visits are queued.
+    for _ in 0..2 {
+        network.run_ledger_command(&["audit"]);
+    }
+    let answered_count = streams.iter().filter(|stream| stream.peek(&mut [0]).is_ok()).count();
+    assert!(answered_count < VISIT_COUNT / 2, "the commands waited for {answered_count} visits");
+}
