@@ -37,6 +37,7 @@ mod ledger_responses;
 mod legacy_ids;
 mod link;
 mod link_recovery;
+mod lost_roster;
 mod network;
 mod old_disks;
 mod old_ledger;

@@ -142,7 +142,7 @@ fn node_without_a_revision_rejects_a_view_that_lacks_its_channel() {
 }
 
 /// Starts the ledger on the database of `backup`, and accepts the loss of the later changes.
-fn accept_old_database(network: &mut Network, backup: &Path) {
+pub fn accept_old_database(network: &mut Network, backup: &Path) {
     network.kill_ledger();
     fs::copy(backup.join(DATABASE), get_path(network, DATABASE)).unwrap();
     let revision = read_lost_revision(network, &[]);

@@ -96,7 +96,8 @@ impl Town {
         Ok(self.build_channel_lists(operator.key(), results))
     }
 
-    fn sign_agreements(&self, plans: &[ChannelPlan]) -> Vec<Agreement> {
+    /// Signs the opening of each of `plans` with the keys of both ends.
+    pub fn sign_agreements(&self, plans: &[ChannelPlan]) -> Vec<Agreement> {
         let sign = |plan: &ChannelPlan| {
             let opening = self.build_opening(plan);
             let digest = opening.to_digest();

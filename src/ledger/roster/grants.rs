@@ -15,12 +15,22 @@ use meshpay_protocol::state::{Opening, Party};
 use meshpay_protocol::{Amount, ChannelId, Identity, NodeKey};
 
 use super::REQUEST_CONCURRENCY;
+use super::agreements::AgreementFile;
 use super::table::{Member, Roster};
 use super::wallets::Wallet;
 
 /// A roster funds each account once, under this id.
 pub fn derive_deposit_id(account: NodeKey) -> DepositId {
     DepositId(hash("roster-deposit", &account).truncate())
+}
+
+/// The opening of `plan`, whose nodes are indices into `wallets`.
+pub fn build_opening(plan: &ChannelPlan, wallets: &[Wallet]) -> Opening {
+    let [first, second] = [0, 1].map(|end| {
+        let contact = &wallets[plan.nodes[end]].contact;
+        Party { key: contact.key, kind: contact.kind, deposit: plan.deposits[end] }
+    });
+    Opening::new(first, second, 0)
 }
 
 /// What the ledger holds of one account.
@@ -90,13 +100,19 @@ impl Grants {
     }
 
     /// Returns the money that `roster` would create, or how it contradicts an earlier one.
-    pub fn sum_new_money(&self, roster: &Roster, wallets: &[Wallet]) -> anyhow::Result<Amount> {
+    pub fn sum_new_money(
+        &self,
+        roster: &Roster,
+        wallets: &[Wallet],
+        agreements: &AgreementFile,
+    ) -> anyhow::Result<Amount> {
         let members = roster.members.iter().zip(wallets);
-        let funds = members.map(|(member, wallet)| self.compute_new_funds(member, wallet));
+        let funds =
+            members.map(|(member, wallet)| self.compute_new_funds(member, wallet, agreements));
         let mut channel_counts =
             Vec::from_iter(wallets.iter().map(|it| self.list_channels(it.contact.key).len()));
         let deposits = roster.channels.iter().map(|plan| {
-            let deposits = self.compute_new_deposits(plan, roster, wallets)?;
+            let deposits = self.compute_new_deposits(plan, roster, wallets, agreements)?;
             for index in plan.nodes {
                 channel_counts[index] += usize::from(deposits > Amount::ZERO);
                 ensure!(
@@ -110,7 +126,12 @@ impl Grants {
         funds.chain(deposits).sum()
     }
 
-    fn compute_new_funds(&self, member: &Member, wallet: &Wallet) -> anyhow::Result<Amount> {
+    fn compute_new_funds(
+        &self,
+        member: &Member,
+        wallet: &Wallet,
+        agreements: &AgreementFile,
+    ) -> anyhow::Result<Amount> {
         let (Member { name, funds, key, .. }, grant) =
             (member, self.accounts.get(&wallet.contact.key));
         ensure!(
@@ -118,7 +139,11 @@ impl Grants {
             "the address of {name:?} belongs to another key; create a new wallet for that name"
         );
         ensure!(
-            *funds == Amount::ZERO || grant.is_some() || key.is_some() || wallet.local.is_some(),
+            *funds == Amount::ZERO
+                || grant.is_some()
+                || key.is_some()
+                || wallet.local.is_some()
+                || agreements.has_account(wallet.contact.key),
             "{name:?} is in addresses.csv, but has no home and no account at this ledger; give \
              its address in the roster, or remove it from that file for a new wallet"
         );
@@ -136,14 +161,12 @@ impl Grants {
         plan: &ChannelPlan,
         roster: &Roster,
         wallets: &[Wallet],
+        agreements: &AgreementFile,
     ) -> anyhow::Result<Amount> {
         let ends = plan.nodes.map(|index| &wallets[index]);
         let [name, peer] = plan.nodes.map(|index| &roster.members[index].name);
-        let [first, second] = [0, 1].map(|end| {
-            let contact = &ends[end].contact;
-            Party { key: contact.key, kind: contact.kind, deposit: plan.deposits[end] }
-        });
-        let opening = Opening::new(first, second, 0);
+        let [first, second] = ends.map(|it| &it.contact);
+        let opening = build_opening(plan, wallets);
         let mut earlier = self.list_channels(first.key).iter().map(|(opening, _)| opening);
         if let Some(earlier) = earlier.find(|it| it.find_side(&second.key).is_some()) {
             ensure!(
@@ -159,7 +182,8 @@ impl Grants {
             return Ok(Amount::ZERO);
         }
         ensure!(
-            ends.iter().all(|it| it.local.is_some()),
+            ends.iter().all(|it| it.local.is_some())
+                || agreements.find_agreement(&opening).is_some(),
             "the channel of {name:?} with {peer:?} is new, which needs the \
              keys in both homes; fund the wallets, and let them run `meshpay channel open`"
         );

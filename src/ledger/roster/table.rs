@@ -134,9 +134,10 @@ fn check_name(name: &str) -> Result<(), String> {
     let is_valid = (1..=MAX_NAME_BYTES).contains(&name.len())
         && !name.starts_with('.')
         && !fold_name(name).starts_with(super::register::FILE_NAME)
+        && !fold_name(name).starts_with(super::agreements::FILE_NAME)
         && !name.contains(|it: char| it.is_control() || it == '/' || it == '\\');
     is_valid.then_some(()).ok_or_else(|| {
-        format!("name is {name:.40?}; expected 1 to {MAX_NAME_BYTES} bytes, with no slash and no leading dot, other than addresses.csv")
+        format!("name is {name:.40?}; expected 1 to {MAX_NAME_BYTES} bytes, with no slash and no leading dot, other than addresses.csv and agreements.bin")
     })
 }
 

@@ -1,10 +1,10 @@
-//! Nothing in a rolled-back disk image of the ledger shows its age (`journal/copied-ledger-directory.md`).
+//! What a ledger with an old database gets wrong (`journal/copied-ledger-directory.md`, `journal/lost-roster.md`).
 
 use std::ffi::OsString;
 use std::fs;
 use std::path::Path;
 
-use crate::old_ledger::{get_path, restore_ledger, withdraw_after_backup};
+use crate::old_ledger::{accept_old_database, get_path, restore_ledger, withdraw_after_backup};
 
 fn find_witness_name(directory: &Path) -> OsString {
     let mut names = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().file_name());
@@ -26,4 +26,22 @@ fn old_disk_image_refuses_a_withdrawal_before_any_visit() {
     network.start_ledger();
     let exit = network.try_ledger_command(&["withdraw", &address, "100.00"]);
     assert_ne!(exit.code, Some(0), "the old ledger pays out money that was already withdrawn");
+}
+
+#[test]
+#[should_panic(expected = "the payment on the forgotten channel is reversed")]
+fn payment_survives_the_loss_of_its_channel_opening() {
+    let (mut network, old) = withdraw_after_backup();
+    network.nodes[1].run_json(&["channel", "sync"]);
+    network.open_channel([0, 1]);
+    network.wait_until_idle();
+    network.pay_invoice(0, 1, "20.00");
+    accept_old_database(&mut network, &old);
+    for node in &network.nodes {
+        node.run_json(&["channel", "sync"]);
+        network.run_ledger_command(&["fund", &node.get_address(), "100.00"]);
+    }
+    network.nodes.iter().for_each(|node| _ = node.run_json(&["channel", "sync"]));
+    let balance = network.nodes[1].run_json(&["balance"]);
+    assert_eq!(balance["owned_cents"], 12_000, "the payment on the forgotten channel is reversed");
 }
