@@ -24,6 +24,8 @@ use crate::terms::Proof;
 pub(super) struct VisitProgress {
     /// The filings that the ledger has confirmed and that a channel would otherwise repeat.
     filed: BTreeSet<Digest>,
+    /// The [`AccountView::loss_time`] of those confirmations. A later loss may include the filings.
+    loss_time: Option<Timestamp>,
     /// Whether the last visit had no room for some action.
     has_backlog: bool,
 }
@@ -86,6 +88,11 @@ impl VisitProgress {
         channels: &ChannelSet,
         view: &AccountView,
     ) {
+        if std::mem::replace(&mut self.loss_time, view.loss_time) != view.loss_time
+            && !std::mem::take(&mut self.filed).is_empty()
+        {
+            services.outbox.push(Effect::LedgerVisitNeeded);
+        }
         self.filed.extend(&view.filed);
         let groups = list_groups(services, channels);
         let digests = groups.iter().flat_map(|it| &it.actions).filter_map(Action::to_filing_digest);

@@ -44,6 +44,14 @@ impl World {
         self.iter_nodes().for_each(|node| self.apply_input(node, Input::PrepareVisit));
     }
 
+    /// Replaces the ledger's records with those of `earlier`, and accepts the restore.
+    pub fn restore_ledger(&mut self, earlier: &Self) {
+        let time = self.get_time();
+        self.ledger = earlier.ledger.clone();
+        self.ledger.edit(|ledger| ledger.accept_restore(time, time));
+        self.iter_nodes().for_each(|node| self.apply_input(node, Input::PrepareVisit));
+    }
+
     /// Asks `node` to close its channel with `peer`: cooperatively, or with `force` unilaterally.
     pub fn close_channel(&mut self, node: NodeIndex, peer: NodeIndex, force: bool) {
         let channel = self.get_channel(node, peer).id;

@@ -1,6 +1,7 @@
 //! Locks that are open again after the ledger has lost records.
 
 use meshpay_conformance::{DAY, TIMEOUT};
+use meshpay_protocol::ledger::Action;
 
 use crate::funding::{BENEFICIARY, FUNDER, RELAY, create_open, is_direct, save_voucher};
 use crate::*;
@@ -98,4 +99,64 @@ fn repeated_close_pays_a_funding_lock_whose_next_hop_was_dropped() {
     world.reboot(RELAY);
     close_without_funder(&mut world);
     assert_eq!([RELAY, BENEFICIARY].map(|node| world.compute_gain(node)), [0, 4]);
+}
+
+/// Reboots `relay`. Its fence takes along every drop that it allows on its channel with `peer`.
+fn send_drops(world: &mut World, relay: NodeIndex, peer: NodeIndex) {
+    world.reboot(relay);
+    world.visit_ledger(relay);
+    world.exchange(relay, peer);
+}
+
+#[test]
+fn relay_keeps_the_proof_for_a_void_incoming_channel() {
+    let mut world = create_settling();
+    world.reset_ledger(&[CHANNELS[0], CHANNELS[2]]);
+    run_visits(&mut world);
+    world.exchange(RELAY_2, PAYEE);
+    (0..2).for_each(|_| send_drops(&mut world, RELAY_2, PAYEE));
+    world.reset_ledger(&CHANNELS);
+    run_visits(&mut world);
+    world.run_until_stable(|_| true).unwrap();
+    assert_eq!(PATH.map(|node| world.compute_gain(node)), PAID);
+}
+
+#[test]
+fn relay_repeats_a_filing_that_the_ledger_has_lost() {
+    let mut world = create_settling();
+    let backup = world.clone();
+    world.exchange(RELAY_2, PAYEE);
+    world.drop_packets();
+    world.visit_ledger(RELAY_2);
+    world.restore_ledger(&backup);
+    // The relay forces the close on day 87, so it ends after the claim expiry.
+    for _ in 0..6 {
+        world.advance_time(29 * DAY);
+        world.visit_ledger(RELAY_2);
+    }
+    assert_eq!(world.compute_gain(RELAY_2), PAID[RELAY_2]);
+}
+
+/// `journal/deadline-in-a-lost-period.md`
+#[test]
+#[should_panic(expected = "the relay pays a lock that it has refunded upstream")]
+fn lock_that_expired_before_a_restore_costs_the_relay_nothing() {
+    let mut world = create_settling();
+    let mut settled = world.clone();
+    settled.make_dishonest(RELAY_2);
+    settled.exchange(RELAY_2, PAYEE);
+    let (condition, proof) = settled.list_known_proofs(RELAY_2).remove(0);
+    world.drop_packets();
+    world.make_dishonest(PAYEE);
+    [RELAY_1, PAYEE].into_iter().for_each(|peer| world.close_channel(RELAY_2, peer, true));
+    (0..3).for_each(|_| world.pass_visit_interval());
+    let backup = world.clone();
+    world.advance_time(5 * DAY);
+    run_visits(&mut world);
+    world.restore_ledger(&backup);
+    run_visits(&mut world);
+    world.submit_actions(PAYEE, vec![Action::FileProof { condition, proof }]);
+    (0..2).for_each(|_| world.pass_visit_interval());
+    let gains = PATH.map(|node| world.compute_gain(node));
+    assert!(gains[RELAY_2] >= 0, "the relay pays a lock that it has refunded upstream: {gains:?}");
 }

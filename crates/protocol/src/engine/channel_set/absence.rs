@@ -47,16 +47,27 @@ impl ChannelSet {
         }
     }
 
+    /// Whether `channel` is void, and the ledger with `ledger_key` can fund it again. A funded channel
+    /// of the same or a later generation rules that out.
+    pub(super) fn can_be_funded_again(&self, ledger_key: NodeKey, channel: &Channel) -> bool {
+        let is_replacement = |other: &Channel| {
+            !other.listing.status.is_void()
+                && other.replica.opening.generation >= channel.replica.opening.generation
+        };
+        channel.listing.status.is_void()
+            && channel.listing.certificate.signer == ledger_key
+            && !self.iter_with(channel.peer_address).any(is_replacement)
+    }
+
     /// Whether this node has offered `peer` the lock with `fingerprint` on a void channel that the ledger
-    /// with `ledger_key` can fund again. A funded channel of the same or a later generation rules that out.
+    /// with `ledger_key` can fund again.
     pub fn has_void_lock(
         &self,
         ledger_key: NodeKey,
         peer: Address,
         fingerprint: LockFingerprint,
     ) -> bool {
-        let void = self.iter_with(peer).rev().take_while(|it| it.listing.status.is_void());
-        void.filter(|it| it.listing.certificate.signer == ledger_key).any(|channel| {
+        self.iter_with(peer).filter(|it| self.can_be_funded_again(ledger_key, it)).any(|channel| {
             let state = channel.own_state();
             let ordinary = state.locks.values().map(|it| LockFingerprint::from(&it.lock.condition));
             let funding = state.funding.iter().map(|(_, it)| (&it.lock.condition).into());
