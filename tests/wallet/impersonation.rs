@@ -14,13 +14,14 @@ use meshpay_protocol::{Identity, NodeKey, Signature};
 use crate::network::Network;
 use crate::process::wait_until;
 
-const PREFIX: [u8; 3] = *b"MP\x04";
-const FRAME: u8 = 0;
-const HELLO: u8 = 2;
+pub const PREFIX: [u8; 3] = *b"MP\x04";
+pub const FRAME: u8 = 0;
+pub const HELLO: u8 = 2;
 const LINK: LinkId = LinkId(0);
 
 type Session = [u8; 8];
-type Hello = ([u8; 3], u8, (NodeKey, NodeKind, bool), Session, Option<(Session, Signature)>, bool);
+pub type Hello =
+    ([u8; 3], u8, (NodeKey, NodeKind, bool), Session, Option<(Session, Signature)>, bool);
 
 /// Sets up a UDP link to `target` with a new key, and says in its mesh hello that it is `victim`. It
 /// acknowledges and drops everything while the returned count of the target's hellos exists.

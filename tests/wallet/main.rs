@@ -36,6 +36,7 @@ mod ledger_replay;
 mod ledger_responses;
 mod legacy_ids;
 mod link;
+mod link_limits;
 mod link_recovery;
 mod lost_roster;
 mod network;

@@ -5,6 +5,7 @@
 //! new session, so both ends see every end of a link, and a link that works in one direction ends.
 
 mod handshake;
+mod source_limits;
 #[cfg(test)]
 mod tests;
 
@@ -12,9 +13,10 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use meshpay_base::{Instant, LinkId, LinkKind, NodeKind, Rate, TokenBucket};
+use meshpay_base::{Instant, LinkId, LinkKind, NodeKind};
 use meshpay_protocol::{Identity, NodeKey};
 
+use self::source_limits::HandshakeLimiter;
 use super::datagram::{Datagram, DatagramError, HEADER_BYTES, MTU_BYTES, Sender, Session, VERSION};
 use super::log_limit::LogLimit;
 use super::udp::DatagramProtocol;
@@ -25,8 +27,6 @@ const TICK_INTERVAL: Duration = Duration::from_secs(1);
 const LINK_TIMEOUT: Duration = Duration::from_secs(4);
 /// For how long a neighbor's address must be silent before another of its addresses replaces it.
 const ADDRESS_TIMEOUT: Duration = Duration::from_millis(1500);
-/// Answers to beacons, hellos and datagrams of unknown links. Each may cost a signature.
-const HANDSHAKE_RATE: Rate = Rate::per_second(500, 2000);
 /// The sources of another version that the warnings name.
 const MAX_OTHER_VERSION_COUNT: usize = 8;
 
@@ -90,7 +90,7 @@ pub(crate) struct NeighborTable {
     by_link: HashMap<LinkId, NeighborKey>,
     next_link_id: u32,
     next_tick: Instant,
-    handshake_bucket: TokenBucket,
+    handshake_limiter: HandshakeLimiter,
     /// When a set-up was last refused at the limit of links.
     refused_at: Option<Instant>,
     /// A phone whose beacon was refused at that limit and that has sent no hello since, and when.
@@ -113,7 +113,7 @@ impl NeighborTable {
             by_link: HashMap::new(),
             next_link_id: 0,
             next_tick: now,
-            handshake_bucket: TokenBucket::default(),
+            handshake_limiter: HandshakeLimiter::default(),
             refused_at: None,
             refused_beacon: None,
             other_versions: BTreeMap::new(),
@@ -170,7 +170,8 @@ impl NeighborTable {
         let neighbor =
             self.by_session.get(&sessions[1]).and_then(|key| self.neighbors.get_mut(key));
         let Some(neighbor) = neighbor else {
-            if bytes.is_empty() && self.handshake_bucket.try_consume(now, HANDSHAKE_RATE, 1) {
+            if bytes.is_empty() && self.handshake_limiter.admit_datagram(now, source, false, false)
+            {
                 let reset = Datagram::Reset { session: sessions[1], echo: sessions[0] };
                 self.datagrams.push_back((source, reset.encode()));
             }
@@ -276,6 +277,7 @@ impl DatagramProtocol for NeighborTable {
             return;
         }
         self.next_tick = now + TICK_INTERVAL;
+        self.handshake_limiter.remove_unused_shares(now);
         self.other_versions.retain(|_, (_, heard_at)| now - *heard_at < LINK_TIMEOUT);
         self.refused_at.take_if(|refused_at| now - *refused_at > 3 * LINK_TIMEOUT);
         self.refused_beacon.take_if(|(_, refused_at)| now - *refused_at > 3 * LINK_TIMEOUT);
@@ -299,8 +301,10 @@ impl DatagramProtocol for NeighborTable {
     }
 
     fn get_next_deadline(&self) -> Option<Instant> {
-        let is_idle =
-            self.neighbors.is_empty() && self.listed.is_empty() && self.other_versions.is_empty();
+        let is_idle = self.neighbors.is_empty()
+            && self.listed.is_empty()
+            && self.other_versions.is_empty()
+            && self.handshake_limiter.is_idle();
         (!is_idle).then_some(self.next_tick)
     }
 

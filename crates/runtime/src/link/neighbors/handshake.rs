@@ -4,12 +4,13 @@
 //! they ignore, asks a few of them for a reserved link, so that the mesh stays connected. So does a
 //! phone at its limit that hears another one at its limit.
 
+use std::collections::btree_map::Entry;
 use std::net::SocketAddr;
 
 use meshpay_base::{Instant, NodeKind};
 use rand::seq::IteratorRandom;
 
-use super::{HANDSHAKE_RATE, LINK_TIMEOUT, Neighbor, NeighborKey, NeighborTable, TICK_INTERVAL};
+use super::{LINK_TIMEOUT, Neighbor, NeighborKey, NeighborTable, TICK_INTERVAL};
 use crate::link::datagram::{Datagram, Hello, Sender, Session, hash_hello};
 
 /// The links of a kiosk.
@@ -41,7 +42,7 @@ impl NeighborTable {
         if port.is_some() && is_linked {
             return;
         }
-        if let Some(key) = self.admit_sender(now, source, sender, false) {
+        if let Some((key, _)) = self.admit_sender(now, source, sender, false) {
             self.send_hello(key, source, None, false);
         } else if port.is_some()
             && sender.kind == NodeKind::Phone
@@ -60,7 +61,7 @@ impl NeighborTable {
         }
         self.refused_beacon = None;
         if self.neighbors.values().all(|it| !it.is_request_sent)
-            && let Some(key) = self.admit_sender(now, source, sender, true)
+            && let Some((key, _)) = self.admit_sender(now, source, sender, true)
         {
             self.neighbors.get_mut(&key).expect("the sender is admitted").is_request_sent = true;
             let request = Datagram::LinkRequest(self.describe_self(false));
@@ -69,7 +70,7 @@ impl NeighborTable {
     }
 
     pub(super) fn handle_link_request(&mut self, now: Instant, source: SocketAddr, sender: Sender) {
-        if let Some(key) = self.admit_sender(now, source, sender, true) {
+        if let Some((key, _)) = self.admit_sender(now, source, sender, true) {
             self.send_hello(key, source, None, false);
         }
     }
@@ -96,7 +97,7 @@ impl NeighborTable {
 
     pub(super) fn handle_hello(&mut self, now: Instant, source: SocketAddr, hello: Hello) {
         self.refused_beacon.take_if(|(key, _)| *key == hello.sender.key);
-        let Some(key) = self.admit_sender(now, source, hello.sender, false) else {
+        let Some((key, replaced)) = self.admit_sender(now, source, hello.sender, false) else {
             return;
         };
         let (neighbor, own_key) = (&self.neighbors[&key], self.identity.key());
@@ -108,6 +109,9 @@ impl NeighborTable {
             echo == neighbor.own_session && hello.sender.key.verify(&digest, &signature)
         });
         if is_proven {
+            if let Some(replaced) = replaced {
+                self.remove_neighbor(now, replaced);
+            }
             self.accept_proof(now, source, key, &hello);
         }
         if !(is_proven && hello.is_confirmed) {
@@ -134,21 +138,25 @@ impl NeighborTable {
         link.expect("the link is up").is_confirmed |= hello.is_confirmed;
     }
 
-    /// Returns the entry of `sender`, which is added if the limits allow it.
+    /// Returns the entry of `sender`, which is added if the limits allow it, and the link that its
+    /// proof would replace.
     fn admit_sender(
         &mut self,
         now: Instant,
         source: SocketAddr,
         sender: Sender,
         is_request: bool,
-    ) -> Option<NeighborKey> {
+    ) -> Option<(NeighborKey, Option<NeighborKey>)> {
+        let is_listed = self.listed.iter().any(|listed| listed.address == source);
+        let key = (sender.key, sender.is_internet);
+        let setup_count = self.neighbors.len() - self.by_link.len();
+        let is_share_required =
+            setup_count >= MAX_SETUP_COUNT / 2 && !self.neighbors.contains_key(&key);
         if sender.key == self.identity.key()
-            || !self.handshake_bucket.try_consume(now, HANDSHAKE_RATE, 1)
+            || !self.handshake_limiter.admit_datagram(now, source, is_listed, is_share_required)
         {
             return None;
         }
-        let is_listed = self.listed.iter().any(|listed| listed.address == source);
-        let key = (sender.key, sender.is_internet);
         let is_request_received =
             is_request || self.neighbors.get(&key).is_some_and(|it| it.is_request_received);
         let max_count = match self.kind {
@@ -158,12 +166,13 @@ impl NeighborTable {
             _ => MAX_PHONE_LINK_COUNT,
         };
         let is_linked = self.neighbors.get(&key).is_some_and(|neighbor| neighbor.link.is_some());
+        let mut replaced = None;
         if !is_linked && self.by_link.len() >= max_count {
             self.refused_at = Some(now);
-            return None;
+            replaced = Some(self.find_replaceable_link(source, max_count)?);
         }
-        if !self.neighbors.contains_key(&key) {
-            if self.neighbors.len() - self.by_link.len() >= MAX_SETUP_COUNT {
+        if let Entry::Vacant(entry) = self.neighbors.entry(key) {
+            if setup_count >= MAX_SETUP_COUNT && !is_listed {
                 return None;
             }
             let neighbor = Neighbor {
@@ -177,10 +186,10 @@ impl NeighborTable {
                 is_request_sent: false,
                 is_request_received: false,
             };
-            self.neighbors.insert(key, neighbor);
+            entry.insert(neighbor);
         }
         self.neighbors.get_mut(&key)?.is_request_received = is_request_received;
-        Some(key)
+        Some((key, replaced))
     }
 
     /// Sends this end's session, with the proof for the neighbor's session `echo` if that is known.

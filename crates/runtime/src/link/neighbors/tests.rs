@@ -253,3 +253,73 @@ fn two_segments_whose_phones_are_at_their_limit_get_a_link() {
         "no link joins the segments"
     );
 }
+
+fn create_numbered_kiosk(number: u16) -> NeighborTable {
+    let seed = std::array::from_fn(|index| *number.to_le_bytes().get(index).unwrap_or(&0xee));
+    NeighborTable::new(Identity::from_seed(&seed), NodeKind::Kiosk, Instant(0))
+}
+
+/// Whether the kiosk `number` at `source` gets a link with `table`.
+fn try_connect(table: &mut NeighborTable, number: u16, source: &str, time_s: u64) -> bool {
+    let mut pair = Pair::new(false);
+    pair.addresses[0] = source.parse().unwrap();
+    pair.tables[0] =
+        NeighborTable { listed: pair.tables[0].listed.clone(), ..create_numbered_kiosk(number) };
+    std::mem::swap(&mut pair.tables[1], table);
+    pair.exchange(time_s, BOTH);
+    std::mem::swap(&mut pair.tables[1], table);
+    table.list_links().iter().any(|link| link.key == pair.tables[0].identity.key())
+}
+
+fn create_table_with_listed_address(address: &str) -> NeighborTable {
+    let listed = vec![ListedAddress { address: address.parse().unwrap(), is_internet: false }];
+    NeighborTable { listed, ..create_table(0) }
+}
+
+#[test]
+fn source_with_all_links_loses_one_to_a_newcomer() {
+    for (pattern, newcomer) in [
+        ("127.0.0.2:1", "127.0.0.2:2"),
+        ("127.0.0.2:N", "127.0.0.3:1"),
+        ("[2001:db8::N]:1", "[2001:db8:1::1]:1"),
+        ("127.0.1.N:1", "127.0.0.9:9"),
+    ] {
+        let mut table = create_table_with_listed_address("127.0.0.9:9");
+        for number in 1..=140 {
+            if number == 130 {
+                assert!(try_connect(&mut table, 0, newcomer, 0), "{newcomer} gets no link");
+            }
+            let source = pattern.replace('N', &number.to_string());
+            assert_eq!(try_connect(&mut table, number, &source, 0), number <= 128, "{source}");
+        }
+        assert_eq!(table.by_link.len(), 128);
+        assert!(table.list_links().iter().any(|link| link.address == newcomer));
+    }
+}
+
+#[test]
+fn unsigned_hello_replaces_no_link() {
+    let mut table = create_table(0);
+    assert!((1..=128).all(|number| try_connect(&mut table, number, "127.0.0.2:1", 0)));
+    let sender = create_numbered_kiosk(0).describe_self(false);
+    let hello = Hello { sender, session: [5; 8], proof: None, is_confirmed: true };
+    table.handle_hello(Instant(0), ([127, 0, 0, 3], 1).into(), hello);
+    assert_eq!(table.by_link.len(), 128);
+}
+
+#[test]
+fn beacons_of_one_host_starve_no_other_source() {
+    let mut table = create_table_with_listed_address("127.0.0.2:9");
+    let senders =
+        Vec::from_iter((10..3000).map(|it| create_numbered_kiosk(it).describe_self(false)));
+    for time_s in 0..4 {
+        for (port, sender) in (10..).zip(&senders) {
+            if !table.neighbors.contains_key(&(sender.key, false)) {
+                let source = ([127, 0, 0, 2], port).into();
+                table.handle_beacon(Instant(time_s * 1_000_000), source, *sender, None);
+            }
+        }
+    }
+    assert!(try_connect(&mut table, 0, "127.0.0.3:1", 3), "another host gets no link");
+    assert!(try_connect(&mut table, 1, "127.0.0.2:9", 3), "a listed address gets no link");
+}
