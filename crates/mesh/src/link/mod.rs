@@ -117,7 +117,7 @@ impl Link {
         let ordering = self.sender.compare_with_window(header.acknowledgement);
         if ordering == Ordering::Equal {
             self.diverged_at = None;
-        } else if now - *self.diverged_at.get_or_insert(now) >= DIVERGENCE_TIMEOUT {
+        } else if self.record_divergence(now) {
             return Err(SessionError::Diverged);
         } else if ordering == Ordering::Greater {
             // The frame may belong to an earlier session.
@@ -143,6 +143,11 @@ impl Link {
             self.sender.resume_oldest();
         }
         Ok(())
+    }
+
+    /// Notes a frame that does not fit the session, and returns whether the session must restart.
+    fn record_divergence(&mut self, now: Instant) -> bool {
+        now - *self.diverged_at.get_or_insert(now) >= DIVERGENCE_TIMEOUT
     }
 
     fn push_packet(

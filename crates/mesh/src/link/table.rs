@@ -186,6 +186,21 @@ impl LinkTable {
         }
     }
 
+    /// Returns whether an untagged hello has the neighbor's current `session`, and so must not be
+    /// read. It is late or forged, or the neighbor has lost its keys and repeats it until the
+    /// session restarts.
+    pub fn discard_repeated_hello(&mut self, now: Instant, id: LinkId, session: u16) -> bool {
+        let slot = self.find_slot(id).filter(|it| it.link.neighbor_session == Some(session));
+        let Some(slot) = slot else { return false };
+        if slot.link.record_divergence(now) {
+            self.start_new_session(id);
+        } else {
+            // The tagged answer of a neighbor that has its keys ends the divergence.
+            self.send_probe(id);
+        }
+        true
+    }
+
     /// Starts link `id` again under a new session number, which makes the neighbor restart too.
     pub fn start_new_session(&mut self, id: LinkId) {
         if let Some(index) = self.find_index(id) {

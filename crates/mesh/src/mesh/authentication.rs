@@ -292,12 +292,14 @@ impl Authenticator {
                 context.links.send_probe(link);
             }
             context.links.handle_frame(context.now, link, bytes, output);
-        } else if let Ok((FrameHeader { session: Some(_), sequence: Some(0), .. }, _)) =
+        } else if let Ok((FrameHeader { session: Some(session), sequence: Some(0), .. }, _)) =
             FrameHeader::decode(bytes)
             && let Ok(hello) = clear_acknowledgement(bytes)
         {
-            // A neighbor that has restarted has no keys.
-            context.links.handle_frame(context.now, link, &hello, output);
+            // A neighbor that has restarted has no keys. Its hello ends the authenticated session.
+            if !context.links.discard_repeated_hello(context.now, link, session) {
+                context.links.handle_frame(context.now, link, &hello, output);
+            }
         } else {
             context.statistics.record_error(WireError::Unauthenticated);
         }

@@ -92,6 +92,24 @@ fn proven_link_refuses_a_frame_without_its_tag() {
 }
 
 #[test]
+fn proven_link_reads_no_untagged_frame_of_its_session_when_the_sequence_wraps() {
+    let mut network = Network::new("KK");
+    let link = network.connect(0, 1);
+    network.run_for_ms(5000);
+    let untagged = network.links[link].hellos[&1].clone();
+    for index in 0..600_u32 {
+        for node in [0, 1] {
+            network.send(node, create_message(1 - node, &index.to_le_bytes()));
+            network.run_for_ms(100);
+            assert!(network.find_delivery(1 - node, &index.to_le_bytes()).is_some());
+        }
+        let messages =
+            network.meshes[0].intercept_frame(network.now, LinkId(link as u32), &untagged);
+        assert!(messages.is_empty(), "the link has read {messages:?} after message {index}");
+    }
+}
+
+#[test]
 fn forged_records_bindings_and_reports_change_no_route() {
     let mut network = Network::new("PKKKPK");
     network.connect_path(&[0, 1, 2, 3, 4]);

@@ -61,6 +61,8 @@ pub struct Link {
     queued_counts: [usize; 2],
     /// When each frame left its queue, its sender, and its payment byte count.
     pub frames: Vec<(Instant, usize, usize)>,
+    /// The first frame of each sender.
+    pub hellos: BTreeMap<usize, Vec<u8>>,
 }
 
 /// A node, a link, and the frame that arrives, or none when a frame leaves the queue.
@@ -156,6 +158,7 @@ impl Network {
             busy_until: self.now,
             queued_counts: [0; 2],
             frames: Vec::new(),
+            hellos: BTreeMap::new(),
         });
         for node in [a, b] {
             self.meshes[node].handle_link_up(self.now, LinkId(link as u32), kind, self.mtu_bytes);
@@ -301,6 +304,7 @@ impl Network {
                 self.shared_radio_busy_until = link.busy_until;
             }
             link.frames.push((link.busy_until, node, frame.payment_byte_count));
+            link.hellos.entry(node).or_insert_with(|| frame.bytes.clone());
             self.scheduled_count += 3;
             let drained_at = if self.is_drained_at_once { self.now } else { link.busy_until };
             self.schedule.insert((drained_at, self.scheduled_count), (node, index, None));
