@@ -190,6 +190,22 @@ fn first_start_stores_a_record_that_version_3_refuses() {
 }
 
 #[test]
+fn store_of_version_1_whose_header_selects_the_previous_commit_opens_whole() {
+    const PRIMARY_SLOT_OFFSET: usize = 9;
+    let (network, _) = unpack_town(VERSION_1);
+    for node in &network.nodes {
+        let path = node.home.get_store_path();
+        let mut bytes = fs::read(&path).unwrap();
+        let [expected, actual] = [0, 1].map(|mask| {
+            bytes[PRIMARY_SLOT_OFFSET] ^= mask;
+            fs::write(&path, &bytes).unwrap();
+            RedbStore::open_file(&path).unwrap().scan_backward(&[], &[0xff], usize::MAX).unwrap()
+        });
+        assert!(actual == expected, "{} has lost its last commit", path.display());
+    }
+}
+
+#[test]
 fn homes_of_version_2_open_whole() {
     assert_homes_with_reservations_open_whole(VERSION_2);
 }
