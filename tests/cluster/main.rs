@@ -4,6 +4,8 @@
 
 mod harness;
 
+use std::io::Write;
+
 use meshpay_history::{Entry, FaultKind, NodeEvent, PaymentStatus, StateCause};
 use rustix::process::{Signal, kill_process};
 
@@ -276,6 +278,46 @@ fn killed_worker_resumes_its_run() {
     let is_repeat =
         |entry: &Entry| matches!(entry, Entry::Request { index: 1, is_repeat: true, .. });
     assert!(history.iter().any(is_repeat));
+}
+
+#[test]
+fn worker_that_is_killed_before_the_start_is_prepared_again() {
+    for has_answered in [false, true] {
+        let town = Town::create(3, "1,0,4,100,60,invoice\n", "");
+        let (mut even_worker, even_address) = start_worker(&town, "even", "127.0.0.3:0");
+        // In place of the second worker, this ends without an answer to its assignment.
+        let listener = std::net::TcpListener::bind("127.0.0.4:0").unwrap();
+        let odd_address = listener.local_addr().unwrap().to_string();
+        let arguments = format!("{RUN} --host 127.0.0.1 --worker {even_address},{odd_address}");
+        let mut runner = town.start_command(&arguments);
+        let unanswered = listener.incoming().map(Result::unwrap).find(|mut stream| {
+            let is_assignment = std::io::read_to_string(stream).unwrap().contains("assignment");
+            if !is_assignment {
+                let time_us = std::time::UNIX_EPOCH.elapsed().unwrap().as_micros();
+                write!(stream, r#"{{"Ok":{time_us}}}"#).unwrap();
+            }
+            is_assignment
+        });
+        if has_answered {
+            for id in [0, 2, 4] {
+                let command = format!("status --home even/homes/{id}");
+                wait_until("the node runs", || {
+                    town.start_command(&command).wait_for_exit().0.success()
+                });
+            }
+            even_worker.send_signal(Signal::KILL);
+            even_worker.wait_for_exit();
+            wait_until("the worker's nodes have ended", || {
+                [0, 2, 4].iter().all(|id| town.list_processes(&format!("homes/{id}")).is_empty())
+            });
+            (even_worker, _) = start_worker(&town, "even", &even_address);
+        }
+        drop((listener, unanswered));
+        let _odd_worker = start_worker(&town, "odd", &odd_address);
+        runner.expect_exit(0);
+        even_worker.expect_exit(0);
+        assert_eq!(town.read_column("results.csv", "status"), ["saved"]);
+    }
 }
 
 #[test]

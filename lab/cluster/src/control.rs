@@ -145,6 +145,15 @@ struct Envelope<T> {
 #[derive(Debug)]
 pub(crate) struct Refusal(String);
 
+/// The refusal of a worker that is not prepared, or has restarted before `Start`.
+pub(crate) const NO_ASSIGNMENT_MESSAGE: &str = "the worker has no assignment";
+
+impl Refusal {
+    pub fn is_unassigned(&self) -> bool {
+        self.0 == NO_ASSIGNMENT_MESSAGE
+    }
+}
+
 impl std::fmt::Display for Refusal {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         formatter.write_str(&self.0)
@@ -163,6 +172,7 @@ pub(crate) async fn call_worker<T: DeserializeOwned>(
         stream.write_all(&serde_json::to_vec(&Envelope { version: VERSION, request })?).await?;
         stream.shutdown().await?;
         let response = read_message(&mut stream, MAX_RESPONSE_BYTES).await?;
+        ensure!(!response.is_empty(), "the connection closed without an answer");
         serde_json::from_slice::<Result<T, String>>(&response)?.map_err(|it| anyhow!(Refusal(it)))
     };
     call.await.with_context(|| format!("worker at {address}"))

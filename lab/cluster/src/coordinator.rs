@@ -67,10 +67,25 @@ pub(crate) struct Workers {
 
 /// Calls the worker at `address` until it answers or [`WORKER_TIMEOUT`] has passed.
 async fn call_with_retries<T: DeserializeOwned>(address: &str, request: &Request) -> Result<T> {
+    let call = || async {
+        let result = timeout(CALL_TIMEOUT, call_worker(address, request)).await;
+        result.with_context(|| format!("worker at {address}")).flatten()
+    };
+    retry_call(call).await
+}
+
+/// Sends `request`, a `Prepare`. A call has no timeout, because a worker may have many nodes to start.
+async fn prepare_worker(address: &str, request: &Request) -> Result<()> {
+    match call_worker(address, request).await {
+        Err(error) if !error.is::<Refusal>() => retry_call(|| call_worker(address, request)).await,
+        result => result,
+    }
+}
+
+async fn retry_call<T, F: Future<Output = Result<T>>>(call: impl Fn() -> F) -> Result<T> {
     let deadline = Instant::now() + WORKER_TIMEOUT;
     loop {
-        let result = timeout(CALL_TIMEOUT, call_worker(address, request)).await;
-        match result.with_context(|| format!("worker at {address}")).flatten() {
+        match call().await {
             Err(error) if !error.is::<Refusal>() && Instant::now() < deadline => {
                 sleep(RETRY_INTERVAL).await;
             }
@@ -221,13 +236,20 @@ impl Cluster {
             lists[control::get_worker_index(node, addresses.len())].insert(node, list);
         }
         let assignment = self.build_assignment();
-        let prepare_worker = |(worker_index, channel_lists): (usize, _)| {
+        let build_request = |(worker_index, channel_lists): (usize, _)| {
             let assignment = Assignment { worker_index, ..assignment.clone() };
-            let request = Request::Prepare { assignment, channel_lists };
-            async move { call_worker::<()>(&addresses[worker_index], &request).await }
+            Request::Prepare { assignment, channel_lists }
         };
-        try_join_all(lists.into_iter().enumerate().map(prepare_worker)).await?;
-        self.workers.exchange_addresses().await?;
+        let requests = Vec::from_iter(lists.into_iter().enumerate().map(build_request));
+        loop {
+            let calls = addresses.iter().zip(&requests);
+            try_join_all(calls.map(|(address, request)| prepare_worker(address, request))).await?;
+            match self.workers.exchange_addresses().await {
+                // A worker has restarted while another one was starting its nodes.
+                Err(error) if error.downcast_ref().is_some_and(Refusal::is_unassigned) => {}
+                result => break result?,
+            }
+        }
 
         let delay_us = self.scenario.settings.pre_storm_us + START_DELAY_US;
         let storm_start_unix_us = get_unix_us().saturating_add_unsigned(delay_us);

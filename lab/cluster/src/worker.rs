@@ -189,6 +189,8 @@ pub struct Worker {
     scenario: Arc<Scenario>,
     directories: Directories,
     site: OnceLock<Arc<Site>>,
+    /// The assignment whose nodes have all started.
+    prepared: OnceLock<Assignment>,
     run: OnceLock<Arc<Run>>,
     /// The run's tasks. The lock also orders `Prepare`, `Start` and `StopNodes`.
     tasks: Mutex<JoinSet<()>>,
@@ -205,8 +207,8 @@ impl Worker {
             .with_context(|| format!("cannot create {}", directories.logs.display()))?;
         let last_alive_unix_us = run::read_last_alive_unix_us(&directories);
         let log = Log::open(&directories.get_log_path())?;
-        let (site, run, tasks, exit) = Default::default();
-        let worker = Self { scenario, directories, site, run, tasks, exit, _lock };
+        let (site, prepared, run, tasks, exit) = Default::default();
+        let worker = Self { scenario, directories, site, prepared, run, tasks, exit, _lock };
         let interrupted = {
             let state = log.lock_state();
             state.assignment.clone().zip(state.clock).filter(|_| !state.has_exited)
@@ -265,7 +267,7 @@ impl Worker {
     }
 
     async fn handle_request(&self, request: Request) -> Result<Vec<u8>> {
-        let site = self.site.get().context("the worker has no assignment");
+        let site = self.site.get().context(control::NO_ASSIGNMENT_MESSAGE);
         let run = self.run.get().context("the worker's run has not started");
         Ok(match request {
             Request::GetTime => encode_response(Ok(get_unix_us())),
@@ -334,6 +336,9 @@ impl Worker {
         mut channel_lists: BTreeMap<NodeId, ChannelList>,
     ) -> Result<()> {
         let _tasks = self.tasks.lock().await;
+        if self.prepared.get() == Some(&assignment) {
+            return Ok(());
+        }
         ensure!(
             self.site.get().is_none(),
             "the worker belongs to another run; to abandon that, delete {} and restart the worker",
@@ -353,7 +358,9 @@ impl Worker {
                 node.start_process().await
             }
         })
-        .await
+        .await?;
+        self.prepared.get_or_init(|| site.assignment.clone());
+        Ok(())
     }
 
     async fn start_run(&self, site: &Arc<Site>, clock: Clock) -> Result<()> {
