@@ -17,9 +17,11 @@ use capture::{Recording, View, open_probes};
 use meshpay_protocol::codec::encode;
 use meshpay_protocol::onion::Layer;
 use meshpay_protocol::state::Operation;
+use meshpay_protocol::text::Invoice;
 use meshpay_protocol::{
     Amount, ChannelId, Hop, Identity, Receipt, ReleaseReason, RoutedLock, Terms, hash_receipt,
 };
+use rustix::process::Signal;
 use tempfile::TempDir;
 
 use crate::network::{Node, draw_loopback_address, get_text};
@@ -40,6 +42,8 @@ const VOUCHER_CENTS: u64 = 765_432_109;
 const CLEAR_QUERY_PREFIXES: [[u8; 3]; 2] = [[0x81, 1, 4], [0x81, 2, 4]];
 const ROUTING_PREFIX: [u8; 2] = [0xb3, 0];
 const PROBE_PREFIX: [u8; 2] = [0xb3, 1];
+const KEY_REQUEST_PREFIX: [u8; 2] = [0xb3, 3];
+const TABLE_KEY_USE: u8 = 0;
 const TUNNEL_PREFIX: [u8; 3] = [0xb3, 2, 2];
 
 struct Town {
@@ -54,6 +58,13 @@ struct Town {
 
 impl Town {
     fn start() -> Self {
+        let town = Self::start_with(|_| {});
+        town.wait_until_idle();
+        town
+    }
+
+    /// Calls `edit_payer` once the payer's channel is open, and no other.
+    fn start_with(edit_payer: impl Fn(&mut Node)) -> Self {
         let (directory, ip) = (tempfile::tempdir().unwrap(), draw_loopback_address());
         let ledger_address = format!("{ip}:7400");
         let create_ledger_command = |arguments: &[&str]| {
@@ -78,7 +89,7 @@ impl Town {
                 ));
             }
         }
-        let nodes = Vec::from_iter((0..=PAYEE).map(|index| {
+        let mut nodes = Vec::from_iter((0..=PAYEE).map(|index| {
             let mut arguments = vec![
                 format!("--ledger={ledger_address}"),
                 format!("--udp-listen={}", get_address(index)),
@@ -116,15 +127,16 @@ impl Town {
             nodes[first].run_json(&["channel", "sync"]);
             let list = nodes[second].run_json(&["channel", "list"]);
             channel_ids.push(get_text(&list[0]["id"]).parse().unwrap());
+            if first == PAYER {
+                edit_payer(&mut nodes[PAYER]);
+            }
         }
         let arguments = ["fund", &nodes[RESPONDER].get_address(), &deposit, "--ledger"];
         Exit::run(&mut create_ledger_command(&arguments)).expect_code(0);
         nodes[RESPONDER].run_json(&["channel", "sync"]);
         let seeds = nodes.iter().map(|node| node.home.read_seed().unwrap());
         let identities = seeds.map(|seed| Identity::from_seed(&seed)).collect();
-        let town = Self { nodes, identities, recordings, channel_ids, _directory: directory };
-        town.wait_until_idle();
-        town
+        Self { nodes, identities, recordings, channel_ids, _directory: directory }
     }
 
     fn wait_until_idle(&self) {
@@ -326,4 +338,30 @@ fn strangers_learn_neither_end_of_a_reservation() {
     }));
     let operations = town.create_view(PATH[2]).operations;
     assert!(operations.iter().any(|operation| operation.get_redeemed_claim().is_some()));
+}
+
+#[test]
+fn key_request_shows_the_payee_only_its_own_hints() {
+    // A payer that gets a table before it pays has the keys, and requests none.
+    wait_until("a payer requests keys from its payee", || {
+        let mut town = Town::start_with(Node::kill);
+        let (mut invoice, mut hints) = (String::new(), Vec::new());
+        wait_until("the hints name every relay", || {
+            invoice = town.nodes[PAYEE].create_invoice("1.00", "").1;
+            hints = invoice.parse::<Invoice>().unwrap().payee.hints;
+            PATH[1..4].iter().all(|relay| town.names_node(&hints, *relay))
+        });
+        town.nodes[RESPONDER].get_process().send_signal(Signal::STOP);
+        town.nodes[PAYER].start();
+        let mut payment = Process::spawn(town.nodes[PAYER].create_command(&["pay", &invoice]));
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        town.nodes[RESPONDER].get_process().send_signal(Signal::CONT);
+        payment.wait_for_exit();
+        let list_nodes =
+            |bytes: &[u8]| Vec::from_iter((PAYER..PAYEE).filter(|it| town.names_node(bytes, *it)));
+        let mut requests = town.create_view(PAYEE).plaintexts;
+        requests.retain(|it| it.starts_with(&KEY_REQUEST_PREFIX) && it[2] != TABLE_KEY_USE);
+        requests.iter().for_each(|request| assert_eq!(list_nodes(request), list_nodes(&hints)));
+        !requests.is_empty()
+    });
 }

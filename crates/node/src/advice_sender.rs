@@ -121,7 +121,7 @@ impl AdviceSender {
     }
 
     /// Holds `step` until the keys of `missing` arrive. It asks each of those nodes anonymously, and for a
-    /// route also its payee, whose hints may have named them. Returns `step` if it cannot wait.
+    /// route also its payee, for all nodes of its hints. Returns `step` if it cannot wait.
     pub fn wait_for_keys(
         &mut self,
         layers: &mut Layers,
@@ -153,7 +153,10 @@ impl AdviceSender {
             && (!may_relays_answer
                 || matches!(&step, Step::Probe(request) if request.terms.is_interactive)
                 || payee.is_some_and(|payee| layers.mesh.get_neighbor_key(payee).is_some()));
-        if let Some(payee) = payee.filter(|_| !addresses.is_empty() && asks_payee) {
+        let requestable = layers.pathfinder.list_requestable_nodes(now, step.get_route());
+        let is_useful = addresses.iter().any(|address| requestable.contains(address));
+        if let Some(payee) = payee.filter(|_| is_useful && asks_payee) {
+            let addresses = requestable.into_iter().take(MAX_KEY_COUNT).collect();
             let key_use = if may_arrive { KeyUse::LiveRoute } else { KeyUse::CarriedRoute };
             self.send_advice(
                 layers,

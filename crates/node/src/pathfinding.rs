@@ -1,6 +1,6 @@
 //! Connects the router, which chooses each payment's attempts, with the engine, which makes them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use meshpay_base::{Address, Instant, NodeKind};
 use meshpay_mesh::{Locator, Mesh, Priority};
@@ -134,7 +134,8 @@ pub(crate) struct Pathfinder {
     subjects: BTreeMap<SearchId, SearchSubject>,
     /// With the payee.
     search_ids: BTreeMap<SearchSubject, (SearchId, Address)>,
-    payee_keys: BTreeMap<(Address, SearchId), NodeKey>,
+    /// With the payee's hints.
+    payee_keys: BTreeMap<(Address, SearchId), (NodeKey, Vec<u8>)>,
     search_count: u64,
     /// The arguments of each [`Step::ExpediteResume`] that is due.
     needed_resumes: Vec<(Address, bool)>,
@@ -155,7 +156,17 @@ impl Pathfinder {
     /// The key of `payee`, if a search for it is running.
     pub fn find_payee_key(&self, payee: Address) -> Option<NodeKey> {
         let mut keys = self.payee_keys.range((payee, SearchId(0))..=(payee, SearchId(u64::MAX)));
-        keys.next().map(|(_, key)| *key)
+        keys.next().map(|(_, (key, _))| *key)
+    }
+
+    /// The nodes whose keys the payee of `route` may be asked for: all that its hints name, and the
+    /// last relay. A selection or order that depends on the other hops would reveal them.
+    pub fn list_requestable_nodes(&self, now: Instant, route: &[Hop]) -> BTreeSet<Address> {
+        let [.., last_relay, payee] = route else { return BTreeSet::new() };
+        let searches =
+            self.payee_keys.range((payee.node, SearchId(0))..=(payee.node, SearchId(u64::MAX)));
+        let hinted = searches.flat_map(|(_, (_, hints))| self.router.list_hinted_nodes(now, hints));
+        hinted.chain([last_relay.node]).filter(|node| *node != payee.node).collect()
     }
 
     pub fn update_channel(&mut self, now: Instant, peer: Address, channel: &ChannelView) {
@@ -193,6 +204,7 @@ impl Pathfinder {
         options: QuoteOptions,
     ) {
         let (payee_key, payee) = (request.payee, request.payee.to_address());
+        let hints = request.hints.clone();
         let request = SearchRequest {
             payee,
             hints: &request.hints,
@@ -217,7 +229,7 @@ impl Pathfinder {
             _ => self.router.start_search(radio.now, search_id, request, radio),
         }
         self.search_ids.insert(subject, (search_id, payee));
-        self.payee_keys.insert((payee, search_id), payee_key);
+        self.payee_keys.insert((payee, search_id), (payee_key, hints));
         self.subjects.insert(search_id, subject);
     }
 

@@ -22,7 +22,7 @@ use crate::search_set::SearchSet;
 use crate::table::Table;
 use crate::units::{Delay, Tick};
 use crate::upkeep::Upkeep;
-use crate::wire::{DecodeError, Message, Scope, WireGraph, decode_value};
+use crate::wire::{DecodeError, Message, Scope, WireGraph, decode_hints, decode_value};
 use crate::{ChannelInfo, Output, QuoteOptions, Radio, RouterConfig, SearchId, SearchRequest};
 
 const QUERY_RATE: Rate = Rate::per_second(50, 200);
@@ -326,6 +326,12 @@ impl Router {
         radio: &dyn Radio,
     ) -> Vec<u8> {
         encode_hints(&self.shared, now, max_byte_count, Amount(amount_cents.unwrap_or(0)), radio)
+    }
+
+    /// The nodes that a payee's `hints` name; none if they are invalid.
+    pub fn list_hinted_nodes(&self, now: Instant, hints: &[u8]) -> Vec<Address> {
+        let graph = decode_hints(hints, self.shared.get_tick(now)).unwrap_or_default();
+        graph.get_vertices().iter().map(|vertex| vertex.address).collect()
     }
 
     /// Starts the attempts of one payment.
