@@ -16,10 +16,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context as _, ensure};
 use futures_util::{StreamExt, stream};
 use meshpay_daemon::{Client, ClientError};
-use meshpay_runtime::model::{ErrorBody, ErrorCode, HistoryState, PayRequest};
+use meshpay_runtime::model::{ErrorBody, ErrorCode, Funds, HistoryState, PayRequest};
 use tokio::signal::unix::{SignalKind, signal};
 
-use self::forecast::{Failures, forecast_payments};
+use self::forecast::{Failures, forecast_payments, uses_releasable_reservation};
 use self::name::BatchName;
 use self::recipients::{Recipient, read_recipients};
 use self::results::{ResultFile, Summary};
@@ -87,7 +87,9 @@ pub(super) async fn pay_batch(context: &Context, args: BatchArgs) -> anyhow::Res
     );
     let rows = recipients.iter().zip(&statuses);
     let due = Vec::from_iter(rows.filter(|it| matches!(it.1, Status::Due { .. })).map(|it| it.0));
-    let forecast = forecast_payments(&context.create_client(Duration::ZERO)?, &args, &due).await;
+    let query_client = context.create_client(Duration::ZERO)?;
+    let funds = query_client.get_funds().await.context("nothing was paid")?;
+    let forecast = forecast_payments(&query_client, &args, &funds, &due).await;
     let failures = forecast.context("nothing was paid")?;
     if args.dry_run {
         print_plan(&failures)?;
@@ -102,7 +104,7 @@ pub(super) async fn pay_batch(context: &Context, args: BatchArgs) -> anyhow::Res
     let mut terminate = signal(SignalKind::terminate()).context("cannot handle SIGTERM")?;
     let result_file = ResultFile::create(result_path, &args.file, &recipients, &statuses)?;
     tokio::select! {
-        () = pay_recipients(context, &client, &args, &recipients, &histories, &mut statuses) => {}
+        () = pay_recipients(context, &client, &args, &funds, &recipients, &histories, &mut statuses) => {}
         _ = interrupt.recv() => {}
         _ = terminate.recv() => {}
     }
@@ -121,6 +123,7 @@ async fn pay_recipients(
     context: &Context,
     client: &Client,
     args: &BatchArgs,
+    funds: &Funds,
     recipients: &[Recipient],
     histories: &[HistoryState],
     statuses: &mut [Status],
@@ -129,13 +132,20 @@ async fn pay_recipients(
     let rows: Vec<_> = rows.filter(|(_, status)| !matches!(status, Status::Paid { .. })).collect();
     let mut progress = results::Progress::start(context, rows.len());
     let limited_since = Cell::new(None);
-    let mut payments = stream::iter(rows)
-        .map(async |(row, status)| pay_recipient(client, args, row, status, &limited_since).await)
-        .buffer_unordered(args.parallel.into());
-    while payments.next().await.is_some() {
-        progress.advance();
+    // A row would pay a route's fee instead of its voucher's if another row closed its reservation first.
+    let (voucher_rows, other_rows): (Vec<_>, Vec<_>) = rows
+        .into_iter()
+        .partition(|((recipient, _), _)| uses_releasable_reservation(funds, recipient));
+    for rows in [voucher_rows, other_rows] {
+        let mut payments = stream::iter(rows)
+            .map(async |(row, status)| {
+                pay_recipient(client, args, row, status, &limited_since).await
+            })
+            .buffer_unordered(args.parallel.into());
+        while payments.next().await.is_some() {
+            progress.advance();
+        }
     }
-    drop(payments);
     // A row also fails because another of its ids has paid it, in lost history or a concurrent run.
     if statuses.iter().any(|status| matches!(status, Status::Due { .. }))
         && let Ok((current, _)) = find_statuses(client, &args.batch, recipients).await

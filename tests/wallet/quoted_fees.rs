@@ -3,14 +3,14 @@
 use crate::network::{FEE_CENTS, Network, Node, PAYMENT_ID, get_text};
 use crate::process::wait_until;
 
-fn set_relay_fee(network: &mut Network, base_cents: u64) {
+pub fn set_relay_fee(network: &mut Network, base_cents: u64) {
     network.nodes[1].kill();
     network.nodes[1].edit_config(|config| config.fees.base_cents = base_cents);
     network.nodes[1].start();
     network.wait_until_idle();
 }
 
-fn wait_for_quote(payer: &Node, target: &str, amount: &str, expected_fee_cents: i64) {
+pub fn wait_for_quote(payer: &Node, target: &str, amount: &str, expected_fee_cents: i64) {
     wait_until(&format!("the quoted fee is {expected_fee_cents} cents"), || {
         let quote = payer.run(&["pay", target, amount, "--quote", "--json"]).parse_json();
         quote["fee_cents"] == expected_fee_cents
@@ -62,4 +62,19 @@ fn repeat_of_a_saved_payment_does_not_use_up_a_later_quote() {
     set_relay_fee(&mut network, 40);
     wait_for_quote(&network.nodes[0], &address, "3.00", 40);
     expect_failure(&network.nodes[0], &address);
+}
+
+#[test]
+fn repeated_quote_of_an_invoice_does_not_limit_another_invoice() {
+    let mut network = Network::start_line(3);
+    let [paid, limited, unquoted] = [(); 3].map(|()| network.nodes[2].create_invoice("1.00", "").1);
+    for invoice in [&paid, &paid, &limited] {
+        network.nodes[0].run_json(&["pay", invoice, "--quote"]);
+    }
+    network.nodes[0].run_json(&["pay", &paid]);
+    set_relay_fee(&mut network, 40);
+    let payer = &network.nodes[0];
+    wait_for_quote(payer, &network.nodes[2].get_address(), "3.00", 40);
+    assert_eq!(payer.run_json(&["pay", &unquoted])["fee_cents"], 40);
+    payer.run(&["pay", &limited, "--timeout=5"]).expect_code(3);
 }

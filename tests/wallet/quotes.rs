@@ -2,9 +2,12 @@
 
 use std::fs;
 
-use crate::network::{Network, Node, get_text};
+use crate::closes::{close_channel, find_channel, wait_for_payout};
+use crate::network::{DEPOSIT_CENTS, FEE_CENTS, Network, Node, get_text};
 use crate::outcomes::wipe_store;
+use crate::prepared_funds::list_open_reservations;
 use crate::process::{Exit, Process, wait_until};
+use crate::quoted_fees::{set_relay_fee, wait_for_quote};
 use crate::reservations::{start_town_of, trigger_automatic_reservation};
 
 /// Expects the quote and the payment of `invoice` to fail with the same cause.
@@ -187,4 +190,95 @@ fn payment_names_a_channel_that_opened_after_its_start() {
     assert_eq!(payment.wait_for_exit(), Some(3));
     payment.wait_for_log("opened after this payment began");
     payer.run(&arguments).expect_code(0);
+}
+
+/// Prepares a reservation of node 0 at node `vendor`.
+fn prepare_at(network: &Network, vendor: usize) {
+    let path = network.directory.path().join("purchases.csv");
+    let address = network.nodes[vendor].get_address();
+    fs::write(&path, format!("address,amount\n{address},2.00\n")).unwrap();
+    let payer = &network.nodes[0];
+    payer.run_json(&["prepare", "--purchases", path.to_str().unwrap()]);
+    wait_until("the vendor answers", || payer.run_json(&["balance"])["releasable_cents"] != 0);
+}
+
+#[test]
+fn split_row_closes_a_reservation_after_another_row_took_its_balance() {
+    // The order of the rows' locks varies between runs.
+    for _ in 0..3 {
+        let channels = [[0, 1], [0, 2], [1, 3], [2, 3], [1, 4], [2, 4], [1, 5]];
+        let network = Network::start(6, &channels);
+        prepare_at(&network, 5);
+        assert!(network.nodes[0].get_balance() < 19_500);
+        for option in ["--dry-run", "--timeout=60"] {
+            run_batch(&network, &[(3, "50.00"), (4, "145.00")], option).expect_code(0);
+        }
+    }
+}
+
+#[test]
+fn batch_pays_from_a_reservation_before_another_row_closes_it() {
+    let mut network = Network::start(4, &[[0, 1], [1, 2], [1, 3]]);
+    set_relay_fee(&mut network, 40);
+    wait_for_quote(&network.nodes[0], &network.nodes[3].get_address(), "10.00", 40);
+    prepare_at(&network, 3);
+    // The funds cover the fee of one route and of a voucher, but not of two routes.
+    for options in ["--dry-run", "--timeout=30 --parallel=1"] {
+        run_batch(&network, &[(2, "98.40"), (3, "1.00")], options).expect_code(0);
+    }
+}
+
+#[test]
+fn close_of_the_last_hop_ends_a_reservation_without_the_ledger() {
+    for (closing_index, is_relay_running) in [(1, true), (2, true), (2, false)] {
+        let mut network = start_town_of(3);
+        network.nodes[0].run_json(&["reservation", "open", "Water", "15.00"]);
+        let id = get_text(&find_channel(&network, 2, 1)["id"]);
+        if !is_relay_running {
+            network.nodes[1].kill();
+        }
+        network.nodes[closing_index].run(&["channel", "close", &id]);
+        let payer = &network.nodes[0];
+        wait_until("the reservation is not open", || list_open_reservations(payer).is_empty());
+        payer.run(&["pay", "Water", "1.00", "--quote"]).expect_code(3);
+    }
+}
+
+#[test]
+fn quote_refuses_an_invoice_that_predates_every_open_channel() {
+    let mut network = Network::start_line(3);
+    let (id, invoice) = network.nodes[2].create_invoice("3.00", "");
+    network.start_ledger();
+    close_channel(&network, [2, 1], &[]);
+    for ends in [[2, 1], [1, 2]] {
+        wait_for_payout(&network, ends);
+    }
+    network.open_channel([1, 2]);
+    network.wait_until_idle();
+    let (payer, vendor) = (&network.nodes[0], &network.nodes[2]);
+    wait_for_quote(payer, &vendor.get_address(), "1.00", FEE_CENTS);
+    expect_refusal(payer, &invoice, "invalid_invoice");
+    let replacement = vendor.run_json(&["invoice", "3.00", "--replaces", &id]);
+    payer.run_json(&["pay", &get_text(&replacement["text"])]);
+}
+
+#[test]
+fn quote_of_all_funds_probes_a_route_through_a_phone() {
+    let mut network = Network::start(4, &[[0, 3], [3, 2], [2, 1]]);
+    let addresses =
+        [0, 3].map(|it| network.nodes[it].home.read_config().unwrap().udp_listen.unwrap());
+    for (index, neighbor) in [(0, addresses[1]), (3, addresses[0])] {
+        let node = &mut network.nodes[index];
+        node.kill();
+        node.edit_config(|config| config.neighbors.push(neighbor.into()));
+        node.start();
+    }
+    network.wait_until_idle();
+    let address = network.nodes[1].get_address();
+    let arguments = ["pay", &address, "--all", "--quote"];
+    wait_for_quote(&network.nodes[0], &address, "1.00", 2 * FEE_CENTS);
+    let quote = network.nodes[0].run_json(&arguments);
+    assert_eq!(quote["amount_cents"], DEPOSIT_CENTS - 2 * FEE_CENTS);
+    network.nodes[2].kill();
+    network.nodes[0].run(&arguments).expect_code(3);
 }

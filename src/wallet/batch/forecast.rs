@@ -6,7 +6,7 @@ use anyhow::ensure;
 use futures_util::{StreamExt, stream};
 use meshpay_daemon::Client;
 use meshpay_protocol::NodeKey;
-use meshpay_runtime::model::{Failure, FundsState, PayRequest, QuoteRequest, format_amount};
+use meshpay_runtime::model::{Failure, Funds, FundsState, PayRequest, QuoteRequest, format_amount};
 
 use super::BatchArgs;
 use super::recipients::Recipient;
@@ -22,9 +22,9 @@ pub type Failures = HashMap<NodeKey, Failure>;
 pub async fn forecast_payments(
     client: &Client,
     args: &BatchArgs,
+    funds: &Funds,
     due: &[&Recipient],
 ) -> anyhow::Result<Failures> {
-    let funds = client.get_funds().await?;
     let peers: HashMap<_, _> = funds.peers.iter().map(|peer| (peer.key, peer)).collect();
     // A voucher takes from the spendable funds only what closing its reservations would return.
     let compute_cost = |recipient: &Recipient, fee_cents: u64| {
@@ -84,6 +84,15 @@ pub async fn forecast_payments(
         format_amount(fee_cents)
     );
     Ok(failures)
+}
+
+/// Whether the forecast pays `recipient` from a reservation that another payment may close.
+pub fn uses_releasable_reservation(funds: &Funds, recipient: &Recipient) -> bool {
+    funds.peers.iter().any(|peer| {
+        peer.key == recipient.key
+            && peer.releasable_cents > 0
+            && peer.reserved_cents >= recipient.amount_cents
+    })
 }
 
 /// The lowest fee for `amount_cents` that the amounts and fees of `quotes` suggest.

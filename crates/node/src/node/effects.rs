@@ -2,7 +2,7 @@
 
 use meshpay_base::{Instant, Now};
 use meshpay_protocol::{
-    Amount, Effect, FailureReason, Payment, PaymentId, PaymentStatus, ReleaseCause, RouteHop, Store,
+    Effect, FailureReason, Payment, PaymentId, PaymentStatus, ReleaseCause, RouteHop, Store,
 };
 
 use super::Node;
@@ -161,7 +161,7 @@ impl Node {
     }
 
     /// Fails the payment `id`, unless a concurrent payment has taken the balance that it counted on and
-    /// reservations can replace that.
+    /// reservations can replace that. The new search starts without the parts of the failed one.
     fn handle_failed_search(
         &mut self,
         now: Now,
@@ -172,13 +172,14 @@ impl Node {
         if matches!(reason, FailureReason::InsufficientFunds { .. })
             && let Some(request) = self.releaser.take_search_request(id)
             && let Ok(Some(payment)) = self.engine.get_payment(store, id)
-            && self.engine.sum_locked_funds(&payment) == Amount::ZERO
+            && let missing = request.amount.saturating_sub(self.engine.sum_locked_funds(&payment))
             && !self
                 .get_release_estimator()
-                .predict_release(now, request.amount, request.max_fee)
+                .predict_release(now, missing, request.max_fee)
                 .is_empty()
         {
             self.pathfinder.finish_search(now.monotonic, SearchSubject::Payment(id), None);
+            self.call_engine(now, store, |engine, context| engine.abort_parts(context, id));
             return self.call_releaser(|releaser, context| {
                 releaser.start_funded_search(context, now, store, id, request)
             });

@@ -149,6 +149,11 @@ impl Releaser {
         for (id, mut payment) in std::mem::take(&mut self.waiting_payments) {
             let amount = [earlier_amount, payment.request.amount].into_iter().sum();
             let has_time = now.monotonic < payment.get_wait_end();
+            if has_time && self.has_aborted_parts(context.scope.engine, store, id) {
+                payment.echo_deadline = Some(now.monotonic + ECHO_TIMEOUT);
+                self.waiting_payments.insert(id, payment);
+                continue;
+            }
             if let Some(deadline) = payment.echo_deadline.filter(|_| has_time)
                 && let Some(ids) = self.select_release(
                     context,
@@ -190,6 +195,13 @@ impl Releaser {
             context.scope.start_payment_search(now.monotonic, id, &payment.request);
             self.searches.entry(id).or_insert(Some(payment.request));
         }
+    }
+
+    /// Whether a failed search of the waiting payment `id` has left locks, whose refund its release counts on.
+    fn has_aborted_parts(&self, engine: &Engine, store: &dyn Store, id: PaymentId) -> bool {
+        self.searches.contains_key(&id)
+            && (engine.get_payment(store, id).ok().flatten())
+                .is_some_and(|payment| engine.sum_locked_funds(&payment) > Amount::ZERO)
     }
 
     /// The reservations to close for `request`, which needs `amount` with the payments before it.

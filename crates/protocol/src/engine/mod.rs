@@ -267,6 +267,10 @@ impl Engine {
         let scope = &mut Scope::new(context, services, channels);
         // A withdrawn lock releases its incoming lock, which touches another channel.
         roles.withdraw_unviable_locks(scope);
+        // A close starts by a request, a notice or a close flag, and each ends the reservations (V7).
+        for id in scope.channels.list_touched_closing_channels() {
+            roles.beneficiary.reconcile(scope, &mut roles.payee, Some(id));
+        }
         roles.payer.expire_without_channel(scope);
         roles.payer.finish_failures(scope);
         roles.payee.invoices.finish_changed(scope.services);
@@ -294,6 +298,12 @@ impl Engine {
     /// Emits [`Effect::Barrier`] once all that the engine knows now is durable.
     pub fn add_barrier(&mut self) {
         self.services.outbox.push(Effect::Barrier);
+    }
+
+    /// Aborts the open parts of the payment `id`, so that a new search can offer the whole amount.
+    pub fn abort_parts(&mut self, context: Context<'_>, id: crate::terms::PaymentId) {
+        let (scope, roles) = &mut self.enter_scope(context);
+        roles.payer.abort_parts(scope, id);
     }
 
     /// The random value that names this boot. It goes with every message.

@@ -166,8 +166,8 @@ impl Split {
         amount: Amount,
     ) -> Result<Vec<Part>, FailureReason> {
         knowledge.probes.iter_overdue_routes(step.now).for_each(|route| plan.penalize_route(route));
-        // A probe is not carried, but a quote for a given amount promises that the route works.
-        let can_probe = self.purpose == Purpose::Quote || !plan.is_carried();
+        // A probe is not carried, but a quote promises that the route works.
+        let can_probe = self.purpose != Purpose::Payment || !plan.is_carried();
         let estimate = if can_probe { Estimate::High } else { Estimate::Low };
         let flow = self.compute_flow(step, plan, amount, estimate);
         let missing = amount.saturating_sub(flow.sum_amounts());
@@ -196,7 +196,7 @@ impl Split {
         let direct = flow.parts.iter().find(|part| part.hops.len() == 1);
         let path = direct.map(|part| plan.find_route(&part.get_route())).unwrap_or_default();
         match diagnose_carried_hop(step, plan, &path) {
-            Some(reason) if self.purpose == Purpose::Quote => Err(reason),
+            Some(reason) if self.purpose != Purpose::Payment => Err(reason),
             _ => Ok(flow.parts),
         }
     }

@@ -6,15 +6,15 @@ use std::time::Duration;
 use meshpay_base::Instant;
 use meshpay_node::api::{PayRequest, Request, Response, Wait, get_fee_limit};
 use meshpay_protocol::text::Target;
-use meshpay_protocol::{Amount, NodeKey, PaymentId};
+use meshpay_protocol::{Amount, InvoiceId, NodeKey, PaymentId};
 
 use super::Wallet;
 use crate::model::{Payment, PaymentStatus};
 
 const QUOTE_LIFETIME: Duration = Duration::from_secs(120);
 
-/// The payee and the amount.
-type QuoteKey = (NodeKey, Amount);
+/// The payee, the amount and the invoice, if the target is one.
+type QuoteKey = (NodeKey, Amount, Option<InvoiceId>);
 
 struct QuotedFee {
     /// That of the latest quote.
@@ -58,11 +58,17 @@ impl Wallet {
     /// Returns the fee that was quoted for `request`, up to the default limit. A quote holds until a
     /// payment with it is saved.
     pub(super) async fn find_quoted_fee(&self, request: &PayRequest) -> Option<Amount> {
-        let key = match request.target.parse().ok()? {
-            Target::Invoice(invoice) => (invoice.payee.key, invoice.amount),
-            Target::Address(contact) => (contact.key, request.amount?),
+        let (payee, amount, invoice_id) = match request.target.parse().ok()? {
+            Target::Invoice(invoice) => (invoice.payee.key, invoice.amount, Some(invoice.id)),
+            Target::Address(contact) => (contact.key, request.amount?, None),
         };
-        let earlier_id = self.quoted_fees.lock().await.fees.get(&key)?.payment_id;
+        let (key, earlier_id) = {
+            let mut quotes = self.quoted_fees.lock().await;
+            quotes.remove_expired(self.handle.clock.get_instant());
+            // The quote of an address also limits an invoice that has none of its own.
+            let keys = [(payee, amount, invoice_id), (payee, amount, None)];
+            keys.into_iter().find_map(|key| Some((key, quotes.fees.get(&key)?.payment_id)))?
+        };
         // A repeated request keeps the fee limit of its payment, and must not use up a later quote.
         if let Some(PaymentStatus::Pending | PaymentStatus::Committed | PaymentStatus::Saved) =
             self.find_payment_status(request.id).await
@@ -74,7 +80,6 @@ impl Wallet {
             None => false,
         };
         let mut quotes = self.quoted_fees.lock().await;
-        quotes.remove_expired(self.handle.clock.get_instant());
         let quoted = quotes.fees.get_mut(&key)?;
         quoted.unused_count -= usize::from(is_used && quoted.payment_id == earlier_id);
         quoted.payment_id = (quoted.unused_count > 0).then_some(request.id);

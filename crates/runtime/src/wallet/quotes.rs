@@ -85,7 +85,7 @@ impl Wallet {
         };
         // The quote of a batch is of another state of the channels.
         if let (Ok(quote), None) = (&result, batch_id) {
-            self.record_quoted_fee((payee, quote.amount), quote.fee).await;
+            self.record_quoted_fee((payee, quote.amount, query.map(|it| it.id)), quote.fee).await;
         }
         Ok(match result {
             Ok(quote) => Quote {

@@ -30,6 +30,11 @@ impl ChannelSet {
         Ok(())
     }
 
+    /// The closing channels that have changed since the last flush.
+    pub fn list_touched_closing_channels(&self) -> Vec<ChannelId> {
+        self.touched.iter().copied().filter(|id| self[*id].is_closing()).collect()
+    }
+
     pub fn set_consent(&mut self, id: ChannelId, consent: Consent, ledger_time: Timestamp) {
         let channel = self.touch(id);
         assert!(channel.consent <= Some(consent), "a consent never falls");

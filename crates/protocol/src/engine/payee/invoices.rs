@@ -227,6 +227,12 @@ impl Invoices {
         }
     }
 
+    /// Whether channels are open, and the invoice `id` can use none of them.
+    fn excludes_all_channels(&self, scope: &Scope<'_>, id: InvoiceId) -> bool {
+        let mut open = scope.channels.iter().filter(|it| it.accepts_locks()).peekable();
+        open.peek().is_some() && open.all(|it| self.excludes_channel(scope, id, it.id))
+    }
+
     fn excludes_channel(&self, scope: &Scope<'_>, id: InvoiceId, channel: ChannelId) -> bool {
         let id = Some(id).filter(|id| self.is_open(*id, scope.now.monotonic));
         id.and_then(|id| self.unfinished.get(&id)).is_some_and(|invoice| {
@@ -280,7 +286,10 @@ impl Invoices {
         }
         let is_held = self.has_other_holder(id, payment);
         if self.is_open(id, scope.now.monotonic) {
-            return is_held.then_some(ReleaseCause::InvoiceTaken);
+            if is_held {
+                return Some(ReleaseCause::InvoiceTaken);
+            }
+            return self.excludes_all_channels(scope, id).then_some(ReleaseCause::InvalidInvoice);
         }
         let (completeness, sales) = (&scope.services.completeness, HistoryScope::Received(None));
         let has_record_of_all = completeness.confirm_unpaid(sales, BootIndex::MIN).is_ok();

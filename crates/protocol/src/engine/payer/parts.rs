@@ -69,9 +69,13 @@ impl Payer {
         self.incomplete_sets.set(id, is_incomplete.then_some(deadline));
     }
 
-    /// Aborts the open parts of the pending payment `id`, which frees the relays' funds. The payment
+    /// Aborts the open parts of the payment `id` if it is pending, which frees the relays' funds. The payment
     /// may start another set (M1).
-    pub(super) fn abort_parts(&mut self, scope: &mut Scope<'_>, id: PaymentId) {
+    pub fn abort_parts(&mut self, scope: &mut Scope<'_>, id: PaymentId) {
+        if self.get_active_status(id) != Some(&PaymentStatus::Pending) {
+            return;
+        }
+        self.incomplete_sets.set(id, None);
         for part in Vec::from_iter(self.iter_parts(id).map(|(attempt, _)| attempt.clone())) {
             self.active.entry(id).and_modify(|it| _ = it.attempts.remove(&part.terms.hash));
             self.cancel_attempt(scope, part.terms.hash);
