@@ -13,4 +13,4 @@
 | `old_store_claims_the_part_of_a_saved_payment_without_its_relay` | It passed on any of three attempts, since it guessed when the secrets had arrived. | One attempt, which waits until the payee's store holds them. |
 | `run_ends_at_the_limit_of_unfinished_payments` | It ran the batch again after an expired request. | One run. Its first form needed the node to take a request within 4 s, so `--timeout` is now 30 s. It fails on release 0.3. |
 | `payment_is_saved_during_a_flood_of_requests_without_the_token` | Only a timeout of 5 s showed the flood. | The timeout is 60 s, and the test counts the responses. A second test isolates the throttle. Both fail on release 0.3. |
-| The model `image-without-a-channel` | Only a lookup by id counted as a denial. | A payee's `complete` history counts too, except while the image lacks the channel. That state must read as after a plain reboot, which has to pay batches without the ledger; [S11](rolled-back-disk-image.md) keeps them from paying twice. |
+| The model `image-without-a-channel` | Only a lookup by id counted as a denial. | A payee's `complete` history counts too ([the fix](payee-history-of-a-disk-image.md)). |

@@ -124,7 +124,7 @@ pub(super) async fn pay_target(context: &Context, args: PayArgs) -> anyhow::Resu
             Target::Address(contact) => contact.key,
             Target::Invoice(invoice) => invoice.payee.key,
         };
-        let history = args.limits.create_client(context)?.get_sent_history(payee).await?;
+        let history = args.limits.create_client(context)?.get_known_channel_history(payee).await?;
         request.is_first = history == HistoryState::Complete;
     }
     // Printed first, so that the id survives an interruption of this command.

@@ -63,7 +63,7 @@ pub(super) async fn refund_payment(context: &Context, args: RefundArgs) -> anyho
         !warnings.is_empty() || payment.is_some_and(|it| it.status == PaymentStatus::Unknown);
     let mut payment = if args.force
         && is_in_doubt
-        && client.get_sent_history(sale.payer).await? != HistoryState::Complete
+        && client.get_known_channel_history(sale.payer).await? != HistoryState::Complete
     {
         let legacy_ids = iter_legacy_payment_ids("refund", sale.payer, sale.payment_id.to_string());
         send_unverified_payment(&pay_client, request, sale.payer, legacy_ids).await?

@@ -3,8 +3,10 @@
 use std::fs;
 use std::process::Command;
 
+use meshpay_protocol::Identity;
 use rustix::process::{Signal, WaitId, WaitIdOptions, waitid};
 
+use crate::api::send_request;
 use crate::network::{Network, PAYMENT_ID};
 use crate::process::wait_until;
 
@@ -129,4 +131,20 @@ fn first_invoice_after_a_restore_is_paid_over_a_relearned_channel_and_never_deni
         network.wait_until_idle();
         network.nodes[1].run(&["status", &id]).expect_code(4);
     }
+}
+
+#[test]
+fn image_that_lacks_a_channel_does_not_call_its_history_with_a_payee_complete() {
+    let mut network = Network::start(3, &[[0, 1]]);
+    let key = Identity::from_seed(&network.nodes[2].home.read_seed().unwrap()).key();
+    roll_back_across_channel(&mut network, |network| _ = network.pay_invoice(1, 2, "3.00"));
+    let read_state = |network: &Network| {
+        send_request(&network.nodes[1], "GET", &format!("/v1/history/{key}"), "").parse_json()
+    };
+    assert_eq!(read_state(&network), "unverified");
+    network.start_ledger();
+    network.nodes[2].start();
+    network.nodes[1].run_json(&["channel", "sync"]);
+    wait_until("the later channel has resumed", || read_state(&network) != "unverified");
+    assert_eq!(read_state(&network), "lost");
 }

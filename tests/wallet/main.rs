@@ -8,6 +8,7 @@ mod api;
 mod books;
 mod browser;
 mod clocks;
+mod closed_last_hop;
 mod closes;
 mod commands;
 mod committed_payment;

@@ -3,6 +3,7 @@
 use std::fs;
 use std::process::Command;
 
+use crate::closed_last_hop::cut_off_from_ledger;
 use crate::closes::{close_channel, find_channel, restore_from_phrase, wait_for_payout};
 use crate::funds::get_figures;
 use crate::network::{DEPOSIT_CENTS, Network, Node};
@@ -145,4 +146,24 @@ fn old_home_that_has_missed_a_payout_states_its_money_as_an_estimate() {
     network.nodes[0].start();
     wait_until("a reboot needs no ledger visit", || !is_estimated(&network.nodes[0]));
     assert_eq!(get_owned_cents(&network.nodes[0]), DEPOSIT_CENTS);
+}
+
+#[test]
+fn wallet_restored_from_its_phrase_owns_the_payout_that_its_peer_passes_on() {
+    let mut network = Network::start_line(2);
+    network.pay_invoice(0, 1, "10.00");
+    network.wait_until_idle();
+    cut_off_from_ledger(&network.nodes[0]);
+    restore_from_phrase(&mut network, 0);
+    wait_for_open_channel(&network.nodes[0]);
+    network.start_ledger();
+    close_channel(&network, [1, 0], &[]);
+    wait_until("the peer has passed the outcome on", || {
+        network.nodes.iter().for_each(|node| _ = node.run(&["channel", "sync"]));
+        find_channel(&network, 0, 1)["phase"] == "closed"
+    });
+    assert_eq!(get_owned_cents(&network.nodes[0]), DEPOSIT_CENTS - 1000);
+    network.nodes[0].kill();
+    network.nodes[0].start();
+    assert_eq!(get_owned_cents(&network.nodes[0]), DEPOSIT_CENTS - 1000);
 }

@@ -8,6 +8,7 @@ use meshpay_protocol::ledger::ChannelList;
 use meshpay_runtime::{Home, read_channel_list};
 
 use crate::network::{Network, Node, draw_loopback_address};
+use crate::owned::{get_owned_cents, wait_for_open_channel};
 use crate::process::{Exit, assert_contains};
 
 const TOWN: &str = "market,kiosk,,,,,\nana,,,10,market,50,\nben,,,,market,,200\n";
@@ -270,4 +271,29 @@ fn subtotal_that_equals_an_ordinary_row_gets_no_money() {
     let operator = Operator::start();
     operator.run_setup(&format_rows("a=10;b=10;c=10;North=30;e=10;f=10", ROW_TEMPLATES[0]), &[]);
     assert_eq!(operator.get_supply(), 0, "the subtotal was funded");
+}
+
+#[test]
+fn channel_of_a_later_roster_takes_nothing_from_the_account() {
+    let mut operator = Operator::start();
+    let rows = "market,kiosk,,100,,,\nana,,,,market,50,\n";
+    operator.run_setup(rows, &[]).expect_code(0);
+    let mut market = operator.start_node("market");
+    market.run_json(&["channel", "sync"]);
+    market.kill();
+    operator.run_setup(&format!("{rows}ben,,,,market,,80\n"), &[]).expect_code(0);
+    operator.network.kill_ledger();
+    let (mut ben, ip) = (operator.get_node("ben"), draw_loopback_address());
+    for (node, own_port, peer_port) in [(&mut market, 7401, 7402), (&mut ben, 7402, 7401)] {
+        node.edit_config(|config| {
+            config.udp_listen = Some((ip, own_port).into());
+            config.neighbors = vec![format!("{ip}:{peer_port}").parse().unwrap()];
+        });
+        node.start();
+    }
+    wait_for_open_channel(&market);
+    assert_eq!(get_owned_cents(&market), 18_000);
+    market.kill();
+    market.start();
+    assert_eq!(get_owned_cents(&market), 18_000);
 }

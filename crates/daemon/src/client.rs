@@ -249,9 +249,17 @@ impl Client {
 
     /// Returns whether the node has a record of every payment that it has made to `payee`.
     ///
-    /// Like `known_channel_history`, it cannot show a channel that a disk image lacks before a ledger visit.
+    /// It is `complete` only once the node has visited the ledger since its start.
     pub async fn get_sent_history(&self, payee: NodeKey) -> Result<HistoryState, ClientError> {
         self.get(&format!("/v1/history/{payee}")).await
+    }
+
+    /// As [`get_sent_history`](Self::get_sent_history), for the channels that the node knows.
+    pub async fn get_known_channel_history(
+        &self,
+        payee: NodeKey,
+    ) -> Result<HistoryState, ClientError> {
+        self.get(&format!("/v1/history/{payee}/known-channels")).await
     }
 
     /// Asks `payee` for the ids with which the node has paid its address.

@@ -67,6 +67,8 @@ pub enum Request {
     GetLockedFunds { id: PaymentId },
     /// [`Response::HistoryState`]: whether the node has a record of every payment to `payee`.
     GetSentHistory { payee: NodeKey },
+    /// [`Response::HistoryState`]: the same for the channels that the node knows.
+    GetKnownChannelHistory { payee: NodeKey },
     /// [`Response::PaidIds`], at once: the reply of `payee` to `query`, if it has arrived. If not, and
     /// `is_due`, it sends `query`.
     PollPaidIds { payee: NodeKey, query: PaidIdQuery, is_due: bool },

@@ -161,6 +161,9 @@ impl Node {
                 Response::LockedFunds(self.engine.sum_locked_funds(&payment))
             }
             Request::GetSentHistory { payee } => {
+                Response::HistoryState(self.engine.get_sent_history(payee))
+            }
+            Request::GetKnownChannelHistory { payee } => {
                 let result =
                     self.engine.confirm_unpaid(HistoryScope::Sent(Some(payee.to_address())));
                 Response::HistoryState(result.err().unwrap_or(HistoryState::Complete))

@@ -19,6 +19,7 @@ use crate::state::{BootNonce, Opening, OperationList, Side, SignedState};
 use crate::terms::{Condition, Proof};
 
 const CHANNEL_LIST_VERSION: u8 = 4;
+const PROVISIONED_DOMAIN: &str = "provisioned-certificate";
 
 define_bytes! {
     /// The random value that ties an [`AccountView`] to its [`Visit`].
@@ -29,6 +30,8 @@ define_bytes! {
 pub trait Signable: Serialize {
     /// Separates the signatures of this type from all others.
     const DOMAIN: &'static str;
+    /// A second domain, in which a signature states more than in `DOMAIN`.
+    const ALTERNATE_DOMAIN: Option<&'static str> = None;
 }
 
 /// A value with its signer's key and signature.
@@ -49,7 +52,12 @@ impl<T: Signable> Signed<T> {
     /// Whether `self.signer` signed the body. The caller decides whether it trusts that key.
     #[must_use]
     pub fn verify(&self) -> bool {
-        self.signer.verify(&Self::hash_body(&self.body), &self.signature)
+        self.signer.verify(&Self::hash_body(&self.body), &self.signature) || self.verify_alternate()
+    }
+
+    fn verify_alternate(&self) -> bool {
+        T::ALTERNATE_DOMAIN
+            .is_some_and(|it| self.signer.verify(&hash(it, &self.body), &self.signature))
     }
 
     fn hash_body(body: &T) -> Digest {
@@ -66,10 +74,24 @@ pub struct Agreement {
 
 impl Signable for Agreement {
     const DOMAIN: &'static str = "certificate";
+    const ALTERNATE_DOMAIN: Option<&'static str> = Some(PROVISIONED_DOMAIN);
 }
 
 /// The ledger's statement that it funded a channel.
 pub type Certificate = Signed<Agreement>;
+
+impl Certificate {
+    /// Certifies a channel whose deposits are the operator's new money, and left no account.
+    pub fn sign_provisioned(identity: &Identity, body: Agreement) -> Self {
+        let signature = identity.sign(&hash(PROVISIONED_DOMAIN, &body));
+        Self { body, signer: identity.key(), signature }
+    }
+
+    /// Whether [`sign_provisioned`](Self::sign_provisioned) made it. This verifies a signature.
+    pub fn is_provisioned(&self) -> bool {
+        self.verify_alternate()
+    }
+}
 
 /// Names one change of the ledger's records. A database that lacks a revision which the ledger signed is old.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -197,6 +197,7 @@ export_operations! {
     cancel_payment(id: PaymentId) -> Payment;
     create_quote(request: QuoteRequest) -> Quote;
     get_sent_history(payee: meshpay_protocol::NodeKey) -> meshpay_protocol::HistoryState;
+    get_known_channel_history(payee: meshpay_protocol::NodeKey) -> meshpay_protocol::HistoryState;
     list_paid_ids(payee: NodeKey, query: PaidIdsQuery) -> Vec<PaymentId>;
     prepare_refund(request: TextRequest) -> Refund;
     list_history(query: HistoryQuery) -> HistoryPage;

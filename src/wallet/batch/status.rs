@@ -248,7 +248,7 @@ pub async fn verify_histories(
             if is_complete {
                 history.set(HistoryState::Complete);
             } else if history.get() == HistoryState::Unverified {
-                history.set(client.get_sent_history(recipient.key).await?);
+                history.set(client.get_known_channel_history(recipient.key).await?);
             }
         }
         Ok(Vec::from_iter(histories.iter().map(Cell::get)))

@@ -229,7 +229,7 @@ pub(super) async fn remove_payee(
 
 /// Returns whether the node has a record of every payment that it has made to this public key.
 ///
-/// Like `known_channel_history`, it cannot show a channel that a disk image lacks before a ledger visit.
+/// It is `complete` only once the node has visited the ledger since its start.
 #[utoipa::path(get, path = "/v1/history/{key}",
     params(("key" = String, Path, pattern = "^[0-9a-f]{64}$")),
     responses((status = OK, description = "`complete`, `unverified` or `lost`", body = String,
@@ -239,6 +239,18 @@ pub(super) async fn get_sent_history(
     Path(key): Path<NodeKey>,
 ) -> Answer<HistoryState> {
     Ok(Json(wallet.get_sent_history(key).await?))
+}
+
+/// Returns the node's `known_channel_history` for its payments to this public key.
+#[utoipa::path(get, path = "/v1/history/{key}/known-channels",
+    params(("key" = String, Path, pattern = "^[0-9a-f]{64}$")),
+    responses((status = OK, description = "`complete`, `unverified` or `lost`", body = String,
+        content_type = "application/json")))]
+pub(super) async fn get_known_channel_history(
+    State(wallet): State<Wallet>,
+    Path(key): Path<NodeKey>,
+) -> Answer<HistoryState> {
+    Ok(Json(wallet.get_known_channel_history(key).await?))
 }
 
 /// Asks the node with this public key for the ids with which this node has paid its address.

@@ -33,6 +33,7 @@ pub(super) fn build_routes() -> Router<Wallet> {
         .route(super::PREPARE_PATH, post(prepare_for_outage))
         .route("/v1/history", get(list_history))
         .route("/v1/history/{key}", get(get_sent_history))
+        .route("/v1/history/{key}/known-channels", get(get_known_channel_history))
         .route("/v1/history/{key}/paid", get(list_paid_ids))
         .route("/v1/takings", get(get_takings))
         .route("/v1/payees", get(list_payees).post(save_payee))
@@ -91,7 +92,7 @@ pub(super) fn check_unread_input(head: &Parts, body: &[u8]) -> Result<(), ErrorB
         description = "Amounts are cents, and times are seconds since the Unix epoch."
     ),
     paths(
-        get_sent_history, list_paid_ids,
+        get_sent_history, get_known_channel_history, list_paid_ids,
         get_info, create_invoice, get_invoice, list_invoices, cancel_invoice, list_active_payments,
         create_payment, get_payment, cancel_payment, decode_target, list_history, list_channels,
         open_channel, accept_proposal, close_channel, visit_ledger, stream_events, render_qr_code,

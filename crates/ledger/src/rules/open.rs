@@ -44,7 +44,7 @@ impl Ledger {
                 }
                 self.insert_channel(certificate.clone());
             }
-            certificates.push(certificate);
+            certificates.push(self.channels[&opening.to_channel_id()].certificate.clone());
         }
         let parties = agreements.iter().flat_map(|agreement| agreement.opening.parties);
         let credentials = (BTreeSet::from_iter(parties.map(|party| party.key)).into_par_iter())
@@ -60,7 +60,7 @@ impl Ledger {
                 return Err(ActionError::InvalidSignature);
             }
         }
-        Ok(Signed::sign(&self.identity, agreement.clone()))
+        Ok(Certificate::sign_provisioned(&self.identity, agreement.clone()))
     }
 
     /// Records the visitor's signature of `opening`, and opens the channel if it is the second.

@@ -245,7 +245,8 @@ impl Beneficiary {
         let mut beneficiary = Self { reservations, ..Self::default() };
         for (key, total) in totals {
             if let Some(boot) = scope.load(Key::ReservationBoot(key))? {
-                scope.services.completeness.set_arrival_boot(key, boot);
+                let recovery_boot = scope.load(Key::ReservationRecoveryBoot(key))?.unwrap_or(boot);
+                scope.services.completeness.set_arrival_boot(key, boot, recovery_boot);
             }
             beneficiary.start_query(scope.services, key, total);
             beneficiary.retransmit(scope.services, key);
@@ -324,7 +325,12 @@ impl Beneficiary {
             // The previous resume showed every lock that a boot before it had seen.
             if let Some(boot) = scope.load(Key::ResumedBoot(location.channel))? {
                 scope.services.outbox.put(Key::ReservationBoot(new.get_key()), &boot);
-                scope.services.completeness.set_arrival_boot(new.get_key(), boot);
+                let recovery_boot = scope.services.completeness.get_current_boot();
+                scope
+                    .services
+                    .outbox
+                    .put(Key::ReservationRecoveryBoot(new.get_key()), &recovery_boot);
+                scope.services.completeness.set_arrival_boot(new.get_key(), boot, recovery_boot);
             }
         } else if old.is_none() {
             let boot = scope.services.completeness.get_current_boot();
@@ -510,6 +516,7 @@ impl Beneficiary {
         }
         if is_finished && !was_finished {
             scope.services.outbox.delete(Key::ReservationBoot(new.get_key()));
+            scope.services.outbox.delete(Key::ReservationRecoveryBoot(new.get_key()));
         }
         if old != Some(new) || is_finished != was_finished {
             self.reservations.put(scope, new.clone(), is_finished);

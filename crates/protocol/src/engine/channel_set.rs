@@ -45,6 +45,8 @@ pub(super) struct ChannelSet {
     is_complete: bool,
     /// The peers for which the ledger has said the same in this boot (L9).
     complete_peers: BTreeSet<Address>,
+    /// The closed channels whose outcome the ledger has signed for this boot, through the peer (L9).
+    current_outcomes: BTreeSet<ChannelId>,
     /// The nodes that were asked for a channel or a close that this node does not know (S9).
     queried_peers: BTreeSet<Address>,
     /// For a channel that is new in this boot, the one that was fenced for it, and the last version
@@ -184,6 +186,11 @@ impl ChannelSet {
     /// Notes that the ledger has no later channel with `peer`.
     pub fn mark_peer_complete(&mut self, peer: Address) {
         self.complete_peers.insert(peer);
+    }
+
+    /// Notes that the outcome of channel `id` is not older than this boot.
+    pub fn mark_outcome_current(&mut self, id: ChannelId) {
+        self.current_outcomes.insert(id);
     }
 
     fn knows_channels_with(&self, peer: Address) -> bool {

@@ -95,8 +95,9 @@ pub(super) struct Completeness {
     loss_sequence: Option<u64>,
     /// The sources that have not answered in this boot.
     unverified: BTreeSet<Source>,
-    /// The [`Key::ReservationBoot`] of each funder among them that has one.
-    arrival_boots: BTreeMap<Source, BootIndex>,
+    /// The [`Key::ReservationBoot`] of each funder among them that has one, and its
+    /// [`Key::ReservationRecoveryBoot`].
+    arrival_boots: BTreeMap<Source, (BootIndex, BootIndex)>,
     /// Whether a channel peer or the ledger has answered. A store without a channel may predate all.
     has_answer: bool,
     /// Whether the ledger has listed the channels. No peer can show that a disk image lacks one.
@@ -179,9 +180,15 @@ impl Completeness {
         self.unverified.insert(source);
     }
 
-    /// Notes that no boot before `boot` knew the incoming reservation `key`.
-    pub fn set_arrival_boot(&mut self, key: ReservationKey, boot: BootIndex) {
-        self.arrival_boots.insert(Source::Funder(key), boot);
+    /// Notes that no boot before `boot` knew the incoming reservation `key`, and that none between
+    /// `boot` and `recovery_boot` resumed its last hop, which a voucher needs (V3).
+    pub fn set_arrival_boot(
+        &mut self,
+        key: ReservationKey,
+        boot: BootIndex,
+        recovery_boot: BootIndex,
+    ) {
+        self.arrival_boots.insert(Source::Funder(key), (boot, recovery_boot));
     }
 
     /// Notes that `source` has shown all that an earlier boot can have done there. If the store
@@ -225,7 +232,11 @@ impl Completeness {
     fn has_unverified_source(&self, scope: HistoryScope, since: BootIndex) -> bool {
         // Only the boot that created an invoice accepts a voucher for it (P6).
         let may_have_paid = |source| {
-            since == BootIndex::MIN || self.arrival_boots.get(source).is_none_or(|it| *it <= since)
+            since == BootIndex::MIN
+                || self
+                    .arrival_boots
+                    .get(source)
+                    .is_none_or(|(boot, recovery_boot)| *boot == since || *recovery_boot <= since)
         };
         let has_reservation = |source: fn(ReservationKey) -> Source, peer: Option<Address>| {
             let [first, last] = [0, u8::MAX].map(|byte| {

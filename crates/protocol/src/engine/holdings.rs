@@ -83,7 +83,7 @@ impl Engine {
     /// Whether the account's balance is known to predate a payout, a deposit or a restore.
     pub fn is_account_stale(&self) -> bool {
         self.ledger_client.is_restored()
-            || self.ledger_client.sum_unlisted_deposits(&self.channels) > Amount::ZERO
+            || self.ledger_client.sum_unlisted_deposits() > Amount::ZERO
             || self.channels.iter().any(|channel| self.is_superseded(channel))
     }
 
@@ -104,8 +104,10 @@ impl Engine {
         let paid_out =
             self.channels.iter().filter(|it| self.is_superseded(it) && has_seen_close(it));
         let payouts: Amount = paid_out.map(Channel::get_signed_balance).sum();
-        let deposits = self.ledger_client.sum_unlisted_deposits(&self.channels);
-        payouts.saturating_add(self.ledger_client.account_balance()).saturating_sub(deposits)
+        let deposits = self.ledger_client.sum_unlisted_deposits();
+        let known = payouts.saturating_add(self.ledger_client.account_balance());
+        // A deposit may be of money that this node never saw in the account.
+        known.saturating_sub(deposits).max(self.ledger_client.sum_unspent_payouts(&self.channels))
     }
 
     fn add_ordinary_locks(&self, holdings: &mut Holdings, store: &dyn Store, channel: &Channel) {

@@ -6,7 +6,7 @@ mod proxy;
 mod reverted;
 mod unused;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use meshpay_base::Timestamp;
 pub(super) use proposals::{make_opening, sign_opening};
@@ -18,6 +18,7 @@ use super::reservation_table::prune_reservations;
 use super::roles::Roles;
 use super::{Effect, Scope, Services};
 use crate::amount::Amount;
+use crate::channel::Channel;
 use crate::credential::Credential;
 use crate::keys::NodeKey;
 use crate::ledger::{
@@ -58,9 +59,9 @@ pub(super) struct LedgerClient {
     credential: Option<Credential>,
     account_balance: Amount,
     proposals: Vec<Proposal>,
-    /// The channels that only their peer has reported. `account_balance` still includes their deposits,
-    /// so the channel list keeps each among its proposals.
-    unlisted_ids: BTreeSet<ChannelId>,
+    /// The channels that only their peer has reported, with what each took from the account. `account_balance`
+    /// still includes that, so the channel list keeps each among its proposals.
+    unlisted_deposits: BTreeMap<ChannelId, Amount>,
     /// See [`ChannelList::is_restored`].
     is_restored: bool,
     copy_nonce: u64,
@@ -99,7 +100,8 @@ impl LedgerClient {
             ids.push(id);
         }
         let opened = proposals.extract_if(.., |it| ids.contains(&it.opening.to_channel_id()));
-        let unlisted_ids = opened.map(|proposal| proposal.opening.to_channel_id()).collect();
+        let opened = opened.map(|proposal| &scope.channels[proposal.opening.to_channel_id()]);
+        let unlisted_deposits = opened.map(|it| (it.id, get_account_debit(it))).collect();
         let (visits, proxy) = Default::default();
         Ok((
             Self {
@@ -107,7 +109,7 @@ impl LedgerClient {
                 credential,
                 account_balance,
                 proposals,
-                unlisted_ids,
+                unlisted_deposits,
                 is_restored,
                 copy_nonce,
                 has_store,
@@ -132,9 +134,21 @@ impl LedgerClient {
     }
 
     /// The deposits that have left the account since [`Self::account_balance`] was read.
-    pub fn sum_unlisted_deposits(&self, channels: &ChannelSet) -> Amount {
-        let replicas = self.unlisted_ids.iter().map(|id| &channels[*id].replica);
-        replicas.map(|replica| replica.opening.parties[replica.side].deposit).sum()
+    pub fn sum_unlisted_deposits(&self) -> Amount {
+        self.unlisted_deposits.values().copied().sum()
+    }
+
+    /// The payouts of unlisted channels that cannot have funded a known deposit. A deposit takes a visit,
+    /// so none follows the payout of a channel that this store has resumed since its last one.
+    pub fn sum_unspent_payouts(&self, channels: &ChannelSet) -> Amount {
+        let total = self.sum_unlisted_deposits();
+        let payouts = self.unlisted_deposits.iter().filter_map(|(id, deposit)| {
+            let Channel { replica, listing, peer_address, .. } = &channels[*id];
+            let is_newest = channels.get_newest(*peer_address)?.id == *id;
+            let is_unspent = *deposit == total || is_newest && replica.state.version > 0;
+            Some(listing.status.get_payouts().filter(|_| is_unspent)?[replica.side])
+        });
+        payouts.sum()
     }
 
     pub fn prepare_visit(
@@ -183,7 +197,7 @@ impl LedgerClient {
             if !was_restored && scope.channels.get(id).is_none() {
                 unused::record_opening(scope, id);
             }
-            self.unlisted_ids.remove(&id);
+            self.unlisted_deposits.remove(&id);
             let known = scope.channels.get(id).filter(|it| {
                 it.listing.certificate.signer == signed.signer && !forgotten.contains(&id)
             });
@@ -234,7 +248,7 @@ impl LedgerClient {
     }
 
     fn store_channel_list(&self, scope: &mut Scope<'_>) {
-        let unlisted = self.unlisted_ids.iter().map(|id| {
+        let unlisted = self.unlisted_deposits.keys().map(|id| {
             let replica = &scope.channels[*id].replica;
             Proposal { opening: (*replica.opening).clone(), proposer: replica.side, refusal: None }
         });
@@ -276,12 +290,20 @@ impl LedgerClient {
             return Ok(());
         }
         let id = load_channel(scope, ListedChannel { certificate, status: LedgerStatus::Open })?;
-        self.unlisted_ids.insert(id);
+        self.unlisted_deposits.insert(id, get_account_debit(&scope.channels[id]));
         let peer = scope.channels[id].peer().key;
         self.proposals.retain(|proposal| proposal.opening.find_side(&peer).is_none());
         self.store_channel_list(scope);
         scope.services.outbox.push(Effect::LedgerVisitNeeded);
         roles.reconcile_channels(scope, &[id])
+    }
+}
+
+/// What the opening of `channel` took from this node's account.
+fn get_account_debit(channel: &Channel) -> Amount {
+    match channel.listing.certificate.is_provisioned() {
+        true => Amount::ZERO,
+        false => channel.replica.opening.parties[channel.replica.side].deposit,
     }
 }
 

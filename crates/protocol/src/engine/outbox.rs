@@ -104,6 +104,9 @@ pub(crate) enum Key {
     PartReceipt(SecretHash),
     /// The payee's unanswered query for the receipts of a split payment (M4).
     ReceiptQuery(NodeKey, PaymentId),
+    /// The boot that found the lock of an active incoming virtual channel in a resume. No boot between
+    /// [`Key::ReservationBoot`] and it resumed the last hop (V15).
+    ReservationRecoveryBoot(ReservationKey),
 }
 
 impl Key {

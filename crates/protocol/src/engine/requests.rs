@@ -212,6 +212,15 @@ impl Engine {
         result.err().unwrap_or(HistoryState::Complete)
     }
 
+    /// Whether the store has a record of every payment to `payee`, on any channel. It needs this boot's
+    /// ledger visit.
+    pub fn get_sent_history(&self, payee: NodeKey) -> HistoryState {
+        let scope = HistoryScope::Sent(Some(payee.to_address()));
+        let result =
+            self.services.completeness.confirm_unpaid_on_any_channel(scope, BootIndex::MIN);
+        result.err().unwrap_or(HistoryState::Complete)
+    }
+
     /// As [`confirm_unpaid`](Self::confirm_unpaid), for a payment id that has no record. It needs this
     /// boot's ledger visit.
     pub fn confirm_no_payment(&self) -> Result<UnpaidWitness, HistoryState> {

@@ -17,9 +17,14 @@ const PAYER_TIMEOUT_MS: u64 = 2000;
 impl Wallet {
     /// Returns whether the node has a record of every payment that it has made to `payee`.
     ///
-    /// Like `known_channel_history`, it cannot show a channel that a disk image lacks before a ledger visit.
+    /// It is `complete` only once the node has visited the ledger since its start.
     pub async fn get_sent_history(&self, payee: NodeKey) -> Answer<HistoryState> {
         Ok(call_node!(self, Request::GetSentHistory { payee }, Response::HistoryState))
+    }
+
+    /// As [`get_sent_history`](Self::get_sent_history), for the channels that the node knows.
+    pub async fn get_known_channel_history(&self, payee: NodeKey) -> Answer<HistoryState> {
+        Ok(call_node!(self, Request::GetKnownChannelHistory { payee }, Response::HistoryState))
     }
 
     async fn find_payment(&self, ids: [PaymentId; 2]) -> Answer<Option<Box<Payment>>> {

@@ -24,19 +24,21 @@ impl World {
     /// Whether the payer of `payment` answers that it has never made it.
     pub fn is_not_found(&self, payment: PaymentIndex) -> bool {
         let ObservedPayment { payer, order, .. } = &self.observations.payments[payment];
-        let scope = HistoryScope::Sent(Some(order.payee.to_address()));
         let engine = self.get_engine(*payer);
-        // A payee's history state covers only the known channels, since a plain reboot must show it too.
-        let lacks_channel = self.observations.has_hidden_channel
-            && engine.get_channel_with(order.payee.to_address()).is_none();
         let is_denied = engine.confirm_no_payment().is_ok()
-            || engine.confirm_unpaid(scope).is_ok() && !lacks_channel;
+            || engine.get_sent_history(order.payee) == HistoryState::Complete
+            || (engine.is_restored() || self.knows_every_channel(*payer))
+                && engine
+                    .confirm_unpaid(HistoryScope::Sent(Some(order.payee.to_address())))
+                    .is_ok();
         is_denied && self.get_status(payment).is_none()
     }
 
-    /// Notes that a disk image lacks a channel of which no older peer has heard.
-    pub fn mark_hidden_channel(&mut self) {
-        self.observations.edit(|all| all.has_hidden_channel = true);
+    /// Whether the history of the channels that `node` knows is its whole history.
+    fn knows_every_channel(&self, node: NodeIndex) -> bool {
+        let listings = self.ledger.list_channels(&self.get_identity(node).key());
+        let mut ids = listings.iter().map(|it| it.certificate.body.opening.to_channel_id());
+        ids.all(|id| self.get_engine(node).get_channel(id).is_some())
     }
 
     /// Asks `node` for its payments and its newest invoice, and notes those that it denies. A peer

@@ -59,8 +59,6 @@ pub(super) struct ObservedPayment {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Observations {
-    /// Whether only a lookup by id counts as a denial, and not a complete history of the known channels.
-    pub has_hidden_channel: bool,
     pub payments: Vec<ObservedPayment>,
     /// From the funder to the beneficiary.
     pub reservation_paths: Vec<Vec<NodeIndex>>,

@@ -444,3 +444,18 @@ fn repeat_is_saved_although_payer_and_payee_have_lost_their_disks() {
     assert_ne!(world.get_status(PAYMENT), Some(Status::Unknown), "the saved payment is unknown");
     assert_eq!(world.get_status(PAYMENT), Some(Status::Saved));
 }
+
+#[test]
+fn older_peer_exposes_an_image_that_lacks_a_channel_before_any_state_is_complete() {
+    let mut world = create_line();
+    world.back_up(PAYER);
+    world.open_channel([PAYER, PAYEE]);
+    world.deliver_all();
+    world.restore(PAYER);
+    while let Some(index) = world.get_packets().iter().position(|it| !it.involves(PAYEE)) {
+        assert_ne!(world.get_engine(PAYER).get_history_state(), Complete);
+        let packet = world.remove_packet(index);
+        world.deliver(&packet);
+    }
+    assert_eq!(world.get_engine(PAYER).get_history_state(), Lost);
+}

@@ -26,6 +26,7 @@ mod models;
 mod old_ledger;
 mod payment;
 mod pruning;
+mod recovered_reservation;
 mod replacement;
 mod restart;
 mod reverted_settlement;

@@ -186,12 +186,13 @@ impl ChannelSet {
         }
     }
 
-    /// Sends `sender` the certificate of its channel with this node (S9).
+    /// Sends `sender` the certificate of its channel with this node, and of each closed one with a pending
+    /// lock (S9). The resume of a closed one draws its close notice.
     pub fn handle_channel_query(&self, services: &mut Services, sender: NodeKey) {
-        let channel = self.get_newest(sender.to_address());
-        if let Some(channel) =
-            channel.filter(|channel| channel.peer().key == sender && !channel.is_closed())
-        {
+        let open = self.get_newest(sender.to_address()).filter(|it| !it.is_closed());
+        let closed = (self.iter_with(sender.to_address()).rev())
+            .filter(|it| it.is_closed() && !it.listing.status.is_void() && it.awaits_ledger());
+        for channel in open.into_iter().chain(closed).filter(|it| it.peer().key == sender) {
             let certificate = Box::new(channel.listing.certificate.clone());
             services.send_to(sender, &[], Message::Certificate(certificate), None);
         }

@@ -176,8 +176,11 @@ impl LedgerClient {
             update_listing(scope, ListedChannel { certificate, status })?;
             self.store_channel_list(scope);
         }
-        if is_newest && boot_nonce == scope.services.boot_nonce {
-            scope.channels.mark_peer_complete(peer);
+        if boot_nonce == scope.services.boot_nonce {
+            scope.channels.mark_outcome_current(id);
+            if is_newest {
+                scope.channels.mark_peer_complete(peer);
+            }
         }
         // Results arrive in any order, and none is newer than one with this boot's fence.
         if scope.channels[id].ledger_fence != Some(scope.services.boot_nonce) {
