@@ -17,6 +17,7 @@ mod deadlines;
 mod discovery;
 mod disk_images;
 mod embedding;
+mod example_radio;
 mod failed_payments;
 mod failures;
 mod fee_verdicts;
