@@ -2,6 +2,7 @@
 
 mod filings;
 mod invoices;
+mod ledger_clock;
 mod lost_records;
 mod old_ledger;
 mod page;

@@ -29,6 +29,7 @@ mod impersonation;
 mod key_file;
 mod known_issues;
 mod ledger;
+mod ledger_clock;
 mod ledger_downtime;
 mod ledger_exit_codes;
 mod ledger_fence;

@@ -45,6 +45,8 @@ use crate::wire::{Adjustment, AdjustmentKind, CommandNonce, Deposit, DepositId, 
 pub struct Ledger {
     identity: Identity,
     time: Timestamp,
+    /// See [`AccountView::is_time_lower_bound`]. It is not stored.
+    is_time_lower_bound: bool,
     /// The sum of all deposits.
     supply: Amount,
     accounts: BTreeMap<NodeKey, Account>,
@@ -147,6 +149,7 @@ impl Ledger {
         Self {
             identity,
             time: Timestamp::default(),
+            is_time_lower_bound: false,
             supply: Amount::ZERO,
             accounts: BTreeMap::new(),
             channels: BTreeMap::new(),
@@ -192,6 +195,11 @@ impl Ledger {
     /// The latest time that the ledger was given.
     pub fn get_time(&self) -> Timestamp {
         self.time
+    }
+
+    /// Sets [`AccountView::is_time_lower_bound`] for the following views.
+    pub fn mark_time_as_lower_bound(&mut self, is_lower_bound: bool) {
+        self.is_time_lower_bound = is_lower_bound;
     }
 
     /// The next time at which a dispute window may end or a claim may expire.
@@ -277,6 +285,7 @@ impl Ledger {
             sequence: self.get_last_visit(&visit.signer).map_or(0, |it| it.sequence),
             revision: self.get_revision().map(|revision| Signed::sign(&self.identity, revision)),
             loss_time: self.get_loss_time(),
+            is_time_lower_bound: self.is_time_lower_bound,
         };
         Ok(Signed::sign(&self.identity, view))
     }

@@ -115,6 +115,8 @@ pub(crate) struct Clock {
     signed_time: Timestamp,
     /// When `signed_time` arrived; absent if that was before this boot.
     signed_at: Option<Instant>,
+    /// Whether the ledger has marked its last time as a lower bound.
+    is_lower_bound: bool,
     peer_times: BTreeMap<Address, Anchor>,
     transits: BTreeMap<Address, TransitEstimator>,
 }
@@ -122,7 +124,14 @@ pub(crate) struct Clock {
 impl Clock {
     pub fn new(now: Instant, signed_time: Timestamp) -> Self {
         let (peer_times, transits) = Default::default();
-        Self { booted_at: now, signed_time, signed_at: None, peer_times, transits }
+        Self {
+            booted_at: now,
+            signed_time,
+            signed_at: None,
+            is_lower_bound: false,
+            peer_times,
+            transits,
+        }
     }
 
     /// The last time that the ledger signed. Only this time may close a channel or end a claim.
@@ -130,9 +139,9 @@ impl Clock {
         self.signed_time
     }
 
-    /// Whether the ledger has told its time in this boot.
-    pub fn has_ledger_answer(&self) -> bool {
-        self.signed_at.is_some()
+    /// Whether the ledger has told its time in this boot, and not as a lower bound.
+    pub fn has_exact_time(&self) -> bool {
+        self.signed_at.is_some() && !self.is_lower_bound
     }
 
     pub fn get_boot_instant(&self) -> Instant {
@@ -140,7 +149,8 @@ impl Clock {
     }
 
     /// Notes the `time` in the ledger's answer to a visit of this boot.
-    pub fn set_signed_time(&mut self, now: Instant, time: Timestamp) {
+    pub fn set_signed_time(&mut self, now: Instant, time: Timestamp, is_lower_bound: bool) {
+        self.is_lower_bound = is_lower_bound;
         if time > self.signed_time || self.signed_at.is_none() {
             (self.signed_time, self.signed_at) = (self.signed_time.max(time), Some(now));
         }
@@ -157,21 +167,21 @@ impl Clock {
             .extrapolate(now)
     }
 
-    /// The ledger's time if it answered in this boot, else the wall clock if a node that visits the
+    /// The ledger's time if this boot has it exactly, else the wall clock if a node that visits the
     /// ledger as often as it must could have that time or the peers confirm it, else the peers' time.
     fn find_plausible_time(&self, now: Now) -> Option<Timestamp> {
         let min_time = self.get_min_time(now.monotonic);
         let max_time = min_time + OFF_LEDGER_MARGIN + CLOCK_TOLERANCE;
         let find_peer_time =
             || self.find_median_peer(now.monotonic).map(|peer| peer.extrapolate(now.monotonic));
-        if self.signed_at.is_some() {
+        if self.has_exact_time() {
             Some(min_time)
         } else if self.signed_time == Timestamp(0) {
             find_peer_time()
         } else if (min_time..=max_time).contains(&now.wall) {
             Some(now.wall)
         } else {
-            let time = find_peer_time()?;
+            let time = find_peer_time().or(self.signed_at.map(|_| min_time))?;
             let is_confirmed =
                 now.wall > max_time && (time - now.wall).max(now.wall - time) < CLOCK_TOLERANCE;
             Some(if is_confirmed { now.wall } else { time.clamp(min_time, max_time) })
@@ -309,11 +319,11 @@ impl Clock {
         };
         let min_time = self.get_min_time(now.monotonic);
         if min_time - now.wall > MIN_REPORTED_ERROR
-            || self.signed_at.is_some() && now.wall - min_time > MIN_REPORTED_ERROR
+            || self.has_exact_time() && now.wall - min_time > MIN_REPORTED_ERROR
         {
             return Some(report(min_time, ClockReference::Ledger));
         }
-        let peer = self.find_median_peer(now.monotonic).filter(|_| self.signed_at.is_none())?;
+        let peer = self.find_median_peer(now.monotonic).filter(|_| !self.has_exact_time())?;
         // A reading answers a message of this boot, so it is no older than the boot.
         let max_delay = (peer.at - self.booted_at).min(MAX_READING_DELAY);
         let time = peer.extrapolate(now.monotonic);
@@ -346,7 +356,7 @@ mod tests {
     #[test]
     fn ledger_time_of_this_boot_overrides_the_wall_clock() {
         let mut clock = create_clock(&[]);
-        clock.set_signed_time(Instant(0), Timestamp(SIGNED.0 + 7200));
+        clock.set_signed_time(Instant(0), Timestamp(SIGNED.0 + 7200), false);
         let now = create_now(10, SIGNED.0 + 10);
         assert_eq!(clock.get_time(now), Timestamp(SIGNED.0 + 7210));
         let expected = ClockError { offset_s: -7200, reference: ClockReference::Ledger };

@@ -340,6 +340,8 @@ pub struct AccountView {
     pub revision: Option<Signed<Revision>>,
     /// When the operator last accepted an old database. Changes up to then may be missing.
     pub loss_time: Option<Timestamp>,
+    /// Whether the ledger knows that `time` may be far behind, as after a boot with an unset clock.
+    pub is_time_lower_bound: bool,
 }
 
 impl Signable for AccountView {

@@ -14,6 +14,9 @@ use crate::system_clock::{get_boot_time, get_system_time};
 /// A system clock that starts this far before the stored time counts as unset.
 const MIN_UNSET_LAG: Duration = Duration::from_secs(24 * 60 * 60);
 
+/// How far the ledger's time may be behind the system clock and still count as exact.
+const MAX_EXACT_LAG: Duration = Duration::from_secs(60 * 60);
+
 pub(super) fn read_system_time() -> Timestamp {
     Timestamp(get_system_time().as_secs())
 }
@@ -54,6 +57,11 @@ impl Clock {
             return Ok(());
         }
         check_jump(time, system, false)
+    }
+
+    /// Whether the true time may be far after the last reading.
+    pub fn is_lower_bound(&self) -> bool {
+        self.is_system_clock_unset || get_system_time().saturating_sub(self.time) > MAX_EXACT_LAG
     }
 
     pub fn read_time(&mut self) -> Timestamp {

@@ -130,6 +130,7 @@ impl Worker {
             }
             self.clock.check_system_clock()?;
             self.ledger.resume_at(self.clock.read_time());
+            self.ledger.mark_time_as_lower_bound(self.clock.is_lower_bound());
             let (mut responses, mut byte_count, mut duration) = (Vec::new(), 0, Duration::ZERO);
             while byte_count <= MAX_BATCH_BYTES && duration < MAX_BATCH_DURATION {
                 queue.try_iter().for_each(|job| scheduler.add_job(job));

@@ -1,8 +1,8 @@
-//! A lower bound on the age of history entries, which no wall clock affects.
+//! A lower bound on the age of history entries, which no wall clock can raise.
 
 use std::time::Duration;
 
-use meshpay_base::{Instant, Timestamp};
+use meshpay_base::{Instant, Now, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::completeness::BootIndex;
@@ -20,7 +20,7 @@ struct HistoryPeriod {
     boot: BootIndex,
     /// The period's end on the monotonic clock of `boot`, from its zero.
     end: Duration,
-    /// The same on the ledger's clock, if the ledger had answered in `boot`.
+    /// The same on the later of the ledger's clock and the wall clock, if `boot` had the ledger's time.
     ledger_end: Option<Timestamp>,
 }
 
@@ -30,16 +30,17 @@ fn make_key(first_sequence: u64) -> Key {
 
 impl Services {
     /// Starts a period with the entry `first_sequence`, unless one of this boot covers `now`.
-    pub(super) fn start_history_period(&mut self, now: Instant, first_sequence: u64) {
-        if self.history_period_end.is_some_and(|end| now < end) {
+    pub(super) fn start_history_period(&mut self, now: Now, first_sequence: u64) {
+        if self.history_period_end.is_some_and(|end| now.monotonic < end) {
             return;
         }
-        let end = *self.history_period_end.insert(now + PERIOD_DURATION);
+        let end = *self.history_period_end.insert(now.monotonic + PERIOD_DURATION);
+        let max_end = self.clock.get_min_time(end).max(now.wall + PERIOD_DURATION);
         let period = HistoryPeriod {
             first_sequence,
             boot: self.completeness.get_current_boot(),
             end: end - Instant(0),
-            ledger_end: self.clock.has_ledger_answer().then(|| self.clock.get_min_time(end)),
+            ledger_end: self.clock.has_exact_time().then_some(max_end),
         };
         self.outbox.put(make_key(first_sequence), &period);
     }

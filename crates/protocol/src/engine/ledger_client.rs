@@ -188,7 +188,11 @@ impl LedgerClient {
         let was_restored = self.is_restored;
         let is_first_view = scope.channels.mark_complete();
         (self.key, self.is_restored) = (Some(signed.signer), false);
-        scope.services.clock.set_signed_time(scope.now.monotonic, view.time);
+        scope.services.clock.set_signed_time(
+            scope.now.monotonic,
+            view.time,
+            view.is_time_lower_bound,
+        );
         self.credential = view.credential;
         self.account_balance = view.balance.unwrap_or_default();
         let mut changed = Vec::new();

@@ -79,7 +79,7 @@ impl Services {
     pub fn append_history(&mut self, now: Now, activity: Activity) {
         let sequence = self.next_history_sequence;
         self.next_history_sequence += 1;
-        self.start_history_period(now.monotonic, sequence);
+        self.start_history_period(now, sequence);
         let entry = HistoryEntry { sequence, time: now.wall, activity };
         self.outbox.put(Key::for_history(sequence), &entry);
     }

@@ -122,6 +122,29 @@ fn relay_keeps_the_proof_for_a_void_incoming_channel() {
 }
 
 #[test]
+fn relay_keeps_the_claim_for_a_void_incoming_channel() {
+    let mut world = create_open(3);
+    save_voucher(&mut world, 4);
+    world.close_reservation(FUNDER, 0);
+    world.deliver_matching(is_direct);
+    world.reset_ledger(&[[RELAY, BENEFICIARY]]);
+    world.visit_ledger(RELAY);
+    world.exchange(RELAY, BENEFICIARY);
+    (0..2).for_each(|_| send_drops(&mut world, RELAY, BENEFICIARY));
+
+    let mut closing = world.clone();
+    closing.close_channel(BENEFICIARY, RELAY, false);
+    closing.exchange(RELAY, BENEFICIARY);
+    run_visits(&mut closing);
+    assert_eq!(closing.get_ledger().audit().in_channels.0, 0, "the kept claim delays a close");
+
+    world.reset_ledger(&[[FUNDER, RELAY], [RELAY, BENEFICIARY]]);
+    run_visits(&mut world);
+    world.run_until_stable(|_| true).unwrap();
+    assert_eq!([RELAY, BENEFICIARY].map(|node| world.compute_gain(node)), [0, 4]);
+}
+
+#[test]
 fn relay_repeats_a_filing_that_the_ledger_has_lost() {
     let mut world = create_settling();
     let backup = world.clone();
