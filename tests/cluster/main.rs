@@ -321,6 +321,38 @@ fn worker_that_is_killed_before_the_start_is_prepared_again() {
 }
 
 #[test]
+fn worker_that_restarts_just_before_its_clock_arrives_is_prepared_again() {
+    let town = Town::create(3, "", "");
+    let (worker, address) = start_worker(&town, "site", "127.0.0.5:0");
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let arguments = format!("{RUN} --host 127.0.0.1 --worker {}", listener.local_addr().unwrap());
+    let ((sender, receiver), target) = (std::sync::mpsc::sync_channel(0), address.clone());
+    std::thread::spawn(move || {
+        for mut client in listener.incoming().flatten() {
+            let request = std::io::read_to_string(&client).unwrap_or_default();
+            if request.contains("storm_start_unix_us") {
+                // The second call blocks until the receiver is dropped.
+                sender.send(()).and_then(|()| sender.send(())).ok();
+            }
+            let _ = std::net::TcpStream::connect(&target).and_then(|mut server| {
+                server.write_all(request.as_bytes())?;
+                server.shutdown(std::net::Shutdown::Write)?;
+                std::io::copy(&mut server, &mut client)
+            });
+        }
+    });
+    let mut runner = town.start_command(&arguments);
+    receiver.recv_timeout(std::time::Duration::from_secs(300)).unwrap();
+    drop(worker);
+    wait_until("the worker's nodes have ended", || {
+        (0..5).all(|id| town.list_processes(&format!("homes/{id}")).is_empty())
+    });
+    let _worker = start_worker(&town, "site", &address);
+    drop(receiver);
+    runner.expect_exit(0);
+}
+
+#[test]
 fn worker_with_another_scenario_is_refused() {
     let (town, other_town) = (Town::create(5, "", ""), Town::create(6, "", ""));
     let (_worker, address) = start_worker(&other_town, "worker", "127.0.0.1:0");

@@ -242,19 +242,28 @@ impl Cluster {
         };
         let requests = Vec::from_iter(lists.into_iter().enumerate().map(build_request));
         loop {
-            let calls = addresses.iter().zip(&requests);
-            try_join_all(calls.map(|(address, request)| prepare_worker(address, request))).await?;
-            match self.workers.exchange_addresses().await {
-                // A worker has restarted while another one was starting its nodes.
+            match self.start_workers(&requests, &offsets_us).await {
+                // A worker has restarted between `Prepare` and `Start`.
                 Err(error) if error.downcast_ref().is_some_and(Refusal::is_unassigned) => {}
-                result => break result?,
+                result => return result,
             }
         }
+    }
 
-        let delay_us = self.scenario.settings.pre_storm_us + START_DELAY_US;
-        let storm_start_unix_us = get_unix_us().saturating_add_unsigned(delay_us);
-        self.clock = Clock { storm_start_unix_us };
-        self.emulator.send_command(&Command::Start { storm_start_unix_us })?;
+    /// Sends each worker its `Prepare` of `requests`, the addresses and the clock. It is idempotent.
+    async fn start_workers(&mut self, requests: &[Request], offsets_us: &[i64]) -> Result<()> {
+        let addresses = &self.workers.addresses;
+        let calls = addresses.iter().zip(requests);
+        try_join_all(calls.map(|(address, request)| prepare_worker(address, request))).await?;
+        self.workers.exchange_addresses().await?;
+
+        if self.clock.storm_start_unix_us == i64::MAX {
+            let delay_us = self.scenario.settings.pre_storm_us + START_DELAY_US;
+            let storm_start_unix_us = get_unix_us().saturating_add_unsigned(delay_us);
+            self.clock = Clock { storm_start_unix_us };
+            self.emulator.send_command(&Command::Start { storm_start_unix_us })?;
+        }
+        let Clock { storm_start_unix_us } = self.clock;
         try_join_all(addresses.iter().zip(offsets_us).map(|(address, offset_us)| async move {
             let clock = Clock { storm_start_unix_us: storm_start_unix_us + offset_us };
             call_with_retries::<()>(address, &Request::Start(clock)).await

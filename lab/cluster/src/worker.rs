@@ -225,6 +225,7 @@ impl Worker {
                 &mut *worker.tasks.lock().await,
             );
             worker.run.get_or_init(|| run);
+            worker.prepared.get_or_init(|| site.assignment.clone());
         } else {
             for directory in worker.directories.list_run_directories() {
                 check_run_directory(&directory)?;
