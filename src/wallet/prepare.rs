@@ -60,13 +60,16 @@ pub(super) async fn prepare_wallet(
     let request =
         PrepareRequest { purchases: purchases.unwrap_or_default(), is_dry_run: args.dry_run };
     let plan = client.prepare_for_outage(&request).await?;
-    let ids = Vec::from_iter(plan.reservations.iter().filter_map(|planned| planned.id));
+    let ids = plan.reservations.iter().filter_map(|planned| planned.id);
+    let ids = Vec::from_iter(ids.filter(|_| !args.dry_run));
     let results = wait_for_openings(&client, &ids, Duration::from_secs(args.timeout)).await?;
     context.printer.print_result(&json!({ "plan": plan, "results": results }), || {
         describe_preparation(&plan, &results, &payees, args.dry_run)
     })?;
     let count_phase = |phase| results.iter().filter(|it| it.phase == phase).count();
+    let is_unfunded = plan.reservations.is_empty() && plan.unfunded_payee_count > 0;
     Ok(match count_phase(ReservationPhase::Opening) {
+        0 if is_unfunded && !args.dry_run => Outcome::Negative,
         0 if count_phase(ReservationPhase::Open) == ids.len() => Outcome::Success,
         0 => Outcome::Negative,
         _ => Outcome::Undecided,
@@ -84,6 +87,7 @@ fn describe_preparation(
         .find(|result| Some(result.id) == planned.id)
     {
         Some(result) => get_variant_name(result.phase),
+        None if planned.id.is_some() && is_dry_run => "opening".into(),
         None if planned.id.is_some() => "closed".into(),
         None if planned.amount_cents > 0 => "planned".into(),
 
@@ -102,12 +106,17 @@ fn describe_preparation(
         0 if plan.budget_cents == 0 => {
             "This wallet has no money in an open channel to reserve.".into()
         }
+        0 if plan.unfunded_payee_count > 0 => "Other reservations use up the budget.".into(),
         0 => "This wallet knows of no vendor yet. Name yours with --purchases FILE.".into(),
         _ => format_table(["PAYEE", "PURCHASES", "RESERVED", "ADDED", "STATE"], &[1, 2, 3], rows),
     }];
     lines.extend(results.iter().filter_map(|result| {
         let (payee, failure) = (payees.format_node(result.peer_key), result.failure.as_ref()?);
         Some(format!("{payee}: {} {}", failure.message, failure.remedy))
+    }));
+    lines.extend((plan.unfunded_payee_count > 0).then(|| {
+        let (budget, payee_count) = (format_amount(plan.budget_cents), plan.unfunded_payee_count);
+        format!("The budget of {budget} has no room for {payee_count} of your past payees.")
     }));
     lines.extend((plan.vendor_budget_cents > 0).then(|| {
         let budget = format_amount(plan.vendor_budget_cents);

@@ -61,6 +61,7 @@ mod proposal_races;
 mod proposals;
 mod quoted_fees;
 mod quotes;
+mod reachable_funds;
 mod recovered_parts;
 mod recovery;
 mod rejected_actions;

@@ -18,6 +18,7 @@ import { createReservationCard } from "./reservations.js";
 const PATH = "/v1/prepare";
 const NO_VENDOR_TEXT =
   "No vendor is known yet. Add yours below. A paid invoice counts as a purchase, but a payment to an address does not.";
+const NO_BUDGET_TEXT = "Too little of your money is left to reserve at your vendors.";
 const OMISSION_TEXT =
   "is not in the plan: too little of your money is left to reserve, or your own channel with this vendor holds enough.";
 const ASKED_TEXT =
@@ -91,14 +92,16 @@ export function showPreparation(root, signal) {
   };
   const [planSlot, roomSlot] = [createElement("div", {}), createElement("div", {})];
   /** @param {Awaited<ReturnType<typeof load>>} data */
-  const show = ({ plan: { reservations, vendor_budget_cents, room }, omittedNames, opened }) => {
+  const show = ({ plan, omittedNames, opened }) => {
+    const { reservations, vendor_budget_cents, unfunded_payee_count, room } = plan;
+    const emptyText = unfunded_payee_count > 0 ? NO_BUDGET_TEXT : NO_VENDOR_TEXT;
     const totalCents = reservations.reduce((sum, { amount_cents }) => sum + amount_cents, 0);
     const label = totalCents > 0 ? `Reserve ${formatAmount(totalCents)}` : "Ask for vendors";
     const canReserve = totalCents > 0 || (vendor_budget_cents > 0 && !opened);
     setChildren(
       planSlot,
       ...reservations.map(createPlanCard),
-      reservations.length === 0 && createCard("advice", NO_VENDOR_TEXT),
+      reservations.length === 0 && createCard("advice", emptyText),
       ...createWarningCards(omittedNames.map((name) => `${name} ${OMISSION_TEXT}`)),
       vendor_budget_cents > 0 &&
         createText(

@@ -68,6 +68,7 @@ interface PlannedReservation {
 interface Preparation {
   reservations: PlannedReservation[];
   vendor_budget_cents: number;
+  unfunded_payee_count: number;
   room: { is_vendor: boolean; has_room: boolean; explanation: string };
 }
 

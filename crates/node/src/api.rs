@@ -57,6 +57,8 @@ pub enum Request {
     /// at most `max_age` old. It sends those that are due, so repeat it until the answers have come.
     /// With `query`, only a reply to that query counts.
     ProbePeers { peers: Vec<Address>, query: Option<InvoiceQuery>, max_age: Duration },
+    /// Like [`Self::ProbePeers`], for the path of each reservation whose money a payment may take back.
+    ProbeReservations { max_age: Duration },
     /// Fails a payment that is still pending. [`Response::Payment`], with whatever status it has.
     CancelPayment { id: PaymentId },
     /// [`Response::Payment`].
@@ -132,7 +134,7 @@ pub struct PastPurchase {
 /// How a wallet is prepared for an outage.
 #[derive(Clone, Debug)]
 pub struct Preparation {
-    /// The most important payee first.
+    /// The most important payee first. A payee without room has neither `existing` nor `amount`.
     pub reservations: Vec<PlannedReservation>,
     /// The most that the wallet reserves in all.
     pub budget: Amount,
@@ -147,11 +149,11 @@ pub struct PlannedReservation {
     pub payee: NodeKey,
     /// The known purchases there, up to 32. Zero for a vendor that only channel peers know of.
     pub purchase_count: u32,
-    /// What the reservations there hold already.
+    /// What the open reservations there hold already.
     pub existing: Amount,
     /// What the preparation adds. Zero if `existing` is enough.
     pub amount: Amount,
-    /// The reservation that it has started to open.
+    /// The reservation of `amount` that is opening. It may have started before this request.
     pub id: Option<ReservationId>,
 }
 

@@ -7,12 +7,13 @@ use std::time::Duration;
 use meshpay_base::{Address, Instant, Now, Rate, TokenBucket};
 use meshpay_mesh::{Mesh, PathEstimate};
 use meshpay_protocol::{
-    Amount, Engine, FailureReason, InvoiceId, ReleaseCause, ReservationView, Store, StoreError,
+    Amount, Engine, FailureReason, InvoiceId, ReleaseCause, ReservationId, ReservationView, Store,
+    StoreError,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::layers::has_internet_link;
-use crate::reservations::ReservationMessage;
+use crate::reservations::{ReservationMessage, tunnel};
 use crate::scope::Scope;
 
 /// How long the result of a round of echo requests overrides the mesh's estimate.
@@ -59,10 +60,44 @@ struct Round {
     refusal: Option<FailureReason>,
 }
 
+impl Round {
+    fn new(now: Instant, is_direct: bool) -> Self {
+        Self {
+            started_at: now,
+            request_count: 0,
+            is_direct,
+            unanswered_since: Some(now),
+            answered_at: None,
+            voucher_waits: Vec::new(),
+            refusal: None,
+        }
+    }
+
+    fn is_overdue(&self, now: Instant) -> bool {
+        self.unanswered_since.is_some_and(|since| now - since >= REACH_TIMEOUT)
+    }
+
+    /// Returns whether a request is due. A round that is older than `max_age` starts again.
+    fn poll_request(&mut self, now: Instant, max_age: Duration) -> bool {
+        let is_waiting = self.unanswered_since.is_none() && !self.voucher_waits.is_empty();
+        if now - self.started_at > if is_waiting { max_age.min(REACH_TIMEOUT) } else { max_age } {
+            (self.started_at, self.request_count) = (now, 0);
+            self.unanswered_since.get_or_insert(now);
+        }
+        let offset = REQUEST_OFFSETS_MS.get(self.request_count).copied().map(Duration::from_millis);
+        let is_due = self.unanswered_since.is_some()
+            && offset.is_some_and(|offset| self.started_at + offset <= now);
+        self.request_count += usize::from(is_due);
+        is_due
+    }
+}
+
 /// The latest round of echo requests to each peer, and that of each query.
 #[derive(Debug, Default)]
 pub(crate) struct Contacts {
     rounds: BTreeMap<RoundKey, Round>,
+    /// The latest round along the path of each reservation.
+    path_rounds: BTreeMap<ReservationId, Round>,
     pruned_at: Instant,
     /// The last message of each peer with a channel or a reservation.
     heard_at: BTreeMap<Address, Instant>,
@@ -113,34 +148,49 @@ impl Contacts {
         (key, is_direct): (RoundKey, bool),
         max_age: Duration,
     ) -> bool {
-        if now - self.pruned_at > RESULT_LIFETIME {
-            self.rounds.retain(|_, round| now - round.started_at < RESULT_LIFETIME);
-            self.pruned_at = now;
-        }
-        let new = Round {
-            started_at: now,
-            request_count: 0,
-            is_direct,
-            unanswered_since: Some(now),
-            answered_at: None,
-            voucher_waits: Vec::new(),
-            refusal: None,
-        };
+        self.prune_rounds(now);
         if self.rounds.get(&key).is_some_and(|round| round.is_direct != is_direct) {
             self.rounds.remove(&key);
         }
-        let round = self.rounds.entry(key).or_insert(new);
-        let is_waiting = round.unanswered_since.is_none() && !round.voucher_waits.is_empty();
-        if now - round.started_at > if is_waiting { max_age.min(REACH_TIMEOUT) } else { max_age } {
-            (round.started_at, round.request_count) = (now, 0);
-            round.unanswered_since.get_or_insert(now);
+        self.rounds.entry(key).or_insert(Round::new(now, is_direct)).poll_request(now, max_age)
+    }
+
+    fn prune_rounds(&mut self, now: Instant) {
+        if now - self.pruned_at > RESULT_LIFETIME {
+            self.rounds.retain(|_, round| now - round.started_at < RESULT_LIFETIME);
+            self.path_rounds.retain(|_, round| now - round.started_at < RESULT_LIFETIME);
+            self.pruned_at = now;
         }
-        let offset =
-            REQUEST_OFFSETS_MS.get(round.request_count).copied().map(Duration::from_millis);
-        let is_due = round.unanswered_since.is_some()
-            && offset.is_some_and(|offset| round.started_at + offset <= now);
-        round.request_count += usize::from(is_due);
-        is_due
+    }
+
+    /// Like [`Self::probe_peer`], for an echo through every relay of the reservation `id`.
+    pub fn probe_path(
+        &mut self,
+        scope: &mut Scope,
+        now: Instant,
+        id: ReservationId,
+        max_age: Duration,
+    ) -> Contact {
+        self.prune_rounds(now);
+        let round = self.path_rounds.entry(id).or_insert(Round::new(now, false));
+        if round.poll_request(now, max_age.min(RESULT_LIFETIME)) {
+            tunnel::start_packet(scope, now, id, true, Vec::new());
+        }
+        match round.unanswered_since {
+            None => Contact::Confirmed(None),
+            Some(_) if round.is_overdue(now) => Contact::Absent,
+            Some(_) => Contact::Expected,
+        }
+    }
+
+    pub fn record_path_answer(&mut self, id: ReservationId) {
+        self.path_rounds.entry(id).and_modify(|round| round.unanswered_since = None);
+    }
+
+    /// Whether the answer to a recent echo request along the reservation `id` is overdue.
+    pub fn is_path_unresponsive(&self, now: Instant, id: ReservationId) -> bool {
+        let round = self.path_rounds.get(&id);
+        round.is_some_and(|it| now - it.started_at < RESULT_LIFETIME && it.is_overdue(now))
     }
 
     /// The time since the last message of `peer` in this boot.
@@ -164,7 +214,7 @@ impl Contacts {
             .rounds
             .get(&(peer, None))
             .filter(|it| !it.is_direct && now - it.started_at < RESULT_LIFETIME)?;
-        if round.unanswered_since.is_some_and(|since| now - since >= REACH_TIMEOUT) {
+        if round.is_overdue(now) {
             return Some(false);
         }
         round.answered_at.filter(|&at| now - at < RESULT_LIFETIME).map(|_| true)
@@ -188,6 +238,13 @@ impl Contacts {
             Some(_) => has_direct_link(mesh, now, peer),
             None => mesh.estimate_path(now, peer, None) != PathEstimate::Unreachable,
         }
+    }
+
+    /// Like [`Self::is_in_reach`], but false if neither a recent round nor the mesh knows a path.
+    pub fn has_live_path(&self, mesh: &Mesh, now: Instant, peer: Address) -> bool {
+        self.is_in_reach(mesh, now, peer)
+            && (self.find_reach(now, peer).is_some()
+                || mesh.estimate_path(now, peer, None) != PathEstimate::Unknown)
     }
 
     /// Sends `peer` an echo request if one is due. There is no timer: the client's polls drive a round.

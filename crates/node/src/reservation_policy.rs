@@ -218,6 +218,9 @@ impl ReservationPolicy {
     }
 
     pub fn handle_payment_status(&mut self, now: Instant, payment: &Payment) {
+        if let PaymentStatus::Saved { .. } = payment.status {
+            self.delay_restorations(now);
+        }
         let outcome = match &payment.status {
             PaymentStatus::Pending | PaymentStatus::Committed { .. } => return,
             PaymentStatus::Saved { path: Some(Path { reservation: Some(id), .. }), .. } => {
@@ -332,28 +335,36 @@ impl ReservationPolicy {
         self.refill(&funds, advert.vendor, advert.typical_amount)
     }
 
-    /// Returns the reservations to close so that the balance reaches `needed`, of those for which
-    /// `is_releasable`. It returns none if closing them all would not even reach `min_needed`.
+    /// Returns the reservations whose money raises `live_balance` to `needed`, of those for which
+    /// `is_releasable`, the closing ones first. If they all would not even raise it to `min_needed`,
+    /// the channels out of reach count too. If that is still too little, it returns none.
     fn plan_release(
         &self,
         funds: &Funds,
+        live_balance: Amount,
         (min_needed, needed): (Amount, Amount),
         is_releasable: impl Fn(&ReservationView) -> bool,
     ) -> Vec<ReservationId> {
-        let (mut expected, mut ids) = (funds.sum_expected_balance(), Vec::new());
-        if expected >= needed {
-            return ids;
+        if live_balance >= needed {
+            return Vec::new();
         }
-        let mut views = Vec::from_iter(funds.iter_automatic());
+        let mut views = Vec::from_iter(funds.iter_reclaimable());
         views.retain(|view| view.compute_unspent() > Amount::ZERO && is_releasable(view));
-        views.sort_by_key(|view| self.record.history.get_rank(view.peer.to_address()));
-        for view in views {
-            if expected < needed {
-                expected = [expected, view.compute_unspent()].into_iter().sum();
-                ids.push(view.id);
+        views.sort_by_key(|view| {
+            let rank = self.record.history.get_rank(view.peer.to_address());
+            (view.phase != ReservationPhase::Closing, rank)
+        });
+        let select_ids = |mut expected: Amount| {
+            let mut ids = Vec::new();
+            for view in &views {
+                if expected < needed {
+                    expected = [expected, view.compute_unspent()].into_iter().sum();
+                    ids.push(view.id);
+                }
             }
-        }
-        if expected >= min_needed { ids } else { Vec::new() }
+            (expected >= min_needed).then_some(ids)
+        };
+        select_ids(live_balance).or_else(|| select_ids(funds.balance)).unwrap_or_default()
     }
 
     /// Opens a reservation at `payee`, unless those there hold enough or the budget has no room.

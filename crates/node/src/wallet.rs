@@ -139,6 +139,12 @@ impl Node {
                     })
                     .collect(),
             ),
+            Request::ProbeReservations { max_age } => {
+                let ids = self.get_release_estimator().list_echo_paths(now);
+                let scope = &mut borrow_scope!(self);
+                let probe_path = |id| self.contacts.probe_path(scope, now.monotonic, id, max_age);
+                Response::Contacts(ids.into_iter().map(probe_path).collect())
+            }
             Request::CancelPayment { id } => {
                 self.call_engine(now, store, |engine, context| {
                     engine.give_up(context, id, FailureReason::Cancelled)

@@ -300,6 +300,7 @@ impl Node {
                 } else if packet.is_for_beneficiary {
                     tunnel::start_packet(scope, instant, packet.id, false, Vec::new());
                 } else {
+                    self.contacts.record_path_answer(packet.id);
                     self.releaser.handle_echo_reply(EchoTarget::Path(packet.id));
                 }
             }

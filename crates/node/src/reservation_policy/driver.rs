@@ -139,7 +139,8 @@ impl PolicyDriver {
         let room = inbound.describe_room(funds.time, &policy.record.history);
         if !is_dry_run {
             self.policy = policy;
-            for (payee, planned) in plan.reservations.iter_mut().filter(|it| it.1.amount.0 > 0) {
+            let entries = plan.reservations.iter_mut();
+            for (payee, planned) in entries.filter(|it| it.1.amount.0 > 0 && it.1.id.is_none()) {
                 let result = self.open_automatic(
                     scope,
                     reservations,
@@ -152,7 +153,12 @@ impl PolicyDriver {
             }
             self.store_policy_record(scope.engine);
         }
-        let reservations = plan.reservations.into_iter().map(|(_, planned)| planned).collect();
+        let reservations = plan
+            .reservations
+            .into_iter()
+            .map(|(_, planned)| planned)
+            .chain(plan.unfunded)
+            .collect();
         Ok(Preparation {
             reservations,
             budget: plan.budget,
@@ -518,12 +524,17 @@ impl PolicyDriver {
 
 pub(super) fn measure_funds(engine: &Engine, reservations: &Reservations, now: Now) -> Funds {
     let channels = Vec::from_iter(engine.iter_channels().filter(is_usable));
+    // The ledger pays what a closing or closed channel holds into the account.
+    let mut reservations = reservations.list_outgoing(engine);
+    reservations.retain(|view| {
+        engine.find_funding_channel(view.id).is_none_or(|id| channels.iter().any(|it| it.id == id))
+    });
     Funds {
         time: engine.get_time(now),
         balance: channels.iter().map(|channel| channel.own_balance).sum(),
         channel_balances: channels.iter().map(|it| (it.peer, it.own_balance)).collect(),
         offered: channels.iter().map(|channel| channel.funding.outgoing_amount).sum(),
-        reservations: reservations.list_outgoing(engine),
+        reservations,
     }
 }
 

@@ -49,7 +49,8 @@ pub(crate) struct Funds {
     pub channel_balances: Vec<(NodeKey, Amount)>,
     /// What the funding locks on its channels hold, those that it relays too.
     pub offered: Amount,
-    /// The reservations that this node funds, from the search for a route to the lock's end.
+    /// The reservations that this node funds, from the search for a route to the end of the lock
+    /// or the close of its channel.
     pub reservations: Vec<ReservationView>,
 }
 
@@ -66,9 +67,18 @@ impl Funds {
         self.reservations.iter().filter(move |view| view.peer == payee)
     }
 
-    /// The balance once the closing reservations have returned their money.
-    pub fn sum_expected_balance(&self) -> Amount {
-        let closing = self.reservations.iter().filter(|it| it.phase == ReservationPhase::Closing);
+    fn iter_closing(&self) -> impl Iterator<Item = &ReservationView> {
+        self.reservations.iter().filter(|view| view.phase == ReservationPhase::Closing)
+    }
+
+    /// The reservations whose money a payment may use: those that are closing, and the policy's.
+    pub fn iter_reclaimable(&self) -> impl Iterator<Item = &ReservationView> {
+        self.iter_closing().chain(self.iter_automatic())
+    }
+
+    /// The balance once the closing reservations for which `may_return` have returned their money.
+    pub fn sum_expected_balance(&self, may_return: impl Fn(&ReservationView) -> bool) -> Amount {
+        let closing = self.iter_closing().filter(|view| may_return(view));
         closing.map(ReservationView::compute_unspent).chain([self.balance]).sum()
     }
 

@@ -6,10 +6,9 @@ use std::time::Duration;
 
 use meshpay_base::Instant;
 use meshpay_protocol::text::Contact;
-use meshpay_protocol::{Amount, NodeKey};
+use meshpay_protocol::{Amount, NodeKey, ReservationPhase, ReservationView};
 
-use super::funds::get_remainder;
-use super::{Action, Funds, Origin, ReservationPolicy, VendorDirectory};
+use super::{Action, Budget, Funds, Origin, ReservationPolicy, VendorDirectory};
 use crate::api::PlannedReservation;
 
 /// How long after a preparation the wallet reserves at vendors that its peers name. A vendor lists
@@ -29,6 +28,8 @@ pub(crate) struct Plan {
     pub budget: Amount,
     /// What it leaves for vendors without a past purchase.
     pub vendor_budget: Amount,
+    /// The past payees for which the budget has no room. Both amounts of each are zero.
+    pub unfunded: Vec<PlannedReservation>,
 }
 
 /// The part of a preparation that continues after its request.
@@ -72,17 +73,25 @@ impl ReservationPolicy {
         payees.extend(self.list_unknown_vendors(funds, directory));
 
         let (mut budget, mut reservations) = (self.compute_budget(funds), Vec::new());
+        let (total, mut unfunded) = (budget.total, Vec::new());
         for (payee, typical_amount) in payees {
             let address = payee.key.to_address();
             let target = self.record.history.compute_target(address, typical_amount);
-            let amount = self.allocate(funds, &mut budget, payee.key, target).unwrap_or_default();
-            let existing = funds.iter_at(payee.key).map(get_remainder).sum();
+            let opening = funds.iter_at(payee.key).find(|it| it.phase == ReservationPhase::Opening);
+            let amount = match opening {
+                Some(view) => view.capacity,
+                None => self.allocate(funds, &mut budget, payee.key, target).unwrap_or_default(),
+            };
+            let existing = funds.iter_at(payee.key).map(ReservationView::get_available).sum();
+            let purchase_count = self.record.history.get_rank(address).0;
+            let (key, id) = (payee.key, opening.map(|view| view.id));
+            let planned = PlannedReservation { payee: key, purchase_count, existing, amount, id };
             if amount.max(existing) > Amount::ZERO {
-                let purchase_count = self.record.history.get_rank(address).0;
-                let key = payee.key;
-                let planned =
-                    PlannedReservation { payee: key, purchase_count, existing, amount, id: None };
                 reservations.push((payee, planned));
+            } else if self.record.history.has_paid(address) {
+                let mut unused_budget = Budget { total, room: total, speculative_room: total };
+                let capacity = self.allocate(funds, &mut unused_budget, payee.key, target);
+                unfunded.extend(capacity.map(|_| planned));
             }
         }
         reservations.iter().rev().for_each(|(payee, _)| self.record.save_contact(payee));
@@ -93,7 +102,7 @@ impl ReservationPolicy {
             tried_keys: Vec::new(),
         });
         let vendor_budget = if follows_up { budget.get_room(false) } else { Amount::ZERO };
-        Plan { reservations, budget: budget.total, vendor_budget }
+        Plan { reservations, budget: total, vendor_budget, unfunded }
     }
 
     /// Reserves at one more vendor of `directory`, if that is due. `jitter` is uniform in `0..1`.

@@ -9,8 +9,8 @@ use std::time::Duration;
 use meshpay_base::{Address, Instant, Now};
 use meshpay_mesh::Mesh;
 use meshpay_protocol::{
-    Amount, Engine, NodeKey, Payment, PaymentId, PaymentStatus, ReservationId, ReservationPhase,
-    ReservationView, Store,
+    Amount, ChannelPhase, Engine, NodeKey, Payment, PaymentId, PaymentStatus, ReservationId,
+    ReservationPhase, ReservationView, Store,
 };
 
 use super::driver::{PolicyDriver, measure_funds};
@@ -46,7 +46,7 @@ struct WaitingPayment {
     request: RouteRequest,
     /// Present while it waits for echoes, and absent while it waits for the money.
     echo_deadline: Option<Instant>,
-    /// The reservations that it has closed, and until when it waits for them although its own channels
+    /// The closing reservations that it counts on, and until when it waits for them although its own channels
     /// cover it: a later hop may need that money.
     closed: Option<(Vec<ReservationId>, Instant)>,
 }
@@ -172,7 +172,10 @@ impl Releaser {
                     funds = measure_funds(context.scope.engine, context.reservations, now);
                 }
             }
-            let is_covered = amount <= funds.sum_expected_balance();
+            let is_covered = amount
+                <= funds.sum_expected_balance(|view| {
+                    may_return_money(context.scope.mesh, context.contacts, now.monotonic, view)
+                });
             if is_covered || payment.echo_deadline.is_some() {
                 earlier_amount = amount;
             }
@@ -204,7 +207,7 @@ impl Releaser {
                 .is_some_and(|payment| engine.sum_locked_funds(&payment) > Amount::ZERO)
     }
 
-    /// The reservations to close for `request`, which needs `amount` with the payments before it.
+    /// The reservations that fund `request`, which needs `amount` with the payments before it.
     /// `None` while echoes are awaited, which is at most until `echo_deadline`.
     fn select_release(
         &mut self,
@@ -218,9 +221,11 @@ impl Releaser {
         let needed = compute_needed_range(amount, request.max_fee);
         let ReleaseContext { scope, driver, contacts, .. } = context;
         let policy = &driver.policy;
-        let best_ids = policy
-            .plan_release(funds, needed, |view| may_return_money(scope.mesh, contacts, now, view));
-        let ids = policy.plan_release(funds, needed, |view| {
+        let live_balance = sum_live_balance(scope.engine, scope.mesh, contacts, now);
+        let best_ids = policy.plan_release(funds, live_balance, needed, |view| {
+            may_return_money(scope.mesh, contacts, now, view)
+        });
+        let ids = policy.plan_release(funds, live_balance, needed, |view| {
             [EchoTarget::Payee(request.payee.to_address()), EchoTarget::Path(view.id)]
                 .into_iter()
                 .all(|target| self.is_answered(target))
@@ -235,7 +240,7 @@ impl Releaser {
                 &ReservationMessage::EchoRequest(None),
             );
         }
-        for view in funds.iter_automatic() {
+        for view in funds.iter_reclaimable() {
             if may_return_money(scope.mesh, contacts, now, view)
                 && self.start_echo(now, EchoTarget::Path(view.id))
             {
@@ -245,7 +250,7 @@ impl Releaser {
         None
     }
 
-    /// Closes the reservations `ids` for the payment `payment_id`.
+    /// Closes the reservations `ids` for the payment `payment_id`, unless they are closing already.
     fn release_reservations(
         &mut self,
         context: &mut ReleaseContext,
@@ -253,8 +258,9 @@ impl Releaser {
         store: &dyn Store,
         payment_id: PaymentId,
         funds: &Funds,
-        ids: Vec<ReservationId>,
+        mut ids: Vec<ReservationId>,
     ) {
+        ids.retain(|id| funds.iter_automatic().any(|view| view.id == *id));
         for view in funds.reservations.iter().filter(|view| ids.contains(&view.id)) {
             context.driver.policy.add_restoration(payment_id, view);
         }
@@ -280,6 +286,20 @@ pub(crate) struct ReleaseEstimator<'a> {
 }
 
 impl ReleaseEstimator<'_> {
+    /// The reservations along whose paths a payment that needs money would send echo requests.
+    pub fn list_echo_paths(&self, now: Now) -> Vec<ReservationId> {
+        let funds = measure_funds(self.engine, self.reservations, now);
+        let views = funds
+            .iter_reclaimable()
+            .filter(|view| may_return_money(self.mesh, self.contacts, now.monotonic, view));
+        views.map(|view| view.id).collect()
+    }
+
+    fn is_releasable(&self, now: Instant, view: &ReservationView) -> bool {
+        may_return_money(self.mesh, self.contacts, now, view)
+            && !self.contacts.is_path_unresponsive(now, view.id)
+    }
+
     /// What a payment of `amount` would first take back from reservations, by hop.
     pub fn predict_release(
         &self,
@@ -288,13 +308,15 @@ impl ReleaseEstimator<'_> {
         max_fee: Amount,
     ) -> BTreeMap<[Address; 2], Amount> {
         let funds = measure_funds(self.engine, self.reservations, now);
-        let ids = self.policy.plan_release(&funds, compute_needed_range(amount, max_fee), |view| {
-            may_return_money(self.mesh, self.contacts, now.monotonic, view)
+        let live_balance = sum_live_balance(self.engine, self.mesh, self.contacts, now.monotonic);
+        let needed = compute_needed_range(amount, max_fee);
+        let ids = self.policy.plan_release(&funds, live_balance, needed, |view| {
+            self.is_releasable(now.monotonic, view)
         });
         let mut released = BTreeMap::new();
         for view in &funds.reservations {
-            let is_returning = view.phase == ReservationPhase::Closing
-                && may_return_money(self.mesh, self.contacts, now.monotonic, view);
+            let is_returning =
+                view.phase == ReservationPhase::Closing && self.is_releasable(now.monotonic, view);
             if let Some(path) =
                 view.path.as_ref().filter(|_| is_returning || ids.contains(&view.id))
             {
@@ -315,9 +337,7 @@ impl ReleaseEstimator<'_> {
     /// The payee of each reservation that a payment can close now, and what that would return.
     pub fn list_releasable_funds(&self, now: Now) -> Vec<(NodeKey, Amount)> {
         let funds = measure_funds(self.engine, self.reservations, now);
-        let views = funds
-            .iter_automatic()
-            .filter(|it| may_return_money(self.mesh, self.contacts, now.monotonic, it));
+        let views = funds.iter_automatic().filter(|it| self.is_releasable(now.monotonic, it));
         views.map(|view| (view.peer, view.compute_unspent())).collect()
     }
 
@@ -330,6 +350,15 @@ impl ReleaseEstimator<'_> {
 /// `max_fee` of its payment, which must still close the reservations that the quote counted on.
 fn compute_needed_range(amount: Amount, max_fee: Amount) -> (Amount, Amount) {
     (amount, amount.saturating_add(max_fee.max(get_fee_limit(amount, None))))
+}
+
+/// The balance of the open channels whose peers have a live path.
+fn sum_live_balance(engine: &Engine, mesh: &Mesh, contacts: &Contacts, now: Instant) -> Amount {
+    let channels = engine.iter_channels().filter(|channel| {
+        channel.phase == ChannelPhase::Open
+            && contacts.has_live_path(mesh, now, channel.peer.to_address())
+    });
+    channels.map(|channel| channel.own_balance).sum()
 }
 
 /// Whether `view` has a funding lock, and its first hop and its payee may be in reach.

@@ -1,4 +1,4 @@
-//! Opens the reservations again that were closed for a payment that then failed.
+//! Opens the reservations again that were closed for a payment that then failed, or left their money.
 
 use std::time::Duration;
 
@@ -49,6 +49,14 @@ impl ReservationPolicy {
         self.record.release.restorations.push(restoration);
     }
 
+    /// Delays the first searches after a saved payment: the next one of its batch may need the money.
+    pub(super) fn delay_restorations(&mut self, now: Instant) {
+        let restorations = self.record.release.restorations.iter_mut();
+        for restoration in restorations.filter(|it| it.search_count == 0) {
+            restoration.retry_at = Some(now + MIN_RETRY_INTERVAL);
+        }
+    }
+
     /// Removes the restorations that have started a search at a payee for which `is_match`.
     pub(super) fn cancel_restoration_retries(&mut self, is_match: impl Fn(NodeKey) -> bool) {
         self.record
@@ -57,9 +65,9 @@ impl ReservationPolicy {
             .retain(|it| it.search_count == 0 || !is_match(it.payee.key));
     }
 
-    /// Removes the restorations that have ended, and searches for those whose payment has failed and
-    /// whose money has returned. `statuses` has the payment of each, and `start_search` returns the
-    /// replacement's id. Returns whether the record has changed.
+    /// Removes the restorations that have ended, and searches for those whose payment has ended and
+    /// whose money has returned unspent. `statuses` has the payment of each, and `start_search` returns
+    /// the replacement's id. Returns whether the record has changed.
     pub(super) fn advance_restorations(
         &mut self,
         now: Instant,
@@ -69,6 +77,11 @@ impl ReservationPolicy {
     ) -> bool {
         let (old_count, mut has_searched) = (statuses.len(), false);
         let restorations = std::mem::take(&mut self.record.release.restorations);
+        let mut balances = Vec::from_iter(funds.channel_balances.iter().map(|it| it.1));
+        let mut take_balance = |amount: Amount| {
+            let balance = balances.iter_mut().find(|balance| **balance >= amount);
+            balance.map(|balance| *balance = balance.saturating_sub(amount)).is_some()
+        };
         for (mut restoration, status) in restorations.into_iter().zip(statuses) {
             restoration.retry_at.take_if(|retry_at| *retry_at <= now);
             let Restoration { closed_id, capacity, was_enabled, search_count, .. } = restoration;
@@ -81,7 +94,8 @@ impl ReservationPolicy {
                 || restoration.retry_at.is_some()
             {
                 self.record.release.restorations.push(restoration);
-            } else if let Some(PaymentStatus::Failed(..)) = status
+            } else if let Some(status) = status
+                && (matches!(status, PaymentStatus::Failed(..)) || take_balance(capacity))
                 && let Some(origin) = Origin::from_id(closed_id)
                 && search_count < MAX_SEARCH_COUNT
             {

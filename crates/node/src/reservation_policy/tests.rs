@@ -450,7 +450,12 @@ fn payment_gets_back_the_least_valuable_reservations_that_it_needs() {
     assert_eq!(funds.balance, Amount(6840));
     let ids = Vec::from_iter(funds.reservations.iter().map(|view| view.id));
     let plan_release = |cents, fee| {
-        wallet.policy.plan_release(&funds, (Amount(cents), Amount(cents + fee)), |_| true)
+        wallet.policy.plan_release(
+            &funds,
+            funds.balance,
+            (Amount(cents), Amount(cents + fee)),
+            |_| true,
+        )
     };
     assert_eq!(plan_release(6800, 40), []);
     assert_eq!(plan_release(7000, 50), [ids[2]]);

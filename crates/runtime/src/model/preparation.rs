@@ -49,6 +49,10 @@ pub struct Preparation {
     pub budget_cents: u64,
     /// The most that it adds in the next 15 minutes, at vendors that channel peers name meanwhile.
     pub vendor_budget_cents: u64,
+    /// The past payees that `reservations` omits because the budget, or the limit on the number of
+    /// reservations, has no room for them.
+    #[serde(default)]
+    pub unfunded_payee_count: u32,
     pub room: ReceivingRoom,
 }
 
@@ -63,11 +67,12 @@ pub struct PlannedReservation {
     pub payee_key: NodeKey,
     /// The known purchases there. It is 0 for a vendor that only channel peers know of.
     pub purchase_count: u32,
-    /// What the reservations there hold already.
+    /// What the open reservations there hold already.
     pub existing_cents: u64,
     /// What the preparation adds; 0 if `existing_cents` is enough.
     pub amount_cents: u64,
-    /// The reservation that has started to open. Follow it in the list of reservations.
+    /// The reservation of `amount_cents` that is opening, possibly since an earlier request. Follow
+    /// it in the list of reservations.
     #[schema(value_type = Option<String>)]
     pub id: Option<ReservationId>,
 }
@@ -121,7 +126,9 @@ impl From<api::ReceivingRoom> for ReceivingRoom {
 
 impl From<api::Preparation> for Preparation {
     fn from(preparation: api::Preparation) -> Self {
-        let reservations = preparation.reservations.iter().map(|it| PlannedReservation {
+        let (funded, unfunded): (Vec<api::PlannedReservation>, _) =
+            preparation.reservations.iter().partition(|it| it.amount.max(it.existing).0 > 0);
+        let reservations = funded.iter().map(|it| PlannedReservation {
             payee: it.payee.to_address(),
             payee_key: it.payee,
             purchase_count: it.purchase_count,
@@ -133,6 +140,7 @@ impl From<api::Preparation> for Preparation {
             reservations: reservations.collect(),
             budget_cents: preparation.budget.0,
             vendor_budget_cents: preparation.vendor_budget.0,
+            unfunded_payee_count: unfunded.len() as u32,
             room: preparation.room.into(),
         }
     }

@@ -24,7 +24,10 @@ impl Wallet {
         let funds = self.read_funds().await?;
         let peers = funds.peers.iter().take(MAX_PROBED_PEER_COUNT);
         let addresses = peers.map(|peer| peer.short_address).collect();
-        self.probe_peers(addresses, None, PROBE_INTERVAL, ABSENT_PEER_TIMEOUT).await?;
+        tokio::try_join!(
+            self.probe_peers(addresses, None, PROBE_INTERVAL, ABSENT_PEER_TIMEOUT),
+            self.probe_reservations(PROBE_INTERVAL, ABSENT_PEER_TIMEOUT),
+        )?;
         let index = self.update_history_index().await?;
         let info = call_node!(self, Request::GetInfo, Response::Info);
         let warning = describe_filling(&index, &info.funds, self.handle.clock.get_now().wall.0);
@@ -49,13 +52,32 @@ impl Wallet {
         &self,
         peers: Vec<Address>,
         query: Option<InvoiceQuery>,
+        max_age: Duration,
+        timeout: Duration,
+    ) -> Answer<Vec<Contact>> {
+        let create_request = |max_age| Request::ProbePeers { peers: peers.clone(), query, max_age };
+        self.poll_contacts(create_request, max_age, timeout).await
+    }
+
+    /// Like [`Self::probe_peers`], for the paths of the reservations that a payment may take back.
+    pub(super) async fn probe_reservations(
+        &self,
+        max_age: Duration,
+        timeout: Duration,
+    ) -> Answer<Vec<Contact>> {
+        self.poll_contacts(|max_age| Request::ProbeReservations { max_age }, max_age, timeout).await
+    }
+
+    async fn poll_contacts(
+        &self,
+        create_request: impl Fn(Duration) -> Request,
         mut max_age: Duration,
         timeout: Duration,
     ) -> Answer<Vec<Contact>> {
         let (deadline, mut delay) =
             (self.handle.clock.get_instant() + timeout, Duration::from_millis(1));
         loop {
-            let request = Request::ProbePeers { peers: peers.clone(), query, max_age };
+            let request = create_request(max_age);
             let contacts = call_node!(self, request, Response::Contacts);
             let is_late = deadline <= self.handle.clock.get_instant();
             if !contacts.contains(&Contact::Expected)

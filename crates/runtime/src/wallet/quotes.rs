@@ -57,10 +57,17 @@ impl Wallet {
         {
             // Tests the reservations that the payment may have to close.
             let balance = self.get_info().await?.balance;
-            if asked_amount > Some(Amount(balance.max_sendable_cents))
-                && balance.releasable_cents > 0
-            {
-                self.get_funds().await?;
+            if asked_amount > Some(Amount(balance.max_sendable_cents)) {
+                let peers = self.read_funds().await?.peers;
+                let peer = peers.iter().find(|peer| peer.short_address == payee.to_address());
+                if asked_amount > peer.map(|peer| Amount(peer.reserved_cents)) {
+                    // The rows of a batch do not each wait for a path that is known not to answer.
+                    let timeout = if batch_id.is_some() { Duration::ZERO } else { PAYEE_TIMEOUT };
+                    self.probe_reservations(MAX_PAYEE_ANSWER_AGE, timeout).await?;
+                }
+                if balance.releasable_cents > 0 {
+                    self.get_funds().await?;
+                }
             }
         }
         let request = Request::Quote { target, amount, max_fee, batch_id };

@@ -2,9 +2,9 @@
 
 use meshpay_base::Address;
 
-use crate::Engine;
 use crate::reservation::ReservationId;
 use crate::route::RoutedLock;
+use crate::{ChannelId, Engine};
 
 /// What follows this node on the path of a reservation, in one direction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -16,6 +16,16 @@ pub enum FundingHop {
 }
 
 impl Engine {
+    /// The channel on which this node offers the open funding lock of the reservation `id`, once
+    /// that is committed.
+    pub fn find_funding_channel(&self, id: ReservationId) -> Option<ChannelId> {
+        self.channels.funding_index.iter_by_reservation(id).find_map(|(location, offerer)| {
+            let channel = &self.channels[location.channel];
+            let entry = channel.get_funding_set(offerer).get(location.index)?;
+            (offerer == channel.replica.side && !entry.is_ended).then_some(location.channel)
+        })
+    }
+
     /// The hops toward the funder and toward the beneficiary of the reservation `id`. One is `None`
     /// if the committed funding locks do not show it.
     pub fn find_funding_hops(&self, id: ReservationId) -> [Option<FundingHop>; 2] {
