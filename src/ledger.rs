@@ -60,9 +60,9 @@ struct ServeArgs {
     /// Start even if the system clock is more than 7 days after the stored time
     #[arg(long)]
     accept_clock_jump: bool,
-    /// Start on an old database and give up its missing changes; the ledger's error names the number
-    #[arg(long, value_name = "NUMBER")]
-    accept_lost_revision: Option<u64>,
+    /// Start on an old database and give up its missing changes; the ledger's error names the value
+    #[arg(long, value_name = "NUMBER@TIME")]
+    accept_lost_revision: Option<meshpay_ledger::RevisionLoss>,
     /// Accept a directory that was copied or restored before this Unix time; a withdrawal's or a node's error names it
     #[arg(long, value_name = "TIME")]
     accept_restore: Option<u64>,

@@ -63,7 +63,7 @@ fn read_lost_revision(network: &Network, arguments: &[&str]) -> String {
     assert_contains(&log, "ledger.redb is an old copy, or is damaged");
     assert_eq!(process.wait_for_exit(), Some(1));
     let (_, rest) = log.split_once("--accept-lost-revision ").unwrap();
-    rest.chars().take_while(char::is_ascii_digit).collect()
+    rest.split_once(':').unwrap().0.to_owned()
 }
 
 #[test]
@@ -112,7 +112,7 @@ fn visit_exposes_an_old_directory_and_the_operator_can_accept_the_loss() {
     network.nodes[0].run(&["channel", "sync"]).expect_code(5);
     network.kill_ledger();
     let revision = read_lost_revision(&network, &[]);
-    assert_eq!(read_lost_revision(&network, &["--accept-lost-revision=0"]), revision);
+    assert_eq!(read_lost_revision(&network, &["--accept-lost-revision=0@0"]), revision);
 
     network.start_ledger_with(|command| _ = command.args(["--accept-lost-revision", &revision]));
     network.start_ledger();
@@ -334,6 +334,31 @@ fn old_directory_refuses_a_withdrawal_before_any_visit() {
 }
 
 #[test]
+fn accepted_revision_does_not_cover_a_second_restore_of_the_same_backup() {
+    let (mut network, old) = withdraw_after_backup();
+    let address = network.nodes[0].get_address();
+    network.kill_ledger();
+    fs::copy(old.join(DATABASE), get_path(&network, DATABASE)).unwrap();
+    let backup = back_up_ledger(&mut network, "refused");
+    let option = format!("--accept-lost-revision={}", read_lost_revision(&network, &[]));
+    network.start_ledger_with(|command| _ = command.arg(&option));
+    wait_for_next_second(&network);
+    network.run_ledger_command(&["fund", &address, "1.00"]);
+    network.nodes[0].run_json(&["channel", "sync"]);
+    network.nodes.iter_mut().for_each(Node::kill);
+
+    restore_ledger(&mut network, &backup);
+    network.start_ledger_with(|command| _ = command.arg(&option));
+    let withdrawal = network.try_ledger_command(&["withdraw", &address, "30.00"]);
+    assert_ne!(withdrawal.code, Some(0), "the second restore pays a withdrawal");
+    read_restore_option(withdrawal);
+    network.nodes[0].start();
+    network.nodes[0].run(&["channel", "sync"]).expect_code(5);
+    network.kill_ledger();
+    read_lost_revision(&network, &[&option]);
+}
+
+#[test]
 fn accepted_revision_number_does_not_cover_a_later_loss() {
     let (mut network, old) = withdraw_after_backup();
     let address = network.nodes[0].get_address();
@@ -344,7 +369,8 @@ fn accepted_revision_number_does_not_cover_a_later_loss() {
     let numbers = [(); 2].map(|()| {
         network.kill_ledger();
         fs::copy(old.join(DATABASE), get_path(&network, DATABASE)).unwrap();
-        let number: u64 = read_lost_revision(&network, &[]).parse().unwrap();
+        let number: u64 =
+            read_lost_revision(&network, &[]).split('@').next().unwrap().parse().unwrap();
         accept_old_database(&mut network, &old);
         network.run_ledger_command(&["audit"]);
         number

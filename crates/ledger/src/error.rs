@@ -71,8 +71,8 @@ pub enum RequestError {
     /// The ledger runs on a copy of its directory. The value is the ledger's time.
     #[error(
         "the ledger runs on a copy of its directory, which may lack later withdrawals. If it is the \
-         newest copy that exists, restart the ledger with --accept-restore {}, and enter any missing \
-         withdrawals first",
+         newest copy that exists, restart the ledger with --accept-restore {}, and then enter any missing \
+         withdrawals before new ones",
         .0.0
     )]
     UnacceptedCopy(Timestamp),

@@ -18,4 +18,4 @@ pub mod wire;
 pub use client::{Client, ClientError};
 pub use error::{ActionError, RequestError};
 pub use rules::{Audit, Ledger, Record, RecordKey};
-pub use server::{Server, ServerConfig, ServerError};
+pub use server::{RevisionLoss, Server, ServerConfig, ServerError};

@@ -43,10 +43,29 @@ pub struct ServerConfig {
     /// Whether to start when the system clock is further ahead of the stored time than
     /// [`MAX_CLOCK_JUMP`](crate::limits::MAX_CLOCK_JUMP).
     pub accepts_clock_jump: bool,
-    /// The number in the [`ServerError::OldDatabase`] despite which the ledger starts.
-    pub accepted_lost_revision: Option<u64>,
+    /// The loss in the [`ServerError::OldDatabase`] despite which the ledger starts.
+    pub accepted_lost_revision: Option<RevisionLoss>,
     /// The operator accepts a restore up to this time, and the loss of changes that no revision shows.
     pub accepted_restore_time: Option<Timestamp>,
+}
+
+/// A missing revision, and the time at which the ledger reported it. A later restore can lack the same
+/// revision, so only the time tells its loss from this one.
+#[derive(Clone, Copy, Debug)]
+pub struct RevisionLoss {
+    number: u64,
+    report_time: Timestamp,
+}
+
+impl std::str::FromStr for RevisionLoss {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let loss = text.split_once('@').and_then(|(number, time)| {
+            Some(Self { number: number.parse().ok()?, report_time: Timestamp(time.parse().ok()?) })
+        });
+        loss.ok_or("expected NUMBER@TIME, as in the ledger's error")
+    }
 }
 
 /// Why a server did not start, or stopped.
@@ -78,10 +97,10 @@ pub enum ServerError {
     #[error(
         "ledger.redb is an old copy, or is damaged: it lacks revision {number}, which this ledger confirmed \
          at Unix time {time} s. Put the newest file back. If that is lost, pass --accept-lost-revision \
-         {number}: the ledger then forgets the later deposits, withdrawals, channels and closes",
-        number = .0.number, time = .0.time.0
+         {number}@{now_s}: the ledger then forgets the later deposits, withdrawals, channels and closes",
+        number = revision.number, time = revision.time.0, now_s = now.0
     )]
-    OldDatabase(Revision),
+    OldDatabase { revision: Revision, now: Timestamp },
     /// [`ServerConfig::accepted_restore_time`] would also cover a later restore.
     #[error(
         "--accept-restore {} is after the ledger's time ({} s); pass the value that the error named",

@@ -80,15 +80,16 @@ impl Ledger {
         }
     }
 
-    /// Gives up `revision`, and every other missing one up to its time or `now`.
-    pub fn accept_loss(&mut self, now: Timestamp, revision: &Revision) {
-        self.accept_records(now);
+    /// Gives up `revision`, and every other missing one up to its time or `report_time`. A copy still
+    /// needs [`Self::accept_restore`].
+    pub fn accept_loss(&mut self, now: Timestamp, revision: &Revision, report_time: Timestamp) {
+        self.resume_after_loss(now);
         if let Some(run_id) = self.revisions.run_id {
             // No later loss may have the number that the operator has accepted.
             let number = revision.number.max(self.get_revision_number());
             self.revisions.insert(Revision { run_id, number, time: self.time });
         }
-        self.revisions.accepted_loss_time = Some(self.time.max(revision.time));
+        self.revisions.accepted_loss_time = Some(report_time.min(self.time).max(revision.time));
         self.mark_changed(RecordKey::AcceptedLoss);
     }
 

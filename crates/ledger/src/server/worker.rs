@@ -77,10 +77,12 @@ impl Worker {
         ledger.start_run(rand::random());
         let revision_file = RevisionFile::open(&config.data_directory)?;
         let lost = revision_file.get_revision().filter(|it| ledger.lacks_revision(it));
-        if let Some(revision) = lost.filter(|it| config.accepted_lost_revision != Some(it.number)) {
-            return Err(ServerError::OldDatabase(revision));
+        let (now, accepted_loss) = (clock.read_time(), config.accepted_lost_revision);
+        if let Some(revision) =
+            lost.filter(|it| accepted_loss.is_none_or(|loss| loss.number != it.number))
+        {
+            return Err(ServerError::OldDatabase { revision, now });
         }
-        let now = clock.read_time();
         if let Some(accepted) = config.accepted_restore_time.filter(|time| *time > now) {
             return Err(ServerError::FutureRestore { accepted, now });
         }
@@ -89,7 +91,9 @@ impl Worker {
         if ledger.set_witness(witness_file.get_digest()) && expected.is_some() {
             ledger.mark_copied(now);
         }
-        lost.inspect(|revision| ledger.accept_loss(now, revision));
+        if let Some((revision, loss)) = lost.zip(accepted_loss) {
+            ledger.accept_loss(now, &revision, loss.report_time);
+        }
         config.accepted_restore_time.inspect(|time| ledger.accept_restore(now, *time));
         let changes = ledger.take_changes();
         if changes.len() > 1 {
@@ -183,7 +187,10 @@ impl Worker {
             && signed.verify()
         {
             self.revision_file.write_revision(signed.body)?;
-            return Err(ServerError::OldDatabase(signed.body));
+            return Err(ServerError::OldDatabase {
+                revision: signed.body,
+                now: self.clock.read_time(),
+            });
         }
         Ok(())
     }
