@@ -80,6 +80,7 @@ mod start_and_stop;
 mod start_faults;
 mod storage;
 mod stuck_locks;
+mod tunnel;
 mod tutorial;
 mod upgraded_close;
 mod vendor;

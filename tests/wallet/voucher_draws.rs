@@ -14,7 +14,7 @@ use crate::process::wait_until;
 
 const KIOSKS: [usize; 2] = [1, 2];
 const VENDOR: usize = 3;
-const CHANNELS: [[usize; 2]; 4] = [[PAYER, 1], [PAYER, 2], [1, VENDOR], [2, VENDOR]];
+pub const CHANNELS: [[usize; 2]; 4] = [[PAYER, 1], [PAYER, 2], [1, VENDOR], [2, VENDOR]];
 /// A relay reserves a quarter of its balance for one peer, so each kiosk takes one such reservation.
 /// The first is the larger one, so that the commit takes its path.
 const RESERVED_CENTS: [i64; 2] = [2400, 2000];
@@ -22,7 +22,7 @@ const AMOUNT_CENTS: i64 = 4000;
 
 /// Restarts `network` with an internet link along each of [`CHANNELS`]. Such links carry no other
 /// node's packets, so the messages of each reservation follow its own path.
-fn insert_internet_links(network: &mut Network) -> [Link; 4] {
+pub fn insert_internet_links(network: &mut Network) -> [Link; 4] {
     let links = CHANNELS.map(|ends| Link::insert_without_waiting(network, ends));
     network.nodes.iter_mut().for_each(Node::kill);
     for node in &mut network.nodes {
@@ -42,14 +42,14 @@ fn wait_for_resumes(node: &Node) {
     });
 }
 
-fn count_unfinished_reservations(node: &Node) -> usize {
+pub fn count_unfinished_reservations(node: &Node) -> usize {
     let views = node.run_json(&["reservation", "list"]);
     let phases = views.as_array().unwrap().iter().map(|view| &view["phase"]);
     phases.filter(|&phase| phase != "closed" && phase != "failed").count()
 }
 
 /// Returns the reservation's id and the index of its kiosk in [`KIOSKS`].
-fn open_reservation(network: &Network, cents: i64) -> (String, usize) {
+pub fn open_reservation(network: &Network, cents: i64) -> (String, usize) {
     let (payer, address) = (&network.nodes[PAYER], network.nodes[VENDOR].get_address());
     let amount = format!("{cents}c");
     let read_balances =

@@ -200,6 +200,12 @@ impl Retransmitter {
         });
     }
 
+    /// The running timers of the messages to `receiver` as the other end of a reservation.
+    pub fn iter_reservation_topics(&self, receiver: Address) -> impl Iterator<Item = Topic> {
+        let topics = self.by_receiver.get(&receiver).into_iter().flatten().copied();
+        topics.filter(|topic| matches!(topic, Topic::Funder(_) | Topic::Beneficiary(_)))
+    }
+
     /// Puts off the timers of `receiver`, whose messages the mesh holds for lack of a route.
     pub fn handle_undeliverable(&mut self, now: Instant, receiver: Address, path: Path) {
         self.record_path(now, receiver, path);

@@ -107,6 +107,12 @@ impl Node {
                         is_neighbor,
                     );
                 }
+                // At once, since the mesh's next failure to deliver would put a timer off again.
+                for end in tunnel::list_remote_ends(&borrow_scope!(self), instant, address) {
+                    for topic in self.message_sender.retransmitter.iter_reservation_topics(end) {
+                        self.engine.retransmit(topic);
+                    }
+                }
             }
             meshpay_mesh::Event::Undeliverable { destination } => {
                 let path = Path::estimate(&self.mesh, instant, destination, None);

@@ -3,6 +3,8 @@
 //! Only channel peers have internet links, so without the tunnel no reservation could open or close
 //! over the internet. A relay needs no state for it, and learns nothing that its locks do not show.
 
+use std::collections::BTreeSet;
+
 use meshpay_base::{Address, Instant};
 use meshpay_protocol::limits::MAX_HOP_COUNT;
 use meshpay_protocol::{FundingHop, Message, NodeKey, ReservationId};
@@ -33,6 +35,20 @@ pub(crate) fn send_message(
         start_packet(scope, now, id, is_for_beneficiary, payload);
     }
     is_useful && scope.mesh.iter_neighbors().next().is_none()
+}
+
+/// The other ends of this node's reservations whose tunnel starts with a usable link to `peer`. The
+/// mesh never reports them as reachable.
+pub(crate) fn list_remote_ends(scope: &Scope, now: Instant, peer: Address) -> BTreeSet<Address> {
+    if !has_internet_link(scope.mesh, now, peer) {
+        return BTreeSet::new();
+    }
+    let views = scope.engine.iter_reservations().chain(scope.engine.iter_incoming_reservations());
+    let tunneled = views.filter(|view| {
+        view.peer.to_address() != peer
+            && scope.engine.find_funding_hops(view.id).contains(&Some(FundingHop::Peer(peer)))
+    });
+    tunneled.map(|view| view.peer.to_address()).collect()
 }
 
 /// Sends `payload` from this end of the reservation `id` to the other.
