@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use meshpay_protocol::PaymentId;
 use meshpay_protocol::limits::OFF_LEDGER_MARGIN;
 
 use crate::closes::close_channel;
@@ -103,4 +104,58 @@ fn payment_is_saved_when_its_payee_returns_within_the_margin() {
     wait_for_close(&network, RELAY);
     link.set_delay(Duration::ZERO);
     assert_paid_in_full(&network, WHOLE_CENTS);
+}
+
+/// Links the payee for `contact_s` seconds within the margin and without the ledger, and then kills it.
+/// Nothing shows the arrival of the secret, so a slow machine needs a longer contact.
+fn deliver_secret_late(contact_s: u64) -> (Network, String) {
+    let (mut network, link, invoice_id) = commit_payment(WHOLE_CENTS);
+    network.nodes[PAYEE].kill();
+    network.nodes[PAYEE].start();
+    network.start_ledger();
+    advance_ledger_time(&network, 4);
+    wait_for_close(&network, RELAY);
+    network.kill_ledger();
+    drop(link);
+    link_payer_to_payee(&mut network);
+    std::thread::sleep(Duration::from_secs(contact_s));
+    network.nodes[PAYEE].kill();
+    (network, invoice_id)
+}
+
+#[test]
+fn late_secret_is_taken_after_a_reboot_without_the_payer() {
+    let is_paid_after = |contact_s| {
+        let (mut network, invoice_id) = deliver_secret_late(contact_s);
+        [PAYER, RELAY].into_iter().for_each(|it| network.nodes[it].kill());
+        network.start_ledger();
+        let payee = &mut network.nodes[PAYEE];
+        payee.start();
+        (0..4).for_each(|_| visit_ledger(payee));
+        payee.run(&["status", &invoice_id, "--json"]).parse_json()["status"] == "paid"
+    };
+    assert!([5, 30].into_iter().any(is_paid_after), "the payee has dropped the secret");
+}
+
+#[test]
+fn retry_is_paid_after_a_late_secret_has_missed_the_claim_expiry() {
+    let (mut network, _) = deliver_secret_late(5);
+    network.start_ledger();
+    for _ in 0..2 {
+        network.advance_ledger_clock(OFF_LEDGER_MARGIN * 16 / 30);
+        network.nodes[..PAYEE].iter().for_each(visit_ledger);
+    }
+    network.nodes[PAYEE].start();
+    wait_until("the payment has failed", || {
+        network.nodes.iter().for_each(visit_ledger);
+        get_payment_status(&network) == "failed"
+    });
+    network.open_channel([PAYER, PAYEE]);
+    let (payer, address) = (&network.nodes[PAYER], network.nodes[PAYEE].get_address());
+    let arguments = ["pay", &address, "1.00"];
+    wait_until("a route exists", || {
+        payer.run(&[&arguments[..], &["--quote"]].concat()).code == Some(0)
+    });
+    let retry_id = PAYMENT_ID.parse::<PaymentId>().unwrap().to_retry(1).to_string();
+    payer.run(&[&arguments[..], &["--id", &retry_id]].concat()).expect_code(0);
 }

@@ -108,3 +108,58 @@ fn voucher_on_two_reservations_is_paid_only_before_the_first_claim_expiry() {
         assert_eq!((world.get_status(PAYMENT), world.compute_gain(BENEFICIARY)), expected);
     }
 }
+
+#[test]
+fn late_secrets_are_taken_after_a_reboot_without_the_payer() {
+    for mut world in [create_committed(), create_committed_parts().0] {
+        deliver_secrets_late(&mut world, World::reboot);
+        for _ in 0..2 {
+            world.reboot(PAYEE);
+        }
+        assert_paid_without_payer(&mut world);
+    }
+}
+
+#[test]
+fn late_secrets_are_kept_until_the_channel_of_every_part_is_closed() {
+    let (mut world, secrets) = create_committed_parts();
+    world.reboot(PAYEE);
+    world.run_until_stable(|packet| !packet.involves(PAYER)).unwrap();
+    for _ in 0..3 {
+        world.advance_time(22 * DAY);
+        [PAYEE, RELAY_1].repeat(4).into_iter().for_each(|node| world.visit_ledger(node));
+    }
+    world.deliver(&secrets);
+    assert_paid_without_payer(&mut world);
+}
+
+/// Lets the claim expiry pass with only ledger visits.
+fn assert_paid_without_payer(world: &mut World) {
+    for _ in 0..15 {
+        world.visit_with_honest_nodes();
+        world.advance_time(2 * DAY);
+    }
+    world.drop_packets();
+    assert_eq!(world.assert_heals(), PAID);
+}
+
+#[test]
+fn retry_is_paid_after_late_proofs_have_missed_the_claim_expiry() {
+    for failure_count in [0, 1] {
+        let mut world = create_line();
+        world.pay_in_series(&PATH, failure_count);
+        world.deliver_matching(|packet| packet.get_kind() != Kind::Secret);
+        deliver_secrets_late(&mut world, World::reboot);
+        world.advance_time(25 * DAY);
+        for _ in 0..3 {
+            world.visit_with_honest_nodes();
+            world.run_until_stable(|_| true).unwrap();
+        }
+        assert_eq!(world.get_status(PAYMENT), Some(Status::Failed));
+        world.open_channel([PAYER, PAYEE]);
+        world.run_until_stable(|_| true).unwrap();
+        world.pay_in_series(&[PAYER, PAYEE], failure_count + 1);
+        world.run_until_stable(|_| true).unwrap();
+        assert_eq!(world.get_status(PAYMENT + 1), Some(Status::Saved));
+    }
+}

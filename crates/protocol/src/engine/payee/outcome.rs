@@ -177,6 +177,9 @@ impl Payee {
                 }
                 _ => {}
             }
+            if scope.channels[id].is_closed() {
+                self.finish_provisional_payment(scope, key, is_refunded)?;
+            }
             self.answer_outcome_requests(scope, key)?;
         }
         Ok(())

@@ -1,10 +1,14 @@
 //! Takes a commit that arrives within the margin of its claim expiry, by showing its proofs only to the
 //! ledger. Any other node could keep the receipt while the lock expires (L5).
 
+use super::deferred::DeferredSecrets;
+use super::records::close_refunded_record;
 use super::{IncomingLock, IncomingRecord, Payee, PaymentKey, Phase, load_record, store_record};
+use crate::engine::outbox::Key;
 use crate::engine::{Effect, Scope};
 use crate::ledger::Action;
 use crate::lock::LockReference;
+use crate::message::PartSet;
 use crate::store::StoreError;
 use crate::terms::{Proof, Receipt, Secret};
 
@@ -18,10 +22,22 @@ impl Payee {
         locks: &[(LockReference, Secret)],
     ) -> Result<(), StoreError> {
         let terms = self.locks[&locks[0].0].terms.clone();
+        if self.invoices.check_commit(scope, &terms)?.is_some()
+            || load_record(scope, key)?.is_some_and(|it| !it.is_provisional())
+        {
+            return Ok(());
+        }
+        // The proofs are in memory only. A boot or a close signs them from the stored secrets (P12).
+        let secrets =
+            locks.iter().map(|(it, secret)| (*secret, scope.channels[it.channel].peer_address));
+        let secrets = Vec::from_iter(secrets);
+        let deferred = match self.locks[&locks[0].0].part {
+            Some(_) => DeferredSecrets::Parts(Box::new(PartSet { secrets, receipt: None })),
+            None => DeferredSecrets::Whole { secret: secrets[0].0, last_hop: secrets[0].1 },
+        };
+        self.defer_secrets(scope, key, &deferred)?;
         if locks.iter().any(|(it, _)| !scope.channels[it.channel].is_closed())
             || self.provisional_proofs.contains_key(&key)
-            || self.invoices.check_commit(scope, &terms)?.is_some()
-            || load_record(scope, key)?.is_some_and(|it| !it.is_provisional())
         {
             return Ok(());
         }
@@ -37,6 +53,31 @@ impl Payee {
         });
         self.provisional_proofs.insert(key, proofs.collect());
         scope.services.outbox.push(Effect::LedgerVisitNeeded);
+        Ok(())
+    }
+
+    /// Deletes the stored secrets of payment `key` once it is decided and has no lock pending at the ledger.
+    /// `is_refunded` is the outcome of the lock that has just ended. A paid one ends a provisional record.
+    pub(super) fn finish_provisional_payment(
+        &self,
+        scope: &mut Scope<'_>,
+        key: PaymentKey,
+        is_refunded: bool,
+    ) -> Result<(), StoreError> {
+        if self.iter_locks(key).any(|(it, _)| scope.channels[it.channel].is_closed()) {
+            return Ok(());
+        }
+        match load_record(scope, key)? {
+            Some(record) if record.is_provisional() && is_refunded => {
+                close_refunded_record(scope, key)?
+            }
+            Some(IncomingRecord::Paid(_)) if self.iter_locks(key).next().is_none() => {}
+            _ => return Ok(()),
+        }
+        let record_key = Key::DeferredSecrets(key.0, key.1);
+        if scope.load::<DeferredSecrets>(record_key)?.is_some() {
+            scope.services.outbox.delete(record_key);
+        }
         Ok(())
     }
 

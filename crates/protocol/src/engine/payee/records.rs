@@ -74,6 +74,22 @@ pub(super) fn store_record(
     outbox.put(Key::IncomingPayment(payer, id), record);
 }
 
+/// Closes a payment whose receipts reached nobody, and reopens its series unless another has a receipt.
+pub(super) fn close_refunded_record(
+    scope: &mut Scope<'_>,
+    key: PaymentKey,
+) -> Result<(), StoreError> {
+    let (payer, id) = key;
+    store_record(scope, key, &IncomingRecord::Closed);
+    if id.is_retry()
+        && id != id.to_series()
+        && !load_series_records(scope, key)?.iter().any(IncomingRecord::has_receipt)
+    {
+        scope.services.outbox.delete(Key::IncomingPayment(payer, id.to_series()));
+    }
+    Ok(())
+}
+
 /// The records of the other payments of the series of `id`, or of all if `id` is a retry.
 pub(super) fn load_series_records(
     scope: &Scope<'_>,

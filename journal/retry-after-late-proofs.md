@@ -1,0 +1,15 @@
+# A payee refused every retry after its late proofs had expired (S11, L5)
+
+**Found by** a tester of the payee's fixes.
+
+**Symptom.** A batch row's payee got the secret on day 78, and reached the ledger on day 96. The row failed, and the payee refused each rerun.
+
+**Cause.** Signing the proofs closes the payment's series, and the refund did not reopen it.
+
+**Fix.** When the ledger has refunded the last pending lock and paid none, the payee records the payment as closed unpaid. That reopens the series unless another of its payments has a receipt. Only the ledger can have seen these proofs.
+
+**Rejected.** Closing the series only at the payout would let a retry be paid while the proofs are in transit.
+
+**Cost.** Up to three writes at such a refund.
+
+**Tests.** `retry_is_paid_after_*` in `tests/wallet` and `lab/conformance`.
