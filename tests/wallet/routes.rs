@@ -86,10 +86,17 @@ impl RosterTown {
     }
 
     fn change_fee(&self, relay: &str, base_cents: u64) {
+        self.change_fee_policy(relay, base_cents, None);
+    }
+
+    fn change_fee_policy(&self, relay: &str, base_cents: u64, rate_ppm: Option<u64>) {
         let process = self[relay].get_process();
         let count_reloads = || process.get_log().matches("reloaded").count();
         let reload_count = count_reloads();
-        self[relay].edit_config(|config| config.fees.base_cents = base_cents);
+        self[relay].edit_config(|config| {
+            config.fees.base_cents = base_cents;
+            config.fees.rate_ppm = rate_ppm.unwrap_or(config.fees.rate_ppm);
+        });
         process.send_signal(Signal::HUP);
         wait_until("the relay has reloaded its fees", || count_reloads() > reload_count);
     }
@@ -181,6 +188,44 @@ fn lowered_fee_of_a_distant_relay_is_paid_without_a_quote() {
         town.change_fee("kiosk-b", fee_cents);
         assert_eq!(town.pay_payee(&["1.00"])["fee_cents"], fee_cents as i64 + 2 * FEE_CENTS);
     }
+}
+
+/// A line through `relays`, whose payer makes no automatic reservation.
+fn start_long_line(relays: &[&str]) -> RosterTown {
+    let names = [&["payer"], relays, &["payee"]].concat();
+    let channels = names.windows(2).map(|pair| make_channel(pair[0], pair[1], 500_000, 0));
+    let town = RosterTown::start(&Vec::from_iter(channels));
+    town["payer"].run(&["reservation", "automatic", "off"]).expect_code(0);
+    town.wait_until_idle();
+    town
+}
+
+#[test]
+fn reservation_opens_after_five_relays_change_their_fee() {
+    let relays = ["kiosk-a", "kiosk-b", "kiosk-c", "kiosk-d", "kiosk-e"];
+    let town = start_long_line(&relays);
+    relays.iter().for_each(|relay| town.change_fee(relay, 5));
+    town.pay_payee(&["10.00", "--max-fee", "9.00"]);
+    relays.iter().for_each(|relay| town.change_fee(relay, 3));
+    let arguments = ["reservation", "open", &town.addresses["payee"], "20.00", "--max-fee", "9.00"];
+    town["payer"].run(&arguments).expect_code(0);
+}
+
+#[test]
+fn proportional_fees_are_recomputed_behind_a_relay_that_became_free() {
+    let relays = ["kiosk-a", "kiosk-b", "kiosk-c", "kiosk-d"];
+    let town = start_long_line(&relays);
+    relays[..3].iter().for_each(|relay| town.change_fee_policy(relay, 0, Some(10_000)));
+    let arguments = ["100.00", "--max-fee", "20.00"];
+    for base_cents in [300, 0] {
+        town.change_fee_policy("kiosk-d", base_cents, Some(0));
+        town.pay_payee(&arguments);
+    }
+    town.change_fee("kiosk-d", 300);
+    town.pay_payee(&[&arguments[..], &["--quote"]].concat());
+    town.change_fee_policy("kiosk-b", 0, Some(9_000));
+    town.change_fee("kiosk-d", 0);
+    assert_eq!(town.pay_payee(&arguments)["status"], "saved");
 }
 
 #[test]

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant, Now};
-use meshpay_protocol::limits::{MAX_EXPIRY_DISTANCE, MAX_RESERVATION_COUNT};
+use meshpay_protocol::limits::{MAX_EXPIRY_DISTANCE, MAX_HOP_COUNT, MAX_RESERVATION_COUNT};
 use meshpay_protocol::text::Contact;
 use meshpay_protocol::{
     Amount, Engine, FailureReason, Party, PaymentId, Refusal, ReleaseCause, ReservationId,
@@ -42,6 +42,8 @@ struct ReservationSearch {
     view: ReservationView,
     request: RouteRequest,
     remaining_lock_count: usize,
+    /// The releases for a fee that do not count as locks. Each corrects the fee of only one relay.
+    remaining_fee_retry_count: usize,
     /// Whether the router has dropped a route because the key of a relay was unknown.
     lacked_key: bool,
     /// Present if the search is meant for the internet. It ends then, or when the internet fails.
@@ -141,6 +143,7 @@ impl Reservations {
             order,
             view: view.clone(),
             remaining_lock_count: MAX_FUNDING_LOCK_COUNT,
+            remaining_fee_retry_count: MAX_HOP_COUNT,
             online_deadline,
             request,
             lacked_key: false,
@@ -151,7 +154,9 @@ impl Reservations {
 
     /// Makes the search of `id` end with its first refused funding lock.
     pub fn disable_retries(&mut self, id: ReservationId) {
-        self.searches.entry(id).and_modify(|search| search.remaining_lock_count = 1);
+        self.searches.entry(id).and_modify(|search| {
+            (search.remaining_lock_count, search.remaining_fee_retry_count) = (1, 0)
+        });
     }
 
     /// Continues or ends the searches that are meant for the internet.
@@ -272,7 +277,11 @@ impl Reservations {
         let (Some(path), Some(search)) = (&view.path, self.searches.get_mut(&view.id)) else {
             return self.fail_reservation(scope, view, FailureReason::Timeout);
         };
-        search.remaining_lock_count -= 1;
+        if matches!(cause, ReleaseCause::Fee(_)) && search.remaining_fee_retry_count > 0 {
+            search.remaining_fee_retry_count -= 1;
+        } else {
+            search.remaining_lock_count -= 1;
+        }
         let is_last = search.remaining_lock_count == 0;
         scope.report_failed_route(
             now,

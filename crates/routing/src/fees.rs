@@ -33,10 +33,14 @@ impl FeeDemands {
     }
 
     pub fn get_policy(&self, now: Instant, graph: &Graph, relay: Address) -> FeePolicy {
+        self.find_policy(now, graph, relay).unwrap_or_default()
+    }
+
+    fn find_policy(&self, now: Instant, graph: &Graph, relay: Address) -> Option<FeePolicy> {
         let mut current = self.0.iter().filter(|&&(.., at)| now - at < DEMAND_LIFETIME);
         let demanded = current.find_map(|&(other, policy, _)| (other == relay).then_some(policy));
         let get_advertised = || Some(graph.get_vertices()[graph.find_vertex(relay)?].fees?.into());
-        demanded.or_else(get_advertised).unwrap_or_default()
+        demanded.or_else(get_advertised)
     }
 
     /// The hops of `route`, each with the fee of the relay before it.
@@ -49,12 +53,19 @@ impl FeeDemands {
     ) -> Vec<Hop> {
         let mut hops: Vec<Hop> =
             route.iter().map(|&node| Hop { node, fee: Amount::ZERO }).collect();
+        self.update_fees(now, graph, &mut hops, amount);
+        hops
+    }
+
+    /// Recomputes the fees in `hops`. A relay of unknown policy keeps its fee.
+    pub fn update_fees(&self, now: Instant, graph: &Graph, hops: &mut [Hop], amount: Amount) {
         let mut outgoing = amount;
-        for index in (1..route.len()).rev() {
-            hops[index].fee = self.get_policy(now, graph, route[index - 1]).compute_fee(outgoing);
+        for index in (1..hops.len()).rev() {
+            if let Some(policy) = self.find_policy(now, graph, hops[index - 1].node) {
+                hops[index].fee = policy.compute_fee(outgoing);
+            }
             outgoing = outgoing.saturating_add(hops[index].fee);
         }
-        hops
     }
 }
 

@@ -11,7 +11,6 @@ use super::plan::Plan;
 use super::probing::{Probes, SentProbe};
 use super::schedule::MAX_INTERACTIVE_TIMEOUT;
 use super::step::{Step, iter_hops};
-use crate::fees::sum_fees;
 use crate::path;
 
 /// How long a search stays cautious after a report of congestion (`journal/source-control.md`), on a
@@ -138,14 +137,9 @@ impl WholePayment {
         if let (index @ 1.., ReleaseCause::Fee(policy)) = failure {
             step.shared.fee_demands.insert_policy(step.now, route[index - 1], policy);
             let (graph, amount) = (knowledge.create_snapshot(step), step.order.amount);
-            let mut hops = step.shared.fee_demands.price_route(step.now, &graph, route, amount);
             // The other relays' fees are missing from `graph` if the overlay was evicted.
-            hops.iter_mut()
-                .zip(&attempt.hops)
-                .filter(|(new, _)| new.fee.0 == 0)
-                .for_each(|(new, old)| new.fee = old.fee);
-            hops[index].fee =
-                policy.compute_fee(amount.saturating_add(sum_fees(&hops[index + 1..])));
+            let mut hops = attempt.hops.clone();
+            step.shared.fee_demands.update_fees(step.now, &graph, &mut hops, amount);
             if hops[index].fee != attempt.hops[index].fee {
                 if check_affordable(step, &hops).is_ok() && !self.attempts.is_exhausted() {
                     self.start_attempt(step, hops, attempt.delay);
