@@ -7,9 +7,10 @@
 **Cause.** Signing the proofs closes the payment's series, and the refund did not reopen it.
 
 **Fix.** When the ledger has refunded the last pending lock and paid none, the payee records the payment as closed unpaid. That reopens the series unless another of its payments has a receipt. Only the ledger can have seen these proofs.
+A boot repeats this for the stored secrets, since a crash can leave the refund in the channel list alone.
 
 **Rejected.** Closing the series only at the payout would let a retry be paid while the proofs are in transit.
 
-**Cost.** Up to three writes at such a refund.
+**Cost.** Up to three writes at such a refund, and a scan of the stored secrets at each boot.
 
 **Tests.** `retry_is_paid_after_*` in `tests/wallet` and `lab/conformance`.

@@ -95,6 +95,7 @@ impl Engine {
         roles.payee.invoices.load(scope)?;
         roles.payee.load_receipt_queries(scope)?;
         roles.reconcile_channels(scope, &channel_ids)?;
+        roles.payee.recover_provisional_payments(scope)?;
         Ok(Self { services, channels, roles, ledger_client })
     }
 

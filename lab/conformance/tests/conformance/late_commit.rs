@@ -145,12 +145,17 @@ fn assert_paid_without_payer(world: &mut World) {
 
 #[test]
 fn retry_is_paid_after_late_proofs_have_missed_the_claim_expiry() {
-    for failure_count in [0, 1] {
+    for (failure_count, is_commit_lost) in [(0, false), (1, false), (0, true), (1, true)] {
         let mut world = create_line();
         world.pay_in_series(&PATH, failure_count);
         world.deliver_matching(|packet| packet.get_kind() != Kind::Secret);
         deliver_secrets_late(&mut world, World::reboot);
         world.advance_time(25 * DAY);
+        if is_commit_lost {
+            world.back_up(PAYEE);
+            world.visit_ledger(PAYEE);
+            world.restore_store(PAYEE);
+        }
         for _ in 0..3 {
             world.visit_with_honest_nodes();
             world.run_until_stable(|_| true).unwrap();

@@ -4,13 +4,15 @@
 use super::deferred::DeferredSecrets;
 use super::records::close_refunded_record;
 use super::{IncomingLock, IncomingRecord, Payee, PaymentKey, Phase, load_record, store_record};
+use crate::codec::{decode, encode};
 use crate::engine::outbox::Key;
 use crate::engine::{Effect, Scope};
+use crate::keys::NodeKey;
 use crate::ledger::Action;
 use crate::lock::LockReference;
 use crate::message::PartSet;
 use crate::store::StoreError;
-use crate::terms::{Proof, Receipt, Secret};
+use crate::terms::{PaymentId, Proof, Receipt, Secret};
 
 impl Payee {
     /// Signs the proofs of the accepted `locks`, which make up the payment `key`, once all are pending at
@@ -77,6 +79,27 @@ impl Payee {
         let record_key = Key::DeferredSecrets(key.0, key.1);
         if scope.load::<DeferredSecrets>(record_key)?.is_some() {
             scope.services.outbox.delete(record_key);
+        }
+        Ok(())
+    }
+
+    /// Finishes at a boot the payments whose refund reached the channel list, but not the store.
+    pub fn recover_provisional_payments(&self, scope: &mut Scope<'_>) -> Result<(), StoreError> {
+        let [start, end] = [0, u8::MAX]
+            .map(|byte| encode(&Key::DeferredSecrets(NodeKey([byte; 32]), PaymentId([byte; 16]))));
+        let records = scope.store.scan_backward(&start, &end, usize::MAX)?;
+        let keys = records.iter().filter_map(|it| decode::<(u8, NodeKey, PaymentId)>(&it.0).ok());
+        for (_, payer, id) in keys {
+            let secrets = match scope.load(Key::DeferredSecrets(payer, id))? {
+                Some(DeferredSecrets::Whole { secret, last_hop }) => vec![(secret, last_hop)],
+                Some(DeferredSecrets::Parts(set)) => set.secrets,
+                None => continue,
+            };
+            if secrets.iter().all(|(secret, last_hop)| {
+                Self::is_lock_refunded(scope, secret.to_hash(), *last_hop)
+            }) {
+                self.finish_provisional_payment(scope, (payer, id), true)?;
+            }
         }
         Ok(())
     }
