@@ -1,18 +1,16 @@
-# `pay --first` stayed undecided after a plain reboot
+# `pay --first` stays undecided after a plain reboot (open)
 
 **Found by:** a tester of the wallet's fixes.
 
-**Symptom:** After a reboot without the ledger, a payment above the balance with `--id ID --first` answered `recovering` while its
-payee was away. Release 0.3 failed it at once.
+**Symptom:** After a reboot without the ledger, a payment above the balance with `--id ID --first` answers `recovering` while its
+payee is away. Release 0.3 failed it at once. A random id, and `is_first` of the API, still do.
 
-**Cause:** The option set only `may_retry`, so the failure waited for [proof that no disk image lacks a channel](rolled-back-disk-image.md).
+**Cause:** The option sets only `may_retry`, so the failure waits for [proof that no disk image lacks a channel](rolled-back-disk-image.md).
 
-**Fix:** The command also sets `is_first` if every known channel shows the history with that payee to be complete.
+**Tried and undone:** Setting `is_first` if every known channel shows a complete history. That gave [two wrong answers](first-id-wrong-answers.md).
 
-**Rejected:** Always setting it. A script that reruns its command unchanged on an old disk would hear "Nothing was paid" of a paid id;
-`repeat_on_an_old_disk_that_is_cut_off_is_undecided_and_then_saved` forbids that. Such a rerun can now hear it only on an image from before
-the channel that paid.
+**Why it stays:** Take an image of a wallet. In one run it reboots, and gets the command for the first time. In another it opens a channel, pays
+over it with that command, returns to the image, and a script reruns the command unchanged. With only the older peers in reach, the disk, the
+messages and the command are the same, and `failed` is right only in the first run. A fix would have to forbid unchanged reruns.
 
-**Test:** `first_request_of_a_chosen_id_fails_without_the_ledger_after_a_reboot` in `tests/wallet/repeats.rs`.
-
-**Cost:** One more local request.
+**Expected to fail:** `tests/wallet/known_issues/first_requests.rs`.

@@ -51,7 +51,7 @@ fn describe_rest(count: usize, command: &str) -> Option<String> {
 fn describe_limits(Funds { balance, peers, .. }: &Funds, payees: &Payees) -> Vec<String> {
     let describe = |label, cents, scope: &str| format_field(label, format_amount(cents) + scope);
     let qualifier = match balance.is_owned_estimated {
-        true => " (estimated: a channel peer or the ledger has yet to confirm it)",
+        true => " (estimated: another wallet or the ledger has yet to confirm it)",
         false => "",
     };
     let mut lines = vec![

@@ -4,12 +4,10 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use meshpay_daemon::{Client, ClientError};
-use meshpay_protocol::text::Target;
 use meshpay_protocol::{NodeKey, PaymentId};
 use meshpay_runtime::clock::get_boot_time;
 use meshpay_runtime::model::{
-    ErrorBody, ErrorCode, Failure, HistoryState, PayRequest, Payment, PaymentStatus, Wait,
-    format_amount,
+    ErrorBody, ErrorCode, Failure, PayRequest, Payment, PaymentStatus, Wait, format_amount,
 };
 use serde_json::json;
 
@@ -88,6 +86,7 @@ pub(super) async fn pay_target(context: &Context, args: PayArgs) -> anyhow::Resu
         memo: args.memo,
         is_repeat: args.repeat,
         skips_reservations: args.all,
+        // A script may rerun its command unchanged, so `--first` does not prove that the id is new.
         is_first: args.id.is_none(),
         may_retry: args.first,
         ..args.limits.create_request(id, payees.resolve_target(args.target))
@@ -115,17 +114,6 @@ pub(super) async fn pay_target(context: &Context, args: PayArgs) -> anyhow::Resu
             return report_quote(context, &quote);
         }
         request.amount_cents = Some(quote.amount_cents);
-    }
-    // A script may rerun its command unchanged, so `--first` counts only if the peers show no loss.
-    if args.first
-        && let Ok(target) = request.target.parse()
-    {
-        let payee = match target {
-            Target::Address(contact) => contact.key,
-            Target::Invoice(invoice) => invoice.payee.key,
-        };
-        let history = args.limits.create_client(context)?.get_known_channel_history(payee).await?;
-        request.is_first = history == HistoryState::Complete;
     }
     // Printed first, so that the id survives an interruption of this command.
     context.printer.print_note(&format!("Payment {id}"));

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use meshpay_protocol::NodeKey;
 use meshpay_runtime::Config;
-use meshpay_runtime::model::{ChannelPhase, PayRequest, ReservationPhase, Wait};
+use meshpay_runtime::model::{ChannelPhase, PayRequest, PaymentStatus, ReservationPhase, Wait};
 use rustix::process::Signal;
 use tokio::task::{JoinHandle, JoinSet};
 
@@ -72,6 +72,19 @@ async fn expect_payment(network: Arc<Network>, ends: [usize; 2], has_invoice: bo
     let invoice_index =
         if has_invoice { create_till_invoice(&network, ends[1]).await } else { None };
     pay_order(&network, build_order(&network, ends, invoice_index), false, TIMEOUT).await;
+}
+
+/// Has the customer pay an invoice of the vendor, and asserts that a reservation paid it.
+async fn expect_reserved_payment(network: &Arc<Network>) {
+    let invoice_index = create_till_invoice(network, VENDOR).await;
+    let order = build_order(network, [CUSTOMER, VENDOR], invoice_index);
+    let index = pay_order(network, order, false, TIMEOUT).await;
+    let payment = network.lock_record().orders[index].iter_answers().next_back().cloned();
+    let payment = payment.expect("the customer answers");
+    assert!(
+        payment.status == PaymentStatus::Saved && payment.reservation_id.is_some(),
+        "expected a payment from the reservation, got {payment:?}"
+    );
 }
 
 async fn restart_node(network: &Network, index: usize) {
@@ -161,7 +174,7 @@ async fn abandon_payment(network: &Arc<Network>) {
 }
 
 /// Reserves money, kills every other node, restarts the customer, and pays over the direct link. Pays again
-/// after the vendor and the others have restarted.
+/// after the vendor and the others have restarted, and once more without the others.
 async fn pay_without_relays(network: &Arc<Network>) {
     let is_reserved = || async {
         let views = list_reservations(network, CUSTOMER).await.unwrap_or_default();
@@ -174,12 +187,18 @@ async fn pay_without_relays(network: &Arc<Network>) {
     let others = (0..NODE_COUNT).filter(|node| ![CUSTOMER, VENDOR].contains(node));
     others.clone().for_each(|node| network.kill_service(&network.nodes[node].service));
     restart_node(network, CUSTOMER).await;
-    expect_payment(network.clone(), [CUSTOMER, VENDOR], true).await;
+    expect_reserved_payment(network).await;
     // A restarted vendor waits for its kiosk (V3).
-    for node in [VENDOR].into_iter().chain(others) {
+    for node in [VENDOR].into_iter().chain(others.clone()) {
         restart_node(network, node).await;
     }
     expect_payment(network.clone(), [CUSTOMER, VENDOR], true).await;
+    network.expect_progress("the vendor has resumed", || is_unlocked(network, VENDOR, &[])).await;
+    others.clone().for_each(|node| network.kill_service(&network.nodes[node].service));
+    expect_reserved_payment(network).await;
+    for node in others {
+        restart_node(network, node).await;
+    }
     // Both ends may lose their disks under the load, which would exceed the guarantee.
     let is_closed = || close_reservations(network, CUSTOMER, |_| true);
     network.expect_progress("the reservation is closed", is_closed).await;

@@ -54,6 +54,16 @@ fn image_denies_no_payment_on_a_later_channel() {
 }
 
 #[test]
+fn image_does_not_fail_an_unchanged_rerun_of_a_first_request() {
+    let mut network = Network::start(3, &[[0, 1]]);
+    let address = network.nodes[2].get_address();
+    let payment = ["pay", &address, "4.00", "--id", PAYMENT_ID, "--first"];
+    roll_back_across_channel(&mut network, |network| _ = network.nodes[1].run_json(&payment));
+    let rerun = network.nodes[1].run(&[&payment[..], &["--timeout=10", "--json"]].concat());
+    assert_eq!(rerun.parse_json()["status"], "recovering");
+}
+
+#[test]
 fn invoice_that_an_image_shows_as_expired_was_not_paid() {
     let mut network = Network::start(3, &[[0, 1]]);
     let (invoice_id, invoice) = network.nodes[1].create_invoice("3.00", "");

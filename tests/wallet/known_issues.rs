@@ -1,6 +1,7 @@
 //! One test for each of the README's known issues. Each passes only while its bug exists.
 
 mod filings;
+mod first_requests;
 mod invoices;
 mod ledger_clock;
 mod lost_records;

@@ -9,6 +9,7 @@ use crate::funds::get_figures;
 use crate::network::{DEPOSIT_CENTS, Network, Node};
 use crate::process::{Exit, assert_contains, wait_until};
 use crate::recovery::run_with_input;
+use crate::reservations::start_town_of;
 
 pub fn get_owned_cents(node: &Node) -> i64 {
     get_figures(node, ["owned_cents"])[0]
@@ -166,4 +167,56 @@ fn wallet_restored_from_its_phrase_owns_the_payout_that_its_peer_passes_on() {
     network.nodes[0].kill();
     network.nodes[0].start();
     assert_eq!(get_owned_cents(&network.nodes[0]), DEPOSIT_CENTS - 1000);
+}
+
+fn wait_for_countersignatures(network: &Network) {
+    wait_until("every channel is open and has no pending state", || {
+        network.nodes.iter().all(|node| {
+            let channels = node.run_json(&["channel", "list"]);
+            let mut channels = channels.as_array().unwrap().iter();
+            channels.all(|it| it["phase"] == "open" && it["is_pending"] == false)
+        })
+    });
+}
+
+/// Node `index` loses the record of a voucher, and restarts while the reservation's other end is off.
+fn check_estimate_after_lost_voucher(index: usize, is_wiped: bool) {
+    let mut network = start_town_of(3);
+    network.nodes[0].run_json(&["reservation", "open", "Water", "10.00"]);
+    wait_for_countersignatures(&network);
+    let data = network.nodes[index].home.get_data_directory();
+    let copy = network.directory.path().join("copy");
+    network.nodes[index].kill();
+    Exit::run(Command::new("cp").arg("-a").args([&data, &copy])).expect_code(0);
+    network.nodes[index].start();
+    wait_for_countersignatures(&network);
+    network.nodes[1].kill();
+    network.pay_invoice(0, 2, "4.00");
+    let expected_cents = get_owned_cents(&network.nodes[index]);
+    [0, 2].into_iter().for_each(|end| network.nodes[end].kill());
+    fs::remove_dir_all(&data).unwrap();
+    if !is_wiped {
+        fs::rename(&copy, &data).unwrap();
+    }
+    [1, index].into_iter().for_each(|it| network.nodes[it].start());
+    wait_for_open_channel(&network.nodes[index]);
+    let is_estimated = |node: &Node| node.run_json(&["balance"])["is_owned_estimated"] == true;
+    assert!(is_estimated(&network.nodes[index]), "an old figure is stated as certain");
+    network.nodes[2 - index].start();
+    wait_until("the other end has shown its total", || !is_estimated(&network.nodes[index]));
+    assert_eq!(get_owned_cents(&network.nodes[index]), expected_cents);
+}
+
+#[test]
+fn payer_that_has_lost_a_voucher_states_its_money_as_an_estimate() {
+    for is_wiped in [false, true] {
+        check_estimate_after_lost_voucher(0, is_wiped);
+    }
+}
+
+#[test]
+fn vendor_that_has_lost_a_voucher_states_its_money_as_an_estimate() {
+    for is_wiped in [false, true] {
+        check_estimate_after_lost_voucher(2, is_wiped);
+    }
 }

@@ -10,7 +10,7 @@ use serde_json::json;
 use crate::api::send_request;
 use crate::network::{DEPOSIT_CENTS, FEE_CENTS, Network, Node, PAYMENT_ID, get_text};
 use crate::outcomes::wipe_store;
-use crate::process::{assert_contains, wait_until};
+use crate::process::assert_contains;
 
 const OTHER_ID: &str = "ffeeddccbbaa99887766554433221100";
 
@@ -231,16 +231,4 @@ fn refund_is_linked_to_its_sale_after_many_failed_attempts() {
     for node in &network.nodes {
         assert_eq!(node.run_json(&["history"])["entries"][0]["refund_of"], sale_id);
     }
-}
-
-#[test]
-fn first_request_of_a_chosen_id_fails_without_the_ledger_after_a_reboot() {
-    let mut network = Network::start_line(3);
-    let address = network.nodes[2].get_address();
-    [0, 2].into_iter().for_each(|index| network.nodes[index].kill());
-    network.nodes[0].start();
-    let payer = &network.nodes[0];
-    wait_until("the channel has resumed", || payer.is_idle());
-    let exit = payer.run(&["pay", &address, "5000.00", "--id", PAYMENT_ID, "--first"]);
-    assert_contains(&exit.expect_code(3).stdout, "no_liquidity");
 }

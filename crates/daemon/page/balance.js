@@ -33,7 +33,7 @@ function createBalanceCard(balance, payees) {
     createText("You own"),
     createText(formatAmount(balance.owned_cents), "amount"),
     balance.is_owned_estimated &&
-      createText("Estimated: a channel peer or the ledger has yet to confirm it."),
+      createText("Estimated: another wallet or the ledger has yet to confirm it."),
     createRow("You can pay anyone now", formatAmount(balance.payable_cents)),
     ...reachable.map(({ key, short_address, reserved_cents }) =>
       createRow(`Reserved at ${formatNode(key, short_address)}`, formatAmount(reserved_cents)),

@@ -16,7 +16,7 @@ use crate::node::Node;
 #[derive(Clone, Debug)]
 pub struct Funds {
     owned: Amount,
-    /// Whether an answer of the ledger or of a channel peer may still correct [`Self::sum_owned`].
+    /// Whether an answer of the ledger or of another node may still correct [`Self::sum_owned`].
     pub is_owned_estimated: bool,
     /// The node's balances in channels that are not closed, without open locks.
     pub balance: Amount,
@@ -185,6 +185,7 @@ impl Node {
         Funds {
             owned: holdings.sum_owned(),
             is_owned_estimated: self.engine.is_account_stale()
+                || holdings.has_unverified_reservation
                 || channels.iter().any(|it| it.phase == ChannelPhase::Resuming),
             balance: holdings.balance,
             closing: sum_balances(&|it| !is_usable(it)),

@@ -1,9 +1,7 @@
 //! Tells the rows that a spreadsheet computed from those of wallets.
 //!
 //! A match of amounts alone is weak evidence, since 10, 10, 20 is an ordinary roster. It counts with
-//! a label, with three summands, if subtotals partition a whole column, or if no other row has the amount.
-
-use std::collections::BTreeMap;
+//! a label, with three summands, or if subtotals partition a whole column.
 
 use meshpay_base::NodeKind;
 use meshpay_protocol::Amount;
@@ -31,8 +29,6 @@ const SUMMARY_STEMS: &str = "celkem ergebnis gesamt jumla razem result soma somm
     yhteens összes σύνολο всего итог разом مجموع कुल 合計 合计 小計 小计 总计 総計 總計 汇总 集計 소계 총계 합계";
 /// From this many summands on, a sum needs no label.
 const MIN_UNLABELED_SUMMAND_COUNT: usize = 3;
-/// The same for a subtotal of equal amounts, since twice or three times the usual amount is ordinary.
-const MIN_EQUAL_SUMMAND_COUNT: usize = 4;
 
 /// One row of a roster. `name` and `peer` are folded.
 pub struct RosterRow {
@@ -80,11 +76,6 @@ pub fn find_computed_rows(rows: &[RosterRow], is_bare: impl Fn(&RosterRow) -> bo
             if subtotals.clone().all(|index| may_be_filled_down(rows, index)) {
                 indices.extend(subtotals);
             }
-            for position in find_unique_sums(&values) {
-                let [index, summand_index] = [position, position - 1].map(|it| row_indices[it]);
-                indices
-                    .extend(may_copy_cells(&rows[index], rows.get(summand_index)).then_some(index));
-            }
             row_indices.reverse();
             values.reverse();
         }
@@ -107,29 +98,9 @@ fn has_summary_stem(row: &RosterRow) -> bool {
 
 /// Whether the kind and the peer of the row at `index` are empty, or copies of an adjacent row's.
 fn may_be_filled_down(rows: &[RosterRow], index: usize) -> bool {
-    may_copy_cells(&rows[index], rows.get(index.checked_sub(1).unwrap_or(1)))
-}
-
-/// Whether the kind and the peer of `row` are empty, or those of `source`.
-fn may_copy_cells(row: &RosterRow, source: Option<&RosterRow>) -> bool {
+    let (row, source) = (&rows[index], rows.get(index.checked_sub(1).unwrap_or(1)));
     (row.kind.is_none() || source.is_some_and(|it| it.kind == row.kind))
         && (row.peer.is_empty() || source.is_some_and(|it| it.peer == row.peer))
-}
-
-/// Returns the positions of the `values` that occur once, and are the sum of several directly before them.
-fn find_unique_sums(values: &[u128]) -> Vec<usize> {
-    let (column, mut counts) = (Column::new(values), BTreeMap::<u128, usize>::new());
-    for value in values {
-        *counts.entry(*value).or_default() += 1;
-    }
-    let is_sum = |&position: &usize| {
-        let start = position - column.count_summands(position).unwrap_or(0);
-        let is_uniform = values[start..position].iter().all(|it| *it == values[start]);
-        // Any multiple of the usual amount is the sum of a part of its run.
-        values[..start].last() != Some(&values[start])
-            && (!is_uniform || position - start >= MIN_EQUAL_SUMMAND_COUNT)
-    };
-    (0..values.len()).filter(|&position| counts[&values[position]] == 1).filter(is_sum).collect()
 }
 
 /// Returns the positions of the subtotals that partition `values`, and of their grand total.

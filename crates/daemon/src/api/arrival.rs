@@ -1,12 +1,15 @@
 //! When a request reached the kernel. A paused or suspended node reads it much later.
 
+#[cfg(any(target_os = "linux", target_os = "android"))]
+mod socket_diagnostics;
+
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 
-use tokio::io::{AsyncRead, ReadBuf};
+use tokio::io::{AsyncRead, Interest, ReadBuf};
 use tokio::net::tcp::OwnedReadHalf;
 use tokio::net::{TcpListener, TcpStream};
 
@@ -32,12 +35,19 @@ impl AsyncRead for TimestampedReader {
     ) -> Poll<io::Result<()>> {
         let Self(stream, ArrivalTime(arrival_time)) = &*self;
         loop {
-            ready!(stream.as_ref().poll_read_ready(context))?;
-            let (byte_count, unix_ms) =
-                match read_bytes(stream.as_ref(), buffer.initialize_unfilled()) {
-                    Err(error) if error.kind() == io::ErrorKind::WouldBlock => continue,
-                    result => result?,
-                };
+            // After a pause, the header timeout fires before the readiness event. So this reads
+            // without one too, or a request that has arrived would get no answer.
+            let is_ready = stream.as_ref().poll_read_ready(context)?.is_ready();
+            let mut read_buffer = || read_bytes(stream.as_ref(), buffer.initialize_unfilled());
+            let result = match is_ready {
+                true => stream.as_ref().try_io(Interest::READABLE, read_buffer),
+                false => read_buffer(),
+            };
+            let (byte_count, unix_ms) = match result {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock && is_ready => continue,
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Poll::Pending,
+                result => result?,
+            };
             if byte_count > 0 {
                 arrival_time.store(unix_ms.unwrap_or(0), Ordering::Relaxed);
             }
@@ -61,18 +71,20 @@ pub(super) fn enable_timestamps(listener: &TcpListener) {
 fn read_bytes(stream: &TcpStream, buffer: &mut [u8]) -> io::Result<(usize, Option<u64>)> {
     use std::os::fd::AsRawFd;
 
-    use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg};
+    use nix::sys::socket::{ControlMessageOwned, MsgFlags, recv, recvmsg};
     use nix::sys::time::{TimeSpec, TimeValLike};
-    stream.try_io(tokio::io::Interest::READABLE, || {
-        let (mut slices, mut control) = ([io::IoSliceMut::new(buffer)], nix::cmsg_space!(TimeSpec));
-        let message =
-            recvmsg::<()>(stream.as_raw_fd(), &mut slices, Some(&mut control), MsgFlags::empty())?;
-        let unix_ms = message.cmsgs().into_iter().flatten().find_map(|it| match it {
-            ControlMessageOwned::ScmTimestampns(time) => time.num_milliseconds().try_into().ok(),
-            _ => None,
-        });
-        Ok((message.bytes, unix_ms))
-    })
+    let (mut slices, mut control) = ([io::IoSliceMut::new(buffer)], nix::cmsg_space!(TimeSpec));
+    let message =
+        recvmsg::<()>(stream.as_raw_fd(), &mut slices, Some(&mut control), MsgFlags::empty())?;
+    let unix_ms = message.cmsgs().into_iter().flatten().find_map(|it| match it {
+        ControlMessageOwned::ScmTimestampns(time) => time.num_milliseconds().try_into().ok(),
+        _ => None,
+    });
+    // The kernel merges a FIN into the unread bytes, and overwrites their timestamp with its own.
+    let flags = MsgFlags::MSG_PEEK | MsgFlags::MSG_DONTWAIT;
+    let is_closed = message.bytes > 0 && recv(stream.as_raw_fd(), &mut [0], flags) == Ok(0);
+    let data_ms = is_closed.then(|| socket_diagnostics::query_last_data_time(stream)).flatten();
+    Ok((message.bytes, unix_ms.into_iter().chain(data_ms).min()))
 }
 
 #[cfg(not(any(target_os = "linux", target_os = "android")))]

@@ -229,7 +229,8 @@ impl Completeness {
         self.was_empty && !self.has_answer
     }
 
-    fn has_unverified_source(&self, scope: HistoryScope, since: BootIndex) -> bool {
+    /// Whether a source of payments in `scope` from the boot `since` on has yet to answer.
+    pub fn has_unverified_source(&self, scope: HistoryScope, since: BootIndex) -> bool {
         // Only the boot that created an invoice accepts a voucher for it (P6).
         let may_have_paid = |source| {
             since == BootIndex::MIN

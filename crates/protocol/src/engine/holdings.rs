@@ -4,13 +4,14 @@
 use std::collections::BTreeMap;
 
 use super::Engine;
+use super::completeness::{BootIndex, HistoryScope};
 use super::payer::Payer;
 use super::views::describe_channel;
 use crate::amount::Amount;
 use crate::channel::{Channel, CloseIntent, Resolution};
 use crate::funding::{FundingEntry, get_claim_total};
 use crate::lock::{Lock, LockReference};
-use crate::records::PaymentStatus;
+use crate::records::{HistoryState, PaymentStatus};
 use crate::reservation::{ReservationId, ReservationPhase, ReservationView};
 use crate::route::RoutedLock;
 use crate::store::Store;
@@ -36,6 +37,9 @@ pub struct Holdings {
     pub unredeemed: Amount,
     /// The ledger account's balance at the last visit, with the payouts and deposits known since.
     pub account: Amount,
+    /// Whether an open reservation may have paid more than the store shows: its record is missing, or
+    /// its other end has not shown its total in this boot (V13).
+    pub has_unverified_reservation: bool,
 }
 
 impl Holdings {
@@ -69,6 +73,8 @@ impl Engine {
         for view in self.iter_incoming_reservations() {
             let amount = view.paid.saturating_sub(view.redeemed);
             add_amount(unredeemed.entry(view.id).or_default(), amount);
+            holdings.has_unverified_reservation |=
+                self.is_unverified(HistoryScope::Received(Some(view.peer.to_address())));
         }
         let has_current_locks =
             |it: &&Channel| !self.is_superseded(it) && it.find_newer_balances().is_none();
@@ -78,6 +84,10 @@ impl Engine {
             self.add_incoming_funding(&mut holdings, channel, &mut unredeemed);
         }
         holdings
+    }
+
+    fn is_unverified(&self, scope: HistoryScope) -> bool {
+        self.services.completeness.has_unverified_source(scope, BootIndex::MIN)
     }
 
     /// Whether the account's balance is known to predate a payout, a deposit or a restore.
@@ -182,6 +192,13 @@ impl Engine {
                 let view = reservations.get(&lock.condition.id.to_reservation_id());
                 let unspent = compute_unspent(view.map(|view| view.paid));
                 add_amount(&mut holdings.reserved, unspent);
+                holdings.has_unverified_reservation |= view.is_none_or(|view| {
+                    let scope = HistoryScope::Sent(Some(view.peer.to_address()));
+                    let history = self.services.completeness.get_state(scope, BootIndex::MIN);
+                    // A record that was rebuilt from its lock learns its total by closing (V7).
+                    self.is_unverified(scope)
+                        || history == HistoryState::Lost && view.phase == ReservationPhase::Closing
+                });
                 if view.is_some_and(|view| view.phase == ReservationPhase::Opening) {
                     add_amount(&mut holdings.opening, unspent);
                 }
@@ -214,7 +231,9 @@ impl Engine {
                     paid.saturating_sub(redeemed)
                 }
                 None => {
-                    unredeemed.remove(&lock.condition.id.to_reservation_id()).unwrap_or_default()
+                    let amount = unredeemed.get_mut(&lock.condition.id.to_reservation_id());
+                    holdings.has_unverified_reservation |= amount.is_none();
+                    amount.map(std::mem::take).unwrap_or_default()
                 }
             };
             add_amount(&mut holdings.unredeemed, amount);

@@ -47,8 +47,9 @@ pub struct Balance {
     pub max_receivable_cents: u64,
     /// The ledger account's balance at the last ledger visit.
     pub account_cents: u64,
-    /// Whether `owned_cents` rests on data that may be old: a channel peer has not answered since the
-    /// node started, or the ledger has not since a restore, a payout or a deposit.
+    /// Whether `owned_cents` rests on data that may be old: a channel peer or the other end of a
+    /// reservation has not answered since the node started, or the ledger has not since a restore, a
+    /// payout or a deposit.
     #[serde(default)]
     #[cfg_attr(feature = "uniffi", uniffi(default = false))]
     pub is_owned_estimated: bool,
