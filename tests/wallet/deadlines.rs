@@ -11,7 +11,8 @@ use crate::api::{format_request, open_connection, send_request};
 use crate::network::{DEPOSIT_CENTS, Network, Node, PAYMENT_ID};
 use crate::process::{Process, assert_contains, wait_until};
 
-fn pause_node(node: &Node) {
+/// Returns once every thread of `node` has stopped.
+pub fn pause_node(node: &Node) {
     node.get_process().send_signal(Signal::STOP);
     waitid(WaitId::Pid(node.get_process().get_pid()), WaitIdOptions::STOPPED).unwrap();
 }

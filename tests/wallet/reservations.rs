@@ -10,6 +10,7 @@ use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::browser::Browser;
+use crate::deadlines::pause_node;
 use crate::network::{DEPOSIT_CENTS, FEE_CENTS, Network, Node, get_text};
 use crate::outcomes::wipe_store;
 use crate::process::{Process, assert_contains, wait_until};
@@ -185,7 +186,7 @@ fn paying_all_empties_the_balance_and_leaves_the_reservation() {
 fn make_slow_purchase(network: &Network) {
     let (payer, vendor) = (&network.nodes[0], &network.nodes[2]);
     let invoice = vendor.create_invoice("6.00", "").1;
-    vendor.get_process().send_signal(Signal::STOP);
+    pause_node(vendor);
     let mut payment = Process::spawn(payer.create_command(&["pay", &invoice]));
     wait_until("the payment has a lock", || get_cents(payer, "locked_cents") > 0);
     std::thread::sleep(SLOW_PURCHASE_TIME);
