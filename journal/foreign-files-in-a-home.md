@@ -15,3 +15,5 @@ It also gets mode 700 if others can write one of its files, or if all its entrie
 **Cost.** Root no longer runs a node or a ledger in another user's directory.
 
 **Tests.** `foreign_files::keys_are_never_written_into_existing_files`, which checks owners only as root, and `foreign_files::readable_directories_expose_no_files`.
+
+**Expected to fail:** `homes::other_users_cannot_lock_a_home_that_holds_a_public_file`.

@@ -16,3 +16,5 @@ is only for hosts that send at most 10 datagrams a second. A listed address has 
 **Cost.** At the limit of links, each beacon or hello of a newcomer costs two passes over the links. One host's burst is 1,000 datagrams instead of 2,000.
 
 **Tests.** `socket_with_all_links_of_a_phone_does_not_exclude_its_channel_peer`, `source_with_all_links_loses_one_to_a_newcomer`, `beacons_of_one_host_starve_no_other_source`.
+
+**Expected to fail:** `host_with_many_addresses_leaves_a_link_to_an_unlisted_neighbor`.

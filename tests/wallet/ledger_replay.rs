@@ -126,3 +126,18 @@ fn rejected_withdrawal_stays_rejected_until_the_operator_repeats_it() {
     network.run_ledger_command(&withdrawal);
     assert_eq!(network.run_ledger_command(&["audit"]).parse_json()["withdrawn"], 5000);
 }
+
+/// A known issue (`journal/replayed-ledger-requests.md`).
+#[test]
+#[should_panic(expected = "the answer shows the later balance")]
+fn replayed_visit_does_not_read_the_current_account() {
+    let (network, proxy) = start_recorded_network();
+    let request = proxy.take_requests().pop().unwrap();
+    network.run_ledger_command(&["fund", &network.nodes[0].get_address(), "98765432.10"]);
+    let response = finish_request(TcpStream::connect(proxy.ledger_address).unwrap(), &request);
+    let balance = meshpay_protocol::codec::encode(&meshpay_protocol::Amount(9_876_543_210));
+    assert!(
+        response.windows(balance.len()).all(|it| it != balance),
+        "the answer shows the later balance"
+    );
+}

@@ -323,3 +323,14 @@ fn beacons_of_one_host_starve_no_other_source() {
     assert!(try_connect(&mut table, 0, "127.0.0.3:1", 3), "another host gets no link");
     assert!(try_connect(&mut table, 1, "127.0.0.2:9", 3), "a listed address gets no link");
 }
+
+/// A known issue (`journal/link-exhaustion.md`).
+#[test]
+#[should_panic(expected = "the unlisted neighbor gets no link")]
+fn host_with_many_addresses_leaves_a_link_to_an_unlisted_neighbor() {
+    let mut table = create_table(0);
+    for number in 1..=128 {
+        try_connect(&mut table, number, &format!("127.0.1.{number}:1"), 0);
+    }
+    assert!(try_connect(&mut table, 0, "127.0.0.9:9", 0), "the unlisted neighbor gets no link");
+}
