@@ -244,8 +244,8 @@ fn close_of_the_last_hop_ends_a_reservation_without_the_ledger() {
     }
 }
 
-#[test]
-fn quote_refuses_an_invoice_that_predates_every_open_channel() {
+/// Returns the id and the text of an invoice that node 2 has issued before it refilled its channel.
+fn refill_after_invoice() -> (Network, String, String) {
     let mut network = Network::start_line(3);
     let (id, invoice) = network.nodes[2].create_invoice("3.00", "");
     network.start_ledger();
@@ -257,6 +257,25 @@ fn quote_refuses_an_invoice_that_predates_every_open_channel() {
     network.wait_until_idle();
     let (payer, vendor) = (&network.nodes[0], &network.nodes[2]);
     wait_for_quote(payer, &vendor.get_address(), "1.00", FEE_CENTS);
+    (network, id, invoice)
+}
+
+/// A known issue (`journal/invoice-after-refill.md`).
+#[test]
+#[should_panic(expected = "the open invoice cannot be paid")]
+fn invoice_is_paid_after_a_refill() {
+    let (network, _, invoice) = refill_after_invoice();
+    assert_eq!(
+        network.nodes[0].run(&["pay", &invoice]).code,
+        Some(0),
+        "the open invoice cannot be paid"
+    );
+}
+
+#[test]
+fn quote_refuses_an_invoice_that_predates_every_open_channel() {
+    let (network, id, invoice) = refill_after_invoice();
+    let (payer, vendor) = (&network.nodes[0], &network.nodes[2]);
     expect_refusal(payer, &invoice, "invalid_invoice");
     let replacement = vendor.run_json(&["invoice", "3.00", "--replaces", &id]);
     payer.run_json(&["pay", &get_text(&replacement["text"])]);
