@@ -110,6 +110,7 @@ impl Node {
     }
 
     /// Whether the node runs and every channel is resumed, countersigned and free of locks.
+    /// An open reservation holds a lock, also one that the wallet opens after a slow purchase.
     pub fn is_idle(&self) -> bool {
         let statistics = &self.run(&["status", "--json"]).parse_json()["node"]["statistics"];
         statistics["busy_channel_count"] == 0 && statistics["link_count"] != 0
@@ -130,6 +131,23 @@ impl Node {
     #[track_caller]
     pub fn list_history_kinds(&self) -> Vec<String> {
         self.export_history().iter().map(|row| row["kind"].clone()).collect()
+    }
+}
+
+/// Prints each node's status, channels and reservations if a panic drops it.
+struct ChannelReport<'a>(&'a [Node]);
+
+impl Drop for ChannelReport<'_> {
+    fn drop(&mut self) {
+        if !std::thread::panicking() {
+            return;
+        }
+        for (index, node) in self.0.iter().enumerate() {
+            for command in [&["status"][..], &["channel", "list"], &["reservation", "list"]] {
+                let Exit { stdout, stderr, .. } = node.run(&[command, &["--json"]].concat());
+                eprintln!("--- {} of node {index}:\n{stdout}{stderr}", command.join(" "));
+            }
+        }
     }
 }
 
@@ -254,6 +272,7 @@ impl Network {
 
     #[track_caller]
     pub fn wait_until_idle(&self) {
+        let _report = ChannelReport(&self.nodes);
         wait_until("all nodes are idle", || self.nodes.iter().all(Node::is_idle));
     }
 

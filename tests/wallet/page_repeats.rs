@@ -72,6 +72,8 @@ async fn second_tab_warns_of_a_payment_that_began_after_its_confirmation() {
 #[ignore = "needs chromium and chromedriver"]
 async fn every_tab_shows_the_outcome_of_an_invoice() {
     let network = Network::start_line(3);
+    // The relay's pause may make the purchase slow, and a channel with a reservation is never idle.
+    network.nodes[0].run_json(&["reservation", "automatic", "off"]);
     let browser = Browser::open_wallet(&network.nodes[0]).await;
     let invoice = network.nodes[2].create_invoice("2.00", "").1;
     let earlier_tab = browser.confirm_in_new_tab(&invoice).await;

@@ -1,10 +1,11 @@
 //! Automatic reservations never harm their owner.
 
+use rustix::process::Signal;
 use serde_json::Value;
 
-use super::{get_cents, make_slow_purchase, trigger_automatic_reservation};
-use crate::network::{Network, Node, get_text};
-use crate::process::wait_until;
+use super::{SLOW_PURCHASE_TIME, get_cents, make_slow_purchase, trigger_automatic_reservation};
+use crate::network::{DEPOSIT_CENTS, FEE_CENTS, Network, Node, get_text};
+use crate::process::{Process, wait_until};
 
 const KIOSK: usize = 1;
 const WATER: usize = 2;
@@ -89,4 +90,33 @@ fn reservation_that_the_vendor_closed_stays_closed() {
     make_slow_purchase(&network);
     assert_eq!(list_phases(&network.nodes[0]), [""; 0]);
     network.wait_until_idle();
+}
+
+#[test]
+fn purchase_across_a_paused_relay_leaves_only_its_reservation_locked() {
+    let network = Network::start_line(3);
+    let [payer, kiosk, vendor] = &network.nodes[..] else { panic!("expected three nodes") };
+    let invoice = vendor.create_invoice("2.00", "").1;
+    payer.run_json(&["pay", &invoice, "--quote"]);
+    kiosk.get_process().send_signal(Signal::STOP);
+    let mut payment = Process::spawn(payer.create_command(&["pay", &invoice, "--timeout=600"]));
+    wait_until("the payment has started", || {
+        payer.run_json(&["status"])["node"]["statistics"]["active_payment_count"] == 1
+    });
+    std::thread::sleep(SLOW_PURCHASE_TIME);
+    for node in [payer, vendor] {
+        wait_until("the link is down", || node.get_process().get_log().contains("link down"));
+    }
+    kiosk.get_process().send_signal(Signal::CONT);
+    assert_eq!(payment.wait_for_exit(), Some(0));
+
+    // The wallet opens no reservation if it took the pause for a partition or for congestion.
+    payer.run_json(&["reservation", "automatic", "off"]);
+    for reservation in payer.run_json(&["reservation", "list"]).as_array().unwrap() {
+        payer.run(&["reservation", "close", &get_text(&reservation["id"])]);
+    }
+    assert_eq!(
+        network.get_idle_balances(),
+        [DEPOSIT_CENTS - 200 - FEE_CENTS, 2 * DEPOSIT_CENTS + FEE_CENTS, DEPOSIT_CENTS + 200]
+    );
 }
