@@ -17,7 +17,7 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use meshpay_ledger::Client;
-use meshpay_ledger::directory::restrict_directory;
+use meshpay_ledger::directory::{check_owner, restrict_homes_directory};
 use meshpay_ledger::limits::MAX_AGREEMENT_COUNT;
 use meshpay_ledger::provision::{ChannelPlan, Town};
 use meshpay_ledger::wire::Deposit;
@@ -113,7 +113,8 @@ pub async fn set_up_town(args: SetupArgs) -> anyhow::Result<ExitCode> {
         None => create_locked_homes(&args.homes)?,
         lock => lock,
     };
-    restrict_directory(&args.homes).with_context(|| format!("--homes {}", args.homes.display()))?;
+    restrict_homes_directory(&args.homes)
+        .with_context(|| format!("--homes {}", args.homes.display()))?;
     let apply_roster = async {
         wallets.par_iter().try_for_each(|wallet| create_home(wallet, &config, &operator))?;
         for (member, wallet) in roster.members.iter().zip(&wallets) {
@@ -215,14 +216,18 @@ fn build_town(roster: &Roster, wallets: &[Wallet]) -> Town {
     town
 }
 
-/// Gives each home whose node has never run its account as the ledger has it, so that it needs no
-/// visit. Any other wallet learns of its channels and funds at its next visit.
+/// Gives each of the user's homes whose node has never run its account as the ledger has it, so that it
+/// needs no visit. Any other wallet learns of its channels and funds at its next visit.
 async fn update_first_lists(
     wallets: impl Iterator<Item = &Wallet>,
     client: &Client,
     operator: &Identity,
 ) -> anyhow::Result<()> {
-    let requests = stream::iter(wallets.flat_map(|it| &it.local)).map(async |(home, identity)| {
+    let is_foreign = |home: &meshpay_runtime::Home| {
+        home.get_directory().metadata().is_ok_and(|it| check_owner(&it, "the home").is_err())
+    };
+    let homes = wallets.flat_map(|it| &it.local).filter(|(home, _)| !is_foreign(home));
+    let requests = stream::iter(homes).map(async |(home, identity)| {
         anyhow::Ok((home, client.get_channel_list(operator, identity.key()).await?))
     });
     let lists: Vec<_> = requests.buffer_unordered(REQUEST_CONCURRENCY).try_collect().await?;

@@ -189,9 +189,10 @@ fn first_start_stores_a_record_that_version_3_refuses() {
     assert!(store.get(&completeness_key).unwrap().unwrap()[0] > 3);
 }
 
+const PRIMARY_SLOT_OFFSET: usize = 9;
+
 #[test]
 fn store_of_version_1_whose_header_selects_the_previous_commit_opens_whole() {
-    const PRIMARY_SLOT_OFFSET: usize = 9;
     let (network, _) = unpack_town(VERSION_1);
     for node in &network.nodes {
         let path = node.home.get_store_path();
@@ -203,6 +204,18 @@ fn store_of_version_1_whose_header_selects_the_previous_commit_opens_whole() {
         });
         assert!(actual == expected, "{} has lost its last commit", path.display());
     }
+}
+
+#[test]
+fn store_of_version_1_with_a_damaged_transaction_id_is_refused() {
+    const TRANSACTION_ID_OFFSETS: [usize; 2] = [168, 296];
+    let (network, _) = unpack_town(VERSION_1);
+    let path = network.nodes[0].home.get_store_path();
+    let mut bytes = fs::read(&path).unwrap();
+    let offset = TRANSACTION_ID_OFFSETS[usize::from(bytes[PRIMARY_SLOT_OFFSET] & 1)];
+    bytes[offset..offset + 8].fill(0);
+    fs::write(&path, &bytes).unwrap();
+    assert!(RedbStore::open_file(&path).is_err(), "the store opens without its last commit");
 }
 
 #[test]

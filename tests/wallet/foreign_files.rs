@@ -69,3 +69,30 @@ fn channel_list_of_another_wallet_is_refused_at_the_boot() {
         start_node(&network.nodes[1]).unwrap().stop().unwrap();
     }
 }
+
+#[test]
+fn later_roster_leaves_the_home_of_a_service_user_reachable() {
+    let mut network = Network::start(0, &[]);
+    network.start_ledger();
+    let [roster, homes] = ["roster.csv", "homes"].map(|name| network.directory.path().join(name));
+    let run_setup = |text| {
+        fs::write(&roster, text).unwrap();
+        network.run_ledger_command(&[
+            "setup",
+            roster.to_str().unwrap(),
+            "--homes",
+            homes.to_str().unwrap(),
+        ]);
+    };
+    run_setup("name\nmarket\n");
+    let is_root = rustix::process::geteuid().is_root();
+    if is_root {
+        fs::set_permissions(&homes, Permissions::from_mode(0o755)).unwrap();
+        chown(homes.join("market"), Some(61_001), None).unwrap();
+        let node = Node { home: Home::new(&homes), process: None };
+        node.run(&["init"]).expect_error(1, "belongs to another user");
+    }
+    run_setup("name\nmarket\nana\n");
+    let mode = fs::metadata(&homes).unwrap().permissions().mode() & 0o777;
+    assert_eq!(mode, if is_root { 0o755 } else { 0o700 });
+}

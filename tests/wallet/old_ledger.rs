@@ -229,6 +229,26 @@ fn void_channel_that_is_funded_again_keeps_its_payments() {
     }
 }
 
+/// A known issue (`journal/replaced-void-channel.md`).
+#[test]
+#[should_panic(expected = "the payee has forfeited the void channel")]
+fn payee_keeps_a_void_channel_until_its_user_accepts_a_new_one() {
+    let (mut network, old) = start_pair_with_backup(&[]);
+    provision_channel(&network, 5000);
+    network.pay_invoice(0, 1, "20.00");
+    network.wait_until_idle();
+    accept_old_database(&mut network, &old);
+    wait_for_payouts(&network, [0, 0]);
+    network.run_ledger_command(&["fund", &network.nodes[0].get_address(), "5.00"]);
+    network.nodes[0].run_json(&["channel", "open", &network.nodes[1].get_address(), "5.00"]);
+    for index in [1, 1, 1, 0] {
+        network.nodes[index].run_json(&["channel", "sync"]);
+    }
+    let audit = network.run_ledger_command(&["audit"]).parse_json();
+    let channel_cents = audit["in_channels"].as_u64().unwrap();
+    assert_eq!(channel_cents, 0, "the payee has forfeited the void channel");
+}
+
 #[test]
 fn void_channel_does_not_hide_a_funded_one_of_its_generation() {
     let (mut network, old) = start_pair_with_backup(&[]);

@@ -30,23 +30,43 @@ pub fn create_private_file(path: &Path) -> io::Result<File> {
 /// it has only private entries. Fails if they still can, or if one of them owns it or an entry. It
 /// never changes a directory that is shared by design, like `/tmp`.
 pub fn restrict_directory(path: &Path) -> io::Result<()> {
+    restrict_access(path, false)
+}
+
+/// Like [`restrict_directory`], but a subdirectory may have another owner if nobody else can write to `path`.
+pub fn restrict_homes_directory(path: &Path) -> io::Result<()> {
+    restrict_access(path, true)
+}
+
+fn restrict_access(path: &Path, allows_foreign_directories: bool) -> io::Result<()> {
     const WRITABLE_BY_OTHERS: u32 = 0o022;
     const STICKY: u32 = 0o1000;
     check_owner(&fs::metadata(path)?, "the directory")?;
     let read_mode = || fs::metadata(path).map(|it| it.permissions().mode() & 0o7777);
     let (mode, entries) = (read_mode()?, list_entries(path)?);
+    let is_exempt =
+        |it: &Metadata| allows_foreign_directories && it.is_dir() && mode & WRITABLE_BY_OTHERS == 0;
+    let check_owners = |entries: &[(String, Metadata)]| {
+        entries
+            .iter()
+            .filter(|(_, it)| !is_exempt(it))
+            .try_for_each(|(name, it)| check_owner(it, name))
+    };
+    if mode & STICKY == 0 {
+        check_owners(&entries)?;
+    }
     let needs_restriction = mode & WRITABLE_BY_OTHERS != 0
         || entries.iter().any(|(_, it)| it.is_file() && it.mode() & WRITABLE_BY_OTHERS != 0)
-        || entries.iter().all(|(_, it)| it.mode() & ACCESSIBLE_BY_OTHERS == 0);
+        || entries.iter().all(|(name, it)| {
+            it.mode() & ACCESSIBLE_BY_OTHERS == 0 && check_owner(it, name).is_ok()
+        });
     if mode & STICKY == 0 && mode & ACCESSIBLE_BY_OTHERS != 0 && needs_restriction {
         // The check below decides whether a failure matters.
         fs::set_permissions(path, Permissions::from_mode(0o700)).ok();
     }
     match read_mode()? {
         // Another user could add an entry until the mode changed.
-        mode if mode & WRITABLE_BY_OTHERS == 0 => {
-            list_entries(path)?.iter().try_for_each(|(name, it)| check_owner(it, name))
-        }
+        mode if mode & WRITABLE_BY_OTHERS == 0 => check_owners(&list_entries(path)?),
         mode => Err(io::Error::other(format!(
             "the directory has mode {mode:03o}, so other users can write to it; use one that you own, \
              with mode 700"
@@ -71,7 +91,7 @@ fn list_entries(path: &Path) -> io::Result<Vec<(String, Metadata)>> {
 }
 
 /// Fails unless the file belongs to the effective user or to root.
-fn check_owner(metadata: &Metadata, name: &str) -> io::Result<()> {
+pub fn check_owner(metadata: &Metadata, name: &str) -> io::Result<()> {
     match metadata.uid() {
         uid if uid == 0 || uid == rustix::process::geteuid().as_raw() => Ok(()),
         uid => Err(io::Error::other(format!(

@@ -5,12 +5,15 @@ use std::sync::Arc;
 use meshpay_ledger::verified_backend::open_verified_database;
 use meshpay_protocol::migration::{find_history_loss, upgrade_record};
 use meshpay_protocol::{StoreError, WriteBatch};
+use redb::backends::InMemoryBackend;
 use redb::{BackendError, ReadableDatabase, ReadableTable, StorageBackend};
 
 use super::{
     CACHE_BYTES, DatabaseError, METADATA, RECORDS, RedbStore, begin_transaction,
     convert_backend_error,
 };
+
+const FLAGS_OFFSET: u64 = 9;
 
 pub(super) fn is_version_1(backend: &impl StorageBackend) -> Result<bool, DatabaseError> {
     let mut magic = [0; 4];
@@ -19,9 +22,8 @@ pub(super) fn is_version_1(backend: &impl StorageBackend) -> Result<bool, Databa
 }
 
 /// No checksum covers the flag that selects one of redb's two commit slots. If it selects the older,
-/// this makes redb recover: it then takes the newer one if that verifies, and else the older.
-fn request_newest_commit(backend: &impl StorageBackend) -> Result<(), BackendError> {
-    const FLAGS_OFFSET: u64 = 9;
+/// this returns the flags that make redb recover: it then takes the newer one if that verifies, and else the older.
+fn find_recovery_flags(backend: &impl StorageBackend) -> Result<Option<u8>, BackendError> {
     const TRANSACTION_ID_OFFSETS: [u64; 2] = [168, 296];
     const PRIMARY_SLOT: u8 = 1;
     const RECOVERY_REQUIRED: u8 = 2;
@@ -32,10 +34,16 @@ fn request_newest_commit(backend: &impl StorageBackend) -> Result<(), BackendErr
         backend.read(offset, id)?;
     }
     let (ids, primary_index) = (ids.map(u64::from_le_bytes), usize::from(flags[0] & PRIMARY_SLOT));
-    if ids[primary_index] < ids[1 - primary_index] {
-        backend.write(FLAGS_OFFSET, &[flags[0] & !TWO_PHASE_COMMIT | RECOVERY_REQUIRED])?;
-    }
-    Ok(())
+    let recovery_flags = flags[0] & !TWO_PHASE_COMMIT | RECOVERY_REQUIRED;
+    Ok((ids[primary_index] < ids[1 - primary_index]).then_some(recovery_flags))
+}
+
+fn copy_to_memory(backend: &impl StorageBackend) -> Result<InMemoryBackend, BackendError> {
+    let (copy, mut bytes) = (InMemoryBackend::new(), vec![0; backend.len()? as usize]);
+    backend.read(0, &mut bytes)?;
+    copy.set_len(bytes.len() as u64)?;
+    copy.write(0, &bytes)?;
+    Ok(copy)
 }
 
 impl RedbStore {
@@ -45,7 +53,12 @@ impl RedbStore {
         old: impl StorageBackend,
         new: impl StorageBackend,
     ) -> Result<Self, DatabaseError> {
-        request_newest_commit(&old).map_err(convert_backend_error)?;
+        if let Some(flags) = find_recovery_flags(&old).map_err(convert_backend_error)? {
+            // A damaged slot may only look older, and a recovery would drop it without an error.
+            let copy = copy_to_memory(&old).map_err(convert_backend_error)?;
+            open_verified_database(Arc::new(copy), 0, CACHE_BYTES)?;
+            old.write(FLAGS_OFFSET, &[flags]).map_err(convert_backend_error)?;
+        }
         let old = open_verified_database(Arc::new(old), 0, CACHE_BYTES)?;
         let reader = old.begin_read()?;
         let version = reader.open_table(METADATA)?.get("version")?.map_or(0, |it| it.value());
