@@ -8,7 +8,7 @@ use crate::runtime::build_clock_shim;
 
 pub const DAY_S: i64 = 86_400;
 /// The offset of a clock that was never set.
-const UNSET_OFFSET_S: i64 = -10_000 * DAY_S;
+pub const UNSET_OFFSET_S: i64 = -10_000 * DAY_S;
 
 fn restart_ledger(network: &mut Network, offset_s: i64) {
     network.kill_ledger();
@@ -41,6 +41,64 @@ pub fn repeat_batch_after_correction(ledger_offset_s: i64, node_offset_s: i64) -
     };
     run_batch("January", ledger_offset_s, node_offset_s).expect_code(0);
     run_batch("Water", 2 * DAY_S, 2 * DAY_S)
+}
+
+/// Boots a line of nodes with the clock offsets `offsets_s`. Only those in `visitor_indices`
+/// visit a ledger with `ledger_offset_s`.
+pub fn boot_line(offsets_s: &[i64], ledger_offset_s: i64, visitor_indices: &[usize]) -> Network {
+    let mut network = Network::start_line(offsets_s.len());
+    network.nodes.iter_mut().for_each(Node::kill);
+    for (node, offset_s) in network.nodes.iter().zip(offsets_s) {
+        node.home.write_clock_offset(*offset_s).unwrap();
+    }
+    restart_ledger(&mut network, ledger_offset_s);
+    for &index in visitor_indices {
+        network.nodes[index].start();
+        network.nodes[index].run_json(&["channel", "sync"]);
+    }
+    network.kill_ledger();
+    for index in (0..offsets_s.len()).rev().filter(|index| !visitor_indices.contains(index)) {
+        network.nodes[index].start();
+    }
+    network.wait_until_idle();
+    network
+}
+
+/// Boots three nodes with unset clocks, and then the first again with the clock offset `offset_s`.
+/// The last node gets no reading of that date.
+pub fn boot_line_with_one_set_clock(offset_s: i64) -> Network {
+    let mut network = boot_line(&[UNSET_OFFSET_S; 3], 0, &[]);
+    network.nodes[0].kill();
+    network.nodes[0].home.write_clock_offset(offset_s).unwrap();
+    network.nodes[0].start();
+    network.wait_until_idle();
+    network
+}
+
+#[test]
+fn set_and_unset_clocks_pay_each_other_after_visits_to_a_ledger_with_an_unset_clock() {
+    let mut network = boot_line_with_one_set_clock(20 * DAY_S);
+    restart_ledger(&mut network, UNSET_OFFSET_S);
+    for node in &network.nodes {
+        node.run_json(&["channel", "sync"]);
+    }
+    network.pay_invoice(0, 2, "1.00");
+    network.pay_invoice(2, 0, "1.00");
+}
+
+#[test]
+fn node_without_any_time_source_accepts_a_correct_date() {
+    boot_line_with_one_set_clock(20 * DAY_S).pay_invoice(0, 2, "1.00");
+}
+
+#[test]
+fn relay_forwards_after_a_visit_to_a_ledger_with_a_saved_clock() {
+    boot_line(&[20 * DAY_S; 3], 0, &[1]).pay_invoice(0, 2, "1.00");
+}
+
+#[test]
+fn correcting_a_saved_ledger_clock_does_not_end_the_repeat_check_of_an_unset_payer() {
+    repeat_batch_after_correction(0, UNSET_OFFSET_S).expect_error(1, "in the last 24 hours");
 }
 
 #[test]

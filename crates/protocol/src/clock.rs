@@ -194,6 +194,26 @@ impl Clock {
         peers.get(peers.len() / 2).copied()
     }
 
+    /// The earliest and the latest estimate of the ledger's time that this node has reason to expect
+    /// from an honest payer. Neither is before [`get_min_time`](Self::get_min_time).
+    fn get_time_bounds(&self, now: Now) -> (Timestamp, Timestamp) {
+        let (time, min_time) = (self.get_time(now), self.get_min_time(now.monotonic));
+        let margin_end = min_time + OFF_LEDGER_MARGIN;
+        if self.has_exact_time() {
+            // A ledger whose machine booted with its last saved time is behind without knowing it.
+            let is_wall_plausible = (min_time..=margin_end + CLOCK_TOLERANCE).contains(&now.wall);
+            (time, if is_wall_plausible { now.wall } else { time })
+        } else if self.is_lower_bound {
+            // Payers with a set clock use it, and the others may use the ledger's lower bound.
+            (min_time + (time - margin_end), time.max(margin_end))
+        } else if min_time - now.wall > CLOCK_TOLERANCE && self.peer_times.is_empty() {
+            // The wall clock is unset, so `time` omits the whole downtime.
+            (time, margin_end)
+        } else {
+            (time, time)
+        }
+    }
+
     /// Checks that a new lock's `deadline` lies between now and `max_distance` from now, give or
     /// take [`CLOCK_TOLERANCE`] (L5).
     pub fn check_deadline(
@@ -202,9 +222,9 @@ impl Clock {
         deadline: Timestamp,
         max_distance: Duration,
     ) -> Result<(), ReleaseCause> {
-        let time = self.get_time(now);
-        let is_near =
-            time - deadline < CLOCK_TOLERANCE && deadline - time <= max_distance + CLOCK_TOLERANCE;
+        let (earliest, latest) = self.get_time_bounds(now);
+        let is_near = earliest - deadline < CLOCK_TOLERANCE
+            && deadline - latest <= max_distance + CLOCK_TOLERANCE;
         if is_near { Ok(()) } else { Err(ReleaseCause::DeadlineTooFar) }
     }
 
@@ -379,6 +399,29 @@ mod tests {
         let get_time = |peer_s| create_clock(&[peer_s]).get_time(create_now(0, 0));
         assert_eq!(get_time(0), SIGNED);
         assert_eq!(get_time(u64::MAX), SIGNED + OFF_LEDGER_MARGIN + CLOCK_TOLERANCE);
+    }
+
+    #[test]
+    fn accepted_dates_widen_only_while_the_time_is_uncertain() {
+        let find_days = |is_lower_bound: Option<bool>, wall_s| {
+            let mut clock = create_clock(&[]);
+            if let Some(is_lower_bound) = is_lower_bound {
+                clock.set_signed_time(Instant(0), SIGNED, is_lower_bound);
+            }
+            let mut days = (-100..100).filter(|day| {
+                let date = Timestamp(SIGNED.0.saturating_add_signed(day * DAY_S.cast_signed()));
+                clock.check_deadline(create_now(0, wall_s), date, Duration::ZERO).is_ok()
+            });
+            (days.next().unwrap(), days.next_back().unwrap())
+        };
+        assert_eq!(find_days(None, SIGNED.0), (-14, 15));
+        assert_eq!(find_days(None, 0), (-14, 45));
+        for wall_s in [0, SIGNED.0, SIGNED.0 + 46 * DAY_S] {
+            assert_eq!(find_days(Some(false), wall_s), (-14, 15));
+        }
+        assert_eq!(find_days(Some(false), SIGNED.0 + 20 * DAY_S), (-14, 35));
+        assert_eq!(find_days(Some(true), 0), (-14, 45));
+        assert_eq!(find_days(Some(true), SIGNED.0 + 40 * DAY_S), (-4, 55));
     }
 
     /// The time left to a lock that had `sent_left_s` when it left the peer 100 s after this node's

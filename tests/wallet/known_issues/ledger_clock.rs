@@ -1,9 +1,45 @@
-//! The ledger and the payer both boot with their last saved time (`journal/ledger-clock-step-ages-a-payment.md`).
+//! Machines that boot with a stale time (`journal/ledger-clock-step-ages-a-payment.md`,
+//! `journal/saved-ledger-time.md`, `journal/unset-relays-refuse-correct-dates.md`).
 
-use crate::ledger_clock::repeat_batch_after_correction;
+use crate::ledger_clock::{
+    DAY_S, UNSET_OFFSET_S, boot_line, boot_line_with_one_set_clock, repeat_batch_after_correction,
+};
+use crate::network::Network;
 
 #[test]
 #[should_panic(expected = "the batch is paid twice")]
 fn correcting_two_saved_clocks_does_not_end_the_repeat_check() {
     assert_ne!(repeat_batch_after_correction(0, 0).code, Some(0), "the batch is paid twice");
+}
+
+fn assert_date_accepted(network: &Network, payer: usize, payee: usize) {
+    let (_, invoice) = network.nodes[payee].create_invoice("1.00", "");
+    let exit = network.nodes[payer].run(&["pay", &invoice]);
+    let output = format!("{}{}", exit.stdout, exit.stderr);
+    assert!(!output.contains("date and time"), "the payer's date is refused");
+    exit.expect_code(0);
+}
+
+#[test]
+#[should_panic(expected = "the payer's date is refused")]
+fn only_visitor_of_a_ledger_with_a_saved_clock_pays() {
+    assert_date_accepted(&boot_line(&[20 * DAY_S; 3], 0, &[2]), 2, 0);
+}
+
+#[test]
+#[should_panic(expected = "the payer's date is refused")]
+fn payer_learns_the_date_that_its_peer_learned_after_their_resume() {
+    assert_date_accepted(&boot_line_with_one_set_clock(20 * DAY_S), 2, 0);
+}
+
+#[test]
+#[should_panic(expected = "the payer's date is refused")]
+fn unset_node_accepts_a_correct_date_after_50_days() {
+    assert_date_accepted(&boot_line_with_one_set_clock(50 * DAY_S), 0, 2);
+}
+
+#[test]
+#[should_panic(expected = "the payer's date is refused")]
+fn unset_relay_forwards_after_a_visit_to_a_ledger_with_a_saved_clock() {
+    assert_date_accepted(&boot_line(&[20 * DAY_S, UNSET_OFFSET_S, 20 * DAY_S], 0, &[1]), 0, 2);
 }

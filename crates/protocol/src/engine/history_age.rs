@@ -11,6 +11,8 @@ use super::{Engine, Services};
 use crate::store::{Store, StoreError};
 
 const PERIOD_DURATION: Duration = Duration::from_secs(300);
+/// A wall clock that is further behind the ledger's time does not confirm that time.
+const MAX_WALL_LAG: Duration = Duration::from_secs(24 * 60 * 60);
 const SCAN_PAGE_SIZE: usize = 64;
 
 /// Bounds the time of every entry before the next period's first. It is stored with its own first entry.
@@ -20,7 +22,8 @@ struct HistoryPeriod {
     boot: BootIndex,
     /// The period's end on the monotonic clock of `boot`, from its zero.
     end: Duration,
-    /// The same on the later of the ledger's clock and the wall clock, if `boot` had the ledger's time.
+    /// The same on the later of the ledger's clock and the wall clock, if `boot` had the ledger's time
+    /// and the wall clock was at most [`MAX_WALL_LAG`] behind it.
     ledger_end: Option<Timestamp>,
 }
 
@@ -36,11 +39,13 @@ impl Services {
         }
         let end = *self.history_period_end.insert(now.monotonic + PERIOD_DURATION);
         let max_end = self.clock.get_min_time(end).max(now.wall + PERIOD_DURATION);
+        let is_confirmed = self.clock.has_exact_time()
+            && self.clock.get_min_time(now.monotonic) - now.wall <= MAX_WALL_LAG;
         let period = HistoryPeriod {
             first_sequence,
             boot: self.completeness.get_current_boot(),
             end: end - Instant(0),
-            ledger_end: self.clock.has_exact_time().then_some(max_end),
+            ledger_end: is_confirmed.then_some(max_end),
         };
         self.outbox.put(make_key(first_sequence), &period);
     }
