@@ -18,7 +18,7 @@ fn run_prepare(network: &Network, payer: usize, vendor: &str, options: &[&str]) 
 }
 
 /// Returns the cents that `payer` has prepared at `vendor`.
-fn prepare_at(network: &Network, [payer, vendor]: [usize; 2]) -> i64 {
+pub fn prepare_at(network: &Network, [payer, vendor]: [usize; 2]) -> i64 {
     let exit = run_prepare(network, payer, &network.nodes[vendor].get_address(), &["--json"]);
     let result = exit.expect_code(0).parse_json();
     result["results"][0]["available_cents"].as_i64().expect("the vendor is in the plan")
@@ -130,4 +130,46 @@ fn preparation_fails_if_the_budget_has_room_for_no_past_payee() {
     network.pay_invoice(0, 1, "70.00");
     let exit = run_prepare(&network, 0, &network.nodes[2].get_address(), &[]).expect_code(3);
     assert_contains(&exit.stdout, "has no room for 1 of your past payees");
+}
+
+#[test]
+fn batch_takes_prepared_money_beside_a_channel_out_of_reach() {
+    let mut network = Network::start(6, &[[0, 1], [1, 2], [2, 3], [2, 4], [2, 5]]);
+    let reserved_cents = prepare_at(&network, [1, 3]);
+    network.nodes[0].kill();
+    let payer = &network.nodes[1];
+    wait_until("one channel is out of reach", || {
+        payer.run_json(&["balance"])["payable_cents"].as_i64().unwrap() <= DEPOSIT_CENTS
+    });
+    // The free balance in reach covers either row, but not both.
+    let row_cents = (DEPOSIT_CENTS - reserved_cents / 2) / 2;
+    let rows = [4, 5].map(|index| {
+        let address = network.nodes[index].get_address();
+        format!("{address},{}.{:02}\n", row_cents / 100, row_cents % 100)
+    });
+    let path = network.directory.path().join("list.csv");
+    fs::write(&path, format!("address,amount\n{}", rows.concat())).unwrap();
+    let arguments = ["pay-all", path.to_str().unwrap(), "--batch", "one"];
+    wait_until("the dry run finds both recipients", || {
+        payer.run(&[&arguments[..], &["--dry-run"]].concat()).code == Some(0)
+    });
+    payer.run(&arguments).expect_code(0);
+}
+
+#[test]
+fn preparation_adds_to_a_small_reservation_that_is_opening() {
+    let mut network = Network::start_line(3);
+    let vendor = network.nodes[2].get_address();
+    network.nodes[2].kill();
+    let payer = &network.nodes[0];
+    let arguments = ["reservation", "open", &vendor, "1.00", "--timeout=300"];
+    let _open = Process::spawn(payer.create_command(&arguments));
+    wait_until("the reservation is opening", || list_phases(payer) == ["opening"]);
+    let [first, second] = [(); 2].map(|()| {
+        let exit = run_prepare(&network, 0, &vendor, &["--json", "--timeout=1"]);
+        exit.expect_code(4).parse_json()["plan"]["reservations"].clone()
+    });
+    let added_cents = first[0]["amount_cents"].as_i64().unwrap();
+    assert!(added_cents >= 200, "amount_cents is {added_cents} for a purchase of 200");
+    assert_eq!(second, first);
 }

@@ -169,10 +169,16 @@ impl Node {
         id: PaymentId,
         reason: FailureReason,
     ) {
-        if matches!(reason, FailureReason::InsufficientFunds { .. })
+        let lacks_funds = matches!(reason, FailureReason::InsufficientFunds { .. });
+        // The router counts channels out of reach too, and with those it reports a hop instead.
+        let may_lack_funds =
+            matches!(reason, FailureReason::NoLiquidity | FailureReason::HopFailed { .. });
+        if (lacks_funds || may_lack_funds)
             && let Some(request) = self.releaser.take_search_request(id)
             && let Ok(Some(payment)) = self.engine.get_payment(store, id)
             && let missing = request.amount.saturating_sub(self.engine.sum_locked_funds(&payment))
+            && (lacks_funds
+                || self.get_release_estimator().is_release_due(now.monotonic, &request, missing))
             && !self
                 .get_release_estimator()
                 .predict_release(now, missing, request.max_fee)

@@ -74,14 +74,21 @@ impl ReservationPolicy {
 
         let (mut budget, mut reservations) = (self.compute_budget(funds), Vec::new());
         let (total, mut unfunded) = (budget.total, Vec::new());
+        // The plan adds what would be missing even if every opening reservation succeeded.
+        let mut opened_funds = funds.clone();
+        for view in &mut opened_funds.reservations {
+            if view.phase == ReservationPhase::Opening {
+                view.phase = ReservationPhase::Open;
+            }
+        }
         for (payee, typical_amount) in payees {
             let address = payee.key.to_address();
             let target = self.record.history.compute_target(address, typical_amount);
-            let opening = funds.iter_at(payee.key).find(|it| it.phase == ReservationPhase::Opening);
-            let amount = match opening {
-                Some(view) => view.capacity,
-                None => self.allocate(funds, &mut budget, payee.key, target).unwrap_or_default(),
-            };
+            let added = self.allocate(&opened_funds, &mut budget, payee.key, target);
+            let opening = (funds.iter_at(payee.key))
+                .filter(|view| added.is_none() && view.phase == ReservationPhase::Opening)
+                .max_by_key(|view| view.capacity);
+            let amount = added.or(opening.map(|view| view.capacity)).unwrap_or_default();
             let existing = funds.iter_at(payee.key).map(ReservationView::get_available).sum();
             let purchase_count = self.record.history.get_rank(address).0;
             let (key, id) = (payee.key, opening.map(|view| view.id));

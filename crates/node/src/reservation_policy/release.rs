@@ -300,6 +300,12 @@ impl ReleaseEstimator<'_> {
             && !self.contacts.is_path_unresponsive(now, view.id)
     }
 
+    /// Whether the channels in reach hold less than `missing`, and `request` has time for a release.
+    pub fn is_release_due(&self, now: Instant, request: &RouteRequest, missing: Amount) -> bool {
+        now + RELEASE_WAIT_MARGIN < request.deadline
+            && sum_live_balance(self.engine, self.mesh, self.contacts, now) < missing
+    }
+
     /// What a payment of `amount` would first take back from reservations, by hop.
     pub fn predict_release(
         &self,
