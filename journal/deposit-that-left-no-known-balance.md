@@ -19,3 +19,5 @@ another channel would count twice.
 **Cost.** One signature check for each such channel at a boot, and up to two more when it is reported.
 
 **Tests.** `wallet_restored_from_its_phrase_owns_the_payout_that_its_peer_passes_on` and `channel_of_a_later_roster_takes_nothing_from_the_account` in `tests/wallet`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

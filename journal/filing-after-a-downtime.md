@@ -13,3 +13,5 @@
 **Cost.** Each boot files the settled locks that an idle channel has not dropped, also after day 90.
 
 **Tests.** `ledger_downtime::relay_that_lost_a_settlement_is_paid_after_a_downtime_longer_than_the_claim_period`, and `filings::saved_payer_files_the_proof_until_a_postponed_claim_expiry` in `lab/conformance`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -24,3 +24,5 @@ row of every later batch.
 **What remains:** The ids are hashes, so a name that 0.2 got in a spelling other than the canonical one must be typed in that spelling again.
 
 **Expected to fail:** `forced_batch_finds_a_payment_of_version_2_under_another_spelling` and `api_finds_a_refund_retry_of_version_2_without_the_customer`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -14,3 +14,5 @@ It clears the account balance of a restored list that has neither a channel nor 
 **Cost.** One signature check at the first boot on a list.
 
 **Test.** `foreign_files::channel_list_of_another_wallet_is_refused_at_the_boot`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -9,3 +9,5 @@
 **Fix.** It also finishes once the lock has ended, no commit is undecided, and the ledger's time has passed the claim expiry. No hop takes a claim then.
 
 **Test.** `record_with_a_claim_finishes_after_the_claim_expiry_without_the_beneficiary` in `lab/conformance`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -13,3 +13,5 @@
 **Test:** `quote_refuses_an_invoice_that_predates_every_open_channel` in `tests/wallet/quotes.rs`.
 
 **Cost:** None. The invoice is still unpayable, and the vendor sees it as `open` until it expires or is replaced.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -16,3 +16,5 @@ the invoice as `checking` or `unknown`, never as `expired`.
 **Test:** `first_invoice_after_a_restore_is_paid_over_a_relearned_channel_and_never_denied` in `tests/wallet/disk_images.rs`.
 
 **Cost:** If the node restarts while such an invoice is open, it may end as `unknown` although it was not paid.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -15,3 +15,5 @@ So the invoices of the boots between the two resumes do not wait. The later boot
 **Cost.** One small record for each active reservation that arrived in a resume.
 
 **Tests.** `recovered_reservation.rs` in `lab/conformance`: the sequence, and a copy from before the resume, which must not deny its voucher.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

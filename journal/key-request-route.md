@@ -20,3 +20,5 @@ An empty request for the payee's current hints: an old address has others.
 | scattered, 420 nodes, first 6 hours | 880 | 18.75% | 18.86% |
 
 **Test.** `key_request_shows_the_payee_only_its_own_hints`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

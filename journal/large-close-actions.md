@@ -15,3 +15,5 @@
 **Still open.** The mesh carries no message above 512 KiB. A channel with 2,000 unused reservations needs 507,977 bytes, and claims add to that. A fix needs a submission in pages, in the protocol and at the ledger, and was not attempted.
 
 **Expected to fail:** `closes::close_actions_for_2000_reservations_fit_into_a_message`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

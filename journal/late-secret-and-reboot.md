@@ -13,3 +13,5 @@
 **Cost.** One more record for a commit within the margin.
 
 **Tests.** `late_secret_is_taken_after_a_reboot_without_the_payer` in `tests/wallet`, and `late_secrets_are_*` in `lab/conformance`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

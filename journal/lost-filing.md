@@ -13,3 +13,5 @@
 **Test.** `old_ledger::relay_repeats_a_filing_that_the_ledger_has_lost`.
 
 **Cost.** One more visit after an accepted loss.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

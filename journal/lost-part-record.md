@@ -23,3 +23,5 @@ The sale stays missing if the payer loses its disk too, as any sale does when bo
 The models excused every split payment whose payee had lost its disk; they now do so only if the payer has too.
 
 **Tests.** `split_sale_is_shown_after_a_disk_loss_between_its_parts` in `tests/wallet`, and `lost_part.rs` in `lab/conformance`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

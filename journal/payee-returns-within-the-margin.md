@@ -17,3 +17,5 @@ The locks stay accepted until the outcome shows which. Meanwhile nothing else pa
 **Cost.** The payment needs one ledger visit of the payee itself. If a last relay stays off the ledger, its channel is not paid out before the claim expiry, and the payment is refunded then.
 
 **Tests.** `late_commit.rs` in `lab/conformance`, and `payment_is_saved_when_its_payee_returns_within_the_margin` in `tests/wallet`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

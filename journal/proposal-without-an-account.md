@@ -13,3 +13,5 @@
 **Cost.** One more visit for a command that precedes the node's first view of its account.
 
 **Test.** `ledger_replay::proposal_stays_rejected_if_the_ledger_restarts_before_the_funding`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -12,3 +12,5 @@ The invoice showed `paid`, and the payee then released the lock. Its last relay 
 **Rejected.** Showing `paid` only after every channel has resumed would keep a till waiting for an absent peer.
 
 **Test.** `open_lock_is_settled_although_its_receipt_has_returned_before_the_resume` in `lab/conformance`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -14,3 +14,5 @@ The rejection of a peer's actions no longer delays the node's own visits.
 **Cost.** Rejected answers and forwards are repeated in each visit until their proposal or channel ends.
 
 **Test.** `rejected_actions::node_accepts_a_proposal_although_each_visit_has_a_rejection`. It gets its rejections from proposals that exceed the account.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

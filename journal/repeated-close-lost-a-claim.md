@@ -13,3 +13,5 @@
 **Cost.** One claim per paid funding lock of a lost close stays in the store.
 
 **Test.** `old_ledger::repeated_close_pays_a_funding_lock_whose_next_hop_was_dropped` in `lab/conformance`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

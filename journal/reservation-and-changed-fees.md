@@ -13,3 +13,5 @@
 **Cost.** Up to 12 more funding locks for a reservation.
 
 **Test.** `reservation_opens_after_five_relays_change_their_fee` in `tests/wallet`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -14,4 +14,4 @@
 
 **Cost:** One more funding lock, which may exceed the budget. No voucher pays that vendor until it is open.
 
-The on-time shares of three towns were not measured for this fix alone.
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

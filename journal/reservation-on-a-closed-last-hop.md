@@ -12,3 +12,5 @@
 **Cost.** It does show that balance, as closing and estimated, for a channel with a pending lock. The answer to a query has one more certificate for each.
 
 **Tests.** `tests/wallet/closed_last_hop.rs`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -14,3 +14,5 @@ That one place covers the owner's request, the peer's notice and its close flag.
 **Test:** `close_of_the_last_hop_ends_a_reservation_without_the_ledger` in `tests/wallet/quotes.rs`.
 
 **Cost:** One pass over a vendor's reservations for each change of a closing channel.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -14,3 +14,5 @@ A boot repeats this for the stored secrets, since a crash can leave the refund i
 **Cost.** Up to three writes at such a refund, and a scan of the stored secrets at each boot.
 
 **Tests.** `retry_is_paid_after_*` in `tests/wallet` and `lab/conformance`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -13,3 +13,5 @@
 **Cost.** None known.
 
 **Test.** `proportional_fees_are_recomputed_behind_a_relay_that_became_free` in `tests/wallet`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -12,3 +12,5 @@
 A retransmission needs a stored list of the totals that the vendor has not shown, and was not built.
 
 **Tests.** `funder_records.rs` in `lab/conformance`. `lost_returned_receipt_is_sent_again` is expected to fail.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -18,3 +18,5 @@ on the state that lacks its first settlement.
 **Cost.** 21 more bytes in a receipt message, and one record with a hash and a secret per payment at each end, in commits that are made anyway.
 
 **Tests.** `reverted_settlement.rs` in `lab/conformance`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -14,3 +14,5 @@ Until the last hop or the ledger answers, both ends are in the same state in eac
 **Cost.** None by default. A vendor that had set it now takes no voucher between a boot and its kiosk's answer, which [cost 3.5 points](vouchers-after-a-boot.md) of one town's counter payments.
 
 **Tests.** `old_vendor_that_sells_before_its_resume_takes_no_closed_reservation` in `lab/conformance`, and `restarted_vendor_sells_when_its_kiosk_returns_whatever_the_switch` in `tests/wallet`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -14,3 +14,5 @@
 **Test:** `split_row_closes_a_reservation_after_another_row_took_its_balance` in `tests/wallet/quotes.rs`.
 
 **Cost:** If a relay leaves with an aborted part, the payment fails shortly before its deadline instead of at once.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -13,3 +13,5 @@
 **Test.** `ledger_clock::relay_forwards_after_a_visit_to_a_ledger_with_an_unset_clock`.
 
 **Cost.** One byte in each view.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -13,3 +13,5 @@
 **Tests.** `routes::lowered_fee_of_a_distant_relay_is_paid_without_a_quote`, and `failures::lowered_fee_of_a_distant_relay_is_followed_at_once` in `crates/routing`.
 
 **Cost.** Lowering a fee now costs each uninformed payer an attempt, as raising it does. Where locks are carried, that can use up a payment's time.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

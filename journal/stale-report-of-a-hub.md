@@ -15,3 +15,5 @@ took that age for distance and called the phone unreachable. So the payer sent n
 
 **Cost.** In such a mesh, a payer now searches for a phone that has really left. Together with [the fix for stalls](host-route-after-a-stall.md) and other fixes, the on-time share went from 81.4% to 82.3% in a thin town of 630 nodes,
 and stayed at 28.6% in the first ten minutes of a half-connected town whose hubs are phones (one run each).
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -17,3 +17,5 @@ Short timeouts for every message of a reservation, since each repeat is also rep
 **Cost.** One pass over the node's reservations when an internet link becomes usable.
 
 **Test.** `tests/wallet/tunnel.rs`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

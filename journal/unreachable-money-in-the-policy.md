@@ -16,4 +16,4 @@ to all of them; so for the seconds in which the mesh still reports a dead peer a
 
 **Cost:** a payment waits up to 4 s for the echo along a closing reservation. One that a carried channel could have paid may close a reservation.
 
-The on-time shares of three towns were not measured for this fix alone.
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

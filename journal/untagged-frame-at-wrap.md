@@ -13,3 +13,5 @@
 **Cost.** One probe for a hello that arrives after the handshake.
 
 **Test.** `proven_link_reads_no_untagged_frame_of_its_session_when_the_sequence_wraps`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

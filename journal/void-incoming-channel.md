@@ -13,3 +13,5 @@
 **Tests.** `old_ledger::relay_keeps_the_proof_for_a_void_incoming_channel` and `relay_keeps_the_claim_for_a_void_incoming_channel` in `lab/conformance`.
 
 **Cost.** Each such lock stays in the outgoing channel's state until the void channel is funded or replaced. It holds no money, and the channel can still close.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).
