@@ -7,7 +7,8 @@
 **Cause.** The second restore lacked the same revision. Accepting it admitted every loss up to that start, and removed the mark of a copy.
 
 **Fix.** The value is `NUMBER@TIME`, with the time of the error, and admits no later revision. Only `--accept-restore` removes the mark.
+A second tester repeated the loss with a backup of 0.3, which has no witness. So every accepted revision now sets the mark (`accepted_revision_alone_allows_no_withdrawal_from_a_disk_image`).
 
-**Cost.** An operator who restores a whole directory may have to confirm twice.
+**Cost.** The operator confirms twice.
 
 **Test.** `old_ledger::accepted_revision_does_not_cover_a_second_restore_of_the_same_backup`.

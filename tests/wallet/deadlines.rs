@@ -68,6 +68,17 @@ fn close_of_a_connection_does_not_restart_the_timeout_at_a_paused_node() {
 
 #[test]
 fn paused_node_pays_no_command_with_first_after_its_timeout() {
+    check_command_at_paused_node(&["4.00", "--id", PAYMENT_ID, "--first"]);
+}
+
+/// A known issue (`journal/late-start-after-a-pause.md`).
+#[test]
+#[should_panic(expected = "paid after the timeout")]
+fn paused_node_pays_no_command_with_all_after_its_timeout() {
+    check_command_at_paused_node(&["--all"]);
+}
+
+fn check_command_at_paused_node(options: &[&str]) {
     let network = Network::start_line(2);
     let (payer, target) = (&network.nodes[0], network.nodes[1].get_address());
     let Some(SocketAddr::V4(api)) = payer.home.find_api_address().unwrap() else {
@@ -76,7 +87,7 @@ fn paused_node_pays_no_command_with_first_after_its_timeout() {
     let established =
         format!("{:08X}:{:04X} 01 ", u32::from_ne_bytes(api.ip().octets()), api.port());
     pause_node(payer);
-    let arguments = ["pay", &target, "4.00", "--id", PAYMENT_ID, "--first", "--timeout=4"];
+    let arguments = [&["pay", &target, "--timeout=4"], options].concat();
     let mut command = Process::spawn(payer.create_command(&arguments));
     wait_until("the command has connected", || {
         std::fs::read_to_string("/proc/net/tcp").unwrap().contains(&established)

@@ -40,6 +40,19 @@ pub fn restore_ledger(network: &mut Network, backup: &Path) {
     copy_ledger_files(backup, &get_path(network, ""));
 }
 
+/// An image has the witness's own inode, under its old name.
+pub fn restore_disk_image(network: &mut Network, backup: &Path) {
+    network.kill_ledger();
+    let directory = get_path(network, "");
+    let [new_path, old_path] = [&directory, backup].map(|source| {
+        let mut names = fs::read_dir(source).unwrap().map(|entry| entry.unwrap().file_name());
+        directory
+            .join(names.find(|it| it.to_string_lossy().starts_with("ledger.witness-")).unwrap())
+    });
+    fs::rename(new_path, old_path).unwrap();
+    restore_ledger(network, backup);
+}
+
 /// Node 0 has withdrawn 30.00 of its 100.00 since the backup, which is returned too.
 pub fn withdraw_after_backup() -> (Network, PathBuf) {
     let mut network = Network::start(2, &[]);
@@ -112,7 +125,8 @@ fn visit_exposes_an_old_directory_and_the_operator_can_accept_the_loss() {
     network.nodes[0].run(&["channel", "sync"]).expect_code(5);
     network.kill_ledger();
     let revision = read_lost_revision(&network, &[]);
-    assert_eq!(read_lost_revision(&network, &["--accept-lost-revision=0@0"]), revision);
+    let repeated = read_lost_revision(&network, &["--accept-lost-revision=0@0"]);
+    assert_eq!(repeated.split('@').next(), revision.split('@').next());
 
     network.start_ledger_with(|command| _ = command.args(["--accept-lost-revision", &revision]));
     network.start_ledger();
@@ -376,6 +390,24 @@ fn accepted_revision_does_not_cover_a_second_restore_of_the_same_backup() {
     network.nodes[0].run(&["channel", "sync"]).expect_code(5);
     network.kill_ledger();
     read_lost_revision(&network, &[&option]);
+}
+
+#[test]
+fn accepted_revision_alone_allows_no_withdrawal_from_a_disk_image() {
+    let (mut network, old) = withdraw_after_backup();
+    network.nodes[0].run_json(&["channel", "sync"]);
+    network.nodes.iter_mut().for_each(Node::kill);
+    restore_disk_image(&mut network, &old);
+    network.start_ledger();
+    network.nodes[0].start();
+    network.nodes[0].run(&["channel", "sync"]).expect_code(5);
+    network.kill_ledger();
+    let revision = read_lost_revision(&network, &[]);
+    network.start_ledger_with(|command| _ = command.args(["--accept-lost-revision", &revision]));
+    let withdrawal =
+        network.try_ledger_command(&["withdraw", &network.nodes[0].get_address(), "100.00"]);
+    assert_ne!(withdrawal.code, Some(0), "an option in a service file allows a withdrawal");
+    read_restore_option(withdrawal);
 }
 
 #[test]

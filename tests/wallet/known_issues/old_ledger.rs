@@ -1,15 +1,6 @@
 //! What a ledger with an old database gets wrong (`journal/copied-ledger-directory.md`, `journal/lost-roster.md`).
 
-use std::ffi::OsString;
-use std::fs;
-use std::path::Path;
-
-use crate::old_ledger::{accept_old_database, get_path, restore_ledger, withdraw_after_backup};
-
-fn find_witness_name(directory: &Path) -> OsString {
-    let mut names = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().file_name());
-    names.find(|name| name.to_string_lossy().starts_with("ledger.witness-")).unwrap()
-}
+use crate::old_ledger::{accept_old_database, restore_disk_image, withdraw_after_backup};
 
 #[test]
 #[should_panic(expected = "the old ledger pays out money that was already withdrawn")]
@@ -17,12 +8,7 @@ fn old_disk_image_refuses_a_withdrawal_before_any_visit() {
     let (mut network, old) = withdraw_after_backup();
     let address = network.nodes[0].get_address();
     network.nodes.iter_mut().for_each(|node| node.kill());
-    network.kill_ledger();
-    // An image has the witness's own inode, under its old name.
-    let directory = get_path(&network, "");
-    let [new_path, old_path] = [&directory, &old].map(|it| directory.join(find_witness_name(it)));
-    fs::rename(new_path, old_path).unwrap();
-    restore_ledger(&mut network, &old);
+    restore_disk_image(&mut network, &old);
     network.start_ledger();
     let exit = network.try_ledger_command(&["withdraw", &address, "100.00"]);
     assert_ne!(exit.code, Some(0), "the old ledger pays out money that was already withdrawn");

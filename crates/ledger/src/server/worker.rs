@@ -88,7 +88,7 @@ impl Worker {
         }
         let (expected, number) = (ledger.get_witness(), ledger.get_revision_number());
         let witness_file = WitnessFile::open(&config.data_directory, expected, number)?;
-        if ledger.set_witness(witness_file.get_digest()) && expected.is_some() {
+        if ledger.set_witness(witness_file.get_digest()) && expected.is_some() || lost.is_some() {
             ledger.mark_copied(now);
         }
         if let Some((revision, loss)) = lost.zip(accepted_loss) {
