@@ -230,7 +230,10 @@ impl Releaser {
                 .into_iter()
                 .all(|target| self.is_answered(target))
         });
-        if best_ids.is_empty() || ids == best_ids || echo_deadline <= now {
+        let resuming = scope.engine.iter_channels().filter(|it| it.phase == ChannelPhase::Resuming);
+        let awaits_resume =
+            resuming.map(|it| it.own_balance).chain([live_balance]).sum::<Amount>() >= needed.1;
+        if best_ids.is_empty() || ids == best_ids && !awaits_resume || echo_deadline <= now {
             return Some(ids);
         }
         if self.start_echo(now, EchoTarget::Payee(request.payee.to_address())) {
