@@ -13,3 +13,5 @@
 **Test:** `batch_takes_prepared_money_beside_a_channel_out_of_reach` in `tests/wallet/reachable_funds.rs`.
 
 **Cost:** The row is paid only after its first search has failed, which can take half of its timeout. The batch above took 14.7 s.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -11,6 +11,9 @@ Let *n* be the state of the vendor's channel before the payment. Only its two en
 | The vendor loses its store, and the kiosk closes at *n*. | The same, with no payment after *n*. | vendor and ledger | The ledger pays *n*. |
 | The kiosk closes at *n*, and the vendor stays off the ledger for 36 days. | The vendor's device was destroyed at *n*. | the ledger | It pays *n* after a finite time, or the kiosk loses its deposit. |
 
+A load run on real processes at dae7faa hit a fourth case. With every kiosk cut off, a payer and then its vendor lost their stores within 2.5 s of two saved vouchers, and 8.04 was lost.
+Only those two had ever held the claims, so every surviving copy is that of an execution without them. The later answers were `unknown`, not `failed`.
+
 **No fix exists.** Whoever decides has the same inputs in both executions, so it is wrong in one. A longer window moves the third case, and does not remove it.
 The same holds for the answers: in the first case, a vendor that never says `expired` after such a reboot could never say it after an ordinary one.
 
@@ -22,4 +25,4 @@ The same holds for the answers: in the first case, a vendor that never says `exp
 
 An honest kiosk with an old store starts the last two cases only if its user passes `--force --accept-risk`, or by L4.
 
-**Expected to fail:** the three tests `known_issues::saved_payment_survives_…` in `lab/conformance`.
+**Expected to fail:** the four tests `known_issues::saved_payment_survives_…` in `lab/conformance`.

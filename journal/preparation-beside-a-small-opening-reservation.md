@@ -13,3 +13,5 @@
 **Test:** `preparation_adds_to_a_small_reservation_that_is_opening` in `tests/wallet/reachable_funds.rs`.
 
 **Cost:** Two searches for one payee can run at once.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -11,3 +11,5 @@
 **Cost.** 4 s for a payment that needs prepared money, while a peer has been away since the boot.
 
 **Test.** `tests/wallet/resuming_funds.rs`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -17,3 +17,5 @@
 **Still open.** A payer that has visited this ledger uses its time, and nodes that have not visited refuse the date until they do.
 A visitor whose own clock is unset likewise refuses the correct dates of a payer that has not visited.
 **Expected to fail:** `only_visitor_of_a_ledger_with_a_saved_clock_pays` and `unset_relay_forwards_after_a_visit_to_a_ledger_with_a_saved_clock` in `tests/wallet/known_issues/ledger_clock.rs`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

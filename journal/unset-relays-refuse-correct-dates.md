@@ -21,3 +21,5 @@ A restart of the payer fetches its peers' current readings. The fix is to send a
 **Expected to fail:** `payer_learns_the_date_that_its_peer_learned_after_their_resume` in `tests/wallet/known_issues/ledger_clock.rs`.
 For the same reason, a relay without a correct reading still refuses correct dates after an outage of over 47 days.
 **Expected to fail:** `unset_node_accepts_a_correct_date_after_50_days`, in the same file.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

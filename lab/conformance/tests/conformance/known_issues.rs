@@ -53,6 +53,18 @@ fn saved_payment_survives_a_dispute_window_without_the_ledger() {
 }
 
 #[test]
+#[should_panic(expected = "the saved payment is reversed")]
+fn saved_payment_survives_lost_disks_at_both_ends_of_its_reservation() {
+    let mut world = create_open(3);
+    let payment = world.pay_by_voucher([FUNDER, BENEFICIARY], 9, None);
+    world.run_until_stable(crate::funding::is_direct).unwrap();
+    assert_eq!(world.get_status(payment), Some(Status::Saved));
+    [FUNDER, BENEFICIARY].into_iter().for_each(|node| world.wipe(node));
+    world.run_until_stable(|_| true).unwrap();
+    assert_eq!(world.compute_gain(BENEFICIARY), 9, "the saved payment is reversed");
+}
+
+#[test]
 #[should_panic(expected = "the payment is undecided")]
 fn payment_is_final_although_its_payee_stays_away() {
     let mut world = create_committed();
