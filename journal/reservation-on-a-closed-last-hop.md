@@ -9,7 +9,7 @@
 
 **Rejected.** Sending the certificates of closed channels without a pending lock. Until a visit through the peer, the restored wallet would show each one's opening balance.
 
-**Cost.** It does show that balance, as closing and estimated, for a channel with a pending lock. The answer to a query has one more certificate for each.
+**Cost.** It does show that balance, as closing and estimated, for a channel with a pending lock. The answer to a query has one more certificate for each. [Invoices may wait for it](invoice-waited-for-a-superseded-channel.md).
 
 **Tests.** `tests/wallet/closed_last_hop.rs`.
 

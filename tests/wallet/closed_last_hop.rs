@@ -24,7 +24,7 @@ fn attempt_visits(nodes: &[Node]) {
 }
 
 /// Returns a line of three, its payer's link, and the id of a reservation of 10.00 at its payee.
-fn start_reserved_line() -> (Network, Link, String) {
+pub fn start_reserved_line() -> (Network, Link, String) {
     let mut network = Network::start_line(3);
     let link = Link::insert(&mut network, [PAYER, RELAY]);
     let (payer, address) = (&network.nodes[PAYER], network.nodes[PAYEE].get_address());
@@ -36,7 +36,7 @@ fn start_reserved_line() -> (Network, Link, String) {
     (network, link, id)
 }
 
-fn close_last_hop(network: &mut Network) {
+pub fn close_last_hop(network: &mut Network) {
     network.start_ledger();
     close_channel(network, [PAYEE, RELAY], &[]);
     wait_until("both ends have the outcome", || {

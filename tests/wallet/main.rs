@@ -69,6 +69,7 @@ mod reopened_reservations;
 mod repeats;
 mod request_effects;
 mod reservations;
+mod restore_after_refill;
 mod resuming_funds;
 mod rosters;
 mod routes;

@@ -98,6 +98,8 @@ pub(super) struct Completeness {
     /// The [`Key::ReservationBoot`] of each funder among them that has one, and its
     /// [`Key::ReservationRecoveryBoot`].
     arrival_boots: BTreeMap<Source, (BootIndex, BootIndex)>,
+    /// The [`Key::SupersededBoot`] of each channel that has had one in this boot.
+    superseded_boots: BTreeMap<ChannelId, BootIndex>,
     /// Whether a channel peer or the ledger has answered. A store without a channel may predate all.
     has_answer: bool,
     /// Whether the ledger has listed the channels. No peer can show that a disk image lacks one.
@@ -151,6 +153,7 @@ impl Completeness {
             loss_sequence: outbox.get(store, Key::LossSequence)?,
             unverified: ids.map(|(_, id)| Source::Channel(id)).collect(),
             arrival_boots: BTreeMap::new(),
+            superseded_boots: BTreeMap::new(),
             has_answer: false,
             has_ledger_answer: false,
             was_empty: stored.is_empty() && !list.channels.is_empty(),
@@ -246,7 +249,15 @@ impl Completeness {
             });
             self.unverified.range(first..=last).any(may_have_paid)
         };
-        matches!(self.unverified.first(), Some(Source::Channel(_)))
+        let mut channels = self.unverified.iter().map_while(|source| match source {
+            Source::Channel(id) => Some(id),
+            _ => None,
+        });
+        let is_excluded = |id| {
+            matches!(scope, HistoryScope::Received(_))
+                && self.superseded_boots.get(id).is_some_and(|boot| *boot <= since)
+        };
+        channels.any(|id| !is_excluded(id))
             || match scope {
                 HistoryScope::All => !self.unverified.is_empty(),
                 HistoryScope::Sent(payee) => has_reservation(Source::Beneficiary, payee),
@@ -299,6 +310,11 @@ impl Completeness {
             _ if has_waited => Ok(UnpaidWitness(())),
             _ => Err(Unverified),
         }
+    }
+
+    /// Whether a later boot may end this boot's invoices without the answer of channel `id`.
+    pub fn is_excluded_from_invoices(&self, id: ChannelId) -> bool {
+        self.superseded_boots.contains_key(&id)
     }
 
     fn assign_position(&mut self, id: ChannelId) {

@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 
 use super::Engine;
+use super::channel_set::ChannelSet;
 use super::completeness::{BootIndex, HistoryScope};
 use super::payer::Payer;
 use super::views::describe_channel;
@@ -54,10 +55,20 @@ fn add_amount(sum: &mut Amount, amount: Amount) {
     *sum = sum.saturating_add(amount);
 }
 
+impl ChannelSet {
+    /// Whether a later channel with its peer proves a payout of `channel` that the channel list lacks.
+    pub fn is_superseded(&self, channel: &Channel) -> bool {
+        let newest = self.get_newest(channel.peer_address);
+        !channel.is_closed()
+            && newest.is_some_and(|it| it.id != channel.id && it.peer().key == channel.peer().key)
+    }
+}
+
 impl Engine {
     /// The channels that the ledger has not paid out, as far as this node knows.
     pub fn iter_funded_channels(&self) -> impl Iterator<Item = ChannelView> {
-        let funded = self.channels.iter().filter(|it| !it.is_closed() && !self.is_superseded(it));
+        let funded =
+            self.channels.iter().filter(|it| !it.is_closed() && !self.channels.is_superseded(it));
         funded.map(describe_channel)
     }
 
@@ -77,7 +88,7 @@ impl Engine {
                 self.is_unverified(HistoryScope::Received(Some(view.peer.to_address())));
         }
         let has_current_locks =
-            |it: &&Channel| !self.is_superseded(it) && it.find_newer_balances().is_none();
+            |it: &&Channel| !self.channels.is_superseded(it) && it.find_newer_balances().is_none();
         for channel in self.channels.iter().filter(has_current_locks) {
             self.add_ordinary_locks(&mut holdings, store, channel);
             self.add_outgoing_funding(&mut holdings, channel, &own);
@@ -94,14 +105,7 @@ impl Engine {
     pub fn is_account_stale(&self) -> bool {
         self.ledger_client.is_restored()
             || self.ledger_client.sum_unlisted_deposits() > Amount::ZERO
-            || self.channels.iter().any(|channel| self.is_superseded(channel))
-    }
-
-    /// Whether a later channel with its peer proves a payout of `channel` that the channel list lacks.
-    fn is_superseded(&self, channel: &Channel) -> bool {
-        let newest = self.channels.get_newest(channel.peer_address);
-        !channel.is_closed()
-            && newest.is_some_and(|it| it.id != channel.id && it.peer().key == channel.peer().key)
+            || self.channels.iter().any(|channel| self.channels.is_superseded(channel))
     }
 
     /// A superseded channel has paid out its stored balance, if the store has seen its close. An older
@@ -112,7 +116,7 @@ impl Engine {
                 || channel.replica.state.sides.iter().any(|side| side.is_closing)
         };
         let paid_out =
-            self.channels.iter().filter(|it| self.is_superseded(it) && has_seen_close(it));
+            self.channels.iter().filter(|it| self.channels.is_superseded(it) && has_seen_close(it));
         let payouts: Amount = paid_out.map(Channel::get_signed_balance).sum();
         let deposits = self.ledger_client.sum_unlisted_deposits();
         let known = payouts.saturating_add(self.ledger_client.account_balance());

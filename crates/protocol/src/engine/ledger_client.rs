@@ -140,15 +140,21 @@ impl LedgerClient {
 
     /// The payouts of unlisted channels that cannot have funded a known deposit. A deposit takes a visit,
     /// so none follows the payout of a channel that this store has resumed since its last one.
+    /// The result is at least any one payout less the deposits of the other unlisted channels.
     pub fn sum_unspent_payouts(&self, channels: &ChannelSet) -> Amount {
         let total = self.sum_unlisted_deposits();
-        let payouts = self.unlisted_deposits.iter().filter_map(|(id, deposit)| {
+        let payouts = self.unlisted_deposits.keys().filter_map(|id| {
             let Channel { replica, listing, peer_address, .. } = &channels[*id];
             let is_newest = channels.get_newest(*peer_address)?.id == *id;
-            let is_unspent = *deposit == total || is_newest && replica.state.version > 0;
+            let is_unspent = is_newest && replica.state.version > 0;
             Some(listing.status.get_payouts().filter(|_| is_unspent)?[replica.side])
         });
-        payouts.sum()
+        let remainders = self.unlisted_deposits.iter().filter_map(|(id, deposit)| {
+            let Channel { replica, listing, .. } = &channels[*id];
+            let payout = listing.status.get_payouts()?[replica.side];
+            Some(payout.saturating_sub(total.saturating_sub(*deposit)))
+        });
+        remainders.fold(payouts.sum(), Amount::max)
     }
 
     pub fn prepare_visit(

@@ -1,6 +1,6 @@
 //! What a channel shows of the store: by its resume, or by the submissions of its close (S10).
 
-use super::Source;
+use super::{BootIndex, Source};
 use crate::channel::Channel;
 use crate::engine::outbox::Key;
 use crate::engine::{Defect, Scope};
@@ -32,6 +32,32 @@ impl Scope<'_> {
             completeness.verify_source(source);
         } else {
             completeness.expect_source(source);
+        }
+        let with_peer = self.channels.iter_with(channel.peer_address);
+        let others = with_peer.filter(|it| it.id != id && !it.is_closed()).map(|it| it.id);
+        Vec::from_iter(others.chain([id]))
+            .into_iter()
+            .try_for_each(|id| self.update_superseded_boot(id))
+    }
+
+    /// Excludes channel `id` from invoices if it is superseded before this store has resumed it (V15).
+    /// The exclusion lasts for the whole boot, because a copy of the store may hold the record.
+    fn update_superseded_boot(&mut self, id: ChannelId) -> Result<(), StoreError> {
+        let (channel, key) = (&self.channels[id], Key::SupersededBoot(id));
+        let is_superseded = self.channels.is_superseded(channel);
+        if let Some(boot) = self.load(key)? {
+            self.services.completeness.superseded_boots.insert(id, boot);
+            if !is_superseded {
+                self.services.outbox.delete(key);
+            }
+        } else if is_superseded
+            && !channel.is_resumed
+            && channel.replica.state.version == 0
+            && self.load::<BootIndex>(Key::ResumedBoot(id))?.is_none()
+        {
+            let boot = self.services.completeness.get_current_boot();
+            self.services.completeness.superseded_boots.insert(id, boot);
+            self.services.outbox.put(key, &boot);
         }
         Ok(())
     }

@@ -214,8 +214,10 @@ impl Invoices {
 
     /// Whether `terms` name an open invoice that is older than `channel`. A disk image could hold the
     /// invoice without the channel, and would deny its payment there unless an older peer exposes it (S10).
+    /// It would also deny a payment on a superseded `channel` that no invoice waits for (V15).
     pub fn predates_channel(&self, scope: &Scope<'_>, terms: &Terms, channel: ChannelId) -> bool {
-        terms.invoice_id.is_some_and(|id| self.excludes_channel(scope, id, channel))
+        let is_excluded = scope.services.completeness.is_excluded_from_invoices(channel);
+        terms.invoice_id.is_some_and(|id| is_excluded || self.excludes_channel(scope, id, channel))
     }
 
     /// Cancels the open invoice `id` if no payment holds it and it cannot use an open channel.
