@@ -16,3 +16,5 @@ The node refuses their locks and offers on it, since a peer with an old disk cou
 **Cost.** One small record for each such channel. If the ledger voids the successor, the refusal lasts until the next restart.
 
 **Tests.** `invoice_does_not_wait_for_a_channel_that_was_replaced_before_the_restore` in `tests/wallet`. The open case is in `tests/wallet/known_issues/invoices.rs`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).
