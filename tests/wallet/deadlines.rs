@@ -4,7 +4,7 @@ use std::io::{BufRead, BufReader, Write};
 use std::net::{Shutdown, SocketAddr};
 use std::time::Duration;
 
-use rustix::process::{Signal, WaitId, WaitIdOptions, waitid};
+use rustix::process::Signal;
 use serde_json::json;
 
 use crate::api::{format_request, open_connection, send_request};
@@ -14,7 +14,6 @@ use crate::process::{Process, assert_contains, wait_until};
 /// Returns once every thread of `node` has stopped.
 pub fn pause_node(node: &Node) {
     node.get_process().send_signal(Signal::STOP);
-    waitid(WaitId::Pid(node.get_process().get_pid()), WaitIdOptions::STOPPED).unwrap();
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::fs;
 use std::process::Command;
 
 use meshpay_protocol::Identity;
-use rustix::process::{Signal, WaitId, WaitIdOptions, waitid};
+use rustix::process::Signal;
 
 use crate::api::send_request;
 use crate::network::{Network, PAYMENT_ID};
@@ -18,7 +18,6 @@ fn roll_back_across_channel(network: &mut Network, use_channel: impl FnOnce(&Net
     network.nodes[0].kill();
     let process = network.nodes[1].get_process();
     process.send_signal(Signal::STOP);
-    waitid(WaitId::Pid(process.get_pid()), WaitIdOptions::STOPPED).unwrap();
     assert!(Command::new("cp").arg("-a").args([&home, &image]).status().unwrap().success());
     // An image keeps the inode of the witness.
     for name in fs::read_dir(&home).unwrap().map(|entry| entry.unwrap().file_name()) {
@@ -122,7 +121,6 @@ fn first_invoice_after_a_restore_is_paid_over_a_relearned_channel_and_never_deni
         let (id, invoice) = create_invoice_without_channels(&mut network);
         let (home, process) = (&network.nodes[1].home, network.nodes[1].get_process());
         process.send_signal(Signal::STOP);
-        waitid(WaitId::Pid(process.get_pid()), WaitIdOptions::STOPPED).unwrap();
         let paths = [home.get_store_path(), home.get_directory().join("channels.bin")];
         let image = paths.map(|path| (fs::read(&path).ok(), path));
         process.send_signal(Signal::CONT);

@@ -114,8 +114,8 @@ fn proposer_reads_the_first_message_of_a_channel_that_it_has_not_seen_open() {
     assert_eq!(get_figures(&network.nodes[0], ["owned_cents", "proposed_cents"]), [5000, 0]);
 }
 
-#[test]
-fn old_home_that_has_missed_a_payout_states_its_money_as_an_estimate() {
+/// Node 0 runs without the ledger on a home from before the payout and the refill of its channel.
+fn restore_home_from_before_payout() -> Network {
     let mut network = Network::start_line(2);
     let [home, copy] = ["0", "copy"].map(|name| network.directory.path().join(name));
     network.nodes[0].kill();
@@ -139,6 +139,23 @@ fn old_home_that_has_missed_a_payout_states_its_money_as_an_estimate() {
     fs::rename(&copy, &home).unwrap();
     node.start();
     wait_until("the peer has reported the new channel", || node.get_balance() == 6000);
+    network
+}
+
+/// A known issue (`journal/owned-money-from-one-source.md`).
+#[test]
+#[should_panic(expected = "the payout is counted")]
+fn old_home_counts_the_payout_of_a_close_that_it_has_not_seen() {
+    let network = restore_home_from_before_payout();
+    assert_eq!(get_owned_cents(&network.nodes[0]), DEPOSIT_CENTS, "the payout is counted");
+}
+
+#[test]
+fn old_home_that_has_missed_a_payout_states_its_money_as_an_estimate() {
+    let mut network = restore_home_from_before_payout();
+    let node = &network.nodes[0];
+    let owned_cents = get_owned_cents(node);
+    assert!((6000..=DEPOSIT_CENTS).contains(&owned_cents), "the estimate is {owned_cents} cents");
     let is_estimated = |node: &Node| node.run_json(&["balance"])["is_owned_estimated"] == true;
     assert!(is_estimated(node), "{} cents are stated as certain", get_owned_cents(node));
     assert_contains(&node.run(&["balance"]).stdout, "(estimated");

@@ -5,7 +5,7 @@ use std::process::{Child, Command, Output, Stdio};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use serde_json::Value;
 
 /// Bounds every wait, so that a defect fails a test instead of hanging it.
@@ -109,8 +109,23 @@ impl Process {
         wait_until(&format!("the log has {expected:?}"), || self.get_log().contains(expected));
     }
 
+    /// After SIGSTOP, returns only once every thread has stopped.
     pub fn send_signal(&self, signal: Signal) {
         kill_process(self.get_pid(), signal).unwrap();
+        if signal == Signal::STOP {
+            let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+            let status = waitid(WaitId::Pid(self.get_pid()), options).unwrap();
+            assert!(status.is_some_and(|it| it.stopped()), "the process exited before SIGSTOP");
+        }
+    }
+
+    /// The time that all threads have run. Unlike the elapsed time, it does not grow with the machine's load.
+    pub fn get_cpu_time(&self) -> Duration {
+        const TICK: Duration = Duration::from_millis(10);
+        let text = std::fs::read_to_string(format!("/proc/{}/stat", self.child.id())).unwrap();
+        // `utime` and `stime` are the 12th and 13th field after the command's name.
+        let fields = text.rsplit_once(')').unwrap().1.split_whitespace().skip(11).take(2);
+        fields.map(|tick_count| TICK * tick_count.parse().unwrap()).sum()
     }
 
     pub fn is_running(&mut self) -> bool {

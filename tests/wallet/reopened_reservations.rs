@@ -1,6 +1,6 @@
 //! Reservations that open again after a close that nobody chose.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crate::closes::{close_channel, wait_for_payout};
 use crate::link::Link;
@@ -61,13 +61,23 @@ fn try_interrupting_restoration() -> Option<(Network, Link)> {
     is_unfunded.then_some((network, link))
 }
 
-#[test]
-fn reservation_is_reopened_when_its_vendor_returns() {
+/// Expects the first search of the boot to reopen the reservation. Returns the time from the vendor's return.
+fn measure_reopening() -> Duration {
     let (network, link) =
         (0..10).find_map(|_| try_interrupting_restoration()).expect("a link is cut in time");
     link.set_delay(Duration::ZERO);
-    network.wait_until_idle();
+    let (payer, start) = (&network.nodes[0], Instant::now());
     wait_until("the wallet has reopened the reservation", || {
-        !list_open_reservations(&network.nodes[0]).is_empty()
+        !list_open_reservations(payer).is_empty()
     });
+    let (duration, list) = (start.elapsed(), payer.run_json(&["reservation", "list"]));
+    assert_eq!(list.as_array().unwrap().len(), 1, "a search has failed: {list}");
+    duration
+}
+
+#[test]
+fn reservation_is_reopened_when_its_vendor_returns() {
+    // A stall of the machine can delay one run. A wait for a timer delays all.
+    let is_prompt = (0..5).any(|_| measure_reopening() < Duration::from_secs(10));
+    assert!(is_prompt, "the wallet waits for a timer");
 }

@@ -311,11 +311,20 @@ fn nothing_is_locked_toward_a_phone_that_has_just_left() {
         // A request that a stalled payer reads too late starts no payment.
         let mut payment = Value::Null;
         wait_until("the payer has taken the request", || {
+            let start = std::time::Instant::now();
             payment = send_request(&town["payer"], "POST", "/v1/payments", &request.to_string())
                 .parse_json();
+            if payment["code"] == "expired" {
+                // A payment needs 1 s of its timeout.
+                assert!(start.elapsed().as_millis() >= 3000, "an early expiry: {payment}");
+                let path = format!("/v1/payments/{PAYMENT_ID}");
+                assert_ne!(send_request(&town["payer"], "GET", &path, "").status, 200);
+                assert_eq!(get_statistics()["open_lock_count"], 0);
+            }
             payment["code"] != "expired"
         });
         assert_eq!(payment["status"], "failed", "{payment}");
+        town["payer"].run(&["pay", &target, "40.00", "--id", PAYMENT_ID]).expect_code(3);
         wait_until("the payer is idle", || {
             assert_ne!(get_statistics()["open_lock_count"], 2, "is_invoice: {is_invoice}");
             town["payer"].is_idle()

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::{Read, Write};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use meshpay_protocol::PaymentId;
@@ -25,6 +25,7 @@ fn payment_is_saved_during_a_flood_of_requests_without_the_token() {
     let requests = "GET /openapi.json HTTP/1.1\r\nHost: localhost\r\n\r\n".repeat(200);
     let (payer, invoice) = (&network.nodes[0], network.nodes[2].create_invoice("1.00", "").1);
     let document_length = send_request(payer, "GET", "/openapi.json", "").body.len();
+    let start_cpu_time = payer.get_process().get_cpu_time();
     let (start, byte_count) = (Instant::now(), Arc::new(AtomicUsize::new(0)));
     for _ in 0..CONNECTION_COUNT {
         let (mut reader, requests) = (open_connection(payer), requests.clone());
@@ -47,6 +48,13 @@ fn payment_is_saved_during_a_flood_of_requests_without_the_token() {
         response_count <= max_count,
         "{response_count} responses; expected at most {max_count}"
     );
+    let cpu_time = payer.get_process().get_cpu_time() - start_cpu_time;
+    assert!(cpu_time < Duration::from_secs(5), "the payer ran for {cpu_time:?}");
+    // A stall of the machine can fail one such payment. A delay by the flood fails all.
+    wait_until("a payment with a timeout of 5 s is saved", || {
+        let invoice = network.nodes[2].create_invoice("1.00", "").1;
+        payer.run(&["pay", &invoice, "--timeout=5"]).code == Some(0)
+    });
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! A fixed slice of the fault search, and proof that it can fail.
 
-use meshpay_scenario::{Fault, FaultKind};
+use meshpay_scenario::{Contacts, Fault, FaultKind};
 use meshpay_sim::fuzz::{Failure, generate_case, run_case, search_seeds};
 
 /// `FUZZ_SEED_COUNT` lengthens the slice.
@@ -59,6 +59,25 @@ fn promises_hold_if_a_split_payment_is_interrupted_at_its_commit() {
     let summary = search_seeds(start..start + 10, &[], 2, |_| {}).unwrap();
     assert!(summary.failures.is_empty(), "{:?}", summary.failures);
     assert!(summary.coverage.sum_counts("forced close") > 0, "no payment was interrupted");
+}
+
+/// The seeds cut the payee's links 1 µs after the arrival of the last accept. This cut drops that accept.
+#[test]
+fn promises_hold_if_a_split_payment_is_interrupted_at_its_last_accept() {
+    let (start, mut cut_count) = (meshpay_sim::fuzz::INTERRUPTED_SEEDS.start, 0);
+    for seed in start..start + 10 {
+        let mut case = generate_case(seed, &[]).unwrap();
+        let cut_us = case.options.disruptions.ledger_return_us;
+        if let Contacts::Stored(contacts) = &mut case.scenario.contacts {
+            for contact in contacts.iter_mut().filter(|it| Some(it.end_us) == cut_us) {
+                contact.end_us -= 1;
+                cut_count += 1;
+            }
+        }
+        let failure = run_case(&case).failure.map(|failure| failure.to_string());
+        assert_eq!(failure, None, "seed {seed}");
+    }
+    assert!(cut_count > 0, "no payment was interrupted");
 }
 
 /// Each of these failed once (`journal/fault-search.md`).

@@ -112,10 +112,19 @@ fn run_ends_at_the_limit_of_unfinished_payments() {
     };
     std::thread::scope(|scope| (0..THREAD_COUNT).for_each(|_| _ = scope.spawn(send_repeats)));
     agency.write_list("address,amount\n{0},10\n");
-    // A request expires unless it reaches the node within `--timeout`, so a short one would assert speed.
-    let mut run = Process::spawn(agency.create_command("Week 1", &["--timeout=30"]));
-    assert_eq!(run.wait_for_exit(), Some(3));
-    assert_contains(&agency.read_column("note")[0], "unfinished payments");
+    let run_batch = |timeout| {
+        let mut run = Process::spawn(agency.create_command("Week 1", &[timeout]));
+        assert_eq!(run.wait_for_exit(), Some(3));
+        agency.read_column("note").remove(0)
+    };
+    // A request expires if the machine stalls for `--timeout`. Only that answer starts another run.
+    wait_until("a run with a timeout of 5 s has ended at the limit", || {
+        let note = run_batch("--timeout=5");
+        let is_at_limit = note.contains("unfinished payments");
+        assert!(is_at_limit || note.contains("to reach the node"), "unexpected note {note:?}");
+        is_at_limit
+    });
+    assert_contains(&run_batch("--timeout=30"), "unfinished payments");
     wait_until("a payment with a fresh id is saved", || {
         node.run(&["pay", &agency.addresses[0], "0.01"]).code == Some(0)
     });
