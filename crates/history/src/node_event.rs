@@ -151,6 +151,7 @@ pub enum LockChange {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum FundingLockChange {
+    /// The offerer has signed the lock. Its receiver reports this for a [`StateCause::Loaded`] state.
     Signed,
     Added,
     Recovered,

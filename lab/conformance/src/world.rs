@@ -270,6 +270,14 @@ impl World {
         self.apply_input(node, Input::Boot(self.hosts[node].node.disk.clone()));
     }
 
+    /// The effects of a boot of `node` that records its history. The world does not change.
+    pub fn list_boot_effects(&self, node: NodeIndex) -> Vec<meshpay_protocol::Effect> {
+        let mut copy = Node::clone(&self.hosts[node].node);
+        copy.config.record_history = true;
+        let now = Now { monotonic: Instant(0), wall: self.get_time() };
+        copy.handle_input(now, Input::Boot(copy.disk.clone()))
+    }
+
     /// Copies the store and the channel list of `node`.
     pub fn back_up(&mut self, node: NodeIndex) {
         self.hosts[node].backup = Some(Shared::new(self.hosts[node].node.disk.clone()));

@@ -123,6 +123,10 @@ impl Services {
                 countersigned_version: replica.record.evidence.state.version,
             }
         });
+        if cause == StateCause::Loaded {
+            // A crash after the commit drops a lock's `Added` event, and the peer may never resume.
+            self.trace_open_funding_locks(channel, channel.peer_side(), FundingLockChange::Signed);
+        }
     }
 
     pub fn trace_resume(&mut self, channel: &Channel) {
@@ -132,15 +136,23 @@ impl Services {
             iter_open_locks(channel).map(describe).collect::<Vec<_>>()
         });
         for offerer in Side::BOTH {
-            let is_outgoing = offerer == channel.replica.side;
-            self.trace_all(|| {
-                let entries = channel.replica.state.sides[offerer].funding.iter();
-                entries.filter(|(_, entry)| !entry.is_ended).map(|(index, entry)| {
-                    let lock = (is_outgoing, index, entry);
-                    describe_funding_lock(channel, lock, FundingLockChange::Recovered)
-                })
-            });
+            self.trace_open_funding_locks(channel, offerer, FundingLockChange::Recovered);
         }
+    }
+
+    fn trace_open_funding_locks(
+        &mut self,
+        channel: &Channel,
+        offerer: Side,
+        change: FundingLockChange,
+    ) {
+        let is_outgoing = offerer == channel.replica.side;
+        self.trace_all(|| {
+            let entries = channel.replica.state.sides[offerer].funding.iter();
+            entries.filter(|(_, entry)| !entry.is_ended).map(|(index, entry)| {
+                describe_funding_lock(channel, (is_outgoing, index, entry), change)
+            })
+        });
     }
 
     pub fn trace_signed_locks(&mut self, channel: &Channel) {

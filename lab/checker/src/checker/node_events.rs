@@ -107,11 +107,11 @@ impl Checker {
                 };
                 let report = states::Report { time: self.time, channel_index, side, cause, state };
                 states::handle_state(&mut self.run, &mut self.findings, &report);
+                // After a crash that dropped a commit's events, only a loaded state may list a lock.
+                let indices =
+                    open_locks.iter().map(|lock| self.get_lock_index(channel_index, node, lock));
+                let indices = indices.collect();
                 if cause != StateCause::Loaded {
-                    let indices = open_locks
-                        .iter()
-                        .map(|lock| self.get_lock_index(channel_index, node, lock));
-                    let indices = indices.collect();
                     states::handle_open_locks(&mut self.run, &mut self.findings, &report, indices);
                 }
             }

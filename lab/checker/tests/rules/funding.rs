@@ -91,6 +91,24 @@ fn redeemed_voucher_keeps_every_promise() {
 }
 
 #[test]
+fn incoming_funding_lock_that_was_only_loaded_is_judged_by_its_payout() {
+    for (is_loaded, paid_cents, expected) in [
+        (true, AMOUNT + FEE, &[][..]),
+        (true, 0, &[NodeBalance]),
+        (false, 0, &[RelayCovered, NodeBalance]),
+    ] {
+        let mut history = History::new(&[PAYER]);
+        history.restart_node(RELAY, FaultKind::Reboot).report_state(1, 0, StateCause::Resumed);
+        if is_loaded {
+            history.report_funding_lock(0, 1, 0, FundingLockChange::Signed);
+        }
+        history.change_funding_lock(1, 0, Added).change_funding_lock(1, AMOUNT, Ended);
+        history.get_end(0, 0).balances = [BALANCE - paid_cents, BALANCE + paid_cents];
+        history.close_channels().assert_violations(expected);
+    }
+}
+
+#[test]
 fn saved_voucher_that_no_lock_pays_is_a_violation() {
     let mut history = History::new_reserved();
     history

@@ -356,3 +356,22 @@ fn receipt_names_the_attempt_whose_lock_the_ledger_must_pay() {
         history.assert_violations(expected);
     }
 }
+
+#[test]
+fn incoming_lock_that_only_a_loaded_state_shows_is_judged_by_its_amount_and_payout() {
+    for (locked_cents, paid_cents, expected) in [
+        (AMOUNT + FEE, AMOUNT + FEE, &[][..]),
+        (AMOUNT + FEE, 0, &[NodeBalance]),
+        (AMOUNT - 1, AMOUNT - 1, &[RelayCovered, NodeBalance]),
+    ] {
+        let mut history = History::new(&[PAYER]);
+        let end = history.get_end(0, 1);
+        (end.version, end.locked_cents) = (1, Some(locked_cents));
+        end.balances[0] -= locked_cents;
+        history.restart_node(RELAY, FaultKind::Reboot).report_state(0, 1, StateCause::Loaded);
+        history.report_state(1, 0, StateCause::Resumed).add_lock(1, AMOUNT);
+        history.resolve_lock(1, Settled).push(Entry::Paid { index: 0, amount: AMOUNT });
+        history.get_end(0, 0).balances = [BALANCE - paid_cents, BALANCE + paid_cents];
+        history.close_channels().assert_violations(expected);
+    }
+}

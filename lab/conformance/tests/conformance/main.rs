@@ -1,6 +1,7 @@
 //! The regression cases, dishonest peers, the model checks and the fuzz targets.
 
 mod absence;
+mod boot_events;
 mod channel;
 mod clock;
 mod closes;

@@ -1,0 +1,17 @@
+//! What a boot reports to the checker, whose history may lack the events of the last commit.
+
+use meshpay_protocol::Effect;
+
+use crate::funding::{CAPACITY, RELAY, create_open};
+
+#[test]
+fn boot_reports_each_open_incoming_funding_lock() {
+    let events = create_open(3).list_boot_effects(RELAY).into_iter().filter_map(|effect| {
+        let Effect::History(event) = effect else { return None };
+        Some(format!("{event:?}")).filter(|text| text.starts_with("FundingLock"))
+    });
+    let [event] = &Vec::from_iter(events)[..] else { panic!("expected one funding lock event") };
+    for field in ["outgoing: false", &format!("amount: {},", CAPACITY + 1), "change: Signed"] {
+        assert!(event.contains(field), "{event} lacks {field}");
+    }
+}
