@@ -6,12 +6,13 @@
 
 **Cause:** An invoice takes no lock over a later channel unless an older peer can expose a disk image that lacks it ([why](rolled-back-disk-image.md)). Only locks had that test.
 
-**Fix:** The test that locks and quotes share answers `invalid_invoice` if the invoice can use none of the open channels. `invoice --replaces` issues the new one.
+**Fix:** An invoice that can use none of the open channels expires at once, as at a restart. Its quote and its payment answer `invalid_invoice`, and `invoice --replaces` issues the new one.
+A first fix changed only those two answers, and the vendor still saw the invoice as `open`.
 
-**Rejected:** Counting a channel as known because its predecessor was. We could not show that an image from the end of the old channel always learns of the successor before it answers `expired`.
+**Rejected:** Counting a channel as known because its predecessor was. An image from between the close and the refill waits for neither channel, and would answer `expired` after the resume of any other.
 
-**Test:** `quote_refuses_an_invoice_that_predates_every_open_channel` in `tests/wallet/quotes.rs`.
+**Tests:** `invoice_that_a_refill_makes_unpayable_expires` and `quote_refuses_an_invoice_that_predates_every_open_channel` in `tests/wallet/quotes.rs`.
 
-**Cost:** None. The invoice is still unpayable, and the vendor sees it as `open` until it expires or is replaced.
+**Cost:** A pass over the unfinished invoices when a channel opens or closes. The vendor must issue the invoice again. While no channel is open, it keeps its status.
 
 The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

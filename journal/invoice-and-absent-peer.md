@@ -1,28 +1,41 @@
-# An invoice stays `checking` without one channel peer (V15)
+# An invoice stayed `checking` without one channel peer (V15)
 
-**Found by** a tester of the core, on real processes. **Open: every rule that ends this wait refuses other sales.**
+**Found by** a tester of the core, on real processes. **Fixed for an orderly stop. After a crash, no fix exists.**
 
 **Symptom.** A vendor restarts, and cancels an invoice of the previous boot. One of its channel peers has been away since before that boot. The invoice is still `checking` after 36 days.
-A replacement invoice is payable at once, and a close of that channel ends the wait.
 
-## Why
+**Cause.** A stop wrote nothing. So the next boot could not tell the store from an image that precedes a payment of the invoice.
 
-Let the vendor have peers A and B, and let D be its disk just after it has created the invoice.
+**Fix.** A stop ends the lifetime of every open invoice, and waits for that commit. No later boot takes a lock for them anyway (P6). Each that no payment holds is stored as `expired`
+by the only boot that could have taken one. An earlier image lacks that record, and still waits.
 
-1. A stays away. The vendor reboots on D, and meets B and the ledger.
-2. B and the ledger are away. A arrives, a customer pays the invoice through it, and both leave. The vendor boots from D, and meets B and the ledger.
+**Cost.** One commit at a stop with open invoices. No sale is lost.
 
-After the boot, the vendor, B and the ledger are in the same state in both. An answer of `expired` or `cancelled` in the first is also given in the second, where it is wrong.
-`unknown` would be final, although A can still decide it. So the vendor must wait, unless the second execution cannot happen.
+**Test.** `unpaid_invoice_is_final_after_a_stop_without_any_peer` in `tests/wallet`.
 
-In general, every set of peers that suffices to take a payment must overlap every set that suffices to deny it. If any one peer suffices for a sale, a denial needs all.
+## Proof for a crash
 
-## The other choice
+Assume a protocol that keeps these promises, although a node may boot from an earlier image of its disk.
 
-An invoice could take payments only over the channels that had resumed at its creation. That ends this wait only for a peer that left before the boot. In return, a vendor that has rebooted would refuse
-a sale through any kiosk or customer that it first hears after creating the invoice, with a live route and no fault but the reboot. A wait for a final status costs no sale, so it stays.
+- **Availability.** A payment of an open invoice is refused only for lack of a route or of liquidity. It needs neither the ledger nor a node off its path.
+- **Durability.** A payment with a receipt is never reversed, however long a hop stays away.
+- **Finality.** An invoice with such a payment is never `expired` or `cancelled`.
 
-For a channel that the vendor did not *know* at the creation, the same argument holds with A as its peer. D does not name A, so a vendor that took that payment could deny no invoice after any reboot
+The vendor has funded channels with A and B. It boots, meets only B, and creates the invoice. Let D be its disk at that time. B and the ledger then go out of reach, for longer than a payment takes.
+
+1. A stays away. The vendor crashes, and boots from D.
+2. A arrives, and pays the invoice. By availability it gets a receipt. A leaves. The vendor crashes at the same time as in 1, and boots from D.
+
+In both, the vendor then meets B and the ledger as often as it likes, and A meets nobody. Only A and the lost disk saw the payment. So the vendor has the same disk, clocks and
+messages in both, and gives the same answers. If it ever answers `expired` or `cancelled` in 1, it does so in 2, where that breaks finality or durability. So it never does before A returns.
+
+`checking` is the true answer, and a replacement is payable at once. Each way to end the wait gives up one of the promises.
+
+- Binding the invoice to the peers heard before its creation refuses the payment in 2. A vendor could then lose a sale over a live channel, with no fault but a reboot.
+  Recording A's return at B or at the ledger first refuses it too, since both are out of reach.
+- Forcing the channel closed pays out the state in D after 30 days, which reverses the payment in 2. Only the user may take that risk, with `channel close --force`.
+
+For a channel that the vendor did not *know* at the creation, D does not name A. A vendor that took that payment could deny no invoice after any crash
 until it reached the ledger. There the refusal is the lesser cost ([details](rolled-back-disk-image.md)).
 
 **Tests.** `invoice_waits_since_the_absent_peer_may_have_paid_a_lost_copy` in `lab/conformance` runs both executions and compares the nodes' states. `known_issues/invoices.rs` in `tests/wallet` shows the wait.

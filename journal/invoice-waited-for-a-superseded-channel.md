@@ -6,15 +6,13 @@
 
 **Cause.** The peer sends the certificate of the closed channel too. That channel never resumes, so it stayed an unverified source until the ledger's outcome arrived.
 
-**Fix.** The store records the boot in which it knew the successor of a channel that it has never resumed. The invoices from that boot on do not wait for the channel.
+**Fix.** The store records the boot in which it knew of the successor or the close of a channel that it has never resumed. The invoices from that boot on do not wait for the channel.
 The node refuses their locks and offers on it, since a peer with an old disk could still resume it. Earlier invoices and all other questions wait as before.
 
-**Rejected.** Leaving out every superseded channel: it may have paid the invoice before its close. Trusting the peer's close notice: it does not bind a peer with an old disk.
+**Rejected.** Leaving out every superseded channel: it may have paid the invoice before its close. Trusting the peer's close notice without that refusal: it does not bind a peer with an old disk.
 
-**Open.** If the closed channel has no successor, the invoices still wait until one of its ends reaches the ledger.
+**Cost.** One small record for each such channel. If the ledger voids the successor, or a peer resumes the channel after its notice, the refusal lasts until the next restart.
 
-**Cost.** One small record for each such channel. If the ledger voids the successor, the refusal lasts until the next restart.
-
-**Tests.** `invoice_does_not_wait_for_a_channel_that_was_replaced_before_the_restore` in `tests/wallet`. The open case is in `tests/wallet/known_issues/invoices.rs`.
+**Tests.** `invoice_does_not_wait_for_a_channel_that_was_replaced_before_the_restore` and `invoice_of_a_restored_node_is_final_beside_a_closed_channel_without_a_successor` in `tests/wallet`.
 
 The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -121,6 +121,7 @@ fn town_of_version_1_resolves_its_locks_and_dispute_and_pays_out() {
     wait_for_status(&nodes[0], &payments["settling"]["id"], &["saved"]);
     wait_for_status(&nodes[0], &payments["accepted"]["id"], &["failed"]);
     wait_for_status(&nodes[3], &payments["pending"]["id"], &["failed"]);
+    wait_for_status(&nodes[3], &manifest["unpaid_invoice"]["id"], &["expired"]);
     wait_until("the line is idle", || [0, 2, 3].iter().all(|index| nodes[*index].is_idle()));
 
     let addresses = [0, 3].map(|index| get_text(&manifest["addresses"][index]));
@@ -299,6 +300,7 @@ fn town_of_version_2_redeems_its_claims_repeats_no_batch_and_pays_out() {
         10_000 - 502,
     ];
     assert_eq!(close_all_channels(&network), expected);
+    assert_eq!(get_status(&nodes[3], &manifest["unpaid_invoice"]["id"])["status"], "expired");
     network.nodes.iter().for_each(|node| drop(node.export_history()));
 }
 

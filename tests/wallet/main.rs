@@ -80,6 +80,7 @@ mod stalled_closes;
 mod stalls;
 mod start_and_stop;
 mod start_faults;
+mod stopped_vendor;
 mod storage;
 mod stuck_locks;
 mod tunnel;

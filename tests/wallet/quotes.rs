@@ -260,16 +260,12 @@ fn refill_after_invoice() -> (Network, String, String) {
     (network, id, invoice)
 }
 
-/// A known issue (`journal/invoice-after-refill.md`).
 #[test]
-#[should_panic(expected = "the open invoice cannot be paid")]
-fn invoice_is_paid_after_a_refill() {
-    let (network, _, invoice) = refill_after_invoice();
-    assert_eq!(
-        network.nodes[0].run(&["pay", &invoice]).code,
-        Some(0),
-        "the open invoice cannot be paid"
-    );
+fn invoice_that_a_refill_makes_unpayable_expires() {
+    let (network, id, invoice) = refill_after_invoice();
+    assert_eq!(network.nodes[2].run(&["status", &id, "--json"]).parse_json()["status"], "expired");
+    network.nodes[0].run(&["pay", &invoice]).expect_code(3);
+    network.pay_invoice(0, 2, "3.00");
 }
 
 #[test]

@@ -41,6 +41,8 @@ pub enum Input {
     Ledger(Result<Box<Signed<AccountView>>, String>),
     /// In place of [`Input::Ledger`], why a visit that the ledger may have applied has no answer.
     LedgerUnconfirmed(String),
+    /// The driver will drop the node after the commits that follow.
+    Stop,
 }
 
 /// Something that the driver must do.

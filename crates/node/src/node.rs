@@ -203,6 +203,10 @@ impl Node {
                 self.engine.set_fees(fees);
                 self.pathfinder.router.set_fees(instant, fees);
             }
+            Input::Stop => {
+                self.needs_exchange = true;
+                self.engine.expire_invoices();
+            }
             Input::Committed => {
                 self.needs_exchange = true;
                 self.engine.finish_commit();

@@ -104,13 +104,23 @@ impl Engine {
     /// Whether the account's balance is known to predate a payout, a deposit or a restore.
     pub fn is_account_stale(&self) -> bool {
         self.ledger_client.is_restored()
+            || self.has_missing_generation()
             || self.ledger_client.sum_unlisted_deposits() > Amount::ZERO
             || self.channels.iter().any(|channel| self.channels.is_superseded(channel))
+    }
+
+    fn has_missing_generation(&self) -> bool {
+        self.ledger_client.iter_missing_generations(&self.channels).next().is_some()
     }
 
     /// A superseded channel has paid out its stored balance, if the store has seen its close. An older
     /// copy says nothing of the payout, and counts for nothing.
     fn estimate_account(&self) -> Amount {
+        let unspent = self.ledger_client.sum_unspent_payouts(&self.channels);
+        if self.has_missing_generation() {
+            // Its deposit may have taken the whole known balance.
+            return unspent;
+        }
         let has_seen_close = |channel: &Channel| {
             channel.close_intent != CloseIntent::None
                 || channel.replica.state.sides.iter().any(|side| side.is_closing)
@@ -121,7 +131,7 @@ impl Engine {
         let deposits = self.ledger_client.sum_unlisted_deposits();
         let known = payouts.saturating_add(self.ledger_client.account_balance());
         // A deposit may be of money that this node never saw in the account.
-        known.saturating_sub(deposits).max(self.ledger_client.sum_unspent_payouts(&self.channels))
+        known.saturating_sub(deposits).max(unspent)
     }
 
     fn add_ordinary_locks(&self, holdings: &mut Holdings, store: &dyn Store, channel: &Channel) {

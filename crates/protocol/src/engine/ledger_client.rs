@@ -1,5 +1,6 @@
 //! Takes over what the ledger says, and keeps the channel list complete (L3 to L8, S9).
 
+mod estimate;
 mod order;
 mod proposals;
 mod proxy;
@@ -62,6 +63,8 @@ pub(super) struct LedgerClient {
     /// The channels that only their peer has reported, with what each took from the account. `account_balance`
     /// still includes that, so the channel list keeps each among its proposals.
     unlisted_deposits: BTreeMap<ChannelId, Amount>,
+    /// The [`Key::SupersededPayout`] of each channel that has one.
+    superseded_payouts: BTreeMap<ChannelId, Amount>,
     /// See [`ChannelList::is_restored`].
     is_restored: bool,
     copy_nonce: u64,
@@ -87,7 +90,7 @@ impl LedgerClient {
             has_store,
             ..
         } = list;
-        let mut ids = Vec::new();
+        let (mut ids, mut superseded_payouts) = (Vec::new(), BTreeMap::new());
         for listing in list.channels {
             let id = load_channel(scope, listing)?;
             list.consents
@@ -96,6 +99,10 @@ impl LedgerClient {
             scope.channels.announce_close(scope.services, id);
             if !has_store && !is_restored {
                 unused::record_opening(scope, id);
+            }
+            if scope.channels[id].is_closed() {
+                superseded_payouts
+                    .extend(scope.load(Key::SupersededPayout(id))?.map(|it: Amount| (id, it)));
             }
             ids.push(id);
         }
@@ -110,6 +117,7 @@ impl LedgerClient {
                 account_balance,
                 proposals,
                 unlisted_deposits,
+                superseded_payouts,
                 is_restored,
                 copy_nonce,
                 has_store,
@@ -136,25 +144,6 @@ impl LedgerClient {
     /// The deposits that have left the account since [`Self::account_balance`] was read.
     pub fn sum_unlisted_deposits(&self) -> Amount {
         self.unlisted_deposits.values().copied().sum()
-    }
-
-    /// The payouts of unlisted channels that cannot have funded a known deposit. A deposit takes a visit,
-    /// so none follows the payout of a channel that this store has resumed since its last one.
-    /// The result is at least any one payout less the deposits of the other unlisted channels.
-    pub fn sum_unspent_payouts(&self, channels: &ChannelSet) -> Amount {
-        let total = self.sum_unlisted_deposits();
-        let payouts = self.unlisted_deposits.keys().filter_map(|id| {
-            let Channel { replica, listing, peer_address, .. } = &channels[*id];
-            let is_newest = channels.get_newest(*peer_address)?.id == *id;
-            let is_unspent = is_newest && replica.state.version > 0;
-            Some(listing.status.get_payouts().filter(|_| is_unspent)?[replica.side])
-        });
-        let remainders = self.unlisted_deposits.iter().filter_map(|(id, deposit)| {
-            let Channel { replica, listing, .. } = &channels[*id];
-            let payout = listing.status.get_payouts()?[replica.side];
-            Some(payout.saturating_sub(total.saturating_sub(*deposit)))
-        });
-        remainders.fold(payouts.sum(), Amount::max)
     }
 
     pub fn prepare_visit(
@@ -201,6 +190,9 @@ impl LedgerClient {
         );
         self.credential = view.credential;
         self.account_balance = view.balance.unwrap_or_default();
+        for id in std::mem::take(&mut self.superseded_payouts).into_keys() {
+            scope.services.outbox.delete(Key::SupersededPayout(id));
+        }
         let mut changed = Vec::new();
         for listing in listings {
             let id = listing.certificate.body.opening.to_channel_id();

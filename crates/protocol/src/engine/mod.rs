@@ -136,7 +136,10 @@ impl Engine {
                 }
             }
             Message::CloseNotice(id) => {
-                scope.channels.handle_close_notice(scope.services, sender, id)
+                scope.channels.handle_close_notice(scope.services, sender, id);
+                if scope.channels.get(id).is_some() {
+                    scope.update_superseded_boot(id)?;
+                }
             }
             Message::CloseActions(signed) => {
                 ledger_client.proxy.handle_actions(scope, sender, *signed)
@@ -228,6 +231,15 @@ impl Engine {
         roles.beneficiary.handle_timeout(scope, &mut roles.payee);
     }
 
+    /// Ends the lifetime of every open invoice, before a stop. The next boot takes no lock for them (P6), and
+    /// would need every channel peer to tell that they are unpaid (P13).
+    pub fn expire_invoices(&mut self) {
+        let invoices = &mut self.roles.payee.invoices;
+        while let Some(deadline) = invoices.get_next_deadline() {
+            invoices.expire(deadline);
+        }
+    }
+
     /// When to call [`handle_timeout`](Self::handle_timeout) and
     /// [`begin_commit`](Self::begin_commit) next.
     pub fn get_next_deadline(&self) -> Option<Instant> {
@@ -271,6 +283,7 @@ impl Engine {
         // A close starts by a request, a notice or a close flag, and each ends the reservations (V7).
         for id in scope.channels.list_touched_closing_channels() {
             roles.beneficiary.reconcile(scope, &mut roles.payee, Some(id));
+            roles.payee.invoices.expire_unpayable(scope);
         }
         roles.payer.expire_without_channel(scope);
         roles.payer.finish_failures(scope);

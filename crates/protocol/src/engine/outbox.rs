@@ -107,8 +107,10 @@ pub(crate) enum Key {
     /// The boot that found the lock of an active incoming virtual channel in a resume. No boot between
     /// [`Key::ReservationBoot`] and it resumed the last hop (V15).
     ReservationRecoveryBoot(ReservationKey),
-    /// The boot from which a superseded channel has taken no lock or offer for an invoice (V15).
+    /// The boot from which a superseded or closing channel has taken no lock or offer for an invoice (V15).
     SupersededBoot(ChannelId),
+    /// The payout of a channel when its peer first showed that the ledger has a successor, until the next visit.
+    SupersededPayout(ChannelId),
 }
 
 impl Key {

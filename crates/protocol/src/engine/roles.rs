@@ -201,6 +201,7 @@ impl Roles {
             self.reconcile_own_locks(scope, *id)?;
             self.payee.handle_deferred_secrets(scope, *id)?;
         }
+        self.payee.invoices.expire_unpayable(scope);
         self.relay.reconcile_locks(scope, ids);
         self.funder.reconcile(scope, &mut self.payer);
         self.beneficiary.reconcile(scope, &mut self.payee, None);

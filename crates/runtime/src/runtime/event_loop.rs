@@ -9,7 +9,7 @@ use meshpay_node::api::{Request, WalletEvent};
 use meshpay_node::{Input, Node, Output, RequestId};
 use meshpay_protocol::ledger::{Signed, Visit};
 use meshpay_protocol::{PaymentStatus, WriteBatch};
-use tokio::task::JoinSet;
+use tokio::task::{JoinError, JoinSet};
 
 use super::handle::{Call, ReplySender, deduct_delay};
 use super::{Fault, NodeRuntime};
@@ -32,6 +32,7 @@ pub(super) struct EventLoop<'a, L> {
     store: Arc<RedbStore>,
     /// At most one commit and one ledger visit.
     tasks: JoinSet<Result<Input, Fault>>,
+    is_committing: bool,
     replies: HashMap<RequestId, ReplySender>,
     request_count: u64,
 }
@@ -44,7 +45,7 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
         store: RedbStore,
     ) -> Self {
         let (store, tasks, replies) = (Arc::new(store), JoinSet::new(), HashMap::new());
-        Self { runtime, links, node, store, tasks, replies, request_count: 0 }
+        Self { runtime, links, node, store, tasks, is_committing: false, replies, request_count: 0 }
     }
 
     /// Runs until a stop command or a fault. On return no commit is in progress.
@@ -73,12 +74,12 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
                     self.dispatch_input(Input::Timeout)?;
                 }
                 Some(call) = calls.recv() => self.handle_calls(call)?,
-                Some(joined) = self.tasks.join_next() => {
-                    let result = joined.unwrap_or_else(|it| std::panic::resume_unwind(it.into_panic()));
-                    self.dispatch_input(result?)?;
-                }
+                Some(joined) = self.tasks.join_next() => self.finish_task(joined)?,
                 Some(command) = commands.recv() => {
                     if self.runtime.handle_command(command, self.links).is_break() {
+                        if self.commit_stop().await.is_err() {
+                            tracing::warn!("storage failed during the stop; the next boot recovers as after a crash");
+                        }
                         return Ok(());
                     }
                     self.dispatch_input(Input::Fees(self.runtime.config.fees))?;
@@ -87,20 +88,48 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
         }
     }
 
+    fn finish_task(
+        &mut self,
+        joined: Result<Result<Input, Fault>, JoinError>,
+    ) -> Result<(), Fault> {
+        let input = joined.unwrap_or_else(|it| std::panic::resume_unwind(it.into_panic()))?;
+        self.is_committing &= !matches!(input, Input::Committed);
+        self.dispatch_input(input)
+    }
+
+    /// Gives [`Input::Stop`] and waits for its commits, without taking a further frame or request.
+    async fn commit_stop(&mut self) -> Result<(), Fault> {
+        self.dispatch_input(Input::Stop)?;
+        loop {
+            self.drain_outputs()?;
+            if !self.is_committing {
+                return Ok(());
+            }
+            let joined = self.tasks.join_next().await.expect("a commit is in progress");
+            self.finish_task(joined)?;
+        }
+    }
+
     /// Passes link events in and outputs out until neither is left.
     fn drain_queues(&mut self) -> Result<(), Fault> {
         self.give_link_events()?;
+        self.drain_outputs()?;
+        while self.give_link_events()? > 0 {
+            self.drain_outputs()?;
+        }
+        self.links.flush();
+        Ok(())
+    }
+
+    fn drain_outputs(&mut self) -> Result<(), Fault> {
         loop {
             let now = self.runtime.handle.clock.get_now();
             let output = self.node.poll_output(now, &*self.store);
             match output.map_err(|error| Fault::from_store_error(&self.runtime.home, error))? {
                 Some(output) => self.handle_output(output),
-                None if self.give_link_events()? > 0 => {}
-                None => break,
+                None => return Ok(()),
             }
         }
-        self.links.flush();
-        Ok(())
     }
 
     /// Returns the number of events.
@@ -203,6 +232,7 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
     fn start_commit(&mut self, batch: WriteBatch) {
         let (home, handle) = (self.runtime.home.clone(), self.runtime.handle.clone());
         let store = self.store.clone();
+        self.is_committing = true;
         self.tasks.spawn_blocking(move || {
             let start = Instant::now();
             if let Some(channel_list) = &batch.channel_list {

@@ -40,24 +40,27 @@ impl Scope<'_> {
             .try_for_each(|id| self.update_superseded_boot(id))
     }
 
-    /// Excludes channel `id` from invoices if it is superseded before this store has resumed it (V15).
+    /// Excludes channel `id` from invoices if it is superseded or closing before this store has resumed it (V15).
     /// The exclusion lasts for the whole boot, because a copy of the store may hold the record.
-    fn update_superseded_boot(&mut self, id: ChannelId) -> Result<(), StoreError> {
+    pub fn update_superseded_boot(&mut self, id: ChannelId) -> Result<(), StoreError> {
         let (channel, key) = (&self.channels[id], Key::SupersededBoot(id));
-        let is_superseded = self.channels.is_superseded(channel);
+        let is_ending =
+            self.channels.is_superseded(channel) || channel.is_closing() && !channel.is_closed();
         if let Some(boot) = self.load(key)? {
             self.services.completeness.superseded_boots.insert(id, boot);
-            if !is_superseded {
+            if !is_ending {
                 self.services.outbox.delete(key);
             }
-        } else if is_superseded
+        } else if is_ending
             && !channel.is_resumed
             && channel.replica.state.version == 0
             && self.load::<BootIndex>(Key::ResumedBoot(id))?.is_none()
         {
-            let boot = self.services.completeness.get_current_boot();
-            self.services.completeness.superseded_boots.insert(id, boot);
-            self.services.outbox.put(key, &boot);
+            // A boot forgets the close notice and deletes the record, but has kept the exclusion.
+            let current_boot = self.services.completeness.get_current_boot();
+            let boot =
+                self.services.completeness.superseded_boots.entry(id).or_insert(current_boot);
+            self.services.outbox.put(key, boot);
         }
         Ok(())
     }

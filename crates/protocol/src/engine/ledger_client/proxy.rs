@@ -176,6 +176,9 @@ impl LedgerClient {
             update_listing(scope, ListedChannel { certificate, status })?;
             self.store_channel_list(scope);
         }
+        if !is_newest {
+            self.record_superseded_payout(scope, id);
+        }
         if boot_nonce == scope.services.boot_nonce {
             scope.channels.mark_outcome_current(id);
             if is_newest {

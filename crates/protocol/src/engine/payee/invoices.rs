@@ -229,6 +229,14 @@ impl Invoices {
         }
     }
 
+    /// Ends the lifetime of each open invoice that can use none of the open channels, as after a refill.
+    pub fn expire_unpayable(&mut self, scope: &Scope<'_>) {
+        let ids = self.unfinished.keys().copied();
+        for id in Vec::from_iter(ids.filter(|id| self.excludes_all_channels(scope, *id))) {
+            self.stop_taking_locks(id);
+        }
+    }
+
     /// Whether channels are open, and the invoice `id` can use none of them.
     fn excludes_all_channels(&self, scope: &Scope<'_>, id: InvoiceId) -> bool {
         let mut open = scope.channels.iter().filter(|it| it.accepts_locks()).peekable();
@@ -288,10 +296,7 @@ impl Invoices {
         }
         let is_held = self.has_other_holder(id, payment);
         if self.is_open(id, scope.now.monotonic) {
-            if is_held {
-                return Some(ReleaseCause::InvoiceTaken);
-            }
-            return self.excludes_all_channels(scope, id).then_some(ReleaseCause::InvalidInvoice);
+            return is_held.then_some(ReleaseCause::InvoiceTaken);
         }
         let (completeness, sales) = (&scope.services.completeness, HistoryScope::Received(None));
         let has_record_of_all = completeness.confirm_unpaid(sales, BootIndex::MIN).is_ok();

@@ -1,0 +1,69 @@
+//! Estimates the account from the channels and payouts that peers have reported since the last visit.
+
+use meshpay_base::Address;
+
+use super::LedgerClient;
+use crate::amount::Amount;
+use crate::channel::Channel;
+use crate::engine::Scope;
+use crate::engine::channel_set::ChannelSet;
+use crate::engine::outbox::Key;
+use crate::lock::ChannelId;
+
+fn get_payout(channel: &Channel) -> Option<Amount> {
+    Some(channel.listing.status.get_payouts()?[channel.replica.side])
+}
+
+impl LedgerClient {
+    /// Notes that the ledger has a successor of the closed channel `id`, which its payout may have funded.
+    pub(super) fn record_superseded_payout(&mut self, scope: &mut Scope<'_>, id: ChannelId) {
+        self.superseded_payouts.entry(id).or_insert_with(|| {
+            let payout = get_payout(&scope.channels[id]).unwrap_or_default();
+            scope.services.outbox.put(Key::SupersededPayout(id), &payout);
+            payout
+        });
+    }
+
+    /// The peer and generation of each channel that `channels` lacks, although an unlisted channel follows it
+    /// or the ledger has reported it as a successor.
+    pub fn iter_missing_generations(
+        &self,
+        channels: &ChannelSet,
+    ) -> impl Iterator<Item = (Address, u32)> {
+        let predecessors = self.unlisted_deposits.keys().map(|id| (&channels[*id], -1));
+        let successors = self.superseded_payouts.keys().map(|id| (&channels[*id], 1));
+        predecessors.chain(successors).filter_map(|(channel, offset)| {
+            let peer = channel.peer_address;
+            let generation = channel.replica.opening.generation.checked_add_signed(offset)?;
+            let is_missing =
+                channels.iter_with(peer).all(|it| it.replica.opening.generation != generation);
+            is_missing.then_some((peer, generation))
+        })
+    }
+
+    /// The payouts of unlisted channels that cannot have funded a known deposit. A deposit takes a visit,
+    /// so none follows the payout of a channel that this store has resumed since its last one, or the
+    /// increase of a payout since then. The result is at least any one payout that no missing generation
+    /// follows, less the deposits of the other unlisted channels.
+    pub fn sum_unspent_payouts(&self, channels: &ChannelSet) -> Amount {
+        let total = self.sum_unlisted_deposits();
+        let payouts = self.unlisted_deposits.keys().filter_map(|id| {
+            let channel = &channels[*id];
+            let is_newest = channels.get_newest(channel.peer_address)?.id == *id
+                && !self.superseded_payouts.contains_key(id);
+            get_payout(channel).filter(|_| is_newest && channel.replica.state.version > 0)
+        });
+        let increases = (self.superseded_payouts.iter())
+            .filter_map(|(id, first)| Some(get_payout(&channels[*id])?.saturating_sub(*first)));
+        let missing = Vec::from_iter(self.iter_missing_generations(channels));
+        let remainders = self.unlisted_deposits.iter().filter_map(|(id, deposit)| {
+            let channel = &channels[*id];
+            let remainder = get_payout(channel)?.saturating_sub(total.saturating_sub(*deposit));
+            let precedes_gap = missing.iter().any(|(peer, generation)| {
+                *peer == channel.peer_address && *generation > channel.replica.opening.generation
+            });
+            (!precedes_gap).then_some(remainder)
+        });
+        remainders.fold(payouts.chain(increases).sum(), Amount::max)
+    }
+}
