@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use meshpay_daemon::{Client, ClientError};
 use meshpay_protocol::{NodeKey, PaymentId};
-use meshpay_runtime::clock::get_boot_time;
+use meshpay_runtime::clock::get_system_time;
 use meshpay_runtime::model::{
     ErrorBody, ErrorCode, Failure, PayRequest, Payment, PaymentStatus, Wait, format_amount,
 };
@@ -21,6 +21,8 @@ use crate::console::print_diagnostic;
 const PAY_RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The shortest timeout that the node accepts.
 const MIN_TIMEOUT: Duration = Duration::from_secs(1);
+/// How much of a command's queries is not deducted if that would leave less than [`MIN_TIMEOUT`].
+const QUERY_TOLERANCE: Duration = Duration::from_millis(500);
 
 /// The limits of one payment.
 #[derive(clap::Args)]
@@ -89,6 +91,7 @@ pub(super) async fn pay_target(context: &Context, args: PayArgs) -> anyhow::Resu
         // A script may rerun its command unchanged, so `--first` does not prove that the id is new.
         is_first: args.id.is_none(),
         may_retry: args.first,
+        sent_at_ms: Some(get_unix_ms()),
         ..args.limits.create_request(id, payees.resolve_target(args.target))
     };
     // The first request with this id has set the amount of `--all`, and changed the balance.
@@ -134,16 +137,31 @@ pub(super) async fn pay_target(context: &Context, args: PayArgs) -> anyhow::Resu
     }
 }
 
+pub(super) fn get_unix_ms() -> u64 {
+    get_system_time().as_millis() as u64
+}
+
+/// Sends `request`, whose `sent_at_ms` may precede other calls to the node.
+async fn send_dated_request(client: &Client, request: PayRequest) -> Result<Payment, ClientError> {
+    let max_delay = request.get_timeout().saturating_sub(MIN_TIMEOUT);
+    let sent_at_ms = request.sent_at_ms.map(Duration::from_millis).map(|start| {
+        let sent_at = get_system_time().saturating_sub(max_delay);
+        sent_at.clamp(start, start + QUERY_TOLERANCE).as_millis() as u64
+    });
+    client.pay_with_repeats(PayRequest { sent_at_ms, ..request }).await
+}
+
 /// Pays `request`. With `force` it also pays if neither end can tell whether its id has paid before.
 /// Whatever either end does know comes first, so `force` hides no earlier payment.
 pub(super) async fn send_payment(
     client: &Client,
-    request: PayRequest,
+    mut request: PayRequest,
     force: bool,
 ) -> Result<Payment, ClientError> {
-    let payment = client.pay_with_repeats(request.clone()).await?;
+    request.sent_at_ms.get_or_insert_with(get_unix_ms);
+    let payment = send_dated_request(client, request.clone()).await?;
     if force && payment.status == PaymentStatus::Unknown {
-        return client.pay_with_repeats(PayRequest { is_first: true, ..request }).await;
+        return send_dated_request(client, PayRequest { is_first: true, ..request }).await;
     }
     Ok(payment)
 }
@@ -157,14 +175,12 @@ pub(super) async fn send_unverified_payment(
     payee: NodeKey,
     legacy_ids: impl Iterator<Item = PaymentId>,
 ) -> Result<Payment, ClientError> {
-    let deadline = get_boot_time() + request.get_timeout();
+    request.sent_at_ms.get_or_insert_with(get_unix_ms);
     let paid_ids: HashSet<_> =
         client.list_paid_ids(payee, request.get_timeout()).await?.into_iter().collect();
-    let timeout = deadline.saturating_sub(get_boot_time()).max(MIN_TIMEOUT);
-    request.timeout_ms = Some(timeout.as_millis() as u64);
     for id in legacy_ids.take_while(|_| !paid_ids.is_empty()).filter(|id| paid_ids.contains(id)) {
         let repeat = PayRequest { id, is_repeat: true, ..request.clone() };
-        let payment = client.pay_with_repeats(repeat).await?;
+        let payment = send_dated_request(client, repeat).await?;
         if payment.status != PaymentStatus::Failed {
             return Ok(payment);
         }

@@ -1,6 +1,6 @@
 //! `refund`.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::bail;
 use meshpay_daemon::{Client, ClientError};
@@ -12,7 +12,9 @@ use meshpay_runtime::model::{
 
 use super::history::wait_for_verification;
 use super::payee::Payees;
-use super::payment::{PaymentLimits, report_payment, send_payment, send_unverified_payment};
+use super::payment::{
+    PaymentLimits, get_unix_ms, report_payment, send_payment, send_unverified_payment,
+};
 use super::{Context, Outcome};
 
 const EARLIER_REFUND_NOTE: &str = "This payment has a refund already:";
@@ -29,6 +31,9 @@ pub struct RefundArgs {
 }
 
 pub(super) async fn refund_payment(context: &Context, args: RefundArgs) -> anyhow::Result<Outcome> {
+    let sent_at_ms = Some(get_unix_ms());
+    // `--force` pays without the verification too, which must leave it time for that.
+    let force_time = Instant::now() + Duration::from_secs(args.limits.timeout) / 2;
     let client = context.create_client(Duration::ZERO)?;
     let receipt = match args.payment.parse() {
         Ok(id) => find_receipt(&client, id).await?,
@@ -42,7 +47,9 @@ pub(super) async fn refund_payment(context: &Context, args: RefundArgs) -> anyho
     };
     let (_, Refund { id, target, amount_cents, memo, payment, warnings }) =
         wait_for_verification(read, |(history, refund)| {
-            *history != HistoryState::Unverified || refund.warnings.is_empty()
+            *history != HistoryState::Unverified
+                || refund.warnings.is_empty()
+                || args.force && Instant::now() >= force_time
         })
         .await?;
     if !warnings.is_empty() && !args.force {
@@ -55,6 +62,7 @@ pub(super) async fn refund_payment(context: &Context, args: RefundArgs) -> anyho
         amount_cents: Some(amount_cents),
         memo: Some(memo),
         may_retry: true,
+        sent_at_ms,
         ..args.limits.create_request(id, target)
     };
     let (pay_client, sale) =

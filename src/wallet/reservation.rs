@@ -65,6 +65,7 @@ pub(super) async fn manage_reservations(
                 amount_cents: amount,
                 max_fee_cents: limits.max_fee,
                 timeout_ms: Some(limits.timeout * 1000),
+                sent_at_ms: None,
             };
             let reservation = client.open_reservation(&request).await?;
             let timeout = Duration::from_secs(limits.timeout) + RESULT_DELAY;

@@ -29,8 +29,13 @@ pub async fn list_reservations(network: &Network, node: usize) -> Option<Vec<Res
 /// Asks `funder` to reserve `amount_cents` at `payee`.
 pub async fn open_reservation(network: &Network, funder: usize, payee: usize, amount_cents: u64) {
     let target = network.nodes[payee].address.clone();
-    let request =
-        ReservationRequest { target, amount_cents, max_fee_cents: None, timeout_ms: Some(3_000) };
+    let request = ReservationRequest {
+        target,
+        amount_cents,
+        max_fee_cents: None,
+        timeout_ms: Some(3_000),
+        sent_at_ms: None,
+    };
     if let Ok(view) = network.nodes[funder].client.open_reservation(&request).await {
         record_reservation(network, &view);
     }

@@ -122,7 +122,11 @@ export function findStoredReservation(isReload) {
  */
 export async function openReservation(root, signal, order, amountCents) {
   setChildren(root, createProgressCard(amountCents));
-  const request = { target: order.target.address, amount_cents: amountCents };
+  const request = {
+    target: order.target.address,
+    amount_cents: amountCents,
+    sent_at_ms: Date.now(),
+  };
   const earlierIds = order.reservations.map(({ id }) => id);
   const stored = { request, payeeKey: order.target.payee_key, earlierIds };
   const sendRequest = async () => {

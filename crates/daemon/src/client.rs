@@ -356,12 +356,13 @@ impl Client {
         self.get("/v1/reservations").await
     }
 
-    /// Starts to reserve money at a payee.
+    /// Starts to reserve money at a payee, with `sent_at_ms` as for [`pay`](Self::pay).
     pub async fn open_reservation(
         &self,
         request: &ReservationRequest,
     ) -> Result<Reservation, ClientError> {
-        self.post("/v1/reservations", request).await
+        let sent_at_ms = request.sent_at_ms.or(Some(get_system_time().as_millis() as u64));
+        self.post("/v1/reservations", &ReservationRequest { sent_at_ms, ..request.clone() }).await
     }
 
     /// Starts to return the unspent money of a reservation.

@@ -26,7 +26,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio_io_timeout::TimeoutWriter;
 use tower_layer::Layer;
 
-use super::arrival::{ArrivalTime, TimestampedReader, enable_timestamps};
+use super::arrival::{ArrivalTime, PauseMonitor, TimestampedReader, enable_timestamps};
 use super::{ErrorResponse, IO_TIMEOUT};
 
 const MAX_HEAD_BYTES: usize = 16 << 10;
@@ -81,6 +81,8 @@ pub(super) async fn serve_connections(
     max_count: usize,
 ) -> Infallible {
     enable_timestamps(&listener);
+    let pauses = Arc::new(PauseMonitor::default());
+    let mut heartbeats = std::pin::pin!(pauses.run_heartbeats());
     let (mut tasks, mut rejections) = (JoinSet::new(), JoinSet::new());
     // By the order of arrival.
     let mut connections = BTreeMap::<u64, (AbortHandle, Authentication)>::new();
@@ -88,6 +90,7 @@ pub(super) async fn serve_connections(
     loop {
         let accepted = tokio::select! {
             biased;
+            never = &mut heartbeats => return never,
             Some(_) = tasks.join_next() => continue,
             Some(_) = rejections.join_next() => continue,
             accepted = listener.accept() => accepted,
@@ -116,7 +119,7 @@ pub(super) async fn serve_connections(
                     Either::Right(spawn_handler(service.call(request).map(|Ok(response)| response)))
                 }
             });
-            let stream = wrap_stream(stream, arrival_time);
+            let stream = wrap_stream(stream, arrival_time, pauses.clone());
             let task = tasks.spawn(create_builder().serve_connection(stream, service));
             connections.insert(accepted_count, (task, authentication));
             accepted_count += 1;
@@ -124,7 +127,7 @@ pub(super) async fn serve_connections(
             let message = format!("api_limits.max_connection_count = {max_count} is reached");
             let error = ErrorResponse(ErrorBody::new(ErrorCode::LimitReached, message));
             let service = TowerToHyperService::new(Router::new().fallback(async || error));
-            let stream = wrap_stream(stream, ArrivalTime::default());
+            let stream = wrap_stream(stream, ArrivalTime::default(), pauses.clone());
             rejections.spawn(create_builder().keep_alive(false).serve_connection(stream, service));
         }
     }
@@ -171,9 +174,10 @@ fn create_builder() -> http1::Builder {
 fn wrap_stream(
     stream: TcpStream,
     arrival_time: ArrivalTime,
+    pauses: Arc<PauseMonitor>,
 ) -> TokioIo<impl AsyncRead + AsyncWrite + Unpin> {
     let (reader, writer) = stream.into_split();
     let mut writer = TimeoutWriter::new(writer);
     writer.set_timeout(Some(IO_TIMEOUT));
-    TokioIo::new(tokio::io::join(TimestampedReader(reader, arrival_time), Box::pin(writer)))
+    TokioIo::new(tokio::io::join(TimestampedReader(reader, arrival_time, pauses), Box::pin(writer)))
 }

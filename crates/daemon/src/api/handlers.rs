@@ -293,8 +293,10 @@ pub(super) async fn list_reservations(State(wallet): State<Wallet>) -> Answer<Ve
     responses((status = OK, description = "The reservation, still opening", body = Reservation)))]
 pub(super) async fn open_reservation(
     State(wallet): State<Wallet>,
-    Json(request): Json<ReservationRequest>,
+    Extension(arrival_time): Extension<ArrivalTime>,
+    Json(mut request): Json<ReservationRequest>,
 ) -> Answer<Reservation> {
+    request.sent_at_ms = request.sent_at_ms.or(arrival_time.get_unix_ms());
     Ok(Json(wallet.open_reservation(request).await?))
 }
 

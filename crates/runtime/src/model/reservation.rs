@@ -24,6 +24,10 @@ pub struct ReservationRequest {
     /// How long routes are tried; 30,000 by default.
     #[cfg_attr(feature = "uniffi", uniffi(default))]
     pub timeout_ms: Option<u64>,
+    /// The system clock from which `timeout_ms` counts, in milliseconds since the Unix epoch; by
+    /// default as for a payment.
+    #[cfg_attr(feature = "uniffi", uniffi(default))]
+    pub sent_at_ms: Option<u64>,
 }
 
 impl From<ReservationRequest> for api::Request {

@@ -42,16 +42,23 @@ pub(super) struct Call {
 /// Deducts from a request's timeout the `delay` with which it reached the node, so that the node
 /// keeps the client's deadline.
 pub(super) fn deduct_delay(request: &mut Request, delay: Duration) -> Result<(), ErrorBody> {
-    let Request::Pay(PayRequest { timeout, id_use, .. }) = request else { return Ok(()) };
+    let (timeout, is_repeat, advice) = match request {
+        Request::Pay(PayRequest { timeout, id_use, .. }) => (
+            timeout,
+            *id_use == meshpay_node::api::IdUse::Repeat,
+            ", but an earlier one with the same payment id may have paid, so query that id",
+        ),
+        Request::OpenReservation { timeout, .. } => (timeout, false, ""),
+        _ => return Ok(()),
+    };
     let remaining = timeout.saturating_sub(delay);
-    if *id_use == meshpay_node::api::IdUse::Repeat {
+    if is_repeat {
         *timeout = remaining;
     } else if (MIN_TIMEOUT..=MAX_TIMEOUT).contains(timeout) {
         if remaining + DELAY_TOLERANCE < MIN_TIMEOUT {
             let message = format!(
                 "the request took {delay:.1?} to reach the node, which leaves less than \
-                 {MIN_TIMEOUT:?} of its timeout; this request had no effect, but an earlier one \
-                 with the same payment id may have paid, so query that id"
+                 {MIN_TIMEOUT:?} of its timeout; this request had no effect{advice}"
             );
             return Err(ErrorBody::new(ErrorCode::Expired, message));
         }

@@ -1,9 +1,12 @@
 //! Reservations of this node and at it.
 
+use std::time::Duration;
+
 use meshpay_node::api::{Request, Response};
 use meshpay_protocol::ReservationId;
 
 use super::{Answer, Wallet, call_node};
+use crate::clock::get_system_time;
 use crate::model::{
     AutomaticReservationsRequest, Info, Preparation, PrepareRequest, Reservation,
     ReservationRequest,
@@ -31,7 +34,11 @@ impl Wallet {
 
     /// Starts to reserve money at a payee. Payments to it then use the reservation by themselves.
     pub async fn open_reservation(&self, request: ReservationRequest) -> Answer<Reservation> {
-        Ok((&*call_node!(self, request.into(), Response::Reservation)).into())
+        let sent_at = request.sent_at_ms.map_or_else(get_system_time, Duration::from_millis);
+        match self.handle.call_node_since(request.into(), sent_at).await? {
+            Response::Reservation(view) => Ok((&*view).into()),
+            other => unreachable!("expected a reservation, got {other:?}"),
+        }
     }
 
     /// Starts to return the unspent money of a reservation to its payer. Either end may ask.
