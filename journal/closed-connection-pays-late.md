@@ -14,5 +14,5 @@
 
 **Cost:** One more system call for each read of an API connection; not measured.
 
-**What remains**, from reading and not reproduced: The field counts from a pipelined later request, omits time in suspend, and is out of reach where
-netlink is forbidden, as for Android apps. Those cases need `sent_at_ms`.
+**What remained**, from reading and not reproduced: The field counts from a pipelined later request, omits time in suspend, and is out of reach where
+netlink is forbidden, as for Android apps. A [later fix](late-start-after-a-pause.md) covers those cases.

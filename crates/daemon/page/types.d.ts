@@ -244,7 +244,7 @@ interface Order {
 
 /** A request to reserve, as it is stored until its result is shown. */
 interface StoredReservation {
-  request: { target: string; amount_cents: number };
+  request: { target: string; amount_cents: number; sent_at_ms: number };
   payeeKey: string;
   /** The reservations at the payee from before the request. */
   earlierIds: string[];
