@@ -8,7 +8,7 @@ use rustix::process::Signal;
 use serde_json::json;
 
 use crate::api::{format_request, open_connection, send_request};
-use crate::network::{DEPOSIT_CENTS, Network, Node, PAYMENT_ID};
+use crate::network::{DEPOSIT_CENTS, Network, Node, PAYMENT_ID, get_text};
 use crate::process::{Process, assert_contains, wait_until};
 
 /// Returns once every thread of `node` has stopped.
@@ -67,32 +67,82 @@ fn close_of_a_connection_does_not_restart_the_timeout_at_a_paused_node() {
 
 #[test]
 fn paused_node_pays_no_command_with_first_after_its_timeout() {
-    check_command_at_paused_node(&["4.00", "--id", PAYMENT_ID, "--first"]);
+    check_command_at_paused_node(&["4.00", "--id", PAYMENT_ID, "--first"], 4);
 }
 
-/// A known issue (`journal/late-start-after-a-pause.md`).
 #[test]
-#[should_panic(expected = "paid after the timeout")]
 fn paused_node_pays_no_command_with_all_after_its_timeout() {
-    check_command_at_paused_node(&["--all"]);
+    // The link outlasts this pause, so that the quote succeeds.
+    check_command_at_paused_node(&["--all"], 2);
 }
 
-fn check_command_at_paused_node(options: &[&str]) {
+#[test]
+fn paused_node_starts_no_refund_or_reservation_after_its_timeout() {
+    let network = Network::start_line(2);
+    let (vendor, customer) = (&network.nodes[1], network.nodes[0].get_address());
+    let receipt = get_text(&network.pay_invoice(0, 1, "4.00")["receipt"]);
+    run_command_at_paused_node(vendor, &["refund", &receipt], 2);
+    run_command_at_paused_node(vendor, &["reservation", "open", &customer, "3.00"], 2);
+    assert_eq!(vendor.get_balance(), DEPOSIT_CENTS + 400, "started after the timeout");
+    assert_eq!(vendor.run_json(&["reservation", "list"]), json!([]));
+}
+
+#[test]
+fn later_segment_does_not_restart_the_timeout_at_a_paused_node() {
     let network = Network::start_line(2);
     let (payer, target) = (&network.nodes[0], network.nodes[1].get_address());
+    let format_payment = |amount_cents: u64, timeout_ms: u64| {
+        let body = json!({
+            "id": format!("{amount_cents:032x}"), "target": target,
+            "amount_cents": amount_cents, "timeout_ms": timeout_ms,
+        });
+        format_request(payer, "POST", "/v1/payments", &body.to_string())
+    };
+    let reservation = json!({ "target": target, "amount_cents": 400, "timeout_ms": 4000 });
+    let requests = [
+        format_payment(100, 4000).replace("HTTP/1.0", "HTTP/1.1"),
+        format_payment(200, 4000),
+        format_request(payer, "POST", "/v1/reservations", &reservation.to_string()),
+    ];
+    pause_node(payer);
+    let [mut pipelined, reset, _open] = requests.map(|request| {
+        let mut connection = open_connection(payer);
+        connection.write_all(request.as_bytes()).unwrap();
+        connection
+    });
+    std::thread::sleep(Duration::from_secs(5));
+    pipelined.write_all(format_payment(1, 120_000).as_bytes()).unwrap();
+    rustix::net::sockopt::set_socket_linger(&reset, Some(Duration::ZERO)).unwrap();
+    reset.shutdown(Shutdown::Write).unwrap();
+    drop(reset);
+    payer.get_process().send_signal(Signal::CONT);
+    payer.wait_for_payment_status(&format!("{:032x}", 1), "saved");
+    assert_eq!(payer.get_balance(), DEPOSIT_CENTS - 1, "started after the timeout");
+    assert_eq!(payer.run_json(&["reservation", "list"]), json!([]));
+}
+
+fn check_command_at_paused_node(options: &[&str], timeout_s: u64) {
+    let network = Network::start_line(2);
+    let (payer, target) = (&network.nodes[0], network.nodes[1].get_address());
+    run_command_at_paused_node(payer, &[&["pay", &target], options].concat(), timeout_s);
+    assert_eq!(network.get_idle_balances()[1], DEPOSIT_CENTS, "paid after the timeout");
+}
+
+/// Runs a command with `arguments` while `payer` is paused for longer than its `timeout_s`.
+fn run_command_at_paused_node(payer: &Node, arguments: &[&str], timeout_s: u64) {
     let Some(SocketAddr::V4(api)) = payer.home.find_api_address().unwrap() else {
         panic!("expected an IPv4 address");
     };
     let established =
         format!("{:08X}:{:04X} 01 ", u32::from_ne_bytes(api.ip().octets()), api.port());
     pause_node(payer);
-    let arguments = [&["pay", &target, "--timeout=4"], options].concat();
+    let option = format!("--timeout={timeout_s}");
+    let arguments = [arguments, &[&option]].concat();
     let mut command = Process::spawn(payer.create_command(&arguments));
     wait_until("the command has connected", || {
         std::fs::read_to_string("/proc/net/tcp").unwrap().contains(&established)
     });
-    std::thread::sleep(Duration::from_secs(5));
+    std::thread::sleep(Duration::from_secs(timeout_s + 1));
     payer.get_process().send_signal(Signal::CONT);
     command.wait_for_exit();
-    assert_eq!(network.get_idle_balances()[1], DEPOSIT_CENTS, "paid after the timeout");
 }
