@@ -131,8 +131,7 @@ impl Split {
         }
         let silence = self.silent_since.map_or(Duration::ZERO, |since| step.now - since);
         if silence >= step.schedule.idle_timeout {
-            let path = plan.find_path(&plan.costs).unwrap_or_default();
-            return Err(diagnose_carried_hop(step, plan, &path).unwrap_or(FailureReason::Timeout));
+            return Err(diagnose_missing_reports(step, plan));
         }
         if silence > ANSWER_TIMEOUT || !self.are_quoted_parts_usable(step, knowledge) {
             self.quoted_parts.clear();
@@ -187,6 +186,12 @@ impl Split {
             if self.wait_for_routes(step, knowledge, (&flow, needed), reason) {
                 ask_for_routes(step, knowledge, plan, &flow, missing);
                 return Ok(Vec::new());
+            }
+            // Low estimates do not show that a channel is full, only that no probe could check it.
+            if !can_probe
+                && self.compute_flow(step, plan, amount, Estimate::High).sum_amounts() >= amount
+            {
+                return Err(diagnose_missing_reports(step, plan));
             }
             if !is_max || flow.parts.is_empty() {
                 return Err(self.include_open_parts(reason));
@@ -353,6 +358,12 @@ impl Split {
         }
         Ok(whole)
     }
+}
+
+/// Why no probe has brought the balances of the best path.
+fn diagnose_missing_reports(step: &Step<'_>, plan: &Plan) -> FailureReason {
+    let path = plan.find_path(&plan.costs).unwrap_or_default();
+    diagnose_carried_hop(step, plan, &path).unwrap_or(FailureReason::Timeout)
 }
 
 /// Adds what `parts` lock on each hop to `loads`.

@@ -113,3 +113,28 @@ fn lowered_fee_of_a_distant_relay_is_followed_at_once() {
     assert_eq!(payment.result, Some(Ok(vec![0, 1, 2, 4])));
     assert_eq!(payment.fee_cents, old_cents - 15, "the old fee was paid");
 }
+
+#[test]
+fn carried_split_does_not_call_a_channel_full_that_may_have_room() {
+    // The table rounds the 10,000 cents of the last hop down to 8,192.
+    for (last_hop_cents, expected_cause) in
+        [(10_000, ReleaseCause::Unreachable), (2_000, ReleaseCause::NoLiquidity)]
+    {
+        let channels = [
+            ([0, 1], [6_000, 0]),
+            ([0, 2], [6_000, 0]),
+            ([1, 3], [50_000, 0]),
+            ([2, 3], [50_000, 0]),
+            ([3, 4], [last_hop_cents, 0]),
+        ];
+        let kinds = vec![meshpay_base::NodeKind::Kiosk; 5];
+        let mut network = Network::new(kinds, &channels, RouterOptions::default());
+        network.run_before_storm();
+        network.fragment_mesh(Duration::from_secs(60));
+        let result = network.pay_invoice(0, 4, 9_000).result;
+        assert!(
+            matches!(result, Some(Err(FailureReason::HopFailed { cause, .. })) if cause == expected_cause),
+            "expected {expected_cause:?}, got {result:?}"
+        );
+    }
+}
