@@ -70,7 +70,10 @@ pub(super) fn list_history_models() -> Vec<Model> {
             .with_preparation(open_hidden_channel)
             .with_script(&[Pay(&[0, 2], 10), Resend(10), PassDeadline]),
         Model::new("image-without-a-channel", 3, 1, &[DiskLoss(&[0])])
-            .with_preparation(open_hidden_channel)
+            .with_preparation(|world| {
+                open_hidden_channel(world);
+                world.mark_hidden_channel();
+            })
             .with_script(&[Pay(&[0, 2], 10), Resend(10), PassDeadline]),
         // The list with the lock is lost, so node 1 gets the lock from the ledger's outcome (L7).
         Model::new("ledger-delivered-lock", 3, 2, &[Reboot, DiskLoss(&[1])])

@@ -25,20 +25,22 @@ impl World {
     pub fn is_not_found(&self, payment: PaymentIndex) -> bool {
         let ObservedPayment { payer, order, .. } = &self.observations.payments[payment];
         let engine = self.get_engine(*payer);
+        // A disk image with a hidden channel cannot be told from a plain reboot.
+        let may_lack_channel = self.observations.has_hidden_channel
+            && !engine.is_restored()
+            && engine.get_channel_with(order.payee.to_address()).is_none();
         let is_denied = engine.confirm_no_payment().is_ok()
             || engine.get_sent_history(order.payee) == HistoryState::Complete
-            || (engine.is_restored() || self.knows_every_channel(*payer))
+            || !may_lack_channel
                 && engine
                     .confirm_unpaid(HistoryScope::Sent(Some(order.payee.to_address())))
                     .is_ok();
         is_denied && self.get_status(payment).is_none()
     }
 
-    /// Whether the history of the channels that `node` knows is its whole history.
-    fn knows_every_channel(&self, node: NodeIndex) -> bool {
-        let listings = self.ledger.list_channels(&self.get_identity(node).key());
-        let mut ids = listings.iter().map(|it| it.certificate.body.opening.to_channel_id());
-        ids.all(|id| self.get_engine(node).get_channel(id).is_some())
+    /// Notes that a disk image lacks a channel of which no older peer has heard.
+    pub fn mark_hidden_channel(&mut self) {
+        self.observations.edit(|all| all.has_hidden_channel = true);
     }
 
     /// Asks `node` for its payments and its newest invoice, and notes those that it denies. A peer

@@ -59,6 +59,8 @@ pub(super) struct ObservedPayment {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Observations {
+    /// Whether a disk image may lack a channel of which no older peer has heard.
+    pub has_hidden_channel: bool,
     pub payments: Vec<ObservedPayment>,
     /// From the funder to the beneficiary.
     pub reservation_paths: Vec<Vec<NodeIndex>>,
