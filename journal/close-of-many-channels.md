@@ -7,6 +7,6 @@
 **Fix.** The next hops of those locks are collected once per visit. All 4,096 closes then took 7.6 s of CPU time in a development build. Visiting less often
 was rejected, since each visit would still block the node.
 
-**Test.** None of its own, since only the time differs; the conformance tests of closes cover the result. **Cost.** None.
+**Test.** `tests/wallet/many_closes.rs` compares the CPU time of visits with 2,048 closing and with 2,048 open channels. The ratio was 1.0 with the fix and 3.8 without it. **Cost.** None.
 
 The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -13,6 +13,7 @@ The other end sees no change, so nobody registers again, and the kiosk searches 
 
 **Still open.** 10 of the payments still fail, in four trees, and 9 of them also without frame loss. In one tree nine phones lie between the two kiosks, and a bridge has at most eight:
 `long_chain_of_phones_bridges_two_kiosks` is expected to fail. The other three have four kiosks, and a phone advertises only three components; that cause is a guess.
+The limit itself is real: with four to eight kiosks around one phone, the three with the lowest ids reached only each other. `phone_bridges_four_kiosks` is expected to fail.
 Higher limits would add advertisements in every town, and were not tried.
 
 The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -14,3 +14,6 @@ A request still waits for the running one, and for earlier ones of its own size 
 **Cost.** Under a backlog, up to four more commits a second.
 
 **Test.** `rejected_actions::small_request_is_served_before_a_backlog_of_large_visits`, which checks the order of the responses.
+
+**Still open.** Another node's visit of the same size waited for all 48 visits of a backlog: `visit_is_served_before_another_nodes_backlog_of_its_size` is expected to fail.
+Queues by key were not tried, since keys are free; nor were queues by source address, since a town's nodes can share one.

@@ -21,7 +21,7 @@ Runs without a browser that stayed busy:
 **Rejected.** Ignoring funding locks in `is_idle` would weaken the tests that wait for a reservation's end. Turning the policy off in every test network would weaken those that expect no reservation.
 
 **Test.** `purchase_across_a_paused_relay_leaves_only_its_reservation_locked` in `tests/wallet/reservations/automatic.rs` keeps the policy on and pauses the relay until its links are down.
-Once any reservation is closed, every node must be idle, with exact balances.
+Once any reservation is closed, every node must be idle, with exact balances. It repeats the set-up until a pause has led to a reservation.
 
 **Cost.** None: the product is unchanged.
 

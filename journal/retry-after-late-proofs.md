@@ -13,6 +13,6 @@ A boot repeats this for the stored secrets, since a crash can leave the refund i
 
 **Cost.** Up to three writes at such a refund, and a scan of the stored secrets at each boot.
 
-**Tests.** `retry_is_paid_after_*` in `tests/wallet` and `lab/conformance`.
+**Tests.** `retry_is_paid_after_*` in `tests/wallet` and `lab/conformance`. The first reads the payee's store, to be sure that the secret has arrived.
 
 The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -13,6 +13,8 @@ A link that returns hastens only the messages for that neighbor, and the mesh ne
 Short timeouts for every message of a reservation, since each repeat is also replicated over the radio.
 
 **Limit.** An end does not see the links further along the path, so a message that is lost there still waits for its timeout.
+After 20 s without the second hop's link, a close was not repeated within 15 s of its return: `close_request_is_repeated_when_the_internet_link_of_a_later_hop_returns` is expected to fail.
+A fix needs a queue at the relay or a new message to the ends, and was not tried.
 
 **Cost.** One pass over the node's reservations when an internet link becomes usable.
 

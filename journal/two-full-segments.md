@@ -10,4 +10,7 @@
 
 **Test.** `two_segments_whose_phones_are_at_their_limit_get_a_link`. With 130 processes, 95 links joined the segments, and the first payment across was saved.
 
-**Cost.** One more link per full phone. By the code, segments of about 130 phones each have spent these links among themselves before they are joined.
+**Cost.** One more link per full phone.
+
+**Still open.** Segments of 130 phones each have spent these links among themselves, and had no link 30 s after they were joined, in 9 of 9 runs: `two_segments_of_130_phones_get_a_link` is expected to fail.
+More reserved links would only move that size. A fix must know which phones the mesh already reaches, and was not tried.

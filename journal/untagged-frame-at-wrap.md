@@ -12,6 +12,6 @@
 
 **Cost.** One probe for a hello that arrives after the handshake.
 
-**Test.** `proven_link_reads_no_untagged_frame_of_its_session_when_the_sequence_wraps`.
+**Test.** `proven_link_reads_no_untagged_frame_of_its_session_when_the_sequence_wraps`, and `tests/wallet/forged_frames.rs` on real processes.
 
 The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -10,7 +10,7 @@
 
 **Rejected.** A separate record in the relay's store: the channel state also survives the loss of that store.
 
-**Tests.** `old_ledger::relay_keeps_the_proof_for_a_void_incoming_channel` and `relay_keeps_the_claim_for_a_void_incoming_channel` in `lab/conformance`.
+**Tests.** `old_ledger::relay_keeps_the_proof_for_a_void_incoming_channel` and `relay_keeps_the_claim_for_a_void_incoming_channel` in `lab/conformance`, and `tests/wallet/void_relay.rs`.
 
 **Cost.** Each such lock stays in the outgoing channel's state until the void channel is funded or replaced. It holds no money, and the channel can still close.
 

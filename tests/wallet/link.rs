@@ -12,8 +12,11 @@ type Condition = Mutex<Option<Duration>>;
 /// The bytes to corrupt in the next frame that holds them.
 type Corruption = Arc<Mutex<Option<Vec<u8>>>>;
 
+/// Edits a datagram, and returns whether to forward it.
+type Filter = Arc<Mutex<Option<Box<dyn FnMut(&mut Vec<u8>) -> bool + Send>>>>;
+
 /// Forwards datagrams until it is dropped.
-pub struct Link(Arc<Condition>, Corruption);
+pub struct Link(Arc<Condition>, Corruption, [Filter; 2]);
 
 impl Link {
     /// Restarts two neighbors so that their datagrams pass through the returned link.
@@ -28,7 +31,11 @@ impl Link {
         let addresses =
             indices.map(|it| network.nodes[it].home.read_config().unwrap().udp_listen.unwrap());
         let sockets = addresses.map(|address| UdpSocket::bind((address.ip(), 0)).unwrap());
-        let link = Self(Arc::new(Mutex::new(Some(Duration::ZERO))), Corruption::default());
+        let link = Self(
+            Arc::new(Mutex::new(Some(Duration::ZERO))),
+            Corruption::default(),
+            Default::default(),
+        );
         for (own, other) in [(0, 1), (1, 0)] {
             let node = &mut network.nodes[indices[own]];
             node.kill();
@@ -44,6 +51,7 @@ impl Link {
                 addresses[other],
                 Arc::downgrade(&link.0),
                 link.1.clone(),
+                link.2[own].clone(),
             );
         }
         link
@@ -62,6 +70,15 @@ impl Link {
     /// Inverts one bit of `bytes` in the next frame that holds them.
     pub fn corrupt_next_frame(&self, bytes: &[u8]) {
         *self.1.lock().unwrap() = Some(bytes.to_vec());
+    }
+
+    /// Applies `filter` to the datagrams that end 0 or 1 of the link sends.
+    pub fn set_filter(
+        &self,
+        end: usize,
+        filter: impl FnMut(&mut Vec<u8>) -> bool + Send + 'static,
+    ) {
+        *self.2[end].lock().unwrap() = Some(Box::new(filter));
     }
 
     pub fn is_corruption_pending(&self) -> bool {
@@ -83,6 +100,7 @@ fn forward_datagrams(
     destination: SocketAddr,
     condition: Weak<Condition>,
     corruption: Corruption,
+    filter: Filter,
 ) {
     let (sender, receiver) = mpsc::channel();
     let get_delay = |condition: &Weak<Condition>| *condition.upgrade()?.lock().unwrap();
@@ -95,7 +113,10 @@ fn forward_datagrams(
                 (input.recv(&mut buffer), get_delay(&input_condition))
             {
                 corrupt_frame(&mut buffer[..length], &corruption);
-                sender.send((Instant::now() + delay, buffer[..length].to_vec())).unwrap();
+                let mut datagram = buffer[..length].to_vec();
+                if filter.lock().unwrap().as_mut().is_none_or(|filter| filter(&mut datagram)) {
+                    sender.send((Instant::now() + delay, datagram)).unwrap();
+                }
             }
         }
     });

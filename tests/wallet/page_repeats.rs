@@ -44,6 +44,8 @@ impl Browser {
 #[ignore = "needs chromium and chromedriver"]
 async fn second_tab_warns_of_a_payment_that_began_after_its_confirmation() {
     let network = Network::start_line(3);
+    // A long pause of the relay would open a reservation, with which no node is idle.
+    network.nodes[0].run_json(&["reservation", "automatic", "off"]);
     let (browser, mut tabs) = (Browser::open_wallet(&network.nodes[0]).await, Vec::new());
     for _ in 0..2 {
         tabs.push(browser.confirm_in_new_tab(&network.nodes[2].get_address()).await);

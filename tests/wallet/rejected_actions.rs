@@ -11,7 +11,7 @@ use meshpay_protocol::ledger::{Action, Signed, Visit, VisitNonce};
 use meshpay_protocol::state::{Opening, Party};
 use meshpay_protocol::{Amount, Identity};
 
-use crate::ledger_limits::connect_to_ledger;
+use crate::ledger_limits::{connect_to_ledger, finish_request};
 use crate::network::Network;
 
 #[test]
@@ -31,22 +31,26 @@ fn node_accepts_a_proposal_although_each_visit_has_a_rejection() {
     assert_eq!(network.run_ledger_command(&["audit"]).parse_json()["in_channels"], 5000);
 }
 
-#[test]
-fn small_request_is_served_before_a_backlog_of_large_visits() {
-    const VISIT_COUNT: usize = 48;
-    let mut network = Network::start(2, &[]);
-    network.start_ledger();
-    network.run_ledger_command(&["fund", &network.nodes[0].get_address(), "0.01"]);
-    let [own, peer] =
-        [0, 1].map(|index| Identity::from_seed(&network.nodes[index].home.read_seed().unwrap()));
+const VISIT_COUNT: usize = 48;
+
+/// A visit of node `index` with `action_count` actions whose signatures are invalid.
+fn encode_large_visit(network: &Network, index: usize, action_count: usize) -> Vec<u8> {
+    network.run_ledger_command(&["fund", &network.nodes[index].get_address(), "0.01"]);
+    let [own, peer] = [index, 1 - index]
+        .map(|index| Identity::from_seed(&network.nodes[index].home.read_seed().unwrap()));
     let [first, second] =
         [&own, &peer].map(|it| Party { key: it.key(), kind: NodeKind::Phone, deposit: Amount(1) });
     let (opening, signature) = (Opening::new(first, second, 0), own.sign(&Digest([0; 32])));
-    let actions = vec![Action::Open { opening, signature }; MAX_ACTION_COUNT];
+    let actions = vec![Action::Open { opening, signature }; action_count];
     let visit = Signed::sign(&own, Visit::new(VisitNonce([0; 16]), actions));
-    let request = encode_versioned(WIRE_VERSION, &Request::Visit(visit));
-    let mut streams = [(); VISIT_COUNT].map(|()| connect_to_ledger(&network));
-    streams.iter_mut().for_each(|stream| stream.write_all(&request).unwrap());
+    encode_versioned(WIRE_VERSION, &Request::Visit(visit))
+}
+
+/// Queues [`VISIT_COUNT`] copies of `request`, and runs `ledger audit` behind them. The result counts the
+/// answered copies.
+fn queue_backlog(network: &Network, request: &[u8]) -> impl Fn() -> usize + use<> {
+    let mut streams = [(); VISIT_COUNT].map(|()| connect_to_ledger(network));
+    streams.iter_mut().for_each(|stream| stream.write_all(request).unwrap());
     for stream in &streams {
         stream.shutdown(Shutdown::Write).unwrap();
         stream.set_nonblocking(true).unwrap();
@@ -55,6 +59,31 @@ fn small_request_is_served_before_a_backlog_of_large_visits() {
     for _ in 0..2 {
         network.run_ledger_command(&["audit"]);
     }
-    let answered_count = streams.iter().filter(|stream| stream.peek(&mut [0]).is_ok()).count();
+    move || streams.iter().filter(|stream| stream.peek(&mut [0]).is_ok()).count()
+}
+
+#[test]
+fn small_request_is_served_before_a_backlog_of_large_visits() {
+    let mut network = Network::start(2, &[]);
+    network.start_ledger();
+    let answered_count =
+        queue_backlog(&network, &encode_large_visit(&network, 0, MAX_ACTION_COUNT))();
     assert!(answered_count < VISIT_COUNT / 2, "the commands waited for {answered_count} visits");
+}
+
+/// A known issue (`journal/ledger-request-backlog.md`).
+#[test]
+#[should_panic(expected = "the visit waited for the backlog")]
+fn visit_is_served_before_another_nodes_backlog_of_its_size() {
+    let mut network = Network::start(2, &[]);
+    network.start_ledger();
+    let [flood, visit] =
+        [0, 1].map(|index| encode_large_visit(&network, index, MAX_ACTION_COUNT / 4));
+    let count_answers = queue_backlog(&network, &flood);
+    assert!(!finish_request(connect_to_ledger(&network), &visit).is_empty());
+    let answered_count = count_answers();
+    assert!(
+        answered_count < VISIT_COUNT / 2,
+        "the visit waited for the backlog: {answered_count} visits"
+    );
 }

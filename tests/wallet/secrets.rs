@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use meshpay_protocol::PaymentId;
 use meshpay_protocol::limits::OFF_LEDGER_MARGIN;
+use meshpay_protocol::{PaymentId, Store};
+use meshpay_runtime::RedbStore;
 
 use crate::closes::close_channel;
 use crate::committed_payment::*;
@@ -137,9 +138,22 @@ fn late_secret_is_taken_after_a_reboot_without_the_payer() {
     assert!([5, 30].into_iter().any(is_paid_after), "the payee has dropped the secret");
 }
 
+/// Whether the stopped payee has stored a secret, and the record of the proof that it has signed.
+fn has_late_proof(network: &Network) -> bool {
+    // The first key byte of the records `IncomingPayment` and `DeferredSecrets`.
+    const RECORD_KINDS: [u8; 2] = [5, 34];
+    let path = network.directory.path().join("store-copy");
+    std::fs::copy(network.nodes[PAYEE].home.get_store_path(), &path).unwrap();
+    let store = RedbStore::open_file(&path).unwrap();
+    RECORD_KINDS
+        .iter()
+        .all(|&kind| !store.scan_backward(&[kind], &[kind + 1], 1).unwrap().is_empty())
+}
+
 #[test]
 fn retry_is_paid_after_a_late_secret_has_missed_the_claim_expiry() {
-    let (mut network, _) = deliver_secret_late(5);
+    let mut networks = [5, 30].into_iter().map(|contact_s| deliver_secret_late(contact_s).0);
+    let mut network = networks.find(has_late_proof).expect("the secret reaches the payee");
     network.start_ledger();
     for _ in 0..2 {
         network.advance_ledger_clock(OFF_LEDGER_MARGIN * 16 / 30);

@@ -92,25 +92,32 @@ fn reservation_that_the_vendor_closed_stays_closed() {
     network.wait_until_idle();
 }
 
-#[test]
-fn purchase_across_a_paused_relay_leaves_only_its_reservation_locked() {
+/// Checks a purchase across a paused relay. Returns whether the wallet has opened a reservation for it.
+fn check_paused_purchase() -> bool {
     let network = Network::start_line(3);
     let [payer, kiosk, vendor] = &network.nodes[..] else { panic!("expected three nodes") };
     let invoice = vendor.create_invoice("2.00", "").1;
     payer.run_json(&["pay", &invoice, "--quote"]);
     kiosk.get_process().send_signal(Signal::STOP);
+    let get_statistics = |node: &Node| node.run_json(&["status"])["node"]["statistics"].take();
     let mut payment = Process::spawn(payer.create_command(&["pay", &invoice, "--timeout=600"]));
-    wait_until("the payment has started", || {
-        payer.run_json(&["status"])["node"]["statistics"]["active_payment_count"] == 1
-    });
+    wait_until("the payment has started", || get_statistics(payer)["active_payment_count"] == 1);
     std::thread::sleep(SLOW_PURCHASE_TIME);
     for node in [payer, vendor] {
-        wait_until("the link is down", || node.get_process().get_log().contains("link down"));
+        wait_until("the link is down", || get_statistics(node)["link_count"] == 0);
     }
+    assert!(payment.is_running(), "the payment has ended during the pause");
     kiosk.get_process().send_signal(Signal::CONT);
     assert_eq!(payment.wait_for_exit(), Some(0));
 
     // The wallet opens no reservation if it took the pause for a partition or for congestion.
+    let has_reservation = !list_phases(payer).is_empty();
+    if has_reservation {
+        wait_until("only the reservation is locked", || {
+            list_phases(payer) == ["open"]
+                && network.nodes.iter().all(|node| get_statistics(node)["open_lock_count"] == 0)
+        });
+    }
     payer.run_json(&["reservation", "automatic", "off"]);
     for reservation in payer.run_json(&["reservation", "list"]).as_array().unwrap() {
         payer.run(&["reservation", "close", &get_text(&reservation["id"])]);
@@ -119,4 +126,10 @@ fn purchase_across_a_paused_relay_leaves_only_its_reservation_locked() {
         network.get_idle_balances(),
         [DEPOSIT_CENTS - 200 - FEE_CENTS, 2 * DEPOSIT_CENTS + FEE_CENTS, DEPOSIT_CENTS + 200]
     );
+    has_reservation
+}
+
+#[test]
+fn purchase_across_a_paused_relay_leaves_only_its_reservation_locked() {
+    assert!((0..10).any(|_| check_paused_purchase()), "no pause has led to a reservation");
 }

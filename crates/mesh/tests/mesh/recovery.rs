@@ -216,3 +216,19 @@ fn long_chain_of_phones_bridges_two_kiosks() {
         assert!(is_delivered, "{phone_count} phones form no bridge");
     }
 }
+
+/// A known issue (`journal/host-route-after-a-stall.md`): a phone advertises at most three groups of kiosks.
+#[test]
+#[should_panic(expected = "one phone does not bridge 4 kiosks")]
+fn phone_bridges_four_kiosks() {
+    for kiosk_count in [3, 4] {
+        let mut network = Network::new(&format!("{}P", "K".repeat(kiosk_count)));
+        (0..kiosk_count).for_each(|kiosk| _ = network.connect(kiosk, kiosk_count));
+        network.run_for_ms(120_000);
+        for source in 0..kiosk_count {
+            let mut destinations = (0..kiosk_count).filter(|it| *it != source);
+            let is_connected = destinations.all(|it| network.is_delivered(source, it, 10_000));
+            assert!(is_connected, "one phone does not bridge {kiosk_count} kiosks");
+        }
+    }
+}

@@ -334,3 +334,22 @@ fn host_with_many_addresses_leaves_a_link_to_an_unlisted_neighbor() {
     }
     assert!(try_connect(&mut table, 0, "127.0.0.9:9", 0), "the unlisted neighbor gets no link");
 }
+
+/// A known issue (`journal/two-full-segments.md`).
+#[test]
+#[should_panic(expected = "no link joins the segments")]
+fn two_segments_of_130_phones_get_a_link() {
+    let create_phone =
+        |number| NeighborTable { kind: NodeKind::Phone, ..create_numbered_kiosk(number) };
+    let mut tables = Vec::from_iter((0..260).map(create_phone));
+    for time_s in 0..=60 {
+        run_segments(&mut tables, time_s, |sender, receiver| {
+            time_s % 5 == 0 && (time_s > 30 || sender / 130 == receiver / 130)
+        });
+    }
+    let mut neighbors = tables[130..].iter().flat_map(|table| table.neighbors.values());
+    assert!(
+        neighbors.any(|it| it.link.is_some() && it.address.port() < 130),
+        "no link joins the segments"
+    );
+}

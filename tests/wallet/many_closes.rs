@@ -1,0 +1,44 @@
+//! The work of a ledger visit stays linear in the number of closing channels.
+
+use meshpay_base::NodeKind;
+use meshpay_ledger::provision::{ChannelPlan, Town};
+use meshpay_protocol::{Amount, Identity};
+
+use crate::committed_payment::visit_ledger;
+use crate::network::Network;
+use crate::old_ledger::get_path;
+
+const CHANNEL_COUNT: usize = 2048;
+
+#[test]
+fn visit_with_closing_channels_costs_about_as_much_as_one_with_open_channels() {
+    let mut network = Network::start(2, &[]);
+    network.start_ledger();
+    let node = &network.nodes[0];
+    let peers = (0..CHANNEL_COUNT).map(|_| Identity::from_seed(&rand::random()));
+    let identities =
+        [Identity::from_seed(&node.home.read_seed().unwrap())].into_iter().chain(peers);
+    let plan_channel = |index| ChannelPlan { nodes: [0, index as _], deposits: [Amount(100); 2] };
+    let town = Town {
+        nodes: identities.map(|identity| (identity, NodeKind::Phone)).collect(),
+        channels: (1..=CHANNEL_COUNT).map(plan_channel).collect(),
+    };
+    let operator = meshpay_ledger::key_file::load(&get_path(&network, "")).unwrap();
+    let client = meshpay_ledger::Client::new(node.home.read_config().unwrap().ledger.unwrap());
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    runtime.block_on(town.provision_remotely(&client, &operator)).unwrap();
+
+    // A ratio of CPU times depends neither on the machine's speed nor on its load.
+    let measure_visits = || {
+        let cpu_times = (0..3).map(|_| {
+            let start = node.get_process().get_cpu_time();
+            (0..3).for_each(|_| visit_ledger(node));
+            node.get_process().get_cpu_time() - start
+        });
+        cpu_times.min().unwrap()
+    };
+    let open_time = measure_visits();
+    node.run_json(&["channel", "close", "--all"]);
+    let closing_time = measure_visits();
+    assert!(closing_time < 3 * open_time, "closing: {closing_time:?}; open: {open_time:?}");
+}
