@@ -107,6 +107,13 @@ pub enum ServerError {
         accepted.0, now.0
     )]
     FutureRestore { accepted: Timestamp, now: Timestamp },
+    /// The time of [`ServerConfig::accepted_lost_revision`] would also cover a later loss.
+    #[error(
+        "TIME {} of --accept-lost-revision is after the ledger's time ({} s); start without the \
+         option, and pass the value that the error names",
+        accepted.0, now.0
+    )]
+    FutureLoss { accepted: Timestamp, now: Timestamp },
     /// The stored amounts do not add up to the sum of all deposits.
     #[error("the stored money does not add up: {0:?}")]
     Unbalanced(crate::Audit),

@@ -4,7 +4,9 @@ use std::fs::{OpenOptions, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
+use meshpay_base::Timestamp;
 use meshpay_protocol::codec::{DecodeError, encode};
 use redb::backends::FileBackend;
 use redb::{ReadableTable, TableDefinition};
@@ -27,6 +29,12 @@ pub(super) struct Database {
 impl Database {
     pub fn exists(data_directory: &Path) -> bool {
         data_directory.join(FILE_NAME).exists()
+    }
+
+    /// When the file was created, if its file system records that.
+    pub fn read_birth_time(&self) -> Option<Timestamp> {
+        let time = self.path.metadata().and_then(|metadata| metadata.created()).ok()?;
+        Some(Timestamp(time.duration_since(UNIX_EPOCH).ok()?.as_secs()))
     }
 
     /// Creates the database with `records`. The file gets its name only when it is complete.

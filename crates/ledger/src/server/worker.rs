@@ -7,7 +7,7 @@ use std::time::Duration;
 use meshpay_base::Timestamp;
 use meshpay_protocol::codec::{decode_versioned, encode, encode_versioned};
 use meshpay_protocol::ledger::Signed;
-use meshpay_protocol::{Identity, NodeKey};
+use meshpay_protocol::{Amount, Identity, NodeKey};
 use tokio::sync::oneshot;
 
 use super::clock::{Clock, read_system_time};
@@ -86,9 +86,21 @@ impl Worker {
         if let Some(accepted) = config.accepted_restore_time.filter(|time| *time > now) {
             return Err(ServerError::FutureRestore { accepted, now });
         }
+        if let Some(accepted) = accepted_loss.map(|it| it.report_time).filter(|time| *time > now) {
+            return Err(ServerError::FutureLoss { accepted, now });
+        }
         let (expected, number) = (ledger.get_witness(), ledger.get_revision_number());
         let witness_file = WitnessFile::open(&config.data_directory, expected, number)?;
-        if ledger.set_witness(witness_file.get_digest()) && expected.is_some() || lost.is_some() {
+        let is_new_witness = ledger.set_witness(witness_file.get_digest());
+        let is_copy = match expected {
+            Some(_) => is_new_witness,
+            // Earlier releases had no witness. Only a copy of their database is younger than its last commit.
+            None => {
+                audit.supply > Amount::ZERO
+                    && database.read_birth_time().is_none_or(|time| time > ledger.get_time())
+            }
+        };
+        if is_copy || lost.is_some() {
             ledger.mark_copied(now);
         }
         if let Some((revision, loss)) = lost.zip(accepted_loss) {
