@@ -89,5 +89,6 @@ mod tunnel;
 mod tutorial;
 mod upgraded_close;
 mod vendor;
+mod void_channels;
 mod voucher_draws;
 mod vouchers;

@@ -8,6 +8,7 @@ use meshpay_ledger::provision::{ChannelPlan, Town};
 use meshpay_protocol::limits::{DISPUTE_WINDOW, DRAIN_PERIOD};
 use meshpay_protocol::{Amount, Identity};
 
+use crate::compatibility::unpack_town;
 use crate::network::{Network, Node};
 use crate::outcomes::wipe_store;
 use crate::process::{Exit, Process, assert_contains, wait_until};
@@ -165,7 +166,7 @@ pub fn accept_old_database(network: &mut Network, backup: &Path) {
 
 /// Lets the nodes visit until all channels are closed, and expects the accounts to hold `expected_cents`.
 #[track_caller]
-fn wait_for_payouts(network: &Network, expected_cents: [u64; 2]) {
+pub fn wait_for_payouts(network: &Network, expected_cents: [u64; 2]) {
     let audit = || network.run_ledger_command(&["audit"]).parse_json();
     wait_until("every channel is closed", || {
         let lists = [0, 1].map(|index| network.nodes[index].run_json(&["channel", "sync"]));
@@ -179,7 +180,7 @@ fn wait_for_payouts(network: &Network, expected_cents: [u64; 2]) {
 }
 
 /// Opens the pair's first channel with new money, as a roster does.
-fn provision_channel(network: &Network, deposit_cents: u64) {
+pub fn provision_channel(network: &Network, deposit_cents: u64) {
     let to_member =
         |node: &Node| (Identity::from_seed(&node.home.read_seed().unwrap()), NodeKind::Phone);
     let town = Town {
@@ -195,14 +196,14 @@ fn provision_channel(network: &Network, deposit_cents: u64) {
     network.wait_until_idle();
 }
 
-fn start_pair_with_backup(channels: &[[usize; 2]]) -> (Network, PathBuf) {
+pub fn start_pair_with_backup(channels: &[[usize; 2]]) -> (Network, PathBuf) {
     let mut network = Network::start(2, channels);
     let backup = back_up_ledger(&mut network, "old");
     network.start_ledger();
     (network, backup)
 }
 
-fn restart_nodes(network: &mut Network) {
+pub fn restart_nodes(network: &mut Network) {
     network.nodes.iter_mut().for_each(Node::kill);
     network.nodes.iter_mut().for_each(Node::start);
 }
@@ -243,26 +244,6 @@ fn void_channel_that_is_funded_again_keeps_its_payments() {
     }
 }
 
-/// A known issue (`journal/replaced-void-channel.md`).
-#[test]
-#[should_panic(expected = "the payee has forfeited the void channel")]
-fn payee_keeps_a_void_channel_until_its_user_accepts_a_new_one() {
-    let (mut network, old) = start_pair_with_backup(&[]);
-    provision_channel(&network, 5000);
-    network.pay_invoice(0, 1, "20.00");
-    network.wait_until_idle();
-    accept_old_database(&mut network, &old);
-    wait_for_payouts(&network, [0, 0]);
-    network.run_ledger_command(&["fund", &network.nodes[0].get_address(), "5.00"]);
-    network.nodes[0].run_json(&["channel", "open", &network.nodes[1].get_address(), "5.00"]);
-    for index in [1, 1, 1, 0] {
-        network.nodes[index].run_json(&["channel", "sync"]);
-    }
-    let audit = network.run_ledger_command(&["audit"]).parse_json();
-    let channel_cents = audit["in_channels"].as_u64().unwrap();
-    assert_eq!(channel_cents, 0, "the payee has forfeited the void channel");
-}
-
 #[test]
 fn void_channel_does_not_hide_a_funded_one_of_its_generation() {
     let (mut network, old) = start_pair_with_backup(&[]);
@@ -283,6 +264,7 @@ fn ends_of_a_forgotten_channel_open_a_new_one() {
     let (mut network, old) = withdraw_after_backup();
     network.nodes[1].run_json(&["channel", "sync"]);
     network.open_channel([0, 1]);
+    network.wait_until_idle();
     accept_old_database(&mut network, &old);
     wait_for_payouts(&network, [10_000, 0]);
     for paid_cents in [100, 200] {
@@ -461,4 +443,31 @@ fn answer_to_a_close_is_repeated_although_its_window_ended_before_the_restore() 
     });
     restart_nodes(&mut network);
     wait_for_payouts(&network, [9000, 11_000]);
+}
+
+#[test]
+fn future_time_of_a_lost_revision_is_refused() {
+    let (mut network, old) = withdraw_after_backup();
+    network.kill_ledger();
+    fs::copy(old.join(DATABASE), get_path(&network, DATABASE)).unwrap();
+    let option = format!("--accept-lost-revision={}000", read_lost_revision(&network, &[]));
+    let command = network.create_ledger_command(&["serve", "--listen=127.0.0.1:0", &option]);
+    let mut process = Process::spawn(command);
+    process.wait_for_log("\n");
+    assert_contains(&process.get_log(), "of --accept-lost-revision is after the ledger's time");
+    assert_eq!(process.wait_for_exit(), Some(1));
+    read_lost_revision(&network, &[]);
+}
+
+#[test]
+fn backup_of_version_3_refuses_a_withdrawal_until_its_restore_is_accepted() {
+    let (mut network, _) = unpack_town(include_bytes!("releases/version-3-unused.tar.gz"));
+    network.start_ledger();
+    network.nodes[0].start();
+    let address = network.nodes[0].get_address();
+    network.run_ledger_command(&["fund", &address, "1.00"]);
+    let withdrawal = ["withdraw", &address, "1.00"];
+    let option = read_restore_option(network.try_ledger_command(&withdrawal));
+    network.start_ledger_with(|command| _ = command.arg(&option));
+    network.run_ledger_command(&withdrawal);
 }

@@ -333,6 +333,7 @@ impl Ledger {
             Action::Refuse { channel, refusal } => {
                 self.refuse_proposal(visitor, *channel, *refusal)
             }
+            Action::Reopen(certificate) => self.reopen_channel(visitor, certificate),
             _ if !self.accounts.contains_key(&visitor) => Err(ActionError::UnknownAccount),
             Action::Withdraw { channel } => self.withdraw_proposal(visitor, *channel),
             Action::Submit { channel, submission } => self.submit(visitor, *channel, submission),

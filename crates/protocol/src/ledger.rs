@@ -223,6 +223,9 @@ pub enum Action {
     SettleAll { proofs: Vec<(LockReference, Proof)> },
     /// [`Action::FileClaim`] for each draw of one voucher, or for none after the claim expiry of one (V14).
     FileAllClaims { claims: Vec<(FundingCondition, Arc<FundingClaim>)> },
+    /// Funds a channel whose opening the ledger has lost from its parties' accounts again. It has no effect
+    /// until both hold their deposits, and every earlier generation of the pair is closed.
+    Reopen(Box<Certificate>),
 }
 
 /// What one party does at the ledger for the close of `channel` (L9).
@@ -306,6 +309,8 @@ pub enum ProposalRefusal {
     WrongKind,
     /// The proposer's account no longer holds its deposit.
     InsufficientBalance,
+    /// The channel would replace a void one that may hold payments to the recipient, so only its user can agree.
+    VoidChannel,
 }
 
 /// The ledger's signed answer to a [`Visit`], after its actions.

@@ -128,6 +128,13 @@ pub enum Refusal {
     /// The opening equals that of a channel of another ledger, whose signed states would fit it.
     #[error("channel {0} of another ledger had the same deposits; change a deposit by one cent")]
     ChannelIdTaken(ChannelId),
+    /// The opening would replace a void channel on which this node's balance exceeds its deposit by `gain`.
+    #[error(
+        "the ledger has lost channel {id} with this peer, and a new one would forfeit the {gain} that \
+         you received on it; ask the operator to enter the lost roster or deposits again, or to give \
+         that money up, let the peer propose the channel and accept it"
+    )]
+    VoidChannel { id: ChannelId, gain: Amount },
     /// The deposits are both zero or exceed [`Amount::MAX`] together.
     #[error("the deposits must total between 0.01 and {}", Amount::MAX)]
     InvalidDeposits,

@@ -1,4 +1,4 @@
-//! What a ledger with an old database gets wrong (`journal/copied-ledger-directory.md`, `journal/lost-roster.md`).
+//! What a ledger with an old database gets wrong (`journal/copied-ledger-directory.md`, `journal/lost-opening.md`).
 
 use crate::old_ledger::{accept_old_database, restore_disk_image, withdraw_after_backup};
 
@@ -15,19 +15,21 @@ fn old_disk_image_refuses_a_withdrawal_before_any_visit() {
 }
 
 #[test]
-#[should_panic(expected = "the payment on the forgotten channel is reversed")]
-fn payment_survives_the_loss_of_its_channel_opening() {
+#[should_panic(expected = "the payment on the forgotten channel is missing")]
+fn lost_opening_returns_although_its_deposit_was_debited() {
     let (mut network, old) = withdraw_after_backup();
+    let [payer, payee] = [0, 1].map(|index| network.nodes[index].get_address());
     network.nodes[1].run_json(&["channel", "sync"]);
     network.open_channel([0, 1]);
     network.wait_until_idle();
     network.pay_invoice(0, 1, "20.00");
     accept_old_database(&mut network, &old);
-    for node in &network.nodes {
-        node.run_json(&["channel", "sync"]);
-        network.run_ledger_command(&["fund", &node.get_address(), "100.00"]);
+    network.run_ledger_command(&["correct", &payer, "--remove=1.00", "--note=fee"]);
+    network.nodes[1].run_json(&["channel", "sync"]);
+    network.run_ledger_command(&["fund", &payee, "100.00"]);
+    for index in [0, 0, 1, 1] {
+        network.nodes[index].run_json(&["channel", "sync"]);
     }
-    network.nodes.iter().for_each(|node| _ = node.run_json(&["channel", "sync"]));
     let balance = network.nodes[1].run_json(&["balance"]);
-    assert_eq!(balance["owned_cents"], 12_000, "the payment on the forgotten channel is reversed");
+    assert_eq!(balance["owned_cents"], 12_000, "the payment on the forgotten channel is missing");
 }

@@ -156,12 +156,47 @@ impl Ledger {
     ) -> Result<(), ActionError> {
         opening.parties.iter().try_for_each(|party| self.check_deposit(party))?;
         self.charge_opening(opening)?;
+        let agreement = Agreement { opening: opening.clone(), signatures };
+        self.fund_channel(Signed::sign(&self.identity, agreement));
+        Ok(())
+    }
+
+    /// Opens the channel of `certificate` again after a loss of records. An opening that is not possible
+    /// yet is no error: the visitor repeats it at every visit, and a rejection would delay its other actions.
+    pub(super) fn reopen_channel(
+        &mut self,
+        visitor: NodeKey,
+        certificate: &Certificate,
+    ) -> Result<(), ActionError> {
+        let opening = &certificate.body.opening;
+        let side = opening.find_side(&visitor).ok_or(ActionError::NotParty)?;
+        if certificate.signer != self.key() || !certificate.verify() {
+            return Err(ActionError::InvalidSignature);
+        }
+        if certificate.is_provisioned() {
+            return Err(ActionError::InvalidOpening);
+        }
+        let peer = opening.parties[side.opposite()].key;
+        let openings = self.iter_channels(&visitor).map(Channel::get_opening);
+        let previous = openings.filter(|it| it.find_side(&peer).is_some()).last();
+        // Skipping a generation forfeits it, which one party alone must not decide.
+        if opening.generation == previous.map_or(0, |it| it.generation + 1)
+            && self.get_loss_time().is_some()
+            && self.check_opening(opening).is_ok()
+            && opening.parties.iter().all(|party| self.check_deposit(party).is_ok())
+        {
+            self.fund_channel(certificate.clone());
+        }
+        Ok(())
+    }
+
+    /// Moves the deposits of `certificate` from the accounts, which cover them, into its new channel.
+    fn fund_channel(&mut self, certificate: Certificate) {
+        let opening = &certificate.body.opening;
         for party in &opening.parties {
             self.debit_account(party.key, party.deposit, Cause::Opening(opening.to_channel_id()));
         }
-        let agreement = Agreement { opening: opening.clone(), signatures };
-        self.insert_channel(Signed::sign(&self.identity, agreement));
-        Ok(())
+        self.insert_channel(certificate);
     }
 
     /// The proposals of `account`, and those to it that it has not declined, the unanswered ones first.

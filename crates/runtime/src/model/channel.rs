@@ -78,7 +78,7 @@ pub struct Proposal {
     pub is_outgoing: bool,
     pub own_deposit_cents: u64,
     pub peer_deposit_cents: u64,
-    /// `declined`, `channel_limit`, `wrong_kind` or `insufficient_balance`.
+    /// `declined`, `channel_limit`, `wrong_kind`, `insufficient_balance` or `void_channel`.
     #[schema(value_type = Option<String>)]
     pub refusal: Option<ProposalRefusal>,
 }
@@ -142,6 +142,11 @@ fn explain_proposal(proposal: &Proposal) -> String {
         Some(ProposalRefusal::InsufficientBalance) => {
             format!("Cannot open: {proposer} account no longer holds the deposit.")
         }
+        Some(ProposalRefusal::VoidChannel) => format!(
+            "Refused: the ledger has lost an earlier channel of this pair. It returns once the \
+             operator enters the lost roster or deposits again. The owner of {recipient} can still \
+             accept, which reverses every payment on that channel."
+        ),
     }
 }
 

@@ -249,6 +249,7 @@ impl From<api::ApiError> for ErrorBody {
                 | InvoiceBeingPaid(_)
                 | ChannelExists(_)
                 | ChannelIdTaken(_)
+                | VoidChannel { .. }
                 | UnconfirmedState { .. },
             ) => ErrorCode::Conflict,
             Refused(LimitReached { .. }) => ErrorCode::LimitReached,

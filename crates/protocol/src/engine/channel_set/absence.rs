@@ -59,6 +59,12 @@ impl ChannelSet {
             && !self.iter_with(channel.peer_address).any(is_replacement)
     }
 
+    /// The void channels that the ledger with `ledger_key` can fund again.
+    pub fn iter_fundable(&self, ledger_key: Option<NodeKey>) -> impl Iterator<Item = &Channel> {
+        self.iter()
+            .filter(move |it| ledger_key.is_some_and(|key| self.can_be_funded_again(key, it)))
+    }
+
     /// Whether this node has offered `peer` the lock with `fingerprint` on a void channel that the ledger
     /// with `ledger_key` can fund again.
     pub fn has_void_lock(

@@ -4,6 +4,7 @@ use meshpay_base::NodeKind;
 
 use super::LedgerClient;
 use crate::amount::Amount;
+use crate::channel::Channel;
 use crate::engine::Services;
 use crate::engine::channel_set::ChannelSet;
 use crate::keys::NodeKey;
@@ -30,6 +31,13 @@ pub(in crate::engine) fn make_opening(
     if channels.iter().len() >= MAX_CHANNEL_COUNT {
         return Err(Refusal::LimitReached { subject: "channels", limit: MAX_CHANNEL_COUNT });
     }
+    for channel in channels.iter_fundable(ledger_key).filter(|it| it.peer().key == peer) {
+        let own_deposit = channel.replica.opening.parties[channel.replica.side].deposit;
+        let gain = channel.own_state().balance.saturating_sub(own_deposit);
+        if gain > Amount::ZERO {
+            return Err(Refusal::VoidChannel { id: channel.id, gain });
+        }
+    }
     // The ledger does not count the channels that another ledger certified.
     let previous = channels
         .iter_with(peer.to_address())
@@ -53,7 +61,20 @@ pub(in crate::engine) fn sign_opening(services: &Services, opening: Opening) -> 
     Action::Open { signature: services.identity.sign(&opening.to_digest()), opening }
 }
 
+/// Whether the peer may have paid or locked a part of its deposit. A copy that is not resumed may be old.
+fn may_hold_incoming_payment(channel: &Channel) -> bool {
+    !channel.is_resumed || channel.peer_state().balance < channel.peer().deposit
+}
+
 impl LedgerClient {
+    /// Asks the ledger to fund the void channels again. A provisioned one needs the operator's new money.
+    pub(super) fn iter_reopenings(&self, channels: &ChannelSet) -> impl Iterator<Item = Action> {
+        let certificates = channels.iter_fundable(self.key).map(|it| &it.listing.certificate);
+        certificates
+            .filter(|it| !it.is_provisioned())
+            .map(|it| Action::Reopen(Box::new(it.clone())))
+    }
+
     pub fn iter_proposals(&self, own_key: NodeKey) -> impl Iterator<Item = ProposalView> {
         self.proposals.iter().filter_map(move |Proposal { opening, proposer, refusal }| {
             let side = opening.find_side(&own_key)?;
@@ -91,9 +112,17 @@ impl LedgerClient {
                     });
                 }
                 let crossing = outgoing.iter().find(|it| it.peer.key == peer.key);
-                let opening = opening
-                    .to_answer(side, crossing.map(|it| &it.opening))
-                    .filter(Opening::is_valid)?;
+                let answer = opening.to_answer(side, crossing.map(|it| &it.opening));
+                let new_id = answer.as_ref().map_or(id, Opening::to_channel_id);
+                if channels.iter_fundable(self.key).any(|it| {
+                    it.peer().key == peer.key && it.id != new_id && may_hold_incoming_payment(it)
+                }) {
+                    return Some(Action::Refuse {
+                        channel: id,
+                        refusal: ProposalRefusal::VoidChannel,
+                    });
+                }
+                let opening = answer.filter(Opening::is_valid)?;
                 if crossing.is_none() {
                     if free_count == 0 {
                         return Some(Action::Refuse {

@@ -1,0 +1,92 @@
+//! A channel whose opening the ledger has lost keeps its payments, unless their payee gives them up.
+
+use crate::network::{Network, get_text};
+use crate::old_ledger::{
+    accept_old_database, provision_channel, restart_nodes, start_pair_with_backup,
+    wait_for_payouts, withdraw_after_backup,
+};
+use crate::process::wait_until;
+
+fn run_visits(network: &Network, node_indices: &[usize]) {
+    for index in node_indices {
+        network.nodes[*index].run_json(&["channel", "sync"]);
+    }
+}
+
+#[test]
+fn payee_keeps_a_void_channel_until_its_user_accepts_a_new_one() {
+    let (mut network, old) = start_pair_with_backup(&[]);
+    let [payer, payee] = [0, 1].map(|index| network.nodes[index].get_address());
+    provision_channel(&network, 5000);
+    network.pay_invoice(0, 1, "20.00");
+    network.wait_until_idle();
+    accept_old_database(&mut network, &old);
+    wait_for_payouts(&network, [0, 0]);
+    network.run_ledger_command(&["fund", &payer, "5.00"]);
+    let proposal = network.nodes[0].run_json(&["channel", "open", &payee, "5.00"]);
+    run_visits(&network, &[1, 1, 1, 0]);
+    let get_channel_cents =
+        || network.run_ledger_command(&["audit"]).parse_json()["in_channels"].clone();
+    assert_eq!(get_channel_cents(), 0, "the payee has forfeited the void channel");
+    let channels = network.nodes[0].run_json(&["channel", "list"]);
+    let listed = channels.as_array().unwrap().iter().find(|it| it["id"] == proposal["id"]);
+    assert_eq!(listed.unwrap()["proposal"]["refusal"], "void_channel");
+    network.nodes[1].run(&["channel", "open", &payer, "5.00"]).expect_error(1, "forfeit the 20.00");
+    network.nodes[1].run_json(&["channel", "accept", &get_text(&proposal["id"])]);
+    assert_eq!(get_channel_cents(), 500);
+}
+
+#[test]
+fn payment_survives_the_loss_of_its_channel_opening() {
+    let (mut network, old) = withdraw_after_backup();
+    network.nodes[1].run_json(&["channel", "sync"]);
+    network.open_channel([0, 1]);
+    network.wait_until_idle();
+    network.pay_invoice(0, 1, "20.00");
+    accept_old_database(&mut network, &old);
+    for node in &network.nodes {
+        node.run_json(&["channel", "sync"]);
+        network.run_ledger_command(&["fund", &node.get_address(), "100.00"]);
+    }
+    run_visits(&network, &[0, 1]);
+    let balance = network.nodes[1].run_json(&["balance"]);
+    assert_eq!(balance["owned_cents"], 12_000, "the payment on the forgotten channel is reversed");
+    network.wait_until_idle();
+    network.pay_invoice(0, 1, "1.00");
+    network.nodes[0].run_json(&["channel", "close", "--all"]);
+    wait_for_payouts(&network, [17_900, 12_100]);
+}
+
+#[test]
+fn payments_survive_the_loss_of_two_refills() {
+    let (mut network, old) = start_pair_with_backup(&[[0, 1]]);
+    let payee = network.nodes[1].get_address();
+    for paid_cents in [0, 1000] {
+        network.nodes[0].run_json(&["channel", "close", "--all"]);
+        wait_for_payouts(&network, [10_000 - paid_cents, 10_000 + paid_cents]);
+        network.nodes[0].run_json(&["channel", "open", &payee, "90.00"]);
+        run_visits(&network, &[1, 1, 0]);
+        network.wait_until_idle();
+        network.pay_invoice(0, 1, "10.00");
+    }
+    for (needs_restart, paid_cents) in [(false, 2000), (true, 2100)] {
+        network.wait_until_idle();
+        accept_old_database(&mut network, &old);
+        if needs_restart {
+            run_visits(&network, &[1]);
+            restart_nodes(&mut network);
+        }
+        wait_until("the newest channel is funded again", || {
+            run_visits(&network, &[0, 1]);
+            let balances = [0, 1].map(|index| network.nodes[index].run_json(&["balance"]));
+            balances[0]["account_cents"] == 0
+                && balances[0]["owned_cents"] == 10_000 - paid_cents
+                && balances[1]["owned_cents"] == 10_000 + paid_cents
+        });
+        network.wait_until_idle();
+        network.pay_invoice(0, 1, "1.00");
+    }
+    network.nodes[0].run_json(&["channel", "close", "--all"]);
+    wait_for_payouts(&network, [7800, 12_200]);
+    network.nodes.iter().for_each(|node| _ = node.export_history());
+}
