@@ -5,6 +5,7 @@ mod close;
 mod credentials;
 mod dispute;
 mod downtime;
+mod expiries;
 mod forward;
 mod funding;
 mod open;
@@ -77,6 +78,8 @@ pub struct Ledger {
     downtimes: BTreeMap<Timestamp, Timestamp>,
     /// The starts of those `downtimes` in which a lost database may have served requests.
     lost_periods: BTreeSet<Timestamp>,
+    /// When each element of an [`Action::RestoreExpiries`] first arrived.
+    restored_expiries: BTreeMap<Digest, Timestamp>,
     /// Absent until [`start_run`](Self::start_run).
     quotas: Option<Quotas>,
     /// The keys that get a credential.
@@ -169,6 +172,7 @@ impl Ledger {
             revisions: Revisions::default(),
             downtimes: BTreeMap::new(),
             lost_periods: BTreeSet::new(),
+            restored_expiries: BTreeMap::new(),
             quotas: None,
             enrolled_keys: BTreeSet::new(),
             entries: BTreeMap::new(),
@@ -286,6 +290,7 @@ impl Ledger {
             revision: self.get_revision().map(|revision| Signed::sign(&self.identity, revision)),
             loss_time: self.get_loss_time(),
             is_time_lower_bound: self.is_time_lower_bound,
+            expired_locks: self.sign_expired_locks(&visit.signer),
         };
         Ok(Signed::sign(&self.identity, view))
     }
@@ -358,6 +363,7 @@ impl Ledger {
             }
             Action::SettleAll { proofs } => self.settle_all_locks(visitor, proofs),
             Action::FileAllClaims { claims } => self.file_all_claims(visitor, claims),
+            Action::RestoreExpiries(signed) => self.restore_expiries(signed),
             Action::Forward(signed) => self.apply_forwarded(visitor, signed),
             Action::Release { channel, index, boot_nonce } => {
                 self.release_lock(visitor, *channel, *index, *boot_nonce)

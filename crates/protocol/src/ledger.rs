@@ -1,6 +1,6 @@
 //! The messages between a node and the ledger, and the channel list that a node keeps from them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use meshpay_base::{Timestamp, define_bytes};
@@ -226,6 +226,23 @@ pub enum Action {
     /// Funds a channel whose opening the ledger has lost from its parties' accounts again. It has no effect
     /// until both hold their deposits, and every earlier generation of the pair is closed.
     Reopen(Box<Certificate>),
+    /// Refunds again the locks whose expiry the ledger has lost.
+    RestoreExpiries(Box<Signed<ExpiredLocks>>),
+}
+
+/// The ledger's statement that some locks reached their claim expiry without a filed proof.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ExpiredLocks(pub BTreeSet<Digest>);
+
+impl ExpiredLocks {
+    /// The element for `lock`. It is the same on every hop of a payment.
+    pub fn hash_lock(lock: &Lock) -> Digest {
+        hash("expired-lock", &(lock.condition, lock.deadline))
+    }
+}
+
+impl Signable for ExpiredLocks {
+    const DOMAIN: &'static str = "expired-locks";
 }
 
 /// What one party does at the ledger for the close of `channel` (L9).
@@ -279,7 +296,7 @@ impl Action {
     /// The hash by which [`AccountView::filed`] confirms this action, if it files a proof, a claim or a state.
     pub fn to_filing_digest(&self) -> Option<Digest> {
         match self {
-            Self::FileProof { .. } | Self::FileClaim { .. } => Some(hash("filing", self)),
+            Self::FileProof { .. } | Self::FileClaim { .. } | Self::Settle { .. } => Some(hash("filing", self)),
             Self::FileState { channel, lock_index, .. } => {
                 Some(hash("state-filing", &(channel, lock_index)))
             }
@@ -347,6 +364,8 @@ pub struct AccountView {
     pub loss_time: Option<Timestamp>,
     /// Whether the ledger knows that `time` may be far behind, as after a boot with an unset clock.
     pub is_time_lower_bound: bool,
+    /// The expired locks of the account's channels, if it has any.
+    pub expired_locks: Option<Signed<ExpiredLocks>>,
 }
 
 impl Signable for AccountView {

@@ -7,7 +7,7 @@ use meshpay_protocol::funding::FundingEntry;
 use meshpay_protocol::ledger::{Claim, Fences, LockOutcome, OfferedLocks, Outcome, Submission};
 use meshpay_protocol::limits::MAX_PART_COUNT;
 use meshpay_protocol::state::{BootNonce, ChannelState, Operation, Side, SignedState};
-use meshpay_protocol::{Amount, ChannelId, Condition, Lock, LockReference, NodeKey, Proof};
+use meshpay_protocol::{Amount, ChannelId, Condition, LockReference, NodeKey, Proof};
 
 use super::dispute::{Dispute, check_evidence, iter_proofs};
 use super::funding::list_claims;
@@ -321,7 +321,7 @@ impl Ledger {
     }
 
     /// Pays each pending lock whose proof was filed in time, and refunds each expired one.
-    fn decide_claims(&mut self, id: ChannelId) {
+    pub(super) fn decide_claims(&mut self, id: ChannelId) {
         let Stage::Closed(outcome) = &self.channels[&id].stage else { return };
         let pending = outcome.locks.iter().enumerate().filter(|(_, e)| e.claim == Claim::Pending);
         let decided: Vec<_> = pending
@@ -329,14 +329,6 @@ impl Ledger {
             .collect();
         for (position, claim) in decided {
             self.set_claim(id, position, claim);
-        }
-    }
-
-    fn find_claim(&self, lock: &Lock) -> Option<Claim> {
-        let refund_time = self.postpone_deadline(get_refund_time(lock.get_claim_expiry()));
-        match self.filings.get(&lock.condition) {
-            Some(filing) if filing.time < refund_time => Some(Claim::Paid(filing.proof.clone())),
-            _ => (self.time >= refund_time).then_some(Claim::Refunded),
         }
     }
 

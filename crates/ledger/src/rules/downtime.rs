@@ -34,15 +34,25 @@ impl Ledger {
     /// `deadline`, so timers keep their order, and it depends on no channel, so all hops of a payment
     /// expire together.
     pub(super) fn postpone_deadline(&self, deadline: Timestamp) -> Timestamp {
-        self.downtimes.iter().fold(deadline, |deadline, (&start, &end)| {
+        self.apply_downtimes(deadline).0
+    }
+
+    /// The result of [`postpone_deadline`](Self::postpone_deadline), and the start of the first lost period
+    /// in which `deadline` may already have taken effect.
+    pub(super) fn apply_downtimes(&self, mut deadline: Timestamp) -> (Timestamp, Option<Timestamp>) {
+        let mut loss_start = None;
+        for (&start, &end) in &self.downtimes {
             let limit = end + DISPUTE_WINDOW;
             if deadline <= start || limit <= deadline {
-                deadline
-            } else if self.lost_periods.contains(&start) {
-                limit
-            } else {
-                limit.min(deadline + (end - start))
+                continue;
             }
-        })
+            if self.lost_periods.contains(&start) {
+                loss_start = loss_start.or((deadline <= end).then_some(start));
+                deadline = limit;
+            } else {
+                deadline = limit.min(deadline + (end - start));
+            }
+        }
+        (deadline, loss_start)
     }
 }

@@ -127,6 +127,7 @@ pub enum RecordKey {
     DeclaredLoss,
     Witness,
     LostPeriod(Timestamp),
+    RestoredExpiry(Digest),
 }
 
 /// One stored part of a [`Ledger`]. Records are replaced and never deleted.
@@ -154,6 +155,7 @@ pub enum Record {
     DeclaredLoss(Option<Timestamp>),
     Witness { digest: Option<Digest>, copy_time: Option<Timestamp> },
     LostPeriod(Timestamp),
+    RestoredExpiry(Digest, Timestamp),
 }
 
 impl Record {
@@ -207,6 +209,7 @@ impl Ledger {
                     (ledger.revisions.witness, ledger.revisions.copy_time) = (digest, copy_time);
                 }
                 Record::LostPeriod(start) => _ = ledger.lost_periods.insert(start),
+                Record::RestoredExpiry(key, time) => _ = ledger.restored_expiries.insert(key, time),
                 Record::Enrollment(key) => drop(ledger.enrolled_keys.insert(key)),
                 Record::Deposit(deposit) => {
                     ledger.enrolled_keys.insert(deposit.account);
@@ -260,6 +263,7 @@ impl Ledger {
                 copy_time: self.revisions.copy_time,
             },
             RecordKey::LostPeriod(start) => Record::LostPeriod(start),
+            RecordKey::RestoredExpiry(key) => Record::RestoredExpiry(key, self.restored_expiries[&key]),
             RecordKey::Enrollment(key) => Record::Enrollment(key),
             RecordKey::Deposit(id) => Record::Deposit(self.deposits[&id]),
             RecordKey::Claim(key) => Record::Claim(key, self.claims[&key].clone()),

@@ -21,6 +21,7 @@ mod invoice_paging;
 mod known_issues;
 mod late_commit;
 mod ledger;
+mod ledger_downtime;
 mod ledger_fence;
 mod lost_part;
 mod models;

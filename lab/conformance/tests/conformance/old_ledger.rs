@@ -160,10 +160,8 @@ fn relay_repeats_a_filing_that_the_ledger_has_lost() {
     assert_eq!(world.compute_gain(RELAY_2), PAID[RELAY_2]);
 }
 
-/// `journal/deadline-in-a-lost-period.md`
-#[test]
-#[should_panic(expected = "the relay pays a lock that it has refunded upstream")]
-fn lock_that_expired_before_a_restore_costs_the_relay_nothing() {
+/// The locks of a payment are pending at the ledger on day 87, and the payee withholds the returned filing.
+fn withhold_proof() -> (World, Action) {
     let mut world = create_settling();
     let mut settled = world.clone();
     settled.make_dishonest(RELAY_2);
@@ -173,13 +171,37 @@ fn lock_that_expired_before_a_restore_costs_the_relay_nothing() {
     world.make_dishonest(PAYEE);
     [RELAY_1, PAYEE].into_iter().for_each(|peer| world.close_channel(RELAY_2, peer, true));
     (0..3).for_each(|_| world.pass_visit_interval());
+    (world, Action::FileProof { condition, proof })
+}
+
+#[test]
+fn lock_that_expired_before_a_restore_costs_the_relay_nothing() {
+    for is_filing_first in [false, true] {
+        let (mut world, filing) = withhold_proof();
+        let backup = world.clone();
+        world.advance_time(5 * DAY);
+        run_visits(&mut world);
+        world.restore_ledger(&backup);
+        if is_filing_first {
+            PATH.into_iter().for_each(|node| world.reboot(node));
+        } else {
+            run_visits(&mut world);
+        }
+        world.submit_actions(PAYEE, vec![filing]);
+        (0..2).for_each(|_| world.pass_visit_interval());
+        let gains = PATH.map(|node| world.compute_gain(node));
+        assert_eq!(gains, REFUNDED, "the relay pays a lock that it has refunded upstream");
+    }
+}
+
+#[test]
+fn lost_filing_is_paid_although_its_claim_expiry_preceded_the_restore() {
+    let (mut world, filing) = withhold_proof();
     let backup = world.clone();
+    world.submit_actions(PAYEE, vec![filing]);
     world.advance_time(5 * DAY);
     run_visits(&mut world);
     world.restore_ledger(&backup);
-    run_visits(&mut world);
-    world.submit_actions(PAYEE, vec![Action::FileProof { condition, proof }]);
     (0..2).for_each(|_| world.pass_visit_interval());
-    let gains = PATH.map(|node| world.compute_gain(node));
-    assert!(gains[RELAY_2] >= 0, "the relay pays a lock that it has refunded upstream: {gains:?}");
+    assert_eq!(PATH.map(|node| world.compute_gain(node)), PAID);
 }

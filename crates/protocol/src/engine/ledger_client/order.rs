@@ -9,8 +9,8 @@ use super::ViewError;
 use crate::amount::Amount;
 use crate::engine::channel_set::ChannelSet;
 use crate::engine::outbox::Key;
-use crate::engine::{Scope, Services};
-use crate::ledger::{AccountView, Action, LedgerStatus, Revision, Signed, Visit};
+use crate::engine::{Effect, Scope, Services};
+use crate::ledger::{AccountView, Action, ExpiredLocks, LedgerStatus, Revision, Signed, Visit};
 use crate::lock::ChannelId;
 use crate::store::StoreError;
 
@@ -21,6 +21,10 @@ const SEQUENCE_RATE: u64 = 1 << 16;
 struct OrderRecord {
     sequence: u64,
     revision: Option<Signed<Revision>>,
+    /// The [`AccountView::expired_locks`] of the last view.
+    expired_locks: Option<Signed<ExpiredLocks>>,
+    /// Those of earlier views that list a lock which the last one lacks. Every visit returns them.
+    lost_expiries: Vec<Signed<ExpiredLocks>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -59,12 +63,12 @@ impl VisitOrder {
         })
     }
 
-    /// Gives `visit` its sequence and the last revision, and signs it.
+    /// Gives `visit` its sequence, the last revision and the lost expiries, and signs it.
     pub fn sign_visit(
         &mut self,
         services: &mut Services,
         channels: &ChannelSet,
-        visit: Visit,
+        mut visit: Visit,
     ) -> Signed<Visit> {
         if visit.actions.iter().any(Action::changes_proposal) {
             // The time puts it after the visits of a lost store that are still under way.
@@ -74,7 +78,8 @@ impl VisitOrder {
         }
         self.progress =
             channels.iter().map(|it| (it.id, Progress::from(&it.listing.status))).collect();
-        let OrderRecord { sequence, revision } = self.record.clone();
+        let OrderRecord { sequence, revision, lost_expiries, .. } = self.record.clone();
+        visit.actions.extend(lost_expiries.into_iter().map(Box::new).map(Action::RestoreExpiries));
         Signed::sign(&services.identity, Visit { sequence: Some(sequence), revision, ..visit })
     }
 
@@ -104,10 +109,19 @@ impl VisitOrder {
             let time = view.time.max(scope.services.clock.get_signed_time());
             return Err(ViewError::OldDatabase { channel: *id, time });
         }
+        let known_expiries = self.record.lost_expiries.iter().chain(&self.record.expired_locks);
+        let lost_expiries = known_expiries.filter(|known| {
+            view.expired_locks.as_ref().is_none_or(|it| !known.body.0.is_subset(&it.body.0))
+        });
         let record = OrderRecord {
             sequence: self.record.sequence.max(view.sequence),
             revision: view.revision.clone(),
+            expired_locks: view.expired_locks.clone(),
+            lost_expiries: lost_expiries.cloned().collect(),
         };
+        if !reverted.is_empty() {
+            scope.services.outbox.push(Effect::LedgerVisitNeeded);
+        }
         if record != self.record {
             scope.services.outbox.put(Key::VisitOrder, &record);
             self.record = record;
