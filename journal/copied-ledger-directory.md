@@ -23,8 +23,14 @@ takes a second commit, and a crash between the two counts as a copy.
 
 ## No rule detects a disk image
 
-In execution A the ledger is stopped, and started a day later. In B its disk is imaged at that stop; it runs, pays a withdrawal, and is rolled back before the same start. No node visits in either.
-Every block of the disk, the clock and all requests are equal. A request for the whole balance must be paid in A and refused in B. Refusing in both, after every reboot until the operator confirms,
-only asks the operator each time what the operator knows in B anyway. A backup that an earlier release wrote has no witness, and restored into an empty directory it equals an upgrade in the same way.
+The ledger's answer is a function of its disk, its clocks, its random numbers and the requests since its start. An account holds 100.00, and no node visits.
+
+- In execution A the host is switched off, and boots a day later.
+- In B its disk is imaged while it is off. It runs, pays out 30.00, is rolled back to the image, and boots at the same time as in A.
+
+The operator then withdraws 100.00. The command keeps no state outside that disk, so all four inputs are equal, and so is the answer. A requires a payment, and B a refusal.
+
+No wait separates them either: nodes that were away on that day send the same visits in both. An undecided answer would so last until the operator confirms, after every boot of every ledger.
+Only the operator knows B, and can already say so with `--accept-restore`. A counter on a second machine would tell, but the ledger is not replicated.
 
 **Expected to fail:** `old_disk_image_refuses_a_withdrawal_before_any_visit` in `tests/wallet/known_issues/old_ledger.rs`.

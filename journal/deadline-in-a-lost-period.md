@@ -16,16 +16,4 @@
 
 **Test.** `old_ledger::answer_to_a_close_is_repeated_although_its_window_ended_before_the_restore`.
 
-## A lock that expired in the lost period
-
-It is pending again. If its proof was kept from the ledger for all 90 days and arrives now, it is paid, although the relay has refunded the hop before.
-
-With today's requests the ledger cannot avoid a wrong answer. In execution A the receiver filed the proof in the lost period, in time, and must be paid. In B it filed nothing, and the lock
-must stay refunded. In both it sends the proof to the same restored records, while the offerer has not visited since the backup. Refusing in both would cost a relay that kept every rule.
-
-| not built | why |
-| --- | --- |
-| The relay waits for the next hop before it repeats a refund | The loss moves to the hop before, or to a payer that has seen the refund. |
-| The ledger signs a receipt for each filing, and accepts a late proof only with one | This tells A from B, but every node would have to store its receipts, and a lost disk would lose them. |
-
-**Expected to fail:** `old_ledger::lock_that_expired_before_a_restore_costs_the_relay_nothing` in `lab/conformance`.
+A lock that expired in the lost period [stays refunded](lost-expiry.md).

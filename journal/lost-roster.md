@@ -14,9 +14,4 @@
 
 **Cost.** One more file to keep. A roster of 0.3 or earlier has no entry, so its repeat needs the homes.
 
-## Still open
-
-A channel that two wallets opened themselves after the backup is in no roster. It stays void: the deposits are back in the accounts, and its payments are reversed.
-The ledger could take the deposits again on seeing its own certificate. But a certificate does not say whether a roster funded the channel, and the accounts may be short or spent by then. That was not built.
-
-**Expected to fail:** `payment_survives_the_loss_of_its_channel_opening` in `tests/wallet/known_issues/old_ledger.rs`.
+A channel that no roster made [returns by its certificate](lost-opening.md).

@@ -2,11 +2,15 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use meshpay_base::NodeKind;
 use meshpay_ledger::provision::{ChannelPlan, Town};
+use meshpay_ledger::{Record, RecordKey};
+use meshpay_protocol::codec::encode;
 use meshpay_protocol::limits::{DISPUTE_WINDOW, DRAIN_PERIOD};
 use meshpay_protocol::{Amount, Identity};
+use redb::{ReadableTable, TableDefinition};
 
 use crate::compatibility::unpack_town;
 use crate::network::{Network, Node};
@@ -459,15 +463,35 @@ fn future_time_of_a_lost_revision_is_refused() {
     read_lost_revision(&network, &[]);
 }
 
+/// Sets the time of the database's last commit to `age_s` ago. That of an archive is a century ahead.
+fn set_commit_age(network: &Network, age_s: u64) {
+    let database = redb::Database::open(get_path(network, DATABASE)).unwrap();
+    let (transaction, key) = (database.begin_write().unwrap(), encode(&RecordKey::Header));
+    let mut table =
+        transaction.open_table(TableDefinition::<&[u8], &[u8]>::new("records")).unwrap();
+    let mut header = Record::decode(table.get(&key[..]).unwrap().unwrap().value()).unwrap();
+    let Record::Header { time, .. } = &mut header else { panic!("{header:?} is no header") };
+    time.0 = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() - age_s;
+    table.insert(&key[..], &header.encode()[..]).unwrap();
+    drop(table);
+    transaction.commit().unwrap();
+}
+
 #[test]
-fn backup_of_version_3_refuses_a_withdrawal_until_its_restore_is_accepted() {
-    let (mut network, _) = unpack_town(include_bytes!("releases/version-3-unused.tar.gz"));
-    network.start_ledger();
-    network.nodes[0].start();
-    let address = network.nodes[0].get_address();
-    network.run_ledger_command(&["fund", &address, "1.00"]);
-    let withdrawal = ["withdraw", &address, "1.00"];
-    let option = read_restore_option(network.try_ledger_command(&withdrawal));
-    network.start_ledger_with(|command| _ = command.arg(&option));
-    network.run_ledger_command(&withdrawal);
+fn database_of_version_3_refuses_a_withdrawal_only_if_it_is_a_copy() {
+    for is_copy in [false, true] {
+        let (mut network, _) = unpack_town(include_bytes!("releases/version-3-unused.tar.gz"));
+        set_commit_age(&network, if is_copy { 3600 } else { 0 });
+        network.start_ledger();
+        network.nodes[0].start();
+        let address = network.nodes[0].get_address();
+        network.run_ledger_command(&["fund", &address, "1.00"]);
+        let withdrawal = ["withdraw", &address, "1.00"];
+        let has_birth_time = get_path(&network, DATABASE).metadata().unwrap().created().is_ok();
+        if is_copy || !has_birth_time {
+            let option = read_restore_option(network.try_ledger_command(&withdrawal));
+            network.start_ledger_with(|command| _ = command.arg(&option));
+        }
+        network.run_ledger_command(&withdrawal);
+    }
 }

@@ -296,7 +296,9 @@ impl Action {
     /// The hash by which [`AccountView::filed`] confirms this action, if it files a proof, a claim or a state.
     pub fn to_filing_digest(&self) -> Option<Digest> {
         match self {
-            Self::FileProof { .. } | Self::FileClaim { .. } | Self::Settle { .. } => Some(hash("filing", self)),
+            Self::FileProof { .. } | Self::FileClaim { .. } | Self::Settle { .. } => {
+                Some(hash("filing", self))
+            }
             Self::FileState { channel, lock_index, .. } => {
                 Some(hash("state-filing", &(channel, lock_index)))
             }

@@ -39,7 +39,10 @@ impl Ledger {
 
     /// The result of [`postpone_deadline`](Self::postpone_deadline), and the start of the first lost period
     /// in which `deadline` may already have taken effect.
-    pub(super) fn apply_downtimes(&self, mut deadline: Timestamp) -> (Timestamp, Option<Timestamp>) {
+    pub(super) fn apply_downtimes(
+        &self,
+        mut deadline: Timestamp,
+    ) -> (Timestamp, Option<Timestamp>) {
         let mut loss_start = None;
         for (&start, &end) in &self.downtimes {
             let limit = end + DISPUTE_WINDOW;

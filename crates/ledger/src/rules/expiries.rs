@@ -14,7 +14,8 @@ impl Ledger {
     /// Who gets the amount of `lock`, or `None` while it is pending. The result is the same on every hop,
     /// and never changes once it is present.
     pub(super) fn find_claim(&self, lock: &Lock) -> Option<Claim> {
-        let (refund_time, loss_start) = self.apply_downtimes(get_refund_time(lock.get_claim_expiry()));
+        let (refund_time, loss_start) =
+            self.apply_downtimes(get_refund_time(lock.get_claim_expiry()));
         let filing = self.filings.get(&lock.condition).filter(|it| it.time < refund_time);
         // The lost records may have refunded the lock, and the nodes have until `refund_time` to show that.
         if loss_start.is_some_and(|start| filing.is_none_or(|it| start < it.time)) {
@@ -44,7 +45,10 @@ impl Ledger {
     }
 
     /// Stores the expiries in `signed`, and refunds their pending locks on every channel.
-    pub(super) fn restore_expiries(&mut self, signed: &Signed<ExpiredLocks>) -> Result<(), ActionError> {
+    pub(super) fn restore_expiries(
+        &mut self,
+        signed: &Signed<ExpiredLocks>,
+    ) -> Result<(), ActionError> {
         if signed.signer != self.key() || !signed.verify() {
             return Err(ActionError::InvalidSignature);
         }
@@ -57,7 +61,8 @@ impl Ledger {
             self.restored_expiries.insert(digest, self.time);
             self.mark_changed(RecordKey::RestoredExpiry(digest));
         }
-        let pending = self.channels.iter().filter(|(_, it)| it.iter_pending_locks().next().is_some());
+        let pending =
+            self.channels.iter().filter(|(_, it)| it.iter_pending_locks().next().is_some());
         for id in Vec::from_iter(pending.map(|(id, _)| *id)) {
             self.decide_claims(id);
         }

@@ -263,7 +263,9 @@ impl Ledger {
                 copy_time: self.revisions.copy_time,
             },
             RecordKey::LostPeriod(start) => Record::LostPeriod(start),
-            RecordKey::RestoredExpiry(key) => Record::RestoredExpiry(key, self.restored_expiries[&key]),
+            RecordKey::RestoredExpiry(key) => {
+                Record::RestoredExpiry(key, self.restored_expiries[&key])
+            }
             RecordKey::Enrollment(key) => Record::Enrollment(key),
             RecordKey::Deposit(id) => Record::Deposit(self.deposits[&id]),
             RecordKey::Claim(key) => Record::Claim(key, self.claims[&key].clone()),

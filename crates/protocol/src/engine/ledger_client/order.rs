@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::ViewError;
+use super::proposals::iter_reopenings;
 use crate::amount::Amount;
 use crate::engine::channel_set::ChannelSet;
 use crate::engine::outbox::Key;
@@ -63,7 +64,7 @@ impl VisitOrder {
         })
     }
 
-    /// Gives `visit` its sequence, the last revision and the lost expiries, and signs it.
+    /// Gives `visit` its sequence, the last revision and what its signer has lost, and signs it.
     pub fn sign_visit(
         &mut self,
         services: &mut Services,
@@ -79,6 +80,7 @@ impl VisitOrder {
         self.progress =
             channels.iter().map(|it| (it.id, Progress::from(&it.listing.status))).collect();
         let OrderRecord { sequence, revision, lost_expiries, .. } = self.record.clone();
+        visit.actions.extend(iter_reopenings(channels, revision.as_ref().map(|it| it.signer)));
         visit.actions.extend(lost_expiries.into_iter().map(Box::new).map(Action::RestoreExpiries));
         Signed::sign(&services.identity, Visit { sequence: Some(sequence), revision, ..visit })
     }

@@ -66,15 +66,16 @@ fn may_hold_incoming_payment(channel: &Channel) -> bool {
     !channel.is_resumed || channel.peer_state().balance < channel.peer().deposit
 }
 
-impl LedgerClient {
-    /// Asks the ledger to fund the void channels again. A provisioned one needs the operator's new money.
-    pub(super) fn iter_reopenings(&self, channels: &ChannelSet) -> impl Iterator<Item = Action> {
-        let certificates = channels.iter_fundable(self.key).map(|it| &it.listing.certificate);
-        certificates
-            .filter(|it| !it.is_provisioned())
-            .map(|it| Action::Reopen(Box::new(it.clone())))
-    }
+/// Asks the ledger to fund the void channels again. A provisioned one needs the operator's new money.
+pub(super) fn iter_reopenings(
+    channels: &ChannelSet,
+    ledger_key: Option<NodeKey>,
+) -> impl Iterator<Item = Action> {
+    let certificates = channels.iter_fundable(ledger_key).map(|it| &it.listing.certificate);
+    certificates.filter(|it| !it.is_provisioned()).map(|it| Action::Reopen(Box::new(it.clone())))
+}
 
+impl LedgerClient {
     pub fn iter_proposals(&self, own_key: NodeKey) -> impl Iterator<Item = ProposalView> {
         self.proposals.iter().filter_map(move |Proposal { opening, proposer, refusal }| {
             let side = opening.find_side(&own_key)?;
