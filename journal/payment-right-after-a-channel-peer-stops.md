@@ -1,11 +1,16 @@
-# A payment that needs prepared money fails right after a channel peer stops (open)
+# A payment that needed prepared money failed right after a channel peer stopped
 
 **Found by** a code review of [the fix for channels out of reach](unreachable-money-in-the-policy.md).
 
-**Symptom:** One of two channel peers has just gone off. A payment that the other channel covers only with its prepared money fails. No money is lost, and it can be paid once the mesh has dropped the link.
+**Symptom:** One of two channel peers had just gone off. A payment that the other channel covered only with its prepared money failed: with a short timeout, or after 14 s if its lock had gone to the stopped peer.
 
-**Cause:** `sum_live_balance` counts the stopped peer's channel until its link times out, so `plan_release` closes nothing.
+**Cause:** The release counted the stopped peer's channel until its link timed out. A [second release](batch-beside-a-channel-out-of-reach.md) came only after a failed search, and counted the unanswered lock as paid.
 
-**Not fixed:** A [second release](batch-beside-a-channel-out-of-reach.md) follows a failed search only if the link has timed out by then and the payment has time left. An echo to every channel peer before a payment would add a round trip; it was not tried.
+**Fix:** If a search is undecided after 2 s, or a quarter of its time, and depends on a channel peer that it has not heard, the payer sends echo requests. After as long again it counts only the channels of peers
+that it has heard. The search keeps running, and takes the returned money.
 
-**Test:** `payment_takes_prepared_money_right_after_a_channel_peer_stops` in `tests/wallet/known_issues/prepared_funds.rs`, which is expected to panic.
+**Rejected, without a trial:** An echo before the search, which adds a round trip to payments that need none. A release for every slow search, which would spend prepared money although the other channel works.
+
+**Tests:** `payment_takes_prepared_money_right_after_a_channel_peer_stops` and `payment_takes_prepared_money_while_its_lock_waits_for_a_stopped_peer` in `tests/wallet/second_channel.rs`.
+
+**Cost:** Such a payment took 1.1 s with `--timeout 3`, and 4.1 s by default. A peer that is merely that slow can cause a needless close; the reservation is reopened if its money stays unused.

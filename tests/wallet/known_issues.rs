@@ -1,5 +1,6 @@
 //! One test for each of the README's known issues. Each passes only while its bug exists.
 
+mod batch_order;
 mod filings;
 mod first_requests;
 mod invoices;

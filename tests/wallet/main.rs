@@ -76,6 +76,7 @@ mod resuming_funds;
 mod rosters;
 mod routes;
 mod runtime;
+mod second_channel;
 mod secrets;
 mod split;
 mod stalled_closes;

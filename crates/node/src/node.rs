@@ -33,7 +33,7 @@ use crate::own_address::AddressBuilder;
 use crate::paid_ids::PaidIdQueries;
 use crate::pathfinding::{MeshRadio, Pathfinder};
 use crate::probes::Probes;
-use crate::quotes::{MAX_BATCH_COUNT, QuoteBatch};
+use crate::quotes::{FirstQuotes, MAX_BATCH_COUNT, QuoteBatch};
 use crate::reservation_policy::{PolicyDriver, ReleaseContext, ReleaseEstimator, Releaser};
 use crate::reservations::{ReservationMessage, Reservations};
 use crate::scope::borrow_scope;
@@ -59,6 +59,7 @@ pub struct Node {
     pub(crate) contacts: Contacts,
     pub(crate) paid_id_queries: PaidIdQueries,
     pub(crate) quote_batches: FifoMap<u64, QuoteBatch, MAX_BATCH_COUNT>,
+    pub(crate) first_quotes: FirstQuotes,
     pub(crate) reservations: Reservations,
     pub(crate) channel_queries: ChannelQueries,
     pub(crate) policy_driver: PolicyDriver,
@@ -149,6 +150,7 @@ impl Node {
             contacts: Contacts::default(),
             paid_id_queries: PaidIdQueries::default(),
             quote_batches: FifoMap::default(),
+            first_quotes: FirstQuotes::default(),
             visits: Visits::new(now.monotonic),
             reservations: Reservations::default(),
             channel_queries: ChannelQueries::default(),

@@ -1,17 +1,26 @@
 //! Prices a payment from the sources that it would use, after the earlier payments of its batch.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use meshpay_base::Now;
+use meshpay_base::{Address, Now};
 use meshpay_protocol::{Amount, FailureReason, NodeKey, Party, ReleaseCause};
 use meshpay_routing::{Quote, QuoteOptions};
 
+use crate::contacts::Contact;
 use crate::funds::is_usable;
 use crate::io::RequestId;
 use crate::node::Node;
 use crate::pathfinding::{MeshRadio, RouteRequest, SearchSubject};
+use crate::reservation_policy::{ChannelFilter, may_lack_own_liquidity};
+use crate::scope::borrow_scope;
 
 pub(crate) const MAX_BATCH_COUNT: usize = 32;
+/// How old the echo of a reservation's path may be at the start of a quote.
+const MAX_ECHO_AGE: Duration = Duration::from_secs(2);
+
+/// The running quotes that may get a second search, each with the id of its batch.
+pub(crate) type FirstQuotes = BTreeMap<RequestId, (RouteRequest, Option<u64>)>;
 
 /// What the quotes of one batch have asked for. The router keeps their load on each hop.
 #[derive(Debug, Default)]
@@ -69,8 +78,51 @@ impl Node {
             let (sender, cause) = (Party::Payer, ReleaseCause::Unreachable);
             return Some(Err(FailureReason::HopFailed { sender, receiver, cause }));
         }
+        if !options.is_max {
+            if self.predict_quote_fallback(now, request, batch.routed).is_some() {
+                self.probe_release_paths(now, MAX_ECHO_AGE);
+            }
+            let copy = RouteRequest { hints: request.hints.clone(), ..*request };
+            self.first_quotes.insert(id, (copy, options.batch_id));
+        }
         let radio = MeshRadio { mesh: &self.mesh, now: now.monotonic };
         self.pathfinder.start_search_with(&radio, SearchSubject::Quote(id), request, options);
         None
+    }
+
+    /// Searches again for the quote `id` if its payment would, after a failure with `reason`.
+    pub(crate) fn retry_quote(&mut self, now: Now, id: RequestId, reason: FailureReason) -> bool {
+        if let Some((request, batch_id)) = self.first_quotes.remove(&id)
+            && may_lack_own_liquidity(reason)
+            && let batch = batch_id.and_then(|id| self.quote_batches.get(&id))
+            && let routed = batch.map_or(Amount::ZERO, |batch| batch.routed)
+            && let Some(released) = self.predict_quote_fallback(now, &request, routed)
+            && !self.probe_release_paths(now, Duration::MAX).contains(&Contact::Expected)
+        {
+            let radio = MeshRadio { mesh: &self.mesh, now: now.monotonic };
+            let options = QuoteOptions { is_max: false, released, batch_id };
+            self.pathfinder.start_search_with(&radio, SearchSubject::Quote(id), &request, options);
+            return true;
+        }
+        false
+    }
+
+    /// The second release of `request`, in a batch whose rows sum to `routed`.
+    fn predict_quote_fallback(
+        &self,
+        now: Now,
+        request: &RouteRequest,
+        routed: Amount,
+    ) -> Option<BTreeMap<[Address; 2], Amount>> {
+        let estimator = self.get_release_estimator();
+        let balance = estimator.sum_balances(now, ChannelFilter::FirstHops);
+        let funds = balance.saturating_add(estimator.sum_releasable_funds(now));
+        estimator.predict_fallback_release(now, request, routed.min(funds).max(request.amount))
+    }
+
+    fn probe_release_paths(&mut self, now: Now, max_age: Duration) -> Vec<Contact> {
+        let ids = self.get_release_estimator().list_echo_paths(now).into_iter();
+        let scope = &mut borrow_scope!(self);
+        ids.map(|id| self.contacts.probe_path(scope, now.monotonic, id, max_age)).collect()
     }
 }

@@ -38,7 +38,9 @@ use self::funds::{Funds, Origin, get_remainder, get_unspent, take_percent};
 use self::history::PurchaseHistory;
 use self::preparation::FollowUp;
 use self::record::PolicyRecord;
-pub(crate) use self::release::{EchoTarget, ReleaseContext, ReleaseEstimator, Releaser};
+pub(crate) use self::release::{
+    ChannelFilter, EchoTarget, ReleaseContext, ReleaseEstimator, Releaser, may_lack_own_liquidity,
+};
 
 /// A purchase that takes this long is slow.
 const SLOW_PURCHASE_TIME: Duration = Duration::from_secs(3);

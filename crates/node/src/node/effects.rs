@@ -11,6 +11,7 @@ use crate::api::{Response, WalletEvent};
 use crate::io::Output;
 use crate::layers::borrow_layers;
 use crate::pathfinding::{MeshRadio, RouteRequest, SearchSubject, Step};
+use crate::reservation_policy::{ChannelFilter, may_lack_own_liquidity};
 use crate::scope::borrow_scope;
 
 impl Node {
@@ -121,11 +122,15 @@ impl Node {
                 engine.start_part(context, id, &route, amount)
             }),
             Step::Quote(id, quote) => {
+                self.first_quotes.remove(&id);
                 self.outputs.push(Output::Reply { id, result: Ok(Response::Quote(Ok(quote))) })
             }
             Step::GiveUp(subject @ SearchSubject::Quote(id), reason) => {
                 self.pathfinder.finish_search(now.monotonic, subject, None);
-                self.outputs.push(Output::Reply { id, result: Ok(Response::Quote(Err(reason))) })
+                if !self.retry_quote(now, id, reason) {
+                    self.outputs
+                        .push(Output::Reply { id, result: Ok(Response::Quote(Err(reason))) })
+                }
             }
             Step::Attempt(SearchSubject::Quote(..), _) => unreachable!("a quote locks nothing"),
             Step::StoreTable(table) => {
@@ -160,7 +165,7 @@ impl Node {
         self.message_sender.urgency.is_paying_invoice = false;
     }
 
-    /// Fails the payment `id`, unless a concurrent payment has taken the balance that it counted on and
+    /// Fails the payment `id`, unless the balance that it counted on is taken or has no route, and
     /// reservations can replace that. The new search starts without the parts of the failed one.
     fn handle_failed_search(
         &mut self,
@@ -177,17 +182,19 @@ impl Node {
             && let Some(request) = self.releaser.take_search_request(id)
             && let Ok(Some(payment)) = self.engine.get_payment(store, id)
             && let missing = request.amount.saturating_sub(self.engine.sum_locked_funds(&payment))
-            && (lacks_funds
-                || self.get_release_estimator().is_release_due(now.monotonic, &request, missing))
-            && !self
-                .get_release_estimator()
-                .predict_release(now, missing, request.max_fee)
-                .is_empty()
+            && let estimator = self.get_release_estimator()
+            && let is_due = (lacks_funds || estimator.is_release_due(now, &request, missing))
+            && let is_short =
+                (is_due && !estimator.predict_release(now, missing, request.max_fee).is_empty())
+            && (is_short
+                || may_lack_own_liquidity(reason)
+                    && estimator.predict_fallback_release(now, &request, missing).is_some())
         {
+            let filter = if is_short { ChannelFilter::All } else { ChannelFilter::FirstHops };
             self.pathfinder.finish_search(now.monotonic, SearchSubject::Payment(id), None);
             self.call_engine(now, store, |engine, context| engine.abort_parts(context, id));
             return self.call_releaser(|releaser, context| {
-                releaser.start_funded_search(context, now, store, id, request)
+                releaser.start_funded_search(context, now, store, id, request, filter)
             });
         }
         self.call_engine(now, store, |engine, context| engine.give_up(context, id, reason))
@@ -299,7 +306,7 @@ impl Node {
         if let Some(request) = self.reservations.handle_failed_voucher(scope, now, store, id, cause)
         {
             self.call_releaser(|releaser, context| {
-                releaser.start_funded_search(context, now, store, id, request)
+                releaser.start_funded_search(context, now, store, id, request, ChannelFilter::All)
             });
         }
     }

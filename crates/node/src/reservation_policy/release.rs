@@ -3,16 +3,19 @@
 //! A closed reservation pays nothing, and its money returns only through every relay of its path. So
 //! one is closed only after that path and the payment's payee have answered an echo request.
 
+mod silent_peers;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant, Now};
 use meshpay_mesh::Mesh;
 use meshpay_protocol::{
-    Amount, ChannelPhase, Engine, NodeKey, Payment, PaymentId, PaymentStatus, ReservationId,
-    ReservationPhase, ReservationView, Store,
+    Amount, ChannelPhase, ChannelView, Engine, FailureReason, NodeKey, Party, Payment, PaymentId,
+    PaymentStatus, ReleaseCause, ReservationId, ReservationPhase, ReservationView, Store,
 };
 
+use self::silent_peers::PeerCheck;
 use super::driver::{PolicyDriver, measure_funds};
 use super::{Action, Funds, ReservationPolicy};
 use crate::contacts::Contacts;
@@ -25,6 +28,8 @@ use crate::scope::Scope;
 
 /// How long a payment waits for the echoes, and how long other payments use them too.
 const ECHO_TIMEOUT: Duration = Duration::from_secs(4);
+/// Keeps an echo deadline that is renewed near the end of the wait in the future.
+const MIN_ECHO_TIMEOUT: Duration = Duration::from_millis(100);
 /// A payment stops waiting for released money this long before its deadline, so that it fails for
 /// the lack of funds and not by its timeout.
 const RELEASE_WAIT_MARGIN: Duration = Duration::from_millis(500);
@@ -41,9 +46,31 @@ struct Echo {
     is_answered: bool,
 }
 
+/// The channels in reach whose balance a payment counts on before it closes a reservation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ChannelFilter {
+    All,
+    /// Only the first hops of reclaimable reservations, since the others have had no route with room.
+    FirstHops,
+}
+
+/// Whether more money in one of the payer's channels may have avoided the failure with `reason`.
+pub(crate) fn may_lack_own_liquidity(reason: FailureReason) -> bool {
+    matches!(
+        reason,
+        FailureReason::NoLiquidity
+            | FailureReason::HopFailed {
+                sender: Party::Payer,
+                cause: ReleaseCause::NoLiquidity,
+                ..
+            }
+    )
+}
+
 #[derive(Debug)]
 struct WaitingPayment {
     request: RouteRequest,
+    filter: ChannelFilter,
     /// Present while it waits for echoes, and absent while it waits for the money.
     echo_deadline: Option<Instant>,
     /// The closing reservations that it counts on, and until when it waits for them although its own channels
@@ -54,6 +81,11 @@ struct WaitingPayment {
 impl WaitingPayment {
     fn get_wait_end(&self) -> Instant {
         Instant(self.request.deadline.0.saturating_sub(RELEASE_WAIT_MARGIN.as_micros() as u64))
+    }
+
+    /// The end of a wait for echoes or a close, which leaves half of the time to the next step.
+    fn compute_step_deadline(&self, now: Instant) -> Instant {
+        now + ECHO_TIMEOUT.min((self.get_wait_end() - now) / 2)
     }
 }
 
@@ -71,6 +103,7 @@ pub(crate) struct Releaser {
     /// The searches that it has started, each with its request until that is taken for a retry.
     searches: BTreeMap<PaymentId, Option<RouteRequest>>,
     echoes: BTreeMap<EchoTarget, Echo>,
+    peer_checks: BTreeMap<PaymentId, PeerCheck>,
 }
 
 impl Releaser {
@@ -79,7 +112,7 @@ impl Releaser {
         let deadlines = payments.flat_map(|it| {
             [it.echo_deadline, it.closed.as_ref().map(|(_, end)| *end), Some(it.get_wait_end())]
         });
-        deadlines.flatten().min()
+        deadlines.flatten().chain(self.peer_checks.values().map(|check| check.due_at)).min()
     }
 
     /// Forgets `payment` once it is no longer pending.
@@ -87,6 +120,7 @@ impl Releaser {
         if payment.status != PaymentStatus::Pending {
             self.waiting_payments.remove(&payment.order.id);
             self.searches.remove(&payment.order.id);
+            self.peer_checks.remove(&payment.order.id);
         }
     }
 
@@ -110,8 +144,11 @@ impl Releaser {
         is_due
     }
 
-    fn is_answered(&self, target: EchoTarget) -> bool {
-        self.echoes.get(&target).is_some_and(|echo| echo.is_answered)
+    /// Whether both `payee` and the path of the reservation `id` have answered.
+    fn has_answers(&self, payee: Address, id: ReservationId) -> bool {
+        [EchoTarget::Payee(payee), EchoTarget::Path(id)]
+            .iter()
+            .all(|target| self.echoes.get(target).is_some_and(|echo| echo.is_answered))
     }
 
     /// Starts the search of the payment `id`, after taking back reserved money if it needs that.
@@ -122,15 +159,19 @@ impl Releaser {
         store: &dyn Store,
         id: PaymentId,
         request: RouteRequest,
+        filter: ChannelFilter,
     ) {
         if context.scope.engine.iter_reservations().next().is_none() {
             return context.scope.start_payment_search(now.monotonic, id, &request);
         }
-        let echo_deadline = Some(now.monotonic + ECHO_TIMEOUT);
+        self.peer_checks.remove(&id);
         if self.waiting_payments.is_empty() {
-            self.echoes.clear();
+            let is_awaited = self.peer_checks.values().any(|check| check.awaits_echoes);
+            self.echoes.retain(|_, it| is_awaited && now.monotonic < it.sent_at + ECHO_TIMEOUT);
         }
-        self.waiting_payments.insert(id, WaitingPayment { request, echo_deadline, closed: None });
+        let mut payment = WaitingPayment { request, filter, echo_deadline: None, closed: None };
+        payment.echo_deadline = Some(payment.compute_step_deadline(now.monotonic));
+        self.waiting_payments.insert(id, payment);
         self.resume_waiting_payments(context, now, store);
     }
 
@@ -141,6 +182,7 @@ impl Releaser {
         now: Now,
         store: &dyn Store,
     ) {
+        self.run_peer_checks(context, now, store);
         if self.waiting_payments.is_empty() {
             return;
         }
@@ -150,24 +192,22 @@ impl Releaser {
             let amount = [earlier_amount, payment.request.amount].into_iter().sum();
             let has_time = now.monotonic < payment.get_wait_end();
             if has_time && self.has_aborted_parts(context.scope.engine, store, id) {
-                payment.echo_deadline = Some(now.monotonic + ECHO_TIMEOUT);
+                payment.echo_deadline = Some(
+                    payment
+                        .compute_step_deadline(now.monotonic)
+                        .max(now.monotonic + MIN_ECHO_TIMEOUT),
+                );
                 self.waiting_payments.insert(id, payment);
                 continue;
             }
             if let Some(deadline) = payment.echo_deadline.filter(|_| has_time)
-                && let Some(ids) = self.select_release(
-                    context,
-                    now.monotonic,
-                    &funds,
-                    &payment.request,
-                    amount,
-                    deadline,
-                )
+                && let Some(ids) =
+                    self.select_release(context, now.monotonic, &funds, &payment, amount, deadline)
             {
                 payment.echo_deadline = None;
                 if !ids.is_empty() {
-                    let timeout = ECHO_TIMEOUT.min((payment.get_wait_end() - now.monotonic) / 2);
-                    payment.closed = Some((ids.clone(), now.monotonic + timeout));
+                    payment.closed =
+                        Some((ids.clone(), payment.compute_step_deadline(now.monotonic)));
                     self.release_reservations(context, now, store, id, &funds, ids);
                     funds = measure_funds(context.scope.engine, context.reservations, now);
                 }
@@ -196,6 +236,9 @@ impl Releaser {
                 );
             }
             context.scope.start_payment_search(now.monotonic, id, &payment.request);
+            if has_time && funds.channel_balances.len() > 1 {
+                self.peer_checks.insert(id, PeerCheck::new(now.monotonic, &payment));
+            }
             self.searches.entry(id).or_insert(Some(payment.request));
         }
     }
@@ -207,28 +250,27 @@ impl Releaser {
                 .is_some_and(|payment| engine.sum_locked_funds(&payment) > Amount::ZERO)
     }
 
-    /// The reservations that fund `request`, which needs `amount` with the payments before it.
+    /// The reservations that fund `payment`, which needs `amount` with the payments before it.
     /// `None` while echoes are awaited, which is at most until `echo_deadline`.
     fn select_release(
         &mut self,
         context: &mut ReleaseContext,
         now: Instant,
         funds: &Funds,
-        request: &RouteRequest,
+        WaitingPayment { request, filter, .. }: &WaitingPayment,
         amount: Amount,
         echo_deadline: Instant,
     ) -> Option<Vec<ReservationId>> {
         let needed = compute_needed_range(amount, request.max_fee);
         let ReleaseContext { scope, driver, contacts, .. } = context;
         let policy = &driver.policy;
-        let live_balance = sum_live_balance(scope.engine, scope.mesh, contacts, now);
+        let live_balance =
+            sum_live_balance(scope.engine, scope.mesh, contacts, now, funds, *filter);
         let best_ids = policy.plan_release(funds, live_balance, needed, |view| {
             may_return_money(scope.mesh, contacts, now, view)
         });
         let ids = policy.plan_release(funds, live_balance, needed, |view| {
-            [EchoTarget::Payee(request.payee.to_address()), EchoTarget::Path(view.id)]
-                .into_iter()
-                .all(|target| self.is_answered(target))
+            self.has_answers(request.payee.to_address(), view.id)
         });
         let resuming = scope.engine.iter_channels().filter(|it| it.phase == ChannelPhase::Resuming);
         let awaits_resume =
@@ -236,13 +278,25 @@ impl Releaser {
         if best_ids.is_empty() || ids == best_ids && !awaits_resume || echo_deadline <= now {
             return Some(ids);
         }
-        if self.start_echo(now, EchoTarget::Payee(request.payee.to_address())) {
-            scope.send_reservation_message(
-                now,
-                request.payee.to_address(),
-                &ReservationMessage::EchoRequest(None),
-            );
+        self.send_echo_requests(context, now, funds, request.payee.to_address());
+        None
+    }
+
+    fn send_node_echo_request(&mut self, scope: &mut Scope, now: Instant, node: Address) {
+        if self.start_echo(now, EchoTarget::Payee(node)) {
+            scope.send_reservation_message(now, node, &ReservationMessage::EchoRequest(None));
         }
+    }
+
+    /// Sends the due echo requests to `payee` and along the paths of the reclaimable reservations.
+    fn send_echo_requests(
+        &mut self,
+        ReleaseContext { scope, contacts, .. }: &mut ReleaseContext,
+        now: Instant,
+        funds: &Funds,
+        payee: Address,
+    ) {
+        self.send_node_echo_request(scope, now, payee);
         for view in funds.iter_reclaimable() {
             if may_return_money(scope.mesh, contacts, now, view)
                 && self.start_echo(now, EchoTarget::Path(view.id))
@@ -250,7 +304,6 @@ impl Releaser {
                 tunnel::start_packet(scope, now, view.id, true, Vec::new());
             }
         }
-        None
     }
 
     /// Closes the reservations `ids` for the payment `payment_id`, unless they are closing already.
@@ -304,9 +357,28 @@ impl ReleaseEstimator<'_> {
     }
 
     /// Whether the channels in reach hold less than `missing`, and `request` has time for a release.
-    pub fn is_release_due(&self, now: Instant, request: &RouteRequest, missing: Amount) -> bool {
-        now + RELEASE_WAIT_MARGIN < request.deadline
-            && sum_live_balance(self.engine, self.mesh, self.contacts, now) < missing
+    pub fn is_release_due(&self, now: Now, request: &RouteRequest, missing: Amount) -> bool {
+        now.monotonic + RELEASE_WAIT_MARGIN < request.deadline
+            && self.sum_balances(now, ChannelFilter::All) < missing
+    }
+
+    pub fn sum_balances(&self, now: Now, filter: ChannelFilter) -> Amount {
+        let funds = measure_funds(self.engine, self.reservations, now);
+        sum_live_balance(self.engine, self.mesh, self.contacts, now.monotonic, &funds, filter)
+    }
+
+    /// What `request` would take back for `amount` with [`ChannelFilter::FirstHops`], if that differs
+    /// from its first release and it has the time.
+    pub fn predict_fallback_release(
+        &self,
+        now: Now,
+        request: &RouteRequest,
+        amount: Amount,
+    ) -> Option<BTreeMap<[Address; 2], Amount>> {
+        let [first, fallback] = [ChannelFilter::All, ChannelFilter::FirstHops]
+            .map(|filter| self.predict_filtered_release(now, amount, request.max_fee, filter));
+        let has_time = now.monotonic + RELEASE_WAIT_MARGIN < request.deadline;
+        (has_time && !fallback.is_empty() && fallback != first).then_some(fallback)
     }
 
     /// What a payment of `amount` would first take back from reservations, by hop.
@@ -316,8 +388,19 @@ impl ReleaseEstimator<'_> {
         amount: Amount,
         max_fee: Amount,
     ) -> BTreeMap<[Address; 2], Amount> {
+        self.predict_filtered_release(now, amount, max_fee, ChannelFilter::All)
+    }
+
+    fn predict_filtered_release(
+        &self,
+        now: Now,
+        amount: Amount,
+        max_fee: Amount,
+        filter: ChannelFilter,
+    ) -> BTreeMap<[Address; 2], Amount> {
         let funds = measure_funds(self.engine, self.reservations, now);
-        let live_balance = sum_live_balance(self.engine, self.mesh, self.contacts, now.monotonic);
+        let live_balance =
+            sum_live_balance(self.engine, self.mesh, self.contacts, now.monotonic, &funds, filter);
         let needed = compute_needed_range(amount, max_fee);
         let ids = self.policy.plan_release(&funds, live_balance, needed, |view| {
             self.is_releasable(now.monotonic, view)
@@ -361,11 +444,24 @@ fn compute_needed_range(amount: Amount, max_fee: Amount) -> (Amount, Amount) {
     (amount, amount.saturating_add(max_fee.max(get_fee_limit(amount, None))))
 }
 
-/// The balance of the open channels whose peers have a live path.
-fn sum_live_balance(engine: &Engine, mesh: &Mesh, contacts: &Contacts, now: Instant) -> Amount {
+fn is_first_hop(channel: &ChannelView, view: &ReservationView) -> bool {
+    view.path.as_ref().is_some_and(|path| path.nodes[0] == channel.peer.to_address())
+}
+
+/// The balance of the open channels that pass `filter`, and whose peers have a live path.
+fn sum_live_balance(
+    engine: &Engine,
+    mesh: &Mesh,
+    contacts: &Contacts,
+    now: Instant,
+    funds: &Funds,
+    filter: ChannelFilter,
+) -> Amount {
     let channels = engine.iter_channels().filter(|channel| {
         channel.phase == ChannelPhase::Open
             && contacts.has_live_path(mesh, now, channel.peer.to_address())
+            && (filter == ChannelFilter::All
+                || funds.iter_reclaimable().any(|view| is_first_hop(channel, view)))
     });
     channels.map(|channel| channel.own_balance).sum()
 }

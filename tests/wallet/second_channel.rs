@@ -1,0 +1,71 @@
+//! A second channel that cannot carry a payment does not keep it from prepared money.
+
+use std::fs;
+
+use crate::network::{DEPOSIT_CENTS, Network};
+use crate::prepared_funds::list_open_reservations;
+use crate::process::wait_until;
+use crate::reachable_funds::prepare_at;
+
+/// Node 1 has channels with 0 and 2, and has prepared through 2. Returns an amount that its channel
+/// with 2 covers only with that money.
+fn start_prepared_network() -> (Network, String) {
+    let network = Network::start_line(4);
+    let cents = DEPOSIT_CENTS - prepare_at(&network, [1, 3]) / 2;
+    (network, format!("{}.{:02}", cents / 100, cents % 100))
+}
+
+#[test]
+fn short_payment_takes_prepared_money_after_a_reboot_with_a_channel_peer_off() {
+    let (mut network, amount) = start_prepared_network();
+    let (_, invoice) = network.nodes[2].create_invoice(&amount, "");
+    network.nodes[0].kill();
+    network.nodes[1].kill();
+    network.nodes[1].start();
+    let payer = &network.nodes[1];
+    wait_until("the quote passes", || payer.run(&["pay", &invoice, "--quote"]).code == Some(0));
+    let payment = payer.run(&["pay", &invoice, "--json", "--timeout=4"]).parse_json();
+    assert_ne!(payment["status"], "failed", "{payment}");
+    payer.wait_for_payment_status(payment["id"].as_str().unwrap(), "saved");
+}
+
+#[test]
+fn payment_takes_prepared_money_right_after_a_channel_peer_stops() {
+    let (mut network, amount) = start_prepared_network();
+    let (_, invoice) = network.nodes[2].create_invoice(&amount, "");
+    network.pay_invoice(1, 0, "0.01");
+    network.nodes[0].kill();
+    let payment = network.nodes[1].run(&["pay", &invoice, "--json", "--timeout=3"]).parse_json();
+    assert_ne!(payment["status"], "failed", "{payment}");
+    network.nodes[1].wait_for_payment_status(payment["id"].as_str().unwrap(), "saved");
+}
+
+#[test]
+fn payment_takes_prepared_money_while_its_lock_waits_for_a_stopped_peer() {
+    let mut network = Network::start(5, &[[1, 2], [1, 3], [2, 3], [3, 4]]);
+    let amount = format!("{}c", DEPOSIT_CENTS - prepare_at(&network, [2, 4]) / 2);
+    let (_, invoice) = network.nodes[3].create_invoice(&amount, "");
+    network.nodes[1].kill();
+    network.nodes[2].run_json(&["pay", &invoice]);
+}
+
+#[test]
+fn quote_and_payment_take_prepared_money_beside_a_channel_without_a_route() {
+    let (network, amount) = start_prepared_network();
+    let (_, invoice) = network.nodes[2].create_invoice(&amount, "");
+    network.nodes[1].run_json(&["pay", &invoice, "--quote"]);
+    assert_eq!(list_open_reservations(&network.nodes[1]).len(), 1);
+    network.nodes[1].run_json(&["pay", &invoice]);
+}
+
+#[test]
+fn batch_takes_prepared_money_beside_a_channel_without_a_route() {
+    let (network, amount) = start_prepared_network();
+    let (path, address) =
+        (network.directory.path().join("list.csv"), network.nodes[2].get_address());
+    fs::write(&path, format!("address,amount\n{address},{amount}\n")).unwrap();
+    for option in ["--dry-run", "--timeout=30"] {
+        let arguments = ["pay-all", path.to_str().unwrap(), "--batch=one", option];
+        network.nodes[1].run(&arguments).expect_code(0);
+    }
+}
