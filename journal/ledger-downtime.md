@@ -19,7 +19,8 @@ so a filing is in time for every hop or for none, whenever each channel closes. 
 | Editing the stored disputes and pending locks | The lock of a channel that is still open would expire before that of the next hop, and the relay would lose it. |
 | A new 30 days after every downtime | A ledger that is down for 8 days in each month would end no dispute. |
 
-**Tests.** `tests/wallet/ledger_downtime.rs` and `crates/ledger/tests/ledger/downtime.rs`.
+**Tests.** `tests/wallet/ledger_downtime.rs` and `crates/ledger/tests/ledger/downtime.rs`. A suspicion that payments stay `committed` after a downtime of 95 to 110 days was not confirmed,
+in 120 variants in `lab/conformance` (`ledger_downtime.rs` keeps eight) or in four runs on real processes.
 
 **Cost.** One record for each downtime. A payout or refund that waits for an absent node comes up to 30 days after the restart, instead of at once.
 

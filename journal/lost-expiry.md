@@ -18,3 +18,11 @@ If a claim expiry falls into a lost period, a proof filed after the backup pays 
 One honest node of the path must have seen the expiry at the ledger, and have kept its store.
 
 **Tests.** `old_ledger::lock_that_expired_before_a_restore_costs_the_relay_nothing` and `lost_filing_is_paid_although_its_claim_expiry_preceded_the_restore` in `lab/conformance`.
+
+## Still open
+
+The list covers no funding lock. A beneficiary that withholds its claim until the expiry, and files it after the restore, is paid by a relay that has ended the lock upstream.
+The same wait does not suffice: such a lock pays each claim at once, its receiver can end it, and the ledger keeps only the highest claim, so a late one would displace a valid one.
+The list would have to hold each lock's last claim. That was not built.
+
+**Expected to fail:** `old_ledger::funding_lock_that_expired_before_a_restore_costs_the_relay_nothing`.

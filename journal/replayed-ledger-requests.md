@@ -20,4 +20,4 @@ The sequences of keys without an account stay in memory only, 65,536 at most, so
 
 The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).
 
-**Open.** A replayed visit or operator query still gets the current answer, which is not encrypted (`ledger_replay::replayed_visit_does_not_read_the_current_account`). No fix was attempted.
+A replay also [disclosed the current answer](replayed-ledger-query.md).

@@ -180,7 +180,8 @@ async fn fetch_certified_kind(ledger: SocketAddr, seed: &Seed) -> Option<NodeKin
     let identity = Identity::from_seed(seed);
     let visit = Signed::sign(&identity, Visit::new(VisitNonce(rand::random()), Vec::new()));
     let client = meshpay_ledger::Client::new(ledger).with_timeout(LEDGER_TIMEOUT);
-    let opening = client.visit(visit).await.ok()?.body.channels.pop()?.certificate.body.opening;
+    let opening =
+        client.visit(&identity, visit).await.ok()?.body.channels.pop()?.certificate.body.opening;
     Some(opening.parties[opening.find_side(&identity.key())?].kind)
 }
 

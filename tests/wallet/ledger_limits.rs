@@ -85,5 +85,6 @@ fn request_that_arrives_steadily_may_outlast_the_transfer_timeout() {
     }
     let response =
         decode_versioned::<Response>(WIRE_VERSION, &finish_request(stream, &[])).unwrap();
-    assert!(matches!(response, Ok(Reply::View(_))), "{response:?}");
+    let reply = response.unwrap().decrypt(&Identity::from_seed(&[1; 32]));
+    assert!(matches!(reply, Some(Reply::View(_))), "{reply:?}");
 }

@@ -127,11 +127,8 @@ fn rejected_withdrawal_stays_rejected_until_the_operator_repeats_it() {
     assert_eq!(network.run_ledger_command(&["audit"]).parse_json()["withdrawn"], 5000);
 }
 
-/// A known issue (`journal/replayed-ledger-requests.md`).
-#[test]
-#[should_panic(expected = "the answer shows the later balance")]
-fn replayed_visit_does_not_read_the_current_account() {
-    let (network, proxy) = start_recorded_network();
+/// Funds node 0, and replays the last request that `proxy` has recorded.
+fn assert_replay_hides_balance(network: &Network, proxy: &RecordingProxy) {
     let request = proxy.take_requests().pop().unwrap();
     network.run_ledger_command(&["fund", &network.nodes[0].get_address(), "98765432.10"]);
     let response = finish_request(TcpStream::connect(proxy.ledger_address).unwrap(), &request);
@@ -140,4 +137,19 @@ fn replayed_visit_does_not_read_the_current_account() {
         response.windows(balance.len()).all(|it| it != balance),
         "the answer shows the later balance"
     );
+}
+
+#[test]
+fn replayed_visit_does_not_read_the_current_account() {
+    let (network, proxy) = start_recorded_network();
+    assert_replay_hides_balance(&network, &proxy);
+}
+
+#[test]
+fn replayed_operator_query_does_not_read_the_current_accounts() {
+    let (mut network, proxy) = start_recorded_network();
+    network.nodes[0].kill();
+    let mut command = network.create_ledger_command(&["accounts"]);
+    Exit::run(command.arg(format!("--ledger={}", proxy.address))).expect_code(0);
+    assert_replay_hides_balance(&network, &proxy);
 }

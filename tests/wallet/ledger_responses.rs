@@ -11,6 +11,7 @@ use meshpay_protocol::ledger::Signed;
 
 use crate::ledger_limits::finish_request;
 use crate::network::Network;
+use crate::old_ledger::get_path;
 use crate::process::Exit;
 
 /// Two nodes without a channel. The account of node 0 holds 100.00.
@@ -47,22 +48,28 @@ fn run_through_proxy(network: &Network, proxy: SocketAddr, arguments: &[&str]) -
     Exit::run(network.create_ledger_command(arguments).arg(format!("--ledger={proxy}")))
 }
 
-fn forge_rejection(_: Vec<u8>) -> Vec<u8> {
+fn forge_rejection(_: &Identity, _: Vec<u8>) -> Vec<u8> {
     encode_versioned(WIRE_VERSION, &Response::Err(RequestError::Overloaded))
 }
 
-fn forge_version(_: Vec<u8>) -> Vec<u8> {
+fn forge_version(_: &Identity, _: Vec<u8>) -> Vec<u8> {
     vec![WIRE_VERSION + 1, 0]
 }
 
-fn forge_signer(response: Vec<u8>) -> Vec<u8> {
+fn forge_signer(recipient: &Identity, response: Vec<u8>) -> Vec<u8> {
     let identity = Identity::from_seed(&[7; 32]);
-    let reply = match decode_versioned::<Response>(WIRE_VERSION, &response) {
-        Ok(Ok(Reply::View(it))) => Reply::View(Box::new(Signed::sign(&identity, it.body))),
-        Ok(Ok(Reply::Signed(it))) => Reply::Signed(Box::new(Signed::sign(&identity, it.body))),
+    let Ok(Ok(reply)) = decode_versioned::<Response>(WIRE_VERSION, &response) else {
+        return response;
+    };
+    let reply = match reply.decrypt(recipient) {
+        Some(Reply::View(it)) => Reply::View(Box::new(Signed::sign(&identity, it.body))),
+        Some(Reply::Signed(it)) => Reply::Signed(Box::new(Signed::sign(&identity, it.body))),
         _ => return response,
     };
-    encode_versioned(WIRE_VERSION, &Response::Ok(reply))
+    encode_versioned(
+        WIRE_VERSION,
+        &Response::Ok(reply.encrypt(&identity, &recipient.key()).unwrap()),
+    )
 }
 
 #[test]
@@ -84,7 +91,8 @@ fn forged_response_leaves_a_withdrawal_undecided() {
     let network = start_funded_network();
     let arguments = ["withdraw", &network.nodes[0].get_address(), "10.00"];
     for forge_response in [forge_rejection, forge_version, forge_signer] {
-        let proxy = start_proxy(&network, forge_response);
+        let operator = meshpay_ledger::key_file::load(&get_path(&network, "")).unwrap();
+        let proxy = start_proxy(&network, move |it| forge_response(&operator, it));
         run_through_proxy(&network, proxy, &arguments).expect_error(4, "retry with --id");
     }
     assert_eq!(network.run_ledger_command(&["audit"]).parse_json()["withdrawn"], 3000);
@@ -94,7 +102,9 @@ fn forged_response_leaves_a_withdrawal_undecided() {
 fn forged_response_leaves_a_proposal_undecided() {
     for forge_response in [forge_rejection, forge_version, forge_signer] {
         let mut network = start_funded_network();
-        let (proxy, peer) = (start_proxy(&network, forge_response), network.nodes[1].get_address());
+        let visitor = Identity::from_seed(&network.nodes[0].home.read_seed().unwrap());
+        let proxy = start_proxy(&network, move |it| forge_response(&visitor, it));
+        let peer = network.nodes[1].get_address();
         let node = &mut network.nodes[0];
         node.kill();
         node.edit_config(|config| config.ledger = Some(proxy));

@@ -80,12 +80,13 @@ impl Client {
         Self { timeout, ..self }
     }
 
-    /// Sends `visit`. The caller verifies the signer, signature and nonce of the view.
+    /// Sends the `visit` of `visitor`. The caller verifies the signer, signature and nonce of the view.
     pub async fn visit(
         &self,
+        visitor: &Identity,
         visit: Signed<Visit>,
     ) -> Result<Box<Signed<AccountView>>, ClientError> {
-        match self.send_request(&Request::Visit(visit)).await? {
+        match self.send_request(visitor, &Request::Visit(visit)).await? {
             Reply::View(view) => Ok(view),
             _ => Err(ClientError::UnexpectedReply),
         }
@@ -235,7 +236,10 @@ impl Client {
     ) -> Result<Reply, ClientError> {
         let request = CommandRequest { command, nonce: CommandNonce(rand::random()) };
         let expected = (operator.key(), request.to_digest());
-        match self.send_request(&Request::Command(Signed::sign(operator, request))).await? {
+        match self
+            .send_request(operator, &Request::Command(Signed::sign(operator, request)))
+            .await?
+        {
             Reply::Signed(it) if (it.signer, it.body.request_digest) == expected && it.verify() => {
                 let response = decode::<Response>(&it.body.encoded_response);
                 Ok(response.map_err(ClientError::Malformed)??)
@@ -244,7 +248,11 @@ impl Client {
         }
     }
 
-    async fn send_request(&self, request: &Request) -> Result<Reply, ClientError> {
+    async fn send_request(
+        &self,
+        signer: &Identity,
+        request: &Request,
+    ) -> Result<Reply, ClientError> {
         let request = encode_versioned(WIRE_VERSION, request);
         if request.len() > MAX_REQUEST_BYTES {
             return Err(RequestError::TooLarge.into());
@@ -262,7 +270,7 @@ impl Client {
                 DecodeError::UnsupportedVersion { found, .. } => ClientError::OtherVersion(found),
                 error => ClientError::Malformed(error),
             })?;
-        response.map_err(ClientError::Unsigned)
+        response.map_err(ClientError::Unsigned)?.decrypt(signer).ok_or(ClientError::UnexpectedReply)
     }
 
     /// The timeout applies to each chunk, so a large response also arrives over a slow connection.

@@ -2,11 +2,11 @@
 //! ends where the client shuts down its write half, and then one response.
 
 use meshpay_base::{Timestamp, define_bytes};
-use meshpay_protocol::codec::{Digest, hash};
+use meshpay_protocol::codec::{Digest, decode, encode, hash};
 use meshpay_protocol::ledger::{
-    AccountView, Agreement, Certificate, ChannelList, Signable, Signed, Visit,
+    AccountView, Agreement, Certificate, ChannelList, EncryptedReply, Signable, Signed, Visit,
 };
-use meshpay_protocol::{Amount, ChannelId, Credential, NodeKey};
+use meshpay_protocol::{Amount, ChannelId, Credential, Identity, NodeKey};
 use serde::{Deserialize, Serialize};
 
 use crate::error::RequestError;
@@ -107,6 +107,16 @@ pub enum Request {
     Command(Signed<CommandRequest>),
 }
 
+impl Request {
+    /// The key for which the reply is encrypted.
+    pub fn get_signer(&self) -> NodeKey {
+        match self {
+            Self::Visit(visit) => visit.signer,
+            Self::Command(command) => command.signer,
+        }
+    }
+}
+
 /// What only the operator may do. Every command is idempotent.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
@@ -196,6 +206,22 @@ pub enum Reply {
     ChannelList(Box<ChannelList>),
     /// Wraps the response to every command that the operator has signed, rejections included.
     Signed(Box<Signed<CommandResponse>>),
+    /// Wraps every other reply on the wire.
+    Encrypted(EncryptedReply),
+}
+
+impl Reply {
+    /// Wraps the reply for `recipient`. Returns `None` if that is not a valid key.
+    pub fn encrypt(&self, sender: &Identity, recipient: &NodeKey) -> Option<Self> {
+        EncryptedReply::encrypt(sender, recipient, rand::random(), &encode(self))
+            .map(Self::Encrypted)
+    }
+
+    /// The inverse of [`encrypt`](Self::encrypt). The caller verifies the signature inside.
+    pub fn decrypt(&self, recipient: &Identity) -> Option<Self> {
+        let Self::Encrypted(encrypted) = self else { return None };
+        decode(&encrypted.decrypt(recipient)?).ok()
+    }
 }
 
 /// The answer to a [`Request`].

@@ -1,5 +1,7 @@
 //! The messages between a node and the ledger, and the channel list that a node keeps from them.
 
+mod encrypted;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -7,6 +9,7 @@ use meshpay_base::{Timestamp, define_bytes};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub use self::encrypted::EncryptedReply;
 use crate::amount::Amount;
 use crate::codec::{DecodeError, Digest, decode_versioned, encode_versioned, hash};
 use crate::credential::Credential;

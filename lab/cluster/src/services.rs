@@ -152,7 +152,8 @@ impl Ledger {
     async fn read_payouts(&self, plans: &[ChannelPlan]) -> Result<Vec<Entry>> {
         let identity = &self.town.nodes[plans[0].nodes[0]].0;
         let visit = Visit::new(VisitNonce([0; 16]), Vec::new());
-        let channels = self.client.visit(Signed::sign(identity, visit)).await?.body.channels;
+        let channels =
+            self.client.visit(identity, Signed::sign(identity, visit)).await?.body.channels;
         let find_payout = |plan: &ChannelPlan| {
             let opening = self.town.build_opening(plan);
             let channel = channels.iter().find(|it| it.certificate.body.opening == opening)?;

@@ -169,7 +169,13 @@ impl Worker {
     /// Applies the encoded `request`, and returns the encoded response.
     fn answer_request(&mut self, request: &[u8]) -> Result<Vec<u8>, ServerError> {
         Ok(encode_response(&match decode_versioned(WIRE_VERSION, request) {
-            Ok(request) => self.check_revision(&request).map(|()| self.handle_request(&request))?,
+            Ok(request) => {
+                self.check_revision(&request)?;
+                self.handle_request(&request).and_then(|reply| {
+                    let encrypted = reply.encrypt(&self.identity, &request.get_signer());
+                    encrypted.ok_or(RequestError::InvalidSignature)
+                })
+            }
             Err(error) => Err(RequestError::Malformed(error.to_string())),
         }))
     }

@@ -9,4 +9,5 @@ mod funding;
 mod open;
 mod properties;
 mod quotas;
+mod reopen;
 mod server;

@@ -247,12 +247,12 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
     }
 
     fn start_ledger_visit(&mut self, visit: Box<Signed<Visit>>) {
-        let ledger = self.runtime.config.ledger;
+        let (ledger, identity) = (self.runtime.config.ledger, self.runtime.identity.clone());
         self.tasks.spawn(async move {
             let Some(address) = ledger else {
                 return Ok(Input::Ledger(Err("config.toml sets no `ledger` address".into())));
             };
-            let cause = match meshpay_ledger::Client::new(address).visit(*visit).await {
+            let cause = match meshpay_ledger::Client::new(address).visit(&identity, *visit).await {
                 Ok(view) => return Ok(Input::Ledger(Ok(view))),
                 Err(cause) => cause,
             };

@@ -205,3 +205,28 @@ fn lost_filing_is_paid_although_its_claim_expiry_preceded_the_restore() {
     (0..2).for_each(|_| world.pass_visit_interval());
     assert_eq!(PATH.map(|node| world.compute_gain(node)), PAID);
 }
+
+/// `journal/lost-expiry.md`
+#[test]
+#[should_panic(expected = "the relay pays a claim after it has ended the lock upstream")]
+fn funding_lock_that_expired_before_a_restore_costs_the_relay_nothing() {
+    let mut world = create_open(3);
+    crate::voucher::commit_voucher(&mut world, 4, None);
+    world.drop_packets();
+    let condition = world.get_condition(&[FUNDER, RELAY, BENEFICIARY]);
+    let filing =
+        Action::FileClaim { claim: world.forge_claim(&condition, 4), condition: *condition };
+    world.make_dishonest(BENEFICIARY);
+    world.close_channel(RELAY, BENEFICIARY, true);
+    (0..3).for_each(|_| world.pass_visit_interval());
+    let backup = world.clone();
+    world.advance_time(10 * DAY);
+    run_visits(&mut world);
+    world.exchange(RELAY, FUNDER);
+    assert_eq!([FUNDER, RELAY].map(|node| world.compute_gain(node)), [0, 0]);
+    world.restore_ledger(&backup);
+    world.submit_actions(BENEFICIARY, vec![filing]);
+    (0..3).for_each(|_| world.pass_visit_interval());
+    let gain = world.compute_gain(RELAY);
+    assert_eq!(gain, 0, "the relay pays a claim after it has ended the lock upstream");
+}
