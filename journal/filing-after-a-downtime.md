@@ -8,6 +8,9 @@
 
 **Fix.** Such a filing has no end. A payer keeps its proof while its first-hop lock is open. The ledger alone decides whether a filing is in time.
 
+A funder whose lock has ended also stops at the signed claim expiry, and that is safe. It learns that this time has passed only from the answer to a visit, and that visit has filed its claim
+(`funder_files_its_claim_until_a_postponed_claim_expiry`).
+
 **Rejected.** Sending the postponements in each view: a second copy of the rule, for a few bytes per boot.
 
 **Cost.** Each boot files the settled locks that an idle channel has not dropped, also after day 90.

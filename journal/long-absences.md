@@ -11,8 +11,8 @@ Every check passed while [a relay](relay-loses-proof.md) and [a vendor](vendor-l
 | audit | Its 120 days keep only the customer apart. The kiosk resumes with the vendor at once, and the customer visits the ledger every 10 days. |
 
 **Added.** After one disk loss, a model can heal in two further ways: after 116 days in which the nodes reach only the ledger, and after 87 days without the funder of a damaged beneficiary.
-`absence-after-payment`, `absence-after-voucher` and `filed-by-funder` do that in every state, and every random execution in its last. In the first way a damaged beneficiary resumes beforehand;
-without that, the model finds the open case of a lost receipt. The checker no longer excuses a lock that the beneficiary has ended. It still excuses a funder that never returns, for which no fix exists.
+`absence-after-payment`, `absence-after-voucher` and `filed-by-funder` do that in every state, and every random execution in its last.
+The checker no longer excuses a lock that the beneficiary has ended. It still excuses a funder that never returns, for which no fix exists.
 
 ## With and without the fixes
 

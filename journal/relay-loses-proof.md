@@ -20,7 +20,7 @@ channel for a settled lock. A saved payer dropped its secret.
 | the payer's or funder's | every channel after it | the first relay, as before |
 | a beneficiary's | [the funder's claim](vendor-loses-voucher.md) | the funder |
 
-No copy is in reach if the next node stays off the ledger for 60 days *and* the payer has no receipt of that lock. A payer has the receipt of only one part of a split payment.
+No copy is in reach if the next node stays off the ledger for 60 days *and* the payer has no receipt of that lock.
 `tests/wallet/known_issues/filings.rs` shows it.
 
 ## No rule pays a relay without a copy
@@ -34,7 +34,14 @@ Afterwards the payee meets nobody. The payer, the relay and the ledger have equa
 or the payer pays for nothing. So each decision is wrong in one of them. Leaving the lock undecided until the payee returns would keep an honest payer's money for ever whenever a payee's device is gone,
 which is the commoner fault, and the claim expiry exists to bound that. Having the relay wait for upstream before it countersigns does not help: the payee's own signed settlement binds it.
 
-The proof does not cover the other parts of a saved split payment. The payee could send the payer a receipt for every part, at up to 11 more signatures in that message. That is not built.
+## Split payments
+
+A saved payer first had the receipt of only one part, so the relay of another stayed unpaid. The receipt's message now carries the signatures of the other parts, which the payee stores once all are countersigned.
+The payer checks each against its open lock, and files it like its own, also if a settlement saved the payment first. That costs 64 bytes per further part, in the message and in the payee's store.
+`part_proofs.rs` in `lab/conformance` tests it.
+
+If that message is lost too, and another part's settlement saves the payment, no copy is in reach; a test there is expected to fail. Only the payee can sign the missing proof.
+Letting one part's receipt pay every part would change the condition of each lock and the ledger's rules, and is not built.
 
 ## Rejected
 

@@ -31,18 +31,30 @@ A reservation pays with every relay out of reach, so at the receipt the claim is
 nodes are in the same state as if nothing had been paid. Any rule pays the same in both cases, so it is wrong in one. Waiting for ever is the only alternative, and would freeze every relay's money for each lost phone.
 The payer's `saved` then stands, and the vendor's answer is not `paid`.
 
-## Still open
+## A commit whose receipt was lost too
 
-If the receipt is lost with the disk, the funder has only its commit, which the vendor must sign again. A vendor that never meets its kiosk learns of the lock from L4's close, between day 60 and 120 after the expiry, which
-can be too late: the payment fails, although the lost copy showed `paid`. Signing a commit for a lock that it does not know could save a payment on an ended lock.
+The funder then has only its commit, which the vendor must sign again. Signing for a lock that it does not know could save a payment on an ended lock. A vendor that never met its kiosk learned of the lock
+from L4's close, between day 60 and 120 after the expiry, which could be too late: the payment failed, although the lost copy had shown `paid`.
 
-The vendor needs a visit after its relay's close, and two visits can take 60 days. A fix was tried in which a relay closes 30 days after the expiry instead of 60. It paid that payment, but also closed the channel of a vendor
-that was in contact with it, since V14 ends such a lock only after 31 or 38 days. Three other tests failed, and it was undone. Two fixes were not built: a claim period of 120 days, which ties up the money at an
-absent vendor for another month, and a claim that the ledger keeps secret until a close shows the lock open.
+The offerer of an expired lock now asks the ledger for its commit, if the channel has had no exchange since the expiry. With a commit above the lock's total, it closes the channel from day 30 on.
+The funder has filed by day 30, so the close comes by day 60 and the vendor's visit by day 90. A vendor with an open accept asks for the commit from the expiry on, which prevents that close.
+
+| rejected | why |
+| --- | --- |
+| Close on day 30 for every open lock | Built first. It closed the channels of vendors in contact, since V14 ends a lock only after 31 or 38 days. |
+| Close for every filed commit | A customer could close any vendor's channel by filing a commit of one cent on day 30. |
+| A claim period of 120 days | It changes the meaning of signed locks, and ties up the money at an absent vendor for another month. |
+
+**Still open.** An exchange after the expiry suppresses the early close. If the vendor restarts after it and before it has the commit, and never meets the kiosk again, the payment can still fail.
+The same holds beyond the 1,024 oldest such locks of one relay. A claim that the ledger keeps secret until a close shows the lock open would cover both, and is not built.
+
+The early close costs a channel that has been idle for 30 days, or unresumed since the relay's boot, while a commit is undecided. Each visit grows by about 90 bytes per expired lock on such a channel.
+
+## Cost and tests
 
 **Cost.** If the vendor has rebooted and the funder reaches neither it nor the ledger, the money returns 90 days after the expiry instead of 38, and L4 closes the relays' channels toward the vendor after 60.
 A receipt that returns before the vendor has resumed a lost channel, or in the last 30 days before the claim is redeemed, does not show `paid`. The ledger stores about 160 bytes per close request.
 
-**Tests.** `filings.rs` in `tests/wallet`, `filings.rs` and `late_commit.rs` in `lab/conformance`, and the [models with absences](long-absences.md). Tests that are expected to fail show what remains: `known_issues/filings.rs`, and `commit_whose_receipt_was_lost_…`.
+**Tests.** `filings.rs` in `tests/wallet`, `filings.rs`, `filed_commits.rs` and `late_commit.rs` in `lab/conformance`, and the [models with absences](long-absences.md). Tests that are expected to fail show what remains: `known_issues/filings.rs`, and the last of `filed_commits.rs`.
 
 The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -6,7 +6,9 @@ use serde_json::json;
 
 use crate::api::send_request;
 use crate::closes::{close_channel, find_channel, restore_from_phrase};
-use crate::committed_payment::{MAX_SETUP_COUNT, PAYEE, PAYER, RELAY, get_payment_status};
+use crate::committed_payment::{
+    MAX_SETUP_COUNT, PAYEE, PAYER, RELAY, commit_payment, get_payment_status,
+};
 use crate::funds::get_figures;
 use crate::link::Link;
 use crate::network::{DEPOSIT_CENTS, Network, Node, PAYMENT_ID, draw_loopback_address, get_text};
@@ -99,4 +101,21 @@ fn restored_vendor_learns_a_closed_channel_from_its_peer() {
     send_request(&network.nodes[PAYER], "POST", &format!("/v1/reservations/{id}/close"), "{}");
     wait_for_release(&network);
     assert_eq!(get_owned_cents(&network.nodes[PAYEE]), DEPOSIT_CENTS);
+}
+
+#[test]
+fn restored_vendor_refuses_a_commit_that_it_released_on_a_closed_channel() {
+    let (mut network, link, invoice) = commit_payment(300);
+    network.nodes[PAYER].kill();
+    send_request(&network.nodes[PAYEE], "POST", &format!("/v1/invoices/{invoice}/cancel"), "{}");
+    // The restart drops the secret that the relay carries.
+    network.nodes[RELAY].kill();
+    link.set_delay(Duration::ZERO);
+    network.nodes[RELAY].start();
+    wait_until("the relay has countersigned the release", || network.nodes[PAYEE].is_idle());
+    close_last_hop(&mut network);
+    cut_off_from_ledger(&network.nodes[PAYEE]);
+    restore_from_phrase(&mut network, PAYEE);
+    network.nodes[PAYER].start();
+    network.nodes[PAYER].wait_for_payment_status(PAYMENT_ID, "failed");
 }

@@ -52,9 +52,8 @@ pub enum Message {
     Abort { payment_id: PaymentId, hash: SecretHash },
     /// Payer to payee: say whether the payment was paid, and if not, never take it (S6).
     ClosePayment { payment_id: PaymentId, payer_locator: Vec<u8> },
-    /// Payee to payer: the payment is paid (P6). The secret is for a payer that has lost it. It is absent
-    /// for a voucher, a split payment and a payment of format 3.
-    Receipt(CompactReceipt, Option<Secret>),
+    /// Payee to payer: the payment is paid (P6).
+    Receipt(CompactReceipt, ReceiptAttachment),
     /// Payee to payer: the attempt, or without `hash` the whole payment, is not paid (P6, S6),
     /// as far as the payee's `history` shows (S10).
     /// `signature` is of [`hash_refusal`].
@@ -118,6 +117,8 @@ pub struct ChannelSummary {
     pub newest: Option<Certificate>,
     /// The receiver's pending and paid locks on each closed channel, by its generation.
     pub closed: BTreeMap<u32, BTreeSet<LockFingerprint>>,
+    /// From this generation on, every channel of the pair is paid out and has no pending lock.
+    pub first_resolved_generation: u32,
 }
 
 impl ChannelSummary {
@@ -137,6 +138,17 @@ pub struct ReturnedVoucher {
     /// The condition's digest and the highest claim of each virtual channel that the voucher draws on,
     /// unless the funder's first hop has paid that claim.
     pub claims: Vec<(Digest, Arc<FundingClaim>)>,
+}
+
+/// What the payer may need besides the receipt, to prove each lock of its payment paid.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ReceiptAttachment {
+    /// For a voucher, or if the payee's store has neither of the others.
+    None,
+    /// The secret of an unsplit payment, for a payer that has lost it (P5).
+    Secret(Secret),
+    /// The receipt signatures of the other parts, in the order of their hashes (L3).
+    PartSignatures(Vec<Signature>),
 }
 
 /// The committed parts of a split payment.

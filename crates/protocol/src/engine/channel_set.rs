@@ -4,6 +4,7 @@
 mod absence;
 mod closing;
 mod exchange;
+mod filed_commits;
 mod flush;
 mod funding;
 mod funding_index;
@@ -17,9 +18,10 @@ use std::ops::Index;
 use std::sync::Arc;
 
 pub(super) use exchange::ChannelChange;
+pub(super) use filed_commits::MAX_QUERY_COUNT;
 pub(super) use funding::KnownFundingLock;
 use funding_index::FundingIndex;
-use meshpay_base::{Address, Deadlines};
+use meshpay_base::{Address, Deadlines, Timestamp};
 use meshpay_history::StateCause;
 pub(super) use storage::prune_record;
 use storage::{load_record, report_corruption, store_channel};
@@ -52,6 +54,9 @@ pub(super) struct ChannelSet {
     /// For a channel that is new in this boot, the one that was fenced for it, and the last version
     /// that this node had signed there.
     fences_for_new: BTreeMap<ChannelId, (ChannelId, u64)>,
+    /// The last signed time before this boot's latest exchange on each channel with an open outgoing
+    /// funding lock (V14).
+    exchange_times: BTreeMap<ChannelId, Timestamp>,
     /// What peers have answered this boot.
     summaries: BTreeMap<Address, ChannelSummary>,
     /// Whether something was queued since the last flush that only the ledger can execute.

@@ -223,7 +223,7 @@ impl LedgerClient {
         scope.verify_store_by_ledger(view)?;
         let ledger_time = scope.services.clock.get_signed_time();
         unused::close_unused_channels(scope)?;
-        scope.channels.advance_closes(scope.services, ledger_time);
+        scope.channels.advance_closes(scope.services, ledger_time, &view.funding_filings);
         self.store_channel_list(scope);
         if !changed.is_empty() || is_first_view {
             roles.reconcile_channels(scope, &changed)?;

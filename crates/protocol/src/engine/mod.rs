@@ -175,9 +175,9 @@ impl Engine {
             Message::ClosePayment { payment_id, payer_locator } => {
                 roles.payee.handle_close_payment(scope, (sender, payment_id), payer_locator)?;
             }
-            Message::Receipt(receipt, secret) => {
+            Message::Receipt(receipt, attachment) => {
                 let receipt = receipt.expand(scope.services.identity.key(), sender);
-                let secret = secret.filter(|secret| secret.to_hash() == receipt.terms.hash);
+                let secret = roles.payer.handle_attachment(scope, &receipt, attachment)?;
                 roles.payer.handle_series_receipt(scope, &receipt, secret)?;
                 roles.payer.handle_receipt_with_secret(scope, receipt, secret);
             }

@@ -111,6 +111,8 @@ pub(crate) enum Key {
     SupersededBoot(ChannelId),
     /// The payout of a channel when its peer first showed that the ledger has a successor, until the next visit.
     SupersededPayout(ChannelId),
+    /// The receipt signatures of a received payment's other parts, by the hash of its receipt (L3).
+    PartSignatures(SecretHash),
 }
 
 impl Key {

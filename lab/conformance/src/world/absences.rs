@@ -53,10 +53,6 @@ impl World {
     }
 
     fn run_partition(&mut self) {
-        // A beneficiary decides a filed commit only after its resume (`journal/vendor-loses-voucher.md`).
-        for path in self.list_paths_to_damaged_node() {
-            self.exchange(path[path.len() - 2], path[path.len() - 1]);
-        }
         let end = self.elapsed + CLAIM_PERIOD;
         while self.elapsed <= end {
             self.pass_visit_interval();

@@ -1,8 +1,9 @@
 //! Who files a proof or a claim after a disk loss (L3, V14).
 
-use meshpay_conformance::{Kind, NodeIndex, Setup, Status, VISIT_INTERVAL, World};
+use meshpay_conformance::{Forgery, Kind, NodeIndex, Setup, Status, VISIT_INTERVAL, World};
 use meshpay_protocol::funding::FundingClose;
 use meshpay_protocol::ledger::Action;
+use meshpay_protocol::state::Operation;
 use meshpay_protocol::{Amount, ChannelPhase, InvoiceId};
 
 use crate::funding::{
@@ -13,7 +14,7 @@ use crate::voucher_recovery::get_invoice_status;
 use crate::{PAID, PATH, PAYEE, PAYER, PAYMENT, RELAY_1, RELAY_2, create_settling};
 
 /// Lets `interval_count` visit intervals pass without any message. `nodes` visit the ledger after each.
-fn pass_intervals(world: &mut World, interval_count: usize, nodes: &[NodeIndex]) {
+pub fn pass_intervals(world: &mut World, interval_count: usize, nodes: &[NodeIndex]) {
     for _ in 0..interval_count {
         world.advance_time(VISIT_INTERVAL);
         nodes.iter().for_each(|node| world.visit_ledger(*node));
@@ -126,6 +127,25 @@ fn lost_voucher_is_paid_if_its_funder_returns_before_the_claim_expiry() {
             assert_ne!(get_invoice_status(&world, invoice), "expired");
             assert_eq!(world.assert_heals(), [-4, 0, 4]);
         }
+    }
+}
+
+#[test]
+fn funder_files_its_claim_until_a_postponed_claim_expiry() {
+    for has_first_hop_ended in [false, true] {
+        let (mut world, _) = create_lost_voucher(World::wipe);
+        if has_first_hop_ended {
+            let end = Operation::End { index: 0, claim: None, reason: None };
+            world.deliver_forged_list([RELAY, FUNDER], Forgery::Concurrent, &[end]);
+            assert!(world.get_reservation(FUNDER, 0).is_none());
+        }
+        world.drop_packets();
+        world.advance_time(4 * VISIT_INTERVAL);
+        world.reboot(FUNDER);
+        world.resume_ledger();
+        world.visit_ledger(FUNDER);
+        pass_intervals(&mut world, 4, &[BENEFICIARY]);
+        assert_eq!(world.compute_gain(BENEFICIARY), 4);
     }
 }
 
@@ -249,9 +269,7 @@ fn voucher_on_two_reservations_is_paid_whole_although_one_has_ended_before_the_d
     }
 }
 
-/// A known issue (`journal/vendor-loses-voucher.md`).
 #[test]
-#[should_panic(expected = "FailedButPaid")]
 fn commit_whose_receipt_was_lost_is_paid_although_the_beneficiary_never_resumes() {
     let mut world = create_open(3);
     let [_, commit] = commit_voucher(&mut world, 4, None);

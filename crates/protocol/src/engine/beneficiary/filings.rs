@@ -6,6 +6,7 @@ use meshpay_base::Timestamp;
 
 use super::{Beneficiary, IncomingReservation};
 use crate::amount::Amount;
+use crate::engine::channel_set::MAX_QUERY_COUNT;
 use crate::engine::payee::Payee;
 use crate::engine::reservation_table::ReservationRecord;
 use crate::engine::{Defect, Effect, Scope, Services};
@@ -17,9 +18,6 @@ use crate::message::{
 };
 use crate::reservation::ReservationKey;
 use crate::store::StoreError;
-
-/// The conditions that one visit asks for. Each has about 90 bytes.
-const MAX_QUERY_COUNT: usize = 1024;
 
 impl Beneficiary {
     /// Whether an answer of the ledger at `time` closes `reservation`, provided that the funder
@@ -63,11 +61,15 @@ impl Beneficiary {
     }
 
     /// The queries for the virtual channels that are due to end, and then for those whose funder has
-    /// not answered in this boot. They follow the filings whose effect they report.
+    /// not answered in this boot, or left an accept open past the expiry. They follow
+    /// the filings whose effect they report.
     pub fn list_ledger_queries(&self, services: &Services) -> Vec<Action> {
         let time = services.clock.get_signed_time();
         let due = self.reservations.iter().filter(|it| self.is_end_due(it, time));
-        let unanswered = self.queries.keys().filter_map(|key| self.reservations.get(*key));
+        let unanswered = self.reservations.iter().filter(|it| {
+            self.queries.contains_key(&it.get_key())
+                || !it.holds.is_empty() && it.condition.expiry <= time
+        });
         let selected = due.chain(unanswered.filter(|it| !self.is_end_due(it, time)));
         let selected = selected.take(MAX_QUERY_COUNT);
         let queries = selected.map(|it| Action::QueryFilings { condition: *it.condition });

@@ -230,7 +230,7 @@ impl Beneficiary {
 /// the last hop has resumed without the funding lock (V3).
 fn answer_without_record(scope: &mut Scope<'_>, sender: NodeKey, message: &FunderMessage) {
     let (Some(last_hop), Some(request)) = (message.last_hop, &message.request) else { return };
-    let is_absent = scope.channels.check_up_to_date(scope.services, last_hop);
+    let is_absent = scope.channels.check_open_locks_known(scope.services, last_hop);
     let refused = request.get_commit().filter(|_| is_absent);
     let answer = BeneficiaryMessage {
         condition: message.condition,

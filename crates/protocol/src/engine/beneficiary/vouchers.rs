@@ -155,7 +155,15 @@ impl Beneficiary {
             return Ok(Some(VoucherDecision::Paid(signature)));
         }
         let coverage = self.check_coverage(scope, reservation, offer)?;
-        let decision = match (payee.check_voucher(scope, &terms)?, coverage) {
+        let payability = match payee.check_voucher(scope, &terms)? {
+            Payability::Payable
+                if self.bypasses_channel_check(scope, payee, reservation, &terms) =>
+            {
+                Payability::Refused(ReleaseCause::UnknownPeer)
+            }
+            payability => payability,
+        };
+        let decision = match (payability, coverage) {
             (Payability::Paid(receipt), _) => describe_receipt(&receipt, &terms),
             (Payability::Undecided(_), _)
             | (Payability::Payable, Coverage::Undecided | Coverage::PartlyClosed) => {
@@ -190,6 +198,22 @@ impl Beneficiary {
         };
         reservation.release_holds(payee, |hash| *hash == offer.hash);
         Ok(Some(decision))
+    }
+
+    /// Whether a commit of `terms` has no accept, and its open invoice cannot use the last hop of
+    /// `reservation`. No other boot knows an open invoice, so none can have paid that commit.
+    fn bypasses_channel_check(
+        &self,
+        scope: &Scope<'_>,
+        payee: &Payee,
+        reservation: &IncomingReservation,
+        terms: &Terms,
+    ) -> bool {
+        let mut holds =
+            self.reservations.iter_with(reservation.get_key().peer).flat_map(|it| &it.holds);
+        terms.invoice_id.is_some_and(|id| payee.invoices.is_open(id, scope.now.monotonic))
+            && payee.invoices.predates_channel(scope, terms, reservation.last_hop)
+            && !holds.any(|offer| offer.hash == terms.hash)
     }
 
     /// Signs the claim of `commit` for the ledger alone, and holds its invoice until that has answered (V14).

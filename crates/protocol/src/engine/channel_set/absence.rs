@@ -164,6 +164,14 @@ impl ChannelSet {
         }
     }
 
+    /// As [`check_up_to_date`](Self::check_up_to_date), but only for the locks that are still open.
+    pub fn check_open_locks_known(&self, services: &mut Services, peer: Address) -> bool {
+        let are_later_channels_resolved = (self.summaries.get(&peer))
+            .is_some_and(|it| it.first_resolved_generation <= self.count_generations(peer));
+        are_later_channels_resolved && self.iter_with(peer).all(Channel::is_closed)
+            || self.check_up_to_date(services, peer)
+    }
+
     /// Answers the query of the boot `nonce` of `sender`, unless a resume tells it everything.
     pub fn send_summary(
         &self,
@@ -184,7 +192,11 @@ impl ChannelSet {
                 .chain(funding.map(|(_, entry)| LockFingerprint::from(&entry.lock.condition)));
             (channel.replica.opening.generation, locks.collect())
         });
+        let unresolved = (channels.iter())
+            .rfind(|it| !it.is_closed() || it.listing.status.is_void() || it.awaits_ledger());
         let summary = ChannelSummary {
+            first_resolved_generation: unresolved
+                .map_or(0, |it| it.replica.opening.generation.saturating_add(1)),
             nonce,
             is_restored,
             newest: channels.last().map(|channel| channel.listing.certificate.clone()),

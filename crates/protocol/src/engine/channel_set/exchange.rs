@@ -221,6 +221,11 @@ impl ChannelSet {
         {
             services.outbox.push(Effect::LedgerVisitNeeded);
         }
+        if channel.own_state().funding.count_open() > 0 {
+            self.exchange_times.insert(id, services.clock.get_signed_time());
+        } else {
+            self.exchange_times.remove(&id);
+        }
         self.funding_index.update(&self.channels[&id]);
         let Merge { events, funding_events, is_adopted, .. } = merge;
         Some(ChannelChange { id, events, funding_events, is_adopted, is_recovery, has_new_fence })

@@ -56,7 +56,7 @@ impl Payee {
         last_hop: Address,
     ) -> bool {
         Self::is_lock_refunded(scope, hash, last_hop)
-            || scope.channels.check_up_to_date(scope.services, last_hop)
+            || scope.channels.check_open_locks_known(scope.services, last_hop)
     }
 
     /// Whether the ledger has refunded a lock with `hash` on a channel with `last_hop`.

@@ -7,7 +7,7 @@ use crate::amount::Amount;
 use crate::engine::outbox::Key;
 use crate::engine::{Effect, Scope};
 use crate::lock::{ChannelId, LockReference};
-use crate::message::{CompactReceipt, Message, hash_refusal};
+use crate::message::{CompactReceipt, Message, ReceiptAttachment, hash_refusal};
 use crate::records::{Activity, HistoryState};
 use crate::store::StoreError;
 use crate::terms::{Proof, Receipt, SecretHash, Terms};
@@ -187,8 +187,13 @@ impl Payee {
 }
 
 fn build_receipt_message(scope: &Scope<'_>, receipt: &Receipt) -> Result<Message, StoreError> {
-    let secret = scope.load(Key::SettledSecret(receipt.terms.hash))?;
-    Ok(Message::Receipt(CompactReceipt::new(receipt), secret))
+    let hash = receipt.terms.hash;
+    let attachment = match scope.load(Key::SettledSecret(hash))? {
+        Some(secret) => ReceiptAttachment::Secret(secret),
+        None => (scope.load(Key::PartSignatures(hash))?)
+            .map_or(ReceiptAttachment::None, ReceiptAttachment::PartSignatures),
+    };
+    Ok(Message::Receipt(CompactReceipt::new(receipt), attachment))
 }
 
 /// Whether channel `id` is known, and shows every lock that is open on it.

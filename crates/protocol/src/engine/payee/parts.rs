@@ -8,6 +8,7 @@ use super::deferred::DeferredSecrets;
 use super::{IncomingLock, IncomingRecord, Payee, PaymentKey, Phase, load_record, store_record};
 use crate::amount::Amount;
 use crate::engine::Scope;
+use crate::engine::outbox::Key;
 use crate::limits::MAX_PART_COUNT;
 use crate::lock::{LockReference, ReleaseCause};
 use crate::message::PartSet;
@@ -209,7 +210,12 @@ impl Payee {
             BTreeMap::from_iter(countersigned.map(|part| (part.receipt.terms.hash, part)));
         let total: Amount = by_hash.values().map(|part| part.amount).sum();
         match by_hash.values().next().filter(|_| total >= terms.amount) {
-            Some(first) => self.confirm_payment(scope, first.receipt.clone()),
+            Some(first) => {
+                let others =
+                    Vec::from_iter(by_hash.values().skip(1).map(|it| it.receipt.signature));
+                scope.services.outbox.put(Key::PartSignatures(first.receipt.terms.hash), &others);
+                self.confirm_payment(scope, first.receipt.clone())
+            }
             None => {
                 store_record(scope, (terms.payer, terms.payment_id), &IncomingRecord::Parts(parts));
                 self.start_receipt_query(scope.services, &terms);

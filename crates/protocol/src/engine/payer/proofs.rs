@@ -5,13 +5,15 @@ use meshpay_base::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use super::Payer;
-use super::parts::CommittedLock;
+use super::parts::{CommittedLock, load_parts};
 use crate::channel::Channel;
 use crate::engine::ledger_actions::is_backup_filing_due;
 use crate::engine::outbox::{Key, Outbox};
 use crate::engine::{Scope, Services};
+use crate::keys::Signature;
 use crate::ledger::Action;
 use crate::limits::CLAIM_PERIOD;
+use crate::message::ReceiptAttachment;
 use crate::store::{Store, StoreError};
 use crate::terms::{PaymentId, Proof, Receipt, Secret, SecretHash};
 
@@ -47,10 +49,59 @@ impl Payer {
         let (id, hash) = (receipt.terms.payment_id, receipt.terms.hash);
         let locks = self.list_committed(services, id);
         if let Some(lock) = locks.iter().find(|lock| lock.secret.to_hash() == hash) {
-            let proof = UnsettledProof { receipt: receipt.clone(), secret: lock.secret };
-            services.outbox.put(Key::UnsettledProof(hash), &proof);
-            self.unsettled_proofs.insert(hash, proof);
+            self.insert_proof(services, receipt.clone(), lock.secret);
         }
+    }
+
+    fn insert_proof(&mut self, services: &mut Services, receipt: Receipt, secret: Secret) {
+        let (hash, proof) = (receipt.terms.hash, UnsettledProof { receipt, secret });
+        services.outbox.put(Key::UnsettledProof(hash), &proof);
+        self.unsettled_proofs.insert(hash, proof);
+    }
+
+    /// Stores the proofs in `attachment`, and returns its secret if that belongs to `receipt`.
+    pub fn handle_attachment(
+        &mut self,
+        scope: &mut Scope<'_>,
+        receipt: &Receipt,
+        attachment: ReceiptAttachment,
+    ) -> Result<Option<Secret>, StoreError> {
+        match attachment {
+            ReceiptAttachment::Secret(it) if it.to_hash() == receipt.terms.hash => {
+                return Ok(Some(it));
+            }
+            ReceiptAttachment::PartSignatures(others) => {
+                let signatures = [receipt.signature].into_iter().chain(others);
+                self.store_part_proofs(scope, receipt.terms.payment_id, signatures)?;
+            }
+            _ => {}
+        }
+        Ok(None)
+    }
+
+    /// Stores the proof of each part of the payment `id` whose first hop is open, also if another part's
+    /// settlement has saved the payment. `signatures` are unverified, and in the order of the parts' hashes.
+    fn store_part_proofs(
+        &mut self,
+        scope: &mut Scope<'_>,
+        id: PaymentId,
+        signatures: impl Iterator<Item = Signature>,
+    ) -> Result<(), StoreError> {
+        let mut parts = load_parts(scope, id)?;
+        parts.sort_by_cached_key(|part| part.secret.to_hash());
+        for (CommittedLock { secret, first_hop, .. }, signature) in
+            parts.into_iter().zip(signatures)
+        {
+            let (hash, proof) = (secret.to_hash(), Proof { secret, receipt: signature });
+            let terms = (scope.channels.iter_with(first_hop))
+                .flat_map(Channel::iter_unresolved_locks)
+                .filter(|lock| lock.condition.hash == hash && lock.condition.is_met_by(&proof))
+                .find_map(|lock| lock.open_own_terms(&scope.services.identity, |_| None));
+            if let Some(terms) = terms {
+                self.insert_proof(scope.services, Receipt { terms, signature }, secret);
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn delete_proof(&mut self, services: &mut Services, hash: SecretHash) {

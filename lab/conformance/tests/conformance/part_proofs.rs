@@ -1,0 +1,65 @@
+//! A saved payer files the proof of each part that a relay has lost (L3).
+
+use meshpay_conformance::{Packet, Status};
+
+use crate::filings::pass_intervals;
+use crate::split::create_committed_parts;
+use crate::*;
+
+/// Both relays have countersigned their part, and `relay` has lost its disk before it passed that on.
+/// Returns the undelivered receipt.
+fn create_wiped_relay(relay: NodeIndex) -> (World, Packet) {
+    let (mut world, secrets) = create_committed_parts();
+    world.deliver(&secrets);
+    world.deliver_matching(|packet| !packet.involves(PAYER));
+    let receipt = world.take_packet(PAYEE, Kind::Receipt);
+    world.wipe(relay);
+    world.drop_packets();
+    (world, receipt)
+}
+
+#[test]
+fn saved_payer_files_the_proof_of_each_part() {
+    for [relay, other_relay] in [[RELAY_1, RELAY_2], [RELAY_2, RELAY_1]] {
+        for is_saved_by_settlement in [false, true] {
+            let (mut world, receipt) = create_wiped_relay(relay);
+            if is_saved_by_settlement {
+                world.exchange(PAYER, other_relay);
+            }
+            world.deliver(&receipt);
+            assert_eq!(world.get_status(PAYMENT), Some(Status::Saved));
+            world.reboot(PAYER);
+            pass_intervals(&mut world, 4, &[PAYER, RELAY_1, RELAY_2]);
+            assert_eq!(world.assert_heals(), PAID);
+        }
+    }
+}
+
+#[test]
+fn payer_keeps_no_proof_of_a_settled_part() {
+    let record_counts = [true, false].map(|has_receipt| {
+        let (mut world, receipt) = create_wiped_relay(RELAY_1);
+        for _ in 0..2 {
+            if has_receipt {
+                world.deliver(&receipt);
+            }
+            world.run_until_stable(Packet::is_channel_message).unwrap();
+        }
+        assert_eq!(PATH.map(|node| world.compute_gain(node)), PAID);
+        world.count_records(PAYER)
+    });
+    // A payment that a settlement saves also stores that part's secret.
+    assert_eq!(record_counts[0] + 1, record_counts[1]);
+}
+
+/// A known issue (`journal/relay-loses-proof.md`).
+#[test]
+#[should_panic(expected = "the relay is paid for its part")]
+fn part_is_paid_although_the_receipt_is_lost_and_the_payee_stays_off_the_ledger() {
+    let (mut world, _) = create_wiped_relay(RELAY_1);
+    world.exchange(PAYER, RELAY_2);
+    assert_eq!(world.get_status(PAYMENT), Some(Status::Saved));
+    pass_intervals(&mut world, 4, &[PAYER, RELAY_1, RELAY_2]);
+    world.exchange(RELAY_1, PAYEE);
+    assert_eq!(world.compute_gain(RELAY_1), PAID[RELAY_1], "the relay is paid for its part");
+}
