@@ -14,4 +14,7 @@ Sharing one core reproduced nothing in 96 and 80 runs. Pausing each test's nodes
 
 **Fix.** The first test waits until the kiosk's only link is the payer's, and sends an expired request again, since that had no effect. It then passed 48 runs with the same pauses.
 
-The second is unchanged, and still needs nodes that do not stall for seconds. Repeating its dry run would hide a [quote that is counted twice](quote-counted-twice.md).
+The second repeats its dry run only if every failed row has the reason `timeout`, so a [quote that is counted twice](quote-counted-twice.md) still fails it.
+That also happened without a pause, once in about 550 runs of its set-up. In two traced slow runs, the payer could not reach the payee for 2 to 4 s after the five nodes had booted; a quote's last echo request leaves at 4 s.
+
+Its `no_liquidity` probably had [another cause](estimate-reported-as-a-full-channel.md) than the table's guess: pauses reproduced that one, which also fails after 2 s, and it is fixed.

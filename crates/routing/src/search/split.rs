@@ -10,7 +10,7 @@ use meshpay_base::{Address, Instant};
 use meshpay_protocol::{Amount, FailureReason, ReleaseCause};
 
 use super::attempts::MAX_ATTEMPT_COUNT;
-use super::diagnosis::{diagnose_carried_hop, diagnose_shortfall};
+use super::diagnosis::{diagnose_carried_hop, diagnose_own_channels, diagnose_shortfall};
 use super::flow::{Capacities, Division, Flow};
 use super::knowledge::Knowledge;
 use super::plan::Plan;
@@ -183,14 +183,14 @@ impl Split {
             let is_max = self.purpose == Purpose::MaxQuote;
             let needed = if is_max { Amount(1) } else { missing };
             let reason = diagnose_shortfall(step, plan, &knowledge.failures, (&flow, needed));
-            if self.wait_for_routes(step, knowledge, (&flow, needed), reason) {
+            // Low estimates do not show that a channel is full, only that no probe could check it.
+            let lacks_reports = !can_probe
+                && self.compute_flow(step, plan, amount, Estimate::High).sum_amounts() >= amount;
+            if self.wait_for_routes(step, knowledge, (&flow, needed), reason, lacks_reports) {
                 ask_for_routes(step, knowledge, plan, &flow, missing);
                 return Ok(Vec::new());
             }
-            // Low estimates do not show that a channel is full, only that no probe could check it.
-            if !can_probe
-                && self.compute_flow(step, plan, amount, Estimate::High).sum_amounts() >= amount
-            {
+            if lacks_reports {
                 return Err(diagnose_missing_reports(step, plan));
             }
             if !is_max || flow.parts.is_empty() {
@@ -280,6 +280,7 @@ impl Split {
         knowledge: &mut Knowledge,
         (flow, missing): (&Flow, Amount),
         reason: FailureReason,
+        lacks_reports: bool,
     ) -> bool {
         let retry_at = knowledge.failures.get_next_expiry(step.now);
         let is_resuming = step.iter_open_channels().any(|own| own.is_resuming);
@@ -287,13 +288,18 @@ impl Split {
         let locked: Amount = step.iter_open_channels().map(|own| own.locked).sum();
         let in_parts = self.open_parts.iter().map(|part| part.get_lock_amount(0)).sum();
         let expects_refund = self.started_count > 0 && locked.saturating_sub(in_parts) >= missing;
+        // A payment that fits one own channel is rather carried whole, and open parts hold others' funds.
+        let awaits_live_path =
+            lacks_reports && self.open_parts.is_empty() && diagnose_own_channels(step).is_some();
         let timeout = match reason {
             FailureReason::NoChannel => return false,
             FailureReason::InsufficientFunds { .. } if !is_resuming && !expects_refund => {
                 return false;
             }
             FailureReason::NoRoute => step.schedule.idle_timeout,
-            _ if is_resuming || retry_at.is_some() => step.schedule.idle_timeout,
+            _ if is_resuming || awaits_live_path || retry_at.is_some() => {
+                step.schedule.idle_timeout
+            }
             _ => ANSWER_TIMEOUT.min(step.schedule.idle_timeout),
         };
         if self.shortfall.is_none_or(|(best, _)| best < flow.sum_amounts()) {
