@@ -1,6 +1,7 @@
 //! Tests of the router through its public interface.
 
 mod attempts;
+mod balance_privacy;
 mod congestion;
 mod costs;
 mod discovery;
