@@ -6,7 +6,9 @@ use crate::filings::{
     AMOUNT_CENTS, PAYER, RELAY, VENDOR, get_account_gain, pass_intervals, try_losing_settlement,
 };
 use crate::network::{DEPOSIT_CENTS, FEE_CENTS, Network, Node};
+use crate::old_ledger::get_path;
 use crate::outcomes::wipe_store;
+use crate::process::wait_until;
 use crate::runtime::build_clock_shim;
 
 #[test]
@@ -53,4 +55,17 @@ fn relay_that_lost_a_settlement_is_paid_after_a_downtime_longer_than_the_claim_p
     network.nodes[VENDOR].kill();
     network.nodes[RELAY].start();
     assert_eq!(get_account_gain(&network.nodes[RELAY]), AMOUNT_CENTS + FEE_CENTS);
+}
+
+#[test]
+fn proof_that_became_due_since_the_last_visit_is_filed_before_the_next_periodic_one() {
+    let mut network = (0..10).find_map(|_| try_losing_settlement()).expect("a link is cut in time");
+    network.nodes.iter_mut().for_each(Node::kill);
+    network.start_ledger();
+    network.advance_ledger_clock(2 * DISPUTE_WINDOW);
+    let path = get_path(&network, "ledger.revision");
+    let old_revision = std::fs::read(&path).unwrap();
+    network.nodes[VENDOR].start();
+    // The vendor has no open lock, so the filing is the only change that it can cause.
+    wait_until("the vendor has filed its proof", || std::fs::read(&path).unwrap() != old_revision);
 }

@@ -12,6 +12,7 @@ use crate::engine::channel_set::ChannelSet;
 use crate::engine::outbox::Key;
 use crate::engine::{Effect, Scope, Services};
 use crate::ledger::{AccountView, Action, ExpiredLocks, LedgerStatus, Revision, Signed, Visit};
+use crate::limits::OFF_LEDGER_MARGIN;
 use crate::lock::ChannelId;
 use crate::store::StoreError;
 
@@ -121,7 +122,10 @@ impl VisitOrder {
             expired_locks: view.expired_locks.clone(),
             lost_expiries: lost_expiries.cloned().collect(),
         };
-        if !reverted.is_empty() {
+        // The visit held only the filings that are due within one margin of the previous one (L3).
+        let may_lack_filings = !listed.is_empty()
+            && scope.services.clock.get_signed_time() + OFF_LEDGER_MARGIN < view.time;
+        if !reverted.is_empty() || may_lack_filings {
             scope.services.outbox.push(Effect::LedgerVisitNeeded);
         }
         if record != self.record {
