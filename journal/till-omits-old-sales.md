@@ -6,7 +6,7 @@
 
 **Cause:** The page searched one page of all invoices.
 
-**Fix:** `GET /v1/invoices?is_unfinished=true` lists the open and checking ones. The till reads every page of that, and follows the
+**Fix:** `GET /v1/invoices?is_unfinished=true` lists the undecided ones. The till reads every page of that, and follows the
 links of a replaced invoice to see whether its sale is paid.
 
 **Rejected:** Reading every invoice. The paid ones are never deleted.

@@ -17,6 +17,7 @@ mod wallet;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
+use meshpay_runtime::model::{ErrorBody, ErrorCode};
 
 /// The system allocator takes a sixth of a simulation's time. Huge pages are off, since they would
 /// add 5 MiB to every node process (`journal/simulator-speed.md`).
@@ -68,8 +69,26 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     }
 }
 
+/// Prints a usage error, also as JSON if a wallet command has `--json`, or the help, and exits.
+fn exit_with_usage(error: &clap::Error) -> ! {
+    let mut arguments = std::env::args_os().skip(1).take_while(|it| it != "--");
+    let name = arguments.next().unwrap_or_default();
+    if error.use_stderr()
+        && name.to_str().is_some_and(wallet::Command::has_subcommand)
+        && arguments.any(|it| it == "--json")
+    {
+        let text = error.to_string();
+        let message = text.trim_start_matches("error: ").trim_end();
+        let body = ErrorBody::new(ErrorCode::InvalidRequest, message);
+        wallet::output::Printer { is_json: true }.print_error(&body);
+        std::process::exit(error.exit_code());
+    }
+    error.exit()
+}
+
 fn main() -> ExitCode {
-    run_command(Cli::parse().command).unwrap_or_else(|error| {
+    let cli = Cli::try_parse().unwrap_or_else(|error| exit_with_usage(&error));
+    run_command(cli.command).unwrap_or_else(|error| {
         console::print_diagnostic(format!("error: {error:#}"));
         ExitCode::FAILURE
     })

@@ -107,6 +107,13 @@ impl Layout<'_> {
 
     /// `cells` still have their quotes.
     fn check_row(&self, cells: &[&str]) -> Result<(), String> {
+        if let Some(cell) = cells.first().filter(|cell| cell.trim_start().starts_with('#')) {
+            return Err(format!(
+                "the row starts with {}, and could be a comment; delete the row or its #, or put \
+                 that cell in quotation marks",
+                quote_text(cell)
+            ));
+        }
         for (index, (name, cell)) in self.names.iter().zip(cells).enumerate() {
             let is_unknown = !self.known.contains(&name.as_str());
             if is_unknown && !self.absent.is_empty() && !cell.trim_matches([' ', '"']).is_empty() {
@@ -171,6 +178,7 @@ mod tests {
             ("a,name\n\"12,50\",\"Reyes, \"\"Lu\"\"\"", [1250, 0]),
             ("a,name\r\n\"1,250.00\",\"Dock 4,\r\nnorth\"\r\n", [125_000, 0]),
             ("Aid;;\n\nA;B;Note\n12,50 €;;4\n;;\n", [1250, 0]),
+            ("name,a\n\"#4\",12\n", [1200, 0]),
             ("a,size,b\n12.00,4,\n", [1200, 0]),
             ("name,a,,\n6\" pipe,12,,\n", [1200, 0]),
         ] {
@@ -198,6 +206,7 @@ mod tests {
             ("a,name\n1,\"Ana\n2,Ben\n", "unmatched quotation mark"),
             ("a,name\n1,\"Ana\n2,Ben\"\n", "enclose a row"),
             ("a,B (USD)\n1.00,2\n", "\"b_usd\" is unknown, and the header lacks b"),
+            ("name,a\nAna,1\n# Ben,2\n", "line 3: the row starts with \"# Ben\""),
             ("Ana,1\nname,a\nBen,2\n", "line 1: a row above the header"),
         ] {
             let message = read_cents(text).expect_err(text);

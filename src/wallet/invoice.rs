@@ -96,7 +96,9 @@ async fn announce_checking(
     loop {
         tokio::time::sleep(CHECKING_POLL_INTERVAL).await;
         let invoice = client.wait_for_invoice(id, Duration::ZERO).await;
-        if let Ok(invoice @ Invoice { status: InvoiceStatus::Checking, .. }) = invoice {
+        if let Ok(invoice) = invoice
+            && invoice.sale_status.unwrap_or(invoice.status) == InvoiceStatus::Checking
+        {
             context.printer.print_note(&format!(
                 "Checking. {CHECKING_TEXT} {}",
                 describe_replacement(&invoice)
@@ -118,10 +120,11 @@ fn describe_replacement(invoice: &Invoice) -> String {
 }
 
 pub(super) fn report_invoice(context: &Context, invoice: &Invoice) -> anyhow::Result<Outcome> {
-    let (outcome, advice) = match invoice.status {
+    let sale_status = invoice.sale_status.unwrap_or(invoice.status);
+    let (outcome, advice) = match sale_status {
         InvoiceStatus::Paid => (Outcome::Success, None),
         _ if invoice.sale_receipt.is_some() => {
-            (Outcome::Success, Some("The sale is paid, by its earlier invoice."))
+            (Outcome::Success, Some("The sale is paid, by another of its invoices."))
         }
         InvoiceStatus::Expired | InvoiceStatus::Cancelled => (Outcome::Negative, None),
         InvoiceStatus::Open => (Outcome::Undecided, None),
@@ -136,9 +139,11 @@ pub(super) fn report_invoice(context: &Context, invoice: &Invoice) -> anyhow::Re
         let (amount, status) =
             (format_amount(invoice.amount_cents), get_variant_name(invoice.status));
         let mut lines = vec![format!("Invoice {} for {amount} is {status}.", invoice.id)];
+        lines.extend(invoice.sale_status.map(|status| {
+            format!("An earlier invoice of its sale is {}.", get_variant_name(status))
+        }));
         lines.extend(advice.map(str::to_owned).into_iter().chain(describe_memo(&invoice.memo)));
-        let is_undecided =
-            matches!(invoice.status, InvoiceStatus::Checking | InvoiceStatus::Unknown);
+        let is_undecided = matches!(sale_status, InvoiceStatus::Checking | InvoiceStatus::Unknown);
         lines.extend(
             (is_undecided || invoice.replacement.is_some()).then(|| describe_replacement(invoice)),
         );

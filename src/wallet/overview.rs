@@ -3,7 +3,7 @@
 use std::io::{self, IsTerminal};
 use std::time::Duration;
 
-use meshpay_daemon::{ClientError, qr};
+use meshpay_daemon::qr;
 use meshpay_protocol::Identity;
 use meshpay_protocol::text::Contact;
 use meshpay_runtime::model::{Channel, format_amount, get_variant_name};
@@ -12,6 +12,9 @@ use serde_json::json;
 use super::output::{format_field, format_local_time, format_table};
 use super::payee::Payees;
 use super::{Context, NoArgs, Outcome};
+
+/// How long `address` waits for the node's route hints.
+const HINT_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct AddressArgs {
@@ -31,12 +34,13 @@ pub fn format_scannable_text(text: &str, has_qr_code: bool) -> Vec<String> {
 }
 
 pub(super) async fn show_address(context: &Context, args: AddressArgs) -> anyhow::Result<Outcome> {
-    let (address, key) = match context.create_client(Duration::ZERO)?.get_info().await {
+    let client = context.create_client(Duration::ZERO)?.with_timeout(HINT_TIMEOUT);
+    let (address, key) = match client.get_info().await {
         Ok(info) => (info.address, info.key),
-        Err(ClientError::NotRunning(_)) => {
+        Err(error) if error.is_transient() => {
             context.printer.print_note(
-                "The node is not running, so this address has no hints that speed up the search \
-                 for a route. It is valid all the same.",
+                "The node is not running or does not answer, so this address has no hints that \
+                 speed up the search for a route. It is valid all the same.",
             );
             let home = context.home.locate_home()?;
             let (key, kind) =

@@ -32,20 +32,22 @@ pub(super) async fn verify_receipt(
     args: ReceiptArgs,
 ) -> anyhow::Result<Outcome> {
     let ReceiptCommand::Verify { receipt, payee } = args.command;
-    let receipt: Receipt = receipt.parse().context("invalid receipt")?;
     let payee = payee.map(|text| text.parse::<Contact>()).transpose().context("invalid --payee")?;
-    let defect = if !receipt.verify() {
-        Some("the signature is not the payee's")
-    } else if payee.is_some_and(|payee| payee.key != receipt.terms.payee) {
-        Some("the payee is not the node of --payee")
-    } else {
-        None
+    let verdict = match receipt.parse::<Receipt>() {
+        Ok(receipt) if !receipt.verify() => Err("the signature is not the payee's".to_owned()),
+        Ok(receipt) if payee.is_some_and(|payee| payee.key != receipt.terms.payee) => {
+            Err("the payee is not the node of --payee".to_owned())
+        }
+        result => result.map_err(|error| error.to_string()),
     };
-    if let Some(cause) = defect {
-        let result = json!({ "is_valid": false, "cause": cause });
-        context.printer.print_result(&result, || vec![format!("INVALID receipt: {cause}.")])?;
-        return Ok(Outcome::Negative);
-    }
+    let receipt = match verdict {
+        Ok(receipt) => receipt,
+        Err(cause) => {
+            let result = json!({ "is_valid": false, "cause": cause });
+            context.printer.print_result(&result, || vec![format!("INVALID receipt: {cause}.")])?;
+            return Ok(Outcome::Negative);
+        }
+    };
     let terms = model::Receipt::from(&receipt);
     context.printer.print_result(&json!({ "is_valid": true, "receipt": terms }), || {
         let (payer, payee) = (terms.payer_key.to_address(), terms.payee_key.to_address());

@@ -12,9 +12,10 @@ use meshpay_protocol::{Identity, NodeKey};
 use meshpay_runtime::link::Endpoint;
 use meshpay_runtime::model::get_variant_name;
 use meshpay_runtime::{
-    Config, Home, Seed, decode_recovery_phrase, encode_recovery_phrase, has_other_owner,
-    read_channel_list,
+    Config, Home, PhraseError, Seed, decode_recovery_phrase, encode_recovery_phrase,
+    has_other_owner, read_channel_list,
 };
+use rustix::termios::{QueueSelector, tcflush};
 use serde_json::json;
 use zeroize::Zeroizing;
 
@@ -22,6 +23,8 @@ use super::output::format_field;
 use super::{Context, NoArgs, Outcome};
 
 const MAX_PHRASE_BYTES: u64 = 4096;
+/// How long the rest of a pasted text may take to reach the terminal.
+const PASTE_DELAY: Duration = Duration::from_millis(300);
 /// How long `restore` waits for the ledger, which may be out of reach.
 const LEDGER_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -191,11 +194,27 @@ fn read_phrase() -> io::Result<Zeroizing<String>> {
     let (mut phrase, mut input) = (Zeroizing::default(), io::stdin().lock().take(MAX_PHRASE_BYTES));
     if io::stdin().is_terminal() {
         eprint!("Recovery phrase (24 words): ");
-        input.read_line(&mut phrase)?;
+        let result = read_phrase_lines(&mut input, &mut phrase);
+        // The shell would run and save whatever is left of a paste.
+        std::thread::sleep(PASTE_DELAY);
+        tcflush(io::stdin(), QueueSelector::IFlush)?;
+        result?;
     } else {
         input.read_to_string(&mut phrase)?;
     }
     Ok(phrase)
+}
+
+/// Appends lines of `input` to `phrase` until it has 24 words or `input` ends.
+fn read_phrase_lines(input: &mut impl BufRead, phrase: &mut String) -> io::Result<()> {
+    // A reallocation would leave a copy that is not zeroized.
+    phrase.reserve(MAX_PHRASE_BYTES as usize);
+    while input.read_line(phrase)? > 0
+        && let Err(PhraseError::WordCount(word_count @ ..24)) = decode_recovery_phrase(phrase)
+    {
+        eprint!("{word_count} of 24 words; enter the rest: ");
+    }
+    Ok(())
 }
 
 pub(super) async fn show_phrase(context: &Context, _: NoArgs) -> anyhow::Result<Outcome> {

@@ -25,8 +25,9 @@ pub struct DayRange {
 }
 
 fn parse_date(text: &str) -> Result<Date, String> {
-    Date::strptime("%Y-%m-%d", text)
-        .map_err(|_| "expected a date as YEAR-MONTH-DAY, such as 2027-01-31".to_owned())
+    // `%Y` also takes fewer digits, and reads 27 as the year 27.
+    let date = Date::strptime("%Y-%m-%d", text).ok().filter(|_| text.find('-') == Some(4));
+    date.ok_or_else(|| "expected a date as YEAR-MONTH-DAY, such as 2027-01-31".to_owned())
 }
 
 /// Returns the start of the local day `date` in seconds since the Unix epoch, or 0 if it is earlier.

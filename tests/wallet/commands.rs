@@ -65,7 +65,8 @@ fn receipt_verifies_without_a_node() {
     let mut altered: Receipt = receipt.parse().unwrap();
     altered.terms.amount = Amount(25_000);
     assert_contains(&verify(&altered.to_string(), &payee).expect_code(3).stdout, "signature");
-    verify(&receipt[..receipt.len() - 1], &payee).expect_error(1, "incomplete or mistyped");
+    let truncated = verify(&receipt[..receipt.len() - 1], &payee).expect_code(3);
+    assert_contains(&truncated.stdout, "INVALID receipt: the text is incomplete or mistyped");
 }
 
 #[test]

@@ -11,4 +11,5 @@ mod owned;
 mod page;
 mod parts;
 mod prepared_funds;
+mod takings;
 mod upgrades;

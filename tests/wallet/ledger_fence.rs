@@ -50,7 +50,7 @@ fn read_bytes(stream: &mut TcpStream) -> Vec<u8> {
 }
 
 /// Copies the store of the running `node`, and returns the copy's path.
-fn back_up_store(node: &Node) -> PathBuf {
+pub fn back_up_store(node: &Node) -> PathBuf {
     let store = node.home.get_data_directory();
     let backup = store.with_extension("backup");
     node.get_process().send_signal(Signal::STOP);
@@ -60,7 +60,7 @@ fn back_up_store(node: &Node) -> PathBuf {
 }
 
 /// Kills `node`, and replaces its store with `backup`.
-fn restore_store(node: &mut Node, backup: &Path) {
+pub fn restore_store(node: &mut Node, backup: &Path) {
     node.kill();
     let store = node.home.get_data_directory();
     fs::remove_dir_all(&store).unwrap();

@@ -252,8 +252,10 @@ async fn reservation_that_has_not_opened_is_not_shown_as_reserved() {
     browser.wait_for_row("Being reserved", "3.02").await;
     browser.wait_for_row("Reserved", "5.02").await;
     browser.click_label("Channels").await;
-    browser.wait_for_row("In reservations", "8.04").await;
-    browser.wait_for_text("That counts both sides, reservations that are opening").await;
+    browser.wait_for_text("With kiosk").await;
+    browser.wait_for_row("Being reserved", "3.02").await;
+    browser.wait_for_row("Reserved", "5.02").await;
+    assert!(!browser.read_view().await.contains("Also held"));
 }
 
 #[tokio::test]

@@ -51,14 +51,17 @@ function createProposalRows(id, proposal) {
 
 /** @param {Channel} channel */
 function createChannelCard(channel) {
+  const { reserved_cents, own_reserved_cents, own_reserving_cents } = channel;
+  const otherCents = reserved_cents - own_reserved_cents - own_reserving_cents;
   const amounts = [
     createRow("Yours", formatAmount(channel.own_balance_cents)),
     createRow("Theirs", formatAmount(channel.peer_balance_cents)),
-    channel.reserved_cents > 0 &&
-      createRow("In reservations", formatAmount(channel.reserved_cents)),
-    channel.reserved_cents > 0 &&
+    own_reserved_cents > 0 && createRow("Reserved", formatAmount(own_reserved_cents)),
+    own_reserving_cents > 0 && createRow("Being reserved", formatAmount(own_reserving_cents)),
+    otherCents > 0 && createRow("Also held", formatAmount(otherCents)),
+    otherCents > 0 &&
       createText(
-        "That counts both sides, reservations that are opening, and what was paid from them until the peer confirms it.",
+        "That is the reservations of others, and what you paid from yours until the peer confirms it.",
         "muted",
       ),
   ];

@@ -13,7 +13,7 @@ import {
   setChildren,
 } from "./dom.js";
 import { formatAmount, formatTime, parseAmount } from "./format.js";
-import { findPayableCents, listWarnings } from "./order.js";
+import { findPayableCents, hasRunningRequest, listWarnings, refreshOrder } from "./order.js";
 import { createBadge, createPayeeEditor } from "./payees.js";
 import { createPaymentCard, isFinal } from "./payment.js";
 import { createReservationForm } from "./reservations.js";
@@ -46,6 +46,27 @@ function createEarlierPayment(earlier, isRefund, signal) {
       (error) => slot.element.prepend(createErrorCard(error)),
     );
   }
+  return slot.element;
+}
+
+/**
+ * Returns an element with the warnings of `order`, which follow the requests that they name.
+ * @param {Order} order
+ * @param {AbortSignal} signal
+ */
+function createWarnings(order, signal) {
+  const slot = createSlot(createWarningCards);
+  const followRequests = async () => {
+    for (let current = order; ; current = await refreshOrder(current).catch(() => current)) {
+      slot.showData(listWarnings(current));
+      if (!hasRunningRequest(current)) {
+        return;
+      }
+      await sleep(signal);
+    }
+  };
+  // It throws only when the screen is replaced.
+  followRequests().catch(() => {});
   return slot.element;
 }
 
@@ -90,7 +111,7 @@ export function createConfirmation(order, { pay, reserve, leave }, signal) {
   }
   return [
     summary,
-    ...createWarningCards(listWarnings(order)),
+    createWarnings(order, signal),
     form,
     createButton("Cancel", leave),
     target.amount_cents === null && createPayeeEditor(text, target.payee_key, signal, leave),

@@ -21,7 +21,7 @@ const INVOICE_KEY = "invoice";
 const COPY_KEY = "invoice-copy";
 /** The invoice whose final status was shown last. */
 const SHOWN_KEY = "shown-invoice";
-export const FINAL_STATUSES = ["paid", "expired", "cancelled", "unknown"];
+const FINAL_STATUSES = ["paid", "expired", "cancelled"];
 const UNPAID_STATUSES = ["expired", "cancelled"];
 const PROBE_INTERVAL_MS = 16_000;
 const UNDECIDED_STATUSES = ["checking", "unknown"];
@@ -111,7 +111,7 @@ function createInvoiceCard(invoice, details) {
 }
 
 /**
- * Returns the invoice, with the status `paid` if an earlier invoice has paid its sale.
+ * Returns the invoice, with the status of its sale if another invoice has paid that or still may.
  * @param {string} id
  * @param {string} query
  * @param {AbortSignal} signal
@@ -121,9 +121,11 @@ async function loadInvoice(id, query, signal) {
   try {
     /** @type {Invoice} */
     const invoice = await callApi(`/v1/invoices/${id}${query}`, signal);
-    sessionStorage.setItem(COPY_KEY, JSON.stringify(invoice));
-    const receipt = invoice.sale_receipt;
-    return receipt ? { ...invoice, status: "paid", receipt } : invoice;
+    const receipt = invoice.sale_receipt ?? invoice.receipt;
+    const status = receipt ? "paid" : (invoice.sale_status ?? invoice.status);
+    const sale = { ...invoice, receipt, status };
+    sessionStorage.setItem(COPY_KEY, JSON.stringify(sale));
+    return sale;
   } catch (error) {
     /** @type {Invoice | null} */
     const copy = JSON.parse(sessionStorage.getItem(COPY_KEY) ?? "null");
@@ -227,24 +229,27 @@ export async function followInvoice(root, signal, id, showForm) {
       const code = invoice.text && (await createQrCode(invoice.text, signal));
       const badge = info && createBadge(info.key, info.short_address);
       const card = createInvoiceCard(invoice, [...createWarningCards(warnings), code, badge]);
-      const isFinal = FINAL_STATUSES.includes(invoice.status);
+      const hasEnded = [...FINAL_STATUSES, "unknown"].includes(invoice.status);
       if (!isAbandoned) {
-        sessionStorage.setItem(SHOWN_KEY, isFinal ? id : "");
+        sessionStorage.setItem(SHOWN_KEY, hasEnded ? id : "");
         setChildren(
           slot,
           card,
           [...UNDECIDED_STATUSES, "expired"].includes(invoice.status) &&
             createForm("Show a new code for this sale", () => replaceInvoice(invoice)),
-          createButton("New request", isFinal ? leave : () => abandon(invoice.status)),
+          createButton("New request", hasEnded ? leave : () => abandon(invoice.status)),
         );
       }
       shown = state;
+    }
+    if (invoice.status === "unknown") {
+      await sleep(signal);
     }
     return invoice.status;
   };
   try {
     while (!FINAL_STATUSES.includes(await retryCall(refreshInvoice, signal))) {
-      // The node holds each call until the status changes or the wait ends.
+      // The node holds each call until the status changes or the wait ends, unless it is `unknown`.
     }
   } catch (error) {
     showError(error);

@@ -2,6 +2,7 @@
 
 import { ApiError, callApi } from "./api.js";
 import { formatAmount, formatTime } from "./format.js";
+import { findPayee, loadPayees } from "./payees.js";
 
 /** How long after a payment another one to the same payee gets a warning. */
 const RECENT_PAYMENT_S = 300;
@@ -49,11 +50,12 @@ async function loadActivity(source, startSequence, signal) {
     ? await callApi("/v1/refunds", signal, { text: source })
     : null;
   const text = refund?.target ?? source;
-  /** @type {[Target, Payment[], Reservation[]]} */
+  /** @type {[Target, Payment[], Reservation[], Payee[]]} */
   const [target, activePayments, allReservations] = await Promise.all([
     callApi("/v1/decode", signal, { text }),
     callApi("/v1/payments", signal),
     callApi("/v1/reservations", signal),
+    loadPayees(signal),
   ]);
   // Read second, so that a payment that ends meanwhile is in at least one of the two lists.
   const entries = await loadEntries(startSequence, signal);
@@ -62,7 +64,8 @@ async function loadActivity(source, startSequence, signal) {
     Object.assign(target, { amount_cents, memo, payment });
   }
   const reservations = listManualReservations(allReservations, target.payee_key);
-  return { text, refund, target, activePayments, entries, reservations };
+  const payeeName = findPayee(target.payee_key)?.name;
+  return { text, refund, target, payeeName, activePayments, entries, reservations };
 }
 
 /**
@@ -111,6 +114,18 @@ export async function refreshOrder(order) {
 }
 
 /**
+ * Throws if the confirmation of `shown` named its payee, and the payee no longer has that name.
+ * @param {Order} shown
+ * @param {Order} current
+ */
+export function checkPayeeName({ payeeName }, current) {
+  if (payeeName !== undefined && payeeName !== current.payeeName) {
+    const cause = `this address is no longer saved as "${payeeName}"`;
+    throw new ApiError("conflict", `Nothing was sent, because ${cause}.`);
+  }
+}
+
+/**
  * Runs `task` while no other tab is between its `refreshOrder` and the answer to its request.
  * @template T
  * @param {() => Promise<T>} task
@@ -147,6 +162,17 @@ export function hasNewPayment(shown, current) {
     [order.target.payment, ...Object.values(listSimilarPayments(order)).flat()].map((it) => it?.id);
   const shownIds = listIds(shown);
   return listIds(current).some((id) => id && !shownIds.includes(id));
+}
+
+/**
+ * Returns whether a warning of `order` names a running payment or an opening reservation.
+ * @param {Order} order
+ */
+export function hasRunningRequest(order) {
+  return (
+    listSimilarPayments(order).active.length > 0 ||
+    order.reservations.some(({ phase }) => phase === "opening")
+  );
 }
 
 /**

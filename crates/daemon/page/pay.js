@@ -1,7 +1,7 @@
 // The Pay tab: the form, and a payment from its request to its result. The request is stored before
 // it is sent, so after a reload or a lost connection the page repeats it and cannot pay twice.
 
-import { ApiError, callApi, retryCall, WAIT_QUERY, watchData } from "./api.js";
+import { ApiError, callApi, retryCall, sleep, WAIT_QUERY, watchData } from "./api.js";
 import { createConfirmation } from "./confirmation.js";
 import { createButton, createForm } from "./controls.js";
 import {
@@ -9,12 +9,19 @@ import {
   createElement,
   createErrorCard,
   createSection,
+  createSlot,
   createText,
   setChildren,
 } from "./dom.js";
-import { formatAmount } from "./format.js";
-import { hasNewPayment, holdSpendingLock, loadOrder, refreshOrder } from "./order.js";
-import { createPayeeButtons, resolvePayee } from "./payees.js";
+import { formatAmount, formatTime } from "./format.js";
+import {
+  checkPayeeName,
+  hasNewPayment,
+  holdSpendingLock,
+  loadOrder,
+  refreshOrder,
+} from "./order.js";
+import { createPayeeButtons, loadPayees, resolvePayee } from "./payees.js";
 import { createPaymentCard, createResultNotice, isFinal } from "./payment.js";
 import { findStoredReservation, followReservation, openReservation } from "./reservations.js";
 import { showScreen } from "./screen.js";
@@ -24,9 +31,9 @@ const REQUEST_KEY = "payment";
 const SOURCE_KEY = "payment-source";
 /** The invoice, address or receipt whose confirmation is shown. */
 const CONFIRMATION_KEY = "confirmation";
-/** Set once the stored request's final result has been shown. */
+/** Set once the stored request's final or unknown result has been shown. */
 const SHOWN_KEY = "payment-is-shown";
-/** Why the last request was not made, if the user had left the tab by then. */
+/** The notice of a request that was not made, if the user had left the tab by then. */
 const REFUSAL_KEY = "payment-refusal";
 
 /** The reasons of failure after which the same invoice cannot be paid. */
@@ -66,7 +73,7 @@ export async function showPay(root, signal, isReload) {
   /** @type {Payment | null} */
   const payment = await callApi(`/v1/payments/${repeat.id}`, signal).catch(() => null);
   signal.throwIfAborted();
-  if (isReload || !payment || !isFinal(payment)) {
+  if (isReload || !payment || !(isFinal(payment) || payment.status === "unknown")) {
     return followPayment(root, signal, repeat, payment);
   }
   const form = createElement("div", {});
@@ -83,24 +90,33 @@ function showTargetForm(root, signal) {
   const label = createElement("label", {}, "Paste the invoice or address that you scanned", input);
   const form = createForm(
     "Continue",
-    () => confirmOrder(resolvePayee(input.value), null, signal),
+    async () => confirmOrder(await resolvePayee(input.value, signal), null, signal),
     label,
   );
-  const buttons = createPayeeButtons((address) => {
-    input.value = address;
+  /** @param {string} name */
+  const selectName = (name) => {
+    input.value = name;
     form.requestSubmit();
+  };
+  const payeeSlot = createSlot((/** @type {Payee[]} */ payees) => [
+    createSection("Saved payees", createPayeeButtons(payees, selectName)),
+  ]);
+  const paymentSlot = createSlot((/** @type {Payment[]} */ payments) => {
+    const cards = payments.map((payment) => createPaymentCard(payment, signal));
+    return [createSection("Payments in progress", cards)];
   });
-  const slot = createElement("div", {});
   const refusal = sessionStorage.getItem(REFUSAL_KEY);
   sessionStorage.removeItem(REFUSAL_KEY);
-  const notice = refusal && createErrorCard(`Your last payment was not made. ${refusal}`);
-  setChildren(root, notice, form, createSection("Saved payees", buttons), slot);
-  /** @param {Payment[]} payments */
-  const showPayments = (payments) => {
-    const cards = payments.map((payment) => createPaymentCard(payment, signal));
-    setChildren(slot, createSection("Payments in progress", cards));
+  const notice = refusal && createErrorCard(refusal);
+  setChildren(root, notice, form, payeeSlot.element, paymentSlot.element);
+  /** @param {[Payee[], Payment[]]} data */
+  const showData = ([payees, payments]) => {
+    payeeSlot.showData(payees);
+    paymentSlot.showData(payments);
   };
-  return watchData(() => callApi("/v1/payments", signal), showPayments, signal);
+  /** @returns {Promise<[Payee[], Payment[]]>} */
+  const loadData = () => Promise.all([loadPayees(signal), callApi("/v1/payments", signal)]);
+  return watchData(loadData, showData, signal);
 }
 
 /**
@@ -169,7 +185,10 @@ async function sendPayment(root, signal, order, request) {
       sessionStorage.removeItem(REQUEST_KEY);
     }
     if (signal.aborted) {
-      sessionStorage.setItem(REFUSAL_KEY, error.message);
+      const amount = formatAmount(request.amount_cents);
+      const time = formatTime(request.sent_at_ms / 1000);
+      const subject = `Your payment of ${amount} to ${order.payeeName ?? order.target.payee} at ${time}`;
+      sessionStorage.setItem(REFUSAL_KEY, `${subject} was not made. ${error.message}`);
     } else {
       showConfirmation({ ...current, amountCents: request.amount_cents }, createErrorCard(error));
     }
@@ -178,6 +197,7 @@ async function sendPayment(root, signal, order, request) {
   const payment = await holdSpendingLock(async () => {
     try {
       current = await refreshOrder(order);
+      checkPayeeName(order, current);
       if (hasNewPayment(order, current)) {
         throw new ApiError("conflict", "Nothing was sent, because another payment came first.");
       }
@@ -253,6 +273,11 @@ async function followPayment(root, signal, repeat, answer) {
       }
       if (isFinal(payment)) {
         return sessionStorage.setItem(SHOWN_KEY, "true");
+      }
+      sessionStorage.setItem(SHOWN_KEY, payment.status === "unknown" ? "true" : "");
+      // The node does not hold the call for an unknown payment, which a receipt can still save.
+      if (payment.status === "unknown") {
+        await sleep(signal);
       }
     }
   } catch (error) {

@@ -1,22 +1,34 @@
 // The address book, and the names that it gives to nodes.
 
-import { callApi } from "./api.js";
+import { ApiError, callApi } from "./api.js";
 import { createButton, createForm } from "./controls.js";
 import { createElement } from "./dom.js";
 
 /** @type {Payee[]} */
 let payees = [];
 
-/** @param {AbortSignal} signal */
+/**
+ * Reads the address book again, because another tab or the command line may have changed it. One
+ * that the node cannot read has no names.
+ * @param {AbortSignal | null} signal
+ */
 export async function loadPayees(signal) {
-  payees = await callApi("/v1/payees", signal);
+  try {
+    payees = await callApi("/v1/payees", signal);
+  } catch (error) {
+    if (!(error instanceof ApiError) || error.isAmbiguous) {
+      throw error;
+    }
+    payees = [];
+  }
+  return payees;
 }
 
 /**
  * A short address can be forged with enough computation, so a name needs the whole key.
  * @param {string} key
  */
-function findPayee(key) {
+export function findPayee(key) {
   return payees.find((payee) => payee.key === key);
 }
 
@@ -67,18 +79,23 @@ export function createPayeeEditor(address, key, signal, handleChange) {
   return createElement("details", {}, summary, form);
 }
 
-/** @param {(address: string) => void} selectAddress */
-export function createPayeeButtons(selectAddress) {
-  return payees.map(({ key, short_address, address }) =>
-    createButton(createBadge(key, short_address), () => selectAddress(address), "payee"),
+/**
+ * @param {Payee[]} shownPayees
+ * @param {(name: string) => void} selectName
+ */
+export function createPayeeButtons(shownPayees, selectName) {
+  return shownPayees.map(({ key, short_address, name }) =>
+    createButton(createBadge(key, short_address), () => selectName(name), "payee"),
   );
 }
 
 /**
  * Returns the address of the payee named `text`, or else `text`.
  * @param {string} text
+ * @param {AbortSignal} signal
  */
-export function resolvePayee(text) {
+export async function resolvePayee(text, signal) {
+  await loadPayees(signal);
   return (
     payees.find(({ name }) => name.toLowerCase() === text.trim().toLowerCase())?.address ?? text
   );

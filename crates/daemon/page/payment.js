@@ -29,7 +29,7 @@ const STATUS_TEXTS = {
 
 /** @param {Payment} payment */
 export function isFinal({ status }) {
-  return ["saved", "failed", "unknown"].includes(status);
+  return ["saved", "failed"].includes(status);
 }
 
 /**
@@ -39,6 +39,8 @@ export function isFinal({ status }) {
 export function createPaymentCard(payment, signal) {
   const [className, headline, explanation] = STATUS_TEXTS[payment.status];
   const { failure, receipt, fee_cents } = payment;
+  // The node's remedy may be for a client that chooses its ids. The page draws a new one.
+  const remedy = failure?.reason === "interrupted" ? "Pay again." : failure?.remedy;
   return createCard(
     "centered",
     createText(headline, `verdict ${className}`),
@@ -48,13 +50,13 @@ export function createPaymentCard(payment, signal) {
     createRow("Time", formatTime(payment.created_at)),
     fee_cents !== null && createRow("Relay fee", formatAmount(fee_cents)),
     failure && createCard("failure", failure.message),
-    failure && createCard("advice", `What to do: ${failure.remedy}`),
+    failure && createCard("advice", `What to do: ${remedy}`),
     createText(explanation, "muted"),
     receipt && createCodeDisclosure("Receipt", receipt, signal),
   );
 }
 
-/** @param {Payment} payment A final payment. */
+/** @param {Payment} payment A final or unknown payment. */
 export function createResultNotice(payment) {
   const amount = formatAmount(payment.amount_cents);
   const payee = formatNode(payment.payee_key, payment.payee);

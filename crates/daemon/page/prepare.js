@@ -35,13 +35,16 @@ function createPlanCard({ payee, payee_key, purchase_count, existing_cents, amou
   );
 }
 
-/** @param {(purchase: PastPurchase) => Promise<void>} addPurchase */
-function createPurchaseForm(addPurchase) {
+/**
+ * @param {(purchase: PastPurchase) => Promise<void>} addPurchase
+ * @param {AbortSignal} signal
+ */
+function createPurchaseForm(addPurchase, signal) {
   const payee = createElement("input", { name: "payee", required: true, autocomplete: "off" });
   const amount = Object.assign(createAmountInput("amount", false), { required: true });
   const submit = async () => {
     await addPurchase({
-      payee: resolvePayee(payee.value),
+      payee: await resolvePayee(payee.value, signal),
       amount_cents: parseAmount(amount.value),
     });
     form.reset();
@@ -121,7 +124,7 @@ export function showPreparation(root, signal) {
       "Money reserved at a vendor pays there with no other device in reach. It stays yours.",
     ),
     planSlot,
-    createPurchaseForm(addPurchase),
+    createPurchaseForm(addPurchase, signal),
     roomSlot,
   );
   return watchData(load, show, signal);

@@ -11,7 +11,7 @@ import {
   setChildren,
 } from "./dom.js";
 import { formatAmount, formatTime, parseAmount } from "./format.js";
-import { holdSpendingLock, listManualReservations, refreshOrder } from "./order.js";
+import { checkPayeeName, holdSpendingLock, listManualReservations, refreshOrder } from "./order.js";
 import { createBadge } from "./payees.js";
 
 const OPENING_POLL_INTERVAL_MS = 200;
@@ -130,7 +130,9 @@ export async function openReservation(root, signal, order, amountCents) {
   const earlierIds = order.reservations.map(({ id }) => id);
   const stored = { request, payeeKey: order.target.payee_key, earlierIds };
   const sendRequest = async () => {
-    const { reservations } = await refreshOrder(order);
+    const current = await refreshOrder(order);
+    checkPayeeName(order, current);
+    const { reservations } = current;
     const other = reservations.find(({ id, failure }) => !failure && !earlierIds.includes(id));
     if (other) {
       const amount = formatAmount(other.amount_cents);

@@ -19,6 +19,8 @@ import { showScreen } from "./screen.js";
 
 const UNFINISHED_INVOICES_PATH = "/v1/invoices?is_unfinished=true&limit=1000";
 const SEARCH_INTERVAL_MS = 10_000;
+/** @type {Partial<Record<Invoice["status"], string>>} */
+const STATUS_LABELS = { open: "Open", checking: "Checking", unknown: "Not known" };
 
 /** @type {Tab} */
 export function showTill(root, signal, isReload) {
@@ -103,7 +105,7 @@ async function listUndecidedInvoices(signal) {
 /** @param {Pick<Invoice, "id" | "status" | "amount_cents" | "created_at">[]} invoices */
 function createInvoiceList(invoices) {
   const buttons = invoices.map(({ id, status, amount_cents, created_at }) => {
-    const label = `${status === "open" ? "Open" : "Checking"}, ${formatClockTime(created_at)}`;
+    const label = `${STATUS_LABELS[status]}, ${formatClockTime(created_at)}`;
     return createButton(
       createRow(label, formatAmount(amount_cents)),
       () => showInvoice(id),
@@ -154,7 +156,9 @@ async function loadTill(loadInvoices, signal) {
   /** @type {Info} */
   const { address, short_address, time, warnings } = await callApi("/v1/info", signal);
   const midnight = new Date(time * 1000).setHours(0, 0, 0, 0) / 1000;
-  const range = `since=${Math.max(midnight, 0)}&until=${time + 1}`;
+  // A clock that was fast has dated sales after `time`.
+  const nextMidnight = new Date(time * 1000).setHours(24, 0, 0, 0) / 1000;
+  const range = `since=${Math.max(midnight, 0)}&until=${nextMidnight}`;
   /** @type {[Takings, Invoice[]]} */
   const [takings, invoices] = await Promise.all([
     callApi(`/v1/takings?${range}`, signal),

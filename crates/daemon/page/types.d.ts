@@ -132,6 +132,7 @@ interface Invoice {
   text: string | null;
   receipt: { payer: string; payer_key: string } | null;
   sale_receipt: Invoice["receipt"];
+  sale_status: Invoice["status"] | null;
   original: string | null;
   replacement: string | null;
 }
@@ -186,6 +187,8 @@ interface Channel {
   own_balance_cents: number;
   peer_balance_cents: number;
   reserved_cents: number;
+  own_reserved_cents: number;
+  own_reserving_cents: number;
   dispute_ends_at: number | null;
   locks: { is_outgoing: boolean; amount_cents: number; explanation: string }[];
 }
@@ -221,6 +224,8 @@ interface RequestOptions {
 
 /** What a confirmation shows. */
 interface Order {
+  /** The payee's name in the address book. */
+  payeeName: string | undefined;
   /** What the user gave: `text`, or the receipt of a payment to refund. */
   source: string;
   /** An invoice or an address. */

@@ -44,7 +44,7 @@ pub enum Request {
     /// payment is under way, which may still pay it. A final status stays as it is.
     CancelInvoice { id: InvoiceId },
     /// [`Response::Invoices`]: the newest `limit` with a sequence below `before`, newest first.
-    /// With `is_unfinished`, only those that are open or checking.
+    /// With `is_unfinished`, only those that are open, checking or unknown.
     ListInvoices { before: Option<u64>, limit: usize, is_unfinished: bool },
     /// [`Response::Payments`]: this node's payment of the `invoice` text, unless there is none or it
     /// has failed.
@@ -319,6 +319,8 @@ pub struct InvoiceView {
     pub record: InvoiceRecord,
     pub status: InvoiceStatus,
     pub links: InvoiceLinks,
+    /// All invoices of the same sale, oldest first, if this one is a replacement.
+    pub sale_ids: Vec<InvoiceId>,
     /// What the payer scans; present while the invoice is open.
     pub text: Option<String>,
 }

@@ -200,7 +200,9 @@ impl Node {
                 let count = self.engine.count_old_entries(now.monotonic, store, min_age);
                 Response::EntryCount(count.map_err(Failure::Store)?)
             }
-            Request::ListChannels => Response::Channels(self.engine.iter_channels().collect()),
+            Request::ListChannels => Response::Channels(
+                self.engine.add_own_funding(self.engine.iter_channels()).collect(),
+            ),
             Request::OpenChannel { peer, deposit, peer_deposit } => {
                 let peer: Contact = peer.parse()?;
                 self.check_other_node(&peer)?;
@@ -321,7 +323,10 @@ impl Node {
     }
 
     pub(crate) fn describe_channel(&self, id: ChannelId) -> Option<Response> {
-        self.engine.get_channel(id).map(|channel| Response::Channel(Box::new(channel)))
+        self.engine
+            .add_own_funding(self.engine.get_channel(id))
+            .next()
+            .map(|channel| Response::Channel(Box::new(channel)))
     }
 
     /// The payee of the invoice or address `target`, if that may be paid `amount`.
@@ -522,7 +527,11 @@ impl Node {
             );
             invoice.to_string()
         });
-        Ok(InvoiceView { record, status, links, text })
+        let sale_ids = match links.original {
+            Some(_) => self.engine.list_sale_invoices(store, record.id).map_err(Failure::Store)?,
+            None => Vec::new(),
+        };
+        Ok(InvoiceView { record, status, links, sale_ids, text })
     }
 
     pub(crate) fn get_info(&self, now: Now, store: &dyn Store) -> NodeInfo {

@@ -41,6 +41,11 @@ pub struct FundingView {
     pub incoming_amount: Amount,
     /// What locks of either kind and end hold in a newer state at the ledger, which this end lost.
     pub unattributed_amount: Amount,
+    /// This channel's part of [`Holdings::reserved`](crate::Holdings::reserved). It is zero until
+    /// [`Engine::add_own_funding`](crate::Engine::add_own_funding) sets it.
+    pub own_unspent_amount: Amount,
+    /// The part of `own_unspent_amount` that the beneficiaries have not accepted yet.
+    pub own_opening_amount: Amount,
 }
 
 /// A proposal as one of its parties sees it.

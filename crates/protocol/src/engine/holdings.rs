@@ -87,14 +87,33 @@ impl Engine {
             holdings.has_unverified_reservation |=
                 self.is_unverified(HistoryScope::Received(Some(view.peer.to_address())));
         }
-        let has_current_locks =
-            |it: &&Channel| !self.channels.is_superseded(it) && it.find_newer_balances().is_none();
-        for channel in self.channels.iter().filter(has_current_locks) {
+        for channel in self.channels.iter().filter(|it| self.has_current_locks(it)) {
             self.add_ordinary_locks(&mut holdings, store, channel);
             self.add_outgoing_funding(&mut holdings, channel, &own);
             self.add_incoming_funding(&mut holdings, channel, &mut unredeemed);
         }
         holdings
+    }
+
+    /// Adds to each of `views` what its channel holds of this node's own reservations.
+    pub fn add_own_funding(
+        &self,
+        views: impl IntoIterator<Item = ChannelView>,
+    ) -> impl Iterator<Item = ChannelView> {
+        let own = BTreeMap::from_iter(self.iter_reservations().map(|view| (view.id, view)));
+        views.into_iter().map(move |mut view| {
+            let (channel, mut holdings) = (&self.channels[view.id], Holdings::default());
+            if self.has_current_locks(channel) {
+                self.add_outgoing_funding(&mut holdings, channel, &own);
+            }
+            view.funding.own_unspent_amount = holdings.reserved;
+            view.funding.own_opening_amount = holdings.opening;
+            view
+        })
+    }
+
+    fn has_current_locks(&self, channel: &Channel) -> bool {
+        !self.channels.is_superseded(channel) && channel.find_newer_balances().is_none()
     }
 
     fn is_unverified(&self, scope: HistoryScope) -> bool {

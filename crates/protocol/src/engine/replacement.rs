@@ -92,7 +92,8 @@ impl Engine {
         Ok(replacement)
     }
 
-    fn list_sale_invoices(
+    /// The invoices of the sale of invoice `id`, oldest first. Empty if the sale has no replacement.
+    pub fn list_sale_invoices(
         &self,
         store: &dyn Store,
         id: InvoiceId,

@@ -294,7 +294,7 @@ impl Engine {
         self.roles.payee.invoices.list(&self.services.outbox, context, before, limit)
     }
 
-    /// As [`list_invoices`](Self::list_invoices), for those that are open or checking.
+    /// As [`list_invoices`](Self::list_invoices), for those that are open, checking or unknown.
     pub fn list_unfinished_invoices(
         &self,
         context: Context<'_>,

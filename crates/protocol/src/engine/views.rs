@@ -139,7 +139,7 @@ fn describe_funding(channel: &Channel) -> FundingView {
         lock_count: outgoing.count_open() + incoming.count_open() + signed.len(),
         outgoing_amount: signed.into_iter().chain([outgoing.sum_locked()]).sum(),
         incoming_amount: incoming.sum_locked(),
-        unattributed_amount: Amount::ZERO,
+        ..FundingView::default()
     }
 }
 

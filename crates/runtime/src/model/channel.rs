@@ -58,6 +58,14 @@ pub struct Channel {
     /// What those funding locks hold, in both directions. It is in neither balance. If the ledger has
     /// a newer state than this node, it is what all locks of that state hold, and none is listed.
     pub reserved_cents: u64,
+    /// The part of `reserved_cents` that is left in this node's opened reservations, with its fees.
+    #[serde(default)]
+    #[cfg_attr(feature = "uniffi", uniffi(default = 0))]
+    pub own_reserved_cents: u64,
+    /// The same for its reservations that their payees have not accepted yet.
+    #[serde(default)]
+    #[cfg_attr(feature = "uniffi", uniffi(default = 0))]
+    pub own_reserving_cents: u64,
     /// The end of the dispute window of a disputed channel.
     pub dispute_ends_at: Option<u64>,
     /// What the ledger has paid this node for a closed channel.
@@ -109,6 +117,8 @@ impl From<api::ProposalView> for Channel {
             locks: Vec::new(),
             funding_lock_count: 0,
             reserved_cents: 0,
+            own_reserved_cents: 0,
+            own_reserving_cents: 0,
             dispute_ends_at: None,
             own_payout_cents: None,
             peer_payout_cents: None,
@@ -200,6 +210,9 @@ impl From<api::ChannelView> for Channel {
             reserved_cents: view.funding.outgoing_amount.0
                 + view.funding.incoming_amount.0
                 + view.funding.unattributed_amount.0,
+            own_reserved_cents: view.funding.own_unspent_amount.0
+                - view.funding.own_opening_amount.0,
+            own_reserving_cents: view.funding.own_opening_amount.0,
             dispute_ends_at,
             own_payout_cents,
             peer_payout_cents,

@@ -83,9 +83,14 @@ pub struct Invoice {
     /// The invoice that replaces this one.
     #[schema(value_type = Option<String>)]
     pub replacement: Option<InvoiceId>,
-    /// If this replacement is cancelled because an earlier invoice of its sale is paid, the receipt
-    /// of that one. Null in lists.
+    /// If this replacement is neither open nor paid, and another invoice of its sale is paid, the
+    /// receipt of that one. Null in lists.
     pub sale_receipt: Option<Receipt>,
+    /// `checking` or `unknown` if this replacement has ended unpaid while an earlier invoice of its sale
+    /// has that status, so that the sale may still be paid. Null in lists.
+    #[serde(default)]
+    #[cfg_attr(feature = "uniffi", uniffi(default))]
+    pub sale_status: Option<InvoiceStatus>,
 }
 
 impl From<api::InvoiceView> for Invoice {
@@ -112,6 +117,7 @@ impl From<api::InvoiceView> for Invoice {
             original: view.links.original,
             replacement: view.links.replacement,
             sale_receipt: None,
+            sale_status: None,
         }
     }
 }
@@ -129,7 +135,7 @@ pub struct InvoiceQuery {
     #[param(minimum = 1, maximum = 1000)]
     #[cfg_attr(feature = "uniffi", uniffi(default))]
     pub limit: Option<usize>,
-    /// Whether to list only the invoices that are `open` or `checking`.
+    /// Whether to list only the invoices that are `open`, `checking` or `unknown`.
     #[serde(default)]
     #[cfg_attr(feature = "uniffi", uniffi(default))]
     pub is_unfinished: bool,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meshpay_node::api::{Request, Response, WalletEvent};
+use meshpay_node::api::{InvoiceView, Request, Response, WalletEvent};
 use meshpay_protocol::{Activity, InvoiceId};
 
 use super::{Answer, Wallet, call_node, check_page_limit};
@@ -20,19 +20,18 @@ impl Wallet {
         Ok((*call_node!(self, request.into(), Response::Invoice)).into())
     }
 
-    /// Returns an invoice, optionally once it is neither open nor checking.
+    /// Returns an invoice, optionally once it is neither open nor checking, and its `sale_status` is not `checking`.
     pub async fn get_invoice(&self, id: InvoiceId, query: WaitQuery) -> Answer<Invoice> {
         let deadline = self.compute_deadline(query)?;
         loop {
             // Subscribed before the read, so that a payment between the two is not missed.
             let mut events = self.handle.subscribe_events();
-            let invoice =
-                Invoice::from(*call_node!(self, Request::GetInvoice { id }, Response::Invoice));
+            let view = call_node!(self, Request::GetInvoice { id }, Response::Invoice);
+            let invoice = self.describe_sale(*view).await?;
             let now = self.handle.clock.get_instant();
-            if !matches!(invoice.status, InvoiceStatus::Open | InvoiceStatus::Checking)
-                || deadline <= now
-            {
-                return self.add_sale_receipt(invoice).await;
+            let status = invoice.sale_status.unwrap_or(invoice.status);
+            if !matches!(status, InvoiceStatus::Open | InvoiceStatus::Checking) || deadline <= now {
+                return Ok(invoice);
             }
             let wait_for_change = async {
                 while let Some(event) = events.recv().await {
@@ -45,32 +44,45 @@ impl Wallet {
         }
     }
 
-    /// Adds to a cancelled replacement the receipt of the invoice that paid its sale, if there is one.
-    async fn add_sale_receipt(&self, mut invoice: Invoice) -> Answer<Invoice> {
-        let mut next = invoice.original.filter(|_| invoice.status == InvoiceStatus::Cancelled);
-        while let Some(id) = next.take().filter(|_| invoice.sale_receipt.is_none()) {
-            match self.handle.call_node(Request::GetInvoice { id }).await {
-                Ok(Response::Invoice(view)) => {
-                    let other = Invoice::from(*view);
-                    (invoice.sale_receipt, next) = (other.receipt, other.replacement);
-                }
+    /// Converts `view`, and adds to an unpaid replacement what the other invoices say of its sale.
+    async fn describe_sale(&self, mut view: InvoiceView) -> Answer<Invoice> {
+        use InvoiceStatus::*;
+        let sale_ids = std::mem::take(&mut view.sale_ids);
+        let mut invoice = Invoice::from(view);
+        if matches!(invoice.status, Open | Paid) {
+            return Ok(invoice);
+        }
+        let (mut statuses, mut missing_ids) = (Vec::new(), Vec::new());
+        for id in sale_ids.iter().copied().filter(|id| *id != invoice.id) {
+            statuses.push(match self.handle.call_node(Request::GetInvoice { id }).await {
+                Ok(Response::Invoice(view)) => match Invoice::from(*view) {
+                    Invoice { receipt: None, status, .. } => status,
+                    paid => return Ok(Invoice { sale_receipt: paid.receipt, ..invoice }),
+                },
                 Ok(other) => unreachable!("expected an invoice, got {other:?}"),
-                // An old store lacks the invoice, but has recorded the receipt that the payer returned.
                 Err(error) if matches!(error.code, ErrorCode::NotFound | ErrorCode::Unrecorded) => {
-                    let request =
-                        Request::ListHistory { before: None, limit: HistoryQuery::MAX_LIMIT };
-                    let entries = call_node!(self, request, Response::History);
-                    invoice.sale_receipt = entries.iter().find_map(|entry| match &entry.activity {
-                        Activity::Received { receipt, .. }
-                            if receipt.terms.invoice_id == Some(id) =>
-                        {
-                            Some((&**receipt).into())
-                        }
-                        _ => None,
-                    });
+                    missing_ids.push(Some(id));
+                    if error.code == ErrorCode::Unrecorded { Unknown } else { Expired }
                 }
                 Err(error) => return Err(error),
-            }
+            });
+        }
+        // An old store lacks the invoice, but has recorded the receipt that the payer returned.
+        if !missing_ids.is_empty() {
+            let request = Request::ListHistory { before: None, limit: HistoryQuery::MAX_LIMIT };
+            let entries = call_node!(self, request, Response::History);
+            invoice.sale_receipt = entries.iter().find_map(|entry| match &entry.activity {
+                Activity::Received { receipt, .. }
+                    if missing_ids.contains(&receipt.terms.invoice_id) =>
+                {
+                    Some((&**receipt).into())
+                }
+                _ => None,
+            });
+        }
+        if invoice.sale_receipt.is_none() && matches!(invoice.status, Expired | Cancelled) {
+            statuses.truncate(sale_ids.iter().take_while(|id| **id != invoice.id).count());
+            invoice.sale_status = [Checking, Unknown].into_iter().find(|it| statuses.contains(it));
         }
         Ok(invoice)
     }
@@ -93,6 +105,6 @@ impl Wallet {
     /// stays as it is.
     pub async fn cancel_invoice(&self, id: InvoiceId) -> Answer<Invoice> {
         let view = call_node!(self, Request::CancelInvoice { id }, Response::Invoice);
-        self.add_sale_receipt((*view).into()).await
+        self.describe_sale(*view).await
     }
 }

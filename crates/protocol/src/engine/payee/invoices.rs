@@ -19,11 +19,14 @@ use crate::terms::{InvoiceId, SecretHash, Terms};
 use crate::view::Refusal;
 
 const FIRST_ID: InvoiceId = InvoiceId([0; 8]);
+const SCAN_PAGE_SIZE: usize = 1000;
 
 /// The invoices whose outcome is open.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(in crate::engine) struct Invoices {
     unfinished: BTreeMap<InvoiceId, UnfinishedInvoice>,
+    /// The invoices in [`InvoiceState::Unknown`] that may be unpaid, by sequence.
+    unknown: BTreeMap<u64, InvoiceId>,
     /// The unfinished invoices that take new locks.
     expiries: Deadlines<InvoiceId>,
     /// The earlier boots with unfinished invoices, until the history since each is verified (S10).
@@ -73,6 +76,19 @@ impl Invoices {
         }
         let newest = list_ids(scope.store, None, 1)?.pop().map(|id| load_record(scope, id));
         self.next_sequence = newest.transpose()?.flatten().map_or(0, |record| record.sequence + 1);
+        self.load_unknown(scope)
+    }
+
+    /// No stored index has the unknown invoices. Only a store that has lost history is searched.
+    fn load_unknown(&mut self, scope: &Scope<'_>) -> Result<(), StoreError> {
+        let mut before = scope.services.completeness.get_loss_sequence().map(|_| u64::MAX);
+        while before.is_some() {
+            let page =
+                self.list(&scope.services.outbox, scope.to_context(), before, SCAN_PAGE_SIZE)?;
+            before = page.get(SCAN_PAGE_SIZE - 1).map(|(record, _)| record.sequence);
+            let unknown = page.iter().filter(|(_, status)| *status == InvoiceStatus::Unknown);
+            self.unknown.extend(unknown.map(|(record, _)| (record.sequence, record.id)));
+        }
         Ok(())
     }
 
@@ -190,7 +206,7 @@ impl Invoices {
         }
     }
 
-    /// The newest `limit` open or checking invoices with a sequence below `before`, newest first.
+    /// The newest `limit` open, checking or unknown invoices with a sequence below `before`, newest first.
     pub fn list_unfinished(
         &self,
         outbox: &Outbox,
@@ -198,11 +214,12 @@ impl Invoices {
         before: Option<u64>,
         limit: usize,
     ) -> Result<Vec<(InvoiceRecord, InvoiceStatus)>, StoreError> {
-        let ids =
-            BTreeMap::from_iter(self.unfinished.iter().map(|(id, it)| (it.record.sequence, *id)));
+        let mut ids = self.unknown.clone();
+        ids.extend(self.unfinished.iter().map(|(id, it)| (it.record.sequence, *id)));
         let newest = ids.range(..before.unwrap_or(u64::MAX)).rev();
         newest
             .filter_map(|(_, id)| self.get(outbox, context, *id).transpose())
+            .filter(|invoice| !matches!(invoice, Ok((_, InvoiceStatus::Paid(_)))))
             .take(limit)
             .collect()
     }
@@ -453,6 +470,9 @@ impl Invoices {
 
     fn finish(&mut self, services: &mut Services, id: InvoiceId, state: InvoiceState) {
         let record = self.remove(services, id);
+        if matches!(state, InvoiceState::Unknown) {
+            self.unknown.insert(record.sequence, id);
+        }
         services.outbox.put(Key::Invoice(id), &InvoiceRecord { state, ..record });
     }
 
