@@ -8,9 +8,6 @@
 
 **Fix.** It goes on until the missing total is found, or a saved payment's deadline precedes the reservation. One query can now cost a read of the history back to 44 days before the expiry.
 
-**Still open.** A returned receipt is sent once per query. If that message is lost, the invoice stays `unknown` until the customer is shown a replacement, which returns it again. The money is not affected.
-A retransmission needs a stored list of the totals that the vendor has not shown, and was not built.
-
-**Tests.** `funder_records.rs` in `lab/conformance`. `lost_returned_receipt_is_sent_again` is expected to fail.
+**Test.** `lost_receipt_is_returned_from_behind_300_history_entries` in `lab/conformance`.
 
 The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

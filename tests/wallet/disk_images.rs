@@ -7,7 +7,8 @@ use meshpay_protocol::Identity;
 use rustix::process::Signal;
 
 use crate::api::send_request;
-use crate::network::{Network, PAYMENT_ID};
+use crate::closes::find_channel;
+use crate::network::{DEPOSIT_CENTS, Network, PAYMENT_ID};
 use crate::process::wait_until;
 
 /// Takes an image of node 1, opens its channel with node 2 and calls `use_channel`. Node 1 then boots
@@ -100,6 +101,28 @@ fn invoice_that_cannot_use_a_later_channel_is_replaced() {
     let replacement = network.nodes[1].run_json(&["invoice", "3.00", "--replaces", &id]);
     let payment = network.nodes[2].run_json(&["pay", replacement["text"].as_str().unwrap()]);
     assert_eq!(payment["status"], "saved");
+}
+
+/// A known issue (`journal/offer-on-an-excluded-channel.md`).
+#[test]
+#[should_panic(expected = "the older channel pays the invoice")]
+fn invoice_that_cannot_use_the_channel_of_a_reservation_is_paid_over_another() {
+    let mut network = Network::start_line(3);
+    network.nodes[0].run_json(&["reservation", "automatic", "off"]);
+    network.nodes[1..].iter_mut().for_each(|node| node.kill());
+    network.nodes[2].start();
+    let (_, invoice) = network.nodes[2].create_invoice("3.00", "");
+    network.start_ledger();
+    network.open_channel([0, 2]);
+    network.nodes[1].start();
+    network.wait_until_idle();
+    let (payer, address) = (&network.nodes[0], network.nodes[2].get_address());
+    wait_until("the payer knows both routes", || {
+        payer.run(&["pay", &address, "150.00", "--quote"]).code == Some(0)
+    });
+    payer.run_json(&["reservation", "open", &address, "10.00"]);
+    assert_eq!(find_channel(&network, 0, 2)["own_balance_cents"], DEPOSIT_CENTS - 1000);
+    assert_eq!(payer.run(&["pay", &invoice]).code, Some(0), "the older channel pays the invoice");
 }
 
 /// Restarts node 1 with only its key and configuration while node 0 is away, and returns a new invoice.

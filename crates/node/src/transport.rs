@@ -466,6 +466,7 @@ fn may_reach_stranger(message: &Message) -> bool {
         | Message::ChannelQuery
         | Message::ChannelSummary(_)
         | Message::Certificate(_)
+        | Message::ReceiptAck { .. }
         | Message::ReceiptQuery { .. }
         | Message::ReturnedParts(_)
         | Message::ReturnedReceipt(_)
@@ -527,6 +528,7 @@ fn get_mesh_topic(message: &Message) -> Option<u32> {
         | Message::Abort { hash, .. } => derive(&hash.0),
         Message::Secret { secret, .. } => derive(&secret.to_hash().0),
         Message::Receipt(receipt, _) => derive(&receipt.hash.0),
+        Message::ReturnedVoucher(returned) => derive(&returned.receipt.hash.0),
         Message::Refusal { hash: Some(hash), .. } => derive(&hash.0),
         Message::Secrets { payment_id, .. }
         | Message::ClosePayment { payment_id, .. }

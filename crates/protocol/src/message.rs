@@ -87,6 +87,8 @@ pub enum Message {
     ReceiptQuery { payment_id: PaymentId },
     /// Payer to payee: the receipt of each part of a payment, and the node from which its lock arrived (M4).
     ReturnedParts(Vec<(CompactReceipt, Address)>),
+    /// Beneficiary to funder: acknowledges [`Message::ReturnedVoucher`].
+    ReceiptAck { payment_id: PaymentId },
 }
 
 define_bytes! {

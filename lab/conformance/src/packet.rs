@@ -61,6 +61,7 @@ impl Packet {
             }
             Message::ReturnedReceipt(_)
             | Message::ReturnedVoucher(_)
+            | Message::ReceiptAck { .. }
             | Message::ReturnedParts(_) => Kind::ReturnedReceipt,
             Message::ReceiptQuery { .. } => Kind::ReceiptQuery,
         }

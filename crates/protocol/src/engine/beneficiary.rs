@@ -248,6 +248,7 @@ impl Beneficiary {
                 let recovery_boot = scope.load(Key::ReservationRecoveryBoot(key))?.unwrap_or(boot);
                 scope.services.completeness.set_arrival_boot(key, boot, recovery_boot);
             }
+            let total = scope.load(Key::QueriedTotal(key))?.unwrap_or(total);
             beneficiary.start_query(scope.services, key, total);
             beneficiary.retransmit(scope.services, key);
         }
@@ -260,8 +261,11 @@ impl Beneficiary {
         services.completeness.expect_source(Source::Funder(key));
     }
 
-    fn finish_query(&mut self, services: &mut Services, key: ReservationKey) {
-        self.queries.remove(&key);
+    fn finish_query(&mut self, services: &mut Services, reservation: &IncomingReservation) {
+        let key = reservation.get_key();
+        if self.queries.remove(&key).is_some_and(|total| total < reservation.get_total()) {
+            services.outbox.delete(Key::QueriedTotal(key));
+        }
         services.completeness.verify_source(Source::Funder(key));
     }
 
@@ -492,7 +496,12 @@ impl Beneficiary {
         let is_closed = new.status == BeneficiaryStatus::Closed;
         if is_closed {
             new.release_holds(payee, |_| true);
-            self.finish_query(scope.services, new.get_key());
+            self.finish_query(scope.services, new);
+        }
+        if let Some(total) = self.queries.get(&new.get_key())
+            && new.get_total() > old.map_or(Amount::ZERO, IncomingReservation::get_total)
+        {
+            scope.services.outbox.put(Key::QueriedTotal(new.get_key()), total);
         }
         if (self.provisional_claims.get(&new.get_key()))
             .is_some_and(|claim| new.holds.iter().all(|offer| offer.hash != claim.voucher.hash))

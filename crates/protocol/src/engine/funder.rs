@@ -3,6 +3,7 @@
 
 mod answers;
 mod messages;
+mod returned_receipts;
 mod vouchers;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -37,6 +38,7 @@ use crate::reservation::{
 };
 use crate::route::{ReleaseReason, RoutedLock};
 use crate::store::StoreError;
+use crate::terms::PaymentId;
 
 /// The upkeeps for which the first hop may lag before the beneficiary gets a reminder. The wait
 /// doubles with each reminder.
@@ -56,6 +58,7 @@ pub(super) struct Funder {
     hop_secrets: BTreeMap<ReservationKey, Vec<SharedSecret>>,
     /// The reservations of an earlier boot whose beneficiary has not answered in this one (V13).
     queries: BTreeSet<ReservationKey>,
+    unacknowledged_receipts: BTreeMap<PaymentId, returned_receipts::UnacknowledgedReceipt>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -199,11 +202,12 @@ impl Funder {
     pub fn load(scope: &mut Scope<'_>) -> Result<Self, StoreError> {
         let reservations = ReservationTable::<Reservation>::load(scope)?;
         let queries = reservations.iter().map(Reservation::get_key).collect();
-        let funder = Self { reservations, queries, ..Self::default() };
+        let mut funder = Self { reservations, queries, ..Self::default() };
         for key in funder.reservations.iter().map(Reservation::get_key) {
             scope.services.completeness.expect_source(Source::Beneficiary(key));
             funder.retransmit(scope.services, key);
         }
+        funder.load_receipts(scope)?;
         Ok(funder)
     }
 

@@ -73,6 +73,8 @@ pub enum Topic {
     Beneficiary(ReservationKey),
     /// The payee's query for the receipts of this payer's split payment (M4).
     ReceiptQuery(NodeKey, PaymentId),
+    /// The receipt of a voucher that its beneficiary has lost (V15).
+    ReturnedReceipt(PaymentId),
 }
 
 /// A message to send.

@@ -205,6 +205,9 @@ impl Engine {
             Message::ReturnedParts(parts) => {
                 roles.payee.handle_returned_parts(scope, sender, parts)?
             }
+            Message::ReceiptAck { payment_id } => {
+                roles.funder.remove_receipt(scope.services, sender, payment_id)
+            }
             Message::ReturnedVoucher(returned) => {
                 let payee = &mut roles.payee;
                 roles.beneficiary.handle_returned_voucher(scope, payee, sender, *returned)?;
@@ -265,6 +268,7 @@ impl Engine {
             Topic::Accept(reference) => roles.payee.send_accept(services, reference),
             Topic::ReceiptQuery(payer, id) => roles.payee.send_receipt_query(services, (payer, id)),
             Topic::ChannelQuery(peer) => channels.send_channel_query(services, peer),
+            Topic::ReturnedReceipt(id) => roles.funder.retransmit_receipt(services, id),
             Topic::Funder(key) => roles.funder.retransmit(services, key),
             Topic::Beneficiary(key) => roles.beneficiary.retransmit(services, key),
         }

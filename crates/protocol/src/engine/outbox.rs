@@ -113,6 +113,10 @@ pub(crate) enum Key {
     SupersededPayout(ChannelId),
     /// The receipt signatures of a received payment's other parts, by the hash of its receipt (L3).
     PartSignatures(SecretHash),
+    /// A receipt that the funder repeats until its beneficiary has stored it (V15).
+    UnacknowledgedReceipt(PaymentId),
+    /// The total above which a beneficiary asks for receipts, if its claim rose before the funder's answer (V15).
+    QueriedTotal(ReservationKey),
 }
 
 impl Key {

@@ -39,17 +39,35 @@ fn lost_receipt_is_returned_from_behind_300_history_entries() {
     assert_eq!(get_invoice_status(&world, invoice), "paid");
 }
 
-/// A known issue (`journal/returned-receipt-search.md`).
 #[test]
-#[should_panic(expected = "the vendor shows the sale")]
 fn lost_returned_receipt_is_sent_again() {
+    for rebooted_nodes in [&[][..], &[FUNDER], &[BENEFICIARY], &ENDS] {
+        let mut world = create_open(3);
+        let invoice = world.create_invoice(BENEFICIARY, 4);
+        world.back_up(BENEFICIARY);
+        world.pay_by_voucher(ENDS, 4, Some(invoice));
+        world.deliver_all();
+        world.restore(BENEFICIARY);
+        world.run_until_stable(|packet| packet.get_kind() != crate::Kind::ReturnedReceipt).unwrap();
+        rebooted_nodes.iter().for_each(|node| world.reboot(*node));
+        world.run_until_stable(|_| true).unwrap();
+        assert_eq!(get_invoice_status(&world, invoice), "paid", "the vendor shows the sale");
+        world.retransmit(FUNDER);
+        assert!(world.get_packets().is_empty(), "the acknowledgement ends the retransmission");
+    }
+}
+
+#[test]
+fn receipt_is_returned_although_the_vendor_reboots_with_the_claim_of_its_last_hop() {
     let mut world = create_open(3);
     let invoice = world.create_invoice(BENEFICIARY, 4);
     world.back_up(BENEFICIARY);
     world.pay_by_voucher(ENDS, 4, Some(invoice));
-    world.deliver_all();
-    world.restore(BENEFICIARY);
-    world.run_until_stable(|packet| packet.get_kind() != crate::Kind::ReturnedReceipt).unwrap();
     world.run_until_stable(|_| true).unwrap();
-    assert_eq!(get_invoice_status(&world, invoice), "paid", "the vendor shows the sale");
+    world.restore(BENEFICIARY);
+    world.run_until_stable(|packet| !packet.involves(FUNDER)).unwrap();
+    assert_eq!(get_invoice_status(&world, invoice), "unknown");
+    world.reboot(BENEFICIARY);
+    world.run_until_stable(|_| true).unwrap();
+    assert_eq!(get_invoice_status(&world, invoice), "paid");
 }

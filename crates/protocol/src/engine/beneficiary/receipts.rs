@@ -6,7 +6,7 @@ use crate::engine::Scope;
 use crate::engine::payee::Payee;
 use crate::keys::NodeKey;
 use crate::limits::{MAX_DRAW_COUNT, OFF_LEDGER_MARGIN};
-use crate::message::ReturnedVoucher;
+use crate::message::{Message, ReturnedVoucher};
 use crate::reservation::ReservationKey;
 use crate::store::StoreError;
 
@@ -63,6 +63,10 @@ impl Beneficiary {
             self.apply_and_announce(scope, payee, Some(&old), new);
         }
         let receipt = returned.receipt.expand(funder, scope.services.identity.key());
+        let reservation = self.reservations.iter_with(funder.to_address()).next();
+        let locator = reservation.map_or(&[][..], |it| &it.funder_locator);
+        let acknowledgement = Message::ReceiptAck { payment_id: receipt.terms.payment_id };
+        scope.services.send_to(funder, locator, acknowledgement, None);
         payee.handle_returned_receipt(scope, receipt, is_funded)
     }
 }

@@ -140,7 +140,7 @@ impl Beneficiary {
         let is_fresh = message.echo == Some(scope.services.boot_nonce)
             || scope.services.config.has_defect(Defect::IgnoreFunderEcho);
         if is_fresh && !lacks_claim && !matches!(reaction, Reaction::Waiting) {
-            self.finish_query(scope.services, key);
+            self.finish_query(scope.services, new);
         }
         self.apply(scope, payee, Some(old), new);
         self.complete_claims(scope, payee, key.peer, std::slice::from_ref(new))?;

@@ -51,7 +51,7 @@ impl Reservation {
 impl Funder {
     /// Sends the receipts of the vouchers of `reservation` above `stored_total` back to the beneficiary (V15).
     pub(super) fn return_receipts(
-        &self,
+        &mut self,
         scope: &mut Scope<'_>,
         reservation: &Reservation,
         stored_total: Amount,
@@ -78,20 +78,18 @@ impl Funder {
                         .find(|part| part.reservation == reservation.path.reservation)
                 {
                     missing = missing.saturating_sub(part.amount);
-                    self.return_receipt(
-                        scope,
-                        &reservation.beneficiary_locator,
-                        &receipt,
-                        Some(&path),
-                    )?;
+                    if let Some(Message::ReturnedVoucher(returned)) =
+                        self.make_receipt_message(scope, &receipt, Some(&path))?
+                    {
+                        self.queue_receipt(scope.services, reservation, returned);
+                    }
                 }
             }
         }
         Ok(())
     }
 
-    /// Sends the `receipt` of a payment along `path` back to its payee at `locator` (V15). That of a voucher
-    /// travels with its claims, and is withheld if a funding lock has ended without paying one.
+    /// Sends the `receipt` of a payment along `path` back to its payee at `locator` (V15).
     pub fn return_receipt(
         &self,
         scope: &mut Scope<'_>,
@@ -99,12 +97,26 @@ impl Funder {
         receipt: &Receipt,
         path: Option<&Path>,
     ) -> Result<(), StoreError> {
+        if let Some(message) = self.make_receipt_message(scope, receipt, path)? {
+            scope.services.send_to(receipt.terms.payee, locator, message, None);
+        }
+        Ok(())
+    }
+
+    /// The `receipt` of a voucher travels with its claims, and is withheld if a funding lock has ended
+    /// without paying one.
+    fn make_receipt_message(
+        &self,
+        scope: &Scope<'_>,
+        receipt: &Receipt,
+        path: Option<&Path>,
+    ) -> Result<Option<Message>, StoreError> {
         let (terms, receipt) = (&receipt.terms, CompactReceipt::new(receipt));
         let parts = path.into_iter().flat_map(|path| path.list_parts(terms.amount));
         let mut claims = Vec::new();
         for id in parts.filter_map(|part| part.reservation) {
             if scope.load::<()>(Key::UnpaidReservation(id))?.is_some() {
-                return Ok(());
+                return Ok(None);
             }
             let open = (self.reservations.iter_with(terms.payee.to_address()))
                 .filter(|it| it.path.reservation == Some(id) && !it.has_lock_ended);
@@ -118,8 +130,7 @@ impl Funder {
             }
             _ => Message::ReturnedReceipt(receipt),
         };
-        scope.services.send_to(terms.payee, locator, message, None);
-        Ok(())
+        Ok(Some(message))
     }
 
     /// Sends the request of the reservation `key` again. Returns `false` if it has been answered.
