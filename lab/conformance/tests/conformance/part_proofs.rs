@@ -63,3 +63,22 @@ fn part_is_paid_although_the_receipt_is_lost_and_the_payee_stays_off_the_ledger(
     world.exchange(RELAY_1, PAYEE);
     assert_eq!(world.compute_gain(RELAY_1), PAID[RELAY_1], "the relay is paid for its part");
 }
+
+/// A known issue (`journal/part-without-its-secret.md`).
+#[test]
+#[should_panic(expected = "the payee has the whole amount, has_contact: false")]
+fn saved_payment_is_paid_whole_although_its_wiped_payee_reaches_only_the_ledger() {
+    for has_contact in [true, false] {
+        let mut world = crate::split::create_half_settled();
+        world.wipe(PAYEE);
+        world.exchange(PAYER, RELAY_1);
+        assert_eq!(world.get_status(PAYMENT), Some(Status::Saved));
+        if has_contact {
+            world.run_until_stable(|_| true).unwrap();
+        }
+        pass_intervals(&mut world, 5, &PATH);
+        world.run_until_stable(|_| true).unwrap();
+        let gain = world.compute_gain(PAYEE);
+        assert_eq!(gain, PAID[PAYEE], "the payee has the whole amount, has_contact: {has_contact}");
+    }
+}
