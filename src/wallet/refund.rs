@@ -18,6 +18,9 @@ use super::payment::{
 use super::{Context, Outcome};
 
 const EARLIER_REFUND_NOTE: &str = "This payment has a refund already:";
+const FORCE_HINT: &str = "To refund it all the same, add --force";
+/// How long a wallet that has lost history waits for the payer if no payment depends on the answer.
+const PAYER_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct RefundArgs {
@@ -39,11 +42,17 @@ pub(super) async fn refund_payment(context: &Context, args: RefundArgs) -> anyho
         Ok(id) => find_receipt(&client, id).await?,
         Err(_) => args.payment,
     };
+    let pay_client = args.limits.create_client(context)?;
     let read = async || {
-        Ok((
-            client.get_info().await?.known_channel_history,
-            client.prepare_refund(receipt.clone()).await?,
-        ))
+        let history = client.get_info().await?.known_channel_history;
+        let refund = if args.force {
+            pay_client
+                .prepare_refund(receipt.clone(), Duration::from_secs(args.limits.timeout))
+                .await
+        } else {
+            client.prepare_refund(receipt.clone(), PAYER_TIMEOUT).await.map_err(add_force_hint)
+        };
+        Ok((history, refund?))
     };
     let (_, Refund { id, target, amount_cents, memo, payment, warnings }) =
         wait_for_verification(read, |(history, refund)| {
@@ -53,7 +62,7 @@ pub(super) async fn refund_payment(context: &Context, args: RefundArgs) -> anyho
         })
         .await?;
     if !warnings.is_empty() && !args.force {
-        bail!("{} To refund it all the same, add --force", warnings.join(" "));
+        bail!("{} {FORCE_HINT}", warnings.join(" "));
     }
     if payment.is_some() {
         context.printer.print_note(EARLIER_REFUND_NOTE);
@@ -65,8 +74,7 @@ pub(super) async fn refund_payment(context: &Context, args: RefundArgs) -> anyho
         sent_at_ms,
         ..args.limits.create_request(id, target)
     };
-    let (pay_client, sale) =
-        (args.limits.create_client(context)?, receipt.parse::<Receipt>()?.terms);
+    let sale = receipt.parse::<Receipt>()?.terms;
     let is_in_doubt =
         !warnings.is_empty() || payment.is_some_and(|it| it.status == PaymentStatus::Unknown);
     let mut payment = if args.force
@@ -80,12 +88,22 @@ pub(super) async fn refund_payment(context: &Context, args: RefundArgs) -> anyho
     };
     // The payee may have returned the receipt of another attempt, which this wallet had lost.
     if payment.failure.is_some()
-        && let Ok(Refund { payment: Some(other), .. }) = client.prepare_refund(receipt).await
+        && let Ok(Refund { payment: Some(other), .. }) =
+            client.prepare_refund(receipt, PAYER_TIMEOUT).await
     {
         context.printer.print_note(EARLIER_REFUND_NOTE);
         payment = other;
     }
     Ok(report_payment(context, &payment, &Payees::load(context)?))
+}
+
+fn add_force_hint(error: ClientError) -> ClientError {
+    match error {
+        ClientError::Api(body) if body.code == ErrorCode::Expired => {
+            ErrorBody::new(body.code, format!("{} {FORCE_HINT}", body.message)).into()
+        }
+        error => error,
+    }
 }
 
 async fn find_receipt(client: &Client, id: PaymentId) -> anyhow::Result<String> {

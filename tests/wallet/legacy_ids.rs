@@ -101,20 +101,20 @@ fn forced_batch_finds_a_payment_of_version_2_under_another_spelling() {
     assert_eq!(network.get_idle_balances()[2], DEPOSIT_CENTS + 200, "the batch has paid twice");
 }
 
-/// A known issue (`journal/forced-batch-of-version-2.md`).
 #[test]
-#[should_panic(expected = "the API offers an id that would refund the sale again")]
-fn api_finds_a_refund_retry_of_version_2_without_the_customer() {
+fn api_offers_no_refund_id_after_a_disk_loss_without_the_customer() {
     let mut network = Network::start_line(3);
     let sale = network.pay_invoice(2, 0, "2.00");
     let paid_id = pay_legacy_id(&network, "refund", 1, &get_text(&sale["id"]));
     erase_history(&mut network);
     network.nodes[2].kill();
     let request = json!({ "text": sale["receipt"] }).to_string();
-    let body = send_request(&network.nodes[0], "POST", "/v1/refunds", &request).body;
-    let id = &serde_json::from_str::<Value>(&body).unwrap()["id"];
-    assert!(
-        id.is_null() || *id == paid_id,
-        "the API offers an id that would refund the sale again"
-    );
+    let body = send_request(&network.nodes[0], "POST", "/v1/refunds?timeout_ms=500", &request).body;
+    assert_eq!(serde_json::from_str::<Value>(&body).unwrap()["code"], "expired", "{body}");
+    let receipt = get_text(&sale["receipt"]);
+    network.nodes[0].run(&["refund", &receipt]).expect_error(1, "add --force");
+    network.nodes[2].start();
+    let balances = network.get_idle_balances();
+    assert_eq!(network.nodes[0].run_json(&["refund", &receipt, "--force"])["id"], paid_id);
+    assert_eq!(network.get_idle_balances(), balances);
 }

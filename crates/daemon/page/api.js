@@ -10,8 +10,9 @@ const NO_ANSWER_TEXT = "The node does not answer. Check that it is running.";
 /** The query of a call that waits for a final status. */
 export const WAIT_QUERY = `wait=final&timeout_ms=${POLL_INTERVAL_MS}`;
 
-/** A quote waits for the network, so its delay says nothing of the node. */
 export const QUOTE_PATH = "/v1/quotes";
+/** These calls may wait for the network, so their delay says nothing of the node. */
+const MESH_PATHS = new Set([QUOTE_PATH, "/v1/refunds"]);
 
 /** An error response, or with the code `disconnected` the lack of a response. */
 export class ApiError extends Error {
@@ -58,7 +59,7 @@ export function setOutage(cause) {
  */
 export async function callApi(path, signal, body, method = body ? "POST" : "GET") {
   const timeoutMs = RESPONSE_TIMEOUT_MS + (path.endsWith(WAIT_QUERY) ? POLL_INTERVAL_MS : 0);
-  const timer = setTimeout(() => path !== QUOTE_PATH && setOutage(NO_ANSWER_TEXT), timeoutMs);
+  const timer = setTimeout(() => !MESH_PATHS.has(path) && setOutage(NO_ANSWER_TEXT), timeoutMs);
   let response;
   let content;
   try {

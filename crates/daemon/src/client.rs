@@ -272,9 +272,15 @@ impl Client {
     }
 
     /// Prepares the refund of the payment that `receipt` names. It pays nothing.
-    pub async fn prepare_refund(&self, receipt: String) -> Result<Refund, ClientError> {
+    /// A node that has lost history waits up to `timeout` for the payer.
+    pub async fn prepare_refund(
+        &self,
+        receipt: String,
+        timeout: Duration,
+    ) -> Result<Refund, ClientError> {
         let request = TextRequest { text: receipt };
-        run_query(|| self.post("/v1/refunds", &request)).await
+        let path = format!("/v1/refunds?timeout_ms={}", timeout.as_millis());
+        run_query(|| self.post(&path, &request)).await
     }
 
     /// Returns the payments that are not final.

@@ -272,13 +272,15 @@ pub(super) async fn list_paid_ids(
 ///
 /// To refund, send the answer's `id`, `target`, `amount_cents` and `memo` to `/v1/payments`. The
 /// `id` stays the same until that payment has failed, so one payment is refunded at most once.
-#[utoipa::path(post, path = "/v1/refunds",
+/// A wallet that has lost history asks the payer first; the error is `expired` without an answer in time.
+#[utoipa::path(post, path = "/v1/refunds", params(PaidIdsQuery),
     responses((status = OK, description = "The refund", body = Refund)))]
 pub(super) async fn prepare_refund(
     State(wallet): State<Wallet>,
+    Query(query): Query<PaidIdsQuery>,
     Json(request): Json<TextRequest>,
 ) -> Answer<Refund> {
-    Ok(Json(wallet.prepare_refund(request).await?))
+    Ok(Json(wallet.prepare_refund_with_timeout(request, query).await?))
 }
 
 /// Returns the reservations of this node and at this node, and the latest that failed.

@@ -69,7 +69,7 @@ const BODILESS_PATHS: [&str; 5] = [
 pub(super) fn check_unread_input(head: &Parts, body: &[u8]) -> Result<(), ErrorBody> {
     let path = head.extensions.get::<MatchedPath>().map_or("", MatchedPath::as_str);
     let (method, query) = (&head.method, head.uri.query().unwrap_or_default());
-    let reads_query = method.is_safe() && QUERY_PATHS.contains(&path);
+    let reads_query = method.is_safe() && QUERY_PATHS.contains(&path) || path == "/v1/refunds";
     let reads_body = method == "POST" && !BODILESS_PATHS.contains(&path);
     let has_no_field = || {
         let object = serde_json::from_slice::<Option<serde_json::Map<_, _>>>(body);

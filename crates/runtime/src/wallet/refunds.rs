@@ -11,8 +11,7 @@ use crate::model::{
     TextRequest, derive_payment_ids, iter_legacy_payment_ids,
 };
 
-/// How long a wallet that has lost history waits to hear of an earlier refund from the payer.
-const PAYER_TIMEOUT_MS: u64 = 2000;
+const NO_ANSWER_TEXT: &str = "The payer has not answered, and must be in reach for a refund.";
 
 impl Wallet {
     /// Returns whether the node has a record of every payment that it has made to `payee`.
@@ -126,7 +125,17 @@ impl Wallet {
     ///
     /// To refund, send the answer's `id`, `target`, `amount_cents` and `memo` to [`create_payment`](Self::create_payment). The
     /// `id` stays the same until that payment has failed, so one payment is refunded at most once.
+    /// A wallet that has lost history asks the payer first; the error is `expired` after 30 s without an answer.
     pub async fn prepare_refund(&self, request: TextRequest) -> Answer<Refund> {
+        self.prepare_refund_with_timeout(request, PaidIdsQuery { timeout_ms: None }).await
+    }
+
+    /// As [`prepare_refund`](Self::prepare_refund), with the timeout of `query` for the payer's answer.
+    pub async fn prepare_refund_with_timeout(
+        &self,
+        request: TextRequest,
+        query: PaidIdsQuery,
+    ) -> Answer<Refund> {
         let reject = |cause: String| ErrorBody::new(ErrorCode::InvalidRequest, cause);
         let receipt: Receipt =
             request.text.parse().map_err(|it| reject(format!("invalid receipt: {it}")))?;
@@ -156,16 +165,6 @@ impl Wallet {
         };
         let request = Request::RegisterRefund { sale: Box::new(receipt.terms.clone()), id };
         let history = call_node!(self, request, Response::HistoryState);
-        if payment.is_none() && history == HistoryState::Lost {
-            // The payer answers a request with that id by its receipt, but cannot relate it to `id`.
-            let query = PaidIdsQuery { timeout_ms: Some(PAYER_TIMEOUT_MS) };
-            let paid_ids = self.list_paid_ids(key, query).await.unwrap_or_default();
-            for paid_id in legacy_ids.into_iter().filter(|it| paid_ids.contains(it)) {
-                if self.find_payment([paid_id; 2]).await?.is_none() {
-                    id = paid_id;
-                }
-            }
-        }
         let warning = match history {
             _ if payment.is_some() => None,
             HistoryState::Complete => None,
@@ -183,6 +182,22 @@ impl Wallet {
             warnings.extend(self.describe_repayment(&receipt.terms, sale.as_ref()).await?);
         }
         warnings.extend(warning.map(str::to_owned));
+        if payment.is_none() && history == HistoryState::Lost {
+            // The payer answers a request with that id by its receipt, but cannot relate it to `id`.
+            let paid_ids =
+                self.list_paid_ids(key, query).await.map_err(|error| match error.code {
+                    ErrorCode::Expired => ErrorBody::new(
+                        error.code,
+                        format!("{} {NO_ANSWER_TEXT}", warnings.join(" ")),
+                    ),
+                    _ => error,
+                })?;
+            for paid_id in legacy_ids.into_iter().filter(|it| paid_ids.contains(it)) {
+                if self.find_payment([paid_id; 2]).await?.is_none() {
+                    id = paid_id;
+                }
+            }
+        }
         // A receipt holds only the key. A payment does not use the kind, and the router finds the rest.
         let contact =
             Contact { key, kind: NodeKind::Phone, locator: Vec::new(), hints: Vec::new() };
