@@ -10,8 +10,8 @@ batch's name was not in its canonical spelling, as with a typographic apostrophe
 
 **Fix:** If that history is not complete, the command first asks the payee for the ids of all payments from this wallet to its address
 (`GET /v1/history/{key}/paid`). It compares them with the first 1,000 ids of 0.2, for the typed and the canonical spelling, and
-recovers a match with `is_repeat`. Without an answer it pays nothing. After a known loss, `POST /v1/refunds` asks too, for up to 2 s,
-and returns the paid id; the page thus finds it if the payer is in reach, and otherwise keeps its warning.
+recovers a match with `is_repeat`. Without an answer it pays nothing. After a known loss, `POST /v1/refunds` asks too, and returns the paid id.
+Without an answer it returns `expired` and no id, since a new id with a warning could refund the sale again.
 
 **Rejected:** Sending every old id with `is_repeat`. Each would leave a failed entry at the payer and a record at the payee, for every
 row of every later batch.
@@ -19,10 +19,10 @@ row of every later batch.
 **Tests:** `tests/wallet/legacy_ids.rs`.
 
 **Cost:** One round trip per forced row for each 64 payments that the payee has from this wallet, and it is carried only after
-30 s. The query is a new kind of advice, and stores nothing.
+30 s. The query is a new kind of advice, and stores nothing. After a loss, the page and the API prepare a refund only with the payer in reach.
 
 **What remains:** The ids are hashes, so a name that 0.2 got in a spelling other than the canonical one must be typed in that spelling again.
 
-**Expected to fail:** `forced_batch_finds_a_payment_of_version_2_under_another_spelling` and `api_finds_a_refund_retry_of_version_2_without_the_customer`.
+**Expected to fail:** `forced_batch_finds_a_payment_of_version_2_under_another_spelling`.
 
 The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -1,6 +1,7 @@
 //! A ledger whose machine boots with a clock that is behind.
 
 use std::fs;
+use std::time::Duration;
 
 use crate::network::{Network, Node};
 use crate::process::Exit;
@@ -29,7 +30,7 @@ fn restart_nodes(network: &mut Network, offset_s: i64) {
 
 /// Pays a batch with the given clock offsets, corrects all clocks to an offset of two days, and returns
 /// the result of the same batch under another name.
-pub fn repeat_batch_after_correction(ledger_offset_s: i64, node_offset_s: i64) -> Exit {
+fn repeat_batch_after_correction(ledger_offset_s: i64, node_offset_s: i64) -> Exit {
     let mut network = Network::start_line(2);
     let path = network.directory.path().join("list.csv");
     fs::write(&path, format!("address,amount\n{},3\n", network.nodes[1].get_address())).unwrap();
@@ -99,6 +100,35 @@ fn relay_forwards_after_a_visit_to_a_ledger_with_a_saved_clock() {
 #[test]
 fn correcting_a_saved_ledger_clock_does_not_end_the_repeat_check_of_an_unset_payer() {
     repeat_batch_after_correction(0, UNSET_OFFSET_S).expect_error(1, "in the last 24 hours");
+}
+
+#[test]
+fn correcting_two_saved_clocks_does_not_end_the_repeat_check() {
+    repeat_batch_after_correction(0, 0).expect_error(1, "in the last 24 hours");
+}
+
+#[test]
+fn running_time_of_the_ledger_adds_up_across_restarts() {
+    let mut network = Network::start_line(2);
+    let path = network.directory.path().join("list.csv");
+    fs::write(&path, format!("address,amount\n{},3\n", network.nodes[1].get_address())).unwrap();
+    let run_batch =
+        |node: &Node, name| node.run(&["pay-all", path.to_str().unwrap(), "--batch", name]);
+    restart_ledger(&mut network, 0);
+    restart_nodes(&mut network, 0);
+    network.nodes[0].run_json(&["channel", "sync"]);
+    run_batch(&network.nodes[0], "January").expect_code(0);
+    // The ledger runs for 13 hours after each downtime, and the payer then boots without it.
+    let [first, second] = [2 * DAY_S, 4 * DAY_S].map(|offset_s| {
+        restart_ledger(&mut network, offset_s);
+        network.advance_ledger_clock(Duration::from_hours(13));
+        network.nodes[0].run_json(&["channel", "sync"]);
+        network.kill_ledger();
+        restart_nodes(&mut network, offset_s + DAY_S);
+        run_batch(&network.nodes[0], "Water")
+    });
+    first.expect_error(1, "in the last 24 hours");
+    second.expect_code(0);
 }
 
 #[test]

@@ -48,6 +48,8 @@ pub struct Ledger {
     time: Timestamp,
     /// See [`AccountView::is_time_lower_bound`]. It is not stored.
     is_time_lower_bound: bool,
+    /// The part of `time` that the ledger took from the system clock without measuring it.
+    step_total_s: u64,
     /// The sum of all deposits.
     supply: Amount,
     accounts: BTreeMap<NodeKey, Account>,
@@ -153,6 +155,7 @@ impl Ledger {
             identity,
             time: Timestamp::default(),
             is_time_lower_bound: false,
+            step_total_s: 0,
             supply: Amount::ZERO,
             accounts: BTreeMap::new(),
             channels: BTreeMap::new(),
@@ -204,6 +207,18 @@ impl Ledger {
     /// Sets [`AccountView::is_time_lower_bound`] for the following views.
     pub fn mark_time_as_lower_bound(&mut self, is_lower_bound: bool) {
         self.is_time_lower_bound = is_lower_bound;
+    }
+
+    /// The sum of the clock's steps, which [`AccountView::running_time`] omits.
+    pub fn get_step_total_s(&self) -> u64 {
+        self.step_total_s
+    }
+
+    /// Sets that sum. It must be stored together with the time after the last step.
+    pub fn set_step_total_s(&mut self, step_total_s: u64) {
+        if std::mem::replace(&mut self.step_total_s, step_total_s) != step_total_s {
+            self.mark_dirty(RecordKey::StepTotal);
+        }
     }
 
     /// The next time at which a dispute window may end or a claim may expire.
@@ -290,6 +305,7 @@ impl Ledger {
             revision: self.get_revision().map(|revision| Signed::sign(&self.identity, revision)),
             loss_time: self.get_loss_time(),
             is_time_lower_bound: self.is_time_lower_bound,
+            running_time: Timestamp(self.time.0.saturating_sub(self.step_total_s)),
             expired_locks: self.sign_expired_locks(&visit.signer),
         };
         Ok(Signed::sign(&self.identity, view))

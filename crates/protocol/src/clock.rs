@@ -96,13 +96,13 @@ pub enum ClockReference {
 
 /// A time that was valid at an instant of this boot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-struct Anchor {
-    time: Timestamp,
-    at: Instant,
+pub(crate) struct Anchor {
+    pub time: Timestamp,
+    pub at: Instant,
 }
 
 impl Anchor {
-    fn extrapolate(&self, now: Instant) -> Timestamp {
+    pub fn extrapolate(&self, now: Instant) -> Timestamp {
         self.time + Duration::from_secs((now - self.at).as_secs())
     }
 }

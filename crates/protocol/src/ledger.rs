@@ -369,6 +369,8 @@ pub struct AccountView {
     pub loss_time: Option<Timestamp>,
     /// Whether the ledger knows that `time` may be far behind, as after a boot with an unset clock.
     pub is_time_lower_bound: bool,
+    /// `time` without its steps to the system clock. It never advances faster than real time.
+    pub running_time: Timestamp,
     /// The expired locks of the account's channels, if it has any.
     pub expired_locks: Option<Signed<ExpiredLocks>>,
 }

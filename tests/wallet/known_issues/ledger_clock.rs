@@ -1,16 +1,8 @@
-//! Machines that boot with a stale time (`journal/ledger-clock-step-ages-a-payment.md`,
-//! `journal/saved-ledger-time.md`, `journal/unset-relays-refuse-correct-dates.md`).
+//! Machines that boot with a stale time (`journal/saved-ledger-time.md`,
+//! `journal/unset-relays-refuse-correct-dates.md`).
 
-use crate::ledger_clock::{
-    DAY_S, UNSET_OFFSET_S, boot_line, boot_line_with_one_set_clock, repeat_batch_after_correction,
-};
+use crate::ledger_clock::{DAY_S, UNSET_OFFSET_S, boot_line, boot_line_with_one_set_clock};
 use crate::network::Network;
-
-#[test]
-#[should_panic(expected = "the batch is paid twice")]
-fn correcting_two_saved_clocks_does_not_end_the_repeat_check() {
-    assert_ne!(repeat_batch_after_correction(0, 0).code, Some(0), "the batch is paid twice");
-}
 
 fn assert_date_accepted(network: &Network, payer: usize, payee: usize) {
     let (_, invoice) = network.nodes[payee].create_invoice("1.00", "");

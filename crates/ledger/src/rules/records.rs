@@ -128,6 +128,7 @@ pub enum RecordKey {
     Witness,
     LostPeriod(Timestamp),
     RestoredExpiry(Digest),
+    StepTotal,
 }
 
 /// One stored part of a [`Ledger`]. Records are replaced and never deleted.
@@ -156,6 +157,7 @@ pub enum Record {
     Witness { digest: Option<Digest>, copy_time: Option<Timestamp> },
     LostPeriod(Timestamp),
     RestoredExpiry(Digest, Timestamp),
+    StepTotal(u64),
 }
 
 impl Record {
@@ -210,6 +212,7 @@ impl Ledger {
                 }
                 Record::LostPeriod(start) => _ = ledger.lost_periods.insert(start),
                 Record::RestoredExpiry(key, time) => _ = ledger.restored_expiries.insert(key, time),
+                Record::StepTotal(total_s) => ledger.step_total_s = total_s,
                 Record::Enrollment(key) => drop(ledger.enrolled_keys.insert(key)),
                 Record::Deposit(deposit) => {
                     ledger.enrolled_keys.insert(deposit.account);
@@ -266,6 +269,7 @@ impl Ledger {
             RecordKey::RestoredExpiry(key) => {
                 Record::RestoredExpiry(key, self.restored_expiries[&key])
             }
+            RecordKey::StepTotal => Record::StepTotal(self.step_total_s),
             RecordKey::Enrollment(key) => Record::Enrollment(key),
             RecordKey::Deposit(id) => Record::Deposit(self.deposits[&id]),
             RecordKey::Claim(key) => Record::Claim(key, self.claims[&key].clone()),

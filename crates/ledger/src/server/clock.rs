@@ -31,11 +31,17 @@ pub(super) struct Clock {
     /// Whether the system clock was unset at the start, and has not reached `time` since.
     is_system_clock_unset: bool,
     accepts_jump: bool,
+    /// The sum of the steps to the system clock, in this run and all earlier ones.
+    step_total_s: u64,
 }
 
 impl Clock {
-    /// Starts at the later of `stored` and the system clock.
-    pub fn start(stored: Timestamp, accepts_jump: bool) -> Result<Self, ServerError> {
+    /// Starts at the later of `stored` and the system clock, and adds that step to `step_total_s`.
+    pub fn start(
+        stored: Timestamp,
+        step_total_s: u64,
+        accepts_jump: bool,
+    ) -> Result<Self, ServerError> {
         let system_time = get_system_time();
         let system = Timestamp(system_time.as_secs());
         check_jump(stored, system, accepts_jump)?;
@@ -45,7 +51,12 @@ impl Clock {
             skipped: Duration::ZERO,
             is_system_clock_unset: stored - system > MIN_UNSET_LAG,
             accepts_jump,
+            step_total_s: step_total_s.saturating_add((system - stored).as_secs()),
         })
+    }
+
+    pub fn get_step_total_s(&self) -> u64 {
+        self.step_total_s
     }
 
     /// Repeats the start once an unset system clock is set. Fails if the system clock is more than
@@ -53,7 +64,7 @@ impl Clock {
     pub fn check_system_clock(&mut self) -> Result<(), ServerError> {
         let (time, system) = (self.read_time(), read_system_time());
         if self.is_system_clock_unset && system >= time {
-            *self = Self::start(time, self.accepts_jump)?;
+            *self = Self::start(time, self.step_total_s, self.accepts_jump)?;
             return Ok(());
         }
         check_jump(time, system, false)
@@ -99,7 +110,7 @@ mod tests {
     #[test]
     fn clock_returns_to_a_corrected_system_clock_and_follows_no_step() {
         let hours = |count: u64| Duration::from_secs(count * 3600);
-        let mut clock = Clock { time: hours(102), ..Clock::start(Timestamp(0), true).unwrap() };
+        let mut clock = Clock { time: hours(102), ..Clock::start(Timestamp(0), 0, true).unwrap() };
         let times =
             [102, 104, 106, 5000].map(|system| clock.advance(hours(2), hours(system)).0 / 3600);
         assert_eq!(times, [103, 104, 106, 108]);

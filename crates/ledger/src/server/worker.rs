@@ -73,7 +73,8 @@ impl Worker {
         if !audit.is_balanced() {
             return Err(ServerError::Unbalanced(audit));
         }
-        let mut clock = Clock::start(ledger.get_time(), is_new || config.accepts_clock_jump)?;
+        let (stored_time, accepts_jump) = (ledger.get_time(), is_new || config.accepts_clock_jump);
+        let mut clock = Clock::start(stored_time, ledger.get_step_total_s(), accepts_jump)?;
         ledger.start_run(rand::random());
         let revision_file = RevisionFile::open(&config.data_directory)?;
         let lost = revision_file.get_revision().filter(|it| ledger.lacks_revision(it));
@@ -107,6 +108,9 @@ impl Worker {
             ledger.accept_loss(now, &revision, loss.report_time);
         }
         config.accepted_restore_time.inspect(|time| ledger.accept_restore(now, *time));
+        if ledger.get_time() > stored_time {
+            ledger.set_step_total_s(clock.get_step_total_s());
+        }
         let changes = ledger.take_changes();
         if changes.len() > 1 {
             database.commit(&changes)?;
@@ -146,6 +150,7 @@ impl Worker {
             }
             self.clock.check_system_clock()?;
             self.ledger.resume_at(self.clock.read_time());
+            self.ledger.set_step_total_s(self.clock.get_step_total_s());
             self.ledger.mark_time_as_lower_bound(self.clock.is_lower_bound());
             let (mut responses, mut byte_count, mut duration) = (Vec::new(), 0, Duration::ZERO);
             while byte_count <= MAX_BATCH_BYTES && duration < MAX_BATCH_DURATION {

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::completeness::BootIndex;
 use super::outbox::{Key, scan_records};
 use super::{Engine, Services};
+use crate::clock::Anchor;
 use crate::store::{Store, StoreError};
 
 const PERIOD_DURATION: Duration = Duration::from_secs(300);
@@ -22,9 +23,17 @@ struct HistoryPeriod {
     boot: BootIndex,
     /// The period's end on the monotonic clock of `boot`, from its zero.
     end: Duration,
-    /// The same on the later of the ledger's clock and the wall clock, if `boot` had the ledger's time
-    /// and the wall clock was at most [`MAX_WALL_LAG`] behind it.
-    ledger_end: Option<Timestamp>,
+    /// Present if `boot` had the ledger's time and the wall clock was at most [`MAX_WALL_LAG`] behind it.
+    ledger_end: Option<LedgerEnd>,
+}
+
+/// A period's end on the ledger's two clocks. Both must prove its age.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct LedgerEnd {
+    /// The later of the ledger's time and the wall clock, which covers a view that arrived late.
+    time: Timestamp,
+    /// The ledger's running time, which no correction of a clock advances.
+    running_time: Timestamp,
 }
 
 fn make_key(first_sequence: u64) -> Key {
@@ -32,6 +41,14 @@ fn make_key(first_sequence: u64) -> Key {
 }
 
 impl Services {
+    /// Notes the running `time` in a view that arrives `now`.
+    pub(super) fn set_ledger_running_time(&mut self, now: Instant, time: Timestamp) {
+        if self.ledger_running_time.is_none_or(|anchor| anchor.time != time) {
+            self.ledger_running_time = Some(Anchor { time, at: now });
+            self.outbox.put(Key::LedgerRunningTime, &time);
+        }
+    }
+
     /// Starts a period with the entry `first_sequence`, unless one of this boot covers `now`.
     pub(super) fn start_history_period(&mut self, now: Now, first_sequence: u64) {
         if self.history_period_end.is_some_and(|end| now.monotonic < end) {
@@ -45,7 +62,10 @@ impl Services {
             first_sequence,
             boot: self.completeness.get_current_boot(),
             end: end - Instant(0),
-            ledger_end: is_confirmed.then_some(max_end),
+            ledger_end: self
+                .ledger_running_time
+                .filter(|_| is_confirmed)
+                .map(|anchor| LedgerEnd { time: max_end, running_time: anchor.extrapolate(end) }),
         };
         self.outbox.put(make_key(first_sequence), &period);
     }
@@ -60,12 +80,18 @@ impl Engine {
         store: &dyn Store,
         min_age: Duration,
     ) -> Result<u64, StoreError> {
-        let Services { clock, completeness, .. } = &self.services;
+        let Services { clock, completeness, outbox, ledger_running_time, .. } = &self.services;
+        let time = outbox.get(store, Key::LedgerRunningTime)?.unwrap_or_default();
+        let stored = Anchor { time, at: clock.get_boot_instant() };
+        let running_time = ledger_running_time.unwrap_or(stored).extrapolate(now);
         let is_old = |period: &HistoryPeriod| {
             if period.boot == completeness.get_current_boot() {
                 now - (Instant(0) + period.end) >= min_age
             } else {
-                period.ledger_end.is_some_and(|end| clock.get_min_time(now) - end >= min_age)
+                period.ledger_end.is_some_and(|end| {
+                    (clock.get_min_time(now) - end.time).min(running_time - end.running_time)
+                        >= min_age
+                })
             }
         };
         let is_boot_old = now - clock.get_boot_instant() >= min_age;

@@ -188,6 +188,7 @@ impl LedgerClient {
             view.time,
             view.is_time_lower_bound,
         );
+        scope.services.set_ledger_running_time(scope.now.monotonic, view.running_time);
         self.credential = view.credential;
         self.account_balance = view.balance.unwrap_or_default();
         for id in std::mem::take(&mut self.superseded_payouts).into_keys() {

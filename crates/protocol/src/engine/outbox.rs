@@ -117,6 +117,8 @@ pub(crate) enum Key {
     UnacknowledgedReceipt(PaymentId),
     /// The total above which a beneficiary asks for receipts, if its claim rose before the funder's answer (V15).
     QueriedTotal(ReservationKey),
+    /// The running time in the ledger's last view.
+    LedgerRunningTime,
 }
 
 impl Key {

@@ -10,7 +10,7 @@ use super::completeness::Completeness;
 use super::outbox::{Key, Outbox};
 use super::{Admission, Context, Effect, EngineConfig, Outgoing, Topic};
 use crate::channel::LockAdvice;
-use crate::clock::Clock;
+use crate::clock::{Anchor, Clock};
 use crate::codec::{Digest, hash};
 use crate::funding::{FundingCondition, FundingLock};
 use crate::keys::{Identity, NodeKey};
@@ -36,6 +36,8 @@ pub(super) struct Services {
     pub first_history_sequence: u64,
     /// Until when a new entry belongs to the newest stored period.
     pub history_period_end: Option<Instant>,
+    /// The running time in the ledger's last view of this boot.
+    pub ledger_running_time: Option<Anchor>,
     rejected_message_count: u64,
 }
 
@@ -61,6 +63,7 @@ impl Services {
             next_history_sequence,
             first_history_sequence: next_history_sequence,
             history_period_end: None,
+            ledger_running_time: None,
             rejected_message_count: 0,
         }
     }
