@@ -9,7 +9,8 @@ fn finished_reservation_is_deleted_after_its_claim_expiry() {
     world.close_reservation(FUNDER, 0);
     world.deliver_all();
     let count_records = |world: &World| ENDS.map(|node| world.count_records(node));
-    let finished_counts = count_records(&world);
+    // The first visit adds the record of the ledger's running time.
+    let finished_counts = count_records(&world).map(|count| count + 1);
     (0..3).for_each(|_| world.pass_visit_interval());
     assert_eq!(count_records(&world), finished_counts);
     world.pass_visit_interval();
