@@ -63,12 +63,14 @@ impl Lock {
 }
 
 /// A lock at one end of its channel.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct LockEnd {
     /// When it first entered the end's state.
     pub open_time: Option<Time>,
     /// When it last left the end's state.
     pub close_time: Option<Time>,
+    /// From each close that a disk loss undid until the lock was open again; disjoint and sorted.
+    pub(crate) closed_intervals: Vec<(Time, Time)>,
     /// When it was first open at a resume of the channel, which makes it recovered (S3).
     pub(crate) recover_time: Option<Time>,
     /// The last resolution that the end reported.

@@ -321,6 +321,7 @@ pub(crate) fn handle_open_locks(
         end.open_time.get_or_insert(report.time);
         if let Some(close_time) = end.close_time.take() {
             end.resolution = None;
+            end.closed_intervals.push((close_time, report.time));
             let is_disk_lost = run.nodes[node as usize].find_disk_loss(close_time).is_some();
             let context = Context { subject: Subject::Lock(index), time: report.time };
             findings.check_rule(Rule::AtomicOutcome, context, is_disk_lost, || {

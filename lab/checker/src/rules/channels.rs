@@ -90,8 +90,8 @@ fn find_final_difference(run: &Run, channel: &Channel) -> Option<String> {
     let locks = channel.lock_indices.iter().map(|&index| &run.locks[index]);
     let funding_locks = channel.funding_lock_indices.iter().map(|&index| &run.funding_locks[index]);
     let funding_times =
-        funding_locks.clone().flat_map(|lock| lock.ends).flatten().map(|it| it.time);
-    let close_times = locks.clone().flat_map(|lock| lock.ends).filter_map(|end| end.close_time);
+        funding_locks.clone().flat_map(|lock| &lock.ends).flatten().map(|it| it.time);
+    let close_times = locks.clone().flat_map(|lock| &lock.ends).filter_map(|end| end.close_time);
     // The close may resolve a lock that outlasted the drain, which the lock bound judges.
     if close_times.chain(funding_times).any(|time| channel.is_after_drain(time)) {
         return None;

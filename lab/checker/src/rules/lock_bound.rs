@@ -176,7 +176,13 @@ impl Hop<'_> {
     fn find_resolution_time(&self, ready_time: Time) -> Time {
         let Self { run, lock, .. } = *self;
         let exchange_time = run.find_channel_exchange(lock.get_nodes(), ready_time);
-        let signing_time = run.find_missed_signing(lock.receiver, lock.offerer, ready_time);
+        let find_signing_time = |start| run.find_missed_signing(lock.receiver, lock.offerer, start);
+        let mut signing_time = find_signing_time(ready_time);
+        for &(close_time, reopen_time) in &lock.ends[1].closed_intervals {
+            if close_time <= signing_time {
+                signing_time = find_signing_time(ready_time.max(reopen_time));
+            }
+        }
         let is_missed = lock.ends[1].close_time.is_none_or(|time| signing_time < time);
         if is_missed { exchange_time.min(signing_time) } else { exchange_time }
     }

@@ -175,6 +175,23 @@ fn relay_must_sign_a_resolution_without_waiting_for_a_contact() {
 }
 
 #[test]
+fn resolution_that_a_disk_loss_undoes_must_be_signed_in_time_both_times() {
+    let cases = [(41.9, 319.9, &[][..]), (42.1, 319.9, &[LockBound]), (41.9, 320.1, &[LockBound])];
+    for (first_sign_s, second_sign_s, expected) in cases {
+        let mut history = History::new_overdue();
+        history.header.signing_us = 10_000_000;
+        history.resolve_lock(1, Released).set_time(first_sign_s).resolve_lock_at(0, 1, Released);
+        history.set_time(200.0).restart_node(RELAY, FaultKind::EmptyDisk);
+        *history.get_end(0, 1) = *history.get_end(0, 0);
+        history.report_state(0, 1, StateCause::Resumed).report_state(1, 0, StateCause::Resumed);
+        history.set_time(300.0).push_contact(RELAY, PAYEE, 310.0);
+        history.set_time(second_sign_s).sign_list(0);
+        history.set_time(900.0).resolve_lock(0, Released).close_channels();
+        history.assert_violations(expected);
+    }
+}
+
+#[test]
 fn exchange_takes_longer_for_each_lock_that_its_nodes_hold() {
     for (contact_s, expected) in [(11.9, &[][..]), (12.0, &[LockBound])] {
         let mut history = History::new_overdue();
