@@ -30,6 +30,9 @@ const CARRY_DELAYS_PER_TIMEOUT: u32 = 4;
 const DEFAULT_CARRY_DELAY: Duration = Duration::from_secs(150);
 /// When a carried message first makes a probe of its receiver due. The interval then doubles.
 const FIRST_PROBE_DELAY: Duration = Duration::from_secs(8);
+/// How many reports of an undeliverable message apply to one transmission. Each message to an absent
+/// receiver causes a report, so without a limit the work is quadratic in their number.
+const MAX_REPORT_COUNT: u32 = 32;
 /// The spreads of a message's repeats, in a cycle. One that ignores the ages defeats false ages.
 const RETRY_SPREADS: [Spread; 4] = [Spread::Narrow, Spread::Wide, Spread::Wide, Spread::Epidemic];
 
@@ -93,7 +96,7 @@ pub(crate) struct Retransmitter {
     timers: BTreeMap<Topic, Timer>,
     /// Lacks a topic from when its timer fires until the engine has produced the message again.
     deadlines: Deadlines<Topic>,
-    by_receiver: BTreeMap<Address, BTreeSet<Topic>>,
+    by_receiver: BTreeMap<Address, ReceiverTopics>,
     /// Includes every receiver with a carried message. Every live message would otherwise visit all
     /// timers of its sender, of which a busy payer has thousands.
     /// The value is the time in `probes`.
@@ -101,6 +104,16 @@ pub(crate) struct Retransmitter {
     /// When each of `carried_receivers` is next probed, with the interval that ends then.
     probes: BTreeMap<(Instant, Address), Duration>,
     resume_bucket: TokenBucket,
+}
+
+/// The timers of one receiver. An event that occurs once per message must not visit `all`.
+#[derive(Debug, Default)]
+struct ReceiverTopics {
+    all: BTreeSet<Topic>,
+    /// Those whose message is never carried.
+    live_only: BTreeSet<Topic>,
+    /// The others, while they have had fewer than [`MAX_REPORT_COUNT`] reports, with that count.
+    report_counts: BTreeMap<Topic, u32>,
 }
 
 #[derive(Debug)]
@@ -145,7 +158,13 @@ impl Retransmitter {
             },
         );
         self.deadlines.set(topic, Some(deadline));
-        self.by_receiver.entry(receiver).or_default().insert(topic);
+        let topics = self.by_receiver.entry(receiver).or_default();
+        topics.all.insert(topic);
+        if matches!(path, Path::LiveOnly) {
+            topics.live_only.insert(topic);
+        } else {
+            topics.report_counts.insert(topic, 0);
+        }
         self.record_path(now, receiver, path);
         (retry_count, select_spread(loss_count))
     }
@@ -170,10 +189,10 @@ impl Retransmitter {
 
     /// Brings forward a resume with `receiver` that is not being carried, since a lock waits for it.
     pub fn expedite_resume(&mut self, now: Instant, receiver: Address) {
-        self.move_deadlines(receiver, |timer, deadline| {
-            let earliest = now.max(timer.sent_at + MIN_TIMEOUT);
-            if timer.may_be_carried { deadline } else { deadline.min(earliest) }
-        });
+        for &topic in self.by_receiver.get(&receiver).into_iter().flat_map(|it| &it.live_only) {
+            let earliest = now.max(self.timers[&topic].sent_at + MIN_TIMEOUT);
+            self.deadlines.set(topic, self.deadlines.get(topic).map(|old| old.min(earliest)));
+        }
     }
 
     /// Brings forward the timers of the carried messages for `sender`, which was heard on a live path.
@@ -202,19 +221,23 @@ impl Retransmitter {
 
     /// The running timers of the messages to `receiver` as the other end of a reservation.
     pub fn iter_reservation_topics(&self, receiver: Address) -> impl Iterator<Item = Topic> {
-        let topics = self.by_receiver.get(&receiver).into_iter().flatten().copied();
+        let topics = self.by_receiver.get(&receiver).into_iter().flat_map(|it| &it.all).copied();
         topics.filter(|topic| matches!(topic, Topic::Funder(_) | Topic::Beneficiary(_)))
     }
 
     /// Puts off the timers of `receiver`, whose messages the mesh holds for lack of a route.
     pub fn handle_undeliverable(&mut self, now: Instant, receiver: Address, path: Path) {
         self.record_path(now, receiver, path);
-        self.move_deadlines(receiver, |timer, deadline| {
-            if !timer.may_be_carried {
-                return deadline;
+        let Some(topics) = self.by_receiver.get_mut(&receiver) else { return };
+        topics.report_counts.retain(|topic, report_count| {
+            let timer = self.timers.get_mut(topic).expect("the indices list only running timers");
+            if let Some(old) = self.deadlines.get(*topic) {
+                timer.is_carried |= matches!(path, Path::Carried(_));
+                let deadline = timer.sent_at + path.compute_timeout(timer.backoff_count);
+                self.deadlines.set(*topic, Some(deadline.max(old)));
             }
-            timer.is_carried |= matches!(path, Path::Carried(_));
-            deadline.max(timer.sent_at + path.compute_timeout(timer.backoff_count))
+            *report_count += 1;
+            *report_count < MAX_REPORT_COUNT
         });
     }
 
@@ -248,7 +271,7 @@ impl Retransmitter {
         receiver: Address,
         compute: impl Fn(&mut Timer, Instant) -> Instant,
     ) {
-        for topic in self.by_receiver.get(&receiver).into_iter().flatten() {
+        for topic in self.by_receiver.get(&receiver).into_iter().flat_map(|it| &it.all) {
             let timer = self.timers.get_mut(topic).expect("the indices list only running timers");
             if let Some(old) = self.deadlines.get(*topic) {
                 self.deadlines.set(*topic, Some(compute(timer, old)));
@@ -277,8 +300,10 @@ impl Retransmitter {
         let timer = self.timers.remove(&topic)?;
         self.deadlines.set(topic, None);
         let topics = self.by_receiver.get_mut(&timer.receiver)?;
-        topics.remove(&topic);
-        if topics.is_empty() {
+        topics.all.remove(&topic);
+        topics.live_only.remove(&topic);
+        topics.report_counts.remove(&topic);
+        if topics.all.is_empty() {
             self.by_receiver.remove(&timer.receiver);
             self.remove_carried_receiver(timer.receiver);
         }
@@ -352,6 +377,23 @@ mod tests {
             Vec::from_iter(std::iter::from_fn(|| retransmitter.poll_expired(at_ms(2000))));
         assert_eq!(expired.len(), 21);
         assert!(expired.contains(&Topic::ChannelQuery(peers[255])));
+    }
+
+    #[test]
+    fn each_message_of_a_burst_is_postponed_by_a_bounded_number_of_reports() {
+        const MESSAGE_COUNT: usize = 256;
+        let [short_path, long_path] = [300, 400].map(|it| Path::Carried(Duration::from_secs(it)));
+        let mut retransmitter = Retransmitter::default();
+        for index in 0..MESSAGE_COUNT {
+            let topic = Topic::ChannelQuery(Address([index as u8; 6]));
+            retransmitter.handle_send(at_ms(0), topic, RECEIVER, LIVE);
+            retransmitter.handle_undeliverable(at_ms(0), RECEIVER, short_path);
+        }
+        retransmitter.handle_undeliverable(at_ms(0), RECEIVER, long_path);
+        let deadline = at_ms(0) + short_path.compute_timeout(0);
+        assert_eq!(retransmitter.get_next_deadline(), Some(deadline));
+        let expired_count = std::iter::from_fn(|| retransmitter.poll_expired(deadline)).count();
+        assert_eq!(MESSAGE_COUNT - expired_count, MAX_REPORT_COUNT as usize - 1);
     }
 
     #[test]

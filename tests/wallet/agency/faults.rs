@@ -1,6 +1,7 @@
 //! A payout under signals, limits, lost history and ambiguous input.
 
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 use meshpay_base::NodeKind;
 use meshpay_protocol::Identity;
@@ -11,7 +12,7 @@ use serde_json::json;
 
 use super::{Agency, LIST};
 use crate::api::send_request;
-use crate::network::DEPOSIT_CENTS;
+use crate::network::{DEPOSIT_CENTS, Node};
 use crate::outcomes::wipe_store;
 use crate::process::{Exit, Process, assert_contains, wait_until};
 
@@ -93,14 +94,11 @@ fn history_requests_of_a_long_list_wait_for_the_rate_limit() {
     agency.run("Week 1", &["--force", "--dry-run"]).expect_code(3);
 }
 
-#[test]
-fn run_ends_at_the_limit_of_unfinished_payments() {
+/// Starts `payment_count` repeats, which stay unfinished while the payee at `address` is absent.
+fn start_repeats(node: &Node, address: &str, payment_count: usize) {
     const THREAD_COUNT: usize = 16;
-    let mut agency = Agency::start();
-    agency.network.nodes[2].kill();
-    let (node, address) = (&agency.network.nodes[1], &agency.addresses[1]);
     let send_repeats = || {
-        for _ in 0..MAX_ACTIVE_PAYMENT_COUNT / THREAD_COUNT {
+        for _ in 0..payment_count / THREAD_COUNT {
             let id = format!("{:032x}", rand::random::<u128>());
             let request = json!({
                 "id": id, "target": address, "amount_cents": 1, "is_repeat": true, "wait": "none"
@@ -111,20 +109,53 @@ fn run_ends_at_the_limit_of_unfinished_payments() {
         }
     };
     std::thread::scope(|scope| (0..THREAD_COUNT).for_each(|_| _ = scope.spawn(send_repeats)));
+}
+
+#[test]
+fn payments_to_an_absent_payee_cause_no_quadratic_work() {
+    /// Includes the mesh's reports for the first transmission of each payment and for its first repeat.
+    const OBSERVATION_DURATION: Duration = Duration::from_secs(10);
+    let mut agency = Agency::start();
+    agency.network.nodes[2].kill();
+    let node = &agency.network.nodes[1];
+    start_repeats(node, &agency.addresses[1], MAX_ACTIVE_PAYMENT_COUNT);
+    let admission_cpu_time = node.get_process().get_cpu_time();
+    std::thread::sleep(OBSERVATION_DURATION);
+    let cpu_time = node.get_process().get_cpu_time() - admission_cpu_time;
+    assert!(
+        cpu_time <= 2 * admission_cpu_time,
+        "the node ran for {cpu_time:?} while it waited, and for {admission_cpu_time:?} before"
+    );
+}
+
+#[test]
+fn run_ends_at_the_limit_of_unfinished_payments() {
+    let mut agency = Agency::start();
+    agency.network.nodes[2].kill();
+    let node = &agency.network.nodes[1];
+    start_repeats(node, &agency.addresses[1], MAX_ACTIVE_PAYMENT_COUNT);
     agency.write_list("address,amount\n{0},10\n");
     let run_batch = |timeout| {
         let mut run = Process::spawn(agency.create_command("Week 1", &[timeout]));
-        assert_eq!(run.wait_for_exit(), Some(3));
-        agency.read_column("note").remove(0)
+        run.wait_for_exit()
     };
-    // A request expires if the machine stalls for `--timeout`. Only that answer starts another run.
+    // Only a stall of the machine starts another run: the request expires, or the client stops waiting.
     wait_until("a run with a timeout of 5 s has ended at the limit", || {
-        let note = run_batch("--timeout=5");
+        let (start, start_cpu_time) = (Instant::now(), node.get_process().get_cpu_time());
+        let code = run_batch("--timeout=5");
+        if code == Some(4) && start.elapsed() >= Duration::from_secs(10) {
+            let cpu_time = node.get_process().get_cpu_time() - start_cpu_time;
+            assert!(cpu_time < Duration::from_secs(5), "the node ran for {cpu_time:?}");
+            return false;
+        }
+        assert_eq!(code, Some(3));
+        let note = agency.read_column("note").remove(0);
         let is_at_limit = note.contains("unfinished payments");
         assert!(is_at_limit || note.contains("to reach the node"), "unexpected note {note:?}");
         is_at_limit
     });
-    assert_contains(&run_batch("--timeout=30"), "unfinished payments");
+    assert_eq!(run_batch("--timeout=30"), Some(3));
+    assert_contains(&agency.read_column("note")[0], "unfinished payments");
     wait_until("a payment with a fresh id is saved", || {
         node.run(&["pay", &agency.addresses[0], "0.01"]).code == Some(0)
     });
