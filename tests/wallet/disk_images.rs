@@ -1,6 +1,7 @@
 //! A rolled-back file system looks like a reboot, and denies no payment on a channel that it lacks.
 
 use std::fs;
+use std::path::Path;
 use std::process::Command;
 
 use meshpay_protocol::Identity;
@@ -11,6 +12,17 @@ use crate::closes::find_channel;
 use crate::network::{DEPOSIT_CENTS, Network, PAYMENT_ID};
 use crate::process::wait_until;
 
+pub fn copy_as_image(home: &Path, image: &Path) {
+    assert!(Command::new("cp").arg("-a").args([home, image]).status().unwrap().success());
+    // An image keeps the inode of the witness.
+    for name in fs::read_dir(home).unwrap().map(|entry| entry.unwrap().file_name()) {
+        if name.to_string_lossy().starts_with("channels.witness-") {
+            fs::remove_file(image.join(&name)).unwrap();
+            fs::hard_link(home.join(&name), image.join(&name)).unwrap();
+        }
+    }
+}
+
 /// Takes an image of node 1, opens its channel with node 2 and calls `use_channel`. Node 1 then boots
 /// from the image, and reaches only node 0, which has heard nothing since.
 fn roll_back_across_channel(network: &mut Network, use_channel: impl FnOnce(&Network)) {
@@ -19,14 +31,7 @@ fn roll_back_across_channel(network: &mut Network, use_channel: impl FnOnce(&Net
     network.nodes[0].kill();
     let process = network.nodes[1].get_process();
     process.send_signal(Signal::STOP);
-    assert!(Command::new("cp").arg("-a").args([&home, &image]).status().unwrap().success());
-    // An image keeps the inode of the witness.
-    for name in fs::read_dir(&home).unwrap().map(|entry| entry.unwrap().file_name()) {
-        if name.to_string_lossy().starts_with("channels.witness-") {
-            fs::remove_file(image.join(&name)).unwrap();
-            fs::hard_link(home.join(&name), image.join(&name)).unwrap();
-        }
-    }
+    copy_as_image(&home, &image);
     process.send_signal(Signal::CONT);
     network.start_ledger();
     network.open_channel([1, 2]);

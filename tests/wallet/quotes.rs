@@ -133,16 +133,9 @@ fn dry_run_passes_rows_that_exactly_fill_a_channel() {
 #[test]
 fn dry_run_takes_another_route_when_one_is_exhausted() {
     let network = Network::start(5, &[[0, 1], [0, 2], [1, 3], [2, 3], [3, 4]]);
-    let rows = [(3, "90.00"), (4, "90.00")];
-    // A node that has just booted, or stalls, can be out of reach. Any other failure is wrong.
-    wait_until("the dry run has reached every node", || {
-        let exit = run_batch(&network, &rows, "--dry-run --json");
-        for row in exit.parse_json()["failures"].as_array().unwrap() {
-            assert_eq!(row["failure"]["reason"], "timeout", "{row}");
-        }
-        exit.code == Some(0)
-    });
-    run_batch(&network, &rows, "--timeout=30").expect_code(0);
+    for option in ["--dry-run", "--timeout=30"] {
+        run_batch(&network, &[(3, "90.00"), (4, "90.00")], option).expect_code(0);
+    }
 }
 
 #[test]

@@ -57,6 +57,8 @@ pub enum Request {
     /// at most `max_age` old. It sends those that are due, so repeat it until the answers have come.
     /// With `query`, only a reply to that query counts.
     ProbePeers { peers: Vec<Address>, query: Option<InvoiceQuery>, max_age: Duration },
+    /// Like [`Self::ProbePeers`], for the payee whose address or invoice has `key` and `locator`.
+    ProbePayee { key: NodeKey, locator: Vec<u8>, query: Option<InvoiceQuery>, max_age: Duration },
     /// Like [`Self::ProbePeers`], for the path of each reservation whose money a payment may take back.
     ProbeReservations { max_age: Duration },
     /// Fails a payment that is still pending. [`Response::Payment`], with whatever status it has.

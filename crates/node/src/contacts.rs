@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant, Now, Rate, TokenBucket};
-use meshpay_mesh::{Mesh, PathEstimate};
+use meshpay_mesh::{Locator, Mesh, PathEstimate};
 use meshpay_protocol::{
     Amount, Engine, FailureReason, InvoiceId, ReleaseCause, ReservationId, ReservationView, Store,
     StoreError,
@@ -253,6 +253,7 @@ impl Contacts {
         scope: &mut Scope,
         now: Instant,
         (peer, query): RoundKey,
+        locator: Option<Locator>,
         max_age: Duration,
     ) -> Contact {
         if scope.mesh.iter_neighbors().next().is_none() && !has_internet_link(scope.mesh, now, peer)
@@ -266,7 +267,7 @@ impl Contacts {
         // One request serves both rounds.
         let is_query_due = query.is_some() && poll_request(query);
         if poll_request(None) || is_query_due {
-            scope.send_reservation_message(now, peer, &ReservationMessage::EchoRequest(query));
+            scope.send_located_message(now, peer, locator, &ReservationMessage::EchoRequest(query));
         }
         let round = &self.rounds[&(peer, query)];
         match round.unanswered_since {

@@ -10,7 +10,7 @@ use crate::challenge_limit::ChallengeLimit;
 use crate::delayed_ack::DelayedAcks;
 use crate::layers::Layers;
 use crate::retransmit::{Path, Retransmitter};
-use crate::transport::decode_locator;
+use crate::transport::{decode_locator, derive_mesh_topic};
 use crate::urgency::Urgency;
 
 /// For this long after a boot, no message of a resume or of a payment's recovery is replicated. When
@@ -147,6 +147,12 @@ impl MessageSender {
         let mut message =
             layers.transport.pack(now, &marked, priority, retry_count, spread, has_live_path)?;
         message.carry.take_if(|_| is_live_only);
+        // The resume of an earlier channel must not replace that of the newest one in a queue.
+        if let Message::Handshake(handshake) = &outgoing.message
+            && layers.engine.get_channel_with(receiver).is_some_and(|it| it.id != handshake.channel)
+        {
+            message.topic = Some(derive_mesh_topic(&handshake.channel.0));
+        }
         Some((message, retry_count))
     }
 }

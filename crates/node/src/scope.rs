@@ -1,7 +1,7 @@
 //! What the node's components share.
 
 use meshpay_base::{Address, Instant, Now, Timestamp};
-use meshpay_mesh::{Mesh, Priority};
+use meshpay_mesh::{Locator, Mesh, Priority};
 use meshpay_protocol::{ChannelPhase, Context, Engine, NodeKey, PaymentId, ReleaseCause, Store};
 
 use crate::admission::Policy;
@@ -74,6 +74,17 @@ impl Scope<'_> {
         receiver: Address,
         message: &ReservationMessage,
     ) {
+        self.send_located_message(now, receiver, None, message)
+    }
+
+    /// As [`Self::send_reservation_message`], with the `locator` of the receiver's address.
+    pub fn send_located_message(
+        &mut self,
+        now: Instant,
+        receiver: Address,
+        locator: Option<Locator>,
+        message: &ReservationMessage,
+    ) {
         let (priority, disclosure) = match message {
             ReservationMessage::Advert(_) => (Priority::Upkeep, Disclosure::Public),
             ReservationMessage::Vendors(_) | ReservationMessage::Tunnel(_) => {
@@ -85,7 +96,10 @@ impl Scope<'_> {
         self.advice_sender.send_advice(
             &mut borrow_layers!(self),
             now,
-            OutgoingAdvice::new(receiver, priority, disclosure, advice),
+            OutgoingAdvice {
+                locator,
+                ..OutgoingAdvice::new(receiver, priority, disclosure, advice)
+            },
         );
     }
 

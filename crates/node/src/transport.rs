@@ -504,12 +504,16 @@ fn has_urgent_lock(message: &Message) -> bool {
     })
 }
 
+pub(crate) fn derive_mesh_topic(bytes: &[u8]) -> u32 {
+    // Every byte counts, since a client may number its payment ids.
+    let add_byte = |sum: u32, byte: &u8| (sum << 8 | u32::from(*byte)) % PAYMENT_TOPIC_COUNT;
+    2 + bytes.iter().fold(0, add_byte)
+}
+
 /// Messages with one topic make their predecessors useless. Should the topics of two attempts
 /// collide, one message is lost, and retransmitted like any other.
 fn get_mesh_topic(message: &Message) -> Option<u32> {
-    // Every byte counts, since a client may number its payment ids.
-    let add_byte = |sum: u32, byte: &u8| (sum << 8 | u32::from(*byte)) % PAYMENT_TOPIC_COUNT;
-    let derive = |bytes: &[u8]| Some(2 + bytes.iter().fold(0, add_byte));
+    let derive = |bytes: &[u8]| Some(derive_mesh_topic(bytes));
     match message {
         Message::Update { .. } => Some(0),
         Message::Handshake(handshake)

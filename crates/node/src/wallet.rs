@@ -21,7 +21,7 @@ use crate::io::{Output, RequestId};
 use crate::node::Node;
 use crate::pathfinding::RouteRequest;
 use crate::scope::borrow_scope;
-use crate::transport::encode_locator;
+use crate::transport::{decode_locator, encode_locator};
 use crate::visits::LedgerRequest;
 
 /// The most by which a payer decides ahead of its deadline, so that the answer is durable by then.
@@ -134,11 +134,23 @@ impl Node {
                             &mut borrow_scope!(self),
                             now.monotonic,
                             (peer, query),
+                            None,
                             max_age,
                         )
                     })
                     .collect(),
             ),
+            Request::ProbePayee { key, locator, query, max_age } => {
+                // A key query would depend on the resolvers, which may not know the payee yet.
+                self.learn_keys([key]);
+                Response::Contacts(vec![self.contacts.probe_peer(
+                    &mut borrow_scope!(self),
+                    now.monotonic,
+                    (key.to_address(), query),
+                    decode_locator(&locator),
+                    max_age,
+                )])
+            }
             Request::ProbeReservations { max_age } => {
                 let ids = self.get_release_estimator().list_echo_paths(now);
                 let scope = &mut borrow_scope!(self);

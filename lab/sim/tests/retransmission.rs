@@ -1,4 +1,4 @@
-//! A funder, a kiosk and a vendor in a line, where the test decides which packets the kiosk loses.
+//! Two phones with kiosks between them, where the test decides when links start and which packets are lost.
 
 use std::time::Duration;
 
@@ -6,8 +6,9 @@ use meshpay_base::{Instant, LinkId, LinkKind, NodeKind, Now, Timestamp};
 use meshpay_ledger::Ledger;
 use meshpay_ledger::provision::{ChannelPlan, Town};
 use meshpay_mesh::interception::Received;
-use meshpay_node::api::{Request, Response};
+use meshpay_node::api::{Contact, Request, Response};
 use meshpay_node::{Input, Node, NodeConfig, Output, RequestId};
+use meshpay_protocol::text::Target;
 use meshpay_protocol::{Amount, Identity, MemoryStore, ReservationPhase};
 
 const FUNDER: usize = 0;
@@ -29,13 +30,22 @@ struct Network {
 
 impl Network {
     fn start() -> Self {
+        let mut network = Self::boot_nodes(3, &[[FUNDER, KIOSK], [VENDOR, KIOSK]], 0);
+        [FUNDER, VENDOR].into_iter().for_each(|node| network.connect_nodes(node, KIOSK));
+        network.run_for_seconds(60);
+        network
+    }
+
+    /// Boots nodes without links, whose keys count from `first_seed`. The first and the last are phones.
+    fn boot_nodes(node_count: u8, channels: &[[usize; 2]], first_seed: u8) -> Self {
         let create_identity = |index| Identity::from_seed(&[index; 32]);
-        let kinds = [NodeKind::Phone, NodeKind::Kiosk, NodeKind::Phone];
-        let plan_channel =
-            |node| ChannelPlan { nodes: [node, KIOSK], deposits: [Amount(10_000); 2] };
+        let kinds = (0..node_count).map(|index| {
+            if index == 0 || index == node_count - 1 { NodeKind::Phone } else { NodeKind::Kiosk }
+        });
+        let plan_channel = |nodes| ChannelPlan { nodes, deposits: [Amount(10_000); 2] };
         let town = Town {
-            nodes: (0..3).map(create_identity).zip(kinds).collect(),
-            channels: [FUNDER, VENDOR].map(plan_channel).into(),
+            nodes: (first_seed..).map(create_identity).zip(kinds).collect(),
+            channels: channels.iter().copied().map(plan_channel).collect(),
         };
         let lists = town.provision(&mut Ledger::new(create_identity(255)), START).unwrap();
         let mut network = Self::default();
@@ -46,12 +56,14 @@ impl Network {
             let node = Node::boot(config, identity, list, &store, seed, network.get_now());
             network.nodes.push((node.unwrap(), store));
         }
-        for (node, other) in [(FUNDER, KIOSK), (KIOSK, FUNDER), (VENDOR, KIOSK), (KIOSK, VENDOR)] {
-            let (link, kind) = (LinkId(other as _), LinkKind::Radio);
-            network.give_input(node, Input::LinkUp { link, kind, mtu_bytes: 1200 });
-        }
-        network.run_for_seconds(60);
         network
+    }
+
+    fn connect_nodes(&mut self, first: usize, second: usize) {
+        for (node, other) in [(first, second), (second, first)] {
+            let (link, kind) = (LinkId(other as _), LinkKind::Radio);
+            self.give_input(node, Input::LinkUp { link, kind, mtu_bytes: 1200 });
+        }
     }
 
     fn get_now(&self) -> Now {
@@ -154,4 +166,31 @@ fn close_request_that_is_lost_after_a_stalled_link_is_repeated_within_30_seconds
         network.run_for_seconds(30);
         assert_eq!(network.list_phases(FUNDER), [], "cut_node is {cut_node}");
     }
+}
+
+#[test]
+fn echo_request_of_a_quote_reaches_a_payee_in_a_new_network() {
+    let (payer, payee) = (1, 5);
+    let misses_payee = |first_seed: &u8| {
+        let mut network = Network::boot_nodes(6, &[[payer, 2], [2, payee]], *first_seed);
+        for node in 0..payee {
+            network.connect_nodes(node, node + 1);
+        }
+        network.run_for_seconds(1);
+        let Response::Info(info) = network.send_request(payee, Request::GetInfo) else {
+            panic!("expected the node's info")
+        };
+        let Ok(Target::Address(address)) = info.contact.parse() else {
+            panic!("expected an address")
+        };
+        !(0..4).any(|_| {
+            let (key, locator) = (address.key, address.locator.clone());
+            let request = Request::ProbePayee { key, locator, query: None, max_age: Duration::MAX };
+            let response = network.send_request(payer, request);
+            network.run_for_seconds(1);
+            matches!(response, Response::Contacts(it) if it == [Contact::Confirmed(None)])
+        })
+    };
+    let failed_seeds = Vec::from_iter((0..12).filter(misses_payee));
+    assert!(failed_seeds.is_empty(), "no echo reply with the keys from {failed_seeds:?}");
 }

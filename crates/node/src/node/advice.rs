@@ -17,7 +17,7 @@ impl Node {
         self.advice_sender.send_advice(&mut borrow_layers!(self), now, outgoing);
     }
 
-    fn learn_keys(&mut self, keys: impl IntoIterator<Item = NodeKey>) {
+    pub(crate) fn learn_keys(&mut self, keys: impl IntoIterator<Item = NodeKey>) {
         self.advice_sender.learn_keys(&self.pathfinder.router, keys);
     }
 

@@ -68,7 +68,7 @@ impl Wallet {
         self.poll_contacts(|max_age| Request::ProbeReservations { max_age }, max_age, timeout).await
     }
 
-    async fn poll_contacts(
+    pub(super) async fn poll_contacts(
         &self,
         create_request: impl Fn(Duration) -> Request,
         mut max_age: Duration,

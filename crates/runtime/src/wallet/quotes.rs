@@ -35,9 +35,11 @@ impl Wallet {
     pub async fn create_quote(&self, request: QuoteRequest) -> Answer<Quote> {
         let QuoteRequest { target, amount_cents, max_fee_cents, batch_id } = request;
         let (amount, max_fee) = (amount_cents.map(Amount), max_fee_cents.map(Amount));
-        let (payee, invoice) = match target.parse().map_err(ApiError::from)? {
-            Target::Invoice(invoice) => (invoice.payee.key, Some(invoice)),
-            Target::Address(contact) => (contact.key, None),
+        let (payee, locator, invoice) = match target.parse().map_err(ApiError::from)? {
+            Target::Invoice(invoice) => {
+                (invoice.payee.key, invoice.payee.locator.clone(), Some(invoice))
+            }
+            Target::Address(contact) => (contact.key, contact.locator, None),
         };
         let query = (invoice.as_ref()).map(|it| InvoiceQuery {
             id: it.id,
@@ -47,9 +49,13 @@ impl Wallet {
         let asked_amount = query.map(|query| query.amount).or(amount);
         // The relays answer only for a route, so the payee is asked itself.
         let probe_payee = async |max_age, timeout| {
-            Answer::Ok(
-                self.probe_peers(vec![payee.to_address()], query, max_age, timeout).await?[0],
-            )
+            let create_request = |max_age| Request::ProbePayee {
+                key: payee,
+                locator: locator.clone(),
+                query,
+                max_age,
+            };
+            Answer::Ok(self.poll_contacts(create_request, max_age, timeout).await?[0])
         };
         let mut contact = probe_payee(MAX_PAYEE_ANSWER_AGE, Duration::ZERO).await?;
         if asked_amount.is_some()

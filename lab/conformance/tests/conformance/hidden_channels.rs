@@ -76,19 +76,27 @@ fn close_last_hop(world: &mut World) {
 
 #[test]
 fn superseded_channel_takes_no_lock_or_offer_for_an_invoice() {
-    for is_voucher in [false, true] {
+    for (is_voucher, has_successor) in [(false, false), (true, false), (false, true), (true, true)]
+    {
         let mut world = create_open(3);
         world.back_up(RELAY);
         close_last_hop(&mut world);
-        world.open_channel([RELAY, BENEFICIARY]);
+        if has_successor {
+            world.open_channel([RELAY, BENEFICIARY]);
+        }
         world.drop_packets();
         world.restore_key(BENEFICIARY);
         world
             .deliver_matching(|it| matches!(it.get_kind(), Kind::ChannelQuery | Kind::Certificate));
+        if !has_successor {
+            world.deliver_matching(|it| {
+                matches!(it.get_message(), Message::Handshake(_) | Message::CloseNotice(_))
+            });
+        }
         world.drop_packets();
         world.reboot(BENEFICIARY);
         let invoice = world.create_invoice(BENEFICIARY, 4);
-        // The relay's image lacks the close, so it resumes the first channel.
+        // The relay's image lacks the close, so it resumes the first channel unless that has a successor.
         world.restore(RELAY);
         let is_delivered = |packet: &Packet| packet.get_kind() != Kind::Certificate;
         world.exchange(FUNDER, RELAY);
@@ -100,6 +108,11 @@ fn superseded_channel_takes_no_lock_or_offer_for_an_invoice() {
         if is_voucher {
             world.pay_by_voucher(ENDS, 4, Some(invoice));
             world.deliver_one(FUNDER, Kind::Funder);
+        }
+        if has_successor {
+            world.run_until_stable(is_delivered).unwrap();
+            assert_eq!(world.get_channel(RELAY, BENEFICIARY).phase, ChannelPhase::Resuming);
+        } else if is_voucher {
             assert!(matches!(take_decision(&mut world), Some(VoucherDecision::Rejected(_))));
         } else {
             assert_eq!(world.get_causes(PAYMENT), [ReleaseCause::UnknownPeer]);

@@ -37,6 +37,7 @@ mod restart;
 mod reverted_settlement;
 mod secrets;
 mod split;
+mod superseded_channels;
 mod timeout;
 mod top_up;
 mod upgrade;

@@ -145,6 +145,10 @@ impl ChannelSet {
     ) -> Option<ChannelId> {
         let channel = id.and_then(|id| self.channels.get(&id));
         match channel.filter(|channel| channel.peer().key == sender) {
+            // The ledger has paid it out, although both ends may have lost the outcome.
+            Some(channel) if self.is_superseded(channel) && !channel.is_frozen() => {
+                self.handle_channel_query(services, sender);
+            }
             Some(channel) if !channel.is_frozen() => return Some(channel.id),
             Some(channel) if !channel.is_closed() => self.send_close_notice(services, channel.id),
             closed => {
