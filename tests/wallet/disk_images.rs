@@ -110,7 +110,6 @@ fn invoice_that_cannot_use_a_later_channel_is_replaced() {
 
 /// A known issue (`journal/offer-on-an-excluded-channel.md`).
 #[test]
-#[should_panic(expected = "the older channel pays the invoice")]
 fn invoice_that_cannot_use_the_channel_of_a_reservation_is_paid_over_another() {
     let mut network = Network::start_line(3);
     network.nodes[0].run_json(&["reservation", "automatic", "off"]);

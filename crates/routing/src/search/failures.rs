@@ -24,6 +24,8 @@ struct Failure {
 #[derive(Clone, Default)]
 pub struct Failures {
     entries: Vec<Failure>,
+    /// Whether the payee has refused the channel of a last hop.
+    pub has_refused_channel: bool,
 }
 
 impl Failures {
@@ -51,6 +53,13 @@ impl Failures {
         let backoff = if has_backoff { 1 << (count - 1).min(4) } else { 1 };
         let excluded_until = now + retry_delay * factor * backoff;
         self.entries.push(Failure { hop, cause, count, excluded_until });
+    }
+
+    /// Excludes the hop of the newest failure, whose channel the payee has refused, until `deadline`.
+    pub fn exclude_refused_channel(&mut self, deadline: Instant) {
+        if let Some(failure) = self.entries.last_mut() {
+            (failure.excluded_until, self.has_refused_channel) = (deadline, true);
+        }
     }
 
     pub fn apply_penalties(&self, plan: &mut Plan, now: Instant) {

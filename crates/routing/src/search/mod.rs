@@ -284,6 +284,11 @@ impl Strategy {
         }
         FailureReason::from_payee_cause(cause).map_or(Ok(()), Err)?;
         match cause {
+            // The invoice cannot use the channel of the last hop (S10).
+            ReleaseCause::UnknownPeer => {
+                self.knowledge.failures.exclude_refused_channel(step.now + time_left);
+                Ok(())
+            }
             _ if !std::mem::replace(&mut self.has_payee_refused, true) => Ok(()),
             ReleaseCause::DeadlineTooFar => Err(FailureReason::Clock),
             ReleaseCause::Restarted | ReleaseCause::Expired => Ok(()),
@@ -375,6 +380,9 @@ impl Strategy {
     }
 
     fn diagnose_failure(&self, step: &Step<'_>, plan: &Plan) -> FailureReason {
+        if self.knowledge.failures.has_refused_channel {
+            return FailureReason::Refused;
+        }
         let (open_attempts, failures) =
             (self.whole.get_attempts().get_open(), &self.knowledge.failures);
         if open_attempts.is_empty() {

@@ -103,7 +103,8 @@ impl Beneficiary {
             Payability::Payable
                 if payee.invoices.predates_channel(scope, &terms, reservation.last_hop) =>
             {
-                Some(ReleaseCause::InvalidInvoice)
+                // As for a lock on that channel. The payer can still use another.
+                payee.invoices.check_new_lock(scope, &terms)?.or(Some(ReleaseCause::UnknownPeer))
             }
             Payability::Payable => payee.invoices.check_new_lock(scope, &terms)?,
         };
