@@ -19,10 +19,16 @@ One honest node of the path must have seen the expiry at the ledger, and have ke
 
 **Tests.** `old_ledger::lock_that_expired_before_a_restore_costs_the_relay_nothing` and `lost_filing_is_paid_although_its_claim_expiry_preceded_the_restore` in `lab/conformance`.
 
-## Still open
+## Funding locks
 
-The list covers no funding lock. A beneficiary that withholds its claim until the expiry, and files it after the restore, is paid by a relay that has ended the lock upstream.
-The same wait does not suffice: such a lock pays each claim at once, its receiver can end it, and the ledger keeps only the highest claim, so a late one would displace a valid one.
-The list would have to hold each lock's last claim. That was not built.
+The first fix left them out, so a claim that was withheld until the expiry and filed after the restore cost a relay its amount.
 
-**Expected to fail:** `old_ledger::funding_lock_that_expired_before_a_restore_costs_the_relay_nothing`.
+**Fix.** The list also holds each expired funding lock with the highest total that was claimed in time. A later claim is *deferred*: it pays up to that total once a list arrives, or else at the postponed expiry.
+The ledger keeps every deferred total, since a late one would otherwise displace a valid one. Meanwhile it confirms a receiver's end, so that the node does not repeat it, but leaves the lock to its expiry.
+A claim that only the ledger may see (V14) has no effect, since a list might admit only some of its draws.
+
+**Rejected.** The claims themselves in the list, which is in every view. One hash of condition and total: a relay could then not file a lower claim.
+
+**Cost.** Such a claim may pay 30 days late, and a commit that first reaches its beneficiary in those days is not paid. Each view grows by a hash and an amount per expired funding lock of a closed channel.
+
+**Tests.** `old_ledger::funding_lock_that_expired_before_a_restore_costs_the_relay_nothing` and the two after it.

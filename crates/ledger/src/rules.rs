@@ -80,8 +80,10 @@ pub struct Ledger {
     downtimes: BTreeMap<Timestamp, Timestamp>,
     /// The starts of those `downtimes` in which a lost database may have served requests.
     lost_periods: BTreeSet<Timestamp>,
-    /// When each element of an [`Action::RestoreExpiries`] first arrived.
-    restored_expiries: BTreeMap<Digest, Timestamp>,
+    /// When each element of an [`Action::RestoreExpiries`] first arrived, and its total.
+    restored_expiries: BTreeMap<Digest, (Timestamp, Amount)>,
+    /// The claims that were filed after a lost period in which they may have expired, by their totals.
+    deferred_claims: BTreeMap<(FundingCondition, Amount), Arc<FundingClaim>>,
     /// Absent until [`start_run`](Self::start_run).
     quotas: Option<Quotas>,
     /// The keys that get a credential.
@@ -176,6 +178,7 @@ impl Ledger {
             downtimes: BTreeMap::new(),
             lost_periods: BTreeSet::new(),
             restored_expiries: BTreeMap::new(),
+            deferred_claims: BTreeMap::new(),
             quotas: None,
             enrolled_keys: BTreeSet::new(),
             entries: BTreeMap::new(),

@@ -233,14 +233,20 @@ pub enum Action {
     RestoreExpiries(Box<Signed<ExpiredLocks>>),
 }
 
-/// The ledger's statement that some locks reached their claim expiry without a filed proof.
+/// The ledger's statement that some locks reached their claim expiry, each with the highest total
+/// that was claimed in time. An ordinary lock is listed only if it has no filed proof, with a total of zero.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct ExpiredLocks(pub BTreeSet<Digest>);
+pub struct ExpiredLocks(pub BTreeSet<(Digest, Amount)>);
 
 impl ExpiredLocks {
-    /// The element for `lock`. It is the same on every hop of a payment.
+    /// The digest of `lock`. It is the same on every hop of a payment.
     pub fn hash_lock(lock: &Lock) -> Digest {
         hash("expired-lock", &(lock.condition, lock.deadline))
+    }
+
+    /// The digest of every funding lock with `condition`.
+    pub fn hash_funding_condition(condition: &FundingCondition) -> Digest {
+        hash("expired-funding-lock", condition)
     }
 }
 
@@ -296,12 +302,14 @@ impl Action {
         )
     }
 
-    /// The hash by which [`AccountView::filed`] confirms this action, if it files a proof, a claim or a state.
+    /// The hash by which [`AccountView::filed`] confirms this action, if it files a proof, a claim or a state,
+    /// or ends a funding lock.
     pub fn to_filing_digest(&self) -> Option<Digest> {
         match self {
-            Self::FileProof { .. } | Self::FileClaim { .. } | Self::Settle { .. } => {
-                Some(hash("filing", self))
-            }
+            Self::FileProof { .. }
+            | Self::FileClaim { .. }
+            | Self::Settle { .. }
+            | Self::End { .. } => Some(hash("filing", self)),
             Self::FileState { channel, lock_index, .. } => {
                 Some(hash("state-filing", &(channel, lock_index)))
             }

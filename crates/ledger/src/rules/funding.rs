@@ -53,7 +53,7 @@ impl Ledger {
         self.store_claim(visitor, condition, claim)
     }
 
-    /// Files all `claims`, unless one has expired or exceeds the quota of `visitor`.
+    /// Files all `claims`, unless one may have expired or exceeds the quota of `visitor`.
     pub(super) fn file_all_claims(
         &mut self,
         visitor: NodeKey,
@@ -63,7 +63,10 @@ impl Ledger {
             return Err(ActionError::InvalidClaim);
         }
         self.check_claims(&Vec::from_iter(claims.iter().map(|it| (&it.0, &it.1))))?;
-        if claims.iter().any(|(condition, _)| self.has_claim_expired(condition)) {
+        if claims
+            .iter()
+            .any(|(it, _)| self.has_claim_expired(it) || self.is_expiry_in_lost_period(it))
+        {
             return Ok(());
         }
         for (condition, _) in claims {
@@ -89,19 +92,31 @@ impl Ledger {
         Ok(())
     }
 
-    fn has_claim_expired(&self, condition: &FundingCondition) -> bool {
+    pub(super) fn has_claim_expired(&self, condition: &FundingCondition) -> bool {
         self.time >= self.postpone_deadline(get_refund_time(condition.get_claim_expiry()))
     }
 
-    /// Files the checked `claim`. After its expiry it has no effect.
+    /// Files the checked `claim`. After its expiry it has no effect, and if that may have passed in a lost
+    /// period, it is deferred. Each total is then kept, so that a late claim displaces none that was in time.
     pub(super) fn store_claim(
         &mut self,
         filer: impl Into<Filer>,
         condition: &FundingCondition,
         claim: &Arc<FundingClaim>,
     ) -> Result<(), ActionError> {
-        let filed = self.claims.get(condition);
-        if !self.has_claim_expired(condition) && claim.voucher.total > get_claim_total(filed) {
+        let (filed, key) = (self.claims.get(condition), (*condition, claim.voucher.total));
+        if self.has_claim_expired(condition)
+            || claim.voucher.total <= get_claim_total(filed)
+            || self.deferred_claims.contains_key(&key)
+        {
+            return Ok(());
+        }
+        if self.is_expiry_in_lost_period(condition) {
+            self.charge_filing(filer, FilingSubject::FundingLock(condition))?;
+            self.deferred_claims.insert(key, claim.clone());
+            self.mark_changed(RecordKey::DeferredClaim(key));
+            self.pay_funding_locks(condition);
+        } else {
             if filed.is_none() {
                 self.charge_filing(filer, FilingSubject::FundingLock(condition))?;
             }
@@ -113,6 +128,10 @@ impl Ledger {
     fn insert_claim(&mut self, condition: &FundingCondition, claim: &Arc<FundingClaim>) {
         self.claims.insert(*condition, claim.clone());
         self.mark_changed(RecordKey::Claim(*condition));
+        self.pay_funding_locks(condition);
+    }
+
+    pub(super) fn pay_funding_locks(&mut self, condition: &FundingCondition) {
         for location in self.funding_locks.get(condition).cloned().unwrap_or_default() {
             self.pay_funding_lock(location, false);
         }
@@ -163,7 +182,7 @@ impl Ledger {
     pub(super) fn answer_filing_queries(&self, actions: &[Action]) -> Vec<FundingFilings> {
         let answer_query = |action: &Action| {
             let Action::QueryFilings { condition } = *action else { return None };
-            let claim = self.claims.get(&condition);
+            let claim = self.find_payable_claim(&condition);
             let commit = self.commits.get(&condition);
             let commit = commit.filter(|it| it.offer.total > get_claim_total(claim)).cloned();
             let close = self.funding_closes.get(&condition).copied();
@@ -172,7 +191,8 @@ impl Ledger {
         actions.iter().take(MAX_ACTION_COUNT).filter_map(answer_query).collect()
     }
 
-    /// Ends a funding lock at the request of its receiver (V7, V8).
+    /// Ends a funding lock at the request of its receiver (V7, V8). While a deferred claim is undecided, it
+    /// leaves the lock to its claim expiry.
     pub(super) fn end_funding_lock(
         &mut self,
         visitor: NodeKey,
@@ -189,7 +209,7 @@ impl Ledger {
         if let Some(claim) = claim {
             self.file_claim(visitor, &condition, claim)?;
         }
-        self.pay_funding_lock((id, side.opposite(), index), true);
+        self.pay_funding_lock((id, side.opposite(), index), !self.has_undecided_claim(&condition));
         Ok(())
     }
 
@@ -222,7 +242,8 @@ impl Ledger {
         let Stage::Closed(outcome) = &self.channels[&id].stage else { return };
         let Some(old) = outcome.funding[offerer].get_open(index).cloned() else { return };
         let condition = old.lock.condition;
-        let claim = self.claims.get(&condition).filter(|it| it.voucher.total > old.get_total());
+        let claim =
+            self.find_payable_claim(&condition).filter(|it| it.voucher.total > old.get_total());
         if claim.is_none() && !is_ended {
             return;
         }

@@ -128,6 +128,7 @@ pub enum RecordKey {
     Witness,
     LostPeriod(Timestamp),
     RestoredExpiry(Digest),
+    DeferredClaim((FundingCondition, Amount)),
     StepTotal,
 }
 
@@ -156,7 +157,8 @@ pub enum Record {
     DeclaredLoss(Option<Timestamp>),
     Witness { digest: Option<Digest>, copy_time: Option<Timestamp> },
     LostPeriod(Timestamp),
-    RestoredExpiry(Digest, Timestamp),
+    RestoredExpiry(Digest, (Timestamp, Amount)),
+    DeferredClaim((FundingCondition, Amount), Arc<FundingClaim>),
     StepTotal(u64),
 }
 
@@ -211,7 +213,8 @@ impl Ledger {
                     (ledger.revisions.witness, ledger.revisions.copy_time) = (digest, copy_time);
                 }
                 Record::LostPeriod(start) => _ = ledger.lost_periods.insert(start),
-                Record::RestoredExpiry(key, time) => _ = ledger.restored_expiries.insert(key, time),
+                Record::RestoredExpiry(key, it) => _ = ledger.restored_expiries.insert(key, it),
+                Record::DeferredClaim(key, claim) => _ = ledger.deferred_claims.insert(key, claim),
                 Record::StepTotal(total_s) => ledger.step_total_s = total_s,
                 Record::Enrollment(key) => drop(ledger.enrolled_keys.insert(key)),
                 Record::Deposit(deposit) => {
@@ -270,6 +273,9 @@ impl Ledger {
                 Record::RestoredExpiry(key, self.restored_expiries[&key])
             }
             RecordKey::StepTotal => Record::StepTotal(self.step_total_s),
+            RecordKey::DeferredClaim(key) => {
+                Record::DeferredClaim(key, self.deferred_claims[&key].clone())
+            }
             RecordKey::Enrollment(key) => Record::Enrollment(key),
             RecordKey::Deposit(id) => Record::Deposit(self.deposits[&id]),
             RecordKey::Claim(key) => Record::Claim(key, self.claims[&key].clone()),

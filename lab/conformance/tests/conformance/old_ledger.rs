@@ -206,27 +206,69 @@ fn lost_filing_is_paid_although_its_claim_expiry_preceded_the_restore() {
     assert_eq!(PATH.map(|node| world.compute_gain(node)), PAID);
 }
 
-/// `journal/lost-expiry.md`
-#[test]
-#[should_panic(expected = "the relay pays a claim after it has ended the lock upstream")]
-fn funding_lock_that_expired_before_a_restore_costs_the_relay_nothing() {
+/// A funding lock is pending at the ledger on day 87, and the beneficiary withholds the returned filings,
+/// whose totals are 2 and 4.
+fn withhold_claims() -> (World, [Action; 2]) {
     let mut world = create_open(3);
     crate::voucher::commit_voucher(&mut world, 4, None);
     world.drop_packets();
     let condition = world.get_condition(&[FUNDER, RELAY, BENEFICIARY]);
-    let filing =
-        Action::FileClaim { claim: world.forge_claim(&condition, 4), condition: *condition };
+    let filings = [2, 4].map(|total| Action::FileClaim {
+        claim: world.forge_claim(&condition, total),
+        condition: *condition,
+    });
     world.make_dishonest(BENEFICIARY);
     world.close_channel(RELAY, BENEFICIARY, true);
     (0..3).for_each(|_| world.pass_visit_interval());
+    (world, filings)
+}
+
+#[test]
+fn funding_lock_that_expired_before_a_restore_costs_the_relay_nothing() {
+    for is_filing_first in [true, false] {
+        let (mut world, [_, filing]) = withhold_claims();
+        let backup = world.clone();
+        world.advance_time(10 * DAY);
+        run_visits(&mut world);
+        world.exchange(RELAY, FUNDER);
+        assert_eq!([FUNDER, RELAY].map(|node| world.compute_gain(node)), [0, 0]);
+        world.restore_ledger(&backup);
+        if !is_filing_first {
+            world.reboot(RELAY);
+            run_visits(&mut world);
+        }
+        world.submit_actions(BENEFICIARY, vec![filing]);
+        (0..3).for_each(|_| world.pass_visit_interval());
+        let gain = world.compute_gain(RELAY);
+        assert_eq!(gain, 0, "the relay pays a claim after it has ended the lock upstream");
+    }
+}
+
+#[test]
+fn late_claim_does_not_displace_one_that_was_paid_before_a_restore() {
+    let (mut world, [timely_filing, late_filing]) = withhold_claims();
+    world.make_dishonest(FUNDER);
     let backup = world.clone();
+    world.submit_actions(BENEFICIARY, vec![timely_filing.clone()]);
     world.advance_time(10 * DAY);
     run_visits(&mut world);
     world.exchange(RELAY, FUNDER);
-    assert_eq!([FUNDER, RELAY].map(|node| world.compute_gain(node)), [0, 0]);
     world.restore_ledger(&backup);
-    world.submit_actions(BENEFICIARY, vec![filing]);
+    world.submit_actions(BENEFICIARY, vec![late_filing, timely_filing]);
     (0..3).for_each(|_| world.pass_visit_interval());
-    let gain = world.compute_gain(RELAY);
-    assert_eq!(gain, 0, "the relay pays a claim after it has ended the lock upstream");
+    assert_eq!([RELAY, BENEFICIARY].map(|node| world.compute_gain(node)), [0, 2]);
+}
+
+#[test]
+fn deferred_claim_is_paid_if_no_node_saw_the_expiry() {
+    let (mut world, [_, filing]) = withhold_claims();
+    let Action::FileClaim { claim, .. } = filing else { unreachable!() };
+    let channel = world.get_channel(BENEFICIARY, RELAY).id;
+    let backup = world.clone();
+    world.advance_time(10 * DAY);
+    world.restore_ledger(&backup);
+    world.submit_actions(BENEFICIARY, vec![Action::End { channel, index: 0, claim: Some(claim) }]);
+    (0..3).for_each(|_| world.pass_visit_interval());
+    world.exchange(RELAY, FUNDER);
+    assert_eq!([RELAY, BENEFICIARY].map(|node| world.compute_gain(node)), [0, 4]);
 }
