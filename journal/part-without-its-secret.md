@@ -1,15 +1,23 @@
-# Open: a part of a saved payment is refunded although every node visits the ledger
+# A part of a saved payment was refunded although every node visited the ledger
 
 **Found by** a tester's check of clients' records, on real processes.
 
 **Symptom.** A payee settled two parts, and lost its disk when only one settlement had been delivered. That one saved the payment. The payee then reached only the ledger for about 170 days,
 which refunded the other part to the payer. No relay lost money.
 
-**Cause.** The close shows the payee its lock, but the secret comes only in a message from the payer (M3). The [signatures in a receipt](relay-loses-proof.md) do not help, since the payee sends none before every part is countersigned.
+**Cause.** The close shows the payee its lock, but the secret came only in a message from the payer (M3). The [signatures in a receipt](relay-loses-proof.md) do not help, since the payee sends none before every part is countersigned.
 
-| option | verdict |
+**Fix (M5).** A saved payer that lacks the proof of an open part files that message, encrypted for the payee and signed with the lock's one-time key. The payee asks for it by the lock's condition, and handles it like the message.
+Relays ask for their overdue locks too. A filing makes them close 30 days after the deadline, since after L4's close the payee's next visit may be too late.
+
+| rejected | why |
 | --- | --- |
-| The payee derives a part's secret from a settled one's | No. It could also derive those of aborted parts, and take more than the amount. |
-| A saved payer files the secrets and the receipt, sealed for the payee, while a part's first hop is open | Should work for a payee that visits between L4's close and the claim expiry. It needs a new ledger record, action and answer, and was not attempted for lack of time. |
+| The payee derives a part's secret from a settled one's | It could also derive those of aborted parts, and take more than the amount. |
+| An accept carries the other parts' signatures, encrypted under its own, so that the existing filing of proofs suffices | The set is not fixed at an accept. A payer would get receipts of aborted parts, which M4 counts as paid. |
+| The filing is addressed to the payee's account, which signs without seeing the lock | It would sign invented parts too. |
 
-**Test.** `saved_payment_is_paid_whole_although_its_wiped_payee_reaches_only_the_ledger` in `lab/conformance` is expected to fail.
+**Cost.** Each hop of such a part may close after 30 days instead of 60. A visit has 85 more bytes per overdue forwarded lock or recovered part, for at most 1,024. The ledger learns who filed or asked for that condition.
+
+**Not covered.** A payer that is saved too late for a relay's and then the payee's visit, or that has lost its own disk, which held the only secrets. A relay's locks beyond the oldest 1,024.
+
+**Tests.** `part_proofs::saved_payment_is_paid_whole_although_its_wiped_payee_reaches_only_the_ledger` and `wiped_payee_settles_on_its_open_channel_with_the_filed_secrets` in `lab/conformance`. The tester's run was not repeated.

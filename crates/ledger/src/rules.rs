@@ -13,6 +13,7 @@ mod quotas;
 mod records;
 mod replay;
 mod revisions;
+mod secrets;
 mod v1;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,8 +23,8 @@ use meshpay_base::{Address, Timestamp};
 use meshpay_protocol::codec::Digest;
 use meshpay_protocol::funding::{FundingClaim, FundingClose, FundingCondition};
 use meshpay_protocol::ledger::{
-    AccountView, Action, Fences, LedgerStatus, ListedChannel, Rejection, Signed, SubmittedRanks,
-    Visit,
+    AccountView, Action, EncryptedSecrets, Fences, LedgerStatus, ListedChannel, Rejection, Signed,
+    SubmittedRanks, Visit,
 };
 use meshpay_protocol::message::VoucherCommit;
 use meshpay_protocol::state::{Opening, Side, SignedState};
@@ -61,6 +62,7 @@ pub struct Ledger {
     /// The newest state that each party has filed without a close (V9).
     filed_states: BTreeMap<(ChannelId, Side), Box<SignedState>>,
     filings: BTreeMap<Condition, Filing>,
+    filed_secrets: BTreeMap<Condition, EncryptedSecrets>,
     /// The highest claim of each condition that was filed by its claim expiry.
     claims: BTreeMap<FundingCondition, Arc<FundingClaim>>,
     /// The filed commit with the highest total of each condition (V14).
@@ -165,6 +167,7 @@ impl Ledger {
             fences: BTreeMap::new(),
             filed_states: BTreeMap::new(),
             filings: BTreeMap::new(),
+            filed_secrets: BTreeMap::new(),
             claims: BTreeMap::new(),
             commits: BTreeMap::new(),
             funding_closes: BTreeMap::new(),
@@ -303,6 +306,7 @@ impl Ledger {
             proposals: self.list_proposals(&visit.signer),
             filed,
             funding_filings: self.answer_filing_queries(&visit.body.actions),
+            filed_secrets: self.answer_secret_queries(&visit.body.actions),
             rejections,
             sequence: self.get_last_visit(&visit.signer).map_or(0, |it| it.sequence),
             revision: self.get_revision().map(|revision| Signed::sign(&self.identity, revision)),
@@ -369,7 +373,7 @@ impl Ledger {
             Action::FileState { channel, evidence, .. } => {
                 self.file_state(visitor, *channel, evidence)
             }
-            Action::QueryFilings { .. } => Ok(()),
+            Action::QueryFilings { .. } | Action::QuerySecrets { .. } => Ok(()),
             Action::End { channel, index, claim } => {
                 self.end_funding_lock(visitor, *channel, *index, claim.as_ref())
             }
@@ -383,6 +387,7 @@ impl Ledger {
             Action::SettleAll { proofs } => self.settle_all_locks(visitor, proofs),
             Action::FileAllClaims { claims } => self.file_all_claims(visitor, claims),
             Action::RestoreExpiries(signed) => self.restore_expiries(signed),
+            Action::FileSecrets(secrets) => self.file_secrets(visitor, secrets),
             Action::Forward(signed) => self.apply_forwarded(visitor, signed),
             Action::Release { channel, index, boot_nonce } => {
                 self.release_lock(visitor, *channel, *index, *boot_nonce)

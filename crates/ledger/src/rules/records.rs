@@ -7,7 +7,8 @@ use meshpay_base::Timestamp;
 use meshpay_protocol::codec::{DecodeError, Digest, decode_stored, encode_versioned};
 use meshpay_protocol::funding::{FundingClaim, FundingClose, FundingCondition};
 use meshpay_protocol::ledger::{
-    Certificate, Claim, Fences, LedgerStatus, Outcome, ProposalRefusal, Revision, SubmittedRanks,
+    Certificate, Claim, EncryptedSecrets, Fences, LedgerStatus, Outcome, ProposalRefusal, Revision,
+    SubmittedRanks,
 };
 use meshpay_protocol::message::VoucherCommit;
 use meshpay_protocol::migration;
@@ -129,6 +130,7 @@ pub enum RecordKey {
     LostPeriod(Timestamp),
     RestoredExpiry(Digest),
     DeferredClaim((FundingCondition, Amount)),
+    FiledSecrets(Condition),
     StepTotal,
 }
 
@@ -159,6 +161,7 @@ pub enum Record {
     LostPeriod(Timestamp),
     RestoredExpiry(Digest, (Timestamp, Amount)),
     DeferredClaim((FundingCondition, Amount), Arc<FundingClaim>),
+    FiledSecrets(Box<EncryptedSecrets>),
     StepTotal(u64),
 }
 
@@ -215,6 +218,7 @@ impl Ledger {
                 Record::LostPeriod(start) => _ = ledger.lost_periods.insert(start),
                 Record::RestoredExpiry(key, it) => _ = ledger.restored_expiries.insert(key, it),
                 Record::DeferredClaim(key, claim) => _ = ledger.deferred_claims.insert(key, claim),
+                Record::FiledSecrets(it) => _ = ledger.filed_secrets.insert(it.condition, *it),
                 Record::StepTotal(total_s) => ledger.step_total_s = total_s,
                 Record::Enrollment(key) => drop(ledger.enrolled_keys.insert(key)),
                 Record::Deposit(deposit) => {
@@ -257,6 +261,9 @@ impl Ledger {
             RecordKey::SubmittedRanks(id) => Record::SubmittedRanks(id, self.submitted_ranks[&id]),
             RecordKey::Fences(id) => Record::Fences(id, self.fences[&id]),
             RecordKey::Filing(key) => Record::Filing(key, self.filings[&key].clone()),
+            RecordKey::FiledSecrets(key) => {
+                Record::FiledSecrets(Box::new(self.filed_secrets[&key].clone()))
+            }
             RecordKey::FiledState(key) => Record::FiledState(key, self.filed_states[&key].clone()),
             RecordKey::LastVisit(key) => Record::LastVisit(key, self.last_visits[&key]),
             RecordKey::RejectedCommand(nonce) => Record::RejectedCommand(nonce),

@@ -5,6 +5,7 @@ mod order;
 mod proposals;
 mod proxy;
 mod reverted;
+mod secrets;
 mod unused;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -72,6 +73,7 @@ pub(super) struct LedgerClient {
     visits: VisitProgress,
     order: order::VisitOrder,
     pub proxy: proxy::CloseProxy,
+    pub secrets: secrets::SecretFilings,
 }
 
 impl LedgerClient {
@@ -109,7 +111,7 @@ impl LedgerClient {
         let opened = proposals.extract_if(.., |it| ids.contains(&it.opening.to_channel_id()));
         let opened = opened.map(|proposal| &scope.channels[proposal.opening.to_channel_id()]);
         let unlisted_deposits = opened.map(|it| (it.id, get_account_debit(it))).collect();
-        let (visits, proxy) = Default::default();
+        let (visits, proxy, secrets) = Default::default();
         Ok((
             Self {
                 key,
@@ -124,6 +126,7 @@ impl LedgerClient {
                 visits,
                 order: order::VisitOrder::load(scope)?,
                 proxy,
+                secrets,
             },
             ids,
         ))
@@ -224,12 +227,14 @@ impl LedgerClient {
         scope.verify_store_by_ledger(view)?;
         let ledger_time = scope.services.clock.get_signed_time();
         unused::close_unused_channels(scope)?;
-        scope.channels.advance_closes(scope.services, ledger_time, &view.funding_filings);
+        let due_ids = self.secrets.update_outgoing(scope, roles, view)?;
+        scope.channels.advance_closes(scope.services, ledger_time, &view.funding_filings, due_ids);
         self.store_channel_list(scope);
         if !changed.is_empty() || is_first_view {
             roles.reconcile_channels(scope, &changed)?;
         }
         roles.beneficiary.handle_filings(scope, &mut roles.payee, view)?;
+        self.secrets.deliver_secrets(scope, roles, view)?;
         self.proxy.handle_view(scope, view);
         prune_reservations(scope)?;
         self.visits.finish_visit(scope.services, scope.channels, view);

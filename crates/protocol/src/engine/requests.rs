@@ -405,7 +405,9 @@ impl Engine {
         actions.extend(self.roles.payer.list_filings(&self.services));
         actions.extend(self.roles.funder.list_filings(&self.services, &self.channels));
         actions.extend(self.roles.beneficiary.list_ledger_queries(&self.services));
-        actions.extend(self.channels.list_commit_queries(self.services.clock.get_signed_time()));
+        let time = self.services.clock.get_signed_time();
+        actions.extend(self.channels.list_commit_queries(time));
+        actions.extend(self.ledger_client.secrets.list_actions(&self.roles, &self.channels, time));
         self.ledger_client.prepare_visit(&mut self.services, &self.channels, actions)
     }
 

@@ -64,9 +64,19 @@ fn part_is_paid_although_the_receipt_is_lost_and_the_payee_stays_off_the_ledger(
     assert_eq!(world.compute_gain(RELAY_1), PAID[RELAY_1], "the relay is paid for its part");
 }
 
-/// A known issue (`journal/part-without-its-secret.md`).
 #[test]
-#[should_panic(expected = "the payee has the whole amount, has_contact: false")]
+fn wiped_payee_settles_on_its_open_channel_with_the_filed_secrets() {
+    let mut world = crate::split::create_half_settled();
+    world.wipe(PAYEE);
+    world.exchange(PAYER, RELAY_1);
+    world.reboot(PAYER);
+    world.run_until_stable(|packet| !packet.involves(PAYER)).unwrap();
+    pass_intervals(&mut world, 1, &PATH);
+    world.run_until_stable(Packet::is_channel_message).unwrap();
+    assert_eq!(PATH.map(|node| world.compute_gain(node)), PAID);
+}
+
+#[test]
 fn saved_payment_is_paid_whole_although_its_wiped_payee_reaches_only_the_ledger() {
     for has_contact in [true, false] {
         let mut world = crate::split::create_half_settled();
@@ -81,4 +91,16 @@ fn saved_payment_is_paid_whole_although_its_wiped_payee_reaches_only_the_ledger(
         let gain = world.compute_gain(PAYEE);
         assert_eq!(gain, PAID[PAYEE], "the payee has the whole amount, has_contact: {has_contact}");
     }
+}
+
+/// A known issue (`journal/part-without-its-secret.md`).
+#[test]
+#[should_panic(expected = "the payee has the whole amount")]
+fn saved_payment_is_paid_whole_although_payer_and_payee_lose_the_secrets() {
+    let mut world = crate::split::create_half_settled();
+    world.exchange(PAYER, RELAY_1);
+    assert_eq!(world.get_status(PAYMENT), Some(Status::Saved));
+    [PAYER, PAYEE].into_iter().for_each(|node| world.wipe(node));
+    pass_intervals(&mut world, 5, &PATH);
+    assert_eq!(world.compute_gain(PAYEE), PAID[PAYEE], "the payee has the whole amount");
 }

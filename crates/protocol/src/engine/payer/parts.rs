@@ -10,7 +10,7 @@ use crate::engine::outbox::Key;
 use crate::engine::{Scope, Services};
 use crate::keys::NodeKey;
 use crate::limits::INCOMPLETE_SET_TIMEOUT;
-use crate::lock::ReleaseCause;
+use crate::lock::{Lock, ReleaseCause};
 use crate::message::{CompactReceipt, Message, PartSet};
 use crate::records::{Path, Payment, PaymentStatus};
 use crate::state::BootNonce;
@@ -150,20 +150,47 @@ impl Payer {
         (payee, id): (NodeKey, PaymentId),
         hash: SecretHash,
     ) -> Result<bool, StoreError> {
-        let parts = load_parts(scope, id)?;
-        if !parts.iter().any(|part| part.secret.to_hash() == hash) {
-            return Ok(false);
-        }
-        let payment = self.get_payment(&scope.services.outbox, scope.store, id)?;
-        let Some(Payment { order, status: PaymentStatus::Saved { receipt, .. }, .. }) =
-            payment.filter(|payment| payment.order.payee == payee)
-        else {
+        let saved = self.load_saved_set(scope, id, hash)?;
+        let Some((payment, set)) = saved.filter(|(it, _)| it.order.payee == payee) else {
             return Ok(false);
         };
-        let set = Box::new(PartSet::new(&parts, Some(CompactReceipt::new(&receipt))));
-        let message = Message::Secrets { payment_id: id, set };
-        scope.services.send_to(payee, &order.payee_locator, message, None);
+        let message = Message::Secrets { payment_id: id, set: Box::new(set) };
+        scope.services.send_to(payee, &payment.order.payee_locator, message, None);
         Ok(true)
+    }
+
+    /// The payment `id` with its secrets and receipt, if it is saved and `hash` is that of a committed part.
+    fn load_saved_set(
+        &self,
+        scope: &Scope<'_>,
+        id: PaymentId,
+        hash: SecretHash,
+    ) -> Result<Option<(Payment, PartSet)>, StoreError> {
+        let parts = load_parts(scope, id)?;
+        if !parts.iter().any(|part| part.secret.to_hash() == hash) {
+            return Ok(None);
+        }
+        Ok(self.get_payment(&scope.services.outbox, scope.store, id)?.and_then(|payment| {
+            let PaymentStatus::Saved { receipt, .. } = &payment.status else { return None };
+            let set = PartSet::new(&parts, Some(CompactReceipt::new(receipt)));
+            Some((payment, set))
+        }))
+    }
+
+    /// The payee and the set of the own `lock`, if it is a part of a saved payment and this node lacks its proof (M5).
+    pub fn load_set_of_unproven_part(
+        &self,
+        scope: &Scope<'_>,
+        lock: &Lock,
+    ) -> Result<Option<(NodeKey, PartSet)>, StoreError> {
+        if self.unsettled_proofs.contains_key(&lock.condition.hash) {
+            return Ok(None);
+        }
+        let Some(terms) = lock.open_own_terms(&scope.services.identity, |_| None) else {
+            return Ok(None);
+        };
+        let saved = self.load_saved_set(scope, terms.payment_id, terms.hash)?;
+        Ok(saved.map(|(payment, set)| (payment.order.payee, set)))
     }
 }
 
