@@ -13,4 +13,7 @@ The search also took the same last hop again after the payee had released a lock
 
 **Test.** `invoice_that_cannot_use_the_channel_of_a_reservation_is_paid_over_another` in `tests/wallet`.
 
-**Cost.** Without another route, the payment fails as `refused` only when the search ends. A quote still prices the excluded channel, so the payment's fee can be higher, within its limit.
+**Cost.** Without another route, the payment fails as `refused` only when the search ends.
+
+**Still open.** A quote prices the excluded channel, because the payee's echo reply names no channels. The quoted fee limits the payment, which can then fail as `fee_too_high` with the real fee.
+No fix was tried. `quote_prices_no_channel_that_its_invoice_cannot_use` is expected to fail.

@@ -9,7 +9,7 @@ use rustix::process::Signal;
 
 use crate::api::send_request;
 use crate::closes::find_channel;
-use crate::network::{DEPOSIT_CENTS, Network, PAYMENT_ID};
+use crate::network::{DEPOSIT_CENTS, FEE_CENTS, Network, PAYMENT_ID};
 use crate::process::wait_until;
 
 pub fn copy_as_image(home: &Path, image: &Path) {
@@ -108,9 +108,8 @@ fn invoice_that_cannot_use_a_later_channel_is_replaced() {
     assert_eq!(payment["status"], "saved");
 }
 
-/// A known issue (`journal/offer-on-an-excluded-channel.md`).
-#[test]
-fn invoice_that_cannot_use_the_channel_of_a_reservation_is_paid_over_another() {
+/// Returns an invoice of node 2 that cannot use the channel of node 0's reservation.
+fn create_invoice_before_reservation() -> (Network, String) {
     let mut network = Network::start_line(3);
     network.nodes[0].run_json(&["reservation", "automatic", "off"]);
     network.nodes[1..].iter_mut().for_each(|node| node.kill());
@@ -126,7 +125,24 @@ fn invoice_that_cannot_use_the_channel_of_a_reservation_is_paid_over_another() {
     });
     payer.run_json(&["reservation", "open", &address, "10.00"]);
     assert_eq!(find_channel(&network, 0, 2)["own_balance_cents"], DEPOSIT_CENTS - 1000);
+    (network, invoice)
+}
+
+#[test]
+fn invoice_that_cannot_use_the_channel_of_a_reservation_is_paid_over_another() {
+    let (network, invoice) = create_invoice_before_reservation();
+    let payer = &network.nodes[0];
     assert_eq!(payer.run(&["pay", &invoice]).code, Some(0), "the older channel pays the invoice");
+}
+
+/// A known issue (`journal/offer-on-an-excluded-channel.md`).
+#[test]
+#[should_panic(expected = "the quote has the fee of the older channel")]
+fn quote_prices_no_channel_that_its_invoice_cannot_use() {
+    let (network, invoice) = create_invoice_before_reservation();
+    let quote = network.nodes[0].run_json(&["pay", &invoice, "--quote"]);
+    let fee_cents = quote["fee_cents"].as_i64().unwrap();
+    assert_eq!(fee_cents, FEE_CENTS, "the quote has the fee of the older channel");
 }
 
 /// Restarts node 1 with only its key and configuration while node 0 is away, and returns a new invoice.

@@ -380,9 +380,6 @@ impl Strategy {
     }
 
     fn diagnose_failure(&self, step: &Step<'_>, plan: &Plan) -> FailureReason {
-        if self.knowledge.failures.has_refused_channel {
-            return FailureReason::Refused;
-        }
         let (open_attempts, failures) =
             (self.whole.get_attempts().get_open(), &self.knowledge.failures);
         if open_attempts.is_empty() {
@@ -402,6 +399,7 @@ impl Strategy {
         }
         match open_attempts {
             _ if !self.has_had_link => FailureReason::NoLink,
+            [] if failures.has_refused_channel => FailureReason::Refused,
             [] => diagnose_routes(step, plan, failures),
             _ => diagnose_open_attempts(step, open_attempts),
         }
