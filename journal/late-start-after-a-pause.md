@@ -17,6 +17,6 @@ The last fix also covers a FIN after a suspend, or where `sock_diag` is forbidde
 
 **Tests:** in `tests/wallet/deadlines.rs`, `paused_node_pays_no_command_with_all_after_its_timeout`, `paused_node_starts_no_refund_or_reservation_after_its_timeout` and `later_segment_does_not_restart_the_timeout_at_a_paused_node`.
 
-**Cost:** The quote of `--all` counts against the timeout. It took 2 s with one of two kiosks off, so `--timeout 2` is then refused as `expired`. Up to 500 ms of queries are not counted if less than the node's minimum of 1 s
+**Cost:** The quote of `--all` counts against the timeout. Its search therefore [ends in time](short-timeout-of-pay-all.md). Up to 500 ms of queries are not counted if less than the node's minimum of 1 s
 would remain, so that `--timeout 1` stays usable. `refund --force` waits for the history's verification for at most half of its timeout.
 A request without `sent_at_ms` that arrives during a pause and is not read in one piece, such as a chunked one, can be refused although it is recent. The API wakes four times a second.

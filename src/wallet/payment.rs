@@ -20,7 +20,7 @@ use crate::console::print_diagnostic;
 /// How long `pay` waits past the deadline for a node that does not answer.
 const PAY_RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The shortest timeout that the node accepts.
-const MIN_TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const MIN_TIMEOUT: Duration = Duration::from_secs(1);
 /// How much of a command's queries is not deducted if that would leave less than [`MIN_TIMEOUT`].
 const QUERY_TOLERANCE: Duration = Duration::from_millis(500);
 

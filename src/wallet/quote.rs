@@ -7,7 +7,7 @@ use meshpay_protocol::text::Target;
 use meshpay_runtime::model::{PayRequest, Quote, QuoteRequest, format_amount};
 
 use super::output::format_field;
-use super::payment::describe_failure;
+use super::payment::{MIN_TIMEOUT, describe_failure};
 use super::{Context, Outcome};
 
 /// The longest time that a node takes for a quote.
@@ -29,11 +29,15 @@ pub(super) async fn request_quote(
         // The node names the cause.
         Err(_) => {}
     }
+    // The quote of `--all` counts against the payment's timeout.
+    let search_timeout = request.get_timeout().saturating_sub(MIN_TIMEOUT).max(MIN_TIMEOUT / 2);
     let request = QuoteRequest {
         target: request.target.clone(),
         amount_cents: request.amount_cents,
         max_fee_cents: request.max_fee_cents,
         batch_id: None,
+        search_timeout_ms: (is_all && search_timeout < QUOTE_TIMEOUT)
+            .then_some(search_timeout.as_millis() as u64),
     };
     Ok(context.create_client(QUOTE_TIMEOUT)?.create_quote(&request).await?)
 }

@@ -120,6 +120,7 @@ async fn find_reservable_cents(client: &Client, target: String) -> Option<u64> {
         amount_cents: None,
         max_fee_cents: None,
         batch_id: None,
+        search_timeout_ms: None,
     };
     client.create_quote(&request).await.ok()?.reservable_cents
 }

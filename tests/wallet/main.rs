@@ -81,6 +81,7 @@ mod routes;
 mod runtime;
 mod second_channel;
 mod secrets;
+mod short_sweep;
 mod split;
 mod split_outage;
 mod stalled_closes;

@@ -116,14 +116,14 @@ impl Node {
                 let payment = self.find_sale_payment(now, store, &invoice.parse()?)?;
                 Response::Payments(Vec::from_iter(payment))
             }
-            Request::Quote { target, amount, max_fee, batch_id } => {
+            Request::Quote { target, amount, max_fee, batch_id, timeout } => {
                 return self.start_quote(
                     now,
                     store,
                     request_id,
                     &target,
                     (amount, max_fee),
-                    batch_id,
+                    (batch_id, timeout),
                 );
             }
             Request::ProbePeers { peers, query, max_age } => Response::Contacts(
@@ -410,7 +410,7 @@ impl Node {
         request_id: RequestId,
         target: &str,
         (amount, max_fee): (Option<Amount>, Option<Amount>),
-        batch_id: Option<u64>,
+        (batch_id, timeout): (Option<u64>, Option<Duration>),
     ) -> Outcome {
         let target = target.parse()?;
         if let Target::Invoice(invoice) = &target {
@@ -430,7 +430,7 @@ impl Node {
             hints: payee.hints,
             amount,
             max_fee: get_fee_limit(amount, max_fee),
-            deadline: now.monotonic + QUOTE_TIMEOUT,
+            deadline: now.monotonic + timeout.map_or(QUOTE_TIMEOUT, |it| it.min(QUOTE_TIMEOUT)),
             // The client waits, as for an invoice.
             is_invoice: true,
         };

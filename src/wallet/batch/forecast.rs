@@ -56,6 +56,7 @@ pub async fn forecast_payments(
                 amount_cents: Some(recipient.amount_cents),
                 max_fee_cents: args.limits.max_fee,
                 batch_id,
+                search_timeout_ms: None,
             };
             (recipient, client.create_quote(&request).await)
         })

@@ -33,7 +33,8 @@ impl Wallet {
 
     /// Returns what a payment would cost now, or the most that can be sent. It reserves nothing.
     pub async fn create_quote(&self, request: QuoteRequest) -> Answer<Quote> {
-        let QuoteRequest { target, amount_cents, max_fee_cents, batch_id } = request;
+        let QuoteRequest { target, amount_cents, max_fee_cents, batch_id, search_timeout_ms } =
+            request;
         let (amount, max_fee) = (amount_cents.map(Amount), max_fee_cents.map(Amount));
         let (payee, locator, invoice) = match target.parse().map_err(ApiError::from)? {
             Target::Invoice(invoice) => {
@@ -76,7 +77,8 @@ impl Wallet {
                 }
             }
         }
-        let request = Request::Quote { target, amount, max_fee, batch_id };
+        let timeout = search_timeout_ms.map(Duration::from_millis);
+        let request = Request::Quote { target, amount, max_fee, batch_id, timeout };
         // The default limit depends on the amount, which a quote for the most that can be sent finds.
         let result = call_node!(self, request, Response::Quote).and_then(|quote| {
             let (fee, max_fee) = (quote.fee, api::get_fee_limit(quote.amount, max_fee));
