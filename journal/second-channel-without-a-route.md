@@ -12,6 +12,6 @@
 
 **Tests:** `quote_and_payment_take_prepared_money_beside_a_channel_without_a_route` and `batch_takes_prepared_money_beside_a_channel_without_a_route` in `tests/wallet/second_channel.rs`.
 
-**Cost:** The first search must fail: the quote took 2 s and the payment 5 s. A payment to an address can take half of its timeout. One that fails anyway closes and reopens the reservation.
+**Cost:** The first search of a quote must fail, which took 2 s. A payment [does not wait for that](release-after-a-search-without-time.md). One that fails anyway closes and reopens the reservation.
 
 **Still open:** The channel without a route counts if it funds a reservation too. `payment_takes_prepared_money_beside_a_prepared_channel_without_a_route` in `tests/wallet/known_issues/prepared_funds.rs` is expected to panic.

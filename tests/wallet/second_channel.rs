@@ -31,13 +31,17 @@ fn short_payment_takes_prepared_money_after_a_reboot_with_a_channel_peer_off() {
 
 #[test]
 fn payment_takes_prepared_money_right_after_a_channel_peer_stops() {
-    let (mut network, amount) = start_prepared_network();
-    let (_, invoice) = network.nodes[2].create_invoice(&amount, "");
-    network.pay_invoice(1, 0, "0.01");
-    network.nodes[0].kill();
-    let payment = network.nodes[1].run(&["pay", &invoice, "--json", "--timeout=3"]).parse_json();
-    assert_ne!(payment["status"], "failed", "{payment}");
-    network.nodes[1].wait_for_payment_status(payment["id"].as_str().unwrap(), "saved");
+    // On a loaded machine the mesh may detect the stop before the payment starts.
+    for _ in 0..3 {
+        let (mut network, amount) = start_prepared_network();
+        let (_, invoice) = network.nodes[2].create_invoice(&amount, "");
+        network.pay_invoice(1, 0, "0.01");
+        network.nodes[0].kill();
+        let payment =
+            network.nodes[1].run(&["pay", &invoice, "--json", "--timeout=3"]).parse_json();
+        assert_ne!(payment["status"], "failed", "{payment}");
+        network.nodes[1].wait_for_payment_status(payment["id"].as_str().unwrap(), "saved");
+    }
 }
 
 #[test]
@@ -68,4 +72,52 @@ fn batch_takes_prepared_money_beside_a_channel_without_a_route() {
         let arguments = ["pay-all", path.to_str().unwrap(), "--batch=one", option];
         network.nodes[1].run(&arguments).expect_code(0);
     }
+}
+
+#[test]
+fn short_payment_takes_prepared_money_beside_a_channel_without_a_route() {
+    let (network, amount) = start_prepared_network();
+    let (_, invoice) = network.nodes[2].create_invoice(&amount, "");
+    let payment = network.nodes[1].run(&["pay", &invoice, "--json", "--timeout=5"]).parse_json();
+    assert_ne!(payment["status"], "failed", "{payment}");
+    network.nodes[1].wait_for_payment_status(payment["id"].as_str().unwrap(), "saved");
+}
+
+#[test]
+fn competing_rows_take_prepared_money_beside_a_channel_without_a_route() {
+    let network = Network::start(7, &[[0, 1], [1, 2], [2, 3], [2, 4], [2, 5], [2, 6]]);
+    prepare_at(&network, [1, 6]);
+    prepare_at(&network, [1, 3]);
+    let reservations = list_open_reservations(&network.nodes[1]);
+    let cents =
+        reservations.iter().map(|it| it["available_cents"].as_u64().unwrap()).sum::<u64>() * 9 / 10;
+    // The free balance covers one row, and each other row needs another reservation.
+    let balance = network.nodes[1].run_json(&[
+        "pay",
+        &network.nodes[2].get_address(),
+        "--all",
+        "--quote",
+    ])["amount_cents"]
+        .as_u64()
+        .unwrap();
+    network.pay_invoice(1, 2, &format!("{}c", balance - 2 * cents + 10));
+    let rows = [4, 5, 2].map(|index| {
+        // A quote can time out while the mesh has yet to locate its payee.
+        network.pay_invoice(1, index, "0.01");
+        format!("{},{}.{:02}\n", network.nodes[index].get_address(), cents / 100, cents % 100)
+    });
+    let path = network.directory.path().join("list.csv");
+    fs::write(&path, format!("address,amount\n{}", rows.concat())).unwrap();
+    for option in ["--dry-run", "--timeout=30"] {
+        let arguments = ["pay-all", path.to_str().unwrap(), "--batch=one", option];
+        network.nodes[1].run(&arguments).expect_code(0);
+    }
+}
+
+#[test]
+fn purchase_takes_the_money_prepared_at_its_vendor_beside_a_channel_without_a_route() {
+    let (network, amount) = start_prepared_network();
+    let (_, invoice) = network.nodes[3].create_invoice(&amount, "");
+    network.nodes[1].run_json(&["pay", &invoice, "--quote"]);
+    network.nodes[1].run_json(&["pay", &invoice]);
 }

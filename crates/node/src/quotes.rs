@@ -93,10 +93,10 @@ impl Node {
     /// Searches again for the quote `id` if its payment would, after a failure with `reason`.
     pub(crate) fn retry_quote(&mut self, now: Now, id: RequestId, reason: FailureReason) -> bool {
         if let Some((request, batch_id)) = self.first_quotes.remove(&id)
-            && may_lack_own_liquidity(reason)
             && let batch = batch_id.and_then(|id| self.quote_batches.get(&id))
             && let routed = batch.map_or(Amount::ZERO, |batch| batch.routed)
             && let Some(released) = self.predict_quote_fallback(now, &request, routed)
+            && may_lack_own_liquidity(reason, request.payee, &released)
             && !self.probe_release_paths(now, Duration::MAX).contains(&Contact::Expected)
         {
             let radio = MeshRadio { mesh: &self.mesh, now: now.monotonic };

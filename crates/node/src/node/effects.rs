@@ -187,8 +187,10 @@ impl Node {
             && let is_short =
                 (is_due && !estimator.predict_release(now, missing, request.max_fee).is_empty())
             && (is_short
-                || may_lack_own_liquidity(reason)
-                    && estimator.predict_fallback_release(now, &request, missing).is_some())
+                || self.releaser.has_late_release(now.monotonic, id)
+                || estimator
+                    .predict_fallback_release(now, &request, missing)
+                    .is_some_and(|it| may_lack_own_liquidity(reason, request.payee, &it)))
         {
             let filter = if is_short { ChannelFilter::All } else { ChannelFilter::FirstHops };
             self.pathfinder.finish_search(now.monotonic, SearchSubject::Payment(id), None);

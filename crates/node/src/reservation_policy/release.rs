@@ -4,6 +4,7 @@
 //! one is closed only after that path and the payment's payee have answered an echo request.
 
 mod silent_peers;
+mod stalled_searches;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,6 +17,7 @@ use meshpay_protocol::{
 };
 
 use self::silent_peers::PeerCheck;
+use self::stalled_searches::StallCheck;
 use super::driver::{PolicyDriver, measure_funds};
 use super::{Action, Funds, ReservationPolicy};
 use crate::contacts::Contacts;
@@ -54,17 +56,22 @@ pub(crate) enum ChannelFilter {
     FirstHops,
 }
 
-/// Whether more money in one of the payer's channels may have avoided the failure with `reason`.
-pub(crate) fn may_lack_own_liquidity(reason: FailureReason) -> bool {
-    matches!(
-        reason,
-        FailureReason::NoLiquidity
-            | FailureReason::HopFailed {
-                sender: Party::Payer,
-                cause: ReleaseCause::NoLiquidity,
-                ..
-            }
-    )
+/// Whether the money that is `released` on each hop may have avoided the failure with `reason` of a
+/// payment to `payee`.
+pub(crate) fn may_lack_own_liquidity(
+    reason: FailureReason,
+    payee: NodeKey,
+    released: &BTreeMap<[Address; 2], Amount>,
+) -> bool {
+    let FailureReason::HopFailed { sender, receiver, cause: ReleaseCause::NoLiquidity } = reason
+    else {
+        return reason == FailureReason::NoLiquidity;
+    };
+    match (sender, receiver) {
+        (Party::Relay(from), Party::Relay(to)) => released.contains_key(&[from, to]),
+        (Party::Relay(from), Party::Payee) => released.contains_key(&[from, payee.to_address()]),
+        _ => sender == Party::Payer,
+    }
 }
 
 #[derive(Debug)]
@@ -104,6 +111,9 @@ pub(crate) struct Releaser {
     searches: BTreeMap<PaymentId, Option<RouteRequest>>,
     echoes: BTreeMap<EchoTarget, Echo>,
     peer_checks: BTreeMap<PaymentId, PeerCheck>,
+    stall_checks: BTreeMap<PaymentId, StallCheck>,
+    /// The payments for which a [`StallCheck`] has taken money back, each with its latest retry time.
+    late_releases: BTreeMap<PaymentId, Instant>,
 }
 
 impl Releaser {
@@ -112,7 +122,9 @@ impl Releaser {
         let deadlines = payments.flat_map(|it| {
             [it.echo_deadline, it.closed.as_ref().map(|(_, end)| *end), Some(it.get_wait_end())]
         });
-        deadlines.flatten().chain(self.peer_checks.values().map(|check| check.due_at)).min()
+        let checks =
+            self.peer_checks.values().chain(self.stall_checks.values().map(|it| &it.search));
+        deadlines.flatten().chain(checks.map(|check| check.due_at)).min()
     }
 
     /// Forgets `payment` once it is no longer pending.
@@ -121,6 +133,8 @@ impl Releaser {
             self.waiting_payments.remove(&payment.order.id);
             self.searches.remove(&payment.order.id);
             self.peer_checks.remove(&payment.order.id);
+            self.stall_checks.remove(&payment.order.id);
+            self.late_releases.remove(&payment.order.id);
         }
     }
 
@@ -165,8 +179,10 @@ impl Releaser {
             return context.scope.start_payment_search(now.monotonic, id, &request);
         }
         self.peer_checks.remove(&id);
+        self.stall_checks.remove(&id);
         if self.waiting_payments.is_empty() {
-            let is_awaited = self.peer_checks.values().any(|check| check.awaits_echoes);
+            let is_awaited = self.peer_checks.values().any(|check| check.awaits_echoes)
+                || self.stall_checks.values().any(StallCheck::awaits_echoes);
             self.echoes.retain(|_, it| is_awaited && now.monotonic < it.sent_at + ECHO_TIMEOUT);
         }
         let mut payment = WaitingPayment { request, filter, echo_deadline: None, closed: None };
@@ -183,6 +199,7 @@ impl Releaser {
         store: &dyn Store,
     ) {
         self.run_peer_checks(context, now, store);
+        self.run_stall_checks(context, now, store);
         if self.waiting_payments.is_empty() {
             return;
         }
@@ -238,6 +255,7 @@ impl Releaser {
             context.scope.start_payment_search(now.monotonic, id, &payment.request);
             if has_time && funds.channel_balances.len() > 1 {
                 self.peer_checks.insert(id, PeerCheck::new(now.monotonic, &payment));
+                self.stall_checks.insert(id, StallCheck::new(now.monotonic, &payment));
             }
             self.searches.entry(id).or_insert(Some(payment.request));
         }
@@ -245,9 +263,7 @@ impl Releaser {
 
     /// Whether a failed search of the waiting payment `id` has left locks, whose refund its release counts on.
     fn has_aborted_parts(&self, engine: &Engine, store: &dyn Store, id: PaymentId) -> bool {
-        self.searches.contains_key(&id)
-            && (engine.get_payment(store, id).ok().flatten())
-                .is_some_and(|payment| engine.sum_locked_funds(&payment) > Amount::ZERO)
+        self.searches.contains_key(&id) && has_locks(engine, store, id)
     }
 
     /// The reservations that fund `payment`, which needs `amount` with the payments before it.
@@ -442,6 +458,11 @@ impl ReleaseEstimator<'_> {
 /// `max_fee` of its payment, which must still close the reservations that the quote counted on.
 fn compute_needed_range(amount: Amount, max_fee: Amount) -> (Amount, Amount) {
     (amount, amount.saturating_add(max_fee.max(get_fee_limit(amount, None))))
+}
+
+fn has_locks(engine: &Engine, store: &dyn Store, id: PaymentId) -> bool {
+    (engine.get_payment(store, id).ok().flatten())
+        .is_some_and(|payment| engine.sum_locked_funds(&payment) > Amount::ZERO)
 }
 
 fn is_first_hop(channel: &ChannelView, view: &ReservationView) -> bool {

@@ -16,10 +16,10 @@ const MAX_STEP_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 pub(super) struct PeerCheck {
-    payee: Address,
-    needed: (Amount, Amount),
-    started_at: Instant,
-    step_interval: Duration,
+    pub payee: Address,
+    pub needed: (Amount, Amount),
+    pub started_at: Instant,
+    pub step_interval: Duration,
     pub due_at: Instant,
     pub awaits_echoes: bool,
 }
