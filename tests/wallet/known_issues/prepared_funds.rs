@@ -1,6 +1,7 @@
 //! Payments that need the money of prepared reservations.
 
 use crate::network::{DEPOSIT_CENTS, Network};
+use crate::prepared_funds::list_open_reservations;
 use crate::reachable_funds::prepare_at;
 
 #[test]
@@ -40,4 +41,19 @@ fn quote_counts_prepared_money_right_after_a_channel_peer_stops() {
             ["--quote", "--json"].map(|it| network.nodes[1].run(&["pay", &invoice, it]).code);
         assert_ne!(codes, [Some(3), Some(0)], "the quote failed, and its payment succeeded");
     }
+}
+
+#[test]
+#[should_panic(expected = "the preparation waited for a reservation without funds")]
+fn preparation_ends_after_the_only_channel_with_a_route_is_spent() {
+    let network = Network::start_line(4);
+    prepare_at(&network, [1, 3]);
+    let payer = &network.nodes[1];
+    let address = network.nodes[2].get_address();
+    let free_cents =
+        payer.run_json(&["pay", &address, "--all", "--quote"])["amount_cents"].as_u64();
+    let prepared_cents = list_open_reservations(payer)[0]["available_cents"].as_u64();
+    network.pay_invoice(1, 2, &format!("{}c", free_cents.unwrap() + prepared_cents.unwrap() - 10));
+    let code = payer.run(&["prepare"]).code;
+    assert_ne!(code, Some(4), "the preparation waited for a reservation without funds");
 }
