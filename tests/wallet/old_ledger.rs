@@ -463,15 +463,17 @@ fn future_time_of_a_lost_revision_is_refused() {
     read_lost_revision(&network, &[]);
 }
 
-/// Sets the time of the database's last commit to `age_s` ago. That of an archive is a century ahead.
-fn set_commit_age(network: &Network, age_s: u64) {
+/// Sets the time of the database's last commit to `offset_s` after its birth. That of an archive is a century ahead.
+fn set_commit_time(network: &Network, offset_s: i64) {
+    let birth_time = get_path(network, DATABASE).metadata().unwrap().created();
+    let birth_time = birth_time.unwrap_or(SystemTime::now()).duration_since(SystemTime::UNIX_EPOCH);
     let database = redb::Database::open(get_path(network, DATABASE)).unwrap();
     let (transaction, key) = (database.begin_write().unwrap(), encode(&RecordKey::Header));
     let mut table =
         transaction.open_table(TableDefinition::<&[u8], &[u8]>::new("records")).unwrap();
     let mut header = Record::decode(table.get(&key[..]).unwrap().unwrap().value()).unwrap();
     let Record::Header { time, .. } = &mut header else { panic!("{header:?} is no header") };
-    time.0 = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() - age_s;
+    time.0 = birth_time.unwrap().as_secs().saturating_add_signed(offset_s);
     table.insert(&key[..], &header.encode()[..]).unwrap();
     drop(table);
     transaction.commit().unwrap();
@@ -479,9 +481,9 @@ fn set_commit_age(network: &Network, age_s: u64) {
 
 #[test]
 fn database_of_version_3_refuses_a_withdrawal_only_if_it_is_a_copy() {
-    for is_copy in [false, true] {
+    for (offset_s, is_copy) in [(3, false), (0, true), (-3600, true)] {
         let (mut network, _) = unpack_town(include_bytes!("releases/version-3-unused.tar.gz"));
-        set_commit_age(&network, if is_copy { 3600 } else { 0 });
+        set_commit_time(&network, offset_s);
         network.start_ledger();
         network.nodes[0].start();
         let address = network.nodes[0].get_address();

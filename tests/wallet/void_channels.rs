@@ -2,12 +2,12 @@
 
 use crate::network::{Network, get_text};
 use crate::old_ledger::{
-    accept_old_database, provision_channel, restart_nodes, start_pair_with_backup,
+    accept_old_database, back_up_ledger, provision_channel, restart_nodes, start_pair_with_backup,
     wait_for_payouts, withdraw_after_backup,
 };
 use crate::process::wait_until;
 
-fn run_visits(network: &Network, node_indices: &[usize]) {
+pub fn run_visits(network: &Network, node_indices: &[usize]) {
     for index in node_indices {
         network.nodes[*index].run_json(&["channel", "sync"]);
     }
@@ -89,4 +89,102 @@ fn payments_survive_the_loss_of_two_refills() {
     network.nodes[0].run_json(&["channel", "close", "--all"]);
     wait_for_payouts(&network, [7800, 12_200]);
     network.nodes.iter().for_each(|node| _ = node.export_history());
+}
+
+/// Starts one node for each of `balances`, and funds its account with that amount.
+pub fn start_funded_nodes(balances: &[&str]) -> Network {
+    let mut network = Network::start(balances.len(), &[]);
+    network.start_ledger();
+    for (node, balance) in network.nodes.iter().zip(balances) {
+        node.run_json(&["channel", "sync"]);
+        network.run_ledger_command(&["fund", &node.get_address(), balance]);
+        node.run_json(&["channel", "sync"]);
+    }
+    network
+}
+
+/// Opens a channel in which only `proposer` has a deposit.
+pub fn open_one_sided_channel(network: &Network, [proposer, peer]: [usize; 2], deposit: &str) {
+    let address = network.nodes[peer].get_address();
+    network.nodes[proposer].run_json(&["channel", "open", &address, deposit]);
+    run_visits(network, &[peer, peer, proposer]);
+    network.wait_until_idle();
+}
+
+pub fn close_channels(network: &Network, ends: [usize; 2]) {
+    network.wait_until_idle();
+    network.nodes[ends[0]].run_json(&["channel", "close", "--all"]);
+    wait_until("every channel is closed", || {
+        let lists = ends.map(|index| network.nodes[index].run_json(&["channel", "sync"]));
+        lists.iter().flat_map(|it| it.as_array().unwrap()).all(|it| it["phase"] == "closed")
+    });
+}
+
+#[test]
+fn withdrawn_proposal_does_not_open_after_a_restore() {
+    let mut network = start_funded_nodes(&["100.00", "100.00"]);
+    let peer = network.nodes[1].get_address();
+    network.nodes[1].kill();
+    let proposal = network.nodes[0].run_json(&["channel", "open", &peer, "80.00"]);
+    let old = back_up_ledger(&mut network, "old");
+    network.start_ledger();
+    network.nodes[0].run_json(&["channel", "close", &get_text(&proposal["id"])]);
+    accept_old_database(&mut network, &old);
+    network.nodes[1].start();
+    run_visits(&network, &[1, 1, 1]);
+    let audit = network.run_ledger_command(&["audit"]).parse_json();
+    assert_eq!(audit["in_channels"], 0, "the withdrawn proposal has opened");
+}
+
+#[test]
+fn restored_proposal_does_not_replace_the_channel_that_it_became() {
+    let mut network = start_funded_nodes(&["100.00", "100.00"]);
+    let [payer, payee] = [0, 1].map(|index| network.nodes[index].get_address());
+    network.nodes[0].kill();
+    network.nodes[1].run_json(&["channel", "open", &payer, "10.00"]);
+    let old = back_up_ledger(&mut network, "old");
+    network.start_ledger();
+    network.nodes[1].run_json(&["channel", "open", &payer, "10.00", "--peer-deposit=50.00"]);
+    network.nodes[0].start();
+    network.nodes[0].run_json(&["channel", "open", &payee, "50.00", "--peer-deposit=10.00"]);
+    run_visits(&network, &[1, 0]);
+    network.wait_until_idle();
+    network.pay_invoice(0, 1, "20.00");
+    network.wait_until_idle();
+    accept_old_database(&mut network, &old);
+    run_visits(&network, &[0, 0, 0, 1, 1]);
+    assert_eq!(network.nodes[1].run_json(&["balance"])["owned_cents"], 12_000);
+}
+
+#[test]
+fn payee_cannot_propose_in_its_first_visit_after_a_restore() {
+    let mut network = start_funded_nodes(&["1.00", "100.00"]);
+    let payer = network.nodes[0].get_address();
+    let old = back_up_ledger(&mut network, "old");
+    network.start_ledger();
+    network.run_ledger_command(&["fund", &payer, "99.00"]);
+    open_one_sided_channel(&network, [0, 1], "50.00");
+    network.pay_invoice(0, 1, "20.00");
+    close_channels(&network, [0, 1]);
+    accept_old_database(&mut network, &old);
+    let proposal = ["channel", "open", &payer, "5.00"];
+    network.nodes[1].run(&proposal).expect_code(1);
+    network.nodes[1].run(&proposal).expect_error(1, "forfeit the 20.00");
+}
+
+#[test]
+fn beneficiary_of_a_reservation_on_a_void_channel_cannot_propose() {
+    let mut network = start_funded_nodes(&["100.00", "1.00", "100.00"]);
+    let [relay, vendor] = [1, 2].map(|index| network.nodes[index].get_address());
+    open_one_sided_channel(&network, [0, 1], "50.00");
+    let old = back_up_ledger(&mut network, "old");
+    network.start_ledger();
+    network.run_ledger_command(&["fund", &relay, "99.00"]);
+    open_one_sided_channel(&network, [1, 2], "50.00");
+    wait_until("the reservation is open", || {
+        network.nodes[0].run(&["reservation", "open", &vendor, "12.00"]).code == Some(0)
+    });
+    accept_old_database(&mut network, &old);
+    run_visits(&network, &[2]);
+    network.nodes[2].run(&["channel", "open", &relay, "5.00"]).expect_error(1, "forfeit the 12.00");
 }

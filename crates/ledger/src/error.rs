@@ -144,8 +144,10 @@ pub enum ActionError {
     /// Forwarded actions are not the channel peer's, or are no part of a close.
     #[error("the forwarded actions are not the peer's part in the close of channel {0}")]
     InvalidForward(ChannelId),
-    /// The visit's sequence does not exceed that of an earlier one.
-    #[error("the ledger has seen a later request of this wallet; repeat the command")]
+    /// The visit's sequence does not exceed that of an earlier one, or its revision precedes a loss of records.
+    #[error(
+        "the ledger has seen a later request of this wallet, or was restored since its last visit; repeat the command"
+    )]
     OutdatedVisit,
     /// The account has added as many filings today as its channels justify.
     #[error("the account has reached its quota of {0} filings a day")]

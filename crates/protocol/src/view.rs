@@ -133,10 +133,10 @@ pub enum Refusal {
     /// The opening equals that of a channel of another ledger, whose signed states would fit it.
     #[error("channel {0} of another ledger had the same deposits; change a deposit by one cent")]
     ChannelIdTaken(ChannelId),
-    /// The opening would replace a void channel on which this node's balance exceeds its deposit by `gain`.
+    /// The opening would replace a void channel on which the peer has paid or locked `gain` of its deposit.
     #[error(
         "the ledger has lost channel {id} with this peer, and a new one would forfeit the {gain} that \
-         you received on it; ask the operator to enter the lost roster or deposits again, or to give \
+         the peer paid or locked on it; ask the operator to enter the lost roster or deposits again, or to give \
          that money up, let the peer propose the channel and accept it"
     )]
     VoidChannel { id: ChannelId, gain: Amount },

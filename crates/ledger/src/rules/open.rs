@@ -356,6 +356,13 @@ impl Ledger {
         Ok(())
     }
 
+    /// Removes every proposal. One in old records may have been withdrawn, declined or replaced since.
+    pub(super) fn remove_all_proposals(&mut self) {
+        for (recipient, proposers) in self.proposers.clone() {
+            proposers.into_iter().for_each(|proposer| self.remove_proposal(proposer, recipient));
+        }
+    }
+
     fn remove_proposal(&mut self, proposer: NodeKey, recipient: NodeKey) {
         let Some(proposers) = self.proposers.get_mut(&recipient) else { return };
         proposers.remove(&proposer);

@@ -24,7 +24,8 @@ impl Ledger {
         self.last_visits.get(key).or_else(|| self.last_stranger_visits.get(key)).copied()
     }
 
-    /// Records the sequence of `visit`, and returns whether an earlier request has reached it.
+    /// Records the sequence of `visit`, and returns whether an earlier request has reached it, or the
+    /// visitor does not know yet which of its channels a loss has made void.
     pub(super) fn check_visit_order(
         &mut self,
         visit: &Signed<Visit>,
@@ -40,7 +41,11 @@ impl Ledger {
             return Ok(true);
         }
         self.record_visit(visit.signer, position);
-        Ok(false)
+        Ok(visit
+            .body
+            .revision
+            .as_ref()
+            .is_some_and(|it| it.signer == self.key() && self.precedes_loss(&it.body)))
     }
 
     pub(super) fn record_visit(&mut self, key: NodeKey, position: VisitPosition) {

@@ -27,6 +27,10 @@ pub(super) struct Revisions {
 }
 
 impl Revisions {
+    fn contains(&self, revision: &Revision) -> bool {
+        self.by_run.get(&revision.run_id).is_some_and(|last| revision.number <= last.number)
+    }
+
     pub fn insert(&mut self, revision: Revision) {
         self.by_run.insert(revision.run_id, revision);
         if self.latest.is_none_or(|latest| latest.number < revision.number) {
@@ -55,8 +59,17 @@ impl Ledger {
 
     /// Whether the records lack `revision`, and the operator has not accepted that.
     pub fn lacks_revision(&self, revision: &Revision) -> bool {
-        self.revisions.by_run.get(&revision.run_id).is_none_or(|last| last.number < revision.number)
+        !self.revisions.contains(revision)
             && self.revisions.accepted_loss_time < Some(revision.time)
+    }
+
+    /// Whether a view with `revision` is older than the last accepted loss.
+    pub(super) fn precedes_loss(&self, revision: &Revision) -> bool {
+        // The loss time may be ahead of the clock, but the end of a lost period is not.
+        let end = self.lost_periods.last().and_then(|start| self.downtimes.get(start)).copied();
+        let loss_time = self.get_loss_time();
+        loss_time.is_some()
+            && (!self.revisions.contains(revision) || Some(revision.time) < loss_time.min(end))
     }
 
     /// The time up to which the operator has accepted that changes are missing.
@@ -91,11 +104,14 @@ impl Ledger {
         }
         self.revisions.accepted_loss_time = Some(report_time.min(self.time).max(revision.time));
         self.mark_changed(RecordKey::AcceptedLoss);
+        self.remove_all_proposals();
     }
 
     fn accept_records(&mut self, now: Timestamp) {
         self.resume_after_loss(now);
-        self.revisions.copy_time = None;
+        if self.revisions.copy_time.take().is_none() {
+            self.remove_all_proposals();
+        }
         self.mark_dirty(RecordKey::Witness);
     }
 
@@ -116,6 +132,7 @@ impl Ledger {
     /// Notes that the records are a copy, which may lack changes up to `now`.
     pub fn mark_copied(&mut self, now: Timestamp) {
         self.resume_after_loss(now);
+        self.remove_all_proposals();
         self.revisions.copy_time = Some(self.time);
         self.mark_dirty(RecordKey::Witness);
     }

@@ -29,6 +29,8 @@ const MAX_VISITOR_COUNT: usize = 65_536;
 const MAX_BATCH_BYTES: usize = 16 << 20;
 /// The processing time from which on it does so.
 const MAX_BATCH_DURATION: Duration = Duration::from_millis(250);
+/// How far the last commit in a copy may follow its birth time: both are rounded, and the ledger may be running.
+const BIRTH_TIME_MARGIN: Duration = Duration::from_secs(2);
 
 pub(super) struct Job {
     /// Encoded, so that only one request at a time occupies the memory of its decoded form.
@@ -98,7 +100,9 @@ impl Worker {
             // Earlier releases had no witness. Only a copy of their database is younger than its last commit.
             None => {
                 audit.supply > Amount::ZERO
-                    && database.read_birth_time().is_none_or(|time| time > ledger.get_time())
+                    && database
+                        .read_birth_time()
+                        .is_none_or(|time| time + BIRTH_TIME_MARGIN >= ledger.get_time())
             }
         };
         if is_copy || lost.is_some() {

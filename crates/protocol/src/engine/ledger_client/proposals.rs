@@ -32,8 +32,7 @@ pub(in crate::engine) fn make_opening(
         return Err(Refusal::LimitReached { subject: "channels", limit: MAX_CHANNEL_COUNT });
     }
     for channel in channels.iter_fundable(ledger_key).filter(|it| it.peer().key == peer) {
-        let own_deposit = channel.replica.opening.parties[channel.replica.side].deposit;
-        let gain = channel.own_state().balance.saturating_sub(own_deposit);
+        let gain = compute_possible_gain(channel);
         if gain > Amount::ZERO {
             return Err(Refusal::VoidChannel { id: channel.id, gain });
         }
@@ -61,9 +60,14 @@ pub(in crate::engine) fn sign_opening(services: &Services, opening: Opening) -> 
     Action::Open { signature: services.identity.sign(&opening.to_digest()), opening }
 }
 
+/// The part of its deposit that the peer has paid or locked. Unredeemed vouchers draw on such locks.
+fn compute_possible_gain(channel: &Channel) -> Amount {
+    channel.peer().deposit.saturating_sub(channel.peer_state().balance)
+}
+
 /// Whether the peer may have paid or locked a part of its deposit. A copy that is not resumed may be old.
 fn may_hold_incoming_payment(channel: &Channel) -> bool {
-    !channel.is_resumed || channel.peer_state().balance < channel.peer().deposit
+    !channel.is_resumed || compute_possible_gain(channel) > Amount::ZERO
 }
 
 /// Asks the ledger to fund the void channels again. A provisioned one needs the operator's new money.
