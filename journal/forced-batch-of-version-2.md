@@ -10,7 +10,7 @@ batch's name was not in its canonical spelling, as with a typographic apostrophe
 
 **Fix:** If that history is not complete, the command first asks the payee for the ids of all payments from this wallet to its address
 (`GET /v1/history/{key}/paid`). It compares them with the first 1,000 ids of 0.2, for the typed and the canonical spelling, and
-recovers a match with `is_repeat`. Without an answer it pays nothing. After a known loss, `POST /v1/refunds` asks too, and returns the paid id.
+recovers a match with `is_repeat`. Without an answer it pays nothing. While the history is not complete, `POST /v1/refunds` asks too, and returns the paid id.
 Without an answer it returns `expired` and no id, since a new id with a warning could refund the sale again.
 
 **Rejected:** Sending every old id with `is_repeat`. Each would leave a failed entry at the payer and a record at the payee, for every
@@ -19,7 +19,7 @@ row of every later batch.
 **Tests:** `tests/wallet/legacy_ids.rs`.
 
 **Cost:** One round trip per forced row for each 64 payments that the payee has from this wallet, and it is carried only after
-30 s. The query is a new kind of advice, and stores nothing. After a loss, the page and the API prepare a refund only with the payer in reach.
+30 s. The query is a new kind of advice, and stores nothing. With such a history, the page and the API prepare a refund only with the payer in reach.
 
 **What remains:** The ids are hashes, so a name that 0.2 got in a spelling other than the canonical one must be typed in that spelling again.
 

@@ -22,7 +22,7 @@ const PAGE_SIZE: usize = HistoryQuery::MAX_LIMIT;
 /// How often the export tries to read the balance between two equal ends of the history.
 const SNAPSHOT_ATTEMPT_COUNT: usize = 10;
 /// How long a node that has just started gets to learn from its peers that its store is old.
-const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(10);
+pub(super) const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]

@@ -10,7 +10,7 @@ use meshpay_runtime::model::{
     iter_legacy_payment_ids,
 };
 
-use super::history::wait_for_verification;
+use super::history::{VERIFICATION_TIMEOUT, wait_for_verification};
 use super::payee::Payees;
 use super::payment::{
     PaymentLimits, get_unix_ms, report_payment, send_payment, send_unverified_payment,
@@ -43,6 +43,7 @@ pub(super) async fn refund_payment(context: &Context, args: RefundArgs) -> anyho
         Err(_) => args.payment,
     };
     let pay_client = args.limits.create_client(context)?;
+    let verification_client = context.create_client(VERIFICATION_TIMEOUT)?;
     let read = async || {
         let history = client.get_info().await?.known_channel_history;
         let refund = if args.force {
@@ -50,7 +51,13 @@ pub(super) async fn refund_payment(context: &Context, args: RefundArgs) -> anyho
                 .prepare_refund(receipt.clone(), Duration::from_secs(args.limits.timeout))
                 .await
         } else {
-            client.prepare_refund(receipt.clone(), PAYER_TIMEOUT).await.map_err(add_force_hint)
+            // The call also returns once the history is verified.
+            let is_unverified = history == HistoryState::Unverified;
+            let timeout = if is_unverified { VERIFICATION_TIMEOUT } else { PAYER_TIMEOUT };
+            verification_client
+                .prepare_refund(receipt.clone(), timeout)
+                .await
+                .map_err(add_force_hint)
         };
         Ok((history, refund?))
     };

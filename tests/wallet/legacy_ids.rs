@@ -118,3 +118,31 @@ fn api_offers_no_refund_id_after_a_disk_loss_without_the_customer() {
     assert_eq!(network.nodes[0].run_json(&["refund", &receipt, "--force"])["id"], paid_id);
     assert_eq!(network.get_idle_balances(), balances);
 }
+
+#[test]
+fn api_offers_no_refund_id_before_a_restored_store_is_verified() {
+    let mut network = Network::start_line(3);
+    let sale = network.pay_invoice(2, 0, "2.00");
+    network.wait_until_idle();
+    let data = network.nodes[0].home.get_data_directory();
+    let backup = data.with_extension("backup");
+    network.nodes[0].kill();
+    let status = std::process::Command::new("cp").arg("-a").args([&data, &backup]).status();
+    assert!(status.unwrap().success());
+    network.nodes[0].start();
+    network.wait_until_idle();
+    let paid_id = pay_legacy_id(&network, "refund", 1, &get_text(&sale["id"]));
+    network.pay_invoice(0, 1, "0.01");
+    network.wait_until_idle();
+    network.nodes[..2].iter_mut().for_each(Node::kill);
+    std::fs::remove_dir_all(&data).unwrap();
+    std::fs::rename(&backup, &data).unwrap();
+    network.nodes[0].start();
+    let request = json!({ "text": sale["receipt"] }).to_string();
+    let body = send_request(&network.nodes[0], "POST", "/v1/refunds?timeout_ms=500", &request).body;
+    assert_eq!(serde_json::from_str::<Value>(&body).unwrap()["code"], "expired", "{body}");
+    network.nodes[1].start();
+    network.wait_until_idle();
+    let body = send_request(&network.nodes[0], "POST", "/v1/refunds", &request).body;
+    assert_eq!(serde_json::from_str::<Value>(&body).unwrap()["id"], paid_id, "{body}");
+}

@@ -55,6 +55,7 @@ mod page;
 mod page_faults;
 mod page_interruptions;
 mod page_outage;
+mod page_refunds;
 mod page_repeats;
 mod page_updates;
 mod payee_location;

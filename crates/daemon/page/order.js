@@ -39,15 +39,34 @@ async function loadEntries(startSequence, signal) {
 }
 
 /**
+ * Returns the refund of `receipt`. With `shown`, it does not wait for the payer: the node has
+ * checked that id already, and answers `expired` only if it has no payment of the refund.
+ * @param {string} receipt
+ * @param {Refund | null} shown The refund of the confirmation.
+ * @param {AbortSignal | null} signal
+ * @returns {Promise<Refund>}
+ */
+async function loadRefund(receipt, shown, signal) {
+  try {
+    return await callApi(`/v1/refunds${shown ? "?timeout_ms=1" : ""}`, signal, { text: receipt });
+  } catch (error) {
+    if (shown && error instanceof ApiError && error.code === "expired") {
+      return shown;
+    }
+    throw error;
+  }
+}
+
+/**
  * Returns the fields of an order that another tab or program can change.
  * @param {string} source
+ * @param {Refund | null} shownRefund
  * @param {number} startSequence
  * @param {AbortSignal | null} signal
  */
-async function loadActivity(source, startSequence, signal) {
-  /** @type {Refund | null} */
+async function loadActivity(source, shownRefund, startSequence, signal) {
   const refund = /^\s*(meshpay:\/*)?mpr1/i.test(source)
-    ? await callApi("/v1/refunds", signal, { text: source })
+    ? await loadRefund(source, shownRefund, signal)
     : null;
   const text = refund?.target ?? source;
   /** @type {[Target, Payment[], Reservation[], Payee[]]} */
@@ -91,7 +110,7 @@ export async function loadOrder(source, amountCents, signal) {
   const startSequence = (newest.entries[0]?.sequence ?? -1) + 1;
   /** @type {[Awaited<ReturnType<typeof loadActivity>>, Funds]} */
   const [activity, funds] = await Promise.all([
-    loadActivity(source, Number.MAX_SAFE_INTEGER, signal),
+    loadActivity(source, null, Number.MAX_SAFE_INTEGER, signal),
     callApi("/v1/funds", signal),
   ]);
   const { payee_key } = activity.target;
@@ -107,7 +126,8 @@ export async function loadOrder(source, amountCents, signal) {
  * @returns {Promise<Order>}
  */
 export async function refreshOrder(order) {
-  const activity = await loadActivity(order.source, order.startSequence, null).catch((error) => {
+  const { source, refund, startSequence } = order;
+  const activity = await loadActivity(source, refund, startSequence, null).catch((error) => {
     throw new ApiError("unavailable", `Nothing was sent. ${error.message}`);
   });
   return { ...order, ...activity };

@@ -60,7 +60,7 @@ export async function showPay(root, signal, isReload) {
   const reservation = findStoredReservation(isReload);
   if (source) {
     const notice = reservation && (await followReservation(root, signal, reservation));
-    return showConfirmation(await retryCall(() => loadOrder(source, null, signal), signal), notice);
+    return loadConfirmation(root, signal, source, notice);
   }
   // The stored request may still be on its way.
   await holdSpendingLock(async () => signal.throwIfAborted());
@@ -79,6 +79,26 @@ export async function showPay(root, signal, isReload) {
   const form = createElement("div", {});
   setChildren(root, createResultNotice(payment), form);
   return showTargetForm(form, signal);
+}
+
+/**
+ * Shows the confirmation of `source` once it has loaded. A refund may wait for its payer.
+ * @param {HTMLElement} root
+ * @param {AbortSignal} signal
+ * @param {string} source
+ * @param {Child} notice The result of the last request.
+ */
+async function loadConfirmation(root, signal, source, notice) {
+  const cancelButton = createButton("Cancel", () => showScreen(showTargetForm));
+  setChildren(root, createCard("centered", "Preparing the payment…"), cancelButton);
+  try {
+    showConfirmation(await retryCall(() => loadOrder(source, null, signal), signal), notice);
+  } catch (error) {
+    signal.throwIfAborted();
+    const form = createElement("div", {});
+    setChildren(root, notice, createErrorCard(error), form);
+    await showTargetForm(form, signal);
+  }
 }
 
 /** @type {View} */

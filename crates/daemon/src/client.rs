@@ -272,7 +272,7 @@ impl Client {
     }
 
     /// Prepares the refund of the payment that `receipt` names. It pays nothing.
-    /// A node that has lost history waits up to `timeout` for the payer.
+    /// A node that may have lost history waits up to `timeout` for the payer.
     pub async fn prepare_refund(
         &self,
         receipt: String,

@@ -272,7 +272,7 @@ pub(super) async fn list_paid_ids(
 ///
 /// To refund, send the answer's `id`, `target`, `amount_cents` and `memo` to `/v1/payments`. The
 /// `id` stays the same until that payment has failed, so one payment is refunded at most once.
-/// A wallet that has lost history asks the payer first; the error is `expired` without an answer in time.
+/// A wallet that may have lost history asks the payer first; the error is `expired` without an answer in time.
 #[utoipa::path(post, path = "/v1/refunds", params(PaidIdsQuery),
     responses((status = OK, description = "The refund", body = Refund)))]
 pub(super) async fn prepare_refund(

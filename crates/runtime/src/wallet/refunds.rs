@@ -1,5 +1,7 @@
 //! Prepares the payment that returns a received one.
 
+use std::time::Duration;
+
 use meshpay_base::NodeKind;
 use meshpay_node::api::{HistoryState, Request, Response, Wait};
 use meshpay_protocol::text::Contact;
@@ -12,6 +14,7 @@ use crate::model::{
 };
 
 const NO_ANSWER_TEXT: &str = "The payer has not answered, and must be in reach for a refund.";
+const HISTORY_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Wallet {
     /// Returns whether the node has a record of every payment that it has made to `payee`.
@@ -121,11 +124,30 @@ impl Wallet {
         }
     }
 
+    /// Asks `payer` for the ids that this node has paid it, since the store may lack them. Returns no id
+    /// if the store is verified as complete first.
+    async fn list_unverified_ids(
+        &self,
+        payer: NodeKey,
+        query: PaidIdsQuery,
+    ) -> Answer<Vec<PaymentId>> {
+        let verification = async {
+            while self.get_known_channel_history(payer).await? != HistoryState::Complete {
+                tokio::time::sleep(HISTORY_POLL_INTERVAL).await;
+            }
+            Ok(Vec::new())
+        };
+        tokio::select! {
+            result = self.list_paid_ids(payer, query) => result,
+            result = verification => result,
+        }
+    }
+
     /// Prepares the refund of the payment that a receipt of this node names. It pays nothing.
     ///
     /// To refund, send the answer's `id`, `target`, `amount_cents` and `memo` to [`create_payment`](Self::create_payment). The
     /// `id` stays the same until that payment has failed, so one payment is refunded at most once.
-    /// A wallet that has lost history asks the payer first; the error is `expired` after 30 s without an answer.
+    /// A wallet that may have lost history asks the payer first; the error is `expired` after 30 s without an answer.
     pub async fn prepare_refund(&self, request: TextRequest) -> Answer<Refund> {
         self.prepare_refund_with_timeout(request, PaidIdsQuery { timeout_ms: None }).await
     }
@@ -163,8 +185,15 @@ impl Wallet {
                 None => break (ids[0], None),
             }
         };
-        let request = Request::RegisterRefund { sale: Box::new(receipt.terms.clone()), id };
-        let history = call_node!(self, request, Response::HistoryState);
+        let create_request =
+            || Request::RegisterRefund { sale: Box::new(receipt.terms.clone()), id };
+        let mut history = call_node!(self, create_request(), Response::HistoryState);
+        let mut paid_ids = Ok(Vec::new());
+        if payment.is_none() && history != HistoryState::Complete {
+            paid_ids = self.list_unverified_ids(key, query).await;
+            // A channel peer may have answered meanwhile.
+            history = call_node!(self, create_request(), Response::HistoryState);
+        }
         let warning = match history {
             _ if payment.is_some() => None,
             HistoryState::Complete => None,
@@ -182,16 +211,14 @@ impl Wallet {
             warnings.extend(self.describe_repayment(&receipt.terms, sale.as_ref()).await?);
         }
         warnings.extend(warning.map(str::to_owned));
-        if payment.is_none() && history == HistoryState::Lost {
+        if payment.is_none() && history != HistoryState::Complete {
             // The payer answers a request with that id by its receipt, but cannot relate it to `id`.
-            let paid_ids =
-                self.list_paid_ids(key, query).await.map_err(|error| match error.code {
-                    ErrorCode::Expired => ErrorBody::new(
-                        error.code,
-                        format!("{} {NO_ANSWER_TEXT}", warnings.join(" ")),
-                    ),
-                    _ => error,
-                })?;
+            let paid_ids = paid_ids.map_err(|error| match error.code {
+                ErrorCode::Expired => {
+                    ErrorBody::new(error.code, format!("{} {NO_ANSWER_TEXT}", warnings.join(" ")))
+                }
+                _ => error,
+            })?;
             for paid_id in legacy_ids.into_iter().filter(|it| paid_ids.contains(it)) {
                 if self.find_payment([paid_id; 2]).await?.is_none() {
                     id = paid_id;
