@@ -1,6 +1,7 @@
 # An invoice stayed `checking` without one channel peer (V15)
 
-**Found by** a tester of the core, on real processes. **Fixed for an orderly stop. After a crash, no fix exists.**
+**Found by** a tester of the core, on real processes. **Fixed for an orderly stop. Open after a crash.** The proof below covers only a peer that never visits the ledger.
+If that peer visits every six days, the invoice still stays `checking`, and a close of that channel ends the wait.
 
 **Symptom.** A vendor restarts, and cancels an invoice of the previous boot. One of its channel peers has been away since before that boot. The invoice is still `checking` after 36 days.
 
@@ -13,7 +14,7 @@ by the only boot that could have taken one. An earlier image lacks that record, 
 
 **Test.** `unpaid_invoice_is_final_after_a_stop_without_any_peer` in `tests/wallet`.
 
-## Proof for a crash
+## Proof for a crash, if the peer never visits the ledger
 
 Assume a protocol that keeps these promises, although a node may boot from an earlier image of its disk.
 

@@ -29,6 +29,7 @@ pub(super) use timing::{AdviceByHash, MessageTimes, find_advice};
 
 use super::{Context, Defect, Effect, Services};
 use crate::channel::{Channel, CloseIntent, Replica, ReplicaRecord, Session, Transmission};
+use crate::engine::outbox::Key;
 use crate::ledger::{Consent, ListedChannel};
 use crate::lock::ChannelId;
 use crate::message::ChannelSummary;
@@ -54,7 +55,7 @@ pub(super) struct ChannelSet {
     /// For a channel that is new in this boot, the one that was fenced for it, and the last version
     /// that this node had signed there.
     fences_for_new: BTreeMap<ChannelId, (ChannelId, u64)>,
-    /// The last signed time before this boot's latest exchange on each channel with an open outgoing
+    /// The stored time of the first exchange after an expiry, on each channel with an open outgoing
     /// funding lock (V14).
     exchange_times: BTreeMap<ChannelId, Timestamp>,
     /// What peers have answered this boot.
@@ -121,6 +122,9 @@ impl ChannelSet {
         let id = opening.to_channel_id();
         let stored = load_record(&services.outbox, context.store, id)?;
         let is_new = stored.is_none();
+        if let Some(time) = services.outbox.get(context.store, Key::ExchangeTime(id))? {
+            self.exchange_times.insert(id, time);
+        }
         let (record, close_intent) =
             stored.unwrap_or_else(|| (ReplicaRecord::new(&opening), CloseIntent::None));
         let replica =

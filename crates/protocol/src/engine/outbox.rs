@@ -119,6 +119,8 @@ pub(crate) enum Key {
     QueriedTotal(ReservationKey),
     /// The running time in the ledger's last view.
     LedgerRunningTime,
+    /// The signed time of the first exchange after the latest expiry of an outgoing funding lock (V14).
+    ExchangeTime(ChannelId),
 }
 
 impl Key {

@@ -38,6 +38,27 @@ fn lost_commit_is_paid_in_each_order_of_visits() {
 }
 
 #[test]
+fn busy_channel_stays_open_after_a_reboot() {
+    let mut world = create_open(3);
+    commit_voucher(&mut world, 4, None);
+    for day_count in [1, 28, 2] {
+        world.advance_time(day_count * DAY);
+        world.drop_packets();
+        world.visit_ledger(FUNDER);
+        world.visit_ledger(RELAY);
+        world.pay(&[RELAY, BENEFICIARY], 1);
+        world.deliver_matching(|packet| !packet.involves(FUNDER));
+    }
+    world.reboot(RELAY);
+    for _ in 0..2 {
+        world.visit_ledger(RELAY);
+        assert_eq!(world.get_channel(RELAY, BENEFICIARY).phase, ChannelPhase::Resuming);
+    }
+    world.exchange(RELAY, BENEFICIARY);
+    assert_eq!(world.get_channel(RELAY, BENEFICIARY).phase, ChannelPhase::Open);
+}
+
+#[test]
 fn channel_stays_open_without_a_commit_or_after_an_exchange_or_the_beneficiarys_visit() {
     for (has_commit, has_exchange, has_visit) in
         [(false, false, false), (true, true, false), (true, false, true)]

@@ -2,6 +2,7 @@
 
 use super::ChannelSet;
 use crate::channel::{Echo, FundingEvent, LockEvent, Merge, SnapshotMerge, Transmission};
+use crate::engine::outbox::Key;
 use crate::engine::{Context, Defect, Effect, Services};
 use crate::keys::NodeKey;
 use crate::lock::ChannelId;
@@ -225,10 +226,18 @@ impl ChannelSet {
         {
             services.outbox.push(Effect::LedgerVisitNeeded);
         }
-        if channel.own_state().funding.count_open() > 0 {
-            self.exchange_times.insert(id, services.clock.get_signed_time());
-        } else {
-            self.exchange_times.remove(&id);
+        let funding = &self.channels[&id].own_state().funding;
+        let previous_time = self.exchange_times.get(&id).copied().unwrap_or_default();
+        let time = services.clock.get_signed_time();
+        let has_new_expiry = funding.iter().any(|(_, entry)| {
+            let expiry = entry.lock.condition.expiry;
+            !entry.is_ended && previous_time < expiry && expiry <= time
+        });
+        if has_new_expiry {
+            self.exchange_times.insert(id, time);
+            services.outbox.put(Key::ExchangeTime(id), &time);
+        } else if funding.count_open() == 0 && self.exchange_times.remove(&id).is_some() {
+            services.outbox.delete(Key::ExchangeTime(id));
         }
         self.funding_index.update(&self.channels[&id]);
         let Merge { events, funding_events, is_adopted, .. } = merge;
