@@ -1,0 +1,7 @@
+# A restored wallet's estimate counts a payout that it spent with another peer
+
+**Found by** a tester of recent fixes, on real processes. **Open.** No fix was tested, and no test shows it yet.
+
+**Cause, by reading.** `sum_unspent_payouts` considers only missing generations with the peer of the payout, but one account funds all channels.
+
+**Proposed fix.** Count no remainder while a generation is missing with any other peer.

@@ -1,0 +1,7 @@
+# A restored vendor's paid invoice stays unknown after the reservation's close
+
+**Found by** a tester of recent fixes, on real processes. **Open.** No fix was tested, and no test shows it yet.
+
+**Cause, by reading.** The close ends the beneficiary's query before its answer is built, so the funder returns no receipts.
+
+**Proposed fix.** Keep the query until the funder has echoed it.
