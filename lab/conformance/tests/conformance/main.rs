@@ -9,6 +9,7 @@ mod closure_quota;
 mod dishonest;
 mod exhaustion;
 mod filed_commits;
+mod filed_secrets;
 mod filings;
 mod funder_records;
 mod funding;
