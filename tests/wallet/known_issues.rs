@@ -11,5 +11,6 @@ mod owned;
 mod page;
 mod parts;
 mod prepared_funds;
+mod refunds;
 mod takings;
 mod upgrades;

@@ -120,9 +120,11 @@ impl Engine {
         self.services.completeness.has_unverified_source(scope, BootIndex::MIN)
     }
 
-    /// Whether the account's balance is known to predate a payout, a deposit or a restore.
+    /// Whether the account's balance is known to predate a payout, a deposit or a restore, or may never
+    /// have been read.
     pub fn is_account_stale(&self) -> bool {
         self.ledger_client.is_restored()
+            || self.ledger_client.may_lack_account_balance()
             || self.has_missing_generation()
             || self.ledger_client.sum_unlisted_deposits() > Amount::ZERO
             || self.channels.iter().any(|channel| self.channels.is_superseded(channel))

@@ -136,6 +136,12 @@ impl LedgerClient {
         self.is_restored
     }
 
+    /// Whether the channel list may be that of a roster of release 0.2, which omitted the account's balance.
+    /// Later rosters store a credential, and a visit stores a revision.
+    pub fn may_lack_account_balance(&self) -> bool {
+        self.key.is_some() && self.credential.is_none() && !self.order.has_revision()
+    }
+
     pub fn get_certification(&self) -> (Option<NodeKey>, Option<Credential>) {
         (self.key, self.credential)
     }

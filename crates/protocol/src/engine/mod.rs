@@ -89,6 +89,7 @@ impl Engine {
             Some(_) => return Err(StoreError::ForeignIdentity),
         }
         let (ledger_client, channel_ids) = LedgerClient::load(scope, list)?;
+        scope.exclude_frozen_channels()?;
         roles.funder = Funder::load(scope)?;
         roles.payer.load_payments(scope)?;
         roles.beneficiary = Beneficiary::load(scope, &mut roles.payee)?;

@@ -65,6 +65,20 @@ impl Scope<'_> {
         Ok(())
     }
 
+    /// Excludes from invoices each channel that is frozen or refund-only at the start of this boot, since
+    /// it may never resume (V15). Call it before the boot has an invoice, and before [`Self::update_superseded_boot`].
+    pub fn exclude_frozen_channels(&mut self) -> Result<(), StoreError> {
+        let frozen = (self.channels.iter())
+            .filter(|it| !it.is_closed() && (it.is_frozen() || it.is_refund_only()));
+        for id in Vec::from_iter(frozen.map(|it| it.id)) {
+            if self.load::<BootIndex>(Key::SupersededBoot(id))?.is_none() {
+                let boot = self.services.completeness.get_current_boot();
+                self.services.outbox.put(Key::SupersededBoot(id), &boot);
+            }
+        }
+        Ok(())
+    }
+
     /// Lets the ledger's `view` answer for the channels that closed before they resumed.
     pub fn verify_store_by_ledger(&mut self, view: &AccountView) -> Result<(), StoreError> {
         self.services.completeness.has_answer = true;

@@ -65,6 +65,11 @@ impl VisitOrder {
         })
     }
 
+    /// Whether the store holds a revision from an answer of the ledger.
+    pub fn has_revision(&self) -> bool {
+        self.record.revision.is_some()
+    }
+
     /// Gives `visit` its sequence, the last revision and what its signer has lost, and signs it.
     pub fn sign_visit(
         &mut self,

@@ -269,8 +269,9 @@ impl Invoices {
                 count => count,
             };
             let is_known = |id| completeness.is_among_first(id, channel_count);
+            let is_awaited = |id| is_known(id) && !completeness.is_excluded_from_invoices(id);
             !is_known(channel)
-                && !scope.channels.find_exposing_channel(channel).is_some_and(is_known)
+                && !scope.channels.find_exposing_channel(channel).is_some_and(is_awaited)
         })
     }
 
