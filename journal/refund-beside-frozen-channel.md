@@ -3,7 +3,7 @@
 **Found by** a tester of whole towns, on real processes.
 
 **Symptom.** A channel is frozen or paid out, and the outage begins before the vendor sees its outcome. `refund` of a sale from an earlier boot then needs `--force`, although every channel peer is in contact.
-By the code, an unpaid invoice that is not newer than the boot of the close also stays `checking` after a crash. A ledger visit that shows the outcome ends both.
+An unpaid invoice that is not newer than the boot of the close also stays `checking` after a crash. A ledger visit that shows the outcome ends both.
 
 **Cause.** Only a resume or the ledger verifies a channel, and a frozen or closed end never resumes.
 
@@ -12,4 +12,4 @@ An image from before that would no longer wait for that peer, and could refund a
 
 **Not attempted.** A frozen or closed end could answer a resume with the rank of its peer's newest signature and their newest channel, signed over the boot nonce.
 
-**Test.** `known_issues/refunds.rs` in `tests/wallet`.
+**Tests.** `known_issues/refunds.rs` and `known_issues/invoices.rs` in `tests/wallet`.

@@ -12,23 +12,27 @@ pub fn restart_vendor(network: &mut Network) {
     wait_until("a channel has resumed", || find_channel(network, VENDOR, 0)["phase"] == "open");
 }
 
-/// Starts a line of three nodes. The ledger pays out the vendor's channel with node 2 while the vendor
-/// is off, and then stops.
+/// Starts a line of three nodes, and calls [`close_with_unseen_payout`].
 pub fn start_with_unseen_payout() -> Network {
     let mut network = Network::start_line(3);
+    close_with_unseen_payout(&mut network);
+    network
+}
+
+/// The ledger pays out the vendor's channel with node 2 while the vendor is off, and then stops.
+pub fn close_with_unseen_payout(network: &mut Network) {
     network.nodes[2].kill();
     network.start_ledger();
-    close_channel(&network, [VENDOR, 2], &[]);
+    close_channel(network, [VENDOR, 2], &[]);
     // The visits choose the consent, submit it and read the result.
     for _ in 0..3 {
         network.nodes[VENDOR].run_json(&["channel", "sync"]);
     }
     network.nodes[VENDOR].kill();
     network.nodes[2].start();
-    wait_for_payout(&network, [2, VENDOR]);
+    wait_for_payout(network, [2, VENDOR]);
     network.kill_ledger();
-    restart_vendor(&mut network);
-    network
+    restart_vendor(network);
 }
 
 #[test]
