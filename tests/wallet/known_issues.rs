@@ -12,5 +12,6 @@ mod page;
 mod parts;
 mod prepared_funds;
 mod refunds;
+mod searches;
 mod takings;
 mod upgrades;

@@ -1,0 +1,72 @@
+//! Route searches of a payer with two channels.
+
+use crate::network::{DEPOSIT_CENTS, Network};
+use crate::prepared_funds::list_open_reservations;
+use crate::process::wait_until;
+use crate::reachable_funds::prepare_at;
+
+#[test]
+#[should_panic(expected = "the failed payment left no reservation")]
+fn payment_without_a_route_keeps_the_prepared_reservation() {
+    // Node 4 answers echo requests, and has no channel.
+    let network = Network::start(5, &[[0, 1], [1, 2], [2, 3]]);
+    let prepared_cents = prepare_at(&network, [1, 3]);
+    // The relay's funding limit then admits no replacement of the reservation.
+    network.pay_invoice(2, 3, &format!("{}c", DEPOSIT_CENTS - 2 * prepared_cents));
+    let (payer, address) = (&network.nodes[1], network.nodes[4].get_address());
+    assert_eq!(list_open_reservations(payer).len(), 1);
+    let amount = format!("{}c", DEPOSIT_CENTS - prepared_cents / 2);
+    // On a loaded machine the echo replies may arrive too late for a close.
+    for _ in 0..3 {
+        payer.run(&["pay", &address, &amount, "--timeout=10"]).expect_code(3);
+        let mut phases = Vec::new();
+        wait_until("a reservation is open or has failed", || {
+            let list = payer.run_json(&["reservation", "list"]);
+            phases = list.as_array().unwrap().iter().map(|it| it["phase"].clone()).collect();
+            phases.iter().any(|phase| phase == "open" || phase == "failed")
+        });
+        assert!(phases.contains(&"open".into()), "the failed payment left no reservation");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the failure hid the payee's refusal")]
+fn invoice_that_excludes_the_only_live_channel_fails_as_refused() {
+    // On a loaded machine the mesh may detect the stop before the payment starts.
+    for _ in 0..5 {
+        let mut network = Network::start(3, &[[0, 1], [0, 2]]);
+        let address = network.nodes[2].get_address();
+        [0, 2].into_iter().for_each(|index| network.nodes[index].kill());
+        network.nodes[2].start();
+        let (_, invoice) = network.nodes[2].create_invoice("3.00", "");
+        network.start_ledger();
+        network.open_channel([1, 2]);
+        network.nodes[0].start();
+        network.wait_until_idle();
+        wait_until("the payer knows both routes", || {
+            network.nodes[1].run(&["pay", &address, "150.00", "--quote"]).code == Some(0)
+        });
+        network.nodes[0].kill();
+        let payment = network.nodes[1].run(&["pay", &invoice, "--json"]).parse_json();
+        assert_ne!(
+            payment["failure"]["reason"], "timeout",
+            "the failure hid the payee's refusal: {payment}"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "pay --all failed beside a live route")]
+fn payment_of_all_uses_the_live_route_after_a_relay_stops() {
+    // On a loaded machine the mesh may detect the stop before the quote starts.
+    for _ in 0..3 {
+        let mut network = Network::start(4, &[[1, 2], [2, 3], [1, 0], [0, 3]]);
+        let address = network.nodes[3].get_address();
+        wait_until("the payer knows both routes", || {
+            network.nodes[1].run(&["pay", &address, "150.00", "--quote"]).code == Some(0)
+        });
+        network.nodes[0].kill();
+        let codes = ["--all", "50.00"].map(|it| network.nodes[1].run(&["pay", &address, it]).code);
+        assert_ne!(codes, [Some(3), Some(0)], "pay --all failed beside a live route");
+    }
+}
