@@ -15,3 +15,5 @@ so a false summary cannot fail a paid payment. Returned receipts of parts still 
 **Cost.** One byte per summary.
 
 **Tests.** The two `old_home_refuses_…` tests in `hidden_channels.rs` of `lab/conformance`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -15,3 +15,5 @@ over denying its total, which is [outside the guarantee](../docs/promises.md#lim
 
 **Tests.** `commit_without_an_offer_…` and `accepted_voucher_is_paid_by_its_draw_…` in `hidden_channels.rs` of `lab/conformance`. `superseded_channel_takes_no_lock_or_offer_for_an_invoice`
 there covers the refusal on a [superseded channel](invoice-waited-for-a-superseded-channel.md), which was correct.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

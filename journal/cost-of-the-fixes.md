@@ -3,13 +3,11 @@
 Percent of the offered payments that were on time, at the counter / remote. One simulation each, with default settings and no violation. The towns are from another generator.
 The fixes were measured together, not one by one.
 
-| town | a627776 | 7e05175 | 33f6f24 | dae7faa |
-| --- | --- | --- | --- | --- |
-| `prepared` | 68.69 / 22.68 | 68.62 / 22.81 | 68.48 / 22.68 | 68.69 / 22.54 |
-| `outage` | 82.26 / 78.81 | 82.16 / 78.89 | 82.16 / 78.89 | 82.63 / 79.20 |
-| `burst` | 87.58 / 57.52 | 87.46 / 57.62 | 87.46 / 57.62 | 87.15 / 57.83 |
-
-The fixes after dae7faa were not measured.
+| town | a627776 | 7e05175 | 33f6f24 | dae7faa | 209344f |
+| --- | --- | --- | --- | --- | --- |
+| `prepared` | 68.69 / 22.68 | 68.62 / 22.81 | 68.48 / 22.68 | 68.69 / 22.54 | 68.69 / 22.54 |
+| `outage` | 82.26 / 78.81 | 82.16 / 78.89 | 82.16 / 78.89 | 82.63 / 79.20 | 82.36 / 79.04 |
+| `burst` | 87.58 / 57.52 | 87.46 / 57.62 | 87.46 / 57.62 | 87.15 / 57.83 | 87.89 / 57.09 |
 
 ## A seed that fails
 

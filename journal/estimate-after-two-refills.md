@@ -14,3 +14,5 @@ so neither the last known balance nor an earlier payout with that peer counts. W
 **Cost.** One small record for each such outcome, until the next visit. The estimate is too low by what the missing deposit left in the account ([why](estimate-without-the-ledger.md)).
 
 **Tests.** `wallet_restored_after_two_refills_counts_no_spent_money` and `wallet_restored_after_the_close_of_its_refilled_channel_counts_no_spent_money` in `tests/wallet`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

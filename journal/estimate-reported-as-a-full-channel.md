@@ -15,3 +15,5 @@ If no own channel covers the amount, the split first waits for a live path, as l
 **Test.** `failures::carried_split_does_not_call_a_channel_full_that_may_have_room` in `crates/routing`. `tests/wallet/split_outage.rs` covers the wait.
 
 **Cost.** One more flow computation per step of such a split. If the path stays down, the payment fails after half its timeout, or 5 s for an invoice with a short one, and asks for routes meanwhile.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

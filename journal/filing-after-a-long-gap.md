@@ -13,3 +13,5 @@
 **Cost.** One more visit after such a gap.
 
 **Test.** `ledger_downtime::proof_that_became_due_since_the_last_visit_is_filed_before_the_next_periodic_one`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -18,3 +18,5 @@ So no invoice from the named boot on, in an image with the record, was paid ther
 **Cost.** One small record for each such channel. Invoices cannot be paid over it.
 
 **Test.** `invoice_does_not_wait_for_a_channel_whose_consent_precedes_its_boot` in `tests/wallet`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

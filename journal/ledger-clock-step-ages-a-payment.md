@@ -25,3 +25,5 @@ The condition is added to the earlier ones, so it ends no check sooner. A databa
 **Tests.** `correcting_two_saved_clocks_does_not_end_the_repeat_check` and `running_time_of_the_ledger_adds_up_across_restarts`, in the same file.
 
 **Cost.** One timestamp in each view and one small record per visit. If the payer never runs for a day and the ledger for under 24 hours between two equal payouts, the second needs `--force`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -32,3 +32,5 @@ A claim that only the ledger may see (V14) has no effect, since a list might adm
 **Cost.** Such a claim may pay 30 days late, and a commit that first reaches its beneficiary in those days is not paid. Each view grows by a hash and an amount per expired funding lock of a closed channel.
 
 **Tests.** `old_ledger::funding_lock_that_expired_before_a_restore_costs_the_relay_nothing` and the two after it.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

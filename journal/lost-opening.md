@@ -22,3 +22,5 @@ The channel stays void while an account lacks its deposit, as when a withdrawal 
 Opening it anyway needs accounts with debts, whose money the payee could withdraw although nobody has paid it in. That was not built.
 
 **Expected to fail:** `lost_opening_returns_although_its_deposit_was_debited` in `tests/wallet/known_issues/old_ledger.rs`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -14,3 +14,5 @@ asked only for the receipts above that claim.
 **Cost.** One record and one message for each returned receipt.
 
 **Tests.** `lost_returned_receipt_is_sent_again` and `receipt_is_returned_although_the_vendor_reboots_with_the_claim_of_its_last_hop` in `lab/conformance`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -13,3 +13,5 @@
 **Test:** `purchase_takes_the_money_prepared_at_its_vendor_beside_a_channel_without_a_route` in `tests/wallet/second_channel.rs`.
 
 **Cost:** If the hop stays too small, the refusal takes two searches.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

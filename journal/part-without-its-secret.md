@@ -21,3 +21,5 @@ Relays ask for their overdue locks too. A filing makes them close 30 days after 
 **Not covered.** A payer that is saved too late for a relay's and then the payee's visit, or that has lost its own disk, which held the only secrets. A relay's locks beyond the oldest 1,024.
 
 **Tests.** `part_proofs::saved_payment_is_paid_whole_although_its_wiped_payee_reaches_only_the_ledger` and `wiped_payee_settles_on_its_open_channel_with_the_filed_secrets` in `lab/conformance`. The tester's run was not repeated.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

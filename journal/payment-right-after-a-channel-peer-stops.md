@@ -14,3 +14,5 @@ that it has heard. The search keeps running, and takes the returned money.
 **Tests:** `payment_takes_prepared_money_right_after_a_channel_peer_stops` and `payment_takes_prepared_money_while_its_lock_waits_for_a_stopped_peer` in `tests/wallet/second_channel.rs`.
 
 **Cost:** Such a payment took 1.1 s with `--timeout 3`, and 4.1 s by default. A peer that is merely that slow can cause a needless close; the reservation is reopened if its money stays unused.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -13,3 +13,5 @@
 **Cost.** One write per expiry. A restored or upgraded store lacks the record, and can still close such a channel.
 
 **Test.** `busy_channel_stays_open_after_a_reboot` in `lab/conformance`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -14,3 +14,5 @@ it closes what the payment needs. The search keeps running, and is repeated once
 **Tests:** `short_payment_takes_prepared_money_beside_a_channel_without_a_route` and `competing_rows_take_prepared_money_beside_a_channel_without_a_route` in `tests/wallet/second_channel.rs`. The batch's failure depends on a race between its rows: without the fix its test passed twice, and failed in one of three runs with a timeout of 6 s. It uses 30 s, which a loaded machine meets.
 
 **Cost:** With `--timeout 5` the payment took 1.6 s. A route through the other channel that takes over 2 s to find can cause a needless close; the reservation is reopened if its money stays unused.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

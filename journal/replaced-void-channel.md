@@ -14,3 +14,5 @@ It also refuses if it has not resumed the channel in this boot, since its copy m
 **Cost.** If the old channel never returns, such a pair needs `channel accept`, at a kiosk too.
 
 **Test.** `void_channels::payee_keeps_a_void_channel_until_its_user_accepts_a_new_one`.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -15,3 +15,5 @@
 **Cost:** The first search of a quote must fail, which took 2 s. A payment [does not wait for that](release-after-a-search-without-time.md). One that fails anyway closes and reopens the reservation.
 
 **Still open:** The channel without a route counts if it funds a reservation too. `payment_takes_prepared_money_beside_a_prepared_channel_without_a_route` in `tests/wallet/known_issues/prepared_funds.rs` is expected to panic.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -13,3 +13,5 @@
 **Test:** `short_payment_takes_prepared_money_after_a_reboot_with_a_channel_peer_off` in `tests/wallet/second_channel.rs`.
 
 **Cost:** A payment with a timeout below 8.5 s waits less for slow echoes.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -17,3 +17,5 @@ In the 10 s after it admits the payments the node runs for 0.22 to 0.24 s instea
 **Tests.** `payments_to_an_absent_payee_cause_no_quadratic_work` compares that CPU time with the admission's: the ratio is 0.3, was 3.4 to 4.2, and may be 2.
 The test that failed repeats a run that got no answer only if the node ran for less than 5 s in it.
 `each_message_of_a_burst_is_postponed_by_a_bounded_number_of_reports` covers the timers.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -15,3 +15,5 @@ The unanswered resume is repeated, so it has its own mesh topic and cannot repla
 **Tests.** `superseded_channels.rs` in `lab/conformance` and in `tests/wallet`. An earlier trial of the second stalled even with the fix, for an unknown reason. That has not recurred.
 
 **Cost.** The old channel stays `resuming` until its outcome arrives. If neither end holds any trace of the close, they still resume it: their disks and messages equal those of two ends that never closed it.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -13,3 +13,5 @@
 **Test:** `unknown_sale_is_listed_and_turns_paid_by_a_returned_receipt` in `tests/wallet/undecided_sales.rs`.
 
 **Cost:** Each boot of a store that has lost history reads all its invoices; the time was not measured. An unknown sale stays listed until one of its invoices is paid.
+
+The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).
