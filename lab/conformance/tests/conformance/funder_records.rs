@@ -71,3 +71,25 @@ fn receipt_is_returned_although_the_vendor_reboots_with_the_claim_of_its_last_ho
     world.run_until_stable(|_| true).unwrap();
     assert_eq!(get_invoice_status(&world, invoice), "paid");
 }
+
+/// See `journal/receipt-of-a-closed-reservation.md`.
+#[test]
+#[should_panic(expected = "the vendor shows the sale")]
+fn lost_receipt_is_returned_although_the_funder_has_closed_the_reservation() {
+    let mut world = create_open(3);
+    let invoice = world.create_invoice(BENEFICIARY, 4);
+    world.back_up(BENEFICIARY);
+    world.pay_by_voucher(ENDS, 4, Some(invoice));
+    world.run_until_stable(|_| true).unwrap();
+    assert_eq!(get_invoice_status(&world, invoice), "paid");
+    world.close_reservation(FUNDER, 0);
+    world.run_until_stable(|packet| !packet.involves(BENEFICIARY)).unwrap();
+    world.restore(BENEFICIARY);
+    world.run_until_stable(|packet| !packet.involves(FUNDER)).unwrap();
+    // The funder's close request arrives before the beneficiary repeats its query.
+    world.drop_packets();
+    world.retransmit(FUNDER);
+    world.deliver_all();
+    world.run_until_stable(|_| true).unwrap();
+    assert_eq!(get_invoice_status(&world, invoice), "paid", "the vendor shows the sale");
+}
