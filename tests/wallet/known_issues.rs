@@ -14,4 +14,5 @@ mod prepared_funds;
 mod refunds;
 mod searches;
 mod takings;
+mod upgraded_proposals;
 mod upgrades;
