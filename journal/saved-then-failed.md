@@ -1,0 +1,9 @@
+# Open: a saved payment later answered `failed`
+
+**Found by** the fault search: seed 99002871, of the 20,000 from 99000000 at 209344f. It also fails at 46c39fa.
+
+**Symptom.** The payer and a channel peer lose their disks within a second. The payer then answers `failed` for a payment that it had reported as `saved`.
+
+**Cause.** Not traced.
+
+**Expected to fail:** `saved_payment_does_not_fail_after_two_disk_losses` in `lab/sim`. It only replays the seed, so any extra write can hide the bug; a directed test must replace it.
