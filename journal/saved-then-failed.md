@@ -4,6 +4,9 @@
 
 **Symptom.** The payer and a channel peer lose their disks within a second. The payer then answers `failed` for a payment that it had reported as `saved`.
 
-**Cause.** Not traced.
+**Cause,** from the history and the code. The payer's old store has the payment as pending without a lock, so the boot presets its failure. A repeat of a known id drops its mark.
+The wiped peer shows nothing newer, and the payment fails without the payee's answer. Nothing is paid twice.
+
+**Not attempted.** Only the payee's answer could end such a payment. After a plain reboot, it would then stay `recovering` while the payee is away.
 
 **Expected to fail:** `saved_payment_does_not_fail_after_two_disk_losses` in `lab/sim`. It only replays the seed, so any extra write can hide the bug; a directed test must replace it.

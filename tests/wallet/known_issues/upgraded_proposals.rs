@@ -3,7 +3,7 @@
 use meshpay_protocol::{Store, WriteBatch};
 use meshpay_runtime::RedbStore;
 
-use crate::network::Node;
+use crate::network::{Network, Node};
 use crate::old_ledger::{accept_old_database, back_up_ledger};
 use crate::void_channels::{close_channels, open_one_sided_channel, start_funded_nodes};
 
@@ -17,9 +17,8 @@ fn delete_revision(node: &Node) {
     store.commit(&WriteBatch { records, channel_list: None }).unwrap();
 }
 
-#[test]
-#[should_panic(expected = "the ledger accepted a proposal that forfeits a void channel")]
-fn payee_without_a_revision_cannot_propose_in_its_first_visit_after_a_restore() {
+/// The ledger has lost a closed channel on which node 1 was paid. Returns the stopped nodes and the payer's address.
+fn lose_closed_channel() -> (Network, String) {
     let mut network = start_funded_nodes(&["1.00", "100.00"]);
     let payer = network.nodes[0].get_address();
     let old = back_up_ledger(&mut network, "old");
@@ -30,6 +29,25 @@ fn payee_without_a_revision_cannot_propose_in_its_first_visit_after_a_restore() 
     close_channels(&network, [0, 1]);
     network.nodes.iter_mut().for_each(Node::kill);
     accept_old_database(&mut network, &old);
+    (network, payer)
+}
+
+#[test]
+#[should_panic(expected = "the ledger accepted a proposal that forfeits a void channel")]
+fn wiped_payee_cannot_propose_beside_a_void_channel() {
+    let (mut network, payer) = lose_closed_channel();
+    let payee = &mut network.nodes[1];
+    std::fs::remove_dir_all(payee.home.get_data_directory()).unwrap();
+    payee.start();
+    payee.run(&["channel", "sync"]).expect_code(0);
+    let exit = payee.run(&["channel", "open", &payer, "5.00"]);
+    assert_ne!(exit.code, Some(0), "the ledger accepted a proposal that forfeits a void channel");
+}
+
+#[test]
+#[should_panic(expected = "the ledger accepted a proposal that forfeits a void channel")]
+fn payee_without_a_revision_cannot_propose_in_its_first_visit_after_a_restore() {
+    let (mut network, payer) = lose_closed_channel();
     network.kill_ledger();
     delete_revision(&network.nodes[1]);
     network.nodes[1].start();
