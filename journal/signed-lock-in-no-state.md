@@ -4,6 +4,6 @@
 
 **Symptom.** `NothingForgotten` reports a lock of 7 cents that was signed and entered neither end's state. No rule on money is violated.
 
-**Cause.** Not traced.
+**Cause.** Probably [the checker's reading of loaded states](uncovered-relay-lock.md). It dates the lock by its first mention, which follows the disk loss of its offerer. No fix was attempted.
 
 **Expected to fail:** `signed_lock_enters_a_state` in `lab/sim`. It only replays the seed, so any extra write can hide the bug; a directed test must replace it.

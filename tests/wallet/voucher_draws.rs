@@ -79,6 +79,8 @@ fn check_disk_loss() -> bool {
     send_request(payer, "POST", "/v1/payments", &request.to_string());
     wait_until("the payer has decided", || get_payment_status(&network) != "pending");
     [second, 2 + second].iter().for_each(|index| links[*index].cut());
+    // The close can take longer than the receipt, so only the direction to the kiosk stays open.
+    links[first].set_filter(1, |_| false);
     send_request(payer, "POST", &format!("/v1/reservations/{first_id}/close"), "{}");
     let get_gain_cents = |network: &Network, index: usize| {
         let channel = find_channel(network, VENDOR, KIOSKS[index]);
@@ -102,6 +104,7 @@ fn check_disk_loss() -> bool {
     links[second].set_delay(Duration::ZERO);
     send_request(payer, "POST", &format!("/v1/reservations/{second_id}/close"), "{}");
     wait_until("the vendor has no reservation", || count_unfinished_reservations(vendor) == 0);
+    links[first].set_filter(1, |_| true);
     links[first].set_delay(Duration::ZERO);
     payer.wait_for_payment_status(PAYMENT_ID, "saved");
     network.wait_until_idle();
