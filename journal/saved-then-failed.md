@@ -9,4 +9,4 @@ The wiped peer shows nothing newer, and the payment fails without the payee's an
 
 **Not attempted.** Only the payee's answer could end such a payment. After a plain reboot, it would then stay `recovering` while the payee is away.
 
-**Expected to fail:** `saved_payment_does_not_fail_after_two_disk_losses` in `lab/sim`. It only replays the seed, so any extra write can hide the bug; a directed test must replace it.
+**Expected to fail:** `restored_payer_with_no_lock_waits_for_the_payee_if_its_peer_has_lost_its_disk` in `lab/conformance`.

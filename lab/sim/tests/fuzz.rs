@@ -248,24 +248,3 @@ mod defects {
         assert_caught("no_resume", 5);
     }
 }
-
-fn check_seed(seed: u64) {
-    let summary = search_seeds(seed..seed + 1, &[], 1, |_| {}).unwrap();
-    if let Some((_, failure)) = summary.failures.iter().next() {
-        panic!("seed {seed}: {failure}");
-    }
-}
-
-/// A known issue (`journal/saved-then-failed.md`).
-#[test]
-#[should_panic(expected = "first PaidAtMostOnce")]
-fn saved_payment_does_not_fail_after_two_disk_losses() {
-    check_seed(99_002_871);
-}
-
-/// A known issue (`journal/signed-lock-in-no-state.md`).
-#[test]
-#[should_panic(expected = "first NothingForgotten")]
-fn signed_lock_enters_a_state() {
-    check_seed(99_004_799);
-}

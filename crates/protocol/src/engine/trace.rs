@@ -126,6 +126,8 @@ impl Services {
         if cause == StateCause::Loaded {
             // A crash after the commit drops a lock's `Added` event, and the peer may never resume.
             self.trace_open_funding_locks(channel, channel.peer_side(), FundingLockChange::Signed);
+            // It also drops the `Signed` events of the pending list, which a resume then sends.
+            self.trace_signed_locks(channel);
         }
     }
 

@@ -224,6 +224,27 @@ fn signed_lock_may_go_unreported_only_if_both_ends_failed_to_log_a_version() {
     }
 }
 
+/// Crashes drop the events of both commits, so only boots report the lock.
+#[test]
+fn lock_that_only_boots_report_may_vanish_only_with_its_offerers_disk() {
+    for (kind, expected) in [(StaleDisk, &[][..]), (Reboot, &[NothingForgotten])] {
+        let mut history = History::new(&[]);
+        let initial_end = *history.get_end(0, 1);
+        history.restart_node(PAYER, Reboot).report_state(0, 0, Loaded);
+        history.report_lock(0, 0, AMOUNT + FEE, Signed).set_time(1.0);
+        history.restart_node(PAYER, kind).report_state(0, 0, Loaded);
+        let end = history.get_end(0, 1);
+        (end.version, end.locked_cents) = (1, Some(AMOUNT + FEE));
+        end.balances[0] -= AMOUNT + FEE;
+        history.set_time(2.0).restart_node(RELAY, Reboot).report_state(0, 1, Loaded);
+        *history.get_end(0, 1) = initial_end;
+        history.set_time(3.0).restart_node(RELAY, EmptyDisk).report_state(1, 0, Resumed);
+        history.report_state(0, 0, Resumed).report_state(0, 1, Resumed);
+        history.push_reply(PaymentStatus::Failed, None).close_channels();
+        assert_eq!(history.assert_violations(expected).outside_guarantee_count, 0);
+    }
+}
+
 #[test]
 fn disk_loss_of_both_ends_excuses_no_earlier_breach() {
     let mut history = History::new_saved();

@@ -3,6 +3,7 @@
 use meshpay_protocol::Effect;
 
 use crate::funding::{CAPACITY, RELAY, create_open};
+use crate::{PAYER, create_started};
 
 #[test]
 fn boot_reports_each_open_incoming_funding_lock() {
@@ -12,6 +13,19 @@ fn boot_reports_each_open_incoming_funding_lock() {
     });
     let [event] = &Vec::from_iter(events)[..] else { panic!("expected one funding lock event") };
     for field in ["outgoing: false", &format!("amount: {},", CAPACITY + 1), "change: Signed"] {
+        assert!(event.contains(field), "{event} lacks {field}");
+    }
+}
+
+/// The checker dates a lock by its first mention, which must precede any later disk loss of its offerer.
+#[test]
+fn boot_reports_each_lock_of_the_pending_list_as_signed() {
+    let events = create_started().list_boot_effects(PAYER).into_iter().filter_map(|effect| {
+        let Effect::History(event) = effect else { return None };
+        Some(format!("{event:?}")).filter(|text| text.starts_with("Lock"))
+    });
+    let [event] = &Vec::from_iter(events)[..] else { panic!("expected one lock event") };
+    for field in ["outgoing: true", "amount: 12,", "change: Signed"] {
         assert!(event.contains(field), "{event} lacks {field}");
     }
 }

@@ -125,6 +125,36 @@ fn restored_payer_with_no_lock_waits_for_the_payee_through_further_boots() {
     assert_eq!(world.assert_heals(), [-17, 6, 1, 10]);
 }
 
+/// The payment is saved. Payer and first relay have a backup from when it was pending without a lock.
+fn create_saved_after_backups() -> World {
+    let mut world = create_line();
+    world.start_payment([PAYER, PAYEE], AMOUNT, None);
+    world.back_up(PAYER);
+    world.back_up(RELAY_1);
+    world.start_attempt(PAYMENT, &PATH);
+    world.deliver_all();
+    assert_eq!(world.get_status(PAYMENT), Some(Status::Saved));
+    world
+}
+
+/// A known issue (`journal/saved-then-failed.md`).
+#[test]
+#[should_panic(expected = "the saved payment has failed")]
+fn restored_payer_with_no_lock_waits_for_the_payee_if_its_peer_has_lost_its_disk() {
+    for lose_disk in [World::wipe, World::restore] {
+        let mut world = create_saved_after_backups();
+        lose_disk(&mut world, RELAY_1);
+        for boot in [World::restore, World::reboot] {
+            boot(&mut world, PAYER);
+            world.run_until_stable(|packet| !packet.involves(PAYEE)).unwrap();
+            world.visit_ledger(PAYER);
+            assert!(!world.was_shown(PAYMENT, Status::Failed), "the saved payment has failed");
+        }
+        world.run_until_stable(|_| true).unwrap();
+        assert_eq!(world.get_status(PAYMENT), Some(Status::Saved));
+    }
+}
+
 /// A backup of the pending payment could not know that it has to ask about the new channel.
 #[test]
 fn payment_uses_no_channel_that_opened_after_its_start() {
