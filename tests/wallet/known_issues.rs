@@ -14,5 +14,4 @@ mod prepared_funds;
 mod refunds;
 mod searches;
 mod takings;
-mod upgraded_proposals;
 mod upgrades;

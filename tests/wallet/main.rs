@@ -101,6 +101,7 @@ mod upgraded_close;
 mod upgraded_roster;
 mod vendor;
 mod void_channels;
+mod void_proposals;
 mod void_relay;
 mod voucher_draws;
 mod vouchers;

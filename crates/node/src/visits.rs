@@ -5,7 +5,9 @@ use std::time::Duration;
 use meshpay_base::{Instant, Now};
 use meshpay_protocol::ledger::{AccountView, Action, ProposalRefusal, Signed, VisitNonce};
 use meshpay_protocol::state::Opening;
-use meshpay_protocol::{Amount, Engine, NodeKey, ProposalView, Store, StoreError, ViewError};
+use meshpay_protocol::{
+    Amount, Engine, NodeKey, ProposalView, RequestError, Store, StoreError, ViewError,
+};
 
 use crate::api::ApiError;
 use crate::io::{Output, RequestId};
@@ -143,6 +145,18 @@ impl Visits {
                 },
                 _ => outcomes
                     .push((id, check_request(&request, action_index, &view).map(|()| request))),
+            }
+        }
+        // The view may have made a channel void since a waiting proposal was checked.
+        for (id, request) in std::mem::take(&mut self.waiting) {
+            let result = match &request {
+                LedgerRequest::Open(opening) => scope.engine.check_proposal(store, opening),
+                _ => Ok(()),
+            };
+            match result {
+                Ok(()) => self.waiting.push((id, request)),
+                Err(RequestError::Refused(refusal)) => outcomes.push((id, Err(refusal.into()))),
+                Err(RequestError::Store(error)) => return Err(error),
             }
         }
         Ok(outcomes)

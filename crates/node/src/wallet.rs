@@ -220,6 +220,7 @@ impl Node {
                 self.check_other_node(&peer)?;
                 let opening =
                     self.engine.make_opening((peer.key, peer.kind), deposit, peer_deposit)?;
+                self.engine.check_proposal(store, &opening).map_err(convert_request_error)?;
                 // The channel may open although the ledger's answer is lost.
                 self.transport.remember_key(peer.key.to_address(), peer.key);
                 self.visits.add_request(now.monotonic, request_id, LedgerRequest::Open(opening));

@@ -140,6 +140,13 @@ pub enum Refusal {
          that money up, let the peer propose the channel and accept it"
     )]
     VoidChannel { id: ChannelId, gain: Amount },
+    /// The opening would replace a void channel of which the store may hold an old copy.
+    #[error(
+        "the ledger has lost channel {id} with this peer, and this wallet may have lost its payments. A new one \
+         would forfeit what the peer paid on it, up to {peer_deposit}; ask the operator to enter the lost roster \
+         or deposits again, or to give that money up, let the peer propose the channel and accept it"
+    )]
+    OutdatedVoidChannel { id: ChannelId, peer_deposit: Amount },
     /// The deposits are both zero or exceed [`Amount::MAX`] together.
     #[error("the deposits must total between 0.01 and {}", Amount::MAX)]
     InvalidDeposits,

@@ -41,11 +41,15 @@ impl Ledger {
             return Ok(true);
         }
         self.record_visit(visit.signer, position);
-        Ok(visit
-            .body
-            .revision
-            .as_ref()
-            .is_some_and(|it| it.signer == self.key() && self.precedes_loss(&it.body)))
+        Ok(match visit.body.revision.as_ref().filter(|it| it.signer == self.key()) {
+            Some(revision) => self.precedes_loss(&revision.body),
+            // An upgraded or wiped node stores the revision of this answer, unless it has no account.
+            None => {
+                self.get_loss_time().is_some()
+                    && self.get_revision().is_some()
+                    && self.has_account(&visit.signer)
+            }
+        })
     }
 
     pub(super) fn record_visit(&mut self, key: NodeKey, position: VisitPosition) {

@@ -178,6 +178,11 @@ impl Completeness {
         (!self.record.losses.is_empty()).then(|| self.loss_sequence.unwrap_or(u64::MAX))
     }
 
+    /// The last boot that found the state of a channel missing.
+    pub fn get_loss_boot(&self) -> Option<BootIndex> {
+        self.record.losses.get(&HistoryScope::All).copied()
+    }
+
     /// Makes the questions in the scope of `source` wait for its answer.
     pub fn expect_source(&mut self, source: Source) {
         self.unverified.insert(source);

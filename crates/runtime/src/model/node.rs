@@ -250,6 +250,7 @@ impl From<api::ApiError> for ErrorBody {
                 | ChannelExists(_)
                 | ChannelIdTaken(_)
                 | VoidChannel { .. }
+                | OutdatedVoidChannel { .. }
                 | UnconfirmedState { .. },
             ) => ErrorCode::Conflict,
             Refused(LimitReached { .. }) => ErrorCode::LimitReached,

@@ -5,12 +5,15 @@ use meshpay_base::NodeKind;
 use super::LedgerClient;
 use crate::amount::Amount;
 use crate::channel::Channel;
-use crate::engine::Services;
 use crate::engine::channel_set::ChannelSet;
+use crate::engine::completeness::BootIndex;
+use crate::engine::outbox::Key;
+use crate::engine::{Engine, RequestError, Services};
 use crate::keys::NodeKey;
 use crate::ledger::{Action, Proposal, ProposalRefusal};
 use crate::limits::{MAX_AUTOMATIC_CHANNEL_COUNT, MAX_CHANNEL_COUNT};
 use crate::state::{Opening, Party};
+use crate::store::{Store, StoreError};
 use crate::view::{ProposalView, Refusal};
 
 /// The opening of the next channel with `peer`.
@@ -30,12 +33,6 @@ pub(in crate::engine) fn make_opening(
     }
     if channels.iter().len() >= MAX_CHANNEL_COUNT {
         return Err(Refusal::LimitReached { subject: "channels", limit: MAX_CHANNEL_COUNT });
-    }
-    for channel in channels.iter_fundable(ledger_key).filter(|it| it.peer().key == peer) {
-        let gain = compute_possible_gain(channel);
-        if gain > Amount::ZERO {
-            return Err(Refusal::VoidChannel { id: channel.id, gain });
-        }
     }
     // The ledger does not count the channels that another ledger certified.
     let previous = channels
@@ -65,9 +62,13 @@ fn compute_possible_gain(channel: &Channel) -> Amount {
     channel.peer().deposit.saturating_sub(channel.peer_state().balance)
 }
 
-/// Whether the peer may have paid or locked a part of its deposit. A copy that is not resumed may be old.
-fn may_hold_incoming_payment(channel: &Channel) -> bool {
-    !channel.is_resumed || compute_possible_gain(channel) > Amount::ZERO
+/// Whether either end may have paid or locked a part of its deposit. A copy that is not resumed may be old,
+/// and so is that of a peer which proposes despite a gain.
+fn may_hold_payment(channel: &Channel) -> bool {
+    let own_deposit = channel.replica.opening.parties[channel.replica.side].deposit;
+    !channel.is_resumed
+        || compute_possible_gain(channel) > Amount::ZERO
+        || channel.own_state().balance < own_deposit
 }
 
 /// Asks the ledger to fund the void channels again. A provisioned one needs the operator's new money.
@@ -79,7 +80,61 @@ pub(super) fn iter_reopenings(
     certificates.filter(|it| !it.is_provisioned()).map(|it| Action::Reopen(Box::new(it.clone())))
 }
 
+impl Engine {
+    /// Fails if proposing `opening` may forfeit a gain on a void channel. Any view can make a channel void,
+    /// so call it again after each one that precedes the proposal's visit.
+    pub fn check_proposal(&self, store: &dyn Store, opening: &Opening) -> Result<(), RequestError> {
+        let own_key = self.services.identity.key();
+        opening.parties.iter().filter(|party| party.key != own_key).try_for_each(|peer| {
+            self.ledger_client.check_void_channels(&self.services, &self.channels, store, peer.key)
+        })
+    }
+}
+
 impl LedgerClient {
+    /// Fails if a new channel with `peer` would forfeit what `peer` has paid on a void one, or may have
+    /// paid since an old copy of it.
+    fn check_void_channels(
+        &self,
+        services: &Services,
+        channels: &ChannelSet,
+        store: &dyn Store,
+        peer: NodeKey,
+    ) -> Result<(), RequestError> {
+        for channel in channels.iter_fundable(self.key).filter(|it| it.peer().key == peer) {
+            let (id, peer_deposit) = (channel.id, channel.peer().deposit);
+            let gain = compute_possible_gain(channel);
+            if gain > Amount::ZERO {
+                return Err(Refusal::VoidChannel { id, gain }.into());
+            }
+            if peer_deposit > Amount::ZERO && self.is_copy_outdated(services, store, channel)? {
+                return Err(Refusal::OutdatedVoidChannel { id, peer_deposit }.into());
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether the store shows that its copy of the void `channel` may lack payments. A plain reboot does
+    /// not count: a void channel cannot resume, so neither end could propose again.
+    fn is_copy_outdated(
+        &self,
+        services: &Services,
+        store: &dyn Store,
+        channel: &Channel,
+    ) -> Result<bool, StoreError> {
+        let (id, outbox) = (channel.id, &services.outbox);
+        if channel.is_resumed {
+            return Ok(false);
+        }
+        let restored_boot = outbox.get::<BootIndex>(store, Key::RestoredBoot(self.copy_nonce))?;
+        let loss_boot = restored_boot.max(services.completeness.get_loss_boot());
+        let (payout, _): (Amount, Amount) = outbox.get(store, Key::Payout(id))?.unwrap_or_default();
+        Ok(outbox.get(store, Key::ResumedBoot(id))? < loss_boot
+            || payout > channel.replica.opening.parties[channel.replica.side].deposit
+            || channel.replica.state.version == 0
+                && outbox.get::<()>(store, Key::OpenedChannel(id))?.is_none())
+    }
+
     pub fn iter_proposals(&self, own_key: NodeKey) -> impl Iterator<Item = ProposalView> {
         self.proposals.iter().filter_map(move |Proposal { opening, proposer, refusal }| {
             let side = opening.find_side(&own_key)?;
@@ -119,9 +174,10 @@ impl LedgerClient {
                 let crossing = outgoing.iter().find(|it| it.peer.key == peer.key);
                 let answer = opening.to_answer(side, crossing.map(|it| &it.opening));
                 let new_id = answer.as_ref().map_or(id, Opening::to_channel_id);
-                if channels.iter_fundable(self.key).any(|it| {
-                    it.peer().key == peer.key && it.id != new_id && may_hold_incoming_payment(it)
-                }) {
+                if channels
+                    .iter_fundable(self.key)
+                    .any(|it| it.peer().key == peer.key && it.id != new_id && may_hold_payment(it))
+                {
                     return Some(Action::Refuse {
                         channel: id,
                         refusal: ProposalRefusal::VoidChannel,
