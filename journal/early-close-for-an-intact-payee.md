@@ -1,12 +1,19 @@
-# Open: a relay closes after 30 days although the payee has lost nothing
+# A relay closed after 30 days although the payee had lost nothing
 
 **Found by** a tester of [the filed secrets](part-without-its-secret.md), on real processes.
 
 **Symptom.** One part saved a split payment. The other part's relay then had no radio link for 31 days, and every node kept its disk and visited the ledger. The relay closed its channel with the payee.
 Without the payer's visits, or in the build before M5, the channel stayed open and the part settled at the next contact. No money is lost, but the two need a new channel.
 
-**Cause.** `SecretFilings::update_outgoing` closes for any filing of secrets. The relay does not learn whether the payee needs them, or files its own proof (L3).
+**Cause.** A relay closed for any filing of secrets. It did not learn whether the payee had filed its own proof (L3).
 
-**Fix.** None was attempted. The ledger could omit the secrets of a condition whose proof is filed, although a relay that visits before the payee would still close.
+**Fix.** A relay that finds a filing asks whether the lock's proof is filed, and closes only if it is not. A payee files the proof of a part from day 29.
+Without that lead, a relay that is online would always be first, since a payee needs one visit to learn the time and another to file.
 
-**Test.** `filed_secrets::relay_keeps_its_channel_with_a_payee_that_holds_the_proof` in `lab/conformance` is expected to fail.
+**Still open.** The relay closes if the payee has made no visit between day 29 and the relay's first one after day 30. To the relay, such a payee looks like one that has lost its disk.
+Its own next visit may be 30 days later and the payee's 30 days after that, which is past the claim expiry, so it cannot wait.
+A payee that filed as soon as it saw the secrets would narrow this, but would [name its lock](visits-name-the-ends-of-a-part.md) from the first day.
+
+**Cost.** One more visit before such a close.
+
+**Tests.** `relay_keeps_its_channel_with_a_payee_that_holds_the_proof` in `filed_secrets.rs` of `tests/wallet` and of `lab/conformance`. There, `relay_keeps_its_channel_although_it_visits_before_the_payee_files` is expected to fail.

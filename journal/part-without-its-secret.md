@@ -7,7 +7,7 @@ which refunded the other part to the payer. No relay lost money.
 
 **Cause.** The close shows the payee its lock, but the secret came only in a message from the payer (M3). The [signatures in a receipt](relay-loses-proof.md) do not help, since the payee sends none before every part is countersigned.
 
-**Fix (M5).** A saved payer that lacks the proof of an open part files that message, encrypted for the payee and signed with the lock's one-time key. The payee asks for it by the lock's condition, and handles it like the message.
+**Fix (M5).** A saved payer that lacks the proof of an open part files that message, encrypted for the payee and signed with [a key of the lock](visits-name-the-ends-of-a-part.md). The payee asks for it, and handles it like the message.
 Relays ask for their overdue locks too. A filing makes them close 30 days after the deadline, since after L4's close the payee's next visit may be too late.
 
 | rejected | why |
@@ -16,7 +16,7 @@ Relays ask for their overdue locks too. A filing makes them close 30 days after 
 | An accept carries the other parts' signatures, encrypted under its own, so that the existing filing of proofs suffices | The set is not fixed at an accept. A payer would get receipts of aborted parts, which M4 counts as paid. |
 | The filing is addressed to the payee's account, which signs without seeing the lock | It would sign invented parts too. |
 
-**Cost.** Each hop of such a part may close after 30 days instead of 60. A visit has 85 more bytes per overdue forwarded lock or recovered part, for at most 1,024. The ledger learns who filed or asked for that condition.
+**Cost.** Each hop of such a part may close after 30 days instead of 60.
 
 **Not covered.** A payer that is saved too late for a relay's and then the payee's visit, or that has lost its own disk, which held the only secrets. A relay's locks beyond the oldest 1,024.
 

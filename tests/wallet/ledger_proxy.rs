@@ -26,7 +26,7 @@ type Filter = fn(bool) -> Verdict;
 struct State {
     filter: Filter,
     is_holding: bool,
-    request_count: usize,
+    requests: Vec<Vec<u8>>,
 }
 
 pub struct LedgerProxy {
@@ -40,7 +40,7 @@ impl LedgerProxy {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let (address, ledger) =
             (listener.local_addr().unwrap(), node.home.read_config().unwrap().ledger.unwrap());
-        let state = State { filter: |_| Verdict::Forward, is_holding: false, request_count: 0 };
+        let state = State { filter: |_| Verdict::Forward, is_holding: false, requests: Vec::new() };
         let state = Arc::new(Mutex::new(state));
         let proxy = Self { address, state: state.clone() };
         std::thread::spawn(move || {
@@ -66,7 +66,11 @@ impl LedgerProxy {
     }
 
     pub fn get_request_count(&self) -> usize {
-        self.state.lock().unwrap().request_count
+        self.state.lock().unwrap().requests.len()
+    }
+
+    pub fn list_requests(&self) -> Vec<Vec<u8>> {
+        self.state.lock().unwrap().requests.clone()
     }
 }
 
@@ -83,7 +87,7 @@ fn forward_request(
     );
     let verdict = {
         let mut state = state.lock().unwrap();
-        state.request_count += 1;
+        state.requests.push(request.clone());
         (state.filter)(has_actions)
     };
     let hold_if = |expected| {

@@ -22,6 +22,7 @@ mod example_radio;
 mod failed_payments;
 mod failures;
 mod fee_verdicts;
+mod filed_secrets;
 mod filings;
 mod foreign_files;
 mod forged_frames;

@@ -62,7 +62,8 @@ pub struct Ledger {
     /// The newest state that each party has filed without a close (V9).
     filed_states: BTreeMap<(ChannelId, Side), Box<SignedState>>,
     filings: BTreeMap<Condition, Filing>,
-    filed_secrets: BTreeMap<Condition, EncryptedSecrets>,
+    /// The filed secrets by their key, with the time of the filing (M5).
+    filed_secrets: BTreeMap<NodeKey, (Timestamp, EncryptedSecrets)>,
     /// The highest claim of each condition that was filed by its claim expiry.
     claims: BTreeMap<FundingCondition, Arc<FundingClaim>>,
     /// The filed commit with the highest total of each condition (V14).
@@ -306,7 +307,7 @@ impl Ledger {
             proposals: self.list_proposals(&visit.signer),
             filed,
             funding_filings: self.answer_filing_queries(&visit.body.actions),
-            filed_secrets: self.answer_secret_queries(&visit.body.actions),
+            secrets: self.answer_secret_query(&visit.signer, &visit.body.actions),
             rejections,
             sequence: self.get_last_visit(&visit.signer).map_or(0, |it| it.sequence),
             revision: self.get_revision().map(|revision| Signed::sign(&self.identity, revision)),
@@ -373,7 +374,7 @@ impl Ledger {
             Action::FileState { channel, evidence, .. } => {
                 self.file_state(visitor, *channel, evidence)
             }
-            Action::QueryFilings { .. } | Action::QuerySecrets { .. } => Ok(()),
+            Action::QueryFilings { .. } | Action::QuerySecrets(_) => Ok(()),
             Action::End { channel, index, claim } => {
                 self.end_funding_lock(visitor, *channel, *index, claim.as_ref())
             }
@@ -387,7 +388,7 @@ impl Ledger {
             Action::SettleAll { proofs } => self.settle_all_locks(visitor, proofs),
             Action::FileAllClaims { claims } => self.file_all_claims(visitor, claims),
             Action::RestoreExpiries(signed) => self.restore_expiries(signed),
-            Action::FileSecrets(secrets) => self.file_secrets(visitor, secrets),
+            Action::FileSecrets(request) => self.file_secrets(visitor, request),
             Action::Forward(signed) => self.apply_forwarded(visitor, signed),
             Action::Release { channel, index, boot_nonce } => {
                 self.release_lock(visitor, *channel, *index, *boot_nonce)

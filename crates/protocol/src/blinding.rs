@@ -59,7 +59,7 @@ impl Blinding {
 pub(crate) struct KeyOffset(Scalar);
 
 impl KeyOffset {
-    /// `bytes` must contain a [`Blinding`].
+    /// `bytes` must contain a [`Blinding`], or depend on one.
     pub fn new(end: End, bytes: &[u8]) -> Self {
         let domain = match end {
             End::Payer => "meshpay/1/payer-key\0",
@@ -91,6 +91,14 @@ impl KeyOffset {
         one_time_key: &NodeKey,
     ) -> Option<OneTimeKey> {
         Some(OneTimeKey::new(identity, *identity.to_scalar() + self.0, one_time_key.decompress()?))
+    }
+}
+
+impl std::ops::Add for KeyOffset {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self(self.0 + other.0)
     }
 }
 

@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub use self::encrypted::EncryptedReply;
-pub use self::secrets::EncryptedSecrets;
+pub use self::secrets::{EncryptedRequest, EncryptedSecrets, SecretAnswer, SecretQuery};
 use crate::amount::Amount;
 use crate::codec::{DecodeError, Digest, decode_versioned, encode_versioned, hash};
 use crate::credential::Credential;
@@ -233,10 +233,10 @@ pub enum Action {
     Reopen(Box<Certificate>),
     /// Refunds again the locks whose expiry the ledger has lost.
     RestoreExpiries(Box<Signed<ExpiredLocks>>),
-    /// Leaves the secrets of a saved split payment for its payee (M5). It pays nothing.
-    FileSecrets(Box<EncryptedSecrets>),
-    /// Asks for the [`EncryptedSecrets`] of a condition (M5).
-    QuerySecrets { condition: Condition },
+    /// Leaves the [`EncryptedSecrets`] of a saved split payment for its payee (M5). It pays nothing.
+    FileSecrets(EncryptedRequest),
+    /// Holds a [`SecretQuery`] (M5). The ledger answers the first of a visit.
+    QuerySecrets(EncryptedRequest),
 }
 
 /// The ledger's statement that some locks reached their claim expiry, each with the highest total
@@ -373,8 +373,8 @@ pub struct AccountView {
     pub filed: Vec<Digest>,
     /// The answers to the visit's [`Action::QueryFilings`].
     pub funding_filings: Vec<FundingFilings>,
-    /// The answers to those [`Action::QuerySecrets`] of the visit that have one.
-    pub filed_secrets: Vec<EncryptedSecrets>,
+    /// The answer to the visit's [`Action::QuerySecrets`].
+    pub secrets: SecretAnswer,
     /// The actions that had no effect.
     pub rejections: Vec<Rejection>,
     /// The highest [`Visit::sequence`] of the account so far.

@@ -130,7 +130,7 @@ pub enum RecordKey {
     LostPeriod(Timestamp),
     RestoredExpiry(Digest),
     DeferredClaim((FundingCondition, Amount)),
-    FiledSecrets(Condition),
+    FiledSecrets(NodeKey),
     StepTotal,
 }
 
@@ -161,7 +161,7 @@ pub enum Record {
     LostPeriod(Timestamp),
     RestoredExpiry(Digest, (Timestamp, Amount)),
     DeferredClaim((FundingCondition, Amount), Arc<FundingClaim>),
-    FiledSecrets(Box<EncryptedSecrets>),
+    FiledSecrets(Box<(Timestamp, EncryptedSecrets)>),
     StepTotal(u64),
 }
 
@@ -218,7 +218,7 @@ impl Ledger {
                 Record::LostPeriod(start) => _ = ledger.lost_periods.insert(start),
                 Record::RestoredExpiry(key, it) => _ = ledger.restored_expiries.insert(key, it),
                 Record::DeferredClaim(key, claim) => _ = ledger.deferred_claims.insert(key, claim),
-                Record::FiledSecrets(it) => _ = ledger.filed_secrets.insert(it.condition, *it),
+                Record::FiledSecrets(it) => _ = ledger.filed_secrets.insert(it.1.key, *it),
                 Record::StepTotal(total_s) => ledger.step_total_s = total_s,
                 Record::Enrollment(key) => drop(ledger.enrolled_keys.insert(key)),
                 Record::Deposit(deposit) => {

@@ -1,37 +1,68 @@
 //! The encrypted secrets that a payer leaves for the payee of a split payment (M5).
 
 use meshpay_protocol::NodeKey;
-use meshpay_protocol::ledger::{Action, EncryptedSecrets};
+use meshpay_protocol::ledger::{
+    Action, EncryptedRequest, EncryptedSecrets, SecretAnswer, SecretQuery,
+};
+use meshpay_protocol::limits::CLAIM_PERIOD;
 
 use super::Ledger;
-use super::quotas::FilingSubject;
 use super::records::RecordKey;
 use crate::error::ActionError;
-use crate::limits::MAX_ACTION_COUNT;
+use crate::limits::{MAX_ACTION_COUNT, MAX_LISTED_SECRET_COUNT, MAX_SCANNED_SECRET_COUNT};
 
 impl Ledger {
-    /// Stores the first valid `secrets` of each condition.
+    /// Stores the first valid filing of each key.
     pub(super) fn file_secrets(
         &mut self,
         visitor: NodeKey,
-        secrets: &EncryptedSecrets,
+        request: &EncryptedRequest,
     ) -> Result<(), ActionError> {
-        if !secrets.verify() {
-            return Err(ActionError::InvalidProof);
-        }
-        if !self.filed_secrets.contains_key(&secrets.condition) {
-            self.charge_filing(visitor, FilingSubject::Lock(&secrets.condition))?;
-            self.filed_secrets.insert(secrets.condition, secrets.clone());
-            self.mark_changed(RecordKey::FiledSecrets(secrets.condition));
+        let secrets = request.decrypt(&self.identity, &visitor).filter(EncryptedSecrets::verify);
+        let secrets = secrets.ok_or(ActionError::InvalidProof)?;
+        if !self.filed_secrets.contains_key(&secrets.key) {
+            self.charge_secret_filing(visitor)?;
+            self.mark_changed(RecordKey::FiledSecrets(secrets.key));
+            self.filed_secrets.insert(secrets.key, (self.time, secrets));
         }
         Ok(())
     }
 
-    pub(super) fn answer_secret_queries(&self, actions: &[Action]) -> Vec<EncryptedSecrets> {
-        let answer_query = |action: &Action| match action {
-            Action::QuerySecrets { condition } => self.filed_secrets.get(condition).cloned(),
+    /// Answers the first [`Action::QuerySecrets`] in `actions`, if `visitor` has an account.
+    pub(super) fn answer_secret_query(
+        &self,
+        visitor: &NodeKey,
+        actions: &[Action],
+    ) -> SecretAnswer {
+        let request = actions.iter().take(MAX_ACTION_COUNT).find_map(|action| match action {
+            Action::QuerySecrets(request) if self.has_account(visitor) => Some(request),
             _ => None,
+        });
+        let Some(query) = request.and_then(|it| it.decrypt(&self.identity, visitor)) else {
+            return SecretAnswer::default();
         };
-        actions.iter().take(MAX_ACTION_COUNT).filter_map(answer_query).collect()
+        let filings = self.list_matching_secrets(&query);
+        let conditions = query.conditions.into_iter().take(MAX_ACTION_COUNT);
+        SecretAnswer {
+            is_overflow: filings.is_none(),
+            filings: filings.unwrap_or_default(),
+            unproven_conditions: conditions.filter(|it| !self.filings.contains_key(it)).collect(),
+        }
+    }
+
+    /// The unexpired filings that match a prefix of `query`, or `None` if they exceed a limit. The limits
+    /// allow one more for each prefix, so entire keys never exceed them.
+    fn list_matching_secrets(&self, query: &SecretQuery) -> Option<Vec<EncryptedSecrets>> {
+        let prefix_count = query.prefixes.len().min(MAX_ACTION_COUNT);
+        let mut matches = query.prefixes.iter().take(prefix_count).flat_map(|prefix| {
+            let range = self.filed_secrets.range(prefix..);
+            range.take_while(|(key, _)| query.truncate_key(**key) == *prefix).map(|(_, it)| it)
+        });
+        // A payer files after the lock's deadline, so the filing outlasts the claim expiry.
+        let unexpired = (matches.by_ref().take(MAX_SCANNED_SECRET_COUNT + prefix_count))
+            .filter(|(time, _)| self.time <= self.postpone_deadline(*time + CLAIM_PERIOD));
+        let filings = unexpired.take(MAX_LISTED_SECRET_COUNT + prefix_count);
+        let filings = Vec::from_iter(filings.map(|(_, secrets)| secrets.clone()));
+        matches.next().is_none().then_some(filings)
     }
 }

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use meshpay_base::Timestamp;
 
@@ -18,6 +19,9 @@ use crate::lock::Lock;
 use crate::route::RoutedLock;
 use crate::state::{Operation, Side};
 use crate::terms::Proof;
+
+/// How long before its last relay would close their channel a payee files the proof of a part (M5).
+const PART_FILING_LEAD: Duration = Duration::from_secs(24 * 60 * 60);
 
 /// The progress of this boot's visits.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -260,8 +264,12 @@ fn list_funding_ends(channel: &Channel) -> impl Iterator<Item = ActionGroup> {
 /// Whether the payee keeps its proof of the incoming `lock` off the ledger for now (L3). A filed
 /// proof is a receipt in the payer's hands, while a payee that loses its disk could still release
 /// the lock. The proof is due when the channel is frozen, or when one more visit may be the last in time.
+/// That of a part is due [`PART_FILING_LEAD`] earlier.
 fn is_filing_premature(services: &Services, channel: &Channel, lock: &Lock) -> bool {
+    let due_time = services.clock.get_signed_time() + 2 * OFF_LEDGER_MARGIN;
+    let is_part = || lock.open_terms(&channel.identity).is_some_and(|(_, it)| it.part.is_some());
     lock.get_next_hop(&channel.identity).is_none()
         && !channel.is_frozen()
-        && services.clock.get_signed_time() + 2 * OFF_LEDGER_MARGIN < lock.get_claim_expiry()
+        && due_time < lock.get_claim_expiry()
+        && (due_time + PART_FILING_LEAD < lock.get_claim_expiry() || !is_part())
 }

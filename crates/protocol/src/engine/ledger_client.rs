@@ -73,7 +73,7 @@ pub(super) struct LedgerClient {
     visits: VisitProgress,
     order: order::VisitOrder,
     pub proxy: proxy::CloseProxy,
-    pub secrets: secrets::SecretFilings,
+    secrets: secrets::SecretFilings,
 }
 
 impl LedgerClient {
@@ -161,6 +161,9 @@ impl LedgerClient {
         channels: &ChannelSet,
         mut actions: Vec<Action>,
     ) -> Signed<Visit> {
+        if let Some(ledger) = &self.key {
+            actions.extend(self.secrets.list_actions(&services.identity, ledger));
+        }
         actions.extend(self.proxy.iter_forwards());
         let visit = self.visits.prepare_visit(services, channels, actions);
         self.order.sign_visit(services, channels, visit)
@@ -233,14 +236,14 @@ impl LedgerClient {
         scope.verify_store_by_ledger(view)?;
         let ledger_time = scope.services.clock.get_signed_time();
         unused::close_unused_channels(scope)?;
-        let due_ids = self.secrets.update_outgoing(scope, roles, view)?;
+        let due_ids = secrets::find_due_channels(scope.channels, view);
         scope.channels.advance_closes(scope.services, ledger_time, &view.funding_filings, due_ids);
         self.store_channel_list(scope);
         if !changed.is_empty() || is_first_view {
             roles.reconcile_channels(scope, &changed)?;
         }
         roles.beneficiary.handle_filings(scope, &mut roles.payee, view)?;
-        self.secrets.deliver_secrets(scope, roles, view)?;
+        self.secrets.handle_view(scope, roles, view)?;
         self.proxy.handle_view(scope, view);
         prune_reservations(scope)?;
         self.visits.finish_visit(scope.services, scope.channels, view);

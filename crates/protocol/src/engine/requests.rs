@@ -407,7 +407,6 @@ impl Engine {
         actions.extend(self.roles.beneficiary.list_ledger_queries(&self.services));
         let time = self.services.clock.get_signed_time();
         actions.extend(self.channels.list_commit_queries(time));
-        actions.extend(self.ledger_client.secrets.list_actions(&self.roles, &self.channels, time));
         self.ledger_client.prepare_visit(&mut self.services, &self.channels, actions)
     }
 

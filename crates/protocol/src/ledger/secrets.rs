@@ -1,61 +1,161 @@
-//! The secrets of a saved split payment, as its payer files them for the payee (M5).
+//! The secrets of a saved split payment, as its payer files them for the payee, and the queries for them (M5).
 
+use std::collections::BTreeSet;
+
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::blinding::{Blinding, End};
+use crate::blinding::{Blinding, End, KeyOffset};
 use crate::codec::{Digest, decode, encode, hash};
 use crate::keys::{Cipher, Identity, NodeKey, Signature};
 use crate::limits::MAX_PART_COUNT;
+use crate::lock::Lock;
 use crate::message::PartSet;
 use crate::route::OnionContext;
 use crate::terms::Condition;
 
-/// Covers each part's secret and last hop, a receipt and the authentication tag.
-const MAX_CIPHERTEXT_BYTES: usize = 32 * MAX_PART_COUNT + 256;
+/// Covers the filing key, each part's secret and last hop, a receipt and the authentication tag.
+const MAX_CIPHERTEXT_BYTES: usize = 32 * MAX_PART_COUNT + 288;
+const FILING_DOMAIN: &str = "filed-secrets-key";
+const REQUEST_DOMAIN: &str = "secrets-request-key";
 
-/// A [`PartSet`] that only the payee can read, signed with the payer's one-time key in `condition`.
+/// A [`PartSet`] that only the payee can read, signed with `key`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct EncryptedSecrets {
-    /// That of a part whose first hop is open.
-    pub condition: Condition,
-    salt: [u8; 16],
-    ciphertext: Vec<u8>,
+    /// The result of [`derive_key`](Self::derive_key) for a part whose first hop is open.
+    pub key: NodeKey,
+    content: SaltedCiphertext,
     signature: Signature,
 }
 
 impl EncryptedSecrets {
-    /// Returns `None` if `payee` is invalid, or `condition` has no one-time key of `payer` (formats 1 and 2).
-    pub fn encrypt(
-        payer: &Identity,
-        payee: &NodeKey,
-        condition: Condition,
-        set: &PartSet,
-    ) -> Option<Self> {
-        // Different plaintexts get different keys, and a repeated filing is equal.
-        let salt = payer.derive_private_digest("filed-secrets-salt", &(condition, set)).truncate();
-        let ciphertext = derive_cipher(payer, payee, salt)?.encrypt(0, &encode(set));
-        let key_pair = Blinding::derive(payer, &condition.hash).blind_identity(End::Payer, payer);
-        let mut filing = Self { condition, salt, ciphertext, signature: Signature([0; 64]) };
+    /// The filing key of `lock`, which is equal on every hop. Deriving it needs the lock's payload, which no
+    /// filed proof contains, and signing with it needs the payer's private key.
+    pub fn derive_key(lock: &Lock) -> Option<NodeKey> {
+        derive_key_offset(lock).blind_key(&lock.condition.get_onion_key())
+    }
+
+    /// Returns `None` if `payee` is invalid, or `lock` has no one-time key of `payer` (formats 1 and 2).
+    pub fn encrypt(payer: &Identity, payee: &NodeKey, lock: &Lock, set: &PartSet) -> Option<Self> {
+        let key = Self::derive_key(lock)?;
+        // The key is part of the plaintext, so that the filings of two parts have unrelated ciphertexts.
+        let content = SaltedCiphertext::encrypt(payer, payee, FILING_DOMAIN, &(key, set))?;
+        let offset = Blinding::derive(payer, &lock.condition.hash).to_offset(End::Payer);
+        let key_pair = (offset + derive_key_offset(lock)).blind_identity(payer);
+        let mut filing = Self { key, content, signature: Signature([0; 64]) };
         filing.signature = key_pair.sign(&filing.to_digest());
         filing.verify().then_some(filing)
     }
 
-    /// Whether the payer of `condition` signed it, and its size is within the limit.
+    /// Whether `key` signed it, and its size is within the limit.
     #[must_use]
     pub fn verify(&self) -> bool {
-        self.ciphertext.len() <= MAX_CIPHERTEXT_BYTES
-            && self.condition.get_onion_key().verify(&self.to_digest(), &self.signature)
+        self.content.ciphertext.len() <= MAX_CIPHERTEXT_BYTES
+            && self.key.verify(&self.to_digest(), &self.signature)
     }
 
     pub(crate) fn decrypt(&self, payee: &Identity, payer: &NodeKey) -> Option<PartSet> {
-        decode(&derive_cipher(payee, payer, self.salt)?.decrypt(0, &self.ciphertext)?).ok()
+        let (_, set): (NodeKey, PartSet) = self.content.decrypt(payee, payer, FILING_DOMAIN)?;
+        Some(set)
     }
 
     fn to_digest(&self) -> Digest {
-        hash("filed-secrets", &(self.condition, self.salt, &self.ciphertext))
+        hash("filed-secrets", &(self.key, &self.content))
     }
 }
 
-fn derive_cipher(identity: &Identity, other: &NodeKey, salt: [u8; 16]) -> Option<Cipher> {
-    identity.derive_cipher(other, &hash("filed-secrets-key", &salt))
+fn derive_key_offset(lock: &Lock) -> KeyOffset {
+    KeyOffset::new(End::Payer, &hash("filed-secrets-offset", &lock.payload).0)
+}
+
+/// Asks for every filing whose key starts with one of some prefixes, and for the state of some proofs.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SecretQuery {
+    /// The length of the prefixes. With 0 they match every filing, and tell nothing of a lock.
+    pub prefix_bit_count: u16,
+    /// Results of [`truncate_key`](Self::truncate_key).
+    pub prefixes: BTreeSet<NodeKey>,
+    /// The outgoing locks for which the visitor closes a channel, unless their proof is filed.
+    pub conditions: BTreeSet<Condition>,
+}
+
+impl SecretQuery {
+    /// The `prefix_bit_count` of an entire key.
+    pub const MAX_PREFIX_BIT_COUNT: u16 = 256;
+
+    /// `key` with zeros after its first `prefix_bit_count` bits.
+    pub fn truncate_key(&self, NodeKey(mut bytes): NodeKey) -> NodeKey {
+        for (bit_index, byte) in (0..).step_by(8).zip(&mut bytes) {
+            let kept_bit_count = self.prefix_bit_count.saturating_sub(bit_index).min(8);
+            *byte &= (0xff00_u16 >> kept_bit_count) as u8;
+        }
+        NodeKey(bytes)
+    }
+}
+
+/// The ledger's answer to a [`SecretQuery`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SecretAnswer {
+    pub filings: Vec<EncryptedSecrets>,
+    /// Whether `filings` is empty because the prefixes match too many.
+    pub is_overflow: bool,
+    /// Those of [`SecretQuery::conditions`] that have no filed proof.
+    pub unproven_conditions: BTreeSet<Condition>,
+}
+
+/// The content of an action that only its visitor and the ledger can read. In another account's visit it
+/// does not decrypt.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct EncryptedRequest(SaltedCiphertext);
+
+impl EncryptedRequest {
+    /// Returns `None` if `ledger` is not a valid key.
+    pub fn encrypt(visitor: &Identity, ledger: &NodeKey, value: &impl Serialize) -> Option<Self> {
+        SaltedCiphertext::encrypt(visitor, ledger, REQUEST_DOMAIN, value).map(Self)
+    }
+
+    /// Returns `None` unless `visitor` encrypted a `T` for `ledger`.
+    pub fn decrypt<T: DeserializeOwned>(&self, ledger: &Identity, visitor: &NodeKey) -> Option<T> {
+        self.0.decrypt(ledger, visitor, REQUEST_DOMAIN)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct SaltedCiphertext {
+    salt: [u8; 16],
+    ciphertext: Vec<u8>,
+}
+
+impl SaltedCiphertext {
+    fn encrypt(
+        sender: &Identity,
+        recipient: &NodeKey,
+        domain: &str,
+        value: &impl Serialize,
+    ) -> Option<Self> {
+        // Different plaintexts get different keys, and a repeated one gives an equal result.
+        let plaintext = encode(value);
+        let salt = sender.derive_private_digest("filed-secrets-salt", &plaintext).truncate();
+        let ciphertext = derive_cipher(sender, recipient, domain, salt)?.encrypt(0, &plaintext);
+        Some(Self { salt, ciphertext })
+    }
+
+    fn decrypt<T: DeserializeOwned>(
+        &self,
+        recipient: &Identity,
+        sender: &NodeKey,
+        domain: &str,
+    ) -> Option<T> {
+        let cipher = derive_cipher(recipient, sender, domain, self.salt)?;
+        decode(&cipher.decrypt(0, &self.ciphertext)?).ok()
+    }
+}
+
+fn derive_cipher(
+    identity: &Identity,
+    other: &NodeKey,
+    domain: &str,
+    salt: [u8; 16],
+) -> Option<Cipher> {
+    identity.derive_cipher(other, &hash(domain, &salt))
 }

@@ -1,10 +1,13 @@
-//! Known issues of the secrets that a payer files at the ledger (M5). Each test passes only while its bug exists.
+//! What the secrets that a payer files at the ledger disclose, and which channels they close (M5).
 
 use std::time::Duration;
 
 use meshpay_conformance::{DAY, Status};
-use meshpay_protocol::ChannelPhase;
+use meshpay_ledger::limits::MAX_LISTED_SECRET_COUNT;
 use meshpay_protocol::codec::encode;
+use meshpay_protocol::ledger::{Action, EncryptedRequest, EncryptedSecrets, SecretQuery};
+use meshpay_protocol::message::PartSet;
+use meshpay_protocol::{ChannelPhase, Identity};
 
 use crate::*;
 
@@ -30,9 +33,7 @@ fn has_lock_hash_in_visit(world: &World, node: NodeIndex) -> bool {
     request.windows(hash.len()).any(|window| window == hash)
 }
 
-/// `journal/visits-name-the-ends-of-a-part.md`
 #[test]
-#[should_panic(expected = "the payer's visit names the lock")]
 fn payer_visit_does_not_name_an_open_part() {
     let mut world = create_saved_with_open_part();
     assert!(!has_lock_hash_in_visit(&world, PAYER));
@@ -40,9 +41,7 @@ fn payer_visit_does_not_name_an_open_part() {
     assert!(!has_lock_hash_in_visit(&world, PAYER), "the payer's visit names the lock");
 }
 
-/// `journal/visits-name-the-ends-of-a-part.md`
 #[test]
-#[should_panic(expected = "the payee's visit names the lock")]
 fn rebooted_payee_visit_does_not_name_an_open_part() {
     let (mut world, _) = crate::split::create_committed_parts();
     assert!(!has_lock_hash_in_visit(&world, PAYEE));
@@ -51,9 +50,7 @@ fn rebooted_payee_visit_does_not_name_an_open_part() {
     assert!(!has_lock_hash_in_visit(&world, PAYEE), "the payee's visit names the lock");
 }
 
-/// `journal/early-close-for-an-intact-payee.md`
 #[test]
-#[should_panic(expected = "the channel is open on day 31, has_filing: true")]
 fn relay_keeps_its_channel_with_a_payee_that_holds_the_proof() {
     for has_filing in [false, true] {
         let mut world = create_saved_with_open_part();
@@ -64,4 +61,121 @@ fn relay_keeps_its_channel_with_a_payee_that_holds_the_proof() {
         let is_open = world.get_channel(RELAY_2, PAYEE).phase == ChannelPhase::Open;
         assert!(is_open, "the channel is open on day 31, has_filing: {has_filing}");
     }
+}
+
+fn create_ledger_identity() -> Identity {
+    Identity::from_seed(&[255; 32])
+}
+
+fn list_actions(world: &World, node: NodeIndex) -> Vec<Action> {
+    world.get_engine(node).clone().prepare_visit(Vec::new()).body.actions
+}
+
+/// What the ledger reads in the query of the next visit of `node`.
+fn decrypt_query(world: &World, node: NodeIndex) -> Option<SecretQuery> {
+    list_actions(world, node).into_iter().find_map(|action| match action {
+        Action::QuerySecrets(it) => {
+            it.decrypt(&create_ledger_identity(), &world.get_identity(node).key())
+        }
+        _ => None,
+    })
+}
+
+/// What the ledger reads in the first filing of the payer's next visit.
+fn decrypt_filing(world: &World) -> EncryptedSecrets {
+    let filing = list_actions(world, PAYER).into_iter().find_map(|action| match action {
+        Action::FileSecrets(it) => {
+            it.decrypt(&create_ledger_identity(), &world.get_identity(PAYER).key())
+        }
+        _ => None,
+    });
+    filing.expect("the payer files secrets")
+}
+
+fn contains_bytes(bytes: &[u8], part: &[u8]) -> bool {
+    bytes.windows(part.len()).any(|window| window == part)
+}
+
+#[test]
+fn ledger_reads_no_condition_in_a_filing_or_in_a_query_for_it() {
+    let mut world = create_saved_with_open_part();
+    let lock = get_incoming_lock(&world, RELAY_2, PAYER);
+    world.wipe(PAYEE);
+    world.exchange(RELAY_2, PAYEE);
+    visit_after(&mut world, DAY, &[PAYEE, RELAY_2, PAYER]);
+    let query = decrypt_query(&world, PAYEE).unwrap();
+    assert!(query.prefix_bit_count == 0 && query.conditions.is_empty());
+    assert!(query.prefixes.iter().all(|prefix| prefix.0 == [0; 32]));
+    assert_eq!(list_actions(&world, RELAY_2), []);
+    let (filing, condition) = (decrypt_filing(&world), lock.condition);
+    for field in [&condition.hash.0[..], &condition.terms_hash.0, &condition.payee.0] {
+        assert!(!contains_bytes(&encode(&filing), field));
+    }
+    // A relay can derive the filing's key.
+    assert!(!contains_bytes(&encode(&list_actions(&world, PAYER)), &filing.key.0));
+}
+
+#[test]
+fn recorded_query_has_no_answer_in_the_visit_of_another_account() {
+    let mut world = create_saved_with_open_part();
+    world.wipe(PAYEE);
+    world.exchange(RELAY_2, PAYEE);
+    visit_after(&mut world, DAY, &[PAYEE, PAYER]);
+    let actions = list_actions(&world, PAYEE);
+    let counts = [PAYEE, RELAY_2]
+        .map(|node| world.submit_actions(node, actions.clone()).secrets.filings.len());
+    assert_eq!(counts, [1, 0]);
+}
+
+#[test]
+fn wiped_payee_finds_its_secrets_among_more_filings_than_one_answer_holds() {
+    let mut world = create_saved_with_open_part();
+    let lock = get_incoming_lock(&world, RELAY_2, PAYER);
+    let (payer, payee) = (world.get_identity(PAYER), world.get_identity(PAYEE).key());
+    let actions = (0..2 * MAX_LISTED_SECRET_COUNT).map(|index| {
+        let other = Lock { payload: encode(&index), ..Lock::clone(&lock) };
+        let set = PartSet { secrets: Vec::new(), receipt: None };
+        let filing = EncryptedSecrets::encrypt(payer, &payee, &other, &set).unwrap();
+        let ledger = create_ledger_identity().key();
+        Action::FileSecrets(EncryptedRequest::encrypt(payer, &ledger, &filing).unwrap())
+    });
+    assert_eq!(world.submit_actions(PAYER, actions.collect()).rejections, []);
+    world.wipe(PAYEE);
+    visit_after(&mut world, 29 * DAY, &[PAYER, PAYEE, RELAY_2]);
+    visit_after(&mut world, 29 * DAY, &[PAYER, PAYEE, RELAY_2]);
+    visit_after(&mut world, 29 * DAY, &[PAYEE]);
+    assert_eq!(world.assert_heals(), PAID);
+}
+
+#[test]
+fn payee_files_the_proof_of_a_part_a_day_before_its_relay_would_close() {
+    let mut world = create_saved_with_open_part();
+    visit_after(&mut world, 29 * DAY + DAY / 2, &[PAYER, PAYEE, RELAY_2]);
+    visit_after(&mut world, DAY, &[RELAY_2]);
+    assert_eq!(world.get_channel(RELAY_2, PAYEE).phase, ChannelPhase::Open);
+}
+
+/// A known issue (`journal/early-close-for-an-intact-payee.md`).
+#[test]
+#[should_panic(expected = "the channel is open on day 31")]
+fn relay_keeps_its_channel_although_it_visits_before_the_payee_files() {
+    let mut world = create_saved_with_open_part();
+    visit_after(&mut world, 20 * DAY, &[PAYER, PAYEE, RELAY_2]);
+    visit_after(&mut world, 11 * DAY, &[RELAY_2]);
+    let is_open = world.get_channel(RELAY_2, PAYEE).phase == ChannelPhase::Open;
+    assert!(is_open, "the channel is open on day 31");
+}
+
+/// A known issue (`journal/visits-name-the-ends-of-a-part.md`).
+#[test]
+#[should_panic(expected = "a submitted lock leads to the payer's filing")]
+fn ledger_cannot_match_a_filing_to_a_submitted_lock() {
+    let mut world = create_saved_with_open_part();
+    visit_after(&mut world, DAY, &[PAYER]);
+    let key = EncryptedSecrets::derive_key(&get_incoming_lock(&world, PAYEE, RELAY_2));
+    assert_ne!(
+        key,
+        Some(decrypt_filing(&world).key),
+        "a submitted lock leads to the payer's filing"
+    );
 }

@@ -104,3 +104,15 @@ fn saved_payment_is_paid_whole_although_payer_and_payee_lose_the_secrets() {
     pass_intervals(&mut world, 5, &PATH);
     assert_eq!(world.compute_gain(PAYEE), PAID[PAYEE], "the payee has the whole amount");
 }
+
+/// A known issue (`journal/part-without-its-secret.md`). Every node visits the ledger every 29 days.
+#[test]
+#[should_panic(expected = "the payee has the whole amount")]
+fn payment_that_is_saved_late_is_paid_whole_although_its_payee_is_wiped() {
+    let mut world = crate::split::create_half_settled();
+    world.wipe(PAYEE);
+    pass_intervals(&mut world, 6, &[PAYEE, RELAY_2, PAYER, RELAY_1]);
+    assert_eq!(world.get_status(PAYMENT), Some(Status::Saved));
+    world.run_until_stable(|_| true).unwrap();
+    assert_eq!(world.compute_gain(PAYEE), PAID[PAYEE], "the payee has the whole amount");
+}

@@ -10,10 +10,10 @@ use crate::amount::Amount;
 use crate::engine::Scope;
 use crate::engine::outbox::Key;
 use crate::limits::MAX_PART_COUNT;
-use crate::lock::{LockReference, ReleaseCause};
+use crate::lock::{Lock, LockReference, ReleaseCause};
 use crate::message::PartSet;
 use crate::store::StoreError;
-use crate::terms::{Condition, Proof, Receipt, Secret, Terms};
+use crate::terms::{Proof, Receipt, Secret, Terms};
 
 /// A part for which the payee has signed a receipt.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -39,10 +39,10 @@ pub(super) fn is_same_order(first: &Terms, second: &Terms) -> bool {
 
 impl Payee {
     /// The accepted parts whose secrets an earlier boot may have had, with their payments (M5).
-    pub fn iter_recovered_parts(&self) -> impl Iterator<Item = (Condition, PaymentKey)> {
+    pub fn iter_recovered_parts(&self) -> impl Iterator<Item = (&Lock, PaymentKey)> {
         let parts = (self.locks.values())
             .filter(|it| it.part.is_some() && it.phase == Phase::Accepted { timeout: None });
-        parts.map(|it| (it.lock.condition, (it.terms.payer, it.terms.payment_id)))
+        parts.map(|it| (&*it.lock, (it.terms.payer, it.terms.payment_id)))
     }
 
     /// Settles the open parts of `set` if the set is complete, or was when a receipt was signed.

@@ -1,0 +1,81 @@
+//! The secrets that a saved payer files for an open part (M5), while its relay has no link to the payee.
+
+use std::fs;
+use std::time::Duration;
+
+use meshpay_ledger::wire::{Request, WIRE_VERSION};
+use meshpay_protocol::SecretHash;
+use meshpay_protocol::codec::decode_versioned;
+use meshpay_protocol::ledger::Action;
+
+use crate::closes::find_channel;
+use crate::committed_payment::*;
+use crate::ledger_proxy::LedgerProxy;
+use crate::link::Link;
+use crate::network::{DEPOSIT_CENTS, Network, PAYMENT_ID};
+use crate::process::wait_until;
+
+const HOUR: Duration = Duration::from_secs(60 * 60);
+const DAY: Duration = Duration::from_secs(24 * HOUR.as_secs());
+
+/// The hash of the first lock in a state that was submitted through `proxy`.
+fn find_submitted_hash(proxy: &LedgerProxy) -> Option<SecretHash> {
+    proxy.list_requests().iter().find_map(|request| {
+        let Ok(Request::Visit(visit)) = decode_versioned(WIRE_VERSION, request) else {
+            return None;
+        };
+        visit.body.actions.iter().find_map(|action| {
+            let Action::Submit { submission, .. } = action else { return None };
+            let mut locks = submission.evidence.state.sides.iter().flat_map(|it| it.locks.values());
+            Some(locks.next()?.lock.condition.hash)
+        })
+    })
+}
+
+/// The direct part has saved the payment, and a day later the payer has filed the secrets and stopped.
+/// Returns the payer's proxy, and the cut link between relay and payee.
+fn start_with_filed_secrets() -> (Network, LedgerProxy, Link) {
+    let (mut network, link, _) = commit_payment(SPLIT_CENTS);
+    link_payer_to_payee(&mut network);
+    network.nodes[PAYER].wait_for_payment_status(PAYMENT_ID, "saved");
+    network.start_ledger();
+    network.advance_ledger_clock(DAY);
+    let proxy = LedgerProxy::start(&mut network.nodes[PAYER]);
+    visit_ledger(&network.nodes[PAYER]);
+    network.nodes[PAYER].kill();
+    (network, proxy, link)
+}
+
+#[test]
+fn wiped_payee_is_paid_by_secrets_whose_filing_does_not_name_the_lock() {
+    let (mut network, proxy, _link) = start_with_filed_secrets();
+    let relay_proxy = LedgerProxy::start(&mut network.nodes[RELAY]);
+    network.nodes[PAYEE].kill();
+    fs::remove_dir_all(network.nodes[PAYEE].home.get_data_directory()).unwrap();
+    network.nodes[PAYEE].start();
+    let part_cents = find_channel(&network, RELAY, PAYEE)["locks"][0]["amount_cents"].as_i64();
+    network.advance_ledger_clock(30 * DAY);
+    // Each node makes the further visits by itself.
+    visit_ledger(&network.nodes[RELAY]);
+    wait_until("the payee's channel is closed", || {
+        visit_ledger(&network.nodes[PAYEE]);
+        find_channel(&network, PAYEE, RELAY)["phase"] == "closed"
+    });
+    let expected_cents = DEPOSIT_CENTS + part_cents.unwrap();
+    wait_until("the ledger has paid the part", || {
+        network.nodes[PAYEE].run_json(&["balance"])["account_cents"] == expected_cents
+    });
+    let SecretHash(hash) = find_submitted_hash(&relay_proxy).unwrap();
+    let has_hash = |request: &Vec<u8>| request.windows(hash.len()).any(|window| window == hash);
+    assert!(!proxy.list_requests().iter().any(has_hash), "the payer's visit names the lock");
+}
+
+#[test]
+fn relay_keeps_its_channel_with_a_payee_that_holds_the_proof() {
+    let (network, _proxy, _link) = start_with_filed_secrets();
+    for (duration, node) in [(28 * DAY + HOUR, PAYEE), (DAY, RELAY)] {
+        network.advance_ledger_clock(duration);
+        (0..5).for_each(|_| visit_ledger(&network.nodes[node]));
+    }
+    assert_eq!(find_channel(&network, RELAY, PAYEE)["phase"], "open");
+}
