@@ -1,6 +1,7 @@
 //! A vendor's sales beside a channel that only the ledger can end (`journal/invoice-beside-frozen-channel.md`).
 
-use crate::closes::{close_channel, find_channel, wait_for_payout};
+use crate::closes::{close_channel, find_channel, restore_from_phrase, wait_for_payout};
+use crate::known_issues::owned::close_with_reservation;
 use crate::network::Network;
 use crate::process::wait_until;
 
@@ -45,4 +46,43 @@ fn invoice_does_not_wait_for_a_channel_whose_consent_precedes_its_boot() {
         network.nodes[VENDOR].run(&["status", &id, "--json"]).parse_json()["status"] == "expired"
     });
     assert_eq!(find_channel(&network, VENDOR, 2)["phase"], "closing");
+}
+
+/// Returns a line of four without the ledger. The vendor was restored from its phrase after its channel with
+/// node 2 had closed with a pending lock.
+pub fn start_restored_beside_closed_channel() -> Network {
+    let mut network = Network::start_line(4);
+    close_with_reservation(&mut network);
+    network.kill_ledger();
+    network.nodes[2].kill();
+    network.nodes[2].start();
+    restore_from_phrase(&mut network, VENDOR);
+    network
+}
+
+/// See `journal/invoice-after-an-isolated-boot.md`.
+#[test]
+fn invoice_is_final_after_a_boot_without_the_peer_of_a_closed_channel() {
+    // In about 3 of 10 networks the vendor freezes the channel in time, so each attempt starts a new one.
+    for _ in 0..5 {
+        let mut network = start_restored_beside_closed_channel();
+        let wait_for_channels = |network: &Network| {
+            wait_until("both peers have answered", || {
+                find_channel(network, VENDOR, 0)["phase"] == "open"
+                    && find_channel(network, VENDOR, 2)["phase"] == "closing"
+            });
+        };
+        wait_for_channels(&network);
+        let (id, _) = network.nodes[VENDOR].create_invoice("2.00", "");
+        [VENDOR, 2, 0].into_iter().for_each(|index| network.nodes[index].kill());
+        network.nodes[VENDOR].start();
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        network.nodes[VENDOR].kill();
+        [0, 2, VENDOR].into_iter().for_each(|index| network.nodes[index].start());
+        wait_for_channels(&network);
+        wait_until("the unpaid invoice has expired", || {
+            network.nodes[VENDOR].run(&["status", &id, "--json"]).parse_json()["status"]
+                == "expired"
+        });
+    }
 }

@@ -1,13 +1,14 @@
 //! One test for each of the README's known issues. Each passes only while its bug exists.
 
 mod batch_order;
+mod closed_channels;
 mod filings;
 mod first_requests;
 mod invoices;
 mod ledger_clock;
 mod lost_records;
 mod old_ledger;
-mod owned;
+pub mod owned;
 mod page;
 mod parts;
 mod prepared_funds;

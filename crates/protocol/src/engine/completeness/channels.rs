@@ -48,7 +48,8 @@ impl Scope<'_> {
             self.channels.is_superseded(channel) || channel.is_closing() && !channel.is_closed();
         if let Some(boot) = self.load(key)? {
             self.services.completeness.superseded_boots.insert(id, boot);
-            if !is_ending {
+            // A boot forgets the close notice, so only a resume shows that the channel is in use again.
+            if !is_ending && (channel.is_resumed || channel.is_closed()) {
                 self.services.outbox.delete(key);
             }
         } else if is_ending
@@ -56,7 +57,7 @@ impl Scope<'_> {
             && channel.replica.state.version == 0
             && self.load::<BootIndex>(Key::ResumedBoot(id))?.is_none()
         {
-            // A boot forgets the close notice and deletes the record, but has kept the exclusion.
+            // A boot that has deleted the record has kept the exclusion.
             let current_boot = self.services.completeness.get_current_boot();
             let boot =
                 self.services.completeness.superseded_boots.entry(id).or_insert(current_boot);
