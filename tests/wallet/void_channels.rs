@@ -188,3 +188,66 @@ fn beneficiary_of_a_reservation_on_a_void_channel_cannot_propose() {
     run_visits(&network, &[2]);
     network.nodes[2].run(&["channel", "open", &relay, "5.00"]).expect_error(1, "forfeit the 12.00");
 }
+
+#[test]
+fn lost_channels_that_used_one_deposit_in_turn_both_return() {
+    let mut network = start_funded_nodes(&["100.00"; 3]);
+    let old = back_up_ledger(&mut network, "old");
+    network.start_ledger();
+    open_one_sided_channel(&network, [0, 1], "100.00");
+    network.pay_invoice(0, 1, "20.00");
+    close_channels(&network, [0, 1]);
+    open_one_sided_channel(&network, [0, 2], "80.00");
+    network.nodes[..2].iter_mut().for_each(|node| node.kill());
+    accept_old_database(&mut network, &old);
+    run_visits(&network, &[2, 2]);
+    network.nodes[..2].iter_mut().for_each(|node| node.start());
+    run_visits(&network, &[0, 1].repeat(4));
+    let balance = network.nodes[1].run_json(&["balance"]);
+    assert_eq!(balance["owned_cents"], 12_000, "the payment on the earlier channel is missing");
+    let audit = network.run_ledger_command(&["audit"]).parse_json();
+    assert_eq!([&audit["in_accounts"], &audit["in_channels"]], [22_000, 8000]);
+    assert_eq!(network.nodes[0].run_json(&["balance"])["owned_cents"], 8000);
+}
+
+#[test]
+fn replacement_of_a_void_channel_returns_after_a_second_restore() {
+    let mut network = start_funded_nodes(&["100.00", "1.00"]);
+    let old = back_up_ledger(&mut network, "old");
+    network.start_ledger();
+    network.run_ledger_command(&["fund", &network.nodes[1].get_address(), "10.00"]);
+    open_one_sided_channel(&network, [1, 0], "10.00");
+    accept_old_database(&mut network, &old);
+    run_visits(&network, &[0, 1]);
+    open_one_sided_channel(&network, [0, 1], "50.00");
+    network.pay_invoice(0, 1, "20.00");
+    network.wait_until_idle();
+    accept_old_database(&mut network, &old);
+    run_visits(&network, &[0, 1].repeat(4));
+    let balance = network.nodes[1].run_json(&["balance"]);
+    assert_eq!(balance["owned_cents"], 2100, "the payment on the replacement is missing");
+}
+
+#[test]
+fn forfeited_channel_does_not_displace_its_replacement_after_a_second_restore() {
+    let mut network = start_funded_nodes(&["100.00", "1.00"]);
+    let payee = network.nodes[1].get_address();
+    let old = back_up_ledger(&mut network, "old");
+    network.start_ledger();
+    network.run_ledger_command(&["fund", &payee, "10.00"]);
+    open_one_sided_channel(&network, [1, 0], "10.00");
+    accept_old_database(&mut network, &old);
+    run_visits(&network, &[0, 1]);
+    open_one_sided_channel(&network, [0, 1], "50.00");
+    network.pay_invoice(0, 1, "20.00");
+    network.wait_until_idle();
+    network.nodes.iter_mut().for_each(|node| node.kill());
+    accept_old_database(&mut network, &old);
+    network.run_ledger_command(&["fund", &payee, "10.00"]);
+    restart_nodes(&mut network);
+    run_visits(&network, &[0, 1].repeat(4));
+    let balance = network.nodes[1].run_json(&["balance"]);
+    assert_eq!(balance["owned_cents"], 3100, "the payment on the replacement is missing");
+    network.wait_until_idle();
+    network.pay_invoice(0, 1, "1.00");
+}

@@ -11,6 +11,7 @@ mod funding;
 mod open;
 mod quotas;
 mod records;
+mod reopen;
 mod replay;
 mod revisions;
 mod secrets;
@@ -315,6 +316,8 @@ impl Ledger {
             is_time_lower_bound: self.is_time_lower_bound,
             running_time: Timestamp(self.time.0.saturating_sub(self.step_total_s)),
             expired_locks: self.sign_expired_locks(&visit.signer),
+            skipped_generations: self.sign_skipped_generations(&visit.signer),
+            closed_channels: self.sign_closed_channels(&visit.signer, &visit.body.actions),
         };
         Ok(Signed::sign(&self.identity, view))
     }
@@ -362,7 +365,7 @@ impl Ledger {
             Action::Refuse { channel, refusal } => {
                 self.refuse_proposal(visitor, *channel, *refusal)
             }
-            Action::Reopen(certificate) => self.reopen_channel(visitor, certificate),
+            Action::Reopen(reopening) => self.reopen_channel(visitor, reopening),
             _ if !self.accounts.contains_key(&visitor) => Err(ActionError::UnknownAccount),
             Action::Withdraw { channel } => self.withdraw_proposal(visitor, *channel),
             Action::Submit { channel, submission } => self.submit(visitor, *channel, submission),

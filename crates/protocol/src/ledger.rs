@@ -1,6 +1,7 @@
 //! The messages between a node and the ledger, and the channel list that a node keeps from them.
 
 mod encrypted;
+mod reopening;
 mod secrets;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,6 +12,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub use self::encrypted::EncryptedReply;
+pub use self::reopening::{ClosedChannel, Reopening, SkippedGenerations};
 pub use self::secrets::{EncryptedRequest, EncryptedSecrets, SecretAnswer, SecretQuery};
 use crate::amount::Amount;
 use crate::codec::{DecodeError, Digest, decode_versioned, encode_versioned, hash};
@@ -229,8 +231,9 @@ pub enum Action {
     /// [`Action::FileClaim`] for each draw of one voucher, or for none after the claim expiry of one (V14).
     FileAllClaims { claims: Vec<(FundingCondition, Arc<FundingClaim>)> },
     /// Funds a channel whose opening the ledger has lost from its parties' accounts again. It has no effect
-    /// until both hold their deposits, and every earlier generation of the pair is closed.
-    Reopen(Box<Certificate>),
+    /// until both hold their deposits, and every earlier generation of the pair is closed, or the [`Reopening`]
+    /// has a statement that lifts that condition.
+    Reopen(Box<Reopening>),
     /// Refunds again the locks whose expiry the ledger has lost.
     RestoreExpiries(Box<Signed<ExpiredLocks>>),
     /// Leaves the [`EncryptedSecrets`] of a saved split payment for its payee (M5). It pays nothing.
@@ -389,6 +392,10 @@ pub struct AccountView {
     pub running_time: Timestamp,
     /// The expired locks of the account's channels, if it has any.
     pub expired_locks: Option<Signed<ExpiredLocks>>,
+    /// One for each of the newest channels that replaced a void one.
+    pub skipped_generations: Vec<Signed<SkippedGenerations>>,
+    /// The closed channels for which the visit held a submission or forwarded actions.
+    pub closed_channels: Vec<Signed<ClosedChannel>>,
 }
 
 impl Signable for AccountView {

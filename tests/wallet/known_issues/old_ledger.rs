@@ -1,11 +1,6 @@
 //! What a ledger with an old database gets wrong (`journal/copied-ledger-directory.md`, `journal/lost-opening.md`).
 
-use crate::old_ledger::{
-    accept_old_database, back_up_ledger, restore_disk_image, withdraw_after_backup,
-};
-use crate::void_channels::{
-    close_channels, open_one_sided_channel, run_visits, start_funded_nodes,
-};
+use crate::old_ledger::{accept_old_database, restore_disk_image, withdraw_after_backup};
 
 #[test]
 #[should_panic(expected = "the old ledger pays out money that was already withdrawn")]
@@ -37,42 +32,4 @@ fn lost_opening_returns_although_its_deposit_was_debited() {
     }
     let balance = network.nodes[1].run_json(&["balance"]);
     assert_eq!(balance["owned_cents"], 12_000, "the payment on the forgotten channel is missing");
-}
-
-#[test]
-#[should_panic(expected = "the payment on the earlier channel is missing")]
-fn lost_channels_that_used_one_deposit_in_turn_both_return() {
-    let mut network = start_funded_nodes(&["100.00"; 3]);
-    let old = back_up_ledger(&mut network, "old");
-    network.start_ledger();
-    open_one_sided_channel(&network, [0, 1], "100.00");
-    network.pay_invoice(0, 1, "20.00");
-    close_channels(&network, [0, 1]);
-    open_one_sided_channel(&network, [0, 2], "80.00");
-    network.nodes[..2].iter_mut().for_each(|node| node.kill());
-    accept_old_database(&mut network, &old);
-    run_visits(&network, &[2, 2]);
-    network.nodes[..2].iter_mut().for_each(|node| node.start());
-    run_visits(&network, &[0, 1].repeat(4));
-    let balance = network.nodes[1].run_json(&["balance"]);
-    assert_eq!(balance["owned_cents"], 12_000, "the payment on the earlier channel is missing");
-}
-
-#[test]
-#[should_panic(expected = "the payment on the replacement is missing")]
-fn replacement_of_a_void_channel_returns_after_a_second_restore() {
-    let mut network = start_funded_nodes(&["100.00", "1.00"]);
-    let old = back_up_ledger(&mut network, "old");
-    network.start_ledger();
-    network.run_ledger_command(&["fund", &network.nodes[1].get_address(), "10.00"]);
-    open_one_sided_channel(&network, [1, 0], "10.00");
-    accept_old_database(&mut network, &old);
-    run_visits(&network, &[0, 1]);
-    open_one_sided_channel(&network, [0, 1], "50.00");
-    network.pay_invoice(0, 1, "20.00");
-    network.wait_until_idle();
-    accept_old_database(&mut network, &old);
-    run_visits(&network, &[0, 1].repeat(4));
-    let balance = network.nodes[1].run_json(&["balance"]);
-    assert_eq!(balance["owned_cents"], 2100, "the payment on the replacement is missing");
 }

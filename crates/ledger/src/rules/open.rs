@@ -161,37 +161,8 @@ impl Ledger {
         Ok(())
     }
 
-    /// Opens the channel of `certificate` again after a loss of records. An opening that is not possible
-    /// yet is no error: the visitor repeats it at every visit, and a rejection would delay its other actions.
-    pub(super) fn reopen_channel(
-        &mut self,
-        visitor: NodeKey,
-        certificate: &Certificate,
-    ) -> Result<(), ActionError> {
-        let opening = &certificate.body.opening;
-        let side = opening.find_side(&visitor).ok_or(ActionError::NotParty)?;
-        if certificate.signer != self.key() || !certificate.verify() {
-            return Err(ActionError::InvalidSignature);
-        }
-        if certificate.is_provisioned() {
-            return Err(ActionError::InvalidOpening);
-        }
-        let peer = opening.parties[side.opposite()].key;
-        let openings = self.iter_channels(&visitor).map(Channel::get_opening);
-        let previous = openings.filter(|it| it.find_side(&peer).is_some()).last();
-        // Skipping a generation forfeits it, which one party alone must not decide.
-        if opening.generation == previous.map_or(0, |it| it.generation + 1)
-            && self.get_loss_time().is_some()
-            && self.check_opening(opening).is_ok()
-            && opening.parties.iter().all(|party| self.check_deposit(party).is_ok())
-        {
-            self.fund_channel(certificate.clone());
-        }
-        Ok(())
-    }
-
     /// Moves the deposits of `certificate` from the accounts, which cover them, into its new channel.
-    fn fund_channel(&mut self, certificate: Certificate) {
+    pub(super) fn fund_channel(&mut self, certificate: Certificate) {
         let opening = &certificate.body.opening;
         for party in &opening.parties {
             self.debit_account(party.key, party.deposit, Cause::Opening(opening.to_channel_id()));
@@ -267,7 +238,7 @@ impl Ledger {
     }
 
     /// Checks everything about a new channel except signatures and balances.
-    fn check_opening(&self, opening: &Opening) -> Result<(), ActionError> {
+    pub(super) fn check_opening(&self, opening: &Opening) -> Result<(), ActionError> {
         if !opening.is_valid() {
             return Err(ActionError::InvalidOpening);
         }
@@ -306,7 +277,7 @@ impl Ledger {
         Ok(())
     }
 
-    fn check_deposit(&self, party: &Party) -> Result<(), ActionError> {
+    pub(super) fn check_deposit(&self, party: &Party) -> Result<(), ActionError> {
         let (balance, deposit) = (self.get_balance(&party.key), party.deposit);
         if balance < deposit {
             return Err(ActionError::InsufficientBalance {
@@ -318,7 +289,7 @@ impl Ledger {
         Ok(())
     }
 
-    fn insert_channel(&mut self, certificate: Certificate) {
+    pub(super) fn insert_channel(&mut self, certificate: Certificate) {
         let id = certificate.body.opening.to_channel_id();
         let keys = certificate.body.opening.parties.map(|party| party.key);
         for side in Side::BOTH {

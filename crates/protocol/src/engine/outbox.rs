@@ -121,6 +121,10 @@ pub(crate) enum Key {
     LedgerRunningTime,
     /// The signed time of the first exchange after the latest expiry of an outgoing funding lock (V14).
     ExchangeTime(ChannelId),
+    /// The ledger's statement for each channel that replaced a void one.
+    SkippedGenerations,
+    /// The ledger's statement of a channel's close, until it lists the channel as not closed.
+    ClosedChannel(ChannelId),
 }
 
 impl Key {

@@ -1,12 +1,14 @@
 //! Orders a node's visits and the ledger's answers, so that neither an old visit nor an old database
 //! passes for a new one.
 
+mod reopenings;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use self::reopenings::Reopenings;
 use super::ViewError;
-use super::proposals::iter_reopenings;
 use crate::amount::Amount;
 use crate::engine::channel_set::ChannelSet;
 use crate::engine::outbox::Key;
@@ -34,6 +36,7 @@ pub(super) struct VisitOrder {
     record: OrderRecord,
     /// That of each channel when the running visit was signed. A peer can show a later one before the answer arrives.
     progress: BTreeMap<ChannelId, Progress>,
+    reopenings: Reopenings,
 }
 
 /// How far the ledger has come with a channel. It never decreases, unless the ledger loses records.
@@ -62,6 +65,7 @@ impl VisitOrder {
         Ok(Self {
             record: scope.load(Key::VisitOrder)?.unwrap_or_default(),
             progress: BTreeMap::new(),
+            reopenings: Reopenings::load(scope)?,
         })
     }
 
@@ -86,7 +90,8 @@ impl VisitOrder {
         self.progress =
             channels.iter().map(|it| (it.id, Progress::from(&it.listing.status))).collect();
         let OrderRecord { sequence, revision, lost_expiries, .. } = self.record.clone();
-        visit.actions.extend(iter_reopenings(channels, revision.as_ref().map(|it| it.signer)));
+        let ledger_key = revision.as_ref().map(|it| it.signer);
+        visit.actions.extend(self.reopenings.list_actions(channels, ledger_key));
         visit.actions.extend(lost_expiries.into_iter().map(Box::new).map(Action::RestoreExpiries));
         Signed::sign(&services.identity, Visit { sequence: Some(sequence), revision, ..visit })
     }
@@ -117,6 +122,7 @@ impl VisitOrder {
             let time = view.time.max(scope.services.clock.get_signed_time());
             return Err(ViewError::OldDatabase { channel: *id, time });
         }
+        self.reopenings.handle_view(scope, view)?;
         let known_expiries = self.record.lost_expiries.iter().chain(&self.record.expired_locks);
         let lost_expiries = known_expiries.filter(|known| {
             view.expired_locks.as_ref().is_none_or(|it| !known.body.0.is_subset(&it.body.0))

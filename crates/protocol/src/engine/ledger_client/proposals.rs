@@ -71,15 +71,6 @@ fn may_hold_payment(channel: &Channel) -> bool {
         || channel.own_state().balance < own_deposit
 }
 
-/// Asks the ledger to fund the void channels again. A provisioned one needs the operator's new money.
-pub(super) fn iter_reopenings(
-    channels: &ChannelSet,
-    ledger_key: Option<NodeKey>,
-) -> impl Iterator<Item = Action> {
-    let certificates = channels.iter_fundable(ledger_key).map(|it| &it.listing.certificate);
-    certificates.filter(|it| !it.is_provisioned()).map(|it| Action::Reopen(Box::new(it.clone())))
-}
-
 impl Engine {
     /// Fails if proposing `opening` may forfeit a gain on a void channel. Any view can make a channel void,
     /// so call it again after each one that precedes the proposal's visit.
