@@ -1,9 +1,9 @@
 //! A vendor's sales beside a channel that only the ledger can end (`journal/invoice-beside-frozen-channel.md`).
 
 use crate::closes::{close_channel, find_channel, restore_from_phrase, wait_for_payout};
-use crate::known_issues::owned::close_with_reservation;
 use crate::network::Network;
 use crate::process::wait_until;
+use crate::spent_payouts::close_with_reservation;
 
 pub const VENDOR: usize = 1;
 

@@ -8,7 +8,7 @@ mod invoices;
 mod ledger_clock;
 mod lost_records;
 mod old_ledger;
-pub mod owned;
+mod owned;
 mod page;
 mod parts;
 mod prepared_funds;

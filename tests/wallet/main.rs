@@ -85,6 +85,7 @@ mod runtime;
 mod second_channel;
 mod secrets;
 mod short_sweep;
+mod spent_payouts;
 mod split;
 mod split_outage;
 mod stalled_closes;

@@ -66,6 +66,8 @@ pub(super) struct LedgerClient {
     unlisted_deposits: BTreeMap<ChannelId, Amount>,
     /// The [`Key::SupersededPayout`] of each channel that has one.
     superseded_payouts: BTreeMap<ChannelId, Amount>,
+    /// The [`Key::FirstPayout`] of each channel that has one.
+    first_payouts: BTreeMap<ChannelId, Amount>,
     /// See [`ChannelList::is_restored`].
     is_restored: bool,
     copy_nonce: u64,
@@ -93,6 +95,7 @@ impl LedgerClient {
             ..
         } = list;
         let (mut ids, mut superseded_payouts) = (Vec::new(), BTreeMap::new());
+        let mut first_payouts = BTreeMap::new();
         for listing in list.channels {
             let id = load_channel(scope, listing)?;
             list.consents
@@ -105,6 +108,7 @@ impl LedgerClient {
             if scope.channels[id].is_closed() {
                 superseded_payouts
                     .extend(scope.load(Key::SupersededPayout(id))?.map(|it: Amount| (id, it)));
+                first_payouts.extend(scope.load(Key::FirstPayout(id))?.map(|it: Amount| (id, it)));
             }
             ids.push(id);
         }
@@ -120,6 +124,7 @@ impl LedgerClient {
                 proposals,
                 unlisted_deposits,
                 superseded_payouts,
+                first_payouts,
                 is_restored,
                 copy_nonce,
                 has_store,
@@ -205,6 +210,9 @@ impl LedgerClient {
         self.account_balance = view.balance.unwrap_or_default();
         for id in std::mem::take(&mut self.superseded_payouts).into_keys() {
             scope.services.outbox.delete(Key::SupersededPayout(id));
+        }
+        for id in std::mem::take(&mut self.first_payouts).into_keys() {
+            scope.services.outbox.delete(Key::FirstPayout(id));
         }
         let mut changed = Vec::new();
         for listing in listings {

@@ -125,6 +125,8 @@ pub(crate) enum Key {
     SkippedGenerations,
     /// The ledger's statement of a channel's close, until it lists the channel as not closed.
     ClosedChannel(ChannelId),
+    /// The payout of an unlisted channel in the first outcome that its peer passed on, until the next visit.
+    FirstPayout(ChannelId),
 }
 
 impl Key {

@@ -24,6 +24,17 @@ impl LedgerClient {
         });
     }
 
+    /// Notes the payout of the closed channel `id`, if it is unlisted and no earlier outcome was noted.
+    pub(super) fn record_first_payout(&mut self, scope: &mut Scope<'_>, id: ChannelId) {
+        if self.unlisted_deposits.contains_key(&id) {
+            self.first_payouts.entry(id).or_insert_with(|| {
+                let payout = get_payout(&scope.channels[id]).unwrap_or_default();
+                scope.services.outbox.put(Key::FirstPayout(id), &payout);
+                payout
+            });
+        }
+    }
+
     /// The peer and generation of each channel that `channels` lacks, although an unlisted channel follows it
     /// or the ledger has reported it as a successor.
     pub fn iter_missing_generations(
@@ -44,25 +55,33 @@ impl LedgerClient {
     /// The payouts of unlisted channels that cannot have funded a known deposit. A deposit takes a visit,
     /// so none follows the payout of a channel that this store has resumed since its last one, or the
     /// increase of a payout since then. The result is at least any one payout that no missing generation
-    /// follows, less the deposits of the other unlisted channels.
+    /// may follow, less the deposits of the other unlisted channels.
     pub fn sum_unspent_payouts(&self, channels: &ChannelSet) -> Amount {
         let total = self.sum_unlisted_deposits();
+        let missing = Vec::from_iter(self.iter_missing_generations(channels));
+        // One account funds all channels, and only those with one peer have a known order.
+        let may_precede_gap = |channel: &Channel| {
+            missing.iter().any(|(peer, generation)| {
+                *peer != channel.peer_address || *generation > channel.replica.opening.generation
+            })
+        };
         let payouts = self.unlisted_deposits.keys().filter_map(|id| {
             let channel = &channels[*id];
             let is_newest = channels.get_newest(channel.peer_address)?.id == *id
                 && !self.superseded_payouts.contains_key(id);
-            get_payout(channel).filter(|_| is_newest && channel.replica.state.version > 0)
+            let payout = get_payout(channel).filter(|_| is_newest)?;
+            if channel.replica.state.version > 0 {
+                return Some(payout);
+            }
+            let first = self.first_payouts.get(id).filter(|_| may_precede_gap(channel))?;
+            Some(payout.saturating_sub(*first))
         });
         let increases = (self.superseded_payouts.iter())
             .filter_map(|(id, first)| Some(get_payout(&channels[*id])?.saturating_sub(*first)));
-        let missing = Vec::from_iter(self.iter_missing_generations(channels));
         let remainders = self.unlisted_deposits.iter().filter_map(|(id, deposit)| {
             let channel = &channels[*id];
             let remainder = get_payout(channel)?.saturating_sub(total.saturating_sub(*deposit));
-            let precedes_gap = missing.iter().any(|(peer, generation)| {
-                *peer == channel.peer_address && *generation > channel.replica.opening.generation
-            });
-            (!precedes_gap).then_some(remainder)
+            (!may_precede_gap(channel)).then_some(remainder)
         });
         remainders.fold(payouts.chain(increases).sum(), Amount::max)
     }

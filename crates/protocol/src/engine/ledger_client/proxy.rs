@@ -176,6 +176,7 @@ impl LedgerClient {
             update_listing(scope, ListedChannel { certificate, status })?;
             self.store_channel_list(scope);
         }
+        self.record_first_payout(scope, id);
         if !is_newest {
             self.record_superseded_payout(scope, id);
         }
