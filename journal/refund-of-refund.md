@@ -12,5 +12,5 @@
 
 **Test:** `refund_of_a_refund_is_refused` in `tests/wallet/books.rs`.
 
-**Cost:** A customer returns a refund with `pay`. A wallet that has lost the purchase cannot recognize its refund, and sends an
+**Cost:** A customer returns a refund with `pay`. A wallet that has lost the purchase recognizes only a [tagged refund](refund-of-a-lost-purchase.md), and returns any other as an
 ordinary payment.

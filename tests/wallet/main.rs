@@ -45,6 +45,7 @@ mod legacy_ids;
 mod link;
 mod link_limits;
 mod link_recovery;
+mod lost_purchases;
 mod lost_roster;
 mod many_closes;
 mod network;

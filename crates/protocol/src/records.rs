@@ -264,3 +264,9 @@ pub enum Activity {
     /// The node relayed a payment and kept `fee`, which is not zero.
     FeeEarned { fee: Amount },
 }
+
+impl Activity {
+    /// The memo of a received payment whose secret marked it as a refund. Any other payment without an
+    /// invoice has an empty one.
+    pub const REFUND_MEMO: &str = "Refund";
+}

@@ -42,9 +42,21 @@ impl InvoiceId {
 }
 
 impl Secret {
+    /// The random bytes of a refund's secret. Its tag fills the other four.
+    const REFUND_NONCE_BYTES: usize = 16;
+
     /// The hash that locks carry.
     pub fn to_hash(&self) -> SecretHash {
         SecretHash(hash("secret", self).truncate())
+    }
+
+    /// This secret with the tag that marks a refund between `identity` and `peer`. Only those two can
+    /// tell the tag from random bytes. `None` if `peer` is invalid.
+    pub(crate) fn with_refund_tag(mut self, identity: &Identity, peer: &NodeKey) -> Option<Self> {
+        let (nonce, tag) = self.0.split_at_mut(Self::REFUND_NONCE_BYTES);
+        let digest = identity.derive_pair_secret(peer, &hash("refund-tag", &*nonce))?;
+        tag.copy_from_slice(&digest[..tag.len()]);
+        Some(self)
     }
 }
 

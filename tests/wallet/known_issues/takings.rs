@@ -1,16 +1,18 @@
-//! Known issues of the takings.
+//! Known issues of the takings (`journal/refund-of-a-lost-purchase.md`).
 
-use crate::network::{Network, get_text};
-use crate::repeats::erase_history;
+use meshpay_runtime::model::derive_payment_ids;
 
+use crate::lost_purchases::lose_purchase;
+use crate::network::get_text;
+
+/// The vendor pays with the refund's id and an unmarked secret, as release 0.3 did.
 #[test]
 #[should_panic(expected = "a received refund counts as a sale")]
-fn refund_of_a_lost_purchase_is_no_sale() {
-    let mut network = Network::start_line(3);
-    network.nodes[0].run_json(&["reservation", "automatic", "off"]);
-    let id = get_text(&network.pay_invoice(0, 2, "4.00")["id"]);
-    erase_history(&mut network);
-    network.nodes[2].run_json(&["refund", &id]);
+fn unmarked_refund_of_a_lost_purchase_is_no_sale() {
+    let (network, sale_id) = lose_purchase(&[[0, 1], [1, 2]], 3, "4.00");
+    let key = get_text(&network.nodes[0].run_json(&["status"])["node"]["key"]).parse().unwrap();
+    let id = derive_payment_ids("refund", key, 0, &sale_id)[0].to_string();
+    network.nodes[2].run_json(&["pay", &network.nodes[0].get_address(), "4.00", "--id", &id]);
     let takings = network.nodes[0].run_json(&["takings"]);
     assert_eq!(takings["amount_cents"], 0, "a received refund counts as a sale");
 }

@@ -1,5 +1,6 @@
 //! What every component of the engine uses: the identity, randomness, the outbox and the history.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use meshpay_base::{Address, Instant, Now};
@@ -20,6 +21,7 @@ use crate::message::Message;
 use crate::records::{Activity, HistoryEntry};
 use crate::state::BootNonce;
 use crate::store::{Store, StoreError};
+use crate::terms::PaymentId;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Services {
@@ -38,6 +40,8 @@ pub(super) struct Services {
     pub history_period_end: Option<Instant>,
     /// The running time in the ledger's last view of this boot.
     pub ledger_running_time: Option<Anchor>,
+    /// The refunds that were prepared in this boot. Their secrets are tagged.
+    pub refund_ids: BTreeSet<PaymentId>,
     rejected_message_count: u64,
 }
 
@@ -64,6 +68,7 @@ impl Services {
             first_history_sequence: next_history_sequence,
             history_period_end: None,
             ledger_running_time: None,
+            refund_ids: BTreeSet::new(),
             rejected_message_count: 0,
         }
     }

@@ -101,7 +101,9 @@ impl HistoryIndex {
             _ => None,
         };
         self.payments.extend(payment.map(|(_, terms)| (terms.payment_id, sequence)));
-        let is_refund = payment.is_some_and(|(_, terms)| self.match_refund(sequence, terms));
+        let is_refund = payment.is_some_and(|(_, terms)| self.match_refund(sequence, terms))
+            || matches!(&activity, Activity::Received { receipt, memo }
+                if receipt.terms.invoice_id.is_none() && memo == Activity::REFUND_MEMO);
         let time = time.0 - time.0 % TakingsInterval::DURATION_S;
         let interval = self.intervals.entry(time).or_insert_with(|| Interval {
             takings: TakingsInterval { time, ..TakingsInterval::default() },

@@ -72,6 +72,7 @@ impl Scope<'_> {
         sale: &Terms,
         id: PaymentId,
     ) -> Result<HistoryState, StoreError> {
+        self.services.refund_ids.insert(id);
         let since = self.load_first_boot(sale.payer, sale.payment_id)?;
         if since > BootIndex::MIN {
             self.services.outbox.put(Key::FirstBoot(sale.payee, id), &since);

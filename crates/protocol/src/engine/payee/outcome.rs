@@ -10,7 +10,7 @@ use crate::lock::{ChannelId, LockReference};
 use crate::message::{CompactReceipt, Message, ReceiptAttachment, hash_refusal};
 use crate::records::{Activity, HistoryState};
 use crate::store::StoreError;
-use crate::terms::{Proof, Receipt, SecretHash, Terms};
+use crate::terms::{Proof, Receipt, Secret, SecretHash, Terms};
 
 impl Payee {
     /// Notes that the payer waits for the outcome of `attempt`, or of the whole payment.
@@ -115,11 +115,27 @@ impl Payee {
         scope: &mut Scope<'_>,
         receipt: Receipt,
     ) -> Result<(), StoreError> {
+        self.confirm_payment_with_secret(scope, receipt, None)
+    }
+
+    /// As [`Self::confirm_payment`]. A node that has lost history may lack the purchase that identifies
+    /// a refund, so it notes in the entry whether `secret` has a refund's tag.
+    pub fn confirm_payment_with_secret(
+        &mut self,
+        scope: &mut Scope<'_>,
+        receipt: Receipt,
+        secret: Option<Secret>,
+    ) -> Result<(), StoreError> {
         let key = (receipt.terms.payer, receipt.terms.payment_id);
         if matches!(load_record(scope, key)?, Some(IncomingRecord::Paid(_))) {
             return Ok(());
         }
+        let is_refund = receipt.terms.invoice_id.is_none()
+            && scope.services.completeness.get_loss_sequence().is_some()
+            && secret
+                .is_some_and(|it| it.with_refund_tag(&scope.services.identity, &key.0) == Some(it));
         let (memo, receipt) = (self.invoices.mark_paid(scope, &receipt.terms)?, Box::new(receipt));
+        let memo = if is_refund { Activity::REFUND_MEMO.to_owned() } else { memo };
         store_record(scope, key, &IncomingRecord::Paid(receipt.clone()));
         self.finish_receipt_query(scope.services, key);
         self.cancel_replacements(scope, &receipt.terms)?;
@@ -141,7 +157,7 @@ impl Payee {
         let (receipt, secret) = (Receipt { terms, signature: proof.receipt }, proof.secret);
         let Some(amount) = part else {
             scope.services.outbox.put(Key::SettledSecret(receipt.terms.hash), &secret);
-            return self.confirm_payment(scope, receipt);
+            return self.confirm_payment_with_secret(scope, receipt, Some(secret));
         };
         self.record_part(
             scope,

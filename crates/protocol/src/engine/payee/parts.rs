@@ -221,7 +221,7 @@ impl Payee {
                 let others =
                     Vec::from_iter(by_hash.values().skip(1).map(|it| it.receipt.signature));
                 scope.services.outbox.put(Key::PartSignatures(first.receipt.terms.hash), &others);
-                self.confirm_payment(scope, first.receipt.clone())
+                self.confirm_payment_with_secret(scope, first.receipt.clone(), Some(first.secret))
             }
             None => {
                 store_record(scope, (terms.payer, terms.payment_id), &IncomingRecord::Parts(parts));

@@ -27,7 +27,11 @@ impl Payer {
         id: PaymentId,
         part: Option<Amount>,
     ) -> (Terms, Secret) {
-        let (active, secret) = (&self.active[&id], Secret(scope.services.draw_random()));
+        let (active, mut secret) = (&self.active[&id], Secret(scope.services.draw_random()));
+        if scope.services.refund_ids.contains(&id) {
+            let payee = &active.payment.order.payee;
+            secret = secret.with_refund_tag(&scope.services.identity, payee).unwrap_or(secret);
+        }
         // The estimate of the time may have improved since the payment started.
         let date =
             scope.services.clock.get_time(scope.now) + (active.deadline - scope.now.monotonic);
