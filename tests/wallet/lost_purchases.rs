@@ -1,5 +1,11 @@
 //! Refunds at a wallet that has lost history.
 
+use std::thread::{scope, sleep};
+use std::time::Duration;
+
+use serde_json::json;
+
+use crate::api::send_request;
 use crate::network::{Network, get_text};
 use crate::outcomes::wipe_store;
 use crate::process::wait_until;
@@ -73,4 +79,29 @@ fn refund_of_a_lost_purchase_by_a_voucher_is_no_sale() {
     let refund = network.nodes[2].run_json(&["refund", &id]);
     assert!(refund["parts"][0]["reservation_id"].is_string(), "{refund}");
     check_refund_is_no_sale(&network);
+}
+
+#[test]
+fn refund_after_an_older_loss_is_prepared_once_the_channel_peer_answers() {
+    let mut network = Network::start_line(3);
+    network.nodes[0].run_json(&["reservation", "automatic", "off"]);
+    network.pay_invoice(2, 0, "1.00");
+    network.wait_until_idle();
+    wipe_store(&mut network.nodes[2]);
+    network.wait_until_idle();
+    let receipt = network.pay_invoice(0, 2, "4.00")["receipt"].clone();
+    network.wait_until_idle();
+    network.nodes.iter_mut().for_each(|node| node.kill());
+    let [_, relay, vendor] = &mut network.nodes[..] else { unreachable!() };
+    vendor.start();
+    let body = json!({ "text": receipt }).to_string();
+    // The timeout exceeds that of `send_request`, so the test fails if the node waits for the payer.
+    let response = scope(|scope| {
+        let request =
+            scope.spawn(|| send_request(vendor, "POST", "/v1/refunds?timeout_ms=600000", &body));
+        sleep(Duration::from_secs(1));
+        relay.start();
+        request.join().unwrap()
+    });
+    assert_eq!(response.parse_json()["warnings"], json!([]), "{response:?}");
 }

@@ -124,15 +124,25 @@ impl Wallet {
         }
     }
 
-    /// Asks `payer` for the ids that this node has paid it, since the store may lack them. Returns no id
-    /// if the store is verified as complete first.
+    /// Notes that payment `id` refunds `sale`. Returns whether the store would show an earlier refund.
+    async fn register_refund(&self, sale: &Terms, id: PaymentId) -> Answer<HistoryState> {
+        let request = Request::RegisterRefund { sale: Box::new(sale.clone()), id };
+        Ok(call_node!(self, request, Response::HistoryState))
+    }
+
+    /// Asks the payer of `sale` for the ids that this node has paid it, since the store may lack them.
+    /// Returns no id if the store is first verified as complete since `sale`, which `id` refunds.
     async fn list_unverified_ids(
         &self,
-        payer: NodeKey,
+        sale: &Terms,
+        id: PaymentId,
         query: PaidIdsQuery,
     ) -> Answer<Vec<PaymentId>> {
+        let payer = sale.payer;
         let verification = async {
-            while self.get_known_channel_history(payer).await? != HistoryState::Complete {
+            while self.get_known_channel_history(payer).await? != HistoryState::Complete
+                && self.register_refund(sale, id).await? != HistoryState::Complete
+            {
                 tokio::time::sleep(HISTORY_POLL_INTERVAL).await;
             }
             Ok(Vec::new())
@@ -189,14 +199,12 @@ impl Wallet {
                 None => break (ids[0], None),
             }
         };
-        let create_request =
-            || Request::RegisterRefund { sale: Box::new(receipt.terms.clone()), id };
-        let mut history = call_node!(self, create_request(), Response::HistoryState);
+        let mut history = self.register_refund(&receipt.terms, id).await?;
         let mut paid_ids = Ok(Vec::new());
         if payment.is_none() && history != HistoryState::Complete {
-            paid_ids = self.list_unverified_ids(key, query).await;
+            paid_ids = self.list_unverified_ids(&receipt.terms, id, query).await;
             // A channel peer may have answered meanwhile.
-            history = call_node!(self, create_request(), Response::HistoryState);
+            history = self.register_refund(&receipt.terms, id).await?;
         }
         let warning = match history {
             _ if payment.is_some() => None,

@@ -74,7 +74,7 @@ impl Scope<'_> {
     ) -> Result<HistoryState, StoreError> {
         self.services.refund_ids.insert(id);
         let since = self.load_first_boot(sale.payer, sale.payment_id)?;
-        if since > BootIndex::MIN {
+        if since > BootIndex::MIN && self.load_first_boot(sale.payee, id)? != since {
             self.services.outbox.put(Key::FirstBoot(sale.payee, id), &since);
         }
         let scope = HistoryScope::Sent(Some(sale.payer.to_address()));
