@@ -19,6 +19,8 @@ use super::{Context, Outcome};
 
 const EARLIER_REFUND_NOTE: &str = "This payment has a refund already:";
 const FORCE_HINT: &str = "To refund it all the same, add --force";
+/// `--force` needs the payer's answer too.
+const ABSENT_PAYER_HINT: &str = "Once it is in reach, add --force to refund it all the same";
 /// How long a wallet that has lost history waits for the payer if no payment depends on the answer.
 const PAYER_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -107,7 +109,7 @@ pub(super) async fn refund_payment(context: &Context, args: RefundArgs) -> anyho
 fn add_force_hint(error: ClientError) -> ClientError {
     match error {
         ClientError::Api(body) if body.code == ErrorCode::Expired => {
-            ErrorBody::new(body.code, format!("{} {FORCE_HINT}", body.message)).into()
+            ErrorBody::new(body.code, format!("{} {ABSENT_PAYER_HINT}", body.message)).into()
         }
         error => error,
     }

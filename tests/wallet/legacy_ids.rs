@@ -112,7 +112,9 @@ fn api_offers_no_refund_id_after_a_disk_loss_without_the_customer() {
     let body = send_request(&network.nodes[0], "POST", "/v1/refunds?timeout_ms=500", &request).body;
     assert_eq!(serde_json::from_str::<Value>(&body).unwrap()["code"], "expired", "{body}");
     let receipt = get_text(&sale["receipt"]);
-    network.nodes[0].run(&["refund", &receipt]).expect_error(1, "add --force");
+    network.nodes[0].run(&["refund", &receipt]).expect_error(1, "Once it is in reach, add --force");
+    let forced = network.nodes[0].run(&["refund", &receipt, "--force", "--timeout=1"]);
+    forced.expect_error(1, "must be in reach");
     network.nodes[2].start();
     let balances = network.get_idle_balances();
     assert_eq!(network.nodes[0].run_json(&["refund", &receipt, "--force"])["id"], paid_id);
