@@ -10,8 +10,8 @@ use super::output::format_field;
 use super::payment::{MIN_TIMEOUT, describe_failure};
 use super::{Context, Outcome};
 
-/// The longest time that a node takes for a quote.
-const QUOTE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The longest time that a node takes for a quote: 8 s for the route search, and 6 s for the payee.
+const QUOTE_TIMEOUT: Duration = Duration::from_secs(14);
 
 /// The cost of `request`, or with `is_all` of the most that can be sent to its target.
 pub(super) async fn request_quote(

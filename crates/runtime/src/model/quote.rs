@@ -22,7 +22,8 @@ pub struct QuoteRequest {
     /// ones without a failure are paid. The node keeps the 32 latest batches until it restarts.
     #[cfg_attr(feature = "uniffi", uniffi(default))]
     pub batch_id: Option<u64>,
-    /// The time limit of the route search. The default is 8000, and a higher value counts as that.
+    /// The time limit of the route search and the wait for the payee together. The search gets at least
+    /// 400 ms of it, even after that wait, and at most 8000.
     #[cfg_attr(feature = "uniffi", uniffi(default))]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub search_timeout_ms: Option<u64>,

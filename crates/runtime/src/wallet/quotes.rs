@@ -12,6 +12,8 @@ use crate::model::{Failure, Quote, QuoteRequest};
 /// How long a quote waits for the payee's echo reply, and how old an earlier one may be.
 const PAYEE_TIMEOUT: Duration = Duration::from_secs(4);
 const MAX_PAYEE_ANSWER_AGE: Duration = Duration::from_secs(2);
+/// What a route search gets of `search_timeout_ms` although the wait for the payee has used that up.
+const MIN_SEARCH_TIMEOUT: Duration = Duration::from_millis(400);
 
 impl Wallet {
     /// The largest new reservation at `payee`, by the `quote` for the most that can be sent there.
@@ -48,6 +50,10 @@ impl Wallet {
             nonce: rand::random(),
         });
         let asked_amount = query.map(|query| query.amount).or(amount);
+        let (start, time_limit) =
+            (self.handle.clock.get_instant(), search_timeout_ms.map(Duration::from_millis));
+        let get_remaining_time =
+            || time_limit.map(|it| it.saturating_sub(self.handle.clock.get_instant() - start));
         // The relays answer only for a route, so the payee is asked itself.
         let probe_payee = async |max_age, timeout| {
             let create_request = |max_age| Request::ProbePayee {
@@ -56,7 +62,13 @@ impl Wallet {
                 query,
                 max_age,
             };
-            Answer::Ok(self.poll_contacts(create_request, max_age, timeout).await?[0])
+            let probe = self.poll_contacts(create_request, max_age, timeout);
+            let limit = get_remaining_time().unwrap_or(Duration::MAX);
+            let contacts = match tokio::time::timeout(limit, probe).await {
+                Ok(contacts) => contacts?,
+                Err(_) => call_node!(self, create_request(Duration::MAX), Response::Contacts),
+            };
+            Answer::Ok(if contacts[0] == Contact::Expected { Contact::Absent } else { contacts[0] })
         };
         let mut contact = probe_payee(MAX_PAYEE_ANSWER_AGE, Duration::ZERO).await?;
         if asked_amount.is_some()
@@ -77,7 +89,8 @@ impl Wallet {
                 }
             }
         }
-        let timeout = search_timeout_ms.map(Duration::from_millis);
+        let min_timeout = time_limit.map(|it| it.min(MIN_SEARCH_TIMEOUT));
+        let timeout = get_remaining_time().max(min_timeout);
         let request = Request::Quote { target, amount, max_fee, batch_id, timeout };
         // The default limit depends on the amount, which a quote for the most that can be sent finds.
         let result = call_node!(self, request, Response::Quote).and_then(|quote| {
