@@ -10,24 +10,30 @@ use crate::old_ledger::get_path;
 
 const CHANNEL_COUNT: usize = 2048;
 
-#[test]
-fn visit_with_closing_channels_costs_about_as_much_as_one_with_open_channels() {
+/// Returns a network whose node 0 has `channel_count` channels at the ledger.
+fn start_hub(channel_count: usize) -> Network {
     let mut network = Network::start(2, &[]);
     network.start_ledger();
     let node = &network.nodes[0];
-    let peers = (0..CHANNEL_COUNT).map(|_| Identity::from_seed(&rand::random()));
+    let peers = (0..channel_count).map(|_| Identity::from_seed(&rand::random()));
     let identities =
         [Identity::from_seed(&node.home.read_seed().unwrap())].into_iter().chain(peers);
     let plan_channel = |index| ChannelPlan { nodes: [0, index as _], deposits: [Amount(100); 2] };
     let town = Town {
         nodes: identities.map(|identity| (identity, NodeKind::Phone)).collect(),
-        channels: (1..=CHANNEL_COUNT).map(plan_channel).collect(),
+        channels: (1..=channel_count).map(plan_channel).collect(),
     };
     let operator = meshpay_ledger::key_file::load(&get_path(&network, "")).unwrap();
     let client = meshpay_ledger::Client::new(node.home.read_config().unwrap().ledger.unwrap());
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     runtime.block_on(town.provision_remotely(&client, &operator)).unwrap();
+    network
+}
 
+#[test]
+fn visit_with_closing_channels_costs_about_as_much_as_one_with_open_channels() {
+    let network = start_hub(CHANNEL_COUNT);
+    let node = &network.nodes[0];
     // A ratio of CPU times depends neither on the machine's speed nor on its load.
     let measure_visits = || {
         let cpu_times = (0..3).map(|_| {
@@ -41,4 +47,24 @@ fn visit_with_closing_channels_costs_about_as_much_as_one_with_open_channels() {
     node.run_json(&["channel", "close", "--all"]);
     let closing_time = measure_visits();
     assert!(closing_time < 3 * open_time, "closing: {closing_time:?}; open: {open_time:?}");
+}
+
+#[test]
+fn open_invoices_do_not_multiply_the_cost_of_closing_all_channels() {
+    let [base_time, invoice_time] = [0, 500].map(|invoice_count| {
+        let network = start_hub(1024);
+        let node = &network.nodes[0];
+        visit_ledger(node);
+        for _ in 0..invoice_count {
+            node.create_invoice("0.10", "");
+        }
+        let start = node.get_process().get_cpu_time();
+        node.run_json(&["channel", "close", "--all"]);
+        visit_ledger(node);
+        node.get_process().get_cpu_time() - start
+    });
+    assert!(
+        invoice_time < 5 * base_time,
+        "with invoices: {invoice_time:?}; without: {base_time:?}"
+    );
 }

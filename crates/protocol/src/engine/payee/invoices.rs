@@ -56,6 +56,26 @@ struct UnfinishedInvoice {
     witness: Option<UnpaidWitness>,
 }
 
+impl UnfinishedInvoice {
+    /// Whether channels are open, and this invoice can use none of them.
+    fn excludes_all_channels(&self, scope: &Scope<'_>) -> bool {
+        let mut open = scope.channels.iter().filter(|it| it.accepts_locks()).peekable();
+        open.peek().is_some() && open.all(|it| self.excludes_channel(scope, it.id))
+    }
+
+    /// Of this invoice, only `channel_count` decides the result.
+    fn excludes_channel(&self, scope: &Scope<'_>, channel: ChannelId) -> bool {
+        let completeness = &scope.services.completeness;
+        let channel_count = match self.channel_count {
+            0 => completeness.get_restored_channel_count(),
+            count => count,
+        };
+        let is_known = |id| completeness.is_among_first(id, channel_count);
+        let is_awaited = |id| is_known(id) && !completeness.is_excluded_from_invoices(id);
+        !is_known(channel) && !scope.channels.find_exposing_channel(channel).is_some_and(is_awaited)
+    }
+}
+
 impl Invoices {
     pub fn load(&mut self, scope: &mut Scope<'_>) -> Result<(), StoreError> {
         let (start, end) = (Key::UnfinishedInvoice(FIRST_ID), Key::for_invoice_order(0, FIRST_ID));
@@ -248,31 +268,22 @@ impl Invoices {
 
     /// Ends the lifetime of each open invoice that can use none of the open channels, as after a refill.
     pub fn expire_unpayable(&mut self, scope: &Scope<'_>) {
-        let ids = self.unfinished.keys().copied();
-        for id in Vec::from_iter(ids.filter(|id| self.excludes_all_channels(scope, *id))) {
+        // Each close calls this, so the channels are searched once for each `channel_count`.
+        let mut verdicts = BTreeMap::new();
+        let unpayable = self.unfinished.iter().filter(|(id, invoice)| {
+            let verdict = verdicts.entry(invoice.channel_count);
+            *verdict.or_insert_with(|| invoice.excludes_all_channels(scope))
+                && self.is_open(**id, scope.now.monotonic)
+        });
+        for id in Vec::from_iter(unpayable.map(|(id, _)| *id)) {
             self.stop_taking_locks(id);
         }
     }
 
-    /// Whether channels are open, and the invoice `id` can use none of them.
-    fn excludes_all_channels(&self, scope: &Scope<'_>, id: InvoiceId) -> bool {
-        let mut open = scope.channels.iter().filter(|it| it.accepts_locks()).peekable();
-        open.peek().is_some() && open.all(|it| self.excludes_channel(scope, id, it.id))
-    }
-
     fn excludes_channel(&self, scope: &Scope<'_>, id: InvoiceId, channel: ChannelId) -> bool {
         let id = Some(id).filter(|id| self.is_open(*id, scope.now.monotonic));
-        id.and_then(|id| self.unfinished.get(&id)).is_some_and(|invoice| {
-            let completeness = &scope.services.completeness;
-            let channel_count = match invoice.channel_count {
-                0 => completeness.get_restored_channel_count(),
-                count => count,
-            };
-            let is_known = |id| completeness.is_among_first(id, channel_count);
-            let is_awaited = |id| is_known(id) && !completeness.is_excluded_from_invoices(id);
-            !is_known(channel)
-                && !scope.channels.find_exposing_channel(channel).is_some_and(is_awaited)
-        })
+        let invoice = id.and_then(|id| self.unfinished.get(&id));
+        invoice.is_some_and(|invoice| invoice.excludes_channel(scope, channel))
     }
 
     /// Why the invoice of `terms`, if they name one, takes no new lock of their payment. It holds
