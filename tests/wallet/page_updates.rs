@@ -62,6 +62,40 @@ async fn saved_name_pays_only_its_current_address() {
 
 #[tokio::test]
 #[ignore = "needs chromium and chromedriver"]
+async fn plan_reserves_nothing_at_the_former_address_of_a_saved_name() {
+    let network = start_town_of(3);
+    let resident = &network.nodes[0];
+    let browser = Browser::open_wallet(resident).await;
+    browser.click_labels(["Prepare for an outage", "Add a vendor"]).await;
+    let add_vendor = async || {
+        browser.fill_field("payee", "water").await;
+        browser.fill_field("amount", "2.50").await;
+        browser.click_label("Add to the plan").await;
+        browser.find_element("//button[not(@disabled)][starts-with(., 'Reserve ')]").await
+    };
+    let move_name = |index: usize| {
+        resident.run_json(&["payee", "remove", "Water"]);
+        resident.run_json(&["payee", "add", "Water", &network.nodes[index].get_address()]);
+    };
+    add_vendor().await;
+    move_name(1);
+    browser.wait_for_text("Water was removed from the plan").await;
+    browser.wait_for_text("No vendor is known yet").await;
+
+    // The name changes between the page's last poll and the tap: no later timer of the poll fires.
+    move_name(2);
+    let button = add_vendor().await;
+    let script = "const done = arguments[0], schedule = setTimeout;
+        window.setTimeout = (task, delayMs) => delayMs === 1000 ? done() : schedule(task, delayMs)";
+    browser.client.execute_async(script, vec![]).await.unwrap();
+    move_name(1);
+    browser.click_element(button).await;
+    browser.wait_for_text("Nothing was reserved, because an address is no longer saved").await;
+    assert_eq!(resident.run_json(&["reservation", "list"]), json!([]));
+}
+
+#[tokio::test]
+#[ignore = "needs chromium and chromedriver"]
 async fn takings_keep_the_sales_of_a_clock_that_was_fast() {
     let network = Network::start_line(2);
     let browser = Browser::open_wallet(&network.nodes[1]).await;

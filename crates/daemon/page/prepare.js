@@ -1,6 +1,6 @@
 // Preparing for an outage: the plan, the purchases that add to it, and the reservations that it opens.
 
-import { callApi, watchData } from "./api.js";
+import { ApiError, callApi, watchData } from "./api.js";
 import { createAmountInput, createForm } from "./controls.js";
 import {
   createCard,
@@ -12,7 +12,7 @@ import {
   setChildren,
 } from "./dom.js";
 import { formatAmount, formatCount, parseAmount } from "./format.js";
-import { createBadge, formatNode, resolvePayee } from "./payees.js";
+import { createBadge, findPayee, formatNode, loadPayees, resolvePayee } from "./payees.js";
 import { createReservationCard } from "./reservations.js";
 
 const PATH = "/v1/prepare";
@@ -21,8 +21,18 @@ const NO_VENDOR_TEXT =
 const NO_BUDGET_TEXT = "Too little of your money is left to reserve at your vendors.";
 const OMISSION_TEXT =
   "is not in the plan: too little of your money is left to reserve, or your own channel with this vendor holds enough.";
+const REMOVAL_TEXT =
+  "was removed from the plan, because its address is no longer saved under that name.";
 const ASKED_TEXT =
   "Nothing is reserved yet. The wallet reserves at vendors as your channel peers name them.";
+
+/**
+ * Whether the address book has changed since it gave `key` the name `savedName`.
+ * @param {{key: string, savedName: string | undefined}} payee
+ */
+function hasLostName({ key, savedName }) {
+  return savedName !== undefined && savedName !== findPayee(key)?.name;
+}
 
 /** @param {PlannedReservation} planned */
 function createPlanCard({ payee, payee_key, purchase_count, existing_cents, amount_cents }) {
@@ -60,10 +70,10 @@ function createPurchaseForm(addPurchase, signal) {
 
 /** @type {View} */
 export function showPreparation(root, signal) {
-  /** @type {PastPurchase[]} */
-  const purchases = [];
-  /** @type {Map<string, string>} The names of the payees in `purchases`, by key. */
-  const addedNames = new Map();
+  /** @type {{purchase: PastPurchase, key: string, name: string, savedName: string | undefined}[]} */
+  let additions = [];
+  /** @type {Set<string>} */
+  const removedNames = new Set();
   /** @type {(string | null)[] | null} Null until the preparation has started. */
   let openedIds = null;
   /** @param {PastPurchase} purchase */
@@ -71,16 +81,34 @@ export function showPreparation(root, signal) {
     await callApi(PATH, signal, { purchases: [purchase], is_dry_run: true });
     /** @type {Target} */
     const { payee, payee_key } = await callApi("/v1/decode", signal, { text: purchase.payee });
-    addedNames.set(payee_key, formatNode(payee_key, payee));
-    purchases.push(purchase);
+    const name = formatNode(payee_key, payee);
+    additions.push({ purchase, key: payee_key, name, savedName: findPayee(payee_key)?.name });
+    removedNames.delete(name);
   };
-  const reserve = async () => {
+  /** Reads the address book, and returns the purchases whose payees still have their names. */
+  const refreshPurchases = async () => {
+    await loadPayees(signal);
+    for (const { name } of additions.filter(hasLostName)) {
+      removedNames.add(name);
+    }
+    additions = additions.filter((addition) => !hasLostName(addition));
+    return additions.map(({ purchase }) => purchase);
+  };
+  /** @param {{key: string, savedName: string | undefined}[]} shownPayees */
+  const reserve = async (shownPayees) => {
+    const purchases = await refreshPurchases();
+    const renamed = shownPayees.find(hasLostName);
+    if (renamed) {
+      const cause = `an address is no longer saved as "${renamed.savedName}"`;
+      throw new ApiError("conflict", `Nothing was reserved, because ${cause}.`);
+    }
     /** @type {Preparation} */
     const { reservations } = await callApi(PATH, null, { purchases });
     openedIds = reservations.map(({ id }) => id);
   };
   const load = async () => {
-    const added = [...addedNames];
+    const purchases = await refreshPurchases();
+    const added = [...new Map(additions.map(({ key, name }) => [key, name]))];
     /** @type {[Preparation, Reservation[]]} */
     const [plan, all] = await Promise.all([
       callApi(PATH, signal, { purchases, is_dry_run: true }),
@@ -89,13 +117,20 @@ export function showPreparation(root, signal) {
     const omitted = added.filter(([key]) => !plan.reservations.some((it) => it.payee_key === key));
     return {
       plan,
-      omittedNames: omitted.map(([, name]) => name),
+      shownPayees: plan.reservations.map(({ payee_key }) => ({
+        key: payee_key,
+        savedName: findPayee(payee_key)?.name,
+      })),
+      warnings: [
+        ...omitted.map(([, name]) => `${name} ${OMISSION_TEXT}`),
+        ...[...removedNames].map((name) => `${name} ${REMOVAL_TEXT}`),
+      ],
       opened: openedIds && all.filter(({ id }) => openedIds?.includes(id)),
     };
   };
   const [planSlot, roomSlot] = [createElement("div", {}), createElement("div", {})];
   /** @param {Awaited<ReturnType<typeof load>>} data */
-  const show = ({ plan, omittedNames, opened }) => {
+  const show = ({ plan, shownPayees, warnings, opened }) => {
     const { reservations, vendor_budget_cents, unfunded_payee_count, room } = plan;
     const emptyText = unfunded_payee_count > 0 ? NO_BUDGET_TEXT : NO_VENDOR_TEXT;
     const totalCents = reservations.reduce((sum, { amount_cents }) => sum + amount_cents, 0);
@@ -105,13 +140,13 @@ export function showPreparation(root, signal) {
       planSlot,
       ...reservations.map(createPlanCard),
       reservations.length === 0 && createCard("advice", emptyText),
-      ...createWarningCards(omittedNames.map((name) => `${name} ${OMISSION_TEXT}`)),
+      ...createWarningCards(warnings),
       vendor_budget_cents > 0 &&
         createText(
           `Up to ${formatAmount(vendor_budget_cents)} more goes to vendors that your channel peers name within 15 minutes.`,
           "muted",
         ),
-      canReserve && createForm(label, reserve),
+      canReserve && createForm(label, () => reserve(shownPayees)),
       opened?.length === 0 && createCard("success", ASKED_TEXT),
       opened && createSection("Result", opened.map(createReservationCard)),
     );
