@@ -121,3 +121,28 @@ fn purchase_takes_the_money_prepared_at_its_vendor_beside_a_channel_without_a_ro
     network.nodes[1].run_json(&["pay", &invoice, "--quote"]);
     network.nodes[1].run_json(&["pay", &invoice]);
 }
+
+#[test]
+fn invoice_that_excludes_the_only_live_channel_fails_as_refused() {
+    // On a loaded machine the mesh may detect the stop before the payment starts.
+    for _ in 0..5 {
+        let mut network = Network::start(3, &[[0, 1], [0, 2]]);
+        let address = network.nodes[2].get_address();
+        [0, 2].into_iter().for_each(|index| network.nodes[index].kill());
+        network.nodes[2].start();
+        let (_, invoice) = network.nodes[2].create_invoice("3.00", "");
+        network.start_ledger();
+        network.open_channel([1, 2]);
+        network.nodes[0].start();
+        network.wait_until_idle();
+        wait_until("the payer knows both routes", || {
+            network.nodes[1].run(&["pay", &address, "150.00", "--quote"]).code == Some(0)
+        });
+        network.nodes[0].kill();
+        let payment = network.nodes[1].run(&["pay", &invoice, "--json"]).parse_json();
+        assert_ne!(
+            payment["failure"]["reason"], "timeout",
+            "the failure hid the payee's refusal: {payment}"
+        );
+    }
+}

@@ -30,32 +30,6 @@ fn payment_without_a_route_keeps_the_prepared_reservation() {
 }
 
 #[test]
-#[should_panic(expected = "the failure hid the payee's refusal")]
-fn invoice_that_excludes_the_only_live_channel_fails_as_refused() {
-    // On a loaded machine the mesh may detect the stop before the payment starts.
-    for _ in 0..5 {
-        let mut network = Network::start(3, &[[0, 1], [0, 2]]);
-        let address = network.nodes[2].get_address();
-        [0, 2].into_iter().for_each(|index| network.nodes[index].kill());
-        network.nodes[2].start();
-        let (_, invoice) = network.nodes[2].create_invoice("3.00", "");
-        network.start_ledger();
-        network.open_channel([1, 2]);
-        network.nodes[0].start();
-        network.wait_until_idle();
-        wait_until("the payer knows both routes", || {
-            network.nodes[1].run(&["pay", &address, "150.00", "--quote"]).code == Some(0)
-        });
-        network.nodes[0].kill();
-        let payment = network.nodes[1].run(&["pay", &invoice, "--json"]).parse_json();
-        assert_ne!(
-            payment["failure"]["reason"], "timeout",
-            "the failure hid the payee's refusal: {payment}"
-        );
-    }
-}
-
-#[test]
 #[should_panic(expected = "pay --all failed beside a live route")]
 fn payment_of_all_uses_the_live_route_after_a_relay_stops() {
     // On a loaded machine the mesh may detect the stop before the quote starts.

@@ -399,7 +399,8 @@ impl Strategy {
         }
         match open_attempts {
             _ if !self.has_had_link => FailureReason::NoLink,
-            [] if failures.has_refused_channel => FailureReason::Refused,
+            // A new invoice can use that channel, whatever an open attempt on another waits for.
+            _ if failures.has_refused_channel => FailureReason::Refused,
             [] => diagnose_routes(step, plan, failures),
             _ => diagnose_open_attempts(step, open_attempts),
         }
