@@ -1,4 +1,4 @@
-# A stopped relay hides the payee's refusal of an invoice
+# A stopped relay hid the payee's refusal of an invoice
 
 **Found by** a tester of [the search beside an excluded channel](offer-on-an-excluded-channel.md). It is a regression of that fix.
 

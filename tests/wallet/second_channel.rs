@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::network::{DEPOSIT_CENTS, Network};
+use crate::network::{DEPOSIT_CENTS, FEE_CENTS, Network};
 use crate::prepared_funds::list_open_reservations;
 use crate::process::wait_until;
 use crate::reachable_funds::prepare_at;
@@ -144,5 +144,20 @@ fn invoice_that_excludes_the_only_live_channel_fails_as_refused() {
             payment["failure"]["reason"], "timeout",
             "the failure hid the payee's refusal: {payment}"
         );
+    }
+}
+
+#[test]
+fn payment_of_all_uses_the_live_route_after_a_relay_stops() {
+    // On a loaded machine the mesh may detect the stop before the quote starts.
+    for _ in 0..3 {
+        let mut network = Network::start(4, &[[1, 2], [2, 3], [1, 0], [0, 3]]);
+        let address = network.nodes[3].get_address();
+        wait_until("the payer knows both routes", || {
+            network.nodes[1].run(&["pay", &address, "150.00", "--quote"]).code == Some(0)
+        });
+        network.nodes[0].kill();
+        let payment = network.nodes[1].run_json(&["pay", &address, "--all"]);
+        assert_eq!(payment["amount_cents"], DEPOSIT_CENTS - FEE_CENTS, "{payment}");
     }
 }

@@ -28,19 +28,3 @@ fn payment_without_a_route_keeps_the_prepared_reservation() {
         assert!(phases.contains(&"open".into()), "the failed payment left no reservation");
     }
 }
-
-#[test]
-#[should_panic(expected = "pay --all failed beside a live route")]
-fn payment_of_all_uses_the_live_route_after_a_relay_stops() {
-    // On a loaded machine the mesh may detect the stop before the quote starts.
-    for _ in 0..3 {
-        let mut network = Network::start(4, &[[1, 2], [2, 3], [1, 0], [0, 3]]);
-        let address = network.nodes[3].get_address();
-        wait_until("the payer knows both routes", || {
-            network.nodes[1].run(&["pay", &address, "150.00", "--quote"]).code == Some(0)
-        });
-        network.nodes[0].kill();
-        let codes = ["--all", "50.00"].map(|it| network.nodes[1].run(&["pay", &address, it]).code);
-        assert_ne!(codes, [Some(3), Some(0)], "pay --all failed beside a live route");
-    }
-}

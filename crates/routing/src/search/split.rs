@@ -32,6 +32,8 @@ pub enum Purpose {
 /// What a hop without a report is taken to carry.
 #[derive(Clone, Copy)]
 enum Estimate {
+    /// Nothing, also if a release would return money to it.
+    Zero,
     /// The low end of its balance in the table.
     Low,
     High,
@@ -130,7 +132,17 @@ impl Split {
             return Ok(None);
         }
         let silence = self.silent_since.map_or(Duration::ZERO, |since| step.now - since);
-        if silence >= step.schedule.idle_timeout {
+        let is_silent = silence >= step.schedule.idle_timeout;
+        if self.purpose != Purpose::Payment {
+            let last_step_at = compute_last_step_time(step);
+            step.schedule_wake(last_step_at);
+            if (is_silent || last_step_at <= step.now)
+                && let Some(parts) = self.find_reported_parts(step, plan)
+            {
+                return self.start_parts(step, parts);
+            }
+        }
+        if is_silent {
             return Err(diagnose_missing_reports(step, plan));
         }
         if silence > ANSWER_TIMEOUT || !self.are_quoted_parts_usable(step, knowledge) {
@@ -143,6 +155,14 @@ impl Split {
             quoted => quoted,
         };
         if parts.is_empty() { Ok(None) } else { self.start_parts(step, parts) }
+    }
+
+    /// The parts of a quote on only the hops that have reported, if those suffice.
+    fn find_reported_parts(&self, step: &Step<'_>, plan: &Plan) -> Option<Vec<Part>> {
+        let flow = self.compute_flow(step, plan, step.order.amount, Estimate::Zero);
+        let needed = if self.purpose == Purpose::MaxQuote { Amount(1) } else { step.order.amount };
+        (needed <= flow.sum_amounts() && diagnose_direct_part(step, plan, &flow).is_none())
+            .then_some(flow.parts)
     }
 
     fn are_quoted_parts_usable(&self, step: &Step<'_>, knowledge: &Knowledge) -> bool {
@@ -197,10 +217,7 @@ impl Split {
                 return Err(self.include_open_parts(reason));
             }
         }
-        // A channel with the payee needs no report, so no probe has tested it.
-        let direct = flow.parts.iter().find(|part| part.hops.len() == 1);
-        let path = direct.map(|part| plan.find_route(&part.get_route())).unwrap_or_default();
-        match diagnose_carried_hop(step, plan, &path) {
+        match diagnose_direct_part(step, plan, &flow) {
             Some(reason) if self.purpose != Purpose::Payment => Err(reason),
             _ => Ok(flow.parts),
         }
@@ -234,11 +251,13 @@ impl Split {
                     let own = own.filter(|own| own.is_usable);
                     return own.map_or(Amount::ZERO, |own| step.adjust_balance(hop, own.outbound));
                 }
-                let balance = self.reported.get(&hop).copied().unwrap_or(match estimate {
-                    Estimate::Low => liquidity[side].get_min(),
-                    Estimate::High => liquidity[side].get_max(),
-                    Estimate::Total => liquidity.iter().map(|class| class.get_max()).sum(),
-                });
+                let balance = match (self.reported.get(&hop), estimate) {
+                    (Some(&balance), _) => balance,
+                    (None, Estimate::Zero) => return Amount::ZERO,
+                    (None, Estimate::Low) => liquidity[side].get_min(),
+                    (None, Estimate::High) => liquidity[side].get_max(),
+                    (None, Estimate::Total) => liquidity.iter().map(|it| it.get_max()).sum(),
+                };
                 step.adjust_balance(hop, balance).saturating_sub(self.sum_locked(hop))
             })
         });
@@ -307,9 +326,7 @@ impl Split {
             knowledge.discovery.restart_rounds();
         }
         let (_, since) = *self.shortfall.get_or_insert((flow.sum_amounts(), step.now));
-        // A result in time is better than a timeout.
-        let last_step_at = step.order.started_at + step.schedule.give_up_delay * 7 / 8;
-        let until = (since + timeout).min(last_step_at);
+        let until = (since + timeout).min(compute_last_step_time(step));
         step.schedule_replan();
         step.schedule_wake(until);
         step.schedule_wake(retry_at);
@@ -364,6 +381,17 @@ impl Split {
         }
         Ok(whole)
     }
+}
+
+/// When a split stops waiting, since a result in time is better than a timeout.
+fn compute_last_step_time(step: &Step<'_>) -> Instant {
+    step.order.started_at + step.schedule.give_up_delay * 7 / 8
+}
+
+/// Names the channel with the payee if `flow` uses it without a live path. No probe tests that channel.
+fn diagnose_direct_part(step: &Step<'_>, plan: &Plan, flow: &Flow) -> Option<FailureReason> {
+    let direct = flow.parts.iter().find(|part| part.hops.len() == 1)?;
+    diagnose_carried_hop(step, plan, &plan.find_route(&direct.get_route()))
 }
 
 /// Why no probe has brought the balances of the best path.
