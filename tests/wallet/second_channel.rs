@@ -161,3 +161,18 @@ fn payment_of_all_uses_the_live_route_after_a_relay_stops() {
         assert_eq!(payment["amount_cents"], DEPOSIT_CENTS - FEE_CENTS, "{payment}");
     }
 }
+
+#[test]
+fn quote_counts_prepared_money_right_after_a_channel_peer_stops() {
+    // On a loaded machine the mesh may detect the stop before the quote starts.
+    for _ in 0..3 {
+        let mut network = Network::start(5, &[[1, 2], [2, 3], [2, 4], [1, 0], [0, 4]]);
+        let amount = format!("{}c", DEPOSIT_CENTS - prepare_at(&network, [1, 3]) / 2);
+        let (_, invoice) = network.nodes[4].create_invoice(&amount, "");
+        network.pay_invoice(1, 0, "0.01");
+        network.nodes[0].kill();
+        let codes =
+            ["--quote", "--json"].map(|it| network.nodes[1].run(&["pay", &invoice, it]).code);
+        assert_eq!(codes, [Some(0), Some(0)], "the quote and its payment succeed");
+    }
+}

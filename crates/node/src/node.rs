@@ -312,6 +312,7 @@ impl Node {
             self.visits.get_next_deadline(),
             self.channel_queries.get_next_deadline(&self.engine, &self.mesh),
             self.releaser.get_next_deadline(),
+            self.first_quotes.values().filter_map(|quote| quote.check_at).min(),
             self.reservations.get_next_deadline(),
             self.policy_driver.get_next_deadline(),
         ];
@@ -396,6 +397,7 @@ impl Node {
                 .handle_timeout(instant, &MeshRadio { mesh: &self.mesh, now: instant });
             self.run_pathfinder(now, store);
         }
+        self.run_quote_peer_checks(now);
         self.policy_driver.handle_timeout(
             &mut borrow_scope!(self),
             &mut self.reservations,

@@ -233,6 +233,18 @@ impl Pathfinder {
         self.subjects.insert(search_id, subject);
     }
 
+    /// Makes the running quote `id` count the money that is `released` on each hop.
+    pub fn raise_quote_release(
+        &mut self,
+        radio: &MeshRadio<'_>,
+        id: RequestId,
+        released: &BTreeMap<[Address; 2], Amount>,
+    ) {
+        if let Some(&(search_id, _)) = self.search_ids.get(&SearchSubject::Quote(id)) {
+            self.router.raise_quote_release(radio.now, search_id, released, radio);
+        }
+    }
+
     /// Ends the search of `payment` if it is decided.
     pub fn handle_status(&mut self, now: Instant, payment: &Payment) {
         let route = match &payment.status {

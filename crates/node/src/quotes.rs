@@ -1,10 +1,10 @@
 //! Prices a payment from the sources that it would use, after the earlier payments of its batch.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use meshpay_base::{Address, Now};
-use meshpay_protocol::{Amount, FailureReason, NodeKey, Party, ReleaseCause};
+use meshpay_base::{Address, Instant, Now};
+use meshpay_protocol::{Amount, ChannelPhase, FailureReason, NodeKey, Party, ReleaseCause};
 use meshpay_routing::{Quote, QuoteOptions};
 
 use crate::contacts::Contact;
@@ -13,14 +13,28 @@ use crate::io::RequestId;
 use crate::node::Node;
 use crate::pathfinding::{MeshRadio, RouteRequest, SearchSubject};
 use crate::reservation_policy::{ChannelFilter, may_lack_own_liquidity};
+use crate::reservations::ReservationMessage;
 use crate::scope::borrow_scope;
 
 pub(crate) const MAX_BATCH_COUNT: usize = 32;
 /// How old the echo of a reservation's path may be at the start of a quote.
 const MAX_ECHO_AGE: Duration = Duration::from_secs(2);
+/// From the start of a quote to its echo requests to silent channel peers, and from those to the
+/// release that replaces their channels. A payment waits as long.
+const PEER_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
-/// The running quotes that may get a second search, each with the id of its batch.
-pub(crate) type FirstQuotes = BTreeMap<RequestId, (RouteRequest, Option<u64>)>;
+/// The running quotes that may get a second search.
+pub(crate) type FirstQuotes = BTreeMap<RequestId, FirstQuote>;
+
+#[derive(Debug)]
+pub(crate) struct FirstQuote {
+    request: RouteRequest,
+    batch_id: Option<u64>,
+    started_at: Instant,
+    /// The time of the next check for silent channel peers.
+    pub check_at: Option<Instant>,
+    awaits_echoes: bool,
+}
 
 /// What the quotes of one batch have asked for. The router keeps their load on each hop.
 #[derive(Debug, Default)]
@@ -83,7 +97,14 @@ impl Node {
                 self.probe_release_paths(now, MAX_ECHO_AGE);
             }
             let copy = RouteRequest { hints: request.hints.clone(), ..*request };
-            self.first_quotes.insert(id, (copy, options.batch_id));
+            let quote = FirstQuote {
+                request: copy,
+                batch_id: options.batch_id,
+                started_at: now.monotonic,
+                check_at: Some(now.monotonic + PEER_CHECK_INTERVAL),
+                awaits_echoes: false,
+            };
+            self.first_quotes.insert(id, quote);
         }
         let radio = MeshRadio { mesh: &self.mesh, now: now.monotonic };
         self.pathfinder.start_search_with(&radio, SearchSubject::Quote(id), request, options);
@@ -92,7 +113,7 @@ impl Node {
 
     /// Searches again for the quote `id` if its payment would, after a failure with `reason`.
     pub(crate) fn retry_quote(&mut self, now: Now, id: RequestId, reason: FailureReason) -> bool {
-        if let Some((request, batch_id)) = self.first_quotes.remove(&id)
+        if let Some(FirstQuote { request, batch_id, .. }) = self.first_quotes.remove(&id)
             && let batch = batch_id.and_then(|id| self.quote_batches.get(&id))
             && let routed = batch.map_or(Amount::ZERO, |batch| batch.routed)
             && let Some(released) = self.predict_quote_fallback(now, &request, routed)
@@ -105,6 +126,44 @@ impl Node {
             return true;
         }
         false
+    }
+
+    /// Lets each slow quote count the reservations that its payment would close in place of the
+    /// channels whose peers do not answer.
+    pub(crate) fn run_quote_peer_checks(&mut self, now: Now) {
+        let instant = now.monotonic;
+        let is_due = |quote: &FirstQuote| quote.check_at.is_some_and(|time| time <= instant);
+        let due = Vec::from_iter(self.first_quotes.extract_if(.., |_, quote| is_due(quote)));
+        let mut echo_receivers = BTreeSet::new();
+        for (id, mut quote) in due {
+            let channels = self.engine.iter_channels().filter(|it| it.phase == ChannelPhase::Open);
+            let (heard, silent): (Vec<_>, Vec<_>) =
+                channels.map(|channel| channel.peer.to_address()).partition(|peer| {
+                    let silence = self.contacts.get_silence(instant, *peer);
+                    silence.is_some_and(|silence| silence < instant - quote.started_at)
+                });
+            quote.check_at = None;
+            let may_release = !silent.is_empty()
+                && heard.len() + silent.len() > 1
+                && !self.get_release_estimator().list_echo_paths(now).is_empty();
+            if may_release && !quote.awaits_echoes {
+                echo_receivers.extend(silent);
+                // A second search needs an answered round, so that of the quote's start is kept.
+                self.probe_release_paths(now, instant - quote.started_at + MAX_ECHO_AGE);
+                (quote.check_at, quote.awaits_echoes) = (Some(instant + PEER_CHECK_INTERVAL), true);
+            } else if may_release {
+                let amounts = (quote.request.amount, quote.request.max_fee);
+                let estimator = self.get_release_estimator();
+                let released = estimator.predict_release_without_silent_peers(now, amounts, &heard);
+                let radio = MeshRadio { mesh: &self.mesh, now: instant };
+                self.pathfinder.raise_quote_release(&radio, id, &released);
+            }
+            self.first_quotes.insert(id, quote);
+        }
+        for peer in echo_receivers {
+            let request = ReservationMessage::EchoRequest(None);
+            borrow_scope!(self).send_reservation_message(instant, peer, &request);
+        }
     }
 
     /// The second release of `request`, in a batch whose rows sum to `routed`.

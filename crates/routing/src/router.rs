@@ -372,15 +372,23 @@ impl Router {
         options: QuoteOptions,
         radio: &dyn Radio,
     ) {
-        if let Some(batch_id) = options.batch_id {
-            let batch = self.shared.cache.get_or_insert_batch(batch_id);
-            for (&hop, &amount) in &options.released {
-                let released = batch.released.entry(hop).or_default();
-                *released = amount.max(*released);
-            }
-        }
+        let released = options.released.clone();
         let search = Search::new(id, request, None, now).into_quote(options);
         self.searches.insert(id, Box::new(search));
+        self.raise_quote_release(now, id, &released, radio);
+    }
+
+    /// Raises the [`QuoteOptions::released`] of the running quote `id` to at least `released`.
+    pub fn raise_quote_release(
+        &mut self,
+        now: Instant,
+        id: SearchId,
+        released: &BTreeMap<[Address; 2], Amount>,
+        radio: &dyn Radio,
+    ) {
+        let Some(mut search) = self.searches.remove(id) else { return };
+        search.raise_release(&mut self.shared, now, released);
+        self.searches.insert(id, search);
         self.update_search(now, id, radio, Event::Timeout);
     }
 

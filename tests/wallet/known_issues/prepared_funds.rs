@@ -28,22 +28,6 @@ fn split_takes_prepared_money_beside_a_route_that_carries_a_part() {
 }
 
 #[test]
-#[should_panic(expected = "the quote failed, and its payment succeeded")]
-fn quote_counts_prepared_money_right_after_a_channel_peer_stops() {
-    // On a loaded machine the mesh may detect the stop before the quote starts.
-    for _ in 0..3 {
-        let mut network = Network::start(5, &[[1, 2], [2, 3], [2, 4], [1, 0], [0, 4]]);
-        let amount = format!("{}c", DEPOSIT_CENTS - prepare_at(&network, [1, 3]) / 2);
-        let (_, invoice) = network.nodes[4].create_invoice(&amount, "");
-        network.pay_invoice(1, 0, "0.01");
-        network.nodes[0].kill();
-        let codes =
-            ["--quote", "--json"].map(|it| network.nodes[1].run(&["pay", &invoice, it]).code);
-        assert_ne!(codes, [Some(3), Some(0)], "the quote failed, and its payment succeeded");
-    }
-}
-
-#[test]
 #[should_panic(expected = "the preparation waited for a reservation without funds")]
 fn preparation_ends_after_the_only_channel_with_a_route_is_spent() {
     let network = Network::start_line(4);

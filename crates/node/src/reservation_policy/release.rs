@@ -417,8 +417,32 @@ impl ReleaseEstimator<'_> {
         let funds = measure_funds(self.engine, self.reservations, now);
         let live_balance =
             sum_live_balance(self.engine, self.mesh, self.contacts, now.monotonic, &funds, filter);
+        self.predict_release_above(now, &funds, live_balance, compute_needed_range(amount, max_fee))
+    }
+
+    /// What a payment of `amount` would take back if it counted only the channels of `heard_peers`.
+    pub fn predict_release_without_silent_peers(
+        &self,
+        now: Now,
+        (amount, max_fee): (Amount, Amount),
+        heard_peers: &[Address],
+    ) -> BTreeMap<[Address; 2], Amount> {
+        let mut funds = measure_funds(self.engine, self.reservations, now);
+        let channels = heard_peers.iter().filter_map(|peer| self.engine.get_channel_with(*peer));
+        funds.balance = channels.map(|channel| channel.own_balance).sum();
         let needed = compute_needed_range(amount, max_fee);
-        let ids = self.policy.plan_release(&funds, live_balance, needed, |view| {
+        self.predict_release_above(now, &funds, funds.balance, needed)
+    }
+
+    /// The money on each hop of the reservations that raise `live_balance` to `needed`.
+    fn predict_release_above(
+        &self,
+        now: Now,
+        funds: &Funds,
+        live_balance: Amount,
+        needed: (Amount, Amount),
+    ) -> BTreeMap<[Address; 2], Amount> {
+        let ids = self.policy.plan_release(funds, live_balance, needed, |view| {
             self.is_releasable(now.monotonic, view)
         });
         let mut released = BTreeMap::new();

@@ -32,6 +32,7 @@ use self::split::{Purpose, Split};
 pub use self::step::Timers;
 use self::step::{Order, Step};
 use self::whole::WholePayment;
+use crate::cache::Loads;
 use crate::context::Shared;
 use crate::fees::Part;
 use crate::graph::Graph;
@@ -114,6 +115,25 @@ impl Search {
         let purpose = if options.is_max { Purpose::MaxQuote } else { Purpose::Quote };
         (self.order.quote, self.strategy.split) = (options, Some(Split::new(purpose, Vec::new())));
         self
+    }
+
+    /// Makes a quote assume that its payment returns at least `released` to each hop.
+    pub fn raise_release(&mut self, shared: &mut Shared, now: Instant, released: &Loads) {
+        if let Some(split) = &mut self.strategy.split
+            && released.iter().any(|(hop, it)| self.order.quote.released.get(hop) < Some(it))
+        {
+            // The routes that this money opens are probed at once, and get their own time to report.
+            self.strategy.knowledge.probes.mark_overdue(now);
+            split.restart_silence();
+        }
+        let loads = match self.order.quote.batch_id {
+            Some(batch_id) => &mut shared.cache.get_or_insert_batch(batch_id).released,
+            None => &mut self.order.quote.released,
+        };
+        for (&hop, &amount) in released {
+            let load = loads.entry(hop).or_default();
+            *load = amount.max(*load);
+        }
     }
 
     pub fn get_timers(&self) -> Timers {

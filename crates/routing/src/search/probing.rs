@@ -91,6 +91,11 @@ impl Probes {
         true
     }
 
+    /// Stops waiting for the probes in flight. Their results still count.
+    pub fn mark_overdue(&mut self, now: Instant) {
+        self.entries.iter_mut().for_each(|probe| probe.overdue_at = probe.overdue_at.min(now));
+    }
+
     pub fn iter_current(&self, now: Instant) -> impl Iterator<Item = &SentProbe> {
         self.entries.iter().filter(move |probe| probe.is_current(now))
     }

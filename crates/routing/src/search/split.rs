@@ -76,6 +76,10 @@ impl Split {
         self.purpose == Purpose::Payment && self.open_parts.is_empty()
     }
 
+    pub fn restart_silence(&mut self) {
+        self.silent_since = None;
+    }
+
     /// What the open parts lock on `hop`, which is not the payer's.
     fn sum_locked(&self, hop: [Address; 2]) -> Amount {
         let get_amount = |part: &Part| Some(part.get_lock_amount(part.find_hop(hop)?));
