@@ -13,6 +13,5 @@ mod page;
 mod parts;
 mod prepared_funds;
 mod refunds;
-mod searches;
 mod takings;
 mod upgrades;

@@ -176,3 +176,47 @@ fn quote_counts_prepared_money_right_after_a_channel_peer_stops() {
         assert_eq!(codes, [Some(0), Some(0)], "the quote and its payment succeed");
     }
 }
+
+#[test]
+fn payment_without_a_route_keeps_the_prepared_reservation() {
+    // Node 4 answers echo requests, and has no channel.
+    let network = Network::start(5, &[[0, 1], [1, 2], [2, 3]]);
+    let prepared_cents = prepare_at(&network, [1, 3]);
+    // The relay's funding limit then admits no replacement of the reservation.
+    network.pay_invoice(2, 3, &format!("{}c", DEPOSIT_CENTS - 2 * prepared_cents));
+    let (payer, address) = (&network.nodes[1], network.nodes[4].get_address());
+    assert_eq!(list_open_reservations(payer).len(), 1);
+    let amount = format!("{}c", DEPOSIT_CENTS - prepared_cents / 2);
+    // On a loaded machine the echo replies may arrive too late for a close.
+    for _ in 0..3 {
+        payer.run(&["pay", &address, &amount, "--timeout=10"]).expect_code(3);
+        let mut phases = Vec::new();
+        wait_until("a reservation is open or has failed", || {
+            let list = payer.run_json(&["reservation", "list"]);
+            phases = list.as_array().unwrap().iter().map(|it| it["phase"].clone()).collect();
+            phases.iter().any(|phase| phase == "open" || phase == "failed")
+        });
+        assert!(phases.contains(&"open".into()), "the failed payment left no reservation");
+    }
+}
+
+#[test]
+fn payment_to_a_full_channel_keeps_the_prepared_reservation() {
+    let mut network = Network::start(5, &[[0, 1], [1, 2], [2, 3]]);
+    // Node 4 can receive 10.00.
+    network.start_ledger();
+    let [relay, payee] = [2, 4].map(|index| network.nodes[index].get_address());
+    network.run_ledger_command(&["fund", &relay, "10.00"]);
+    network.run_ledger_command(&["fund", &payee, "90.00"]);
+    network.nodes[2].run_json(&["channel", "open", &payee, "10.00", "--peer-deposit", "90.00"]);
+    network.nodes[4].run_json(&["channel", "open", &relay, "90.00", "--peer-deposit", "10.00"]);
+    network.nodes[2].run_json(&["channel", "sync"]);
+    network.kill_ledger();
+    network.wait_until_idle();
+    let amount = format!("{}c", DEPOSIT_CENTS - prepare_at(&network, [1, 3]) / 2);
+    let payer = &network.nodes[1];
+    let reservations = list_open_reservations(payer);
+    let (_, invoice) = network.nodes[4].create_invoice(&amount, "");
+    payer.run(&["pay", &invoice]).expect_code(3);
+    assert_eq!(list_open_reservations(payer), reservations, "the failed payment closed one");
+}

@@ -245,6 +245,12 @@ impl Pathfinder {
         }
     }
 
+    /// Whether the search of the payment `id` knows no channels of its payee that could receive it.
+    pub fn lacks_inbound(&self, id: PaymentId) -> bool {
+        let search = self.search_ids.get(&SearchSubject::Payment(id));
+        search.is_some_and(|(search_id, _)| self.router.lacks_inbound(*search_id))
+    }
+
     /// Ends the search of `payment` if it is decided.
     pub fn handle_status(&mut self, now: Instant, payment: &Payment) {
         let route = match &payment.status {

@@ -354,6 +354,11 @@ impl Router {
         self.update_search(now, search, radio, Event::Timeout);
     }
 
+    /// Whether the running `search` knows no channels of its payee that could receive its amount.
+    pub fn lacks_inbound(&self, search: SearchId) -> bool {
+        self.searches.get(search).is_some_and(Search::lacks_inbound)
+    }
+
     /// The peers of the unresumed channels that a payment to `payee` most likely needs.
     pub fn list_resuming_peers(&self, payee: Address) -> Vec<Address> {
         let channels = self.shared.table.get_own_channels().values();

@@ -2,6 +2,7 @@
 
 use crate::network::{DEPOSIT_CENTS, Network};
 use crate::prepared_funds::list_open_reservations;
+use crate::process::wait_until;
 use crate::reachable_funds::prepare_at;
 
 #[test]
@@ -40,4 +41,27 @@ fn preparation_ends_after_the_only_channel_with_a_route_is_spent() {
     network.pay_invoice(1, 2, &format!("{}c", free_cents.unwrap() + prepared_cents.unwrap() - 10));
     let code = payer.run(&["prepare"]).code;
     assert_ne!(code, Some(4), "the preparation waited for a reservation without funds");
+}
+
+#[test]
+#[should_panic(expected = "the failed payment left no reservation")]
+fn payment_over_one_channel_keeps_the_prepared_reservation_if_it_fails() {
+    // Node 3 answers echo requests, and has no channel.
+    let network = Network::start(4, &[[0, 1], [1, 2]]);
+    let prepared_cents = prepare_at(&network, [0, 2]);
+    // The relay's funding limit then admits no replacement of the reservation.
+    network.pay_invoice(1, 2, &format!("{}c", DEPOSIT_CENTS - 2 * prepared_cents));
+    let (payer, address) = (&network.nodes[0], network.nodes[3].get_address());
+    let amount = format!("{}c", DEPOSIT_CENTS - prepared_cents / 2);
+    // On a loaded machine the echo replies may arrive too late for a close.
+    for _ in 0..3 {
+        payer.run(&["pay", &address, &amount, "--timeout=10"]).expect_code(3);
+        let mut phases = Vec::new();
+        wait_until("a reservation is open or has failed", || {
+            let list = payer.run_json(&["reservation", "list"]);
+            phases = list.as_array().unwrap().iter().map(|it| it["phase"].clone()).collect();
+            phases.iter().any(|phase| phase == "open" || phase == "failed")
+        });
+        assert!(phases.contains(&"open".into()), "the failed payment left no reservation");
+    }
 }

@@ -104,6 +104,7 @@ impl Search {
         let strategy = Strategy {
             knowledge: Knowledge::new(request.hints),
             whole: WholePayment::new(now),
+            is_quoted: quoted_parts.is_some(),
             split: quoted_parts.map(|parts| Split::new(Purpose::Payment, parts)),
             ..Strategy::default()
         };
@@ -138,6 +139,10 @@ impl Search {
 
     pub fn get_timers(&self) -> Timers {
         self.timers
+    }
+
+    pub fn lacks_inbound(&self) -> bool {
+        self.strategy.lacks_inbound && !self.strategy.is_quoted
     }
 
     pub fn is_queued(&self) -> bool {
@@ -224,6 +229,10 @@ struct Strategy {
     /// The payee may refuse one lock because of what a relay did to it.
     has_payee_refused: bool,
     has_had_link: bool,
+    /// Whether a recent quote has found routes for the payment.
+    is_quoted: bool,
+    /// Whether the payee's channels could not receive the amount in the latest plan.
+    lacks_inbound: bool,
 }
 
 impl Strategy {
@@ -331,6 +340,7 @@ impl Strategy {
         }
         self.check_own_channels(step)?;
         let mut plan = self.knowledge.create_plan(step, step.order.amount);
+        self.lacks_inbound = plan.iter_last_hops().next().is_none() || is_payee_full(step, &plan);
         for attempt in self.whole.get_attempts().get_open() {
             plan.penalize_route(&attempt.route);
         }
@@ -445,9 +455,7 @@ impl Strategy {
     /// and could carry the amount together.
     fn lacks_wide_route(&self, step: &Step<'_>, plan: &Plan) -> bool {
         let (amount, failures) = (step.order.amount, &self.knowledge.failures);
-        let inbound: Amount = plan.iter_last_hops().map(|hop| plan.get_max_balance(hop)).sum();
-        // The balances in an address may be old.
-        if inbound < amount && plan.has_all_last_hops() && step.order.is_invoice {
+        if is_payee_full(step, plan) {
             return false;
         }
         // An answer may still bring a wide route around a relay's channel, but not around the payee's.
@@ -475,6 +483,8 @@ impl Strategy {
     ) -> Result<(), FailureReason> {
         let Some(mut split) = self.split.take() else { return Ok(()) };
         let mut plan = self.knowledge.create_plan(step, Amount(1));
+        // Its probes may show more room than the hints.
+        self.lacks_inbound = plan.iter_last_hops().next().is_none();
         let result = if step.now < step.order.get_give_up_time() {
             split.advance(step, &mut self.knowledge, &mut plan)
         } else {
@@ -500,4 +510,10 @@ impl Strategy {
         self.failed_split = Some((reason, step.now + ANSWER_TIMEOUT.max(step.order.timeout / 8)));
         Ok(())
     }
+}
+
+/// Whether all channels of an invoice's payee hold too little for it. The balances in an address may be old.
+fn is_payee_full(step: &Step<'_>, plan: &Plan) -> bool {
+    let inbound: Amount = plan.iter_last_hops().map(|hop| plan.get_max_balance(hop)).sum();
+    inbound < step.order.amount && plan.has_all_last_hops() && step.order.is_invoice
 }

@@ -68,7 +68,11 @@ impl Releaser {
         let best_ids = policy.plan_release(&funds, balance, needed, |view| {
             may_return_money(mesh, contacts, instant, view)
         });
-        if best_ids.is_empty() || has_locks(engine, store, id) {
+        // A close returns money to a channel of the payee only if its path includes the payee.
+        let is_useless = context.scope.pathfinder.lacks_inbound(id)
+            && !(funds.reservations.iter().filter(|view| best_ids.contains(&view.id)))
+                .any(|view| view.path.as_ref().is_some_and(|path| path.nodes.contains(&payee)));
+        if best_ids.is_empty() || is_useless || has_locks(engine, store, id) {
             return Some(next_at);
         }
         let Some(echo_deadline) = echo_deadline else {
