@@ -15,7 +15,6 @@ The search also took the same last hop again after the payee had released a lock
 
 **Cost.** Without another route, the payment fails as `refused` only when the search ends.
 
-**Still open.** A quote prices the excluded channel, because the payee's echo reply names no channels. The quoted fee limits the payment, which can then fail as `fee_too_high` with the real fee.
-No fix was tried. `quote_prices_no_channel_that_its_invoice_cannot_use` is expected to fail.
+Its quote [had the same mistake](quote-of-an-excluded-channel.md).
 
 The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -135,14 +135,24 @@ fn invoice_that_cannot_use_the_channel_of_a_reservation_is_paid_over_another() {
     assert_eq!(payer.run(&["pay", &invoice]).code, Some(0), "the older channel pays the invoice");
 }
 
-/// A known issue (`journal/offer-on-an-excluded-channel.md`).
 #[test]
-#[should_panic(expected = "the quote has the fee of the older channel")]
 fn quote_prices_no_channel_that_its_invoice_cannot_use() {
     let (network, invoice) = create_invoice_before_reservation();
     let quote = network.nodes[0].run_json(&["pay", &invoice, "--quote"]);
     let fee_cents = quote["fee_cents"].as_i64().unwrap();
     assert_eq!(fee_cents, FEE_CENTS, "the quote has the fee of the older channel");
+    network.nodes[0].run(&["pay", &invoice]).expect_code(0);
+}
+
+#[test]
+fn quote_is_refused_if_its_invoice_excludes_the_only_route() {
+    let mut network = Network::start(3, &[[0, 1]]);
+    let (_, invoice) = network.nodes[1].create_invoice("3.00", "");
+    network.nodes[0].kill();
+    network.start_ledger();
+    network.open_channel([1, 2]);
+    let exit = network.nodes[2].run(&["pay", &invoice, "--quote", "--json"]);
+    assert_eq!(exit.parse_json()["failure"]["reason"], "refused");
 }
 
 /// Restarts node 1 with only its key and configuration while node 0 is away, and returns a new invoice.

@@ -52,13 +52,14 @@ pub enum Request {
     /// [`Response::Quote`]: what paying the invoice or address `target` would cost now. For an
     /// address without `amount`, the quote is for the most that this node can send there.
     /// `max_fee` is as in [`PayRequest`]. The earlier quotes with the same `batch_id` count as paid.
-    /// `timeout` shortens the search.
+    /// `timeout` shortens the search. The quote avoids the channels that the payee's reply to `query` excludes.
     Quote {
         target: String,
         amount: Option<Amount>,
         max_fee: Option<Amount>,
         batch_id: Option<u64>,
         timeout: Option<Duration>,
+        query: Option<InvoiceQuery>,
     },
     /// [`Response::Contacts`], at once: whether each of `peers` has answered an echo request that is
     /// at most `max_age` old. It sends those that are due, so repeat it until the answers have come.

@@ -40,6 +40,8 @@ type RoundKey = (Address, Option<InvoiceQuery>);
 pub enum Contact {
     /// It has answered, with its reason if it refuses the invoice of the [`InvoiceQuery`].
     Confirmed(Option<FailureReason>),
+    /// It has answered that the invoice of the [`InvoiceQuery`] cannot use some of its channels.
+    Restricted,
     /// It counts as in reach, and its answer is awaited.
     Expected,
     /// It counts as out of reach, or its answer is overdue. One may still come.
@@ -58,6 +60,8 @@ struct Round {
     /// The last hops through which the peer takes no voucher yet, by its last answer (V3).
     voucher_waits: Vec<Address>,
     refusal: Option<FailureReason>,
+    /// The peers whose channels the invoice of the query cannot use.
+    excluded_peers: Vec<Address>,
 }
 
 impl Round {
@@ -70,6 +74,7 @@ impl Round {
             answered_at: None,
             voucher_waits: Vec::new(),
             refusal: None,
+            excluded_peers: Vec::new(),
         }
     }
 
@@ -118,7 +123,13 @@ impl Contacts {
             })?;
             let mut voucher_waits = scope.engine.list_voucher_waits();
             voucher_waits.truncate(ReservationMessage::MAX_VOUCHER_WAIT_COUNT);
-            let reply = ReservationMessage::EchoReply { voucher_waits, query, refusal };
+            let mut excluded_peers = scope.call_engine(now, store, |engine, context| {
+                let payable = query.filter(|_| refusal.is_none());
+                payable.map_or_else(Vec::new, |it| engine.list_excluded_peers(context, it.id))
+            });
+            excluded_peers.truncate(ReservationMessage::MAX_EXCLUDED_PEER_COUNT);
+            let reply =
+                ReservationMessage::EchoReply { voucher_waits, query, refusal, excluded_peers };
             scope.send_reservation_message(now.monotonic, source, &reply);
         }
         Ok(())
@@ -130,15 +141,21 @@ impl Contacts {
         now: Instant,
         (peer, query): RoundKey,
         voucher_waits: Vec<Address>,
-        refusal: Option<ReleaseCause>,
+        verdict: (Option<ReleaseCause>, Vec<Address>),
     ) {
-        for (query, refusal) in [(query, refusal), (None, None)] {
+        for (query, (refusal, excluded_peers)) in [(query, verdict), (None, (None, Vec::new()))] {
             if let Some(round) = self.rounds.get_mut(&(peer, query)) {
                 round.voucher_waits.clone_from(&voucher_waits);
                 round.refusal = refusal.and_then(FailureReason::from_payee_cause);
+                round.excluded_peers = excluded_peers;
                 (round.unanswered_since, round.answered_at) = (None, Some(now));
             }
         }
+    }
+
+    /// The peers whose channels the invoice of the round `key` cannot use, by the payee's reply.
+    pub fn list_excluded_peers(&self, key: RoundKey) -> Vec<Address> {
+        self.rounds.get(&key).map_or_else(Vec::new, |round| round.excluded_peers.clone())
     }
 
     /// Returns whether a request of the round `key` is due. One that is older than `max_age` starts again.
@@ -271,6 +288,9 @@ impl Contacts {
         }
         let round = &self.rounds[&(peer, query)];
         match round.unanswered_since {
+            None if round.refusal.is_none() && !round.excluded_peers.is_empty() => {
+                Contact::Restricted
+            }
             None => Contact::Confirmed(round.refusal),
             Some(since)
                 if now - since < REACH_TIMEOUT && self.is_in_reach(scope.mesh, now, peer) =>

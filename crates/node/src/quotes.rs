@@ -30,6 +30,7 @@ pub(crate) type FirstQuotes = BTreeMap<RequestId, FirstQuote>;
 pub(crate) struct FirstQuote {
     request: RouteRequest,
     batch_id: Option<u64>,
+    excluded_peers: Vec<Address>,
     started_at: Instant,
     /// The time of the next check for silent channel peers.
     pub check_at: Option<Instant>,
@@ -60,7 +61,9 @@ impl Node {
         if !options.is_max {
             let (earlier, earlier_fee) = batch.vouchers.get(&payee).copied().unwrap_or_default();
             let total = earlier.saturating_add(amount);
+            let last_hop = self.engine.find_voucher_last_hop(payee, amount);
             if let Some(total_fee) = self.quote_voucher(now.monotonic, payee, total)
+                && last_hop.is_none_or(|peer| !options.excluded_peers.contains(&peer))
                 && let fee = total_fee.saturating_sub(earlier_fee)
                 && fee <= max_fee
             {
@@ -100,6 +103,7 @@ impl Node {
             let quote = FirstQuote {
                 request: copy,
                 batch_id: options.batch_id,
+                excluded_peers: options.excluded_peers.clone(),
                 started_at: now.monotonic,
                 check_at: Some(now.monotonic + PEER_CHECK_INTERVAL),
                 awaits_echoes: false,
@@ -113,15 +117,17 @@ impl Node {
 
     /// Searches again for the quote `id` if its payment would, after a failure with `reason`.
     pub(crate) fn retry_quote(&mut self, now: Now, id: RequestId, reason: FailureReason) -> bool {
-        if let Some(FirstQuote { request, batch_id, .. }) = self.first_quotes.remove(&id)
+        if let Some(FirstQuote { request, batch_id, excluded_peers, .. }) =
+            self.first_quotes.remove(&id)
             && let batch = batch_id.and_then(|id| self.quote_batches.get(&id))
             && let routed = batch.map_or(Amount::ZERO, |batch| batch.routed)
             && let Some(released) = self.predict_quote_fallback(now, &request, routed)
-            && may_lack_own_liquidity(reason, request.payee, &released)
+            && (reason == FailureReason::Refused
+                || may_lack_own_liquidity(reason, request.payee, &released))
             && !self.probe_release_paths(now, Duration::MAX).contains(&Contact::Expected)
         {
             let radio = MeshRadio { mesh: &self.mesh, now: now.monotonic };
-            let options = QuoteOptions { is_max: false, released, batch_id };
+            let options = QuoteOptions { is_max: false, released, batch_id, excluded_peers };
             self.pathfinder.start_search_with(&radio, SearchSubject::Quote(id), &request, options);
             return true;
         }

@@ -16,6 +16,7 @@ use crate::api::{
     ApiError, CloseMode, IdUse, InvoiceView, MAX_HISTORY_PAGE_SIZE, MAX_PAST_PURCHASE_COUNT,
     MIN_TIMEOUT, NodeInfo, PayRequest, Request, Response, Wait,
 };
+use crate::contacts::InvoiceQuery;
 use crate::fee_limit::get_fee_limit;
 use crate::io::{Output, RequestId};
 use crate::node::Node;
@@ -116,12 +117,12 @@ impl Node {
                 let payment = self.find_sale_payment(now, store, &invoice.parse()?)?;
                 Response::Payments(Vec::from_iter(payment))
             }
-            Request::Quote { target, amount, max_fee, batch_id, timeout } => {
+            Request::Quote { target, amount, max_fee, batch_id, timeout, query } => {
                 return self.start_quote(
                     now,
                     store,
                     request_id,
-                    &target,
+                    (&target, query),
                     (amount, max_fee),
                     (batch_id, timeout),
                 );
@@ -409,7 +410,7 @@ impl Node {
         now: Now,
         store: &dyn Store,
         request_id: RequestId,
-        target: &str,
+        (target, query): (&str, Option<InvoiceQuery>),
         (amount, max_fee): (Option<Amount>, Option<Amount>),
         (batch_id, timeout): (Option<u64>, Option<Duration>),
     ) -> Outcome {
@@ -435,7 +436,8 @@ impl Node {
             // The client waits, as for an invoice.
             is_invoice: true,
         };
-        let options = QuoteOptions { is_max, batch_id, ..QuoteOptions::default() };
+        let excluded_peers = self.contacts.list_excluded_peers((payee.key.to_address(), query));
+        let options = QuoteOptions { is_max, batch_id, excluded_peers, ..QuoteOptions::default() };
         let mut batch = batch_id.and_then(|id| self.quote_batches.remove(&id)).unwrap_or_default();
         let result = self.quote_payment(now, request_id, &request, options, &mut batch);
         if let Some(id) = batch_id {

@@ -116,6 +116,8 @@ pub struct QuoteOptions {
     pub released: BTreeMap<[Address; 2], Amount>,
     /// The earlier quotes with this id count as paid.
     pub batch_id: Option<u64>,
+    /// The payee's peers whose channels the quoted invoice cannot use.
+    pub excluded_peers: Vec<Address>,
 }
 
 /// What a payment would cost now. Nothing is reserved for it.

@@ -313,9 +313,14 @@ impl Node {
             ReservationMessage::EchoRequest(query) => {
                 self.contacts.answer_echo_request(scope, now, store, (source, query))?
             }
-            ReservationMessage::EchoReply { voucher_waits, query, refusal } => {
+            ReservationMessage::EchoReply { voucher_waits, query, refusal, excluded_peers } => {
                 self.contacts.record_contact(scope.engine, instant, source);
-                self.contacts.record_answer(instant, (source, query), voucher_waits, refusal);
+                self.contacts.record_answer(
+                    instant,
+                    (source, query),
+                    voucher_waits,
+                    (refusal, excluded_peers),
+                );
                 self.releaser.handle_echo_reply(EchoTarget::Payee(source));
                 self.message_sender.retransmitter.handle_live_message(instant, source);
             }

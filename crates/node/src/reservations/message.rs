@@ -25,6 +25,8 @@ pub(crate) enum ReservationMessage {
         query: Option<InvoiceQuery>,
         /// Why the sender would refuse a payment of the invoice of `query`.
         refusal: Option<ReleaseCause>,
+        /// Some of the sender's peers whose channels that invoice cannot use (S10).
+        excluded_peers: Vec<Address>,
     },
 }
 
@@ -41,6 +43,7 @@ pub(crate) struct TunnelPacket {
 
 impl ReservationMessage {
     pub const MAX_VOUCHER_WAIT_COUNT: usize = 16;
+    pub const MAX_EXCLUDED_PEER_COUNT: usize = 16;
 
     pub fn is_well_formed(&self) -> bool {
         match self {
@@ -51,8 +54,9 @@ impl ReservationMessage {
             }
             Self::Tunnel(packet) => packet.payload.len() <= MAX_TUNNEL_PAYLOAD_BYTES,
             Self::EchoRequest(_) => true,
-            Self::EchoReply { voucher_waits, .. } => {
+            Self::EchoReply { voucher_waits, excluded_peers, .. } => {
                 voucher_waits.len() <= Self::MAX_VOUCHER_WAIT_COUNT
+                    && excluded_peers.len() <= Self::MAX_EXCLUDED_PEER_COUNT
             }
         }
     }

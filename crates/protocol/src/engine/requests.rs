@@ -96,6 +96,12 @@ impl Engine {
         self.roles.funder.quote_voucher(payee, amount)
     }
 
+    /// The node before `payee` on the reservation that would carry the offer of a voucher for `amount`.
+    pub fn find_voucher_last_hop(&self, payee: NodeKey, amount: Amount) -> Option<Address> {
+        let relay = self.roles.funder.find_voucher_last_relay(payee, amount)?;
+        Some(relay.unwrap_or(self.services.identity.address()))
+    }
+
     /// The most that one voucher can pay `payee`, on its open reservations together (V16).
     pub fn get_voucher_limit(&self, payee: NodeKey) -> Amount {
         self.roles.funder.get_voucher_limit(payee)
@@ -282,6 +288,12 @@ impl Engine {
     ) -> Result<Option<ReleaseCause>, StoreError> {
         let (scope, roles) = &mut self.enter_scope(context);
         roles.payee.invoices.check_quote(scope, id, amount)
+    }
+
+    /// The peers of the open channels on which this node would refuse a payment of its open invoice `id` (S10).
+    pub fn list_excluded_peers(&mut self, context: Context<'_>, id: InvoiceId) -> Vec<Address> {
+        let (scope, roles) = &mut self.enter_scope(context);
+        roles.payee.invoices.list_excluded_peers(scope, id)
     }
 
     /// The newest `limit` durable invoices with a sequence below `before`, newest first.

@@ -483,6 +483,7 @@ impl Strategy {
     ) -> Result<(), FailureReason> {
         let Some(mut split) = self.split.take() else { return Ok(()) };
         let mut plan = self.knowledge.create_plan(step, Amount(1));
+        plan.block_hops(step.order.iter_excluded_hops());
         // Its probes may show more room than the hints.
         self.lacks_inbound = plan.iter_last_hops().next().is_none();
         let result = if step.now < step.order.get_give_up_time() {

@@ -66,6 +66,12 @@ impl Plan {
         Self { graph, model, costs, amount, used_edges: Vec::new(), payer, ends, max_hop_count }
     }
 
+    pub fn block_hops(&mut self, hops: impl Iterator<Item = [Address; 2]>) {
+        for (edge, side) in hops.filter_map(|[from, to]| self.graph.find_edge(from, to)) {
+            self.costs[edge][side] = BLOCKED;
+        }
+    }
+
     pub fn find_path(&self, costs: &Costs) -> Option<Vec<Hop>> {
         find_path(&self.graph, costs, self.ends?, self.max_hop_count)
     }

@@ -217,6 +217,9 @@ impl Split {
             if lacks_reports {
                 return Err(diagnose_missing_reports(step, plan));
             }
+            if self.needs_excluded_hop(step, knowledge) {
+                return Err(FailureReason::Refused);
+            }
             if !is_max || flow.parts.is_empty() {
                 return Err(self.include_open_parts(reason));
             }
@@ -224,6 +227,15 @@ impl Split {
         match diagnose_direct_part(step, plan, &flow) {
             Some(reason) if self.purpose != Purpose::Payment => Err(reason),
             _ => Ok(flow.parts),
+        }
+    }
+
+    /// Whether a quote that falls short would be covered with the channels that its invoice excludes.
+    fn needs_excluded_hop(&self, step: &Step<'_>, knowledge: &Knowledge) -> bool {
+        let amount = step.order.amount;
+        !step.order.quote.excluded_peers.is_empty() && {
+            let plan = knowledge.create_plan(step, Amount(1));
+            amount <= self.compute_flow(step, &plan, amount, Estimate::High).sum_amounts()
         }
     }
 
@@ -431,6 +443,7 @@ fn ask_for_routes(
     let amount = Amount((missing.min(widest.unwrap_or_default()).0 / 4).max(1));
     let mut question = knowledge.create_question(plan, amount);
     (question.needs_alternatives, question.is_split) = (true, true);
+    question.excluded_hops.extend(step.order.iter_excluded_hops());
     for part in &flow.parts {
         let route = part.get_route();
         let full_hops = iter_hops(payer, &route).filter(|hop| get_residual(*hop) < amount);

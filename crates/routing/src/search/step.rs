@@ -35,6 +35,11 @@ impl Order {
         Schedule::new(self.timeout, now - self.started_at, self.is_invoice)
     }
 
+    /// The hops into the payee that the invoice of a quote cannot use.
+    pub fn iter_excluded_hops(&self) -> impl Iterator<Item = [Address; 2]> {
+        self.quote.excluded_peers.iter().map(|&peer| [peer, self.payee])
+    }
+
     pub fn get_give_up_time(&self) -> Instant {
         self.started_at + self.get_schedule(self.started_at).give_up_delay
     }

@@ -90,22 +90,30 @@ impl Wallet {
             }
         }
         let min_timeout = time_limit.map(|it| it.min(MIN_SEARCH_TIMEOUT));
-        let timeout = get_remaining_time().max(min_timeout);
-        let request = Request::Quote { target, amount, max_fee, batch_id, timeout };
-        // The default limit depends on the amount, which a quote for the most that can be sent finds.
-        let result = call_node!(self, request, Response::Quote).and_then(|quote| {
-            let (fee, max_fee) = (quote.fee, api::get_fee_limit(quote.amount, max_fee));
-            if fee <= max_fee {
-                Ok(quote)
-            } else {
-                Err(FailureReason::FeeAboveLimit { fee, max_fee })
-            }
-        });
+        let search_routes = async || {
+            let (target, timeout) = (target.clone(), get_remaining_time().max(min_timeout));
+            let request = Request::Quote { target, amount, max_fee, batch_id, timeout, query };
+            // The default limit depends on the amount, which a quote for the most that can be sent finds.
+            Answer::Ok(call_node!(self, request, Response::Quote).and_then(|quote| {
+                let (fee, max_fee) = (quote.fee, api::get_fee_limit(quote.amount, max_fee));
+                if fee <= max_fee {
+                    Ok(quote)
+                } else {
+                    Err(FailureReason::FeeAboveLimit { fee, max_fee })
+                }
+            }))
+        };
+        let mut result = search_routes().await?;
         if result.is_ok() && contact == Contact::Absent {
             contact = probe_payee(Duration::MAX, PAYEE_TIMEOUT).await?;
+            // The search lacked this reply. In a batch, a second one would count the amount twice.
+            if contact == Contact::Restricted && batch_id.is_none() {
+                result = search_routes().await?;
+            }
         }
         let result = match (contact, invoice) {
             (Contact::Confirmed(refusal), _) => refusal.map_or(result, Err),
+            (Contact::Restricted, _) => result,
             (_, Some(invoice)) if self.is_expired(&invoice).await? => {
                 Err(FailureReason::InvalidInvoice)
             }

@@ -130,6 +130,15 @@ impl Funder {
         DrawPlan::new(self.iter_usable(payee), amount).map(|plan| plan.compute_fee())
     }
 
+    /// The last relay, if any, of the reservation that would carry the offer of a voucher for `amount`.
+    pub fn find_voucher_last_relay(
+        &self,
+        payee: NodeKey,
+        amount: Amount,
+    ) -> Option<Option<Address>> {
+        Some(DrawPlan::new(self.iter_usable(payee), amount)?.0.first()?.0.find_last_relay())
+    }
+
     /// The draws for `request`, with `only_idle` among the reservations that have no voucher under way.
     fn plan_draws(&self, request: &VoucherRequest, only_idle: bool) -> Option<DrawPlan<'_>> {
         let iter_candidates =

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use meshpay_base::{Deadlines, Instant};
+use meshpay_base::{Address, Deadlines, Instant};
 
 use super::{IncomingRecord, PaymentKey};
 use crate::amount::Amount;
@@ -255,6 +255,17 @@ impl Invoices {
     pub fn predates_channel(&self, scope: &Scope<'_>, terms: &Terms, channel: ChannelId) -> bool {
         let is_excluded = scope.services.completeness.is_excluded_from_invoices(channel);
         terms.invoice_id.is_some_and(|id| is_excluded || self.excludes_channel(scope, id, channel))
+    }
+
+    /// The peers of the open channels that the invoice `id` cannot use, if it is open.
+    pub fn list_excluded_peers(&self, scope: &Scope<'_>, id: InvoiceId) -> Vec<Address> {
+        let is_open = self.is_open(id, scope.now.monotonic);
+        let channels = scope.channels.iter().filter(|it| is_open && it.accepts_locks());
+        let excluded = channels.filter(|it| {
+            scope.services.completeness.is_excluded_from_invoices(it.id)
+                || self.excludes_channel(scope, id, it.id)
+        });
+        excluded.map(|channel| channel.peer_address).collect()
     }
 
     /// Cancels the open invoice `id` if no payment holds it and it cannot use an open channel.
