@@ -18,7 +18,11 @@ Relays ask for their overdue locks too. A filing makes them close 30 days after 
 
 **Cost.** Each hop of such a part may close after 30 days instead of 60.
 
-**Not covered.** A payer that is saved too late for a relay's and then the payee's visit, or that has lost its own disk, which held the only secrets. A relay's locks beyond the oldest 1,024.
+**Not covered.** A [first part that settles late](part-of-a-payment-saved-late.md), and a relay's locks beyond the oldest 1,024.
+
+Nor is a payer that loses its own disk before it files. No rule can pay that part while a lock needs its secret (P7): the secret is random, only payer and payee ever held it, and the other nodes hold its hash.
+A secret that the payer derives from its key would return, but not the knowledge of which attempts it had committed, so it would also give out those of aborted parts.
+That leaves a new kind of lock, which [another part's proof pays](relay-loses-proof.md#split-payments). It is not built.
 
 **Tests.** `part_proofs::saved_payment_is_paid_whole_although_its_wiped_payee_reaches_only_the_ledger` and `wiped_payee_settles_on_its_open_channel_with_the_filed_secrets` in `lab/conformance`. The tester's run was not repeated.
 

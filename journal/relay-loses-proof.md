@@ -40,7 +40,7 @@ A saved payer first had the receipt of only one part, so the relay of another st
 The payer checks each against its open lock, and files it like its own, also if a settlement saved the payment first. That costs 64 bytes per further part, in the message and in the payee's store.
 `part_proofs.rs` in `lab/conformance` tests it.
 
-If that message is lost too, and another part's settlement saves the payment, no copy is in reach; a test there is expected to fail. Only the payee can sign the missing proof.
+If that message is lost too, and another part's settlement saves the payment, no copy is in reach; a test there is expected to fail. Only the payee can sign the missing proof. It held the only copies besides the lost ones, and reaches nobody who needs one, so no fix exists while a lock needs its own receipt (P7).
 Letting one part's receipt pay every part would change the condition of each lock and the ledger's rules, and is not built.
 
 ## Rejected

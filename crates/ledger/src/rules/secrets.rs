@@ -12,7 +12,7 @@ use crate::error::ActionError;
 use crate::limits::{MAX_ACTION_COUNT, MAX_LISTED_SECRET_COUNT, MAX_SCANNED_SECRET_COUNT};
 
 impl Ledger {
-    /// Stores the first valid filing of each key.
+    /// Stores the first valid filing of each key, and replaces it with the first that has a receipt.
     pub(super) fn file_secrets(
         &mut self,
         visitor: NodeKey,
@@ -20,8 +20,11 @@ impl Ledger {
     ) -> Result<(), ActionError> {
         let secrets = request.decrypt(&self.identity, &visitor).filter(EncryptedSecrets::verify);
         let secrets = secrets.ok_or(ActionError::InvalidProof)?;
-        if !self.filed_secrets.contains_key(&secrets.key) {
-            self.charge_secret_filing(visitor)?;
+        let stored = self.filed_secrets.get(&secrets.key).map(|(_, it)| it.has_receipt());
+        if stored < Some(secrets.has_receipt()) {
+            if stored.is_none() {
+                self.charge_secret_filing(visitor)?;
+            }
             self.mark_changed(RecordKey::FiledSecrets(secrets.key));
             self.filed_secrets.insert(secrets.key, (self.time, secrets));
         }
@@ -46,7 +49,9 @@ impl Ledger {
         SecretAnswer {
             is_overflow: filings.is_none(),
             filings: filings.unwrap_or_default(),
-            unproven_conditions: conditions.filter(|it| !self.filings.contains_key(it)).collect(),
+            proofs: conditions
+                .map(|it| (it, self.filings.get(&it).map(|filing| filing.proof.clone())))
+                .collect(),
         }
     }
 

@@ -90,7 +90,7 @@ fn exhausted_quota_leaves_one_filing_of_secrets_for_each_pending_lock() {
             Blinding::derive(&payer, &lock.condition.hash).blind_key(End::Payer, &payer.key());
         lock.condition.terms_hash = Digest(key.unwrap().0);
         let set = PartSet { secrets: Vec::new(), receipt: None };
-        let filing = EncryptedSecrets::encrypt(&payer, &ledger, &lock, &set).unwrap();
+        let filing = EncryptedSecrets::encrypt(&payer, &ledger, &lock, &set, &[]).unwrap();
         Action::FileSecrets(EncryptedRequest::encrypt(&payer, &ledger, &filing).unwrap())
     });
     (0..2).for_each(|_| fixture.apply(B, first.clone()));

@@ -244,7 +244,7 @@ impl LedgerClient {
         scope.verify_store_by_ledger(view)?;
         let ledger_time = scope.services.clock.get_signed_time();
         unused::close_unused_channels(scope)?;
-        let due_ids = secrets::find_due_channels(scope.channels, view);
+        let due_ids = self.secrets.find_due_channels(scope.channels, view);
         scope.channels.advance_closes(scope.services, ledger_time, &view.funding_filings, due_ids);
         self.store_channel_list(scope);
         if !changed.is_empty() || is_first_view {

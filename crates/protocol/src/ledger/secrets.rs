@@ -1,21 +1,21 @@
-//! The secrets of a saved split payment, as its payer files them for the payee, and the queries for them (M5).
+//! The secrets of a split payment, as its payer files them for the payee, and the queries for them (M5).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::blinding::{Blinding, End, KeyOffset};
 use crate::codec::{Digest, decode, encode, hash};
-use crate::keys::{Cipher, Identity, NodeKey, Signature};
+use crate::keys::{Cipher, Identity, NodeKey, SharedSecret, Signature};
 use crate::limits::MAX_PART_COUNT;
 use crate::lock::Lock;
 use crate::message::PartSet;
 use crate::route::OnionContext;
-use crate::terms::Condition;
+use crate::terms::{Condition, Proof, Terms};
 
-/// Covers the filing key, each part's secret and last hop, a receipt and the authentication tag.
-const MAX_CIPHERTEXT_BYTES: usize = 32 * MAX_PART_COUNT + 288;
+/// Covers the filing key, each part's secret, last hop, terms and condition, a receipt and the authentication tags.
+const MAX_CIPHERTEXT_BYTES: usize = 288 * MAX_PART_COUNT + 304;
 const FILING_DOMAIN: &str = "filed-secrets-key";
 const REQUEST_DOMAIN: &str = "secrets-request-key";
 
@@ -25,6 +25,8 @@ pub struct EncryptedSecrets {
     /// The result of [`derive_key`](Self::derive_key) for a part whose first hop is open.
     pub key: NodeKey,
     content: SaltedCiphertext,
+    /// The conditions of the other open parts, encrypted for the holders of the lock. Empty if the set has a receipt.
+    other_conditions: Vec<u8>,
     signature: Signature,
 }
 
@@ -36,13 +38,27 @@ impl EncryptedSecrets {
     }
 
     /// Returns `None` if `payee` is invalid, or `lock` has no one-time key of `payer` (formats 1 and 2).
-    pub fn encrypt(payer: &Identity, payee: &NodeKey, lock: &Lock, set: &PartSet) -> Option<Self> {
+    /// `other_parts` are the terms of the other open parts if `set` has no receipt, and otherwise empty.
+    pub fn encrypt(
+        payer: &Identity,
+        payee: &NodeKey,
+        lock: &Lock,
+        set: &PartSet,
+        other_parts: &[Terms],
+    ) -> Option<Self> {
         let key = Self::derive_key(lock)?;
         // The key is part of the plaintext, so that the filings of two parts have unrelated ciphertexts.
-        let content = SaltedCiphertext::encrypt(payer, payee, FILING_DOMAIN, &(key, set))?;
+        let content =
+            SaltedCiphertext::encrypt(payer, payee, FILING_DOMAIN, &(key, set, other_parts))?;
+        let conditions: Vec<Condition> =
+            other_parts.iter().map(Terms::to_condition).collect::<Option<_>>()?;
+        let other_conditions = match conditions.is_empty() {
+            true => Vec::new(),
+            false => derive_lock_cipher(lock, content.salt).encrypt(0, &encode(&conditions)),
+        };
         let offset = Blinding::derive(payer, &lock.condition.hash).to_offset(End::Payer);
         let key_pair = (offset + derive_key_offset(lock)).blind_identity(payer);
-        let mut filing = Self { key, content, signature: Signature([0; 64]) };
+        let mut filing = Self { key, content, other_conditions, signature: Signature([0; 64]) };
         filing.signature = key_pair.sign(&filing.to_digest());
         filing.verify().then_some(filing)
     }
@@ -50,22 +66,48 @@ impl EncryptedSecrets {
     /// Whether `key` signed it, and its size is within the limit.
     #[must_use]
     pub fn verify(&self) -> bool {
-        self.content.ciphertext.len() <= MAX_CIPHERTEXT_BYTES
+        self.content.ciphertext.len() + self.other_conditions.len() <= MAX_CIPHERTEXT_BYTES
             && self.key.verify(&self.to_digest(), &self.signature)
     }
 
-    pub(crate) fn decrypt(&self, payee: &Identity, payer: &NodeKey) -> Option<PartSet> {
-        let (_, set): (NodeKey, PartSet) = self.content.decrypt(payee, payer, FILING_DOMAIN)?;
-        Some(set)
+    /// Whether the payer had a receipt. Otherwise the filing counts only with a filed proof of another part.
+    pub fn has_receipt(&self) -> bool {
+        self.other_conditions.is_empty()
+    }
+
+    /// The set and the terms of the other parts.
+    pub(crate) fn decrypt(
+        &self,
+        payee: &Identity,
+        payer: &NodeKey,
+    ) -> Option<(PartSet, Vec<Terms>)> {
+        let (_, set, mut other_parts): (NodeKey, _, Vec<_>) =
+            self.content.decrypt(payee, payer, FILING_DOMAIN)?;
+        other_parts.truncate(MAX_PART_COUNT);
+        Some((set, other_parts))
+    }
+
+    /// The conditions of the other parts, if this is a filing for `lock` without a receipt.
+    pub(crate) fn decrypt_other_conditions(&self, lock: &Lock) -> Vec<Condition> {
+        let plaintext =
+            derive_lock_cipher(lock, self.content.salt).decrypt(0, &self.other_conditions);
+        let mut conditions: Vec<_> = plaintext.and_then(|it| decode(&it).ok()).unwrap_or_default();
+        conditions.truncate(MAX_PART_COUNT);
+        conditions
     }
 
     fn to_digest(&self) -> Digest {
-        hash("filed-secrets", &(self.key, &self.content))
+        hash("filed-secrets", &(self.key, &self.content, &self.other_conditions))
     }
 }
 
 fn derive_key_offset(lock: &Lock) -> KeyOffset {
     KeyOffset::new(End::Payer, &hash("filed-secrets-offset", &lock.payload).0)
+}
+
+fn derive_lock_cipher(lock: &Lock, salt: [u8; 16]) -> Cipher {
+    SharedSecret(hash("filed-conditions-key", &lock.payload).0)
+        .derive_cipher("filed-conditions", &salt)
 }
 
 /// Asks for every filing whose key starts with one of some prefixes, and for the state of some proofs.
@@ -75,7 +117,7 @@ pub struct SecretQuery {
     pub prefix_bit_count: u16,
     /// Results of [`truncate_key`](Self::truncate_key).
     pub prefixes: BTreeSet<NodeKey>,
-    /// The outgoing locks for which the visitor closes a channel, unless their proof is filed.
+    /// Those whose filed proofs decide whether the visitor closes a channel, or settles a part.
     pub conditions: BTreeSet<Condition>,
 }
 
@@ -99,8 +141,8 @@ pub struct SecretAnswer {
     pub filings: Vec<EncryptedSecrets>,
     /// Whether `filings` is empty because the prefixes match too many.
     pub is_overflow: bool,
-    /// Those of [`SecretQuery::conditions`] that have no filed proof.
-    pub unproven_conditions: BTreeSet<Condition>,
+    /// The filed proof of each of [`SecretQuery::conditions`], if it has one.
+    pub proofs: BTreeMap<Condition, Option<Proof>>,
 }
 
 /// The content of an action that only its visitor and the ledger can read. In another account's visit it

@@ -135,7 +135,7 @@ fn wiped_payee_finds_its_secrets_among_more_filings_than_one_answer_holds() {
     let actions = (0..2 * MAX_LISTED_SECRET_COUNT).map(|index| {
         let other = Lock { payload: encode(&index), ..Lock::clone(&lock) };
         let set = PartSet { secrets: Vec::new(), receipt: None };
-        let filing = EncryptedSecrets::encrypt(payer, &payee, &other, &set).unwrap();
+        let filing = EncryptedSecrets::encrypt(payer, &payee, &other, &set, &[]).unwrap();
         let ledger = create_ledger_identity().key();
         Action::FileSecrets(EncryptedRequest::encrypt(payer, &ledger, &filing).unwrap())
     });
@@ -178,4 +178,21 @@ fn ledger_cannot_match_a_filing_to_a_submitted_lock() {
         Some(decrypt_filing(&world).key),
         "a submitted lock leads to the payer's filing"
     );
+}
+
+#[test]
+fn secrets_of_a_committed_payer_close_and_settle_nothing_without_a_filed_proof() {
+    let (mut world, _) = crate::split::create_committed_parts();
+    world.reboot(PAYEE);
+    world.run_until_stable(|packet| !packet.involves(PAYER)).unwrap();
+    visit_after(&mut world, 29 * DAY, &PATH);
+    assert!(!decrypt_filing(&world).has_receipt());
+    assert!(decrypt_query(&world, PAYEE).unwrap().conditions.is_empty());
+    visit_after(&mut world, 29 * DAY, &PATH);
+    world.run_until_stable(|packet| !packet.involves(PAYER)).unwrap();
+    for relay in [RELAY_1, RELAY_2] {
+        assert_eq!(world.get_channel(relay, PAYEE).phase, ChannelPhase::Open);
+        assert_eq!(count_locks(&world, relay, PAYEE), 1);
+    }
+    assert_eq!(world.assert_heals(), PAID);
 }

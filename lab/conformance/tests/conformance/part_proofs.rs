@@ -105,14 +105,62 @@ fn saved_payment_is_paid_whole_although_payer_and_payee_lose_the_secrets() {
     assert_eq!(world.compute_gain(PAYEE), PAID[PAYEE], "the payee has the whole amount");
 }
 
-/// A known issue (`journal/part-without-its-secret.md`). Every node visits the ledger every 29 days.
-#[test]
-#[should_panic(expected = "the payee has the whole amount")]
-fn payment_that_is_saved_late_is_paid_whole_although_its_payee_is_wiped() {
-    let mut world = crate::split::create_half_settled();
+/// The payee is wiped, and each of `nodes` visits the ledger every 29 days, in that order.
+fn assert_paid_whole_after_months_apart(mut world: World, nodes: &[NodeIndex]) {
     world.wipe(PAYEE);
-    pass_intervals(&mut world, 6, &[PAYEE, RELAY_2, PAYER, RELAY_1]);
+    pass_intervals(&mut world, 6, nodes);
     assert_eq!(world.get_status(PAYMENT), Some(Status::Saved));
     world.run_until_stable(|_| true).unwrap();
     assert_eq!(world.compute_gain(PAYEE), PAID[PAYEE], "the payee has the whole amount");
+}
+
+#[test]
+fn payment_that_is_saved_late_is_paid_whole_although_its_payee_is_wiped() {
+    for nodes in [[PAYEE, RELAY_2, PAYER, RELAY_1], [PAYEE, RELAY_2, RELAY_1, PAYER], PATH] {
+        assert_paid_whole_after_months_apart(crate::split::create_half_settled(), &nodes);
+    }
+}
+
+#[test]
+fn payment_that_is_saved_late_is_paid_whole_although_its_payee_has_an_old_disk() {
+    let (mut world, secrets) = create_committed_parts();
+    world.back_up(PAYEE);
+    world.deliver(&secrets);
+    world.exchange(RELAY_1, PAYEE);
+    world.drop_packets();
+    world.restore(PAYEE);
+    pass_intervals(&mut world, 6, &[PAYEE, RELAY_2, PAYER, RELAY_1]);
+    assert_eq!(world.get_status(PAYMENT), Some(Status::Saved));
+    assert_eq!(world.assert_heals(), PAID);
+}
+
+/// A known issue (`journal/part-of-a-payment-saved-late.md`).
+#[test]
+#[should_panic(expected = "the payee has the whole amount")]
+fn payment_whose_first_part_settles_late_is_paid_whole_although_its_payee_is_wiped() {
+    let nodes = [PAYEE, RELAY_2, PAYER, RELAY_1];
+    let (mut world, secrets) = create_committed_parts();
+    world.reboot(PAYEE);
+    world.run_until_stable(Packet::is_channel_message).unwrap();
+    pass_intervals(&mut world, 1, &nodes);
+    world.deliver(&secrets);
+    world.exchange(RELAY_1, PAYEE);
+    world.drop_packets();
+    assert_paid_whole_after_months_apart(world, &nodes);
+}
+
+#[test]
+fn secrets_with_a_receipt_replace_those_of_a_committed_payer() {
+    let mut world = crate::split::create_half_settled();
+    world.wipe(PAYEE);
+    world.advance_time(meshpay_conformance::DAY);
+    world.visit_ledger(PAYER);
+    world.drop_packets();
+    // The first relay is paid before it visits, so it files no proof.
+    world.exchange(PAYER, RELAY_1);
+    world.exchange(RELAY_2, PAYEE);
+    [PAYER, PAYEE].into_iter().for_each(|node| world.visit_ledger(node));
+    world.exchange(RELAY_2, PAYEE);
+    assert_eq!(count_locks(&world, RELAY_2, PAYEE), 0);
+    assert_eq!(world.assert_heals(), PAID);
 }

@@ -1,4 +1,4 @@
-//! Passes the secrets of a saved split payment through the ledger to a payee that has lost them (M5).
+//! Passes the secrets of a split payment through the ledger to a payee that has lost them (M5).
 //! No request names a lock to whoever records it, and a query for filings names none to the ledger.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,11 +13,15 @@ use crate::keys::{Identity, NodeKey};
 use crate::ledger::{AccountView, Action, EncryptedRequest, EncryptedSecrets, SecretQuery};
 use crate::limits::OFF_LEDGER_MARGIN;
 use crate::lock::{ChannelId, Lock};
+use crate::message::CompactReceipt;
 use crate::route::RoutedLock;
 use crate::store::StoreError;
+use crate::terms::{Condition, Receipt};
 
-/// The most [`Action::FileSecrets`] in one visit.
+/// The most [`Action::FileSecrets`] of saved payments in one visit.
 const MAX_FILING_COUNT: usize = 256;
+/// The most of committed payments, which are larger.
+const MAX_COMMITTED_FILING_COUNT: usize = 64;
 /// What the prefixes of a query grow by when they match too many filings.
 const PREFIX_STEP_BIT_COUNT: u16 = 4;
 
@@ -28,6 +32,9 @@ pub(in crate::engine) struct SecretFilings {
     query: SecretQuery,
     /// The filing keys behind the prefixes of `query`.
     queried_keys: BTreeSet<NodeKey>,
+    /// The outgoing locks with filed secrets that are old enough for a close, each with the other parts of
+    /// which one must have a filed proof. Secrets with a receipt need none.
+    due_locks: BTreeMap<Condition, Vec<Condition>>,
     /// The payee has used or stored the secrets of these filing keys (P12).
     received: BTreeSet<NodeKey>,
 }
@@ -48,14 +55,6 @@ fn is_close_due(lock: &Lock, time: Timestamp) -> bool {
     lock.get_claim_expiry() <= time + 2 * OFF_LEDGER_MARGIN
 }
 
-/// The channels that must close after `view`, since only that shows their lock to a payee that does not resume.
-pub(super) fn find_due_channels(channels: &ChannelSet, view: &AccountView) -> BTreeSet<ChannelId> {
-    let due = iter_overdue_locks(channels, view.time).filter(|(_, lock)| {
-        view.secrets.unproven_conditions.contains(&lock.condition) && is_close_due(lock, view.time)
-    });
-    due.map(|(channel, _)| channel.id).collect()
-}
-
 impl SecretFilings {
     /// The filings and the query, encrypted for `ledger`.
     pub fn list_actions(&self, identity: &Identity, ledger: &NodeKey) -> Vec<Action> {
@@ -67,6 +66,23 @@ impl SecretFilings {
         filings.map(Action::FileSecrets).chain(query.map(Action::QuerySecrets)).collect()
     }
 
+    /// The channels that must close after `view`, since only that shows their lock to a payee that does not resume.
+    pub(super) fn find_due_channels(
+        &self,
+        channels: &ChannelSet,
+        view: &AccountView,
+    ) -> BTreeSet<ChannelId> {
+        let proofs = &view.secrets.proofs;
+        let is_proven = |condition| matches!(proofs.get(condition), Some(Some(_)));
+        let due = iter_overdue_locks(channels, view.time).filter(|(_, lock)| {
+            let others = self.due_locks.get(&lock.condition);
+            others.is_some_and(|others| others.is_empty() || others.iter().any(is_proven))
+                && proofs.get(&lock.condition) == Some(&None)
+                && is_close_due(lock, view.time)
+        });
+        due.map(|(channel, _)| channel.id).collect()
+    }
+
     /// Uses the filings in `view`, and lists the next visit's filings and query anew.
     pub(super) fn handle_view(
         &mut self,
@@ -75,28 +91,27 @@ impl SecretFilings {
         view: &AccountView,
     ) -> Result<(), StoreError> {
         let filings = BTreeMap::from_iter(view.secrets.filings.iter().map(|it| (it.key, it)));
-        let mut keys = self.deliver_secrets(scope, roles, view.time, &filings)?;
-        let (mut outgoing, mut conditions, mut forwarded) =
-            (Vec::new(), BTreeSet::new(), Vec::new());
-        for (channel, lock) in iter_overdue_locks(scope.channels, view.time) {
-            let is_due = is_close_due(lock, view.time);
-            if !lock.is_own(&channel.identity) {
-                forwarded.extend((is_due && !channel.is_frozen()).then_some(lock));
-            } else if outgoing.len() < MAX_FILING_COUNT
-                && let Some((payee, set)) = roles.payer.load_set_of_unproven_part(scope, lock)?
+        let (mut keys, mut conditions) = self.deliver_secrets(scope, roles, view, &filings)?;
+        self.due_locks.clear();
+        let mut outgoing = Vec::new();
+        for (channel, lock, payee, filing) in list_own_filings(scope, roles, view.time)? {
+            if is_close_due(lock, view.time) && channel.peer().key == payee && !channel.is_closed()
             {
-                outgoing.extend(EncryptedSecrets::encrypt(&channel.identity, &payee, lock, &set));
-                if is_due && channel.peer().key == payee && !channel.is_closed() {
-                    conditions.insert(lock.condition);
-                }
+                self.insert_due_lock(lock, &filing);
             }
+            outgoing.push(filing);
         }
+        let forwarded = iter_overdue_locks(scope.channels, view.time).filter(|(channel, lock)| {
+            is_close_due(lock, view.time) && !channel.is_frozen() && !lock.is_own(&channel.identity)
+        });
+        let mut forwarded = Vec::from_iter(forwarded.map(|(_, lock)| lock));
         forwarded.sort_by_key(|lock| lock.deadline);
         for lock in forwarded.into_iter().take(MAX_QUERY_COUNT - keys.len()) {
             let Some(key) = EncryptedSecrets::derive_key(lock) else { continue };
             keys.insert(key);
-            conditions.extend(filings.contains_key(&key).then_some(lock.condition));
+            filings.get(&key).inspect(|filing| self.insert_due_lock(lock, filing));
         }
+        conditions.extend(self.due_locks.keys().chain(self.due_locks.values().flatten()));
         let prefix_bit_count = (self.query.prefix_bit_count
             + u16::from(view.secrets.is_overflow) * PREFIX_STEP_BIT_COUNT)
             .min(SecretQuery::MAX_PREFIX_BIT_COUNT);
@@ -104,6 +119,8 @@ impl SecretFilings {
             || !keys.is_subset(&self.queried_keys)
             || !conditions.is_subset(&self.query.conditions)
             || prefix_bit_count > self.query.prefix_bit_count
+            // A filing has gained its receipt, which this view's close has not seen.
+            || !self.find_due_channels(scope.channels, view).iter().all(|id| scope.channels[*id].is_closing())
         {
             scope.services.outbox.push(Effect::LedgerVisitNeeded);
         }
@@ -113,29 +130,84 @@ impl SecretFilings {
         Ok(())
     }
 
-    /// Gives the payee the new secrets in `filings`, as if their payer had sent them. Returns the filing keys
-    /// of the recovered parts that are overdue at `time`.
+    fn insert_due_lock(&mut self, lock: &Lock, filing: &EncryptedSecrets) {
+        let others = filing.decrypt_other_conditions(lock);
+        if filing.has_receipt() || !others.is_empty() {
+            self.due_locks.insert(lock.condition, others);
+        }
+    }
+
+    /// Gives the payee the new secrets in `filings` that have a receipt, as if their payer had sent them. Returns
+    /// the filing keys of the overdue recovered parts, and the conditions whose proofs would be such a receipt.
     fn deliver_secrets(
         &mut self,
         scope: &mut Scope<'_>,
         roles: &mut Roles,
-        time: Timestamp,
+        view: &AccountView,
         filings: &BTreeMap<NodeKey, &EncryptedSecrets>,
-    ) -> Result<BTreeSet<NodeKey>, StoreError> {
-        let overdue = roles.payee.iter_recovered_parts().filter(|(lock, _)| lock.deadline < time);
-        let parts = (overdue.take(MAX_QUERY_COUNT))
-            .filter_map(|(lock, payment)| Some((EncryptedSecrets::derive_key(lock)?, payment)));
+    ) -> Result<(BTreeSet<NodeKey>, BTreeSet<Condition>), StoreError> {
+        let overdue =
+            roles.payee.iter_recovered_parts().filter(|(lock, _)| lock.deadline < view.time);
+        let parts = overdue.take(MAX_QUERY_COUNT).filter_map(|(lock, payment)| {
+            Some((EncryptedSecrets::derive_key(lock)?, (payment, is_close_due(lock, view.time))))
+        });
         let parts = BTreeMap::from_iter(parts);
-        let previous = std::mem::take(&mut self.received);
-        for (key, payment) in &parts {
-            let Some(secrets) = filings.get(key) else { continue };
-            self.received.insert(*key);
-            if !previous.contains(key)
-                && let Some(set) = secrets.decrypt(&scope.services.identity, &payment.0)
-            {
-                roles.payee.handle_secrets(scope, *payment, set)?;
+        let (previous, mut conditions) = (std::mem::take(&mut self.received), BTreeSet::new());
+        for (key, &(payment, is_due)) in &parts {
+            let Some(filing) = filings.get(key) else { continue };
+            if previous.contains(key) {
+                self.received.insert(*key);
+                continue;
+            }
+            let Some((mut set, other_parts)) = filing.decrypt(&scope.services.identity, &payment.0)
+            else {
+                continue;
+            };
+            // A query names these locks to the ledger, so it waits as long as a filed proof does (L3).
+            for terms in other_parts.into_iter().filter(|_| is_due) {
+                let Some(condition) = terms.to_condition() else { continue };
+                conditions.insert(condition);
+                if let Some(Some(proof)) = view.secrets.proofs.get(&condition) {
+                    set.receipt =
+                        Some(CompactReceipt::new(&Receipt { terms, signature: proof.receipt }));
+                }
+            }
+            if set.receipt.is_some() {
+                self.received.insert(*key);
+                roles.payee.handle_secrets(scope, payment, set)?;
             }
         }
-        Ok(parts.into_keys().collect())
+        Ok((parts.into_keys().collect(), conditions))
     }
+}
+
+/// The filings of the own overdue parts at `time`, with their channels, locks and payees.
+fn list_own_filings<'a>(
+    scope: &'a Scope<'_>,
+    roles: &Roles,
+    time: Timestamp,
+) -> Result<Vec<(&'a Channel, &'a Lock, NodeKey, EncryptedSecrets)>, StoreError> {
+    let (identity, mut filings, mut committed) = (&scope.services.identity, Vec::new(), Vec::new());
+    let own = iter_overdue_locks(scope.channels, time).filter(|(_, lock)| lock.is_own(identity));
+    for (channel, lock) in own {
+        if filings.len() == MAX_FILING_COUNT {
+            break;
+        } else if let Some((payee, set)) = roles.payer.load_set_of_unproven_part(scope, lock)? {
+            let filing = EncryptedSecrets::encrypt(identity, &payee, lock, &set, &[]);
+            filings.extend(filing.map(|filing| (channel, lock, payee, filing)));
+        } else if let Some((terms, set)) =
+            roles.payer.find_set_of_committed_part(scope.services, lock)
+        {
+            committed.push((channel, lock, terms, set));
+        }
+    }
+    let committed_filings = committed.iter().filter_map(|(channel, lock, terms, set)| {
+        let others = committed.iter().map(|(_, _, terms, _)| terms);
+        let others = others.filter(|it| it.payment_id == terms.payment_id && it.hash != terms.hash);
+        let others = Some(Vec::from_iter(others.cloned())).filter(|it| !it.is_empty())?;
+        let filing = EncryptedSecrets::encrypt(identity, &terms.payee, lock, set, &others)?;
+        Some((*channel, *lock, terms.payee, filing))
+    });
+    filings.extend(committed_filings.take(MAX_COMMITTED_FILING_COUNT));
+    Ok(filings)
 }

@@ -4,7 +4,7 @@ use meshpay_base::Address;
 use serde::{Deserialize, Serialize};
 
 use super::attempts::report_failed_attempt;
-use super::{Attempt, Payer};
+use super::{ActivePayment, Attempt, Payer};
 use crate::amount::Amount;
 use crate::engine::outbox::Key;
 use crate::engine::{Scope, Services};
@@ -15,7 +15,7 @@ use crate::message::{CompactReceipt, Message, PartSet};
 use crate::records::{Path, Payment, PaymentStatus};
 use crate::state::BootNonce;
 use crate::store::StoreError;
-use crate::terms::{PaymentId, Secret, SecretHash};
+use crate::terms::{PaymentId, Secret, SecretHash, Terms};
 
 /// A lock whose secret the payer has given out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -191,6 +191,19 @@ impl Payer {
         };
         let saved = self.load_saved_set(scope, terms.payment_id, terms.hash)?;
         Ok(saved.map(|(payment, set)| (payment.order.payee, set)))
+    }
+
+    /// The terms and the set of the own `lock`, if it is a part of a committed payment (M5).
+    pub fn find_set_of_committed_part(
+        &self,
+        services: &Services,
+        lock: &Lock,
+    ) -> Option<(Terms, PartSet)> {
+        let terms = lock.open_own_terms(&services.identity, |_| None)?;
+        let ActivePayment { payment, parts, .. } = self.active.get(&terms.payment_id)?;
+        let is_committed = matches!(payment.status, PaymentStatus::Committed { .. })
+            && parts.iter().any(|part| part.secret.to_hash() == terms.hash);
+        is_committed.then(|| (terms, PartSet::new(parts, None)))
     }
 }
 
