@@ -16,4 +16,7 @@
 
 **Still open:** The channel without a route counts if it funds a reservation too. `payment_takes_prepared_money_beside_a_prepared_channel_without_a_route` in `tests/wallet/known_issues/prepared_funds.rs` is expected to panic.
 
+**Tried, and worse than the bug:** For a search without a lock, not counting a channel that covers the amount alone. That test's payment then succeeded. But the same wallet also closed a reservation
+for a payee to which no channel had a route, which it had not done before. The relay [may refuse to reopen it](close-for-a-payment-without-a-route.md), whereas a user can close one by hand.
+
 The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -6,6 +6,9 @@
 
 **Cause:** The release counts the second channel either whole, and needs nothing, or as empty, and finds 48.00 too little.
 
-**Not fixed; these options were not tried:** Closing every reservation whenever the first hops fall short would do so for each large payment that fails. A whole fix has the router report how much each own channel can deliver.
+**Tried, and worse than the bug:** Closing every reservation whenever the first hops fall short. The test's payment then succeeded. But so large a payment that no close could cover it
+now closed the reservation before it failed, and the relay [may refuse to reopen it](close-for-a-payment-without-a-route.md). Doing so only in `run_stall_check` did not pay.
+
+**Not tried:** Having the router report its shortfall and the own channels that it has filled. The quotes of a batch would have to add up their shortfalls, or fail rows that the batch then pays.
 
 **Test:** `split_takes_prepared_money_beside_a_route_that_carries_a_part` in `tests/wallet/known_issues/prepared_funds.rs`, which is expected to panic.
