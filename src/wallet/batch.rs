@@ -24,6 +24,7 @@ use self::name::BatchName;
 use self::recipients::{Recipient, read_recipients};
 use self::results::{ResultFile, Summary};
 use self::status::{Status, check_due_rows, find_statuses, verify_histories};
+use super::output::escape_text;
 use super::payment::{PaymentLimits, send_payment, send_unverified_payment};
 use super::{Context, Outcome};
 use crate::console::print_diagnostic;
@@ -147,11 +148,16 @@ async fn pay_recipients(
         }
     }
     // A row also fails because another of its ids has paid it, in lost history or a concurrent run.
-    if statuses.iter().any(|status| matches!(status, Status::Due { .. }))
+    let is_doubtful = |status: &Status, history: &HistoryState| match status {
+        Status::Due { .. } => true,
+        Status::Running { .. } => *history != HistoryState::Complete,
+        Status::Paid { .. } => false,
+    };
+    if statuses.iter().zip(histories).any(|(status, history)| is_doubtful(status, history))
         && let Ok((current, _)) = find_statuses(client, &args.batch, recipients).await
     {
-        for (status, current) in statuses.iter_mut().zip(current) {
-            if matches!(status, Status::Due { .. }) && !matches!(current, Status::Due { .. }) {
+        for ((status, history), current) in statuses.iter_mut().zip(histories).zip(current) {
+            if is_doubtful(status, history) && !matches!(current, Status::Due { .. }) {
                 *status = current;
             }
         }
@@ -211,6 +217,12 @@ async fn pay_recipient(
                 continue;
             }
             Err(error) if is_repeat || error.is_ambiguous() => {}
+            // This request had no effect, but the history may lack an earlier payment of the row.
+            Err(error) if history != HistoryState::Complete => print_diagnostic(format!(
+                "warning: {} may have been paid earlier: {}",
+                recipient.key.to_address(),
+                escape_text(&error.to_string())
+            )),
             Err(error) => *status = Status::Due { next_id: id, failure: Some(error.to_string()) },
         }
         return;

@@ -74,14 +74,14 @@ pub(super) async fn manage_channels(
             let response = client.open_channel(&request).await?;
             context
                 .printer
-                .print_result(&response, || describe_opening(&response, peer_deposit_cents > 0))?;
+                .print_outcome(&response, || describe_opening(&response, peer_deposit_cents > 0));
             let channels = client.list_channels().await.unwrap_or_default();
             context.printer.print_warnings(describe_crossing(&request, &channels).as_slice());
         }
         ChannelCommand::Accept { id } => {
             client.visit_ledger().await?;
             let response = client.accept_proposal(id).await?;
-            context.printer.print_result(&response, || describe_opening(&response, true))?;
+            context.printer.print_outcome(&response, || describe_opening(&response, true));
         }
         ChannelCommand::Close(CloseArgs { id, force, accept_risk, .. }) => {
             let request = CloseChannelRequest { force, accept_risk };
@@ -90,7 +90,7 @@ pub(super) async fn manage_channels(
                     let channel = client.close_channel(id, request).await?;
                     context
                         .printer
-                        .print_result(&channel, || vec![describe_close(&channel, force)])?;
+                        .print_outcome(&channel, || vec![describe_close(&channel, force)]);
                 }
                 None => return close_all_channels(context, &client, request).await,
             }
@@ -133,10 +133,10 @@ async fn close_all_channels(
             }
         }
     }
-    context.printer.print_result(&channels, || {
+    context.printer.print_outcome(&channels, || {
         let lines = channels.iter().map(|channel| describe_close(channel, request.force));
         lines.chain(channels.is_empty().then(|| "No channel was closed.".into())).collect()
-    })?;
+    });
     let Some(error) = errors.into_iter().max_by_key(ClientError::is_ambiguous) else {
         return Ok(Outcome::Success);
     };

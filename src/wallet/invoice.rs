@@ -135,7 +135,7 @@ pub(super) fn report_invoice(context: &Context, invoice: &Invoice) -> anyhow::Re
         ),
     };
     let payees = Payees::load(context)?;
-    context.printer.print_result(invoice, || {
+    context.printer.print_outcome(invoice, || {
         let (amount, status) =
             (format_amount(invoice.amount_cents), get_variant_name(invoice.status));
         let mut lines = vec![format!("Invoice {} for {amount} is {status}.", invoice.id)];
@@ -152,7 +152,7 @@ pub(super) fn report_invoice(context: &Context, invoice: &Invoice) -> anyhow::Re
             lines.push(format_field("Receipt", &receipt.text));
         }
         lines
-    })?;
+    });
     Ok(outcome)
 }
 

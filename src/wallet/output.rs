@@ -25,6 +25,14 @@ impl Printer {
         print_line(text)
     }
 
+    /// As [`print_result`](Self::print_result), where the exit code tells an effect or a payment's
+    /// state. An output error is only a warning, because exit code 1 would deny the effect.
+    pub fn print_outcome(&self, value: &impl Serialize, describe: impl FnOnce() -> Vec<String>) {
+        if let Err(error) = self.print_result(value, describe) {
+            print_diagnostic(format!("warning: {error:#}"));
+        }
+    }
+
     /// Prints a remark for people on standard error.
     pub fn print_note(&self, note: &str) {
         if !self.is_json {

@@ -37,11 +37,11 @@ pub(super) async fn manage_payees(context: &Context, args: PayeeArgs) -> anyhow:
     home.require_initialized()?;
     let book = AddressBook::new(&home);
     let print_change = |verb: &str, payee: &Payee| {
-        context.printer.print_result(payee, || vec![format!("{verb} {}.", format_payee(payee))])
+        context.printer.print_outcome(payee, || vec![format!("{verb} {}.", format_payee(payee))])
     };
     match args.command {
         PayeeCommand::Add { name, address } => {
-            print_change("Saved", &book.save_payee(&PayeeRequest { name, address })?)?;
+            print_change("Saved", &book.save_payee(&PayeeRequest { name, address })?);
         }
         PayeeCommand::List => {
             let payees = book.list_payees()?;
@@ -55,7 +55,7 @@ pub(super) async fn manage_payees(context: &Context, args: PayeeArgs) -> anyhow:
             let payee = book.list_payees()?.into_iter().find(|payee| payee.has_name(&name));
             let payee = payee.with_context(|| format!("no payee is named {name:?}"))?;
             book.remove_payee(payee.key)?;
-            print_change("Removed", &payee)?;
+            print_change("Removed", &payee);
         }
     }
     Ok(Outcome::Success)

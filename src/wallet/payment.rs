@@ -202,16 +202,12 @@ fn report_earlier_payment(
     let time = format_local_time(earlier.created_at);
     print_diagnostic(format!("error: You {verb} this at {time}. It was not paid again."));
     let result = json!({ "error": error, "payment": earlier });
-    context.printer.print_result(&result, || describe_payment(earlier, payees))?;
+    context.printer.print_outcome(&result, || describe_payment(earlier, payees));
     Ok(outcome)
 }
 
 pub(super) fn report_payment(context: &Context, payment: &Payment, payees: &Payees) -> Outcome {
-    // The exit code must tell the result even if the output is lost, or a script could pay again.
-    if let Err(error) = context.printer.print_result(payment, || describe_payment(payment, payees))
-    {
-        context.printer.print_note(&format!("warning: {error:#}"));
-    }
+    context.printer.print_outcome(payment, || describe_payment(payment, payees));
     match payment.status {
         PaymentStatus::Saved => Outcome::Success,
         PaymentStatus::Failed => Outcome::Negative,

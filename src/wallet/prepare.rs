@@ -63,9 +63,9 @@ pub(super) async fn prepare_wallet(
     let ids = plan.reservations.iter().filter_map(|planned| planned.id);
     let ids = Vec::from_iter(ids.filter(|_| !args.dry_run));
     let results = wait_for_openings(&client, &ids, Duration::from_secs(args.timeout)).await?;
-    context.printer.print_result(&json!({ "plan": plan, "results": results }), || {
+    context.printer.print_outcome(&json!({ "plan": plan, "results": results }), || {
         describe_preparation(&plan, &results, &payees, args.dry_run)
-    })?;
+    });
     let count_phase = |phase| results.iter().filter(|it| it.phase == phase).count();
     let is_unfunded = plan.reservations.is_empty() && plan.unfunded_payee_count > 0;
     Ok(match count_phase(ReservationPhase::Opening) {

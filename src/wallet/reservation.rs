@@ -87,11 +87,9 @@ pub(super) async fn manage_reservations(
             };
             let is_enabled = info.has_automatic_reservations;
             let state = if is_enabled { "on" } else { "off" };
-            context
-                .printer
-                .print_result(&serde_json::json!({ "is_enabled": is_enabled }), || {
-                    vec![format!("Automatic reservations are {state}.")]
-                })?;
+            context.printer.print_outcome(&serde_json::json!({ "is_enabled": is_enabled }), || {
+                vec![format!("Automatic reservations are {state}.")]
+            });
             return Ok(Outcome::Success);
         }
         ReservationCommand::List => {
@@ -102,10 +100,10 @@ pub(super) async fn manage_reservations(
             return Ok(Outcome::Success);
         }
     };
-    context.printer.print_result(&reservation, || {
+    context.printer.print_outcome(&reservation, || {
         let failure = reservation.failure.iter().flat_map(describe_failure);
         [describe_reservation(&reservation, &payees)].into_iter().chain(failure).collect()
-    })?;
+    });
     Ok(match reservation.phase {
         ReservationPhase::Opening => Outcome::Undecided,
         phase if is_opening && phase != ReservationPhase::Open => Outcome::Negative,

@@ -155,7 +155,7 @@ pub(super) async fn restore_wallet(
     let home = settings.create_home(context, &seed, ChannelList { is_restored: true, ..list })?;
     let directory = home.get_directory().display().to_string();
     let result = json!({ "home": directory, "key": key, "channel_count": channel_count });
-    context.printer.print_result(&result, || {
+    context.printer.print_outcome(&result, || {
         vec![
             format!("Restored the wallet into {directory}."),
             format_field("Account key", key),
@@ -167,7 +167,7 @@ pub(super) async fn restore_wallet(
             ),
             "Never run the old copy again: two nodes with one key can lose money.".into(),
         ]
-    })?;
+    });
     Ok(Outcome::Success)
 }
 

@@ -88,9 +88,9 @@ fn report_received_payments(
         lines.extend(entry.receipt.iter().map(|receipt| format_field("Receipt", receipt)));
         lines
     };
-    context.printer.print_result(&json!({ "received": entries }), || {
+    context.printer.print_outcome(&json!({ "received": entries }), || {
         entries.iter().flat_map(describe_entry).collect()
-    })?;
+    });
     Ok(Outcome::Success)
 }
 

@@ -261,3 +261,38 @@ fn closed_output_pipe_is_not_an_error() {
         assert_eq!(exit.expect_code(0).stderr, "");
     }
 }
+
+#[test]
+fn output_on_a_full_disk_does_not_change_the_exit_code_of_an_effect() {
+    let mut network = Network::start_line(3);
+    let (invoice_id, invoice) = network.nodes[2].create_invoice("1.00", "");
+    let (open_id, _) = network.nodes[2].create_invoice("1.00", "");
+    let payment_id = get_text(&network.nodes[0].run_json(&["pay", &invoice])["id"]);
+    let address = network.nodes[2].get_address();
+    network.start_ledger();
+    network.run_ledger_command(&["fund", &network.nodes[0].get_address(), "5.00"]);
+    network.nodes[0].run_json(&["channel", "sync"]);
+    let commands: [(usize, &[&str]); 10] = [
+        (2, &["status", &invoice_id]),
+        (2, &["status", &payment_id]),
+        (2, &["cancel", &open_id]),
+        (0, &["payee", "add", "Water", &address]),
+        (0, &["payee", "remove", "Water"]),
+        (0, &["reservation", "automatic", "off"]),
+        (0, &["reservation", "open", &address, "5.00"]),
+        (0, &["prepare"]),
+        (0, &["channel", "open", &address, "5.00"]),
+        (2, &["channel", "close", "--all"]),
+    ];
+    let run_on_full_disk = |index: usize, arguments: &[&str]| {
+        let output = File::options().write(true).open("/dev/full").unwrap();
+        Exit::run(network.nodes[index].create_command(arguments).stdout(output))
+    };
+    for (index, arguments) in commands {
+        let exit = run_on_full_disk(index, arguments);
+        assert_eq!(exit.code, Some(0), "{arguments:?}: {}", exit.stderr);
+        assert_contains(&exit.stderr, "No space left");
+    }
+    // The output of a query is its whole result.
+    run_on_full_disk(0, &["balance"]).expect_code(1);
+}

@@ -9,7 +9,7 @@ use rustix::process::Signal;
 
 use crate::api::send_request;
 use crate::closes::find_channel;
-use crate::network::{DEPOSIT_CENTS, FEE_CENTS, Network, PAYMENT_ID};
+use crate::network::{DEPOSIT_CENTS, FEE_CENTS, Network, Node, PAYMENT_ID};
 use crate::process::wait_until;
 
 pub fn copy_as_image(home: &Path, image: &Path) {
@@ -208,4 +208,91 @@ fn image_that_lacks_a_channel_does_not_call_its_history_with_a_payee_complete() 
     network.nodes[1].run_json(&["channel", "sync"]);
     wait_until("the later channel has resumed", || read_state(&network) != "unverified");
     assert_eq!(read_state(&network), "lost");
+}
+
+#[test]
+fn image_without_a_channel_states_its_money_as_an_estimate() {
+    let mut network = Network::start(2, &[]);
+    let home = network.nodes[0].home.get_directory().to_owned();
+    let image = home.with_extension("image");
+    let addresses = [0, 1].map(|index| network.nodes[index].get_address());
+    network.start_ledger();
+    network.run_ledger_command(&["fund", &addresses[0], "100.00"]);
+    network.nodes[0].run_json(&["channel", "sync"]);
+    network.nodes[0].get_process().send_signal(Signal::STOP);
+    copy_as_image(&home, &image);
+    network.nodes[0].get_process().send_signal(Signal::CONT);
+    network.nodes[0].run_json(&["channel", "open", &addresses[1], "50.00"]);
+    [1, 0].into_iter().for_each(|index| _ = network.nodes[index].run_json(&["channel", "sync"]));
+    network.wait_until_idle();
+    network.pay_invoice(0, 1, "30.00");
+    network.kill_ledger();
+    network.nodes.iter_mut().for_each(|node| node.kill());
+    fs::remove_dir_all(&home).unwrap();
+    fs::rename(image, home).unwrap();
+    network.nodes[0].start();
+    let balance = network.nodes[0].run_json(&["balance"]);
+    assert_eq!(balance["is_owned_estimated"], true, "{} is not 7000", balance["owned_cents"]);
+}
+
+/// A known issue (`journal/unverified-balance-without-its-mark.md`).
+#[test]
+#[should_panic(expected = "an old figure is stated as certain")]
+fn image_that_lacks_a_second_channel_states_its_money_as_an_estimate() {
+    let mut network = Network::start(3, &[[0, 1]]);
+    roll_back_across_channel(&mut network, |network| _ = network.pay_invoice(2, 1, "3.00"));
+    let balance = network.nodes[1].run_json(&["balance"]);
+    assert_eq!(balance["is_owned_estimated"], true, "an old figure is stated as certain");
+}
+
+#[test]
+fn image_that_a_peer_exposes_learns_its_later_channel_from_a_neighbor() {
+    let mut network = Network::start(3, &[[0, 1]]);
+    let home = network.nodes[1].home.get_directory().to_owned();
+    let image = home.with_extension("image");
+    network.nodes[1].get_process().send_signal(Signal::STOP);
+    copy_as_image(&home, &image);
+    network.nodes[1].get_process().send_signal(Signal::CONT);
+    network.start_ledger();
+    network.open_channel([1, 2]);
+    network.kill_ledger();
+    network.wait_until_idle();
+    network.pay_invoice(0, 2, "1.00");
+    network.wait_until_idle();
+    network.nodes[1].kill();
+    fs::remove_dir_all(&home).unwrap();
+    fs::rename(image, home).unwrap();
+    network.nodes[1].start();
+    wait_until("the relay lists both channels", || count_channels(&network.nodes[1]) == 2);
+    network.wait_until_idle();
+    assert_eq!(network.pay_invoice(0, 2, "1.00")["status"], "saved");
+}
+
+fn count_channels(node: &Node) -> usize {
+    node.run_json(&["channel", "list"]).as_array().unwrap().len()
+}
+
+/// A known issue (`journal/image-lacks-a-neighbors-channel.md`).
+#[test]
+#[should_panic(expected = "the channel is still unknown")]
+fn image_that_no_peer_exposes_learns_its_later_channel_from_a_neighbor() {
+    let mut network = Network::start(3, &[[0, 1]]);
+    let home = network.nodes[1].home.get_directory().to_owned();
+    let image = home.with_extension("image");
+    network.nodes[0].kill();
+    network.nodes[1].get_process().send_signal(Signal::STOP);
+    copy_as_image(&home, &image);
+    network.nodes[1].get_process().send_signal(Signal::CONT);
+    network.start_ledger();
+    network.open_channel([1, 2]);
+    network.kill_ledger();
+    wait_until("the later channel is idle", || {
+        network.nodes[2].is_idle() && find_channel(&network, 1, 2)["phase"] == "open"
+    });
+    network.nodes[1].kill();
+    fs::remove_dir_all(&home).unwrap();
+    fs::rename(image, home).unwrap();
+    network.nodes[1].start();
+    std::thread::sleep(std::time::Duration::from_secs(8));
+    assert_eq!(count_channels(&network.nodes[1]), 2, "the channel is still unknown");
 }

@@ -45,8 +45,15 @@ fn forced_batch_finds_a_payment_with_an_id_of_version_2_after_a_disk_loss() {
     );
     network.nodes[2].kill();
     run_batch(&network.nodes[0], "retried", 2, "--timeout=1").expect_code(0);
-    // No payment starts without the payee's answer.
-    run_batch(&network.nodes[0], "unanswered", 2, "--timeout=1").expect_code(3);
+    // No payment starts without the payee's answer, and the row may have been paid in the lost history.
+    let payer = &network.nodes[0];
+    let get_records = || {
+        let active_payments = payer.run_json(&["status"])["active_payments"].clone();
+        (active_payments, payer.list_history_kinds(), payer.get_balance())
+    };
+    let records = get_records();
+    run_batch(payer, "unanswered", 2, "--timeout=1").expect_code(4);
+    assert_eq!(get_records(), records);
 }
 
 #[test]

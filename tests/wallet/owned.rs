@@ -6,7 +6,7 @@ use std::process::Command;
 use crate::closed_last_hop::cut_off_from_ledger;
 use crate::closes::{close_channel, find_channel, restore_from_phrase, wait_for_payout};
 use crate::funds::get_figures;
-use crate::network::{DEPOSIT_CENTS, Network, Node};
+use crate::network::{DEPOSIT_CENTS, Network, Node, get_text};
 use crate::process::{Exit, assert_contains, wait_until};
 use crate::recovery::run_with_input;
 use crate::reservations::start_town_of;
@@ -236,4 +236,27 @@ fn vendor_that_has_lost_a_voucher_states_its_money_as_an_estimate() {
     for is_wiped in [false, true] {
         check_estimate_after_lost_voucher(2, is_wiped);
     }
+}
+
+#[test]
+fn old_store_is_still_an_estimate_while_its_unresumed_channel_closes() {
+    let mut network = Network::start_line(2);
+    let data = network.nodes[0].home.get_data_directory();
+    let copy = network.directory.path().join("copy");
+    network.nodes[0].kill();
+    Exit::run(Command::new("cp").arg("-a").args([&data, &copy])).expect_code(0);
+    network.nodes[0].start();
+    network.wait_until_idle();
+    network.pay_invoice(0, 1, "30.00");
+    network.wait_until_idle();
+    network.nodes.iter_mut().for_each(|node| node.kill());
+    fs::remove_dir_all(&data).unwrap();
+    fs::rename(&copy, &data).unwrap();
+    network.start_ledger();
+    network.nodes[0].start();
+    let node = &network.nodes[0];
+    node.run_json(&["channel", "close", &get_text(&node.run_json(&["channel", "list"])[0]["id"])]);
+    assert_ne!(node.run_json(&["channel", "sync"])[0]["phase"], "resuming");
+    let balance = node.run_json(&["balance"]);
+    assert_eq!(balance["is_owned_estimated"], true, "{} is not 7000", balance["owned_cents"]);
 }

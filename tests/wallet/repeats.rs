@@ -1,6 +1,9 @@
 //! A repeated request reports what the first one did, and pays nothing twice.
 
 use std::fs;
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::process::Command;
 use std::time::Duration;
 
 use meshpay_protocol::text::Contact;
@@ -10,7 +13,7 @@ use serde_json::json;
 use crate::api::send_request;
 use crate::network::{DEPOSIT_CENTS, FEE_CENTS, Network, Node, PAYMENT_ID, get_text};
 use crate::outcomes::wipe_store;
-use crate::process::assert_contains;
+use crate::process::{Exit, Process, assert_contains, wait_until};
 
 const OTHER_ID: &str = "ffeeddccbbaa99887766554433221100";
 
@@ -230,5 +233,109 @@ fn refund_is_linked_to_its_sale_after_many_failed_attempts() {
     network.wait_until_idle();
     for node in &network.nodes {
         assert_eq!(node.run_json(&["history"])["entries"][0]["refund_of"], sale_id);
+    }
+}
+
+#[test]
+fn forced_batch_does_not_fail_a_paid_row_whose_recipient_is_away() {
+    let mut network = Network::start_line(3);
+    let path = network.directory.path().join("list.csv");
+    fs::write(&path, format!("address,amount\n{},5\n", network.nodes[2].get_address())).unwrap();
+    let batch = ["pay-all", path.to_str().unwrap(), "--batch", "aid"];
+    network.nodes[0].run(&batch).expect_code(0);
+    erase_history(&mut network);
+    network.nodes[2].kill();
+    let result_path = network.directory.path().join("rerun.csv");
+    let rerun = [&batch[..], &["--force", "--out", result_path.to_str().unwrap()]].concat();
+    let exit = network.nodes[0].run(&[&rerun[..], &["--timeout=2"]].concat());
+    assert_contains(&fs::read_to_string(&result_path).unwrap(), ",running,");
+    exit.expect_code(4);
+    network.nodes[2].start();
+    network.wait_until_idle();
+    network.nodes[0].run(&rerun).expect_code(0);
+    assert_eq!(network.get_idle_balances()[2], DEPOSIT_CENTS + 500);
+}
+
+#[test]
+fn repeat_after_its_timeout_reports_the_saved_payment() {
+    let network = Network::start_line(2);
+    let (payer, target) = (&network.nodes[0], network.nodes[1].get_address());
+    payer.run_json(&["pay", &target, "4.00", "--id", PAYMENT_ID]);
+    let send_late_request = |id: &str, amount_cents: u64| {
+        let body =
+            json!({ "id": id, "target": target, "amount_cents": amount_cents, "sent_at_ms": 1000 });
+        send_request(payer, "POST", "/v1/payments", &body.to_string()).parse_json()
+    };
+    assert_eq!(send_late_request(PAYMENT_ID, 400)["status"], "saved");
+    assert_eq!(send_late_request(PAYMENT_ID, 500)["code"], "conflict");
+    assert_eq!(send_late_request(OTHER_ID, 400)["code"], "expired");
+    assert_eq!(network.get_idle_balances()[1], DEPOSIT_CENTS + 400);
+}
+
+/// Runs `arguments` at `node`, and calls `interrupt` before the command's request `request_index`.
+/// Each request first reads the API's address, which a named pipe delays. Returns `None` if the
+/// command ends before that request.
+fn run_with_interruption(
+    node: &Node,
+    arguments: &[&str],
+    request_index: usize,
+    interrupt: impl FnOnce(),
+) -> Option<Exit> {
+    let path = node.home.get_api_address_path();
+    let (address, next_path) = (fs::read(&path).unwrap(), path.with_extension("next"));
+    let replace_with_pipe = || {
+        Exit::run(Command::new("mkfifo").arg(&next_path)).expect_code(0);
+        fs::rename(&next_path, &path).unwrap();
+    };
+    let replace_with_file = || {
+        fs::write(&next_path, &address).unwrap();
+        fs::rename(&next_path, &path).unwrap();
+    };
+    replace_with_pipe();
+    let mut command = node.create_command(arguments);
+    let run = std::thread::spawn(move || Exit::run(&mut command));
+    let open_pipe = || {
+        let mut pipe = None;
+        wait_until("the command reads the address or ends", || {
+            pipe = fs::File::options().write(true).custom_flags(libc::O_NONBLOCK).open(&path).ok();
+            pipe.is_some() || run.is_finished()
+        });
+        pipe
+    };
+    for _ in 0..request_index {
+        let Some(mut pipe) = open_pipe() else { break };
+        replace_with_pipe();
+        pipe.write_all(&address).unwrap();
+    }
+    let pipe = open_pipe();
+    replace_with_file();
+    interrupt();
+    pipe?.write_all(&address).unwrap();
+    Some(run.join().unwrap())
+}
+
+#[test]
+fn rerun_is_no_duplicate_of_its_own_payment_that_fails_meanwhile() {
+    let mut network = Network::start_line(3);
+    let (path, address) =
+        (network.directory.path().join("list.csv"), network.nodes[2].get_address());
+    network.nodes[2].kill();
+    let payer = &network.nodes[0];
+    for request_index in 0.. {
+        fs::write(&path, format!("address,amount\n{address},1\n")).unwrap();
+        let name = format!("round {request_index}");
+        let batch = ["pay-all", path.to_str().unwrap(), "--batch", &name, "--timeout=600"];
+        let first_run = Process::spawn(payer.create_command(&batch));
+        let get_active_id = || payer.run_json(&["status"])["active_payments"][0]["id"].clone();
+        wait_until("the row has a payment", || get_active_id().is_string());
+        drop(first_run);
+        let id = get_text(&get_active_id());
+        let dry_run = [&batch[..], &["--dry-run"]].concat();
+        let cancel_payment = || _ = payer.run(&["cancel", &id]);
+        let Some(exit) = run_with_interruption(payer, &dry_run, request_index, cancel_payment)
+        else {
+            return assert!(request_index > 3, "the command reads the node's records");
+        };
+        assert_ne!(exit.code, Some(1), "before request {request_index}: {}", exit.stderr);
     }
 }

@@ -1,4 +1,4 @@
-//! A restored node asks its neighbors for its channels, until the ledger has listed them (S9).
+//! A node that may lack a channel asks its neighbors, until the ledger has listed the channels (S9).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -20,7 +20,7 @@ pub(crate) struct ChannelQueries {
 
 impl ChannelQueries {
     pub fn get_next_deadline(&self, engine: &Engine, mesh: &Mesh) -> Option<Instant> {
-        let is_needed = engine.is_restored() && mesh.iter_neighbors().next().is_some();
+        let is_needed = engine.may_lack_channel() && mesh.iter_neighbors().next().is_some();
         is_needed.then_some(self.next_at)
     }
 

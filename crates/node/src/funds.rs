@@ -186,7 +186,7 @@ impl Node {
             owned: holdings.sum_owned(),
             is_owned_estimated: self.engine.is_account_stale()
                 || holdings.has_unverified_reservation
-                || channels.iter().any(|it| it.phase == ChannelPhase::Resuming),
+                || self.engine.has_unverified_balance(),
             balance: holdings.balance,
             closing: sum_balances(&|it| !is_usable(it)),
             out_of_reach: sum_balances(&|it| is_usable(it) && !peers[&it.peer].is_in_reach),

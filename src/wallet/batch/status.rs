@@ -166,6 +166,8 @@ pub async fn find_statuses(
     // Read before the statuses, which then show every payment of a concurrent run that is in here.
     let mut other_memos: HashMap<_, _> = payments
         .iter()
+        // The batch's own payment may fail before the statuses are read, and is then no duplicate.
+        .filter(|it| batch.match_payment(it.payee_key, it.id, &it.memo).is_none())
         .map(|it| ((Some(it.payee_key), it.amount_cents), it.memo.clone()))
         .collect();
     visit_entries(client, Some(HistoryQuery::RECENT_PAYMENT_S), |entry| {

@@ -167,6 +167,17 @@ impl Completeness {
         self.record.boot
     }
 
+    /// Whether a channel peer or the ledger has answered in this boot.
+    pub fn has_answer(&self) -> bool {
+        self.has_answer
+    }
+
+    /// Whether a channel has shown a loss, and the ledger has not listed the channels in this boot. The
+    /// loss may be that of a disk image, which also lacks the channels that opened after it.
+    pub fn may_lack_channel(&self) -> bool {
+        !self.has_ledger_answer && self.record.losses.contains_key(&HistoryScope::All)
+    }
+
     /// The last boot that wrote the store before this one.
     pub fn get_previous_boot(&self) -> BootIndex {
         BootIndex(self.record.boot.0 - 1)

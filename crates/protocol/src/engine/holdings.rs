@@ -120,6 +120,13 @@ impl Engine {
         self.services.completeness.has_unverified_source(scope, BootIndex::MIN)
     }
 
+    /// Whether a funded channel has not resumed in this boot, in any phase, or nobody has answered yet:
+    /// a disk image may predate every channel.
+    pub fn has_unverified_balance(&self) -> bool {
+        !self.services.completeness.has_answer()
+            || self.channels.iter().any(|it| !it.is_closed() && !it.is_resumed)
+    }
+
     /// Whether the account's balance is known to predate a payout, a deposit or a restore, or may never
     /// have been read.
     pub fn is_account_stale(&self) -> bool {

@@ -405,6 +405,11 @@ impl Engine {
         self.ledger_client.is_restored()
     }
 
+    /// Whether the channel list is restored, or may be from a disk image that a peer has exposed (S9).
+    pub fn may_lack_channel(&self) -> bool {
+        self.is_restored() || self.services.completeness.may_lack_channel()
+    }
+
     /// Asks `peer` for its channel with this node (S9).
     pub fn query_channel(&mut self, peer: Address) {
         self.services.send_channel_query(peer, None);

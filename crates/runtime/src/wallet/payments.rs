@@ -8,7 +8,7 @@ use meshpay_protocol::{Amount, FailureReason, NodeKey, PaymentId, Refusal, text}
 use super::{Answer, Wallet, call_node};
 use crate::clock::get_system_time;
 use crate::model::{
-    Failure, PayRequest, Payment, PaymentStatus, Target, TextRequest, Wait, WaitQuery,
+    ErrorCode, Failure, PayRequest, Payment, PaymentStatus, Target, TextRequest, Wait, WaitQuery,
 };
 
 /// The longest wait inside the node, where a disconnected client's request cannot be cancelled.
@@ -34,7 +34,15 @@ impl Wallet {
         if request.id_use != api::IdUse::Repeat {
             request.max_fee = request.max_fee.or(self.find_quoted_fee(&request).await);
         }
-        match self.handle.call_node_since(Request::Pay(request.clone()), sent_at).await? {
+        let mut response =
+            self.handle.call_node_since(Request::Pay(request.clone()), sent_at).await;
+        // A repeat has the first request's `sent_at_ms`, so it can expire although its id has paid.
+        if response.as_ref().is_err_and(|error| error.code == ErrorCode::Expired) {
+            let (wait, timeout) = (Wait::None.into(), Duration::ZERO);
+            let lookup = Request::GetPayment { id: request.id, wait, timeout };
+            response = self.handle.call_node(lookup).await.or(response);
+        }
+        match response? {
             // The payee has returned the receipt of a payment that this node had no record of.
             Response::Payment(payment) if !request.is_for(&payment.order) => {
                 Err(ApiError::from(Refusal::PaymentIdConflict(request.id)).into())

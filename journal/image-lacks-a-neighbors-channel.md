@@ -1,0 +1,15 @@
+# A disk image never learned a later channel in an outage
+
+**Found by** a tester's record under load. A kiosk's file system was rolled back to before its channel with a vendor. The two had a link, and every payment to the vendor failed with `no_route`.
+
+**Cause.** Only a node with a restored channel list asked its neighbors for channels, and an image looks like a reboot. The idle vendor sent nothing that would have named the channel.
+
+**Fix.** A node also asks once a channel has shown it a loss, in each boot until the ledger answers.
+
+**Test.** `disk_images::image_that_a_peer_exposes_learns_its_later_channel_from_a_neighbor`.
+
+**Cost.** Such a node sends up to four queries per contact to each neighbor without a channel, also if it had only lost its store.
+
+**Open.** If no older peer has heard the node since the image, nothing shows the loss. The channel returns when its peer restarts or sends on it, or at the ledger.
+Asking after every reboot would add those queries to nearly every contact of a town, and was not built.
+Expected to fail: `disk_images::image_that_no_peer_exposes_learns_its_later_channel_from_a_neighbor`.
