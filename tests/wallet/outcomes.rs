@@ -8,6 +8,7 @@ use serde_json::{Value, json};
 
 use crate::api::send_request;
 use crate::browser::Browser;
+use crate::deadlines::pause_node;
 use crate::link::Link;
 use crate::network::{DEPOSIT_CENTS, Network, Node, PAYMENT_ID, get_text};
 use crate::process::{Process, assert_contains, wait_until};
@@ -115,6 +116,29 @@ fn pending_payment_is_cancelled() {
 fn payment_without_a_lock_fails_after_a_reboot_while_the_payee_is_off() {
     let mut network = Network::start_line(3);
     let address = network.nodes[2].get_address();
+    [0, 2].into_iter().for_each(|index| network.nodes[index].kill());
+    pause_node(&network.nodes[1]);
+    let payer = &mut network.nodes[0];
+    payer.start();
+    let arguments = ["pay", &address, "4.00", "--id", PAYMENT_ID, "--timeout", "80"];
+    let command = Process::spawn(payer.create_command(&arguments));
+    payer.wait_for_payment_status(PAYMENT_ID, "pending");
+    drop(command);
+    payer.kill();
+    payer.start();
+    assert_eq!(get_status(payer, PAYMENT_ID), "recovering");
+    network.nodes[1].get_process().send_signal(Signal::CONT);
+    wait_until("the payer has resumed", || network.nodes[0].is_idle());
+    assert_eq!(get_status(&network.nodes[0], PAYMENT_ID), "recovering");
+    network.visit_ledger_once(0);
+    network.nodes[0].wait_for_payment_status(PAYMENT_ID, "failed");
+}
+
+/// Both ends of the channel may have booted from images that predate the payment's lock.
+#[test]
+fn payment_without_a_lock_fails_by_the_payees_refusal_after_a_reboot_of_the_relay_too() {
+    let mut network = Network::start_line(3);
+    let address = network.nodes[2].get_address();
     network.nodes.iter_mut().for_each(Node::kill);
     let payer = &mut network.nodes[0];
     payer.start();
@@ -129,6 +153,8 @@ fn payment_without_a_lock_fails_after_a_reboot_while_the_payee_is_off() {
     wait_until("the payer has resumed", || network.nodes[0].is_idle());
     assert_eq!(get_status(&network.nodes[0], PAYMENT_ID), "recovering");
     network.visit_ledger_once(0);
+    assert_eq!(get_status(&network.nodes[0], PAYMENT_ID), "recovering");
+    network.nodes[2].start();
     network.nodes[0].wait_for_payment_status(PAYMENT_ID, "failed");
 }
 

@@ -8,8 +8,10 @@ use rustix::process::Signal;
 use serde_json::json;
 
 use crate::api::{format_request, open_connection, send_request};
+use crate::ledger_fence::{back_up_store, restore_store};
 use crate::network::{DEPOSIT_CENTS, Network, Node, PAYMENT_ID, get_text};
-use crate::process::{Exit, Process, assert_contains};
+use crate::outcomes::wipe_store;
+use crate::process::{Exit, Process, assert_contains, wait_until};
 
 pub fn run_with_input(node: &Node, arguments: &[&str], input: &str) -> Exit {
     let mut file = tempfile::NamedTempFile::new().unwrap();
@@ -98,6 +100,37 @@ fn pay_command_outlives_a_crash_of_its_node() {
     assert_eq!(command.wait_for_exit(), Some(3));
     command.wait_for_log("(interrupted)");
     assert_eq!(network.get_idle_balances(), [DEPOSIT_CENTS; 2]);
+}
+
+#[test]
+fn saved_payment_does_not_fail_on_a_pending_backup_beside_a_wiped_peer() {
+    let mut network = Network::start_line(3);
+    let address = network.nodes[2].get_address();
+    // Without a resume, the payer signs no lock before the backup.
+    network.nodes[..2].iter_mut().for_each(|node| node.kill());
+    let payer = &mut network.nodes[0];
+    payer.start();
+    let arguments = ["pay", &address, "4.00", "--id", PAYMENT_ID, "--timeout", "600"];
+    let mut command = Process::spawn(payer.create_command(&arguments));
+    payer.wait_for_payment_status(PAYMENT_ID, "pending");
+    let backup = back_up_store(payer);
+    network.nodes[1].start();
+    network.nodes[0].wait_for_payment_status(PAYMENT_ID, "saved");
+    assert_eq!(command.wait_for_exit(), Some(0));
+    network.wait_until_idle();
+
+    network.nodes.iter_mut().for_each(|node| node.kill());
+    restore_store(&mut network.nodes[0], &backup);
+    wipe_store(&mut network.nodes[1]);
+    network.start_ledger();
+    let payer = &mut network.nodes[0];
+    payer.start();
+    payer.run_json(&["channel", "sync"]);
+    wait_until("the channel has resumed", || payer.is_idle());
+    let status = payer.run(&["status", PAYMENT_ID, "--json"]).parse_json()["status"].clone();
+    assert_eq!(status, "recovering", "only the payee knows the outcome");
+    network.nodes[2].start();
+    network.nodes[0].wait_for_payment_status(PAYMENT_ID, "saved");
 }
 
 #[test]

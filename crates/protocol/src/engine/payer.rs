@@ -26,7 +26,7 @@ use meshpay_base::{Deadlines, Instant, Timestamp};
 
 use self::parts::CommittedLock;
 use self::proofs::UnsettledProof;
-use self::recovery::Provenance;
+use self::recovery::{InterruptedPayments, Provenance};
 use super::outbox::{Key, Outbox};
 use super::{Defect, Effect, RequestError, Scope, Services, Topic};
 use crate::blinding::Blinding;
@@ -58,6 +58,7 @@ pub(super) struct Payer {
     refused: BTreeMap<PaymentId, BTreeSet<SecretHash>>,
     /// The payments that fail once [`Completeness`](super::Completeness) confirms it.
     failing: BTreeSet<PaymentId>,
+    interrupted: InterruptedPayments,
     /// By the hash of their lock.
     unsettled_proofs: BTreeMap<SecretHash, UnsettledProof>,
     /// Where this node is, for payees that answer it.

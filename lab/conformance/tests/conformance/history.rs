@@ -137,9 +137,7 @@ fn create_saved_after_backups() -> World {
     world
 }
 
-/// A known issue (`journal/saved-then-failed.md`).
 #[test]
-#[should_panic(expected = "the saved payment has failed")]
 fn restored_payer_with_no_lock_waits_for_the_payee_if_its_peer_has_lost_its_disk() {
     for lose_disk in [World::wipe, World::restore] {
         let mut world = create_saved_after_backups();
@@ -153,6 +151,52 @@ fn restored_payer_with_no_lock_waits_for_the_payee_if_its_peer_has_lost_its_disk
         world.run_until_stable(|_| true).unwrap();
         assert_eq!(world.get_status(PAYMENT), Some(Status::Saved));
     }
+}
+
+#[test]
+fn restored_payer_with_no_lock_waits_for_the_payee_if_its_peer_closes_with_an_old_state() {
+    let mut world = create_saved_after_backups();
+    for [node, peer] in [[RELAY_1, PAYER], [PAYER, RELAY_1]] {
+        world.restore(node);
+        world.close_channel(node, peer, true);
+    }
+    for _ in 0..3 {
+        world.drop_packets();
+        [PAYER, RELAY_1].into_iter().for_each(|node| world.visit_ledger(node));
+    }
+    assert_eq!(world.get_engine(PAYER).get_history_state(), Complete);
+    world.reboot(PAYER);
+    world.visit_ledger(PAYER);
+    assert!(!world.was_shown(PAYMENT, Status::Failed), "the saved payment has failed");
+    world.run_until_stable(|_| true).unwrap();
+    assert_eq!(world.get_status(PAYMENT), Some(Status::Saved));
+}
+
+#[test]
+fn payment_with_no_lock_fails_by_the_payees_refusal_after_every_node_has_rebooted() {
+    let mut world = create_line();
+    world.start_payment([PAYER, PAYEE], AMOUNT, None);
+    world.iter_nodes().for_each(|node| world.reboot(node));
+    world.run_until_stable(|packet| !packet.involves(PAYEE)).unwrap();
+    assert_eq!(world.get_status(PAYMENT), Some(Status::Recovering));
+    let other_payment = world.pay(&[PAYER, RELAY_1], 5);
+    world.run_until_stable(|packet| !packet.involves(PAYEE)).unwrap();
+    assert_eq!(world.get_status(other_payment), Some(Status::Saved));
+    world.run_until_stable(|_| true).unwrap();
+    assert_eq!(world.get_status(PAYMENT), Some(Status::Failed));
+    assert_eq!(world.assert_heals(), [-5, 5, 0, 0]);
+}
+
+#[test]
+fn rebooted_payer_with_no_lock_fails_without_the_payee_beside_an_ended_channel() {
+    let mut world = create_line();
+    world.reopen_channel([PAYER, RELAY_1]);
+    world.reboot(RELAY_1);
+    world.deliver_all();
+    world.start_payment([PAYER, PAYEE], AMOUNT, None);
+    world.reboot(PAYER);
+    world.deliver_channel_messages();
+    assert_eq!(world.get_status(PAYMENT), Some(Status::Failed));
 }
 
 /// A backup of the pending payment could not know that it has to ask about the new channel.

@@ -7,22 +7,25 @@
 //! recovering -- close payment --> payee -- refusal, one history is complete ------+
 //!   ^                                   -- refusal, both have lost history ---> unknown
 //!   |                                   -- receipt ---------------------------> saved
-//! a boot, with a lock of the payment on a channel
+//! a boot, with a lock of the payment on a channel, or with a channel peer that has restarted too
 //! ```
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use super::Payer;
 use super::parts::load_parts;
+use crate::channel::Channel;
 use crate::engine::completeness::{BootIndex, HistoryScope};
 use crate::engine::outbox::{Key, scan_records};
 use crate::engine::{Defect, Scope};
 use crate::failure::FailureReason;
+use crate::lock::ChannelId;
 use crate::records::{HistoryState, Payment, PaymentStatus};
 use crate::route::RoutedLock;
+use crate::state::BootNonce;
 use crate::store::StoreError;
 use crate::terms::PaymentId;
 
@@ -39,6 +42,44 @@ pub(super) struct Provenance {
     pub failure: Option<FailureReason>,
 }
 
+/// The payments that a boot found pending without a lock, and the channels as this boot loaded them.
+///
+/// A lost copy of the store may have paid them. A channel rules that out only if its peer has run
+/// without a restart since the store was written, because any boot may be from an old disk (S6).
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct InterruptedPayments {
+    ids: BTreeSet<PaymentId>,
+    /// The boot of the peer's last fence on each channel (S5).
+    peer_boots: BTreeMap<ChannelId, BootNonce>,
+    /// The channels that have a [`Key::EndedChannel`].
+    ended_channels: BTreeSet<ChannelId>,
+}
+
+impl InterruptedPayments {
+    fn load(scope: &Scope<'_>, ids: BTreeSet<PaymentId>) -> Result<Self, StoreError> {
+        let mut interrupted = Self { ids, ..Self::default() };
+        if interrupted.ids.is_empty() {
+            return Ok(interrupted);
+        }
+        for channel in scope.channels.iter() {
+            interrupted.peer_boots.extend(channel.peer_state().fence.map(|it| (channel.id, it)));
+            if scope.load::<()>(Key::EndedChannel(channel.id))?.is_some() {
+                interrupted.ended_channels.insert(channel.id);
+            }
+        }
+        Ok(interrupted)
+    }
+
+    /// Whether `channel` has resumed or closed with a copy of the peer that may be as old as the store.
+    fn may_hide_payment(&self, channel: &Channel) -> bool {
+        if !channel.is_resumed {
+            return channel.is_closed() && !self.ended_channels.contains(&channel.id);
+        }
+        let peer_boot = channel.session.get_expected_echo().map(|(nonce, _)| nonce);
+        peer_boot.is_none_or(|nonce| self.peer_boots.get(&channel.id) != Some(&nonce))
+    }
+}
+
 impl Payer {
     /// Loads the unfinished payments. The channels must be loaded.
     pub fn load_payments(&mut self, scope: &mut Scope<'_>) -> Result<(), StoreError> {
@@ -46,6 +87,7 @@ impl Payer {
         let (start, end) = (Key::ActivePayment(first), Key::FinalPayment(first));
         let payments = scan_records::<Payment>(scope.store, start, end, usize::MAX)?;
         let locked = if payments.is_empty() { BTreeSet::new() } else { list_locked(scope) };
+        let mut interrupted_ids = BTreeSet::new();
         for payment in payments {
             let (id, mut status) = (payment.order.id, payment.status.clone());
             let mut provenance = load_provenance(scope, &payment)?;
@@ -58,12 +100,18 @@ impl Payer {
                     provenance = Provenance { since, failure: Some(FailureReason::Interrupted) };
                 }
             }
+            if provenance.failure == Some(FailureReason::Interrupted)
+                && provenance.since != scope.services.completeness.get_current_boot()
+            {
+                interrupted_ids.insert(id);
+            }
             let active = self.insert_payment(scope, payment, scope.now.monotonic);
             active.parts = load_parts(scope, id)?;
             active.channels = scope.load(Key::CommittedChannels(id))?.unwrap_or_default();
             self.set_provenance(scope, id, provenance);
             self.set_status(scope, id, status);
         }
+        self.interrupted = InterruptedPayments::load(scope, interrupted_ids)?;
         self.load_proofs(scope)
     }
 
@@ -115,8 +163,35 @@ impl Payer {
 
     /// Makes final the payments that waited only for the store to be verified.
     pub fn finish_failures(&mut self, scope: &mut Scope<'_>) {
+        self.revoke_unverifiable_failures(scope);
         for id in Vec::from_iter(self.failing.iter().copied()) {
             self.finish_failure(scope, id);
+        }
+        // The id of an `unknown` payment can start again.
+        self.interrupted.ids.retain(|id| self.failing.contains(id));
+        if self.interrupted.ids.is_empty() {
+            self.interrupted = InterruptedPayments::default();
+        }
+    }
+
+    /// Leaves the [`InterruptedPayments`] to their payees once a channel may hide them. It must be in the
+    /// commit that stores the peer's new fence or the channel's end, after which no boot could tell.
+    fn revoke_unverifiable_failures(&mut self, scope: &mut Scope<'_>) {
+        if self.interrupted.ids.is_empty()
+            || !scope.channels.iter().any(|channel| self.interrupted.may_hide_payment(channel))
+        {
+            return;
+        }
+        for id in std::mem::take(&mut self.interrupted).ids {
+            let active = self.active.get(&id);
+            let active = active.filter(|it| it.payment.status == PaymentStatus::Recovering);
+            let Some((provenance, refusal)) = active.map(|it| (it.provenance, it.refusal)) else {
+                continue;
+            };
+            self.set_provenance(scope, id, Provenance { failure: None, ..provenance });
+            if refusal.is_none() {
+                self.failing.remove(&id);
+            }
         }
     }
 
