@@ -414,12 +414,13 @@ impl Funder {
         if new.get_public_phase() != ReservationPhase::Opening {
             self.hop_secrets.remove(&new.get_key());
         }
-        if new.has_lock_ended
-            && !old.has_lock_ended
-            && new.find_unpaid_claim(scope.channels).is_some()
-        {
-            let id = new.condition.id.to_reservation_id();
-            scope.services.outbox.put(Key::UnpaidReservation(id), &());
+        if new.has_lock_ended && !old.has_lock_ended {
+            let is_paid = new.find_unpaid_claim(scope.channels).is_none();
+            if !is_paid {
+                let id = new.condition.id.to_reservation_id();
+                scope.services.outbox.put(Key::UnpaidReservation(id), &());
+            }
+            self.update_queued_receipts(scope.services, &new, is_paid);
         }
         let is_finished = new.is_finished();
         let starts_closing = new.phase == Phase::Closing && old.phase != new.phase && !is_finished;

@@ -57,6 +57,57 @@ fn lost_returned_receipt_is_sent_again() {
     }
 }
 
+/// The beneficiary has lost an unredeemed voucher that paid the returned invoice.
+fn create_lost_voucher() -> (meshpay_conformance::World, meshpay_protocol::InvoiceId) {
+    let mut world = create_open(3);
+    let invoice = world.create_invoice(BENEFICIARY, 4);
+    world.back_up(BENEFICIARY);
+    world.pay_by_voucher(ENDS, 4, Some(invoice));
+    world.deliver_matching(is_direct);
+    world.drop_packets();
+    world.restore(BENEFICIARY);
+    (world, invoice)
+}
+
+#[test]
+fn returned_receipt_is_taken_although_its_lock_is_dropped_before_it_arrives() {
+    let (mut world, invoice) = create_lost_voucher();
+    let is_delivered =
+        |packet: &meshpay_conformance::Packet| packet.get_kind() != crate::Kind::ReturnedReceipt;
+    world.run_until_stable(|packet| is_direct(packet) && is_delivered(packet)).unwrap();
+    world.close_reservation(FUNDER, 0);
+    world.run_until_stable(is_delivered).unwrap();
+    assert_eq!(world.compute_gain(BENEFICIARY), 4);
+    // The relay's next list drops the ended lock.
+    world.pay(&[RELAY, BENEFICIARY], 1);
+    world.run_until_stable(is_delivered).unwrap();
+    assert!(world.list_funding_locks(RELAY, BENEFICIARY).is_empty());
+    world.reboot(FUNDER);
+    world.run_until_stable(|_| true).unwrap();
+    assert_eq!(get_invoice_status(&world, invoice), "paid", "the vendor shows the sale");
+    world.retransmit(FUNDER);
+    assert!(world.get_packets().is_empty(), "the acknowledgement ends the retransmission");
+}
+
+#[test]
+fn receipt_that_returns_within_the_margin_is_repeated_until_its_claim_is_redeemed() {
+    let (mut world, invoice) = create_lost_voucher();
+    world.run_until_stable(|packet| !is_direct(packet)).unwrap();
+    let is_delivered =
+        |packet: &meshpay_conformance::Packet| packet.get_kind() != crate::Kind::ReturnedReceipt;
+    world.advance_time(61 * meshpay_conformance::DAY);
+    world.run_until_stable(|packet| is_direct(packet) && is_delivered(packet)).unwrap();
+    world.retransmit(FUNDER);
+    world.deliver_one(FUNDER, crate::Kind::ReturnedReceipt);
+    assert_ne!(get_invoice_status(&world, invoice), "paid");
+    world.deliver_matching(is_direct);
+    world.run_until_stable(|_| true).unwrap();
+    assert_eq!(world.compute_gain(BENEFICIARY), 4);
+    assert_eq!(get_invoice_status(&world, invoice), "paid", "the vendor shows the sale");
+    world.retransmit(FUNDER);
+    assert!(world.get_packets().is_empty(), "the acknowledgement ends the retransmission");
+}
+
 #[test]
 fn receipt_is_returned_although_the_vendor_reboots_with_the_claim_of_its_last_hop() {
     let mut world = create_open(3);

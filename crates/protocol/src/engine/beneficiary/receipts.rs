@@ -41,7 +41,7 @@ impl IncomingReservation {
 
 impl Beneficiary {
     /// Adopts the claims that `funder` has `returned` with a receipt. The payment shows as paid only if
-    /// each of them is redeemed or can be.
+    /// each of them is redeemed or can be. Until then it sends no acknowledgement, so the funder repeats it.
     pub fn handle_returned_voucher(
         &mut self,
         scope: &mut Scope<'_>,
@@ -63,10 +63,12 @@ impl Beneficiary {
             self.apply_and_announce(scope, payee, Some(&old), new);
         }
         let receipt = returned.receipt.expand(funder, scope.services.identity.key());
-        let reservation = self.reservations.iter_with(funder.to_address()).next();
-        let locator = reservation.map_or(&[][..], |it| &it.funder_locator);
-        let acknowledgement = Message::ReceiptAck { payment_id: receipt.terms.payment_id };
-        scope.services.send_to(funder, locator, acknowledgement, None);
+        if is_funded {
+            let reservation = self.reservations.iter_with(funder.to_address()).next();
+            let locator = reservation.map_or(&[][..], |it| &it.funder_locator);
+            let acknowledgement = Message::ReceiptAck { payment_id: receipt.terms.payment_id };
+            scope.services.send_to(funder, locator, acknowledgement, None);
+        }
         payee.handle_returned_receipt(scope, receipt, is_funded)
     }
 }

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Funder, Reservation};
 use crate::engine::outbox::Key;
+use crate::engine::reservation_table::ReservationRecord;
 use crate::engine::{Scope, Services, Topic};
 use crate::keys::NodeKey;
 use crate::message::{Message, ReturnedVoucher};
@@ -49,6 +50,30 @@ impl Funder {
             services.outbox.put(Key::UnacknowledgedReceipt(id), &record);
         }
         self.track_receipt(services, record);
+    }
+
+    /// Updates the unacknowledged receipts that carry a claim of `reservation`, whose lock has just ended.
+    /// The beneficiary cannot check that claim once its own lock is dropped. They lose the claim if it
+    /// `is_paid`, and are otherwise withdrawn.
+    pub(super) fn update_queued_receipts(
+        &mut self,
+        services: &mut Services,
+        reservation: &Reservation,
+        is_paid: bool,
+    ) {
+        let digest = reservation.get_key().digest;
+        let records = self.unacknowledged_receipts.values();
+        let affected = records.filter(|it| it.returned.claims.iter().any(|it| it.0 == digest));
+        for mut record in Vec::from_iter(affected.cloned()) {
+            let id = record.returned.receipt.payment_id;
+            if is_paid {
+                record.returned.claims.retain(|it| it.0 != digest);
+                services.outbox.put(Key::UnacknowledgedReceipt(id), &record);
+                self.track_receipt(services, record);
+            } else {
+                self.remove_receipt(services, record.beneficiary, id);
+            }
+        }
     }
 
     fn track_receipt(&mut self, services: &mut Services, record: UnacknowledgedReceipt) {
