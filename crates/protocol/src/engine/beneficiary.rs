@@ -12,7 +12,7 @@ use std::sync::Arc;
 use meshpay_base::{Address, Instant, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::channel_set::{ChannelSet, KnownFundingLock};
+use super::channel_set::{ChannelSet, KnownFundingLock, QueryCursor};
 use super::completeness::Source;
 use super::outbox::Key;
 use super::payee::{Payee, get_history_state};
@@ -50,6 +50,7 @@ pub(super) struct Beneficiary {
     /// The claims of commits that arrived within the margin of their claim expiry. Each is shown only to
     /// the ledger, and its voucher is paid when the ledger returns it (V14).
     provisional_claims: BTreeMap<ReservationKey, Arc<FundingClaim>>,
+    filing_queries: QueryCursor,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -18,7 +18,7 @@ use std::ops::Index;
 use std::sync::Arc;
 
 pub(super) use exchange::ChannelChange;
-pub(super) use filed_commits::MAX_QUERY_COUNT;
+pub(super) use filed_commits::{MAX_QUERY_COUNT, QueryCursor};
 pub(super) use funding::KnownFundingLock;
 use funding_index::FundingIndex;
 use meshpay_base::{Address, Deadlines, Timestamp};
@@ -58,6 +58,7 @@ pub(super) struct ChannelSet {
     /// The stored time of the first exchange after an expiry, on each channel with an open outgoing
     /// funding lock (V14).
     exchange_times: BTreeMap<ChannelId, Timestamp>,
+    commit_queries: QueryCursor,
     /// What peers have answered this boot.
     summaries: BTreeMap<Address, ChannelSummary>,
     /// Whether something was queued since the last flush that only the ledger can execute.

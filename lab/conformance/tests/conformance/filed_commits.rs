@@ -1,7 +1,7 @@
 //! When the last hop closes its channel early for a commit at the ledger (V14).
 
 use meshpay_conformance::{DAY, NodeIndex, Setup, Status, World};
-use meshpay_protocol::ChannelPhase;
+use meshpay_protocol::{ChannelPhase, FundingLimits, Identity};
 
 use crate::PAYMENT;
 use crate::funding::*;
@@ -35,6 +35,62 @@ fn lost_commit_is_paid_in_each_order_of_visits() {
             }
         }
     }
+}
+
+/// The queries for filings that one role sends in one visit.
+const QUERY_COUNT: usize = 1024;
+
+/// Opens [`QUERY_COUNT`] reservations along `other_paths`, and a later one whose commit the beneficiary
+/// takes and then loses by `lose_disk`. Checks that it is paid after a partition of 116 days.
+fn check_commit_behind_other_locks(
+    other_paths: [&[NodeIndex]; 4],
+    lose_disk: fn(&mut World, usize),
+) {
+    let hops = [&FUNDING_PATH[..]].into_iter().chain(other_paths).flat_map(|it| it.windows(2));
+    let channels = Vec::from_iter(hops.map(|hop| [hop[0], hop[1]]));
+    let funding =
+        FundingLimits { max_channel_percent: 100, max_funder_percent: 100, ..Default::default() };
+    let mut world = World::new(&Setup { funding, ..Setup::build_graph(&channels) });
+    for path in other_paths {
+        let lock_count = QUERY_COUNT / other_paths.len();
+        (0..lock_count).for_each(|_| _ = world.reserve(path, 1));
+        world.deliver_channel_messages();
+        let [.., offerer, receiver] = *path else { unreachable!() };
+        assert_eq!(world.list_funding_locks(offerer, receiver).len(), lock_count);
+    }
+    world.drop_packets();
+    world.advance_time(std::time::Duration::from_secs(60));
+    world.reserve(&FUNDING_PATH, CAPACITY);
+    world.deliver_matching(|packet| packet.sender.max(packet.receiver) <= BENEFICIARY);
+    world.back_up(BENEFICIARY);
+    let [_, commit] = commit_voucher(&mut world, 4, None);
+    world.deliver(&commit);
+    lose_disk(&mut world, BENEFICIARY);
+    // The visits of `run_partition` with the offsets 28, 27 and 26, past the claim expiry.
+    for _ in 0..4 {
+        for (day_count, node) in [(27, BENEFICIARY), (1, RELAY), (1, FUNDER)] {
+            world.advance_time(day_count * DAY);
+            world.visit_ledger(node);
+            world.drop_packets();
+        }
+    }
+    world.run_until_stable(|packet| packet.sender.max(packet.receiver) <= BENEFICIARY).unwrap();
+    assert_eq!(world.get_status(PAYMENT), Some(Status::Saved), "the lost commit is paid in time");
+}
+
+#[test]
+fn lost_commit_is_paid_behind_a_full_page_of_expired_locks_at_the_relay() {
+    let other_paths: [&[_]; 4] = [&[3, RELAY, 4], &[5, RELAY, 6], &[7, RELAY, 8], &[9, RELAY, 10]];
+    check_commit_behind_other_locks(other_paths, World::wipe);
+}
+
+#[test]
+fn lost_commit_is_paid_behind_a_full_page_of_expired_locks_at_the_beneficiary() {
+    // These funders precede the last one by address as well as by expiry.
+    let get_address = |node: NodeIndex| Identity::from_seed(&[node as u8; 32]).address();
+    let mut funders = (3..).filter(|node| get_address(*node) < get_address(FUNDER));
+    let other_paths = [(); 4].map(|()| [funders.next().unwrap(), BENEFICIARY]);
+    check_commit_behind_other_locks(other_paths.each_ref().map(|it| &it[..]), World::restore);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Asks the ledger for what absent funders have filed, and ends their locks with its answer (V14).
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use meshpay_base::Timestamp;
 
@@ -10,7 +11,7 @@ use crate::engine::channel_set::MAX_QUERY_COUNT;
 use crate::engine::payee::Payee;
 use crate::engine::reservation_table::ReservationRecord;
 use crate::engine::{Defect, Effect, Scope, Services};
-use crate::funding::{FundingClose, get_claim_total};
+use crate::funding::{FundingClose, FundingCondition, get_claim_total};
 use crate::ledger::{AccountView, Action, FundingFilings};
 use crate::limits::UNVERIFIED_END_DELAY;
 use crate::message::{
@@ -60,20 +61,22 @@ impl Beneficiary {
         })
     }
 
-    /// The queries for the virtual channels that are due to end, and then for those whose funder has
-    /// not answered in this boot, or left an accept open past the expiry. They follow
-    /// the filings whose effect they report.
-    pub fn list_ledger_queries(&self, services: &Services) -> Vec<Action> {
-        let time = services.clock.get_signed_time();
+    /// The conditions of the virtual channels that are due to end at `time`, and then of those whose funder has
+    /// not answered in this boot, or left an accept open past the expiry.
+    fn list_queried_conditions(&self, time: Timestamp) -> Vec<FundingCondition> {
         let due = self.reservations.iter().filter(|it| self.is_end_due(it, time));
         let unanswered = self.reservations.iter().filter(|it| {
             self.queries.contains_key(&it.get_key())
                 || !it.holds.is_empty() && it.condition.expiry <= time
         });
         let selected = due.chain(unanswered.filter(|it| !self.is_end_due(it, time)));
-        let selected = selected.take(MAX_QUERY_COUNT);
-        let queries = selected.map(|it| Action::QueryFilings { condition: *it.condition });
-        self.iter_filings().chain(queries).collect()
+        selected.map(|it| *it.condition).collect()
+    }
+
+    /// The queries for those conditions. They follow the filings whose effect they report.
+    pub fn list_ledger_queries(&self, services: &Services) -> Vec<Action> {
+        let conditions = self.list_queried_conditions(services.clock.get_signed_time());
+        self.iter_filings().chain(self.filing_queries.list_queries(conditions)).collect()
     }
 
     /// Takes the filings in `view` as if each funder had sent them, with its close request if that is due.
@@ -83,6 +86,12 @@ impl Beneficiary {
         payee: &mut Payee,
         view: &AccountView,
     ) -> Result<(), StoreError> {
+        let conditions = self.list_queried_conditions(view.time);
+        let has_next_page = self.filing_queries.advance(
+            &conditions,
+            &view.funding_filings,
+            (view.time, Duration::ZERO),
+        );
         let mut waiting_count = 0;
         let keys = BTreeMap::from_iter(self.reservations.iter_keys().map(|key| (key.digest, key)));
         for FundingFilings { condition, claim, commit, close } in &view.funding_filings {
@@ -122,7 +131,7 @@ impl Beneficiary {
         }
         let due_count =
             self.reservations.iter().filter(|it| self.is_end_due(it, view.time)).count();
-        if waiting_count < due_count.min(MAX_QUERY_COUNT) {
+        if has_next_page || conditions.len() <= MAX_QUERY_COUNT && waiting_count < due_count {
             scope.services.outbox.push(Effect::LedgerVisitNeeded);
         }
         Ok(())

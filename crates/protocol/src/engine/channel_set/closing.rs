@@ -72,6 +72,7 @@ impl ChannelSet {
         mut due_ids: BTreeSet<ChannelId>,
     ) {
         due_ids.extend(self.find_channels_with_due_commit(ledger_time, filings));
+        self.advance_commit_queries(services, ledger_time, filings);
         let mut next_hops = None;
         for id in Vec::from_iter(self.iter().filter(|it| !it.is_closed()).map(|it| it.id)) {
             let channel = &self[id];

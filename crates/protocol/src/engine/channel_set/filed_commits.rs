@@ -2,19 +2,78 @@
 //! a resume only the close shows it that lock, and after that of L4 its next visit may be too late.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use meshpay_base::Timestamp;
 
 use super::ChannelSet;
 use crate::channel::Channel;
-use crate::funding::{FundingEntry, FundingLock};
+use crate::engine::{Effect, Services};
+use crate::funding::{FundingCondition, FundingEntry, FundingLock};
 use crate::ledger::{Action, FundingFilings};
-use crate::limits::OFF_LEDGER_MARGIN;
+use crate::limits::{CLAIM_PERIOD, OFF_LEDGER_MARGIN};
 use crate::lock::ChannelId;
 use crate::route::RoutedLock;
 
 /// The conditions that one role asks for in one visit. Each has about 90 bytes.
 pub(in crate::engine) const MAX_QUERY_COUNT: usize = 1024;
+
+/// A pass that is interrupted for longer than this starts again at the oldest condition.
+const PASS_TIMEOUT: Duration = Duration::from_secs(60 * 60);
+
+/// The progress of a pass over more than [`MAX_QUERY_COUNT`] conditions, which takes several visits.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(in crate::engine) struct QueryCursor {
+    /// The first condition of the next visit, during a pass.
+    next: Option<(Timestamp, FundingCondition)>,
+    /// The ledger's time at the last step of a pass. The next pass starts after it.
+    time: Timestamp,
+}
+
+impl QueryCursor {
+    /// The `conditions` from the cursor on, by expiry.
+    fn iter_remaining(
+        &self,
+        conditions: &[FundingCondition],
+    ) -> impl Iterator<Item = (Timestamp, FundingCondition)> + use<> {
+        let keys = conditions.iter().map(|condition| (condition.expiry, *condition));
+        BTreeSet::from_iter(keys.filter(|key| self.next <= Some(*key))).into_iter()
+    }
+
+    /// The queries of the next visit: for all `conditions` if they fit, and else for one page of them.
+    pub fn list_queries(&self, mut conditions: Vec<FundingCondition>) -> Vec<Action> {
+        if conditions.len() > MAX_QUERY_COUNT {
+            let page = self.iter_remaining(&conditions).take(MAX_QUERY_COUNT);
+            conditions = page.map(|(_, condition)| condition).collect();
+        }
+        conditions.into_iter().map(|condition| Action::QueryFilings { condition }).collect()
+    }
+
+    /// Moves past the `conditions` that `filings` answer at `time`. Returns whether another visit is needed,
+    /// because the next one has been expired for `min_age`.
+    pub fn advance(
+        &mut self,
+        conditions: &[FundingCondition],
+        filings: &[FundingFilings],
+        (time, min_age): (Timestamp, Duration),
+    ) -> bool {
+        let is_running = self.next.is_some();
+        if conditions.len() <= MAX_QUERY_COUNT || is_running && self.time + PASS_TIMEOUT < time {
+            self.next = None;
+            return is_running;
+        }
+        let answered = BTreeSet::from_iter(filings.iter().map(|it| it.condition));
+        let next = self.iter_remaining(conditions).find(|(_, it)| !answered.contains(it));
+        // The cursor only rises during a pass, so each pass ends.
+        self.next = next.filter(|key| {
+            key.0 + min_age <= time && self.next < Some(*key) && (is_running || self.time < time)
+        });
+        if is_running || self.next.is_some() {
+            self.time = time;
+        }
+        self.next.is_some()
+    }
+}
 
 impl ChannelSet {
     /// The open outgoing funding locks that have expired by `time`, with no exchange on their channel since.
@@ -35,13 +94,31 @@ impl ChannelSet {
         })
     }
 
-    /// The queries for the commits of those locks, the oldest first.
-    pub fn list_commit_queries(&self, time: Timestamp) -> Vec<Action> {
+    /// The conditions of those locks, the oldest first.
+    fn list_idle_conditions(&self, time: Timestamp) -> Vec<FundingCondition> {
         let locks = self.iter_idle_expired_locks(time);
         let mut conditions = Vec::from_iter(locks.map(|(_, entry)| entry.lock.condition));
         conditions.sort_by_key(|condition| condition.expiry);
-        let selected = conditions.into_iter().take(MAX_QUERY_COUNT);
-        selected.map(|condition| Action::QueryFilings { condition }).collect()
+        conditions
+    }
+
+    /// The queries for the commits of those locks.
+    pub fn list_commit_queries(&self, time: Timestamp) -> Vec<Action> {
+        self.commit_queries.list_queries(self.list_idle_conditions(time))
+    }
+
+    /// Requests another visit if `filings` lack one of those locks for which a commit would be due at `time`.
+    pub(super) fn advance_commit_queries(
+        &mut self,
+        services: &mut Services,
+        time: Timestamp,
+        filings: &[FundingFilings],
+    ) {
+        let (conditions, min_age) =
+            (self.list_idle_conditions(time), CLAIM_PERIOD - 2 * OFF_LEDGER_MARGIN);
+        if self.commit_queries.advance(&conditions, filings, (time, min_age)) {
+            services.outbox.push(Effect::LedgerVisitNeeded);
+        }
     }
 
     /// The channels that must close at `time` for a commit in `filings`. Two margins before the claim
