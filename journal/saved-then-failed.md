@@ -22,4 +22,4 @@ That decision is stored in the commit that takes the peer's new fence, since a l
 **Not covered.** An id that an old store has no record of, and that is sent again without `--repeat`, can still fail after both ends of a channel have lost their disks. [Promises](../docs/promises.md#limits) has always listed that.
 
 **Tests.** `saved_payment_does_not_fail_on_a_pending_backup_beside_a_wiped_peer` in `tests/wallet`, and `restored_payer_with_no_lock_waits_for_the_payee_if_its_peer_…` in `lab/conformance`, for a wiped, an old and a closing peer.
-Their neighbors show that a payment still fails without its payee after a crash of only the payer.
+`payment_without_a_lock_fails_after_a_reboot_while_the_payee_is_off` restarted the relay too, and so required `failed` in the very state of this bug. It now pauses the relay, and a second test has the restart.

@@ -46,7 +46,7 @@ The funder has filed by day 30, so the close comes by day 60 and the vendor's vi
 | A claim period of 120 days | It changes the meaning of signed locks, and ties up the money at an absent vendor for another month. |
 
 **Still open.** An exchange after the expiry suppresses the early close. If the vendor restarts after it and before it has the commit, and never meets the kiosk again, the payment can still fail.
-The same holds beyond the 1,024 oldest such locks of one relay. A claim that the ledger keeps secret until a close shows the lock open would cover both, and is not built.
+A claim that the ledger keeps secret until a close shows the lock open would cover that, and is not built. The limit of 1,024 such locks is [fixed](commit-behind-many-locks.md).
 
 The early close costs a channel that has been idle for 30 days while a commit is undecided. Each visit grows by about 90 bytes per expired lock on such a channel.
 
