@@ -10,7 +10,7 @@ use meshpay_runtime::model::{Event, PaymentStatus};
 use serde_json::{Value, json};
 
 use crate::network::{Network, Node, get_text, start_single_node};
-use crate::process::{TIMEOUT, assert_contains, wait_until};
+use crate::process::{TIMEOUT, assert_contains, retry_interrupted, wait_until};
 
 #[derive(Debug)]
 pub struct Response {
@@ -45,23 +45,13 @@ pub fn format_request(node: &Node, method: &str, path: &str, body: &str) -> Stri
     )
 }
 
-/// A signal to this process, such as SIGCHLD, interrupts a read on a socket that has a timeout.
-pub fn read_uninterrupted(reader: &mut impl Read, buffer: &mut [u8]) -> std::io::Result<usize> {
-    loop {
-        match reader.read(buffer) {
-            Err(error) if error.kind() == std::io::ErrorKind::Interrupted => {}
-            result => return result,
-        }
-    }
-}
-
 /// Sends `request` and reads the response, or the head of an event stream.
 fn exchange_text(node: &Node, request: &str) -> Response {
     let mut stream = open_connection(node);
     stream.write_all(request.as_bytes()).unwrap();
     let (mut bytes, mut buffer) = (Vec::new(), [0; 4096]);
     // A refusal can reset the connection after the response, when part of the request is unread.
-    while let Ok(length @ 1..) = read_uninterrupted(&mut stream, &mut buffer) {
+    while let Ok(length @ 1..) = retry_interrupted(|| stream.read(&mut buffer)) {
         bytes.extend(&buffer[..length]);
         if String::from_utf8_lossy(&bytes).contains("content-type: text/event-stream") {
             break;

@@ -12,7 +12,7 @@ use meshpay_protocol::codec::{decode, encode, hash};
 use meshpay_protocol::{Identity, NodeKey, Signature};
 
 use crate::network::Network;
-use crate::process::wait_until;
+use crate::process::{retry_interrupted, wait_until};
 
 pub const PREFIX: [u8; 3] = *b"MP\x04";
 pub const FRAME: u8 = 0;
@@ -33,7 +33,7 @@ fn start_impersonator(target: SocketAddr, victim: Address) -> Arc<AtomicUsize> {
     let (sender, session, mut buffer) =
         ((identity.key(), NodeKind::Phone, false), [7; 8], [0; 1500]);
     socket.send(&encode::<Hello>(&(PREFIX, HELLO, sender, session, None, false))).unwrap();
-    let length = socket.recv(&mut buffer).unwrap();
+    let length = retry_interrupted(|| socket.recv(&mut buffer)).unwrap();
     let (_, _, (key, ..), echo, ..): Hello = decode(&buffer[..length]).unwrap();
     let signature = identity.sign(&hash("link-hello", &(sender, key, [session, echo])));
     socket
@@ -53,7 +53,7 @@ fn start_impersonator(target: SocketAddr, victim: Address) -> Arc<AtomicUsize> {
             let frame = mesh.poll_frame(now).map(|frame| frame.bytes).unwrap_or_default();
             socket.send(&encode(&(PREFIX, FRAME, session, echo, frame))).ok();
             mesh.handle_link_drained(now, LINK, 1);
-            if let Ok(length) = socket.recv(&mut buffer)
+            if let Ok(length) = retry_interrupted(|| socket.recv(&mut buffer))
                 && let Ok((.., frame)) =
                     decode::<([u8; 4], [Session; 2], Vec<u8>)>(&buffer[..length])
             {

@@ -10,7 +10,7 @@ use meshpay_protocol::codec::{decode, encode, hash};
 
 use crate::impersonation::{FRAME, HELLO, Hello, PREFIX};
 use crate::network::Network;
-use crate::process::wait_until;
+use crate::process::{retry_interrupted, wait_until};
 
 /// One more than the links of a phone.
 const KEY_COUNT: u8 = 129;
@@ -23,7 +23,7 @@ fn exchange_datagrams(socket: &UdpSocket, identities: &[Identity], datagrams: &m
         let hello = (PREFIX, HELLO, get_sender(index), [index; 8], None, false);
         socket.send(&encode::<Hello>(&hello)).ok();
         socket.send(&datagrams[usize::from(index)]).ok();
-        while let Ok(length) = socket.recv(&mut buffer) {
+        while let Ok(length) = retry_interrupted(|| socket.recv(&mut buffer)) {
             if let Ok((_, HELLO, (key, ..), echo, Some((session, _)), _)) =
                 decode::<Hello>(&buffer[..length])
             {

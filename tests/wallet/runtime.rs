@@ -16,7 +16,7 @@ use crate::api::{format_request, open_connection, send_request};
 use crate::network::{
     DEPOSIT_CENTS, Network, Node, PAYMENT_ID, draw_loopback_address, get_text, start_single_node,
 };
-use crate::process::{Exit, Process, TIMEOUT, assert_contains, wait_until};
+use crate::process::{Exit, Process, TIMEOUT, assert_contains, retry_interrupted, wait_until};
 
 /// Compiles `suspend.c` into `directory`, and returns the library's path.
 pub fn build_clock_shim(directory: &Path) -> PathBuf {
@@ -98,7 +98,7 @@ fn idle_connections_do_not_lock_the_wallet_out_and_are_dropped() {
     let connections: Vec<_> = (0..128).map(|_| open_connection(&node)).collect();
     assert_eq!(node.get_balance(), 0);
     for mut connection in connections {
-        assert_eq!(connection.read(&mut [0]).unwrap(), 0);
+        assert_eq!(retry_interrupted(|| connection.read(&mut [0])).unwrap(), 0);
     }
 }
 
@@ -143,7 +143,7 @@ fn neighbor_that_keeps_changing_its_session_leaves_a_bounded_log() {
         socket.send(&[&b"MP\x04\x02"[..], &encode(&hello)].concat()).unwrap();
         // The node's hello has its own session, and then the echo of this one.
         while buffer[3] != 2 || buffer[47..55] != session {
-            socket.recv(&mut buffer).unwrap();
+            retry_interrupted(|| socket.recv(&mut buffer)).unwrap();
         }
         echo = buffer[38..46].try_into().ok();
     }

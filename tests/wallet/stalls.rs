@@ -15,7 +15,7 @@ use serde_json::json;
 
 use crate::api::{format_request, open_connection, send_request};
 use crate::network::Network;
-use crate::process::{assert_contains, wait_until};
+use crate::process::{assert_contains, retry_interrupted, wait_until};
 
 #[test]
 fn payment_is_saved_during_a_flood_of_requests_without_the_token() {
@@ -35,7 +35,7 @@ fn payment_is_saved_during_a_flood_of_requests_without_the_token() {
         std::thread::spawn(move || while writer.write_all(requests.as_bytes()).is_ok() {});
         let (byte_count, mut buffer) = (byte_count.clone(), vec![0; 1 << 16]);
         std::thread::spawn(move || {
-            while let Ok(length @ 1..) = reader.read(&mut buffer) {
+            while let Ok(length @ 1..) = retry_interrupted(|| reader.read(&mut buffer)) {
                 byte_count.fetch_add(length, Ordering::Relaxed);
             }
         });
