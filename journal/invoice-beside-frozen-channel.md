@@ -13,7 +13,7 @@ until it ends, even if it deletes the record or its channel list lacks the conse
 So no invoice from the named boot on, in an image with the record, was paid there. Earlier invoices still wait.
 
 **Rejected.** An answer to the resume by a frozen end, with the rank of its peer's newest signature. It needs a new message and a model check, for which there was no time.
-[Refunds and the invoices of the closing boot](refund-beside-frozen-channel.md) still need it.
+[Refunds and the invoices of the closing boot](refund-beside-frozen-channel.md) now use such an answer.
 
 **Cost.** One small record for each such channel. Invoices cannot be paid over it.
 

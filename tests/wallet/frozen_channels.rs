@@ -1,7 +1,7 @@
 //! A vendor's sales beside a channel that only the ledger can end (`journal/invoice-beside-frozen-channel.md`).
 
 use crate::closes::{close_channel, find_channel, restore_from_phrase, wait_for_payout};
-use crate::network::Network;
+use crate::network::{Network, get_text};
 use crate::process::wait_until;
 use crate::spent_payouts::close_with_reservation;
 
@@ -46,6 +46,27 @@ fn invoice_does_not_wait_for_a_channel_whose_consent_precedes_its_boot() {
         network.nodes[VENDOR].run(&["status", &id, "--json"]).parse_json()["status"] == "expired"
     });
     assert_eq!(find_channel(&network, VENDOR, 2)["phase"], "closing");
+}
+
+/// See `journal/refund-beside-frozen-channel.md`.
+#[test]
+fn invoice_of_the_closing_boot_is_final_with_every_peer_in_contact() {
+    let mut network = Network::start_line(3);
+    let (id, _) = network.nodes[VENDOR].create_invoice("2.00", "");
+    close_with_unseen_payout(&mut network);
+    wait_until("the unpaid invoice has expired", || {
+        network.nodes[VENDOR].run(&["status", &id, "--json"]).parse_json()["status"] == "expired"
+    });
+}
+
+#[test]
+fn refund_does_not_wait_for_a_channel_that_was_paid_out_before_the_sale() {
+    let mut network = start_with_unseen_payout();
+    let id = get_text(&network.pay_invoice(0, VENDOR, "2.00")["id"]);
+    restart_vendor(&mut network);
+    wait_until("the refund is made", || {
+        network.nodes[VENDOR].run(&["refund", &id]).code == Some(0)
+    });
 }
 
 /// Returns a line of four without the ledger. The vendor was restored from its phrase after its channel with

@@ -12,6 +12,5 @@ mod owned;
 mod page;
 mod parts;
 mod prepared_funds;
-mod refunds;
 mod takings;
 mod upgrades;

@@ -447,6 +447,7 @@ pub(crate) fn is_channel_message(message: &Message) -> bool {
             | ChannelSummary(_)
             | Certificate(_)
             | CloseNotice(_)
+            | Message::FinalRanks(_)
     )
 }
 

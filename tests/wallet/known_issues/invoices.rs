@@ -3,7 +3,6 @@
 use meshpay_protocol::limits::DISPUTE_WINDOW;
 
 use crate::closes::find_channel;
-use crate::frozen_channels::close_with_unseen_payout;
 use crate::network::Network;
 use crate::process::wait_until;
 
@@ -28,18 +27,5 @@ fn invoice_is_final_without_a_peer_that_left_before_its_boot() {
     network.advance_ledger_clock(DISPUTE_WINDOW);
     vendor.run_json(&["channel", "sync"]);
     let invoice = vendor.run(&["status", &id, "--json"]).parse_json();
-    assert_ne!(invoice["status"], "checking", "the invoice is final");
-}
-
-/// See `journal/refund-beside-frozen-channel.md`.
-#[test]
-#[should_panic(expected = "the invoice is final")]
-fn invoice_of_the_closing_boot_is_final_with_every_peer_in_contact() {
-    let mut network = Network::start_line(3);
-    let (id, _) = network.nodes[VENDOR].create_invoice("2.00", "");
-    close_with_unseen_payout(&mut network);
-    // Node 2 has time to answer the resume.
-    std::thread::sleep(std::time::Duration::from_secs(3));
-    let invoice = network.nodes[VENDOR].run(&["status", &id, "--json"]).parse_json();
     assert_ne!(invoice["status"], "checking", "the invoice is final");
 }

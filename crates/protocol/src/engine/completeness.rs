@@ -100,6 +100,8 @@ pub(super) struct Completeness {
     arrival_boots: BTreeMap<Source, (BootIndex, BootIndex)>,
     /// The [`Key::SupersededBoot`] of each channel that has had one in this boot.
     superseded_boots: BTreeMap<ChannelId, BootIndex>,
+    /// The unresumed channels whose peer has shown, after their payout, nothing that the store lacks.
+    confirmed_channels: BTreeSet<ChannelId>,
     /// Whether a channel peer or the ledger has answered. A store without a channel may predate all.
     has_answer: bool,
     /// Whether the ledger has listed the channels. No peer can show that a disk image lacks one.
@@ -154,6 +156,7 @@ impl Completeness {
             unverified: ids.map(|(_, id)| Source::Channel(id)).collect(),
             arrival_boots: BTreeMap::new(),
             superseded_boots: BTreeMap::new(),
+            confirmed_channels: BTreeSet::new(),
             has_answer: false,
             has_ledger_answer: false,
             was_empty: stored.is_empty() && !list.channels.is_empty(),

@@ -123,6 +123,7 @@ impl Engine {
                 );
             }
             Message::Handshake(handshake) => {
+                scope.send_final_ranks((sender, nonce), handshake.channel)?;
                 change = scope.channels.handle_handshake(scope.services, sender, nonce, handshake);
             }
             Message::ChannelQuery => {
@@ -140,6 +141,12 @@ impl Engine {
                 scope.channels.handle_close_notice(scope.services, sender, id);
                 if scope.channels.get(id).is_some() {
                     scope.update_superseded_boot(id)?;
+                }
+                scope.send_final_ranks((sender, nonce), id)?;
+            }
+            Message::FinalRanks(ranks) => {
+                if scope.verify_store_by_final_ranks(sender, &ranks) {
+                    roles.reconcile_channels(scope, &[ranks.channel])?;
                 }
             }
             Message::CloseActions(signed) => {

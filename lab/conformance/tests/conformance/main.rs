@@ -11,6 +11,7 @@ mod exhaustion;
 mod filed_commits;
 mod filed_secrets;
 mod filings;
+mod final_ranks;
 mod funder_records;
 mod funding;
 mod funding_priority;

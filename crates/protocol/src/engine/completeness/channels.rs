@@ -5,9 +5,11 @@ use crate::channel::Channel;
 use crate::engine::outbox::Key;
 use crate::engine::{Defect, Scope};
 use crate::funding::FundingEntry;
+use crate::keys::NodeKey;
 use crate::ledger::{AccountView, Claim, LedgerStatus, LockOutcome, Outcome, SubmittedRanks};
 use crate::lock::ChannelId;
-use crate::state::{ChannelState, Side};
+use crate::message::{FinalRanks, Message};
+use crate::state::{BootNonce, ChannelState, Side};
 use crate::store::StoreError;
 
 impl Scope<'_> {
@@ -28,7 +30,7 @@ impl Scope<'_> {
                 self.services.outbox.put(Key::EndedChannel(id), &());
             }
         }
-        if channel.is_resumed || has_ended {
+        if channel.is_resumed || has_ended || completeness.confirmed_channels.contains(&id) {
             completeness.verify_source(source);
         } else {
             completeness.expect_source(source);
@@ -38,6 +40,52 @@ impl Scope<'_> {
         Vec::from_iter(others.chain([id]))
             .into_iter()
             .try_for_each(|id| self.update_superseded_boot(id))
+    }
+
+    /// Tells the boot `nonce` of `sender` how far channel `id` has come, since it can never resume. Only a store
+    /// that the ledger or a resume has confirmed, and that knows of no loss, answers.
+    pub fn send_final_ranks(
+        &mut self,
+        (sender, nonce): (NodeKey, BootNonce),
+        id: ChannelId,
+    ) -> Result<(), StoreError> {
+        let newest = self.channels.get_newest(sender.to_address());
+        let Some(channel) = newest.filter(|it| it.id == id && it.peer().key == sender) else {
+            return Ok(());
+        };
+        let LedgerStatus::Closed(outcome) = &channel.listing.status else { return Ok(()) };
+        let completeness = &self.services.completeness;
+        if channel.listing.status.is_void()
+            || channel.awaits_ledger()
+            || completeness.restored_boot.is_some()
+            || !completeness.record.losses.is_empty()
+            || self.load::<()>(Key::EndedChannel(id))?.is_none()
+        {
+            return Ok(());
+        }
+        let mut ranks = SubmittedRanks::default();
+        ranks[channel.replica.side] = Some(channel.replica.record.evidence.get_rank());
+        ranks[channel.peer_side()] = Some(channel.replica.get_signed_rank());
+        let last_lock_index = iter_offered_indices(outcome, channel.peer_side()).max();
+        let message =
+            Message::FinalRanks(FinalRanks { channel: id, nonce, ranks, last_lock_index });
+        self.services.send_to(sender, &[], message, None);
+        Ok(())
+    }
+
+    /// Lets the peer's `answer` stand for a resume in this boot, if it shows nothing that the store lacks and no
+    /// lock is open. Returns whether it newly does. A newer signature proves no loss: it may never have arrived.
+    pub fn verify_store_by_final_ranks(&mut self, sender: NodeKey, answer: &FinalRanks) -> bool {
+        let is_complete = self.channels.get(answer.channel).is_some_and(|channel| {
+            channel.peer().key == sender
+                && answer.nonce == self.services.boot_nonce
+                && !channel.is_resumed
+                && !channel.is_closed()
+                && !channel.has_unresolved_lock()
+                && !channel.has_newer_signature(answer.ranks)
+                && answer.last_lock_index < Some(channel.own_state().next_lock_index)
+        });
+        is_complete && self.services.completeness.confirmed_channels.insert(answer.channel)
     }
 
     /// Excludes channel `id` from invoices if it is superseded or closing before this store has resumed it (V15).
@@ -132,9 +180,13 @@ fn has_unknown_offer(channel: &Channel) -> bool {
     let LedgerStatus::Closed(outcome) = &channel.listing.status else { return false };
     let (side, own) = (channel.replica.side, channel.own_state());
     let signed_count = own.iter_adds(channel.replica.get_pending_operations()).count() as u64;
-    let ordinary = outcome.locks.iter().filter(|it| it.offerer == side).map(|it| it.index);
-    let mut indices = ordinary.chain(outcome.funding[side].iter().map(|(index, _)| index));
-    indices.any(|index| index >= own.next_lock_index + signed_count)
+    iter_offered_indices(outcome, side).any(|index| index >= own.next_lock_index + signed_count)
+}
+
+/// The indices of the locks of both kinds that `side` offered in `outcome`.
+fn iter_offered_indices(outcome: &Outcome, side: Side) -> impl Iterator<Item = u64> {
+    let ordinary = outcome.locks.iter().filter(move |it| it.offerer == side).map(|it| it.index);
+    ordinary.chain(outcome.funding[side].iter().map(|(index, _)| index))
 }
 
 /// Whether the outcome of `channel` follows from a state that its stored copy can have led to.
