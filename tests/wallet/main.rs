@@ -97,6 +97,7 @@ mod stopped_vendor;
 mod storage;
 mod stuck_locks;
 mod superseded_channels;
+mod takings;
 mod tunnel;
 mod tutorial;
 mod undecided_sales;

@@ -17,7 +17,7 @@ use crate::process::{Process, assert_contains, wait_until};
 const SLOW_LINK_DELAY: Duration = Duration::from_millis(1200);
 
 /// Pays `invoice` from node 0 and cuts the link once the payer is committed.
-fn pay_until_committed(network: &Network, link: &Link, invoice: &str) -> Process {
+pub fn pay_until_committed(network: &Network, link: &Link, invoice: &str) -> Process {
     link.set_delay(SLOW_LINK_DELAY);
     let arguments = ["pay", invoice, "--id", PAYMENT_ID, "--timeout", "80"];
     let command = Process::spawn(network.nodes[0].create_command(&arguments));

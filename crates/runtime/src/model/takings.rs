@@ -5,7 +5,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::HistoryEntry;
 
-/// Selects the intervals that start in a span of time.
+/// Selects the sales and refunds of a span of time.
 #[derive(Clone, Copy, Debug, Default, Deserialize, IntoParams)]
 #[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
 #[serde(deny_unknown_fields)]
@@ -33,7 +33,7 @@ pub struct Takings {
     pub refund_cents: u64,
     /// `amount_cents` less `refund_cents`.
     pub net_cents: i64,
-    /// The intervals that have a sale or a refund, oldest first.
+    /// The intervals that have a sale or a refund in the span, with only those, oldest first.
     pub intervals: Vec<TakingsInterval>,
     /// The last five sales of the span, newest first.
     pub latest_sales: Vec<HistoryEntry>,

@@ -20,10 +20,29 @@ const MAX_REFUND_FAILURE_COUNT: u64 = 31;
 /// The sequence of a payment's history entry, and the payment's id.
 type PaymentEntry = (u64, PaymentId);
 
+/// The payer, the payee and the amount of a payment.
+type Group = (NodeKey, NodeKey, Amount);
+/// The start of a payment's interval, and its index in [`Interval::payments`].
+type Location = (u64, usize);
+
+/// What the takings need of a saved or received payment.
+pub(super) struct IndexedPayment {
+    pub sequence: u64,
+    pub time: u64,
+    pub amount_cents: u64,
+    pub is_received: bool,
+    pub is_refund: bool,
+}
+
+impl IndexedPayment {
+    pub fn is_sale(&self) -> bool {
+        self.is_received && !self.is_refund
+    }
+}
+
 /// The entries of one [`TakingsInterval`].
 pub(super) struct Interval {
-    pub takings: TakingsInterval,
-    pub sale_sequences: Vec<u64>,
+    payments: Vec<IndexedPayment>,
     /// Covers every entry of the interval, and others if the clock has been set back.
     pub sequences: Range<u64>,
 }
@@ -32,11 +51,15 @@ pub(super) struct Interval {
 pub(super) struct HistoryIndex {
     /// By start time.
     intervals: BTreeMap<u64, Interval>,
-    /// The payments that no opposite payment of their amount has followed, by payer and payee.
-    unmatched: HashMap<(NodeKey, NodeKey, Amount), Vec<PaymentEntry>>,
+    /// The payments that no opposite payment of their amount has followed, and whether each predates release 0.3.
+    unmatched: HashMap<Group, Vec<(PaymentEntry, bool)>>,
+    /// The payments without an invoice that returned no earlier one, by their series.
+    refund_candidates: HashMap<Group, HashMap<PaymentId, (PaymentId, Location)>>,
+    /// Present once the history has a payment.
+    own_key: Option<NodeKey>,
     /// The other payments, by their refund's series and each of its ids in release 0.2, with their group's index.
     refund_ids: HashMap<PaymentId, (usize, PaymentEntry)>,
-    group_indexes: HashMap<(NodeKey, NodeKey, Amount), usize>,
+    group_indexes: HashMap<Group, usize>,
     /// The id of the refund, by the sequence of the payment that it returns.
     refunded_by: HashMap<u64, PaymentId>,
     /// The id of the returned payment, by the sequence of the refund.
@@ -54,6 +77,16 @@ impl HistoryIndex {
         self.intervals.range(times.start..times.end.max(times.start)).map(|(_, it)| it)
     }
 
+    /// The payments in `times`, by interval and then by sequence.
+    pub fn iter_payments(
+        &self,
+        times: Range<u64>,
+    ) -> impl DoubleEndedIterator<Item = &IndexedPayment> {
+        let first_start = times.start - times.start % TakingsInterval::DURATION_S;
+        let payments = self.iter_intervals(first_start..times.end).flat_map(|it| &it.payments);
+        payments.filter(move |payment| times.contains(&payment.time))
+    }
+
     /// The sequences below `before` of the payments with `id`, newest first.
     pub fn find_sequences(&self, id: PaymentId, before: u64) -> Vec<u64> {
         self.payments.range((id, 0)..(id, before)).rev().map(|(_, sequence)| *sequence).collect()
@@ -68,7 +101,7 @@ impl HistoryIndex {
     pub fn is_refund_id(&self, terms: &Terms, id: PaymentId) -> bool {
         let originals = self.unmatched.get(&(terms.payer, terms.payee, terms.amount));
         self.find_original(id).is_some()
-            || originals.into_iter().flatten().any(|(_, original_id)| {
+            || originals.into_iter().flatten().any(|((_, original_id), _)| {
                 let ids = derive_payment_ids("refund", terms.payer, 0, &original_id.to_string());
                 ids[0].to_retry(0) == id.to_retry(0)
             })
@@ -101,65 +134,98 @@ impl HistoryIndex {
             _ => None,
         };
         self.payments.extend(payment.map(|(_, terms)| (terms.payment_id, sequence)));
-        let is_refund = payment.is_some_and(|(_, terms)| self.match_refund(sequence, terms))
+        let start = time.0 - time.0 % TakingsInterval::DURATION_S;
+        let interval = (self.intervals.entry(start))
+            .or_insert_with(|| Interval { payments: Vec::new(), sequences: sequence..sequence });
+        interval.sequences.end = sequence + 1;
+        let Some((is_received, terms)) = payment else { return };
+        self.own_key = Some(if is_received { terms.payee } else { terms.payer });
+        let is_refund = self.match_refund(sequence, terms)
             || matches!(&activity, Activity::Received { receipt, memo }
                 if receipt.terms.invoice_id.is_none() && memo == Activity::REFUND_MEMO);
-        let time = time.0 - time.0 % TakingsInterval::DURATION_S;
-        let interval = self.intervals.entry(time).or_insert_with(|| Interval {
-            takings: TakingsInterval { time, ..TakingsInterval::default() },
-            sale_sequences: Vec::new(),
-            sequences: sequence..sequence,
-        });
-        interval.sequences.end = sequence + 1;
-        match payment {
-            Some((true, terms)) if !is_refund => {
-                interval.takings.count += 1;
-                interval.takings.amount_cents += terms.amount.0;
-                interval.sale_sequences.push(sequence);
+        let (time, amount_cents) = (time.0, terms.amount.0);
+        let payments = &mut self.intervals.get_mut(&start).expect("inserted above").payments;
+        payments.push(IndexedPayment { sequence, time, amount_cents, is_received, is_refund });
+        let location = (start, payments.len() - 1);
+        if !self.refund_of.contains_key(&sequence) {
+            let original = (terms.payment_id, terms.blinding.is_none());
+            let group = (terms.payer, terms.payee, terms.amount);
+            if let Some(refund_id) = self.match_earlier_refund(group, original) {
+                self.refunded_by.insert(sequence, refund_id);
+            } else if terms.invoice_id.is_none() {
+                let candidates = self.refund_candidates.entry(group).or_default();
+                candidates.insert(terms.payment_id.to_retry(0), (terms.payment_id, location));
             }
-            Some((false, terms)) if is_refund => {
-                interval.takings.refund_count += 1;
-                interval.takings.refund_cents += terms.amount.0;
-            }
-            _ => {}
         }
     }
 
     /// Returns whether the payment with `terms` returns an earlier one. A refund's id is derived
     /// from that payment, so both ends recognize it without a message.
     fn match_refund(&mut self, sequence: u64, terms: &Terms) -> bool {
-        let Terms { payer, payee, amount, payment_id, invoice_id, .. } = *terms;
+        let Terms { payer, payee, amount, payment_id, invoice_id, blinding, .. } = *terms;
         let opposite = (payee, payer, amount);
         if invoice_id.is_none()
             && let Some(originals) = self.unmatched.remove(&opposite)
         {
             let group_count = self.group_indexes.len();
             let group_index = *self.group_indexes.entry(opposite).or_insert(group_count);
-            for original in originals {
-                let subject = original.1.to_string();
-                self.refund_ids.extend((0..=MAX_REFUND_FAILURE_COUNT).flat_map(|failure_count| {
-                    let ids = derive_payment_ids("refund", payee, failure_count, &subject);
-                    [ids[0].to_retry(0), ids[1]].map(|id| (id, (group_index, original)))
-                }));
+            for (original, is_legacy) in originals {
+                let ids = list_refund_ids(payee, original.1, is_legacy);
+                self.refund_ids.extend(ids.into_iter().map(|id| (id, (group_index, original))));
             }
         }
         if let Some((group_index, (original_sequence, original_id))) =
             self.find_original(payment_id)
             && self.group_indexes.get(&opposite) == Some(&group_index)
+            && !self.refund_of.contains_key(&original_sequence)
         {
             self.refunded_by.insert(original_sequence, payment_id);
             self.refund_of.insert(sequence, original_id);
             return true;
         }
-        self.unmatched.entry((payer, payee, amount)).or_default().push((sequence, payment_id));
+        let originals = self.unmatched.entry((payer, payee, amount)).or_default();
+        originals.push(((sequence, payment_id), blinding.is_none()));
         false
     }
+
+    /// Marks the earlier entry that returns the payment `id` of `group`, and returns its id. A refund is
+    /// recorded first if the payment's receipt or countersignature is late.
+    fn match_earlier_refund(
+        &mut self,
+        (payer, payee, amount): Group,
+        (id, is_legacy): (PaymentId, bool),
+    ) -> Option<PaymentId> {
+        let candidates = self.refund_candidates.get(&(payee, payer, amount))?;
+        let ids = list_refund_ids(payer, id, is_legacy);
+        let &(refund_id, (start, index)) =
+            ids.iter().find_map(|it| candidates.get(&it.to_retry(0)))?;
+        let refund = &mut self.intervals.get_mut(&start)?.payments[index];
+        // A payment that was itself refunded stays a sale.
+        if self.refunded_by.contains_key(&refund.sequence) {
+            return None;
+        }
+        refund.is_refund = true;
+        self.refund_of.insert(refund.sequence, id);
+        Some(refund_id)
+    }
+}
+
+/// The series of the refund to `payer` of its payment `id`. If that `is_legacy`, also the refund's ids
+/// in release 0.2, which cannot have refunded a later payment.
+fn list_refund_ids(payer: NodeKey, id: PaymentId, is_legacy: bool) -> Vec<PaymentId> {
+    let subject = id.to_string();
+    let derive_ids = |failure_count| derive_payment_ids("refund", payer, failure_count, &subject);
+    let failure_counts = (1..=MAX_REFUND_FAILURE_COUNT).take_while(|_| is_legacy);
+    let legacy_ids = failure_counts.map(|failure_count| derive_ids(failure_count)[1]);
+    legacy_ids.chain([derive_ids(0)[0].to_retry(0)]).collect()
 }
 
 impl Wallet {
     /// Returns the index with the entries that are new. Cancel-safe.
     pub(super) async fn update_history_index(&self) -> Answer<MutexGuard<'_, HistoryIndex>> {
         let mut index = self.history_index.lock().await;
+        // Read first, so that a payment that ends meanwhile is in the history.
+        let active = call_node!(self, Request::ListActivePayments, Response::Payments);
         let request = Request::ListHistory { before: None, limit: 1 };
         let newest = call_node!(self, request, Response::History);
         let total_count = newest.first().map_or(0, |entry| entry.sequence + 1);
@@ -176,6 +242,53 @@ impl Wallet {
             }
             index.entry_count = end;
         }
+        // The payee can refund a payment whose receipt has yet to arrive here.
+        for protocol::Payment { order, .. } in active {
+            if let Some(payer) = index.own_key {
+                index.match_earlier_refund((payer, order.payee, order.amount), (order.id, false));
+            }
+        }
         Ok(index)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meshpay_base::Timestamp;
+    use meshpay_protocol::{Blinding, Receipt, SecretHash, Signature, TermsBlinding};
+
+    use super::*;
+
+    const KEYS: [NodeKey; 2] = [NodeKey([1; 32]), NodeKey([2; 32])];
+
+    /// Adds a payment from `KEYS[payer]`. One of release 0.2 has no blinding.
+    fn add_payment(index: &mut HistoryIndex, payer: usize, id: PaymentId, has_blinding: bool) {
+        let terms = Terms {
+            payer: KEYS[payer],
+            payee: KEYS[1 - payer],
+            payment_id: id,
+            invoice_id: None,
+            hash: SecretHash([0; 20]),
+            amount: Amount(100),
+            deadline: Timestamp(0),
+            blinding: has_blinding.then_some(TermsBlinding::Attempt(Blinding([0; 16]))),
+        };
+        let receipt = Box::new(Receipt { terms, signature: Signature([0; 64]) });
+        let activity = Activity::Received { receipt, memo: String::new() };
+        let sequence = index.payments.len() as u64;
+        index.add_entry(protocol::HistoryEntry { sequence, time: Timestamp(0), activity });
+    }
+
+    #[test]
+    fn only_a_sale_of_version_2_gets_the_refund_ids_of_that_release() {
+        let mut index = HistoryIndex::default();
+        for number in 0..100 {
+            add_payment(&mut index, 0, PaymentId([number; 16]), number > 0);
+        }
+        let sale_id = PaymentId([0; 16]);
+        let [_, legacy_id] = derive_payment_ids("refund", KEYS[0], 31, &sale_id.to_string());
+        add_payment(&mut index, 1, legacy_id, false);
+        assert_eq!(index.refund_of[&100], sale_id);
+        assert!(index.refund_ids.len() < 200, "{} ids", index.refund_ids.len());
     }
 }

@@ -13,8 +13,21 @@ const LOSS_WARNING: &str =
     "This wallet has lost history, so these takings may lack sales and refunds.";
 
 fn sum_span(index: &HistoryIndex, times: std::ops::Range<u64>) -> Takings {
-    let intervals = index.iter_intervals(times).map(|interval| interval.takings);
-    let intervals = Vec::from_iter(intervals.filter(|it| it.count + it.refund_count > 0));
+    let mut intervals = Vec::<TakingsInterval>::new();
+    // A received refund and a sent purchase count for nothing.
+    for payment in index.iter_payments(times).filter(|it| it.is_received != it.is_refund) {
+        let time = payment.time - payment.time % TakingsInterval::DURATION_S;
+        if intervals.last().is_none_or(|last| last.time != time) {
+            intervals.push(TakingsInterval { time, ..TakingsInterval::default() });
+        }
+        let interval = intervals.last_mut().expect("pushed above");
+        let (count, cents) = match payment.is_sale() {
+            true => (&mut interval.count, &mut interval.amount_cents),
+            false => (&mut interval.refund_count, &mut interval.refund_cents),
+        };
+        *count += 1;
+        *cents += payment.amount_cents;
+    }
     let sum = |get_field: fn(&TakingsInterval) -> u64| intervals.iter().map(get_field).sum::<u64>();
     let (amount_cents, refund_cents) = (sum(|it| it.amount_cents), sum(|it| it.refund_cents));
     Takings {
@@ -77,7 +90,7 @@ impl Wallet {
                 takings.warnings.push(LOSS_WARNING.into());
             }
         }
-        let sales = index.iter_intervals(times).flat_map(|it| it.sale_sequences.iter().copied());
+        let sales = index.iter_payments(times).filter(|it| it.is_sale()).map(|it| it.sequence);
         for sequence in Vec::from_iter(sales.rev().take(Takings::LATEST_SALE_COUNT)) {
             let request = Request::ListHistory { before: Some(sequence + 1), limit: 1 };
             let entries = call_node!(self, request, Response::History);
