@@ -1,4 +1,4 @@
-# A dry run fails, and its batch is paid (open)
+# A dry run failed, and its batch was paid (partly fixed)
 
 **Found by** a tester of payments under load, with batches of 85 to 98% of the payable funds.
 
@@ -6,7 +6,17 @@
 
 **Cause:** Each quote takes its best routes from what the earlier ones leave, in the order in which the recipients answer. A row with two routes can take the only route of a later row. The batch's own run has another order.
 
-**Not fixed; these options were not tried:** Quoting and paying in file order would agree, but pays one row at a time. Quoting the failed rows first in a second pass would pass dry runs whose batch
-then fails, which is worse. A whole fix plans all rows together, and binds each payment to that plan.
+**Fix:** If some rows fail, all as `no_liquidity`, the forecast quotes the batch again with those rows first. If that passes, so does the dry run. A batch of about half the funds or more runs the same forecast before it pays,
+and then pays those rows first.
 
-**Test:** `tests/wallet/known_issues/batch_order.rs`, which is expected to panic.
+**Result:** Two networks of 5 and 9 processes ran a dry run and its batch 40 times in all, 24 of them with a recipient paused for 1.5 s. The dry run failed wrongly 10 times before the fix, and once with it. Every batch was paid in both.
+
+**Cost:** A second round of quotes for such a batch. The other rows wait for the first ones, at most for their timeout.
+
+**Test:** `dry_run_passes_a_batch_whose_failed_row_fits_if_it_comes_first` in `tests/wallet/batch_order.rs`.
+
+**What remains:** The second order can fail too. A smaller batch gets no second round, since its real run asks for no quotes, and so would not use the order that passed.
+Quoting every batch before it pays would make each wait for its absent recipients, and paying in file order would pay one row at a time; neither was tried.
+A whole fix plans all rows together, and binds each payment to that plan.
+
+**Expected to fail:** `dry_run_agrees_with_a_smaller_batch_whose_recipients_answer_in_another_order` in `tests/wallet/known_issues/batch_order.rs`.

@@ -10,16 +10,17 @@ mod results;
 mod status;
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, ensure};
 use futures_util::{StreamExt, stream};
 use meshpay_daemon::{Client, ClientError};
-use meshpay_runtime::model::{ErrorBody, ErrorCode, Funds, HistoryState, PayRequest};
+use meshpay_runtime::model::{ErrorBody, ErrorCode, HistoryState, PayRequest};
 use tokio::signal::unix::{SignalKind, signal};
 
-use self::forecast::{Failures, forecast_payments, uses_releasable_reservation};
+use self::forecast::{Failures, Forecast, forecast_payments, uses_releasable_reservation};
 use self::name::BatchName;
 use self::recipients::{Recipient, read_recipients};
 use self::results::{ResultFile, Summary};
@@ -91,7 +92,7 @@ pub(super) async fn pay_batch(context: &Context, args: BatchArgs) -> anyhow::Res
     let query_client = context.create_client(Duration::ZERO)?;
     let funds = query_client.get_funds().await.context("nothing was paid")?;
     let forecast = forecast_payments(&query_client, &args, &funds, &due).await;
-    let failures = forecast.context("nothing was paid")?;
+    let Forecast { failures, priority_keys } = forecast.context("nothing was paid")?;
     if args.dry_run {
         print_plan(&failures)?;
         return Ok(if failures.is_empty() { Outcome::Success } else { Outcome::Negative });
@@ -104,8 +105,14 @@ pub(super) async fn pay_batch(context: &Context, args: BatchArgs) -> anyhow::Res
     let mut interrupt = signal(SignalKind::interrupt()).context("cannot handle SIGINT")?;
     let mut terminate = signal(SignalKind::terminate()).context("cannot handle SIGTERM")?;
     let result_file = ResultFile::create(result_path, &args.file, &recipients, &statuses)?;
+    // A row would pay a route's fee instead of its voucher's if another row closed its reservation first.
+    let get_stage = |it: &Recipient| match uses_releasable_reservation(&funds, it) {
+        true => 0,
+        false if priority_keys.contains(&it.key) => 1,
+        false => 2,
+    };
     tokio::select! {
-        () = pay_recipients(context, &client, &args, &funds, &recipients, &histories, &mut statuses) => {}
+        () = pay_recipients(context, &client, &args, get_stage, &recipients, &histories, &mut statuses) => {}
         _ = interrupt.recv() => {}
         _ = terminate.recv() => {}
     }
@@ -120,11 +127,12 @@ pub(super) async fn pay_batch(context: &Context, args: BatchArgs) -> anyhow::Res
 }
 
 /// Gives each recipient that is not paid one more payment, or waits for the one that it has.
+/// The rows of one stage start once those of the lower stages have ended.
 async fn pay_recipients(
     context: &Context,
     client: &Client,
     args: &BatchArgs,
-    funds: &Funds,
+    get_stage: impl Fn(&Recipient) -> usize,
     recipients: &[Recipient],
     histories: &[HistoryState],
     statuses: &mut [Status],
@@ -133,11 +141,11 @@ async fn pay_recipients(
     let rows: Vec<_> = rows.filter(|(_, status)| !matches!(status, Status::Paid { .. })).collect();
     let mut progress = results::Progress::start(context, rows.len());
     let limited_since = Cell::new(None);
-    // A row would pay a route's fee instead of its voucher's if another row closed its reservation first.
-    let (voucher_rows, other_rows): (Vec<_>, Vec<_>) = rows
-        .into_iter()
-        .partition(|((recipient, _), _)| uses_releasable_reservation(funds, recipient));
-    for rows in [voucher_rows, other_rows] {
+    let mut stages = BTreeMap::<_, Vec<_>>::new();
+    for row @ ((recipient, _), _) in rows {
+        stages.entry(get_stage(recipient)).or_default().push(row);
+    }
+    for rows in stages.into_values() {
         let mut payments = stream::iter(rows)
             .map(async |(row, status)| {
                 pay_recipient(client, args, row, status, &limited_since).await

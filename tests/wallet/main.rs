@@ -5,6 +5,7 @@
 
 mod agency;
 mod api;
+mod batch_order;
 mod books;
 mod browser;
 mod clocks;

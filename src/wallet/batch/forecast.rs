@@ -1,11 +1,11 @@
 //! What the due payments of a batch would do, by the node's funds and its quotes.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use anyhow::ensure;
 use futures_util::{StreamExt, stream};
 use meshpay_daemon::Client;
-use meshpay_protocol::NodeKey;
+use meshpay_protocol::{FailureReason, NodeKey};
 use meshpay_runtime::model::{Failure, Funds, FundsState, PayRequest, QuoteRequest, format_amount};
 
 use super::BatchArgs;
@@ -17,14 +17,21 @@ pub const MAX_FAILURE_COUNT: usize = 20;
 /// Why each payment would fail, by its recipient's key.
 pub type Failures = HashMap<NodeKey, Failure>;
 
-/// Returns an error if the wallet cannot pay all of `due` with the fees. Otherwise returns the
-/// payments that would fail beside the others; outside a dry run, it may omit some.
-pub async fn forecast_payments(
+#[derive(Default)]
+pub struct Forecast {
+    /// The payments that would fail beside the others. Outside a dry run, it may omit some.
+    pub failures: Failures,
+    /// The recipients to pay before the others, whose payments could take their only routes.
+    pub priority_keys: HashSet<NodeKey>,
+}
+
+/// Returns an error if the wallet cannot pay all of `due` with the fees.
+pub async fn forecast_payments<'a>(
     client: &Client,
     args: &BatchArgs,
     funds: &Funds,
-    due: &[&Recipient],
-) -> anyhow::Result<Failures> {
+    due: &[&'a Recipient],
+) -> anyhow::Result<Forecast> {
     let peers: HashMap<_, _> = funds.peers.iter().map(|peer| (peer.key, peer)).collect();
     // A voucher takes from the spendable funds only what closing its reservations would return.
     let compute_cost = |recipient: &Recipient, fee_cents: u64| {
@@ -45,12 +52,13 @@ pub async fn forecast_payments(
     let limits = due.iter().map(|it| {
         compute_cost(it, PayRequest::compute_fee_limit(it.amount_cents, args.limits.max_fee))
     });
-    if !args.dry_run && limits.fold(due_cents, u64::saturating_add) <= total_cents {
-        return Ok(Failures::new());
+    let needs_quotes = limits.fold(due_cents, u64::saturating_add) > total_cents;
+    if !args.dry_run && !needs_quotes {
+        return Ok(Forecast::default());
     }
-    let batch_id = Some(rand::random());
-    let mut quotes = stream::iter(due)
-        .map(async |recipient| {
+    let quote_payments = async |priority_keys: &HashSet<NodeKey>| {
+        let batch_id = Some(rand::random());
+        let quote_payment = async |recipient: &'a Recipient| {
             let request = QuoteRequest {
                 target: recipient.address.clone(),
                 amount_cents: Some(recipient.amount_cents),
@@ -59,32 +67,47 @@ pub async fn forecast_payments(
                 search_timeout_ms: None,
             };
             (recipient, client.create_quote(&request).await)
-        })
-        .buffer_unordered(args.parallel.into());
-    let (mut fee_cents, mut failures) = (0, Failures::new());
-    let (mut relayed_quotes, mut unpriced) = (BTreeSet::new(), Vec::new());
-    while let Some((recipient, quote)) = quotes.next().await {
-        let quote = quote?;
-        fee_cents += compute_cost(recipient, quote.fee_cents) - compute_cost(recipient, 0);
-        if !peers.contains_key(&recipient.key) {
-            if quote.failure.is_none() {
-                relayed_quotes.insert((recipient.amount_cents, quote.fee_cents));
-            } else if quote.fee_cents == 0 {
-                unpriced.push(recipient.amount_cents);
+        };
+        let mut quotes = stream::iter([true, false]).flat_map(|has_priority| {
+            let rows = due.iter().filter(move |it| priority_keys.contains(&it.key) == has_priority);
+            stream::iter(rows.copied()).map(&quote_payment).buffer_unordered(args.parallel.into())
+        });
+        let (mut fee_cents, mut failures) = (0, Failures::new());
+        let (mut relayed_quotes, mut unpriced) = (BTreeSet::new(), Vec::new());
+        while let Some((recipient, quote)) = quotes.next().await {
+            let quote = quote?;
+            fee_cents += compute_cost(recipient, quote.fee_cents) - compute_cost(recipient, 0);
+            if !peers.contains_key(&recipient.key) {
+                if quote.failure.is_none() {
+                    relayed_quotes.insert((recipient.amount_cents, quote.fee_cents));
+                } else if quote.fee_cents == 0 {
+                    unpriced.push(recipient.amount_cents);
+                }
+            }
+            failures.extend(quote.failure.map(|failure| (recipient.key, failure)));
+            if args.dry_run && failures.len() == MAX_FAILURE_COUNT {
+                break;
             }
         }
-        failures.extend(quote.failure.map(|failure| (recipient.key, failure)));
-        if args.dry_run && failures.len() == MAX_FAILURE_COUNT {
-            break;
-        }
+        fee_cents += unpriced.into_iter().map(|it| estimate_fee(it, &relayed_quotes)).sum::<u64>();
+        ensure!(
+            due_cents + fee_cents <= total_cents,
+            "the batch needs {needed} and {} in fees, and you have {total}.{held}",
+            format_amount(fee_cents)
+        );
+        Ok(failures)
+    };
+    let failures = quote_payments(&HashSet::new()).await?;
+    // Only a batch that needs quotes finds this order again when it is paid.
+    if needs_quotes
+        && (1..due.len().min(MAX_FAILURE_COUNT)).contains(&failures.len())
+        && failures.values().all(|it| it.reason == FailureReason::NoLiquidity.as_str())
+        && let priority_keys = HashSet::from_iter(failures.keys().copied())
+        && quote_payments(&priority_keys).await.is_ok_and(|it| it.is_empty())
+    {
+        return Ok(Forecast { failures: Failures::new(), priority_keys });
     }
-    fee_cents += unpriced.into_iter().map(|it| estimate_fee(it, &relayed_quotes)).sum::<u64>();
-    ensure!(
-        due_cents + fee_cents <= total_cents,
-        "the batch needs {needed} and {} in fees, and you have {total}.{held}",
-        format_amount(fee_cents)
-    );
-    Ok(failures)
+    Ok(Forecast { failures, priority_keys: HashSet::new() })
 }
 
 /// Whether the forecast pays `recipient` from a reservation that another payment may close.
