@@ -14,4 +14,7 @@ The node rewrites it as version 2 once the store has confirmed the key. The erro
 
 **Tests.** `tests/wallet/key_file.rs`.
 
+**No fix exists for a home that has never started.** Its only copy of the key is the seed. With one bit flipped, its files equal those of an intact home that drew the other seed, whose phrase must be printed.
+A home that has only a store to compare with is checked at its next start.
+
 **Expected to fail:** `damaged_key_of_version_1_is_detected_without_a_channel`.

@@ -22,6 +22,7 @@ row of every later batch.
 30 s. The query is a new kind of advice, and stores nothing. With such a history, the page and the API prepare a refund only with the payer in reach.
 
 **What remains:** The ids are hashes, so a name that 0.2 got in a spelling other than the canonical one must be typed in that spelling again.
+The payee keeps no name. An id that matches no tried spelling looks like that of any other batch, after which `--force` must pay, and the spellings of one name are too many to try: any spacing and punctuation make one.
 
 **Expected to fail:** `forced_batch_finds_a_payment_of_version_2_under_another_spelling`.
 
