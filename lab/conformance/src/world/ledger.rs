@@ -74,6 +74,14 @@ impl World {
         self.visit_ledger(nodes[0]);
     }
 
+    /// Makes `node` open a channel with `peer` and only its own `deposit`. Only `peer` gets the ledger's answer.
+    pub fn open_without_answer(&mut self, node: NodeIndex, peer: NodeIndex, deposit: Amount) {
+        let party = (self.get_identity(peer).key(), NodeKind::Kiosk);
+        let opening = self.get_engine(node).make_opening(party, deposit, Amount::ZERO).unwrap();
+        self.request_view(node, std::slice::from_ref(&opening));
+        self.visit_once(peer, &[opening]);
+    }
+
     /// Makes each of `strangers` propose a channel that costs `node` nothing, and `node` visit the ledger.
     pub fn receive_proposals(&mut self, node: NodeIndex, strangers: &[Identity]) {
         let (engine, now, amount) = (self.get_engine(node).clone(), self.get_time(), Amount(1));
