@@ -1,10 +1,13 @@
 //! A ledger that was down for weeks.
 
+use std::time::Duration;
+
 use meshpay_protocol::limits::{CLAIM_PERIOD, DISPUTE_WINDOW};
 
 use crate::filings::{
     AMOUNT_CENTS, PAYER, RELAY, VENDOR, get_account_gain, pass_intervals, try_losing_settlement,
 };
+use crate::ledger_clock::DAY_S;
 use crate::network::{DEPOSIT_CENTS, FEE_CENTS, Network, Node};
 use crate::old_ledger::get_path;
 use crate::outcomes::wipe_store;
@@ -40,6 +43,51 @@ fn close_with_an_old_state_is_answered_after_a_downtime_longer_than_its_window()
     network.advance_ledger_clock(DISPUTE_WINDOW);
     network.nodes[1].run_json(&["channel", "sync"]);
     assert_eq!(network.nodes[1].run_json(&["balance"])["account_cents"], DEPOSIT_CENTS + 1000);
+}
+
+/// The ledger's system clock starts `start_day` days from now, and is set to day 6 after a close with an old state.
+/// The payee answers 25 days later.
+fn answer_close_after_clock_step(start_day: i64) {
+    let mut network = Network::start_line(2);
+    network.pay_invoice(0, 1, "10.00");
+    network.wait_until_idle();
+    network.nodes.iter_mut().for_each(Node::kill);
+    let library = build_clock_shim(network.directory.path());
+    let step_path = network.directory.path().join("clock-step");
+    let start_ledger = |network: &mut Network| {
+        network.start_ledger_with(|command| {
+            command.env("LD_PRELOAD", &library).env("CLOCK_STEP_FILE", &step_path);
+            command.env("WALL_OFFSET_S", (start_day * DAY_S).to_string());
+        });
+    };
+    start_ledger(&mut network);
+    wipe_store(&mut network.nodes[0]);
+    network.nodes[0].run_json(&["channel", "sync"]);
+    network.nodes[0].run_json(&["channel", "close", "--all", "--force", "--accept-risk"]);
+    assert_eq!(network.nodes[0].run_json(&["channel", "sync"])[0]["phase"], "disputed");
+    network.nodes[0].kill();
+    std::fs::write(&step_path, vec![0; (6 - start_day) as usize]).unwrap();
+    network.run_ledger_command(&["audit"]);
+    start_ledger(&mut network);
+    network.advance_ledger_clock(Duration::from_hours(25 * 24));
+    network.nodes[1].start();
+    for _ in 0..2 {
+        network.nodes[1].run_json(&["channel", "sync"]);
+    }
+    network.advance_ledger_clock(DISPUTE_WINDOW);
+    network.nodes[1].run_json(&["channel", "sync"]);
+    let cents = &network.nodes[1].run_json(&["balance"])["account_cents"];
+    assert_eq!(*cents, DEPOSIT_CENTS + 1000, "the dispute window ended after 24 days");
+}
+
+#[test]
+fn correction_of_a_saved_clock_shortens_no_dispute_window() {
+    answer_close_after_clock_step(0);
+}
+
+#[test]
+fn setting_an_unset_clock_shortens_no_dispute_window() {
+    answer_close_after_clock_step(-10_000);
 }
 
 #[test]

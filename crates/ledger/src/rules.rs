@@ -48,7 +48,7 @@ use crate::wire::{Adjustment, AdjustmentKind, CommandNonce, Deposit, DepositId, 
 pub struct Ledger {
     identity: Identity,
     time: Timestamp,
-    /// See [`AccountView::is_time_lower_bound`]. It is not stored.
+    /// See [`AccountView::is_time_lower_bound`].
     is_time_lower_bound: bool,
     /// The part of `time` that the ledger took from the system clock without measuring it.
     step_total_s: u64,
@@ -212,9 +212,12 @@ impl Ledger {
         self.time
     }
 
-    /// Sets [`AccountView::is_time_lower_bound`] for the following views.
+    /// Sets [`AccountView::is_time_lower_bound`] for the following views, and for the next
+    /// [`resume_at`](Self::resume_at).
     pub fn mark_time_as_lower_bound(&mut self, is_lower_bound: bool) {
-        self.is_time_lower_bound = is_lower_bound;
+        if std::mem::replace(&mut self.is_time_lower_bound, is_lower_bound) != is_lower_bound {
+            self.mark_dirty(RecordKey::TimeLowerBound);
+        }
     }
 
     /// The sum of the clock's steps, which [`AccountView::running_time`] omits.

@@ -1,5 +1,7 @@
 //! A long downtime or a restore of the ledger postpones the dispute windows and claim expiries that were running (L2).
 
+use std::time::Duration;
+
 use meshpay_base::Timestamp;
 use meshpay_protocol::limits::DISPUTE_WINDOW;
 
@@ -7,11 +9,16 @@ use super::Ledger;
 use super::records::RecordKey;
 use crate::limits::MAX_CLOCK_JUMP;
 
+/// Twice the interval at which an idle server resumes, so that only a step of its clock exceeds it.
+const MAX_IDLE_GAP: Duration = Duration::from_secs(2 * 60 * 60);
+
 impl Ledger {
     /// As [`advance_time`](Self::advance_time), for a caller that has served no request since the
-    /// ledger's time. A gap above [`MAX_CLOCK_JUMP`] is recorded as a downtime.
+    /// ledger's time. A gap above [`MAX_CLOCK_JUMP`] is recorded as a downtime. So is a step from a time that
+    /// was a lower bound: the windows that began at such a time have not had the stepped days.
     pub fn resume_at(&mut self, now: Timestamp) {
-        if now - self.time > MAX_CLOCK_JUMP && !self.channels.is_empty() {
+        let max_gap = if self.is_time_lower_bound { MAX_IDLE_GAP } else { MAX_CLOCK_JUMP };
+        if now - self.time > max_gap && !self.channels.is_empty() {
             self.downtimes.insert(self.time, now);
             self.mark_changed(RecordKey::Downtime(self.time));
         }

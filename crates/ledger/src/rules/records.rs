@@ -132,6 +132,7 @@ pub enum RecordKey {
     DeferredClaim((FundingCondition, Amount)),
     FiledSecrets(NodeKey),
     StepTotal,
+    TimeLowerBound,
 }
 
 /// One stored part of a [`Ledger`]. Records are replaced and never deleted.
@@ -163,6 +164,7 @@ pub enum Record {
     DeferredClaim((FundingCondition, Amount), Arc<FundingClaim>),
     FiledSecrets(Box<(Timestamp, EncryptedSecrets)>),
     StepTotal(u64),
+    TimeLowerBound(bool),
 }
 
 impl Record {
@@ -219,6 +221,7 @@ impl Ledger {
                 Record::RestoredExpiry(key, it) => _ = ledger.restored_expiries.insert(key, it),
                 Record::DeferredClaim(key, claim) => _ = ledger.deferred_claims.insert(key, claim),
                 Record::FiledSecrets(it) => _ = ledger.filed_secrets.insert(it.1.key, *it),
+                Record::TimeLowerBound(it) => ledger.is_time_lower_bound = it,
                 Record::StepTotal(total_s) => ledger.step_total_s = total_s,
                 Record::Enrollment(key) => drop(ledger.enrolled_keys.insert(key)),
                 Record::Deposit(deposit) => {
@@ -279,6 +282,7 @@ impl Ledger {
             RecordKey::RestoredExpiry(key) => {
                 Record::RestoredExpiry(key, self.restored_expiries[&key])
             }
+            RecordKey::TimeLowerBound => Record::TimeLowerBound(self.is_time_lower_bound),
             RecordKey::StepTotal => Record::StepTotal(self.step_total_s),
             RecordKey::DeferredClaim(key) => {
                 Record::DeferredClaim(key, self.deferred_claims[&key].clone())
