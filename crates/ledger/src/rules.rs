@@ -8,6 +8,7 @@ mod downtime;
 mod expiries;
 mod forward;
 mod funding;
+mod lost_releases;
 mod open;
 mod quotas;
 mod records;
@@ -33,6 +34,7 @@ use meshpay_protocol::{Amount, ChannelId, Condition, Identity, NodeKey, Signatur
 use serde::{Deserialize, Serialize};
 
 use self::funding::FundingLocation;
+use self::lost_releases::RestoreConfirmations;
 use self::quotas::Quotas;
 use self::records::{Account, Channel, Filing, Stage};
 pub use self::records::{Record, RecordKey};
@@ -88,6 +90,10 @@ pub struct Ledger {
     restored_expiries: BTreeMap<Digest, (Timestamp, Amount)>,
     /// The claims that were filed after a lost period in which they may have expired, by their totals.
     deferred_claims: BTreeMap<(FundingCondition, Amount), Arc<FundingClaim>>,
+    /// The claim with which each funding lock had ended in lost records, by its digest in `restored_expiries`.
+    restored_ends: BTreeMap<Digest, Option<Arc<FundingClaim>>>,
+    /// It is not stored, since a node repeats its confirmation at every visit.
+    confirmations: RestoreConfirmations,
     /// Absent until [`start_run`](Self::start_run).
     quotas: Option<Quotas>,
     /// The keys that get a credential.
@@ -119,6 +125,8 @@ enum Timer {
     /// The dispute window of a channel, or the claim expiry of one of its ordinary locks.
     Channel(ChannelId),
     FundingLock(FundingLocation),
+    /// The end of the wait for the confirmations of a restore.
+    Restore,
 }
 
 /// Where all the money is.
@@ -184,6 +192,8 @@ impl Ledger {
             lost_periods: BTreeSet::new(),
             restored_expiries: BTreeMap::new(),
             deferred_claims: BTreeMap::new(),
+            restored_ends: BTreeMap::new(),
+            confirmations: RestoreConfirmations::default(),
             quotas: None,
             enrolled_keys: BTreeSet::new(),
             entries: BTreeMap::new(),
@@ -262,6 +272,7 @@ impl Ledger {
             match timer {
                 Timer::Channel(id) => self.handle_timer(id),
                 Timer::FundingLock(location) => self.pay_funding_lock(location, true),
+                Timer::Restore => self.decide_all_pending_locks(),
             }
         }
     }
@@ -321,6 +332,7 @@ impl Ledger {
             expired_locks: self.sign_expired_locks(&visit.signer),
             skipped_generations: self.sign_skipped_generations(&visit.signer),
             closed_channels: self.sign_closed_channels(&visit.signer, &visit.body.actions),
+            restore_time: self.get_restore_time(),
         };
         Ok(Signed::sign(&self.identity, view))
     }
@@ -393,6 +405,10 @@ impl Ledger {
             }
             Action::SettleAll { proofs } => self.settle_all_locks(visitor, proofs),
             Action::FileAllClaims { claims } => self.file_all_claims(visitor, claims),
+            Action::ConfirmRestore { restore_time, ends } => {
+                self.confirm_restore(visitor, *restore_time, ends);
+                Ok(())
+            }
             Action::RestoreExpiries(signed) => self.restore_expiries(signed),
             Action::FileSecrets(request) => self.file_secrets(visitor, request),
             Action::Forward(signed) => self.apply_forwarded(visitor, signed),

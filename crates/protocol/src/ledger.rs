@@ -240,10 +240,25 @@ pub enum Action {
     FileSecrets(EncryptedRequest),
     /// Holds a [`SecretQuery`] (M5). The ledger answers the first of a visit.
     QuerySecrets(EncryptedRequest),
+    /// Ends again the account holder's outgoing funding locks in `ends`, each with the total of its restored
+    /// [`ExpiredLocks`] element. If `restore_time` is the [`AccountView::restore_time`], it also states that
+    /// the visit has returned every lost element, so the holder's other pending locks may pay.
+    ConfirmRestore { restore_time: Option<Timestamp>, ends: Vec<LostEnd> },
+}
+
+/// A funding lock that an outcome showed as ended with `claim`, before the ledger lost that end.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LostEnd {
+    pub channel: ChannelId,
+    pub offerer: Side,
+    pub index: u64,
+    pub condition: FundingCondition,
+    pub claim: Option<Arc<FundingClaim>>,
 }
 
 /// The ledger's statement that some locks reached their claim expiry, each with the highest total
 /// that was claimed in time. An ordinary lock is listed only if it has no filed proof, with a total of zero.
+/// It also lists each lock that the account offered and that was refunded or ended on its own channel.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ExpiredLocks(pub BTreeSet<(Digest, Amount)>);
 
@@ -251,6 +266,14 @@ impl ExpiredLocks {
     /// The digest of `lock`. It is the same on every hop of a payment.
     pub fn hash_lock(lock: &Lock) -> Digest {
         hash("expired-lock", &(lock.condition, lock.deadline))
+    }
+
+    /// The digest of the lock with `condition` that `offerer` offered at `index` on `channel` only.
+    pub fn hash_ended_lock(
+        (channel, offerer, index): (ChannelId, Side, u64),
+        condition: &impl Serialize,
+    ) -> Digest {
+        hash("ended-lock", &(channel, offerer, index, condition))
     }
 
     /// The digest of every funding lock with `condition`.
@@ -396,6 +419,8 @@ pub struct AccountView {
     pub skipped_generations: Vec<Signed<SkippedGenerations>>,
     /// The closed channels for which the visit held a submission or forwarded actions.
     pub closed_channels: Vec<Signed<ClosedChannel>>,
+    /// Present while a pending lock pays only after its offerer's [`Action::ConfirmRestore`] with this time.
+    pub restore_time: Option<Timestamp>,
 }
 
 impl Signable for AccountView {

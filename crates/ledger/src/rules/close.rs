@@ -157,6 +157,10 @@ impl Ledger {
         let fence = self.get_fences(id)[entry.offerer.opposite()];
         match entry.claim {
             _ if fence.is_some_and(|fence| fence != boot_nonce) => {}
+            // Only the payout waits for the offerer's confirmation of a restore. Other hops may have paid.
+            Claim::Pending if matches!(self.find_claim(&entry.lock), Some(Claim::Paid(_))) => {
+                return Err(ActionError::LockPaid(index));
+            }
             Claim::Pending => self.set_claim(id, position, Claim::Refunded),
             Claim::Refunded => {}
             Claim::Paid(_) => return Err(ActionError::LockPaid(index)),
@@ -325,7 +329,7 @@ impl Ledger {
         let Stage::Closed(outcome) = &self.channels[&id].stage else { return };
         let pending = outcome.locks.iter().enumerate().filter(|(_, e)| e.claim == Claim::Pending);
         let decided: Vec<_> = pending
-            .filter_map(|(position, entry)| Some((position, self.find_claim(&entry.lock)?)))
+            .filter_map(|(position, entry)| Some((position, self.find_channel_claim(id, entry)?)))
             .collect();
         for (position, claim) in decided {
             self.set_claim(id, position, claim);

@@ -11,6 +11,7 @@ use meshpay_protocol::{Amount, Lock, NodeKey};
 
 use super::Ledger;
 use super::close::get_refund_time;
+use super::lost_releases::iter_ended_locks;
 use super::records::{RecordKey, Stage};
 use crate::error::ActionError;
 
@@ -36,7 +37,11 @@ impl Ledger {
     }
 
     /// The total that a statement has restored for `digest` before `refund_time`.
-    fn find_restored_total(&self, digest: &Digest, refund_time: Timestamp) -> Option<Amount> {
+    pub(super) fn find_restored_total(
+        &self,
+        digest: &Digest,
+        refund_time: Timestamp,
+    ) -> Option<Amount> {
         let (time, total) = self.restored_expiries.get(digest)?;
         (*time < refund_time).then_some(*total)
     }
@@ -92,6 +97,7 @@ impl Ledger {
                 it.claim == Claim::Refunded && self.find_claim(&it.lock) == Some(Claim::Refunded)
             });
             elements.extend(expired.map(|it| (ExpiredLocks::hash_lock(&it.lock), Amount::ZERO)));
+            elements.extend(iter_ended_locks(channel.get_opening(), outcome, account));
             let entries = outcome.funding.iter().flat_map(|set| set.iter());
             let conditions = entries.map(|(_, entry)| &entry.lock.condition);
             for condition in conditions.filter(|it| self.has_claim_expired(it)) {

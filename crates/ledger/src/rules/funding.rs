@@ -242,13 +242,28 @@ impl Ledger {
         let Stage::Closed(outcome) = &self.channels[&id].stage else { return };
         let Some(old) = outcome.funding[offerer].get_open(index).cloned() else { return };
         let condition = old.lock.condition;
+        let is_ended = self.confirmations.deferred_ends.remove(&location) || is_ended;
         let claim =
             self.find_payable_claim(&condition).filter(|it| it.voucher.total > old.get_total());
-        if claim.is_none() && !is_ended {
-            return;
+        if let Some(ended) = self.find_restored_end(location, &old) {
+            self.replace_funding_entry(location, &old, ended);
+        } else if claim.is_some() && self.awaits_confirmation(id, offerer) {
+            self.confirmations.deferred_ends.extend(is_ended.then_some(location));
+        } else if claim.is_some() || is_ended {
+            self.replace_funding_entry(location, &old, old.to_redeemed(claim, is_ended));
         }
-        let new = old.to_redeemed(claim, is_ended);
-        let (payout, refund) = split_difference(&old, &new);
+    }
+
+    /// Replaces the open entry `old` at `location` with `new`, and pays both parties the difference.
+    fn replace_funding_entry(
+        &mut self,
+        location: FundingLocation,
+        old: &FundingEntry,
+        new: FundingEntry,
+    ) {
+        let (id, offerer, index) = location;
+        let (condition, is_ended) = (old.lock.condition, new.is_ended);
+        let (payout, refund) = split_difference(old, &new);
         self.edit_outcome(id).funding[offerer].insert(index, new);
         self.pay_party(id, offerer.opposite(), payout);
         self.pay_party(id, offerer, refund);

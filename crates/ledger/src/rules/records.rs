@@ -133,6 +133,7 @@ pub enum RecordKey {
     FiledSecrets(NodeKey),
     StepTotal,
     TimeLowerBound,
+    RestoredEnd(Digest),
 }
 
 /// One stored part of a [`Ledger`]. Records are replaced and never deleted.
@@ -165,6 +166,7 @@ pub enum Record {
     FiledSecrets(Box<(Timestamp, EncryptedSecrets)>),
     StepTotal(u64),
     TimeLowerBound(bool),
+    RestoredEnd(Digest, Option<Arc<FundingClaim>>),
 }
 
 impl Record {
@@ -222,6 +224,7 @@ impl Ledger {
                 Record::DeferredClaim(key, claim) => _ = ledger.deferred_claims.insert(key, claim),
                 Record::FiledSecrets(it) => _ = ledger.filed_secrets.insert(it.1.key, *it),
                 Record::TimeLowerBound(it) => ledger.is_time_lower_bound = it,
+                Record::RestoredEnd(key, claim) => _ = ledger.restored_ends.insert(key, claim),
                 Record::StepTotal(total_s) => ledger.step_total_s = total_s,
                 Record::Enrollment(key) => drop(ledger.enrolled_keys.insert(key)),
                 Record::Deposit(deposit) => {
@@ -243,6 +246,7 @@ impl Ledger {
                 }
             }
         }
+        ledger.index_restore();
         ledger.credited = ledger.sum_adjustments(AdjustmentKind::Credit);
         ledger
     }
@@ -283,6 +287,9 @@ impl Ledger {
                 Record::RestoredExpiry(key, self.restored_expiries[&key])
             }
             RecordKey::TimeLowerBound => Record::TimeLowerBound(self.is_time_lower_bound),
+            RecordKey::RestoredEnd(key) => {
+                Record::RestoredEnd(key, self.restored_ends[&key].clone())
+            }
             RecordKey::StepTotal => Record::StepTotal(self.step_total_s),
             RecordKey::DeferredClaim(key) => {
                 Record::DeferredClaim(key, self.deferred_claims[&key].clone())

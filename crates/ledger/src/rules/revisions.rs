@@ -104,6 +104,7 @@ impl Ledger {
         }
         self.revisions.accepted_loss_time = Some(report_time.min(self.time).max(revision.time));
         self.mark_changed(RecordKey::AcceptedLoss);
+        self.index_restore();
         self.remove_all_proposals();
     }
 
@@ -113,6 +114,7 @@ impl Ledger {
             self.remove_all_proposals();
         }
         self.mark_dirty(RecordKey::Witness);
+        self.decide_all_pending_locks();
     }
 
     /// The digest of the witness file beside which the records were stored. Earlier releases had none.
@@ -134,6 +136,7 @@ impl Ledger {
         self.resume_after_loss(now);
         self.remove_all_proposals();
         self.revisions.copy_time = Some(self.time);
+        self.index_restore();
         self.mark_dirty(RecordKey::Witness);
     }
 }

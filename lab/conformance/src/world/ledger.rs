@@ -5,7 +5,7 @@ use meshpay_ledger::Ledger;
 use meshpay_ledger::provision::{ChannelPlan, Town};
 use meshpay_ledger::wire::{Deposit, DepositId};
 use meshpay_protocol::ledger::{
-    AccountView, Action, Agreement, Certificate, Signed, Visit, VisitNonce,
+    AccountView, Action, Agreement, Certificate, Revision, Signed, Visit, VisitNonce,
 };
 use meshpay_protocol::state::{Opening, Party};
 use meshpay_protocol::{Amount, Identity};
@@ -50,6 +50,14 @@ impl World {
         self.ledger = earlier.ledger.clone();
         self.ledger.edit(|ledger| ledger.accept_restore(time, time));
         self.iter_nodes().for_each(|node| self.apply_input(node, Input::PrepareVisit));
+    }
+
+    /// As [`restore_ledger`](Self::restore_ledger), for records that are known to lack a revision.
+    pub fn accept_lost_revision(&mut self, earlier: &Self) {
+        let time = self.get_time();
+        self.restore_ledger(earlier);
+        let revision = Revision { run_id: 0, number: 1, time };
+        self.ledger.edit(|ledger| ledger.accept_loss(time, &revision, time));
     }
 
     /// Asks `node` to close its channel with `peer`: cooperatively, or with `force` unilaterally.

@@ -272,3 +272,107 @@ fn deferred_claim_is_paid_if_no_node_saw_the_expiry() {
     world.exchange(RELAY, FUNDER);
     assert_eq!([RELAY, BENEFICIARY].map(|node| world.compute_gain(node)), [0, 4]);
 }
+
+/// The payee's lock is open, and the payee withholds the returned filing.
+fn withhold_proof_of_open_lock() -> (World, Action) {
+    let mut world = create_committed();
+    let secret = world.take_packet(PAYER, Kind::Secret);
+    let mut settled = world.clone();
+    settled.deliver(&secret);
+    settled.make_dishonest(RELAY_2);
+    settled.exchange(RELAY_2, PAYEE);
+    let (condition, proof) = settled.list_known_proofs(RELAY_2).remove(0);
+    world.drop_packets();
+    (world, Action::FileProof { condition, proof })
+}
+
+#[test]
+fn lock_that_was_released_before_a_restore_costs_the_relay_nothing() {
+    for (is_close_lost, is_filing_first) in
+        [(false, true), (false, false), (true, true), (true, false)]
+    {
+        let (mut world, filing) = withhold_proof_of_open_lock();
+        let before_close = world.clone();
+        close_last_hop(&mut world);
+        let backup = if is_close_lost { before_close } else { world.clone() };
+        world.advance_time(100 * TIMEOUT);
+        run_visits(&mut world);
+        world.deliver_channel_messages();
+        assert_eq!(count_locks(&world, PAYER, RELAY_1), 0);
+        world.drop_packets();
+        world.make_dishonest(PAYEE);
+        world.accept_lost_revision(&backup);
+        world.send_one_visit(RELAY_2, true);
+        world.reboot(RELAY_2);
+        if !is_filing_first {
+            run_visits(&mut world);
+        }
+        world.submit_actions(PAYEE, vec![filing]);
+        (0..3).for_each(|_| world.pass_visit_interval());
+        let gains = PATH.map(|node| world.compute_gain(node));
+        assert_eq!(gains, REFUNDED, "the relay pays a lock that it has refunded upstream");
+    }
+}
+
+#[test]
+fn funding_lock_that_was_ended_before_a_restore_pays_no_higher_claim() {
+    for (is_close_lost, is_filing_first) in
+        [(false, true), (false, false), (true, true), (true, false)]
+    {
+        let mut world = create_open(3);
+        crate::voucher::commit_voucher(&mut world, 4, None);
+        world.drop_packets();
+        let condition = world.get_condition(&[FUNDER, RELAY, BENEFICIARY]);
+        let [lower, higher] = [2, 4].map(|total| world.forge_claim(&condition, total));
+        let channel = world.get_channel(BENEFICIARY, RELAY).id;
+        world.make_dishonest(BENEFICIARY);
+        world.close_channel(RELAY, BENEFICIARY, true);
+        world.visit_ledger(RELAY);
+        let before_close = world.clone();
+        (0..2).for_each(|_| world.pass_visit_interval());
+        let backup = if is_close_lost { before_close } else { world.clone() };
+        let end = Action::End { channel, index: 0, claim: Some(lower) };
+        assert_eq!(world.submit_actions(BENEFICIARY, vec![end]).rejections, []);
+        run_visits(&mut world);
+        world.exchange(RELAY, FUNDER);
+        assert_eq!([RELAY, BENEFICIARY].map(|node| world.compute_gain(node)), [0, 2]);
+        world.accept_lost_revision(&backup);
+        world.send_one_visit(RELAY, true);
+        world.reboot(RELAY);
+        if !is_filing_first {
+            run_visits(&mut world);
+        }
+        let end = Action::End { channel, index: 0, claim: Some(higher.clone()) };
+        let filing = Action::FileClaim { condition: *condition, claim: higher };
+        world.submit_actions(BENEFICIARY, vec![filing, end]);
+        (0..4).for_each(|_| world.pass_visit_interval());
+        let gains = [RELAY, BENEFICIARY].map(|node| world.compute_gain(node));
+        assert_eq!(gains, [0, 2], "the relay pays a claim after it has ended the lock upstream");
+    }
+}
+
+#[test]
+fn pending_lock_pays_after_a_restore_once_its_offerer_has_visited_or_30_days_have_passed() {
+    let (mut world, filing) = withhold_proof_of_open_lock();
+    close_last_hop(&mut world);
+    world.make_dishonest(PAYEE);
+    world.accept_lost_revision(&world.clone());
+    let get_pending_cents = |world: &World| world.get_ledger().audit().in_pending_locks.0;
+    world.submit_actions(PAYEE, vec![filing]);
+    let channel = world.get_channel(PAYEE, RELAY_2).id;
+    let boot_nonce = world.submit_actions(PAYEE, Vec::new()).fences[&channel]
+        .into_iter()
+        .flatten()
+        .next()
+        .unwrap();
+    let release = Action::Release { channel, index: 0, boot_nonce };
+    assert_eq!(world.submit_actions(PAYEE, vec![release]).rejections.len(), 1);
+    assert_eq!(get_pending_cents(&world), AMOUNT);
+    let (key, mut absent) = (world.get_identity(PAYEE).key(), world.clone());
+    let balance = world.get_ledger().get_balance(&key).0;
+    world.visit_ledger(RELAY_2);
+    absent.advance_ledger_time(30 * DAY);
+    for world in [world, absent] {
+        assert_eq!(world.get_ledger().get_balance(&key).0, balance + AMOUNT);
+    }
+}

@@ -5,6 +5,7 @@ mod reopenings;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use meshpay_base::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use self::reopenings::Reopenings;
@@ -13,13 +14,18 @@ use crate::amount::Amount;
 use crate::engine::channel_set::ChannelSet;
 use crate::engine::outbox::Key;
 use crate::engine::{Effect, Scope, Services};
-use crate::ledger::{AccountView, Action, ExpiredLocks, LedgerStatus, Revision, Signed, Visit};
+use crate::ledger::{
+    AccountView, Action, ExpiredLocks, LedgerStatus, ListedChannel, LostEnd, Revision, Signed,
+    Visit,
+};
 use crate::limits::OFF_LEDGER_MARGIN;
 use crate::lock::ChannelId;
 use crate::store::StoreError;
 
 /// The sequences per second of the ledger's time.
 const SEQUENCE_RATE: u64 = 1 << 16;
+/// The lost ends in one visit, which must stay far below the size limit of a request.
+const MAX_LOST_END_COUNT: usize = 4096;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct OrderRecord {
@@ -29,6 +35,10 @@ struct OrderRecord {
     expired_locks: Option<Signed<ExpiredLocks>>,
     /// Those of earlier views that list a lock which the last one lacks. Every visit returns them.
     lost_expiries: Vec<Signed<ExpiredLocks>>,
+    /// The [`AccountView::restore_time`] of the last view. Every visit confirms it.
+    restore_time: Option<Timestamp>,
+    /// The outgoing funding locks whose end the ledger has lost. Every visit returns them.
+    lost_ends: Vec<LostEnd>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -89,10 +99,15 @@ impl VisitOrder {
         }
         self.progress =
             channels.iter().map(|it| (it.id, Progress::from(&it.listing.status))).collect();
-        let OrderRecord { sequence, revision, lost_expiries, .. } = self.record.clone();
+        let OrderRecord { sequence, revision, lost_expiries, restore_time, mut lost_ends, .. } =
+            self.record.clone();
         let ledger_key = revision.as_ref().map(|it| it.signer);
         visit.actions.extend(self.reopenings.list_actions(channels, ledger_key));
         visit.actions.extend(lost_expiries.into_iter().map(Box::new).map(Action::RestoreExpiries));
+        lost_ends.retain(|end| is_end_lost(channels, end));
+        if restore_time.is_some() || !lost_ends.is_empty() {
+            visit.actions.push(Action::ConfirmRestore { restore_time, ends: lost_ends });
+        }
         Signed::sign(&services.identity, Visit { sequence: Some(sequence), revision, ..visit })
     }
 
@@ -132,11 +147,15 @@ impl VisitOrder {
             revision: view.revision.clone(),
             expired_locks: view.expired_locks.clone(),
             lost_expiries: lost_expiries.cloned().collect(),
+            restore_time: view.restore_time,
+            lost_ends: self.list_lost_ends(scope.channels, view),
         };
         // The visit held only the filings that are due within one margin of the previous one (L3).
         let may_lack_filings = !listed.is_empty()
             && scope.services.clock.get_signed_time() + OFF_LEDGER_MARGIN < view.time;
-        if !reverted.is_empty() || may_lack_filings {
+        let is_unconfirmed =
+            view.restore_time.is_some_and(|it| Some(it) != self.record.restore_time);
+        if !reverted.is_empty() || may_lack_filings || is_unconfirmed {
             scope.services.outbox.push(Effect::LedgerVisitNeeded);
         }
         if record != self.record {
@@ -145,4 +164,40 @@ impl VisitOrder {
         }
         Ok(reverted.into_keys().collect())
     }
+
+    /// The earlier ends that are still lost, and the ended outgoing funding locks of each channel for
+    /// which `view` has another set. Call it before the channels take over the listings of `view`.
+    fn list_lost_ends(&self, channels: &ChannelSet, view: &AccountView) -> Vec<LostEnd> {
+        let earlier = self.record.lost_ends.iter().filter(|end| is_end_lost(channels, end));
+        let mut ends = Vec::from_iter(earlier.cloned());
+        for channel in channels.iter().filter(|it| view.restore_time.is_some() && it.is_closed()) {
+            let side = channel.replica.side;
+            let known = channel.get_funding_set(side);
+            let is_listed = |listing: &ListedChannel| {
+                listing.certificate == channel.listing.certificate
+                    && matches!(&listing.status, LedgerStatus::Closed(outcome)
+                        if outcome.funding[side].get_digest() == known.get_digest())
+            };
+            if !known.is_empty() && !view.channels.iter().any(is_listed) {
+                ends.extend(known.iter_ended(0).map(|(index, entry)| LostEnd {
+                    channel: channel.id,
+                    offerer: side,
+                    index,
+                    condition: entry.lock.condition,
+                    claim: entry.claim.clone(),
+                }));
+            }
+        }
+        ends.truncate(MAX_LOST_END_COUNT);
+        ends
+    }
+}
+
+/// Whether the lock of `end` is pending in its channel's outcome, or may be in a repeated close.
+fn is_end_lost(channels: &ChannelSet, end: &LostEnd) -> bool {
+    channels.get(end.channel).is_some_and(|channel| {
+        !channel.is_closed()
+            || channel.listing.status.is_void()
+            || channel.get_funding_set(end.offerer).get_open(end.index).is_some()
+    })
 }
