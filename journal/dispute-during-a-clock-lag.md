@@ -18,3 +18,4 @@ The payee returned 25 days later, and had lost a `saved` payment of 40.00.
 ## Still open
 
 If a saved clock is corrected while the ledger is stopped, or after its last request before a stop, it never sees that it lagged. The step then equals a downtime of that length, which counts if it is 7 days or less.
+**Expected to fail:** `correction_of_a_stopped_ledger_clock_shortens_no_dispute_window` in `tests/wallet/known_issues/ledger_clock.rs`.

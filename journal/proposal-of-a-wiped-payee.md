@@ -20,3 +20,4 @@ and `restarted_end_of_an_unused_void_channel_can_propose` in `tests/wallet/void_
 ## Still open
 
 A payee can still propose if it has lost its channel list too, or if nothing shows that its store is an old backup. The payer's user can then accept, after a warning that this reverses the payments.
+**Expected to fail:** `payee_with_an_old_store_cannot_propose_beside_a_void_channel` in `tests/wallet/known_issues/old_ledger.rs`.

@@ -46,8 +46,8 @@ fn close_with_an_old_state_is_answered_after_a_downtime_longer_than_its_window()
 }
 
 /// The ledger's system clock starts `start_day` days from now, and is set to day 6 after a close with an old state.
-/// The payee answers 25 days later.
-fn answer_close_after_clock_step(start_day: i64) {
+/// The ledger then restarts, after a request if `has_request`. The payee answers 25 days later.
+pub fn answer_close_after_clock_step(start_day: i64, has_request: bool) {
     let mut network = Network::start_line(2);
     network.pay_invoice(0, 1, "10.00");
     network.wait_until_idle();
@@ -66,8 +66,13 @@ fn answer_close_after_clock_step(start_day: i64) {
     network.nodes[0].run_json(&["channel", "close", "--all", "--force", "--accept-risk"]);
     assert_eq!(network.nodes[0].run_json(&["channel", "sync"])[0]["phase"], "disputed");
     network.nodes[0].kill();
+    if !has_request {
+        network.kill_ledger();
+    }
     std::fs::write(&step_path, vec![0; (6 - start_day) as usize]).unwrap();
-    network.run_ledger_command(&["audit"]);
+    if has_request {
+        network.run_ledger_command(&["audit"]);
+    }
     start_ledger(&mut network);
     network.advance_ledger_clock(Duration::from_hours(25 * 24));
     network.nodes[1].start();
@@ -82,12 +87,12 @@ fn answer_close_after_clock_step(start_day: i64) {
 
 #[test]
 fn correction_of_a_saved_clock_shortens_no_dispute_window() {
-    answer_close_after_clock_step(0);
+    answer_close_after_clock_step(0, true);
 }
 
 #[test]
 fn setting_an_unset_clock_shortens_no_dispute_window() {
-    answer_close_after_clock_step(-10_000);
+    answer_close_after_clock_step(-10_000, true);
 }
 
 #[test]

@@ -11,7 +11,7 @@ use crate::ledger_proxy::{LedgerProxy, Verdict};
 use crate::network::{Network, Node};
 use crate::old_ledger::{accept_old_database, back_up_ledger, restart_nodes};
 use crate::outcomes::wipe_store;
-use crate::process::Process;
+use crate::process::{Exit, Process};
 use crate::void_channels::{
     close_channels, open_one_sided_channel, run_visits, start_funded_nodes,
 };
@@ -107,8 +107,8 @@ fn proposal_that_waits_for_the_first_visit_after_a_restore_fails() {
     assert_eq!(command.wait_for_exit(), Some(1), "the proposal forfeits a void channel");
 }
 
-#[test]
-fn payer_refuses_the_proposal_of_a_payee_with_an_old_store() {
+/// Node 1 has a store from before its gain on a void channel. Returns the result of its proposal.
+pub fn propose_with_old_store() -> (Network, Exit) {
     let (mut network, old, payer) = open_channel_after_backup();
     let store = back_up_store(&network.nodes[1]);
     network.pay_invoice(0, 1, "20.00");
@@ -118,7 +118,14 @@ fn payer_refuses_the_proposal_of_a_payee_with_an_old_store() {
     run_visits(&network, &[0]);
     network.nodes[1].start();
     run_visits(&network, &[1]);
-    network.nodes[1].run_json(&["channel", "open", &payer, "5.00"]);
+    let exit = network.nodes[1].run(&["channel", "open", &payer, "5.00"]);
+    (network, exit)
+}
+
+#[test]
+fn payer_refuses_the_proposal_of_a_payee_with_an_old_store() {
+    let (network, exit) = propose_with_old_store();
+    exit.expect_code(0);
     run_visits(&network, &[0, 0, 0]);
     let audit = network.run_ledger_command(&["audit"]).parse_json();
     assert_eq!(audit["in_channels"], 0, "the payee has forfeited the void channel");

@@ -1,6 +1,7 @@
 //! What a ledger with an old database gets wrong (`journal/copied-ledger-directory.md`, `journal/lost-opening.md`).
 
 use crate::old_ledger::{accept_old_database, restore_disk_image, withdraw_after_backup};
+use crate::void_proposals::propose_with_old_store;
 
 #[test]
 #[should_panic(expected = "the old ledger pays out money that was already withdrawn")]
@@ -32,4 +33,11 @@ fn lost_opening_returns_although_its_deposit_was_debited() {
     }
     let balance = network.nodes[1].run_json(&["balance"]);
     assert_eq!(balance["owned_cents"], 12_000, "the payment on the forgotten channel is missing");
+}
+
+#[test]
+#[should_panic(expected = "the ledger accepted a proposal that forfeits a void channel")]
+fn payee_with_an_old_store_cannot_propose_beside_a_void_channel() {
+    let (_network, exit) = propose_with_old_store();
+    assert_ne!(exit.code, Some(0), "the ledger accepted a proposal that forfeits a void channel");
 }

@@ -376,3 +376,23 @@ fn pending_lock_pays_after_a_restore_once_its_offerer_has_visited_or_30_days_hav
         assert_eq!(world.get_ledger().get_balance(&key).0, balance + AMOUNT);
     }
 }
+
+#[test]
+#[should_panic(expected = "the wiped relay pays a lock that it has refunded upstream")]
+fn lock_that_was_released_before_a_restore_costs_a_wiped_relay_nothing() {
+    let (mut world, filing) = withhold_proof_of_open_lock();
+    close_last_hop(&mut world);
+    let backup = world.clone();
+    world.advance_time(100 * TIMEOUT);
+    run_visits(&mut world);
+    world.deliver_channel_messages();
+    assert_eq!(count_locks(&world, PAYER, RELAY_1), 0);
+    world.drop_packets();
+    world.make_dishonest(PAYEE);
+    world.wipe(RELAY_2);
+    world.accept_lost_revision(&backup);
+    world.submit_actions(PAYEE, vec![filing]);
+    (0..3).for_each(|_| world.pass_visit_interval());
+    let gain = world.compute_gain(PAYEE);
+    assert_eq!(gain, 0, "the wiped relay pays a lock that it has refunded upstream");
+}
