@@ -105,3 +105,14 @@ fn refund_after_an_older_loss_is_prepared_once_the_channel_peer_answers() {
     });
     assert_eq!(response.parse_json()["warnings"], json!([]), "{response:?}");
 }
+
+#[test]
+fn id_of_a_refund_to_another_wallet_marks_no_payment() {
+    let (network, _) = lose_purchase(&[[0, 1], [1, 2]], 3, "4.00");
+    let (vendor, customer) = (&network.nodes[0], &network.nodes[2]);
+    let body = json!({ "text": network.pay_invoice(1, 2, "5.00")["receipt"] }).to_string();
+    let id = get_text(&send_request(customer, "POST", "/v1/refunds", &body).parse_json()["id"]);
+    customer.run_json(&["pay", &vendor.get_address(), "5.00", "--id", &id]);
+    network.wait_until_idle();
+    assert_eq!(vendor.run_json(&["takings"])["amount_cents"], 500, "the sale counts as a refund");
+}

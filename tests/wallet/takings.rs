@@ -66,3 +66,23 @@ fn span_of_the_takings_is_exact_to_the_second() {
         assert_eq!(takings["latest_sales"].as_array().unwrap().len(), expected_count, "{span}");
     }
 }
+
+#[test]
+fn payment_that_fails_turns_no_sale_into_its_refund() {
+    let mut network = Network::start_line(2);
+    let [customer_address, vendor_address] = [0, 1].map(|it| network.nodes[it].get_address());
+    let key = get_text(&network.nodes[1].run_json(&["status"])["node"]["key"]).parse().unwrap();
+    let sale_id = derive_payment_ids("refund", key, 0, PAYMENT_ID)[0].to_string();
+    network.nodes[0].run_json(&["pay", &vendor_address, "4.00", "--id", &sale_id]);
+    network.wait_until_idle();
+    network.nodes[0].kill();
+    let vendor = &network.nodes[1];
+    let request = json!({
+        "id": PAYMENT_ID, "target": customer_address, "amount_cents": 400, "is_first": true,
+        "wait": "none", "timeout_ms": 600_000
+    });
+    send_request(vendor, "POST", "/v1/payments", &request.to_string());
+    assert_eq!(summarize_takings(vendor), json!([1, 0, 400]), "the sale counts as a refund");
+    vendor.run(&["cancel", PAYMENT_ID]);
+    assert_eq!(summarize_takings(vendor), json!([1, 0, 400]));
+}

@@ -10,6 +10,7 @@ use super::channel_set::ChannelSet;
 use super::completeness::Completeness;
 use super::outbox::{Key, Outbox};
 use super::{Admission, Context, Effect, EngineConfig, Outgoing, Topic};
+use crate::amount::Amount;
 use crate::channel::LockAdvice;
 use crate::clock::{Anchor, Clock};
 use crate::codec::{Digest, hash};
@@ -40,8 +41,8 @@ pub(super) struct Services {
     pub history_period_end: Option<Instant>,
     /// The running time in the ledger's last view of this boot.
     pub ledger_running_time: Option<Anchor>,
-    /// The refunds that were prepared in this boot. Their secrets are tagged.
-    pub refund_ids: BTreeSet<PaymentId>,
+    /// The refunds that were prepared in this boot, each with its payee and amount. Their secrets are tagged.
+    pub refunds: BTreeSet<(PaymentId, NodeKey, Amount)>,
     rejected_message_count: u64,
 }
 
@@ -68,7 +69,7 @@ impl Services {
             first_history_sequence: next_history_sequence,
             history_period_end: None,
             ledger_running_time: None,
-            refund_ids: BTreeSet::new(),
+            refunds: BTreeSet::new(),
             rejected_message_count: 0,
         }
     }

@@ -55,6 +55,8 @@ pub(super) struct HistoryIndex {
     unmatched: HashMap<Group, Vec<(PaymentEntry, bool)>>,
     /// The payments without an invoice that returned no earlier one, by their series.
     refund_candidates: HashMap<Group, HashMap<PaymentId, (PaymentId, Location)>>,
+    /// The candidates that return a running payment, which may still fail.
+    provisional_refunds: Vec<Location>,
     /// Present once the history has a payment.
     own_key: Option<NodeKey>,
     /// The other payments, by their refund's series and each of its ids in release 0.2, with their group's index.
@@ -99,10 +101,14 @@ impl HistoryIndex {
 
     /// Whether `id` is that of the refund of a payment with the payer, payee and amount of `terms`.
     pub fn is_refund_id(&self, terms: &Terms, id: PaymentId) -> bool {
-        let originals = self.unmatched.get(&(terms.payer, terms.payee, terms.amount));
+        self.returns_payment_of((terms.payer, terms.payee, terms.amount), id)
+    }
+
+    fn returns_payment_of(&self, group: Group, id: PaymentId) -> bool {
+        let originals = self.unmatched.get(&group);
         self.find_original(id).is_some()
             || originals.into_iter().flatten().any(|((_, original_id), _)| {
-                let ids = derive_payment_ids("refund", terms.payer, 0, &original_id.to_string());
+                let ids = derive_payment_ids("refund", group.0, 0, &original_id.to_string());
                 ids[0].to_retry(0) == id.to_retry(0)
             })
     }
@@ -150,7 +156,8 @@ impl HistoryIndex {
         if !self.refund_of.contains_key(&sequence) {
             let original = (terms.payment_id, terms.blinding.is_none());
             let group = (terms.payer, terms.payee, terms.amount);
-            if let Some(refund_id) = self.match_earlier_refund(group, original) {
+            if let Some((refund_id, refund_location)) = self.find_earlier_refund(group, original) {
+                self.set_original(refund_location, Some(terms.payment_id));
                 self.refunded_by.insert(sequence, refund_id);
             } else if terms.invoice_id.is_none() {
                 let candidates = self.refund_candidates.entry(group).or_default();
@@ -188,25 +195,48 @@ impl HistoryIndex {
         false
     }
 
-    /// Marks the earlier entry that returns the payment `id` of `group`, and returns its id. A refund is
-    /// recorded first if the payment's receipt or countersignature is late.
-    fn match_earlier_refund(
-        &mut self,
+    /// The earlier entry that returns the payment `id` of `group`. A refund is recorded first if the
+    /// payment's receipt or countersignature is late.
+    fn find_earlier_refund(
+        &self,
         (payer, payee, amount): Group,
         (id, is_legacy): (PaymentId, bool),
-    ) -> Option<PaymentId> {
+    ) -> Option<(PaymentId, Location)> {
         let candidates = self.refund_candidates.get(&(payee, payer, amount))?;
         let ids = list_refund_ids(payer, id, is_legacy);
         let &(refund_id, (start, index)) =
             ids.iter().find_map(|it| candidates.get(&it.to_retry(0)))?;
-        let refund = &mut self.intervals.get_mut(&start)?.payments[index];
         // A payment that was itself refunded stays a sale.
-        if self.refunded_by.contains_key(&refund.sequence) {
-            return None;
+        let sequence = self.intervals[&start].payments[index].sequence;
+        (!self.refunded_by.contains_key(&sequence)).then_some((refund_id, (start, index)))
+    }
+
+    /// Marks the payment at `location` as the refund of `original_id`, or with `None` as no refund.
+    fn set_original(&mut self, (start, index): Location, original_id: Option<PaymentId>) {
+        let payment =
+            &mut self.intervals.get_mut(&start).expect("no interval is removed").payments[index];
+        payment.is_refund = original_id.is_some();
+        match original_id {
+            Some(id) => self.refund_of.insert(payment.sequence, id),
+            None => self.refund_of.remove(&payment.sequence),
+        };
+    }
+
+    /// Marks the refund of `payment`, whose receipt has yet to arrive, until the next update.
+    fn mark_provisional_refund(
+        &mut self,
+        protocol::Payment { order, status, .. }: &protocol::Payment,
+    ) {
+        if matches!(status, PaymentStatus::Committed { .. } | PaymentStatus::Recovering)
+            && let Some(payer) = self.own_key
+            && let group = (payer, order.payee, order.amount)
+            && let Some((_, (start, index))) = self.find_earlier_refund(group, (order.id, false))
+            && !self.intervals[&start].payments[index].is_refund
+            && !self.returns_payment_of((order.payee, payer, order.amount), order.id)
+        {
+            self.set_original((start, index), Some(order.id));
+            self.provisional_refunds.push((start, index));
         }
-        refund.is_refund = true;
-        self.refund_of.insert(refund.sequence, id);
-        Some(refund_id)
     }
 }
 
@@ -233,6 +263,9 @@ impl Wallet {
         if index.boot_count != boot_count {
             *index = HistoryIndex { boot_count, ..HistoryIndex::default() };
         }
+        for location in std::mem::take(&mut index.provisional_refunds) {
+            index.set_original(location, None);
+        }
         while index.entry_count < total_count {
             let end = total_count.min(index.entry_count + HistoryQuery::MAX_LIMIT as u64);
             let limit = (end - index.entry_count) as usize;
@@ -242,12 +275,7 @@ impl Wallet {
             }
             index.entry_count = end;
         }
-        // The payee can refund a payment whose receipt has yet to arrive here.
-        for protocol::Payment { order, .. } in active {
-            if let Some(payer) = index.own_key {
-                index.match_earlier_refund((payer, order.payee, order.amount), (order.id, false));
-            }
-        }
+        active.iter().for_each(|payment| index.mark_provisional_refund(payment));
         Ok(index)
     }
 }

@@ -72,7 +72,7 @@ impl Scope<'_> {
         sale: &Terms,
         id: PaymentId,
     ) -> Result<HistoryState, StoreError> {
-        self.services.refund_ids.insert(id);
+        self.services.refunds.insert((id, sale.payer, sale.amount));
         let since = self.load_first_boot(sale.payer, sale.payment_id)?;
         if since > BootIndex::MIN && self.load_first_boot(sale.payee, id)? != since {
             self.services.outbox.put(Key::FirstBoot(sale.payee, id), &since);

@@ -4,6 +4,7 @@ use super::parts::SettledPart;
 use super::records::load_series_records;
 use super::{IncomingLock, IncomingRecord, Payee, PaymentKey, Phase, load_record, store_record};
 use crate::amount::Amount;
+use crate::engine::completeness::{BootIndex, HistoryScope};
 use crate::engine::outbox::Key;
 use crate::engine::{Effect, Scope};
 use crate::lock::{ChannelId, LockReference};
@@ -130,8 +131,10 @@ impl Payee {
         if matches!(load_record(scope, key)?, Some(IncomingRecord::Paid(_))) {
             return Ok(());
         }
+        let purchases = HistoryScope::Sent(Some(key.0.to_address()));
         let is_refund = receipt.terms.invoice_id.is_none()
-            && scope.services.completeness.get_loss_sequence().is_some()
+            && scope.services.completeness.get_state(purchases, BootIndex::MIN)
+                == HistoryState::Lost
             && secret
                 .is_some_and(|it| it.with_refund_tag(&scope.services.identity, &key.0) == Some(it));
         let (memo, receipt) = (self.invoices.mark_paid(scope, &receipt.terms)?, Box::new(receipt));

@@ -28,9 +28,9 @@ impl Payer {
         part: Option<Amount>,
     ) -> (Terms, Secret) {
         let (active, mut secret) = (&self.active[&id], Secret(scope.services.draw_random()));
-        if scope.services.refund_ids.contains(&id) {
-            let payee = &active.payment.order.payee;
-            secret = secret.with_refund_tag(&scope.services.identity, payee).unwrap_or(secret);
+        let (payee, amount) = (active.payment.order.payee, active.payment.order.amount);
+        if scope.services.refunds.contains(&(id, payee, amount)) {
+            secret = secret.with_refund_tag(&scope.services.identity, &payee).unwrap_or(secret);
         }
         // The estimate of the time may have improved since the payment started.
         let date =
