@@ -105,6 +105,7 @@ mod undecided_sales;
 mod upgraded_close;
 mod upgraded_roster;
 mod vendor;
+mod void_answers;
 mod void_channels;
 mod void_proposals;
 mod void_relay;

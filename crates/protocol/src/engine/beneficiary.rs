@@ -170,7 +170,10 @@ impl IncomingReservation {
     }
 
     fn has_closing_channel(&self, channels: &ChannelSet) -> bool {
-        self.iter_locks(channels).any(|known| !channels[known.location.channel].accepts_locks())
+        channels.is_fundable(self.last_hop)
+            || self
+                .iter_locks(channels)
+                .any(|known| !channels[known.location.channel].accepts_locks())
     }
 
     /// Asks for the close from the expiry on, or when a last hop closes (V7).
@@ -178,7 +181,8 @@ impl IncomingReservation {
         let (clock, expiry) = (&scope.services.clock, self.condition.expiry);
         // An old channel list may lack the last hop (S9).
         let is_gone = self.iter_locks(scope.channels).next().is_none()
-            && scope.channels.get(self.last_hop).is_some();
+            && scope.channels.get(self.last_hop).is_some()
+            && !scope.channels.is_fundable(self.last_hop);
         self.is_last_hop_closing = self.has_closing_channel(scope.channels);
         if is_gone {
             self.advance_status(BeneficiaryStatus::Closed);
@@ -207,6 +211,7 @@ impl IncomingReservation {
             (*self.condition, self.condition.funder);
         let entries = Vec::from_iter(self.iter_locks(channels).map(|known| known.entry));
         let phase = match self.status {
+            _ if channels.is_fundable(self.last_hop) => ReservationPhase::Closing,
             _ if entries.iter().all(|entry| entry.is_ended) => ReservationPhase::Closed,
             BeneficiaryStatus::Accepted | BeneficiaryStatus::Open => ReservationPhase::Open,
             _ => ReservationPhase::Closing,
@@ -519,8 +524,9 @@ impl Beneficiary {
             );
         }
         let has_open_lock = new.redeem_locks(scope.channels);
-        let is_finished = is_closed && !has_open_lock;
         let was_finished = old.is_some() && self.reservations.get(new.get_key()).is_none();
+        let may_have_void_lock = !was_finished && scope.channels.is_fundable(new.last_hop);
+        let is_finished = is_closed && !has_open_lock && !may_have_void_lock;
         if old.is_none_or(|old| old.status != new.status) || is_finished != was_finished {
             scope.services.outbox.push(Effect::Reservation(Box::new(new.describe(scope.channels))));
         }

@@ -30,6 +30,7 @@ pub(super) use timing::{AdviceByHash, MessageTimes, find_advice};
 use super::{Context, Defect, Effect, Services};
 use crate::channel::{Channel, CloseIntent, Replica, ReplicaRecord, Session, Transmission};
 use crate::engine::outbox::Key;
+use crate::keys::NodeKey;
 use crate::ledger::{Consent, ListedChannel};
 use crate::lock::ChannelId;
 use crate::message::ChannelSummary;
@@ -44,6 +45,8 @@ pub(super) struct ChannelSet {
     /// The channels that the next flush looks at. A channel whose queued locks wait for a slot stays
     /// in it, since an update of another channel can free one (C4).
     touched: BTreeSet<ChannelId>,
+    /// The key of the node's ledger, which can fund only the void channels that it has certified.
+    pub ledger_key: Option<NodeKey>,
     /// Whether the ledger listed the node's channels in this boot, so that none is missing.
     is_complete: bool,
     /// The peers for which the ledger has said the same in this boot (L9).

@@ -94,6 +94,7 @@ impl LedgerClient {
             has_store,
             ..
         } = list;
+        scope.channels.ledger_key = key;
         let (mut ids, mut superseded_payouts) = (Vec::new(), BTreeMap::new());
         let mut first_payouts = BTreeMap::new();
         for listing in list.channels {
@@ -200,6 +201,7 @@ impl LedgerClient {
         let was_restored = self.is_restored;
         let is_first_view = scope.channels.mark_complete();
         (self.key, self.is_restored) = (Some(signed.signer), false);
+        scope.channels.ledger_key = self.key;
         scope.services.clock.set_signed_time(
             scope.now.monotonic,
             view.time,

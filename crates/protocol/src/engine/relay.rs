@@ -146,9 +146,7 @@ fn prove_absence(
     peer: Address,
     fingerprint: LockFingerprint,
 ) -> bool {
-    let ledger_key = scope.channels[source].listing.certificate.signer;
     !scope.channels.is_old_copy(source)
-        && !scope.channels.has_void_lock(ledger_key, peer, fingerprint)
         && scope.channels.prove_absence(scope.services, peer, fingerprint)
 }
 

@@ -201,6 +201,11 @@ impl Roles {
             self.reconcile_own_locks(scope, *id)?;
             self.payee.handle_deferred_secrets(scope, *id)?;
         }
+        // One of `ids` may have replaced a void channel, which decides the locks on that.
+        let void = scope.channels.iter().filter(|it| it.listing.status.is_void());
+        for id in Vec::from_iter(void.map(|it| it.id)) {
+            self.payee.recover_locks(scope, id)?;
+        }
         self.payee.invoices.expire_unpayable(scope);
         self.relay.reconcile_locks(scope, ids);
         self.funder.reconcile(scope, &mut self.payer);

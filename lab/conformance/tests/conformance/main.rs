@@ -43,6 +43,7 @@ mod superseded_channels;
 mod timeout;
 mod top_up;
 mod upgrade;
+mod void_answers;
 mod voucher;
 mod voucher_choice;
 mod voucher_recovery;

@@ -2,6 +2,7 @@
 //! ledger can know (P8, S5, S9).
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use meshpay_base::Address;
 
@@ -9,6 +10,7 @@ use super::ChannelSet;
 use crate::channel::Channel;
 use crate::engine::{Services, Topic};
 use crate::keys::NodeKey;
+use crate::lock::{ChannelId, Lock};
 use crate::message::{ChannelSummary, LockFingerprint, Message};
 use crate::state::{BootNonce, Operation};
 
@@ -35,6 +37,9 @@ impl ChannelSet {
         peer: Address,
         fingerprint: LockFingerprint,
     ) -> bool {
+        if self.has_void_lock(peer, fingerprint) {
+            return false;
+        }
         match self.classify_absence(peer, Some(fingerprint)) {
             Absence::Proven => true,
             Absence::NeedsChannel => {
@@ -65,15 +70,25 @@ impl ChannelSet {
             .filter(move |it| ledger_key.is_some_and(|key| self.can_be_funded_again(key, it)))
     }
 
-    /// Whether this node has offered `peer` the lock with `fingerprint` on a void channel that the ledger
-    /// with `ledger_key` can fund again.
-    pub fn has_void_lock(
-        &self,
-        ledger_key: NodeKey,
-        peer: Address,
-        fingerprint: LockFingerprint,
-    ) -> bool {
-        self.iter_with(peer).filter(|it| self.can_be_funded_again(ledger_key, it)).any(|channel| {
+    /// Whether channel `id` is void, and this node's ledger can fund it again. It then shows no lock,
+    /// but decides none.
+    pub fn is_fundable(&self, id: ChannelId) -> bool {
+        self.ledger_key.zip(self.get(id)).is_some_and(|(key, it)| self.can_be_funded_again(key, it))
+    }
+
+    /// Every outgoing lock that is or may become open, also on a void channel that can be funded again.
+    pub fn iter_unresolved_locks(&self) -> impl Iterator<Item = &Arc<Lock>> {
+        let void = self.iter_fundable(self.ledger_key).flat_map(|channel| {
+            let committed = channel.own_state().locks.values().map(|entry| &entry.lock);
+            committed.chain(channel.replica.iter_pending_adds().map(|(_, lock)| lock))
+        });
+        self.iter().flat_map(Channel::iter_unresolved_locks).chain(void)
+    }
+
+    /// Whether this node has offered `peer` the lock with `fingerprint` on a void channel that can be
+    /// funded again.
+    fn has_void_lock(&self, peer: Address, fingerprint: LockFingerprint) -> bool {
+        self.iter_with(peer).filter(|it| self.is_fundable(it.id)).any(|channel| {
             let state = channel.own_state();
             let ordinary = state.locks.values().map(|it| LockFingerprint::from(&it.lock.condition));
             let funding = state.funding.iter().map(|(_, it)| (&it.lock.condition).into());
@@ -95,7 +110,8 @@ impl ChannelSet {
             let id = self.generations.get(&peer).and_then(|ids| ids.get(generation));
             // A ledger that has lost records can lack a generation.
             id.map_or(self.is_complete, |id| {
-                self[*id].is_closed() || newest.is_some_and(|it| it.id == *id && is_fenced(it))
+                self[*id].is_closed() && (!self.is_fundable(*id) || is_fenced(&self[*id]))
+                    || newest.is_some_and(|it| it.id == *id && is_fenced(it))
             })
         };
         let mut undecided = (0..self.count_generations(peer)).filter(|it| !is_decided(it));
@@ -155,6 +171,7 @@ impl ChannelSet {
             |summary: &ChannelSummary| summary.count_generations() <= self.count_generations(peer);
         match self.get_newest(peer).filter(|channel| !channel.is_closed()) {
             Some(channel) => channel.is_resumed,
+            None if self.iter_with(peer).any(|it| self.is_fundable(it.id)) => false,
             None if self.knows_channels_with(peer) => true,
             None if self.summaries.get(&peer).is_some_and(has_no_later_channel) => true,
             None => {
@@ -168,7 +185,8 @@ impl ChannelSet {
     pub fn check_open_locks_known(&self, services: &mut Services, peer: Address) -> bool {
         let are_later_channels_resolved = (self.summaries.get(&peer))
             .is_some_and(|it| it.first_resolved_generation <= self.count_generations(peer));
-        are_later_channels_resolved && self.iter_with(peer).all(Channel::is_closed)
+        are_later_channels_resolved
+            && self.iter_with(peer).all(|it| it.is_closed() && !self.is_fundable(it.id))
             || self.check_up_to_date(services, peer)
     }
 
@@ -184,7 +202,7 @@ impl ChannelSet {
         if channels.iter().all(|it| it.accepts_locks()) && !(channels.is_empty() && is_restored) {
             return;
         }
-        let closed = channels.iter().filter(|channel| channel.is_closed());
+        let closed = channels.iter().filter(|it| it.is_closed() && !self.is_fundable(it.id));
         let closed = closed.map(|channel| {
             let ordinary = channel.iter_locks(channel.peer_side());
             let funding = channel.get_funding_set(channel.peer_side()).iter();

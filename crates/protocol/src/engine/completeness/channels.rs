@@ -155,7 +155,9 @@ impl Scope<'_> {
         }
         let is_complete = match ranks {
             Some(ranks) => !channel.has_newer_signature(ranks) && !has_unknown_offer(channel),
-            // A void channel has no history.
+            // Only the resume after its funding can show what a lost copy of the store did on it.
+            None if self.channels.is_fundable(id) => return Ok(()),
+            // A forfeited channel has no history.
             None if channel.listing.status.is_void() => true,
             // A ledger of format 2 kept no ranks. Payments that cancel out leave no trace in the outcome,
             // so the state of a restored home must also be final.

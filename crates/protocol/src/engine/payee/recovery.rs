@@ -1,5 +1,6 @@
 //! Rebuilds the payee's payments from the channels' states, after a boot or a close (S4).
 
+use super::invoices::Hold;
 use super::{IncomingLock, IncomingRecord, Payee, Phase};
 use crate::channel::Resolution;
 use crate::engine::Scope;
@@ -14,6 +15,11 @@ impl Payee {
         scope: &mut Scope<'_>,
         id: ChannelId,
     ) -> Result<(), StoreError> {
+        if scope.channels.is_fundable(id) {
+            self.suspend_void_locks(scope, id)?;
+        } else {
+            self.invoices.remove_void_holds(id);
+        }
         let channel = &scope.channels[id];
         let last_hop = channel
             .iter_locks(channel.peer_side())
@@ -38,6 +44,32 @@ impl Payee {
             }
         }
         self.confirm_dropped_locks(scope, id)
+    }
+
+    /// Stops tracking the locks of the void channel `id` without deciding them. They hold their invoices
+    /// until the channel is forfeited, or is funded again and they are recovered.
+    fn suspend_void_locks(
+        &mut self,
+        scope: &mut Scope<'_>,
+        id: ChannelId,
+    ) -> Result<(), StoreError> {
+        for reference in self.list_locks_on(id) {
+            self.forget_lock(scope, reference)?;
+        }
+        let channel = &scope.channels[id];
+        for (index, entry) in &channel.peer_state().locks {
+            let Some((terms, _)) = entry.lock.open_terms(&channel.identity) else { continue };
+            let cause = match channel.get_resolution(*index, &entry.lock) {
+                Some(Resolution::Release(reason)) => {
+                    entry.lock.as_reports().read_own_report(&channel.identity, reason)
+                }
+                _ => None,
+            };
+            let is_held = cause.is_none_or(|cause| Phase::Releasing(cause).holds_invoice());
+            let hold = Hold::VoidLock(LockReference { channel: id, index: *index });
+            self.invoices.set_hold(&terms, hold, is_held);
+        }
+        Ok(())
     }
 
     /// Shows as paid the settled locks that the peer's lists in the resume dropped from channel `id`.
@@ -66,15 +98,23 @@ impl Payee {
     /// Stops tracking the locks of channel `id`, whose copy turned out to be old.
     pub fn forget_locks(&mut self, scope: &mut Scope<'_>, id: ChannelId) -> Result<(), StoreError> {
         for reference in self.list_locks_on(id) {
-            let IncomingLock { terms, .. } = self.remove_lock(reference);
             // A newer disk may have decided otherwise, and settled the other parts of a set (P12).
             scope.channels.withdraw_resolution(reference);
-            let key = (terms.payer, terms.payment_id);
-            // The payer asks again, after the locks of the new copy are tracked.
-            self.payments.entry(key).and_modify(|payment| payment.outcome_requests.clear());
-            self.answer_outcome_requests(scope, key)?;
+            self.forget_lock(scope, reference)?;
         }
         Ok(())
+    }
+
+    fn forget_lock(
+        &mut self,
+        scope: &mut Scope<'_>,
+        reference: LockReference,
+    ) -> Result<(), StoreError> {
+        let IncomingLock { terms, .. } = self.remove_lock(reference);
+        let key = (terms.payer, terms.payment_id);
+        // The payer asks again, after the locks are tracked again.
+        self.payments.entry(key).and_modify(|payment| payment.outcome_requests.clear());
+        self.answer_outcome_requests(scope, key)
     }
 }
 

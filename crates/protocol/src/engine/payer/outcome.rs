@@ -221,8 +221,11 @@ impl Payer {
         committed: &CommittedLock,
     ) -> bool {
         let (hash, peer) = (committed.secret.to_hash(), committed.first_hop);
-        let lacks_lock =
-            |it: &Channel| (it.is_resumed || it.is_closed()) && !has_own_lock(it, hash);
+        let lacks_lock = |it: &Channel| {
+            (it.is_resumed || it.is_closed())
+                && !scope.channels.is_fundable(it.id)
+                && !has_own_lock(it, hash)
+        };
         match self.active[&id].channels.get(&hash) {
             Some(channel) => scope.channels.get(*channel).is_some_and(lacks_lock),
             None => {

@@ -1,0 +1,28 @@
+# A payment on a void channel was `failed`, and then paid
+
+**Found by** a tester of the ledger's tools.
+
+**Symptom.** The payee had signed its settlement when the ledger lost the channel. The payment became `failed` and its invoice `expired`. The operator entered the deposits again, and the channel paid 10.00.
+
+**Cause.** A void channel counts as closed, and shows no locks. Only [the relay](relay-refunded-a-void-lock.md) allowed for its return, and only with an intact store.
+
+**Fix.** A void channel that can be funded again decides nothing, until it returns or a new channel of the pair forfeits it. A review of every test for a closed channel found these cases:
+
+| Role | Before | Now |
+|---|---|---|
+| Payer | took a refusal as final; an old store failed a pending payment | waits for the first hop, and keeps its proof |
+| Payee | signed a refusal, and ended the invoice | stores the secret; the channel's stored locks hold their invoices |
+| Any old store | counted the channel as verified | stays unverified, unless it had resumed the channel |
+| Relay with an old store | released its incoming lock, and paid the next hop later | needs a countersigned fence; a summary omits the channel |
+| Funder and beneficiary | showed the reservation as `closed`; an old store ended a paid invoice | show `closing`, and decide no commit |
+
+**Rejected.** Tracking the payee's locks while the channel is void: a lock that the lost ledger had refunded would count as accepted when the channel returns. They are recovered then, as after a boot.
+
+**Cost.** If the pair gets no channel again, such a payment stays `committed`, its invoice `checking` and a reservation `closing`. A node that restarted and found the channel void before it resumed waits as for an
+absent peer: earlier invoices stay `checking`, and a relay keeps a recovered lock for that peer. New payments and sales do not wait. The towns were not run, since none has a void channel.
+
+**Tests.** `void_answers` in `tests/wallet` and in `lab/conformance`.
+
+## Still open
+
+A node whose channel list lacks the void channel cannot know of it: the ledger does not list it, and the peer sends no certificate of a void channel. It answers as if the channel had never existed.
