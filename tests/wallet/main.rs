@@ -46,6 +46,7 @@ mod legacy_ids;
 mod link;
 mod link_limits;
 mod link_recovery;
+mod lost_filings;
 mod lost_purchases;
 mod lost_roster;
 mod many_closes;

@@ -117,6 +117,8 @@ pub(crate) struct Channel {
     pub has_close_notice: bool,
     /// Whether a payer has committed to a lock that this end can enforce only with a full consent (L8).
     pub has_unenforceable_commit: bool,
+    /// The proofs and claims of outgoing locks that a lost outcome had paid, and the ledger has yet to pay again.
+    pub lost_filings: Vec<crate::ledger::Action>,
     pub session: Session,
     pub is_resumed: bool,
     /// Whether the durable record is out of date.
@@ -175,6 +177,7 @@ impl Channel {
             consent_since: None,
             has_close_notice: false,
             has_unenforceable_commit: false,
+            lost_filings: Vec::new(),
             session,
             is_resumed: false,
             is_dirty: false,

@@ -31,7 +31,7 @@ use super::{Context, Defect, Effect, Services};
 use crate::channel::{Channel, CloseIntent, Replica, ReplicaRecord, Session, Transmission};
 use crate::engine::outbox::Key;
 use crate::keys::NodeKey;
-use crate::ledger::{Consent, ListedChannel};
+use crate::ledger::{Action, Consent, ListedChannel};
 use crate::lock::ChannelId;
 use crate::message::ChannelSummary;
 use crate::records::Activity;
@@ -225,6 +225,11 @@ impl ChannelSet {
         services.outbox.push(Effect::ChannelChanged(channel.peer_address));
         self.funding_index.update(&self.channels[&id]);
         self.index_generation(id);
+    }
+
+    /// Replaces [`Channel::lost_filings`] of channel `id`.
+    pub fn set_lost_filings(&mut self, id: ChannelId, filings: Vec<Action>) {
+        self.channels.entry(id).and_modify(|channel| channel.lost_filings = filings);
     }
 
     /// Sends this end's update, resume or close notice again. Returns `false` if the peer has answered.

@@ -140,7 +140,11 @@ fn iter_channel_groups(
     channel: &Channel,
 ) -> impl Iterator<Item = ActionGroup> {
     let resolutions = list_resolutions(services, channel).chain(list_funding_ends(channel));
-    prepare_close(channel).into_iter().chain(prepare_fence(services, channel)).chain(resolutions)
+    // They precede the submission, after which the peer can release their locks.
+    let stake = channel.replica.opening.sum_deposits();
+    let filings =
+        channel.lost_filings.iter().map(move |it| ActionGroup::new(stake, it.clone(), false));
+    filings.chain(prepare_close(channel)).chain(prepare_fence(services, channel)).chain(resolutions)
 }
 
 /// This boot's fence of `channel`, if an incoming lock is pending at the ledger (L10). Its stake puts it

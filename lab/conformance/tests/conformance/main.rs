@@ -27,6 +27,7 @@ mod late_commit;
 mod ledger;
 mod ledger_downtime;
 mod ledger_fence;
+mod lost_filings;
 mod lost_part;
 mod models;
 mod old_ledger;
