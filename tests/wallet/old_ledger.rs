@@ -463,6 +463,25 @@ fn future_time_of_a_lost_revision_is_refused() {
     read_lost_revision(&network, &[]);
 }
 
+#[test]
+fn future_time_of_an_accepted_restore_is_refused() {
+    let (mut network, old) = withdraw_after_backup();
+    let withdrawal = ["withdraw", &network.nodes[0].get_address(), "30.00"];
+    network.nodes.iter_mut().for_each(Node::kill);
+    restore_ledger(&mut network, &old);
+    network.start_ledger();
+    let option = read_restore_option(network.try_ledger_command(&withdrawal)) + "0";
+    network.kill_ledger();
+    let command = network.create_ledger_command(&["serve", "--listen=127.0.0.1:0", &option]);
+    let mut process = Process::spawn(command);
+    process.wait_for_log("\n");
+    let expected = format!("{} is after the ledger's time", option.replace('=', " "));
+    assert_contains(&process.get_log(), &expected);
+    assert_eq!(process.wait_for_exit(), Some(1));
+    network.start_ledger();
+    read_restore_option(network.try_ledger_command(&withdrawal));
+}
+
 /// Sets the time of the database's last commit to `offset_s` after its birth. That of an archive is a century ahead.
 fn set_commit_time(network: &Network, offset_s: i64) {
     let birth_time = get_path(network, DATABASE).metadata().unwrap().created();
