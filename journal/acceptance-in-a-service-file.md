@@ -13,3 +13,4 @@
 **Cost.** None. No release had the 0.
 
 **Tests.** `old_ledger::operator_accepts_each_loss_that_only_nodes_without_a_revision_see`, which now leaves the option in place, and `old_ledger::accepted_revision_number_does_not_cover_a_later_loss`.
+`old_ledger::future_time_of_an_accepted_restore_is_refused` was added when a review found that the refusal had no test.

@@ -1,5 +1,6 @@
 //! A channel whose opening the ledger has lost keeps its payments, unless their payee gives them up.
 
+use crate::disk_images::copy_as_image;
 use crate::network::{Network, get_text};
 use crate::old_ledger::{
     accept_old_database, back_up_ledger, provision_channel, restart_nodes, start_pair_with_backup,
@@ -138,9 +139,19 @@ fn withdrawn_proposal_does_not_open_after_a_restore() {
 
 #[test]
 fn restored_proposal_does_not_replace_the_channel_that_it_became() {
+    // A payer that knows the void channel refuses the proposal anyway.
+    for is_payer_restored in [false, true] {
+        assert_restored_proposal_is_removed(is_payer_restored);
+    }
+}
+
+fn assert_restored_proposal_is_removed(is_payer_restored: bool) {
     let mut network = start_funded_nodes(&["100.00", "100.00"]);
     let [payer, payee] = [0, 1].map(|index| network.nodes[index].get_address());
     network.nodes[0].kill();
+    let home = network.nodes[0].home.get_directory().to_owned();
+    let image = home.with_extension("image");
+    copy_as_image(&home, &image);
     network.nodes[1].run_json(&["channel", "open", &payer, "10.00"]);
     let old = back_up_ledger(&mut network, "old");
     network.start_ledger();
@@ -151,7 +162,17 @@ fn restored_proposal_does_not_replace_the_channel_that_it_became() {
     network.wait_until_idle();
     network.pay_invoice(0, 1, "20.00");
     network.wait_until_idle();
+    if is_payer_restored {
+        network.nodes.iter_mut().for_each(|node| node.kill());
+        std::fs::remove_dir_all(&home).unwrap();
+        std::fs::rename(image, home).unwrap();
+    }
     accept_old_database(&mut network, &old);
+    if is_payer_restored {
+        network.nodes[0].start();
+        run_visits(&network, &[0, 0, 0]);
+        network.nodes[1].start();
+    }
     run_visits(&network, &[0, 0, 0, 1, 1]);
     assert_eq!(network.nodes[1].run_json(&["balance"])["owned_cents"], 12_000);
 }
