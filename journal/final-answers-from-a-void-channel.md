@@ -26,3 +26,6 @@ absent peer: earlier invoices stay `checking`, and a relay keeps a recovered loc
 ## Still open
 
 A node whose channel list lacks the void channel cannot know of it: the ledger does not list it, and the peer sends no certificate of a void channel. It answers as if the channel had never existed.
+No fix was attempted. After an accepted loss, the ledger's list would no longer prove that a channel is absent, and every such node would wait for peers that it may never meet.
+
+**Expected to fail:** `known_issues::relay_without_a_channel_list_is_paid_when_its_void_channel_returns` in `lab/conformance`.

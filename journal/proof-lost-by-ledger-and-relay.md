@@ -15,3 +15,6 @@
 ## Still open
 
 If the ledger's backup already holds the close with the pending lock, the restored relay can release it before the offerer visits.
+No fix was attempted. The ledger would have to defer each release until the offerer has confirmed the restore.
+
+**Expected to fail:** `known_issues::restored_relay_is_paid_although_it_visits_the_restored_ledger_first` in `lab/conformance`.

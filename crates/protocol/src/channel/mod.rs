@@ -37,7 +37,7 @@ pub(crate) use snapshot::SnapshotMerge;
 use crate::amount::Amount;
 use crate::funding::FundingSet;
 use crate::keys::Identity;
-use crate::ledger::{Claim, Consent, LedgerStatus, ListedChannel, LockOutcome};
+use crate::ledger::{Action, Claim, Consent, LedgerStatus, ListedChannel, LockOutcome};
 use crate::lock::{ChannelId, Lock, ReleaseCause};
 use crate::message::{Handshake, Message};
 use crate::route::{ReleaseReason, RoutedLock};
@@ -118,7 +118,7 @@ pub(crate) struct Channel {
     /// Whether a payer has committed to a lock that this end can enforce only with a full consent (L8).
     pub has_unenforceable_commit: bool,
     /// The proofs and claims of outgoing locks that a lost outcome had paid, and the ledger has yet to pay again.
-    pub lost_filings: Vec<crate::ledger::Action>,
+    pub lost_filings: Vec<Action>,
     pub session: Session,
     pub is_resumed: bool,
     /// Whether the durable record is out of date.

@@ -212,3 +212,42 @@ fn wallet_owns_its_account_before_the_certificate_of_its_unanswered_proposal() {
     world.deliver_one(0, Kind::CloseNotice);
     assert_eq!(world.compute_owned_gain(1), 0, "the intact wallet does not own its account");
 }
+
+#[test]
+#[should_panic(expected = "the relay has refunded a lock that it pays")]
+fn relay_without_a_channel_list_is_paid_when_its_void_channel_returns() {
+    let channels = [[PAYER, RELAY_1], [RELAY_1, RELAY_2], [RELAY_2, PAYEE]];
+    let mut world = create_settling();
+    world.drop_packets();
+    world.restore_key(RELAY_2);
+    crate::void_answers::restore_channels(&mut world, &channels[..2]);
+    crate::void_answers::restore_channels(&mut world, &channels);
+    assert_eq!(world.compute_gain(PAYEE), PAID[PAYEE]);
+    assert_eq!(world.compute_gain(RELAY_2), 1, "the relay has refunded a lock that it pays");
+}
+
+#[test]
+#[should_panic(expected = "the relay has released a lock that it was paid")]
+fn restored_relay_is_paid_although_it_visits_the_restored_ledger_first() {
+    let mut world = create_settling();
+    world.close_channel(RELAY_1, RELAY_2, true);
+    world.close_channel(RELAY_2, RELAY_1, true);
+    (0..3).for_each(|_| [RELAY_1, RELAY_2].into_iter().for_each(|it| world.visit_ledger(it)));
+    world.back_up(RELAY_2);
+    let backup = world.clone();
+    world.exchange(RELAY_2, PAYEE);
+    for _ in 0..3 {
+        world.reboot(RELAY_2);
+        [RELAY_2, RELAY_1].into_iter().for_each(|node| world.visit_ledger(node));
+        world.exchange(RELAY_2, PAYEE);
+    }
+    assert_eq!(world.compute_gain(RELAY_2), 1);
+    world.restore(RELAY_2);
+    world.drop_packets();
+    world.restore_ledger(&backup);
+    world.retransmit(RELAY_2);
+    world.exchange(RELAY_2, PAYEE);
+    (0..3).for_each(|_| world.visit_ledger(RELAY_2));
+    (0..3).for_each(|_| world.visit_with_honest_nodes());
+    assert_eq!(world.compute_gain(RELAY_2), 1, "the relay has released a lock that it was paid");
+}

@@ -13,7 +13,7 @@ const PAIR: [NodeIndex; 2] = [0, 1];
 const LINE: [[NodeIndex; 2]; 2] = [[FUNDER, RELAY], [RELAY, BENEFICIARY]];
 
 /// Restores a ledger that has only `channels`. The nodes visit it, and then repeat their messages.
-fn restore_channels(world: &mut World, channels: &[[NodeIndex; 2]]) {
+pub fn restore_channels(world: &mut World, channels: &[[NodeIndex; 2]]) {
     world.reset_ledger(channels);
     run_rounds(world);
 }
