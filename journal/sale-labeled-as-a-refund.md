@@ -10,5 +10,8 @@
 **Tests.** `id_of_a_refund_to_another_wallet_marks_no_payment` in `tests/wallet/lost_purchases.rs`, and `payment_that_fails_turns_no_sale_into_its_refund` in `tests/wallet/takings.rs`.
 No test covers the narrower scope of the loss.
 
-**What remains.** A modified payer can still set the tag, and a wallet that has lost its purchases cannot check it. The payment is then in the history and the balance, but not in the takings.
-Undoing the tag was rejected: that bug needs only a lost disk and an honest refund, and this one gains the payer nothing. It has no test, since that needs a modified node.
+**What remains.** A payer can still set the tag, by a receipt that it signs for a purchase that never was, and a wallet that has lost its purchases cannot check it. The payment is then in the history and the balance, but not in the takings, which name the omitted amount in a warning.
+Undoing the tag was rejected: that bug needs only a lost disk and an honest refund, and this one gains the payer nothing.
+The wallet has the same disk and gets the same messages as after a real purchase that it lost, so no rule is right in both.
+
+**Expected to fail:** `refund_of_a_forged_receipt_is_a_sale` in `tests/wallet/known_issues/takings.rs`.

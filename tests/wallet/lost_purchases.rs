@@ -8,7 +8,7 @@ use serde_json::json;
 use crate::api::send_request;
 use crate::network::{Network, get_text};
 use crate::outcomes::wipe_store;
-use crate::process::wait_until;
+use crate::process::{assert_contains, wait_until};
 
 /// Returns a network whose node 0 has lost the record of a purchase of `amount` at node 2, and its id.
 pub fn lose_purchase(
@@ -37,6 +37,7 @@ fn check_refund_is_no_sale(network: &Network) {
     });
     let takings = network.nodes[0].run_json(&["takings"]);
     assert_eq!(takings["amount_cents"], 0, "a received refund counts as a sale");
+    assert_contains(&takings["warnings"].to_string(), "that payers marked as refunds");
 }
 
 #[test]

@@ -89,6 +89,15 @@ impl HistoryIndex {
         payments.filter(move |payment| times.contains(&payment.time))
     }
 
+    /// The sum of the payments in `times` that are refunds only by their payers' tags.
+    pub fn sum_unlinked_refunds(&self, times: Range<u64>) -> u64 {
+        let refunds = self.iter_payments(times).filter(|it| it.is_refund);
+        refunds
+            .filter(|it| !self.refund_of.contains_key(&it.sequence))
+            .map(|it| it.amount_cents)
+            .sum()
+    }
+
     /// The sequences below `before` of the payments with `id`, newest first.
     pub fn find_sequences(&self, id: PaymentId, before: u64) -> Vec<u64> {
         self.payments.range((id, 0)..(id, before)).rev().map(|(_, sequence)| *sequence).collect()

@@ -90,6 +90,12 @@ impl Wallet {
                 takings.warnings.push(LOSS_WARNING.into());
             }
         }
+        if let refund_cents @ 1.. = index.sum_unlinked_refunds(times.clone()) {
+            takings.warnings.push(format!(
+                "These takings omit {} that payers marked as refunds of purchases of which this wallet has no record.",
+                format_amount(refund_cents)
+            ));
+        }
         let sales = index.iter_payments(times).filter(|it| it.is_sale()).map(|it| it.sequence);
         for sequence in Vec::from_iter(sales.rev().take(Takings::LATEST_SALE_COUNT)) {
             let request = Request::ListHistory { before: Some(sequence + 1), limit: 1 };
