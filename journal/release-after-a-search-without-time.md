@@ -11,7 +11,8 @@ it closes what the payment needs. The search keeps running, and is repeated once
 
 **Rejected, without a trial:** Planning for the sum of the pending payments, which would close reservations for a large batch that merely queues for another channel. Ending the search early, which loses slow routes.
 
-**Tests:** `short_payment_takes_prepared_money_beside_a_channel_without_a_route` and `competing_rows_take_prepared_money_beside_a_channel_without_a_route` in `tests/wallet/second_channel.rs`. The batch's failure depends on a race between its rows: without the fix its test passed twice, and failed in one of three runs with a timeout of 6 s. It uses 30 s, which a loaded machine meets.
+**Tests:** `short_payment_takes_prepared_money_beside_a_channel_without_a_route` and `competing_rows_take_prepared_money_beside_a_channel_without_a_route` in `tests/wallet/second_channel.rs`. With a timeout of 30 s the batch's failure depends on a race between its rows: without the fix, 2 of 6 runs failed.
+What does not depend on it is that the searches first wait for half of their timeout. So the test also pays with 270 s, and requires the batch to end within 90 s. Without the fix, 8 of 8 runs failed.
 
 **Cost:** With `--timeout 5` the payment took 1.6 s. A route through the other channel that takes over 2 s to find can cause a needless close; the reservation is reopened if its money stays unused.
 

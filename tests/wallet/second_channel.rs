@@ -4,7 +4,7 @@ use std::fs;
 
 use crate::network::{DEPOSIT_CENTS, FEE_CENTS, Network};
 use crate::prepared_funds::list_open_reservations;
-use crate::process::wait_until;
+use crate::process::{Process, TIMEOUT, wait_until};
 use crate::reachable_funds::prepare_at;
 
 /// Node 1 has channels with 0 and 2, and has prepared through 2. Returns an amount that its channel
@@ -85,6 +85,12 @@ fn short_payment_takes_prepared_money_beside_a_channel_without_a_route() {
 
 #[test]
 fn competing_rows_take_prepared_money_beside_a_channel_without_a_route() {
+    // A search gives up after half of its timeout. With the second timeout that is later than the end
+    // of `wait_for_exit`, so the reservations must be closed while the searches run.
+    [30, 3 * TIMEOUT.as_secs()].into_iter().for_each(pay_competing_rows);
+}
+
+fn pay_competing_rows(timeout_s: u64) {
     let network = Network::start(7, &[[0, 1], [1, 2], [2, 3], [2, 4], [2, 5], [2, 6]]);
     prepare_at(&network, [1, 6]);
     prepare_at(&network, [1, 3]);
@@ -108,9 +114,10 @@ fn competing_rows_take_prepared_money_beside_a_channel_without_a_route() {
     });
     let path = network.directory.path().join("list.csv");
     fs::write(&path, format!("address,amount\n{}", rows.concat())).unwrap();
-    for option in ["--dry-run", "--timeout=30"] {
+    for option in ["--dry-run", &format!("--timeout={timeout_s}")] {
         let arguments = ["pay-all", path.to_str().unwrap(), "--batch=one", option];
-        network.nodes[1].run(&arguments).expect_code(0);
+        let mut command = Process::spawn(network.nodes[1].create_command(&arguments));
+        assert_eq!(command.wait_for_exit(), Some(0), "{option}: {}", command.get_log());
     }
 }
 
