@@ -13,7 +13,7 @@ use serde_json::json;
 
 use super::output::{describe_memo, format_field, format_local_time};
 use super::payee::Payees;
-use super::quote::{report_quote, request_quote};
+use super::quote::{read_free_cents, report_quote, request_quote, warn_of_remainder};
 use super::{Context, Outcome, create_seconds_parser, parse_amount};
 use crate::console::print_diagnostic;
 
@@ -58,7 +58,7 @@ pub struct PayArgs {
     /// The amount, such as 2.50 or 250c. Required for an address; must match an invoice
     #[arg(value_parser = parse_amount)]
     amount: Option<u64>,
-    /// Send the most that can reach the address: the whole balance, less the fees
+    /// Send the most that the routes which answer in time can carry, and warn if that leaves money
     #[arg(long, conflicts_with = "amount")]
     all: bool,
     /// Show the amount and the fee, and pay nothing
@@ -109,7 +109,11 @@ pub(super) async fn pay_target(context: &Context, args: PayArgs) -> anyhow::Resu
         }
     }
     if args.quote || args.all && request.amount_cents.is_none() {
-        let quote = request_quote(context, &request, args.all).await?;
+        let (quote, free_cents) = tokio::join!(request_quote(context, &request, args.all), async {
+            if args.all { read_free_cents(context).await } else { None }
+        });
+        let quote = quote?;
+        warn_of_remainder(&quote, free_cents);
         if let Some(error) = missing_record.filter(|_| quote.failure.is_some()) {
             return Err(error.into());
         }

@@ -9,6 +9,7 @@ use meshpay_runtime::model::{PayRequest, Quote, QuoteRequest, format_amount};
 use super::output::format_field;
 use super::payment::{MIN_TIMEOUT, describe_failure};
 use super::{Context, Outcome};
+use crate::console::print_diagnostic;
 
 /// The longest time that a node takes for a quote: 8 s for the route search, and 6 s for the payee.
 const QUOTE_TIMEOUT: Duration = Duration::from_secs(14);
@@ -40,6 +41,26 @@ pub(super) async fn request_quote(
             .then_some(search_timeout.as_millis() as u64),
     };
     Ok(context.create_client(QUOTE_TIMEOUT)?.create_quote(&request).await?)
+}
+
+/// The balance of the channels that are not closing, or `None` if the node does not answer.
+pub(super) async fn read_free_cents(context: &Context) -> Option<u64> {
+    let balance = context.create_client(Duration::ZERO).ok()?.get_info().await.ok()?.balance;
+    Some(balance.balance_cents.saturating_sub(balance.closing_cents))
+}
+
+/// Warns if the `quote` of `--all` spends less than `free_cents`. It also does with `--json`, whose
+/// result has no field for that.
+pub(super) fn warn_of_remainder(quote: &Quote, free_cents: Option<u64>) {
+    let spent_cents = quote.amount_cents.saturating_add(quote.fee_cents);
+    let remaining_cents = free_cents.unwrap_or(0).saturating_sub(spent_cents);
+    if quote.failure.is_none() && remaining_cents > 0 {
+        print_diagnostic(format!(
+            "warning: --all leaves {} in this wallet, because no route that answered in time can \
+             carry it. A slow route needs a longer --timeout.",
+            format_amount(remaining_cents)
+        ));
+    }
 }
 
 pub(super) fn report_quote(context: &Context, quote: &Quote) -> anyhow::Result<Outcome> {

@@ -4,7 +4,7 @@ use std::fs;
 
 use crate::network::{DEPOSIT_CENTS, FEE_CENTS, Network};
 use crate::prepared_funds::list_open_reservations;
-use crate::process::{Process, TIMEOUT, wait_until};
+use crate::process::{Process, TIMEOUT, assert_contains, wait_until};
 use crate::reachable_funds::prepare_at;
 
 /// Node 1 has channels with 0 and 2, and has prepared through 2. Returns an amount that its channel
@@ -167,6 +167,21 @@ fn payment_of_all_uses_the_live_route_after_a_relay_stops() {
         let payment = network.nodes[1].run_json(&["pay", &address, "--all"]);
         assert_eq!(payment["amount_cents"], DEPOSIT_CENTS - FEE_CENTS, "{payment}");
     }
+}
+
+#[test]
+fn payment_of_all_warns_of_the_money_that_it_leaves() {
+    let mut network = Network::start_line(3);
+    let address = network.nodes[2].get_address();
+    network.nodes[0].kill();
+    for options in [&["--quote"][..], &["--json"]] {
+        let exit = network.nodes[1].run(&[&["pay", &address, "--all"], options].concat());
+        assert_contains(&exit.expect_code(0).stderr, "--all leaves 100.00 in this wallet");
+    }
+    let address = network.nodes[1].get_address();
+    wait_until("the payee has the payment", || network.nodes[2].is_idle());
+    let exit = network.nodes[2].run(&["pay", &address, "--all", "--json"]).expect_code(0);
+    assert_eq!(exit.stderr, "", "a payment of the whole balance has no warning");
 }
 
 #[test]
