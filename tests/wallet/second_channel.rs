@@ -185,6 +185,27 @@ fn payment_of_all_warns_of_the_money_that_it_leaves() {
 }
 
 #[test]
+fn quote_that_needs_prepared_money_is_refused_if_its_invoice_excludes_the_only_route() {
+    let mut network = Network::start(6, &[[0, 1], [1, 2], [2, 3], [4, 5]]);
+    let (_, invoice) = network.nodes[4].create_invoice("99.00", "");
+    network.nodes[5].kill();
+    network.start_ledger();
+    network.open_channel([2, 4]);
+    network.kill_ledger();
+    assert!(prepare_at(&network, [1, 3]) > 100);
+    let (payer, address) = (&network.nodes[1], network.nodes[4].get_address());
+    wait_until("the payer knows the route", || {
+        payer.run(&["pay", &address, "10.00", "--quote"]).code == Some(0)
+    });
+    // On a loaded machine the echo replies may arrive too late for the second search.
+    let is_refused = (0..5).any(|_| {
+        let quote = payer.run(&["pay", &invoice, "--quote", "--json"]).expect_code(3).parse_json();
+        quote["failure"]["reason"] == "refused"
+    });
+    assert!(is_refused, "no quote named the payee's refusal");
+}
+
+#[test]
 fn quote_counts_prepared_money_right_after_a_channel_peer_stops() {
     // On a loaded machine the mesh may detect the stop before the quote starts.
     for _ in 0..3 {

@@ -117,12 +117,16 @@ impl Node {
 
     /// Searches again for the quote `id` if its payment would, after a failure with `reason`.
     pub(crate) fn retry_quote(&mut self, now: Now, id: RequestId, reason: FailureReason) -> bool {
+        // Until the released money counts, an excluded channel is reported as a full payee.
+        let is_hop_full =
+            matches!(reason, FailureReason::HopFailed { cause: ReleaseCause::NoLiquidity, .. });
         if let Some(FirstQuote { request, batch_id, excluded_peers, .. }) =
             self.first_quotes.remove(&id)
             && let batch = batch_id.and_then(|id| self.quote_batches.get(&id))
             && let routed = batch.map_or(Amount::ZERO, |batch| batch.routed)
             && let Some(released) = self.predict_quote_fallback(now, &request, routed)
             && (reason == FailureReason::Refused
+                || is_hop_full && !excluded_peers.is_empty()
                 || may_lack_own_liquidity(reason, request.payee, &released))
             && !self.probe_release_paths(now, Duration::MAX).contains(&Contact::Expected)
         {
