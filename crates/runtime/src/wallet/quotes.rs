@@ -14,6 +14,18 @@ const PAYEE_TIMEOUT: Duration = Duration::from_secs(4);
 const MAX_PAYEE_ANSWER_AGE: Duration = Duration::from_secs(2);
 /// What a route search gets of `search_timeout_ms` although the wait for the payee has used that up.
 const MIN_SEARCH_TIMEOUT: Duration = Duration::from_millis(400);
+/// The time from the start of a quote by which its second search ends, if `search_timeout_ms` is not less.
+const QUOTE_TIMEOUT: Duration = Duration::from_secs(14);
+
+/// The timeout of a search that starts `elapsed` into a quote with `time_limit`.
+fn compute_search_timeout(time_limit: Duration, elapsed: Duration) -> Duration {
+    time_limit.saturating_sub(elapsed).max(time_limit.min(MIN_SEARCH_TIMEOUT))
+}
+
+/// As [`compute_search_timeout`], for the search after a late echo reply.
+fn compute_second_search_timeout(time_limit: Option<Duration>, elapsed: Duration) -> Duration {
+    compute_search_timeout(time_limit.map_or(QUOTE_TIMEOUT, |it| it.min(QUOTE_TIMEOUT)), elapsed)
+}
 
 impl Wallet {
     /// The largest new reservation at `payee`, by the `quote` for the most that can be sent there.
@@ -52,8 +64,8 @@ impl Wallet {
         let asked_amount = query.map(|query| query.amount).or(amount);
         let (start, time_limit) =
             (self.handle.clock.get_instant(), search_timeout_ms.map(Duration::from_millis));
-        let get_remaining_time =
-            || time_limit.map(|it| it.saturating_sub(self.handle.clock.get_instant() - start));
+        let get_elapsed = || self.handle.clock.get_instant() - start;
+        let get_remaining_time = || time_limit.map(|it| it.saturating_sub(get_elapsed()));
         // The relays answer only for a route, so the payee is asked itself.
         let probe_payee = async |max_age, timeout| {
             let create_request = |max_age| Request::ProbePayee {
@@ -89,9 +101,8 @@ impl Wallet {
                 }
             }
         }
-        let min_timeout = time_limit.map(|it| it.min(MIN_SEARCH_TIMEOUT));
-        let search_routes = async || {
-            let (target, timeout) = (target.clone(), get_remaining_time().max(min_timeout));
+        let search_routes = async |timeout| {
+            let target = target.clone();
             let request = Request::Quote { target, amount, max_fee, batch_id, timeout, query };
             // The default limit depends on the amount, which a quote for the most that can be sent finds.
             Answer::Ok(call_node!(self, request, Response::Quote).and_then(|quote| {
@@ -103,12 +114,14 @@ impl Wallet {
                 }
             }))
         };
-        let mut result = search_routes().await?;
+        let timeout = time_limit.map(|it| compute_search_timeout(it, get_elapsed()));
+        let mut result = search_routes(timeout).await?;
         if result.is_ok() && contact == Contact::Absent {
             contact = probe_payee(Duration::MAX, PAYEE_TIMEOUT).await?;
             // The search lacked this reply. In a batch, a second one would count the amount twice.
             if contact == Contact::Restricted && batch_id.is_none() {
-                result = search_routes().await?;
+                let timeout = compute_second_search_timeout(time_limit, get_elapsed());
+                result = search_routes(Some(timeout)).await?;
             }
         }
         let result = match (contact, invoice) {
@@ -148,5 +161,25 @@ impl Wallet {
                 Quote { fee_cents, failure: Some(failure), ..Quote::default() }
             }
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn second_search_ends_by_the_quote_timeout() {
+        for (limit_ms, elapsed_ms, expected_ms) in [
+            (None, 11_000, 3000),
+            (Some(60_000), 11_000, 3000),
+            (Some(5000), 4000, 1000),
+            (None, 15_000, 400),
+            (Some(100), 100, 100),
+        ] {
+            let [elapsed, expected] = [elapsed_ms, expected_ms].map(Duration::from_millis);
+            let time_limit = limit_ms.map(Duration::from_millis);
+            assert_eq!(compute_second_search_timeout(time_limit, elapsed), expected);
+        }
     }
 }
