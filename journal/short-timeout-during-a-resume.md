@@ -1,4 +1,4 @@
-# Open: the wait for a resume outlasts a short timeout
+# The wait for a resume outlasted a short timeout
 
 **Found by** a tester of [that wait](release-during-a-resume.md), which caused it.
 
@@ -6,4 +6,4 @@
 
 **Cause.** The payment waits 4 s for the absent kiosk's channel before it closes the reservation.
 
-**Not attempted.** The wait could end after half of the remaining time. It has no test yet.
+**Fixed** as in [a later entry](short-payment-after-a-reboot.md), which names the test.
