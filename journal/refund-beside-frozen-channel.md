@@ -18,7 +18,9 @@ A peer that lies can do the same in a resume.
 An image from before that would no longer wait for that peer, and could refund again. Recording a loss when the comparison fails: the peer's last signature may never have arrived.
 
 **Still open.** The vendor waits for the ledger if the peer has not seen the payout either, or one of the conditions above fails.
+A peer that has resumed in its current boot signs a close flag when it sees the close, so its answer fails the comparison unless the vendor got that signature.
 
 **Cost.** A message of about 35 bytes for each repeated resume or notice of such a channel. Payments and boots send nothing new, and the towns were not run again.
 
-**Tests.** `frozen_channels.rs` in `tests/wallet`, and `final_ranks.rs` in `lab/conformance`, where `unpaid_invoice_is_final_although_the_closed_peer_has_lost_its_store` is expected to fail.
+**Tests.** `frozen_channels.rs` in `tests/wallet`, and `final_ranks.rs` in `lab/conformance`, where the four `unpaid_invoice_is_final_although_*` are expected to fail.
+So is `refund_is_paid_although_the_peer_of_a_closed_channel_has_lost_its_store` in `tests/wallet/known_issues/invoices.rs`.

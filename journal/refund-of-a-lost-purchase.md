@@ -23,4 +23,4 @@ A payee that knows of lost history checks the tag of a payment without an invoic
 with a random id, and in another it buys for the same amount with a random id of its own. The wallet sees the same payer and amount and a uniformly distributed id in both, and only the second is a sale.
 The tag is also not read if the wallet learns of its loss only after the refund, or completes the refund without its secret, as from a returned receipt.
 
-**Expected to fail:** `unmarked_refund_of_a_lost_purchase_is_no_sale` in `tests/wallet/known_issues/takings.rs`.
+**Expected to fail:** `unmarked_refund_of_a_lost_purchase_is_no_sale` and the two `refund_of_a_lost_purchase_is_no_sale_although_*` in `tests/wallet/known_issues/takings.rs`.

@@ -226,6 +226,20 @@ fn rerun_under_a_mistyped_number_pays_nothing_two_days_later() {
     rerun_two_days_later("Week 2");
 }
 
+/// A known issue: after 24 hours, a name with several typos is another batch.
+#[test]
+#[should_panic(expected = "the batch has paid twice")]
+fn rerun_under_a_name_with_two_typos_pays_nothing_two_days_later() {
+    rerun_two_days_later("Waak 1");
+}
+
+/// A known issue: after 24 hours, a name with another short word is another batch.
+#[test]
+#[should_panic(expected = "the batch has paid twice")]
+fn rerun_under_a_mistyped_short_word_pays_nothing_two_days_later() {
+    rerun_batch_two_days_later("Jan water", "Jam water");
+}
+
 #[test]
 fn list_is_read_from_a_named_pipe() {
     let agency = Agency::start();
@@ -237,11 +251,15 @@ fn list_is_read_from_a_named_pipe() {
 }
 
 fn rerun_two_days_later(name: &str) -> Agency {
+    rerun_batch_two_days_later("Week 1", name)
+}
+
+fn rerun_batch_two_days_later(first_name: &str, name: &str) -> Agency {
     let mut agency = Agency::start();
     agency.write_list(LIST);
     agency.network.start_ledger();
     agency.network.nodes[1].run_json(&["channel", "sync"]);
-    agency.run("Week 1", &[]).expect_code(0);
+    agency.run(first_name, &[]).expect_code(0);
     // Within one boot, only the uptime proves an entry's age.
     agency.network.nodes[1].kill();
     agency.network.nodes[1].start();

@@ -106,3 +106,59 @@ fn unpaid_invoice_is_final_although_the_closed_peer_has_lost_its_store() {
     world.reboot(VENDOR);
     assert!(!is_checking_after_contact(&mut world, invoice), "the invoice is final");
 }
+
+/// A known issue (`journal/refund-beside-frozen-channel.md`).
+#[test]
+#[should_panic(expected = "the invoice is final")]
+fn unpaid_invoice_is_final_although_neither_end_has_seen_the_payout() {
+    let (mut world, invoice) = create_with_invoice();
+    world.pay(&[CUSTOMER, VENDOR], AMOUNT);
+    world.drop_packets();
+    world.close_channel(VENDOR, CUSTOMER, true);
+    world.visit_ledger(VENDOR);
+    world.visit_ledger(CUSTOMER);
+    world.drop_packets();
+    [CUSTOMER, VENDOR].into_iter().for_each(|node| world.reboot(node));
+    assert!(!is_checking_after_contact(&mut world, invoice), "the invoice is final");
+}
+
+/// Whether the invoice stays `Checking` if the vendor forces the close after `prepare`, reboots, and only the
+/// customer sees the payout.
+fn is_checking_after_forced_close(prepare: impl FnOnce(&mut World)) -> bool {
+    let (mut world, invoice) = create_with_invoice();
+    prepare(&mut world);
+    world.drop_packets();
+    world.close_channel(VENDOR, CUSTOMER, true);
+    world.visit_ledger(VENDOR);
+    [VENDOR, CUSTOMER].into_iter().for_each(|node| world.reboot(node));
+    world.drop_packets();
+    crate::filings::pass_intervals(&mut world, 2, &[CUSTOMER]);
+    assert!(matches!(world.get_channel(CUSTOMER, VENDOR).phase, ChannelPhase::Closed { .. }));
+    is_checking_after_contact(&mut world, invoice)
+}
+
+#[test]
+fn unpaid_invoice_is_final_after_a_forced_close_of_an_idle_channel() {
+    assert!(!is_checking_after_forced_close(|_| {}));
+}
+
+/// A known issue (`journal/refund-beside-frozen-channel.md`).
+#[test]
+#[should_panic(expected = "the invoice is final")]
+fn unpaid_invoice_is_final_although_the_closed_channel_has_a_pending_lock() {
+    let is_checking = is_checking_after_forced_close(|world| {
+        world.pay(&[OTHER_PEER, VENDOR, CUSTOMER], AMOUNT);
+        world.deliver_channel_messages();
+    });
+    assert!(!is_checking, "the invoice is final");
+}
+
+/// A known issue (`journal/refund-beside-frozen-channel.md`).
+#[test]
+#[should_panic(expected = "the invoice is final")]
+fn unpaid_invoice_is_final_although_a_signature_of_the_closed_peer_was_not_delivered() {
+    let is_checking = is_checking_after_forced_close(|world| {
+        world.pay(&[CUSTOMER, VENDOR], AMOUNT);
+    });
+    assert!(!is_checking, "the invoice is final");
+}

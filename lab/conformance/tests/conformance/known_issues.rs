@@ -97,6 +97,33 @@ fn payment_is_final_although_its_payee_stays_away() {
     assert_ne!(world.get_status(PAYMENT), Some(Status::Committed), "the payment is undecided");
 }
 
+/// Returns the status of the payment ten days after `nodes` have rebooted, without its payee.
+fn get_status_after_reboot(mut world: World, nodes: &[NodeIndex]) -> Option<Status> {
+    world.drop_packets();
+    nodes.iter().for_each(|node| world.reboot(*node));
+    world.advance_time(10 * DAY);
+    world.run_until_stable(|packet| !packet.involves(PAYEE)).unwrap();
+    world.get_status(PAYMENT)
+}
+
+#[test]
+#[should_panic(expected = "the payment is still recovering")]
+fn interrupted_payment_with_a_lock_is_final_although_its_payee_stays_away() {
+    let status = get_status_after_reboot(create_locked(), &[PAYER]);
+    assert_ne!(status, Some(Status::Recovering), "the payment is still recovering");
+}
+
+/// `journal/saved-then-failed.md`
+#[test]
+#[should_panic(expected = "the payment is still recovering")]
+fn interrupted_payment_without_a_lock_is_final_although_its_peer_has_restarted_too() {
+    let mut world = create_line();
+    world.start_payment([PAYER, PAYEE], AMOUNT, None);
+    assert_eq!(get_status_after_reboot(world.clone(), &[PAYER]), Some(Status::Failed));
+    let status = get_status_after_reboot(world, &[PAYER, RELAY_1]);
+    assert_ne!(status, Some(Status::Recovering), "the payment is still recovering");
+}
+
 #[test]
 #[should_panic(expected = "the first hop is still locked")]
 fn one_contact_per_channel_in_any_order_resolves_every_lock() {
