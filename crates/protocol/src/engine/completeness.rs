@@ -336,6 +336,11 @@ impl Completeness {
         self.superseded_boots.contains_key(&id)
     }
 
+    /// Whether the peer's final ranks stand for a resume of channel `id` in this boot.
+    pub fn has_final_ranks(&self, id: ChannelId) -> bool {
+        self.confirmed_channels.contains(&id)
+    }
+
     fn assign_position(&mut self, id: ChannelId) {
         let position = self.positions.len();
         self.positions.entry(id).or_insert(position);

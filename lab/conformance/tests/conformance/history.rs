@@ -173,6 +173,22 @@ fn restored_payer_with_no_lock_waits_for_the_payee_if_its_peer_closes_with_an_ol
 }
 
 #[test]
+fn restored_payer_with_no_lock_waits_for_the_payee_if_its_old_peer_answers_for_a_closed_channel() {
+    let mut world = create_saved_after_backups();
+    [RELAY_1, PAYER].into_iter().for_each(|node| world.restore(node));
+    world.close_channel(PAYER, RELAY_1, true);
+    for node in [PAYER, RELAY_1] {
+        world.drop_packets();
+        world.visit_ledger(node);
+    }
+    world.run_until_stable(|packet| !packet.involves(PAYEE)).unwrap();
+    assert_eq!(world.get_engine(PAYER).get_history_state(), Complete);
+    assert!(!world.was_shown(PAYMENT, Status::Failed), "the saved payment has failed");
+    world.run_until_stable(|_| true).unwrap();
+    assert_eq!(world.get_status(PAYMENT), Some(Status::Saved));
+}
+
+#[test]
 fn payment_with_no_lock_fails_by_the_payees_refusal_after_every_node_has_rebooted() {
     let mut world = create_line();
     world.start_payment([PAYER, PAYEE], AMOUNT, None);

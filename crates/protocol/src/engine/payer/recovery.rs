@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use super::Payer;
 use super::parts::load_parts;
 use crate::channel::Channel;
-use crate::engine::completeness::{BootIndex, HistoryScope};
+use crate::engine::completeness::{BootIndex, Completeness, HistoryScope};
 use crate::engine::outbox::{Key, scan_records};
 use crate::engine::{Defect, Scope};
 use crate::failure::FailureReason;
@@ -70,10 +70,11 @@ impl InterruptedPayments {
         Ok(interrupted)
     }
 
-    /// Whether `channel` has resumed or closed with a copy of the peer that may be as old as the store.
-    fn may_hide_payment(&self, channel: &Channel) -> bool {
+    /// Whether `channel` has resumed, closed or been confirmed with a copy of the peer that may be as old as the store.
+    fn may_hide_payment(&self, completeness: &Completeness, channel: &Channel) -> bool {
         if !channel.is_resumed {
-            return channel.is_closed() && !self.ended_channels.contains(&channel.id);
+            return completeness.has_final_ranks(channel.id)
+                || channel.is_closed() && !self.ended_channels.contains(&channel.id);
         }
         let peer_boot = channel.session.get_expected_echo().map(|(nonce, _)| nonce);
         peer_boot.is_none_or(|nonce| self.peer_boots.get(&channel.id) != Some(&nonce))
@@ -177,8 +178,9 @@ impl Payer {
     /// Leaves the [`InterruptedPayments`] to their payees once a channel may hide them. It must be in the
     /// commit that stores the peer's new fence or the channel's end, after which no boot could tell.
     fn revoke_unverifiable_failures(&mut self, scope: &mut Scope<'_>) {
+        let completeness = &scope.services.completeness;
         if self.interrupted.ids.is_empty()
-            || !scope.channels.iter().any(|channel| self.interrupted.may_hide_payment(channel))
+            || !scope.channels.iter().any(|it| self.interrupted.may_hide_payment(completeness, it))
         {
             return;
         }
