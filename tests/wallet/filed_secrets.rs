@@ -79,3 +79,25 @@ fn relay_keeps_its_channel_with_a_payee_that_holds_the_proof() {
     }
     assert_eq!(find_channel(&network, RELAY, PAYEE)["phase"], "open");
 }
+
+#[test]
+fn rebooted_relay_submits_for_filed_secrets_in_its_second_exchange() {
+    let (mut network, _proxy, _link) = start_with_filed_secrets();
+    let proxy = LedgerProxy::start(&mut network.nodes[RELAY]);
+    [RELAY, PAYEE].into_iter().for_each(|node| network.nodes[node].kill());
+    network.advance_ledger_clock(30 * DAY);
+    let start_index = proxy.get_request_count();
+    network.nodes[RELAY].start();
+    wait_until("the relay has submitted", || {
+        visit_ledger(&network.nodes[RELAY]);
+        find_submitted_hash(&proxy).is_some()
+    });
+    let requests = proxy.list_requests();
+    let mut visits = requests[start_index..].iter().filter_map(|request| {
+        let Ok(Request::Visit(visit)) = decode_versioned(WIRE_VERSION, request) else {
+            return None;
+        };
+        Some(visit.body.actions.iter().any(|action| matches!(action, Action::Submit { .. })))
+    });
+    assert_eq!(visits.position(|has_submission| has_submission), Some(1));
+}

@@ -1,5 +1,7 @@
 //! The encrypted secrets that a payer leaves for the payee of a split payment (M5).
 
+use std::collections::BTreeSet;
+
 use meshpay_protocol::NodeKey;
 use meshpay_protocol::ledger::{
     Action, EncryptedRequest, EncryptedSecrets, SecretAnswer, SecretQuery,
@@ -9,7 +11,10 @@ use meshpay_protocol::limits::CLAIM_PERIOD;
 use super::Ledger;
 use super::records::RecordKey;
 use crate::error::ActionError;
-use crate::limits::{MAX_ACTION_COUNT, MAX_LISTED_SECRET_COUNT, MAX_SCANNED_SECRET_COUNT};
+use crate::limits::{
+    MAX_ACTION_COUNT, MAX_LISTED_PROOF_TAG_COUNT, MAX_LISTED_SECRET_COUNT, MAX_SCANNED_PROOF_COUNT,
+    MAX_SCANNED_SECRET_COUNT,
+};
 
 impl Ledger {
     /// Stores the first valid filing of each key, and replaces it with the first that has a receipt.
@@ -52,7 +57,16 @@ impl Ledger {
             proofs: conditions
                 .map(|it| (it, self.filings.get(&it).map(|filing| filing.proof.clone())))
                 .collect(),
+            proof_tags: Some(self.list_proof_tags()),
         }
+    }
+
+    /// The tags of the proofs that were filed within a claim period. An omitted one can cause a needless close.
+    fn list_proof_tags(&self) -> BTreeSet<[u8; 16]> {
+        let recent = (self.filings.iter().take(MAX_SCANNED_PROOF_COUNT))
+            .filter(|(_, filing)| self.time <= filing.time + CLAIM_PERIOD);
+        let tags = recent.map(|(condition, _)| SecretAnswer::to_proof_tag(condition));
+        tags.take(MAX_LISTED_PROOF_TAG_COUNT).collect()
     }
 
     /// The unexpired filings that match a prefix of `query`, or `None` if they exceed a limit. The limits

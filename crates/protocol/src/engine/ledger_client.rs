@@ -165,10 +165,11 @@ impl LedgerClient {
         &mut self,
         services: &mut Services,
         channels: &ChannelSet,
+        roles: &Roles,
         mut actions: Vec<Action>,
     ) -> Signed<Visit> {
         if let Some(ledger) = &self.key {
-            actions.extend(self.secrets.list_actions(&services.identity, ledger));
+            actions.extend(self.secrets.list_actions(services, channels, roles, ledger));
         }
         actions.extend(self.proxy.iter_forwards());
         let visit = self.visits.prepare_visit(services, channels, actions);
@@ -246,6 +247,7 @@ impl LedgerClient {
         scope.verify_store_by_ledger(view)?;
         let ledger_time = scope.services.clock.get_signed_time();
         unused::close_unused_channels(scope)?;
+        self.secrets.update_due_locks(scope, roles, view)?;
         let due_ids = self.secrets.find_due_channels(scope.channels, view);
         scope.channels.advance_closes(scope.services, ledger_time, &view.funding_filings, due_ids);
         self.store_channel_list(scope);

@@ -424,7 +424,7 @@ impl Engine {
         actions.extend(self.roles.beneficiary.list_ledger_queries(&self.services));
         let time = self.services.clock.get_signed_time();
         actions.extend(self.channels.list_commit_queries(time));
-        self.ledger_client.prepare_visit(&mut self.services, &self.channels, actions)
+        self.ledger_client.prepare_visit(&mut self.services, &self.channels, &self.roles, actions)
     }
 
     /// Reports that a visit did not reach the ledger, so that closes go on through the peers (L9).

@@ -143,6 +143,24 @@ pub struct SecretAnswer {
     pub is_overflow: bool,
     /// The filed proof of each of [`SecretQuery::conditions`], if it has one.
     pub proofs: BTreeMap<Condition, Option<Proof>>,
+    /// The [tags](Self::to_proof_tag) of recently filed proofs, up to a limit. `None` without a query.
+    pub proof_tags: Option<BTreeSet<[u8; 16]>>,
+}
+
+impl SecretAnswer {
+    /// Identifies `condition` only to those who know it.
+    pub fn to_proof_tag(condition: &Condition) -> [u8; 16] {
+        hash("filed-proof-tag", condition).truncate()
+    }
+
+    /// Whether this answer shows that the proof of `condition` is filed.
+    pub(crate) fn shows_proof(&self, condition: &Condition) -> bool {
+        matches!(self.proofs.get(condition), Some(Some(_)))
+            || self
+                .proof_tags
+                .as_ref()
+                .is_some_and(|it| it.contains(&Self::to_proof_tag(condition)))
+    }
 }
 
 /// The content of an action that only its visitor and the ledger can read. In another account's visit it

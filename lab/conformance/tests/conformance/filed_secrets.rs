@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use meshpay_conformance::{DAY, Status};
-use meshpay_ledger::limits::MAX_LISTED_SECRET_COUNT;
+use meshpay_ledger::limits::{MAX_LISTED_PROOF_TAG_COUNT, MAX_LISTED_SECRET_COUNT};
 use meshpay_protocol::codec::encode;
 use meshpay_protocol::ledger::{Action, EncryptedRequest, EncryptedSecrets, SecretQuery};
 use meshpay_protocol::message::PartSet;
-use meshpay_protocol::{ChannelPhase, Identity};
+use meshpay_protocol::{ChannelPhase, Condition, Identity, Proof, Receipt, Secret, Terms};
 
 use crate::*;
 
@@ -103,10 +103,12 @@ fn ledger_reads_no_condition_in_a_filing_or_in_a_query_for_it() {
     world.wipe(PAYEE);
     world.exchange(RELAY_2, PAYEE);
     visit_after(&mut world, DAY, &[PAYEE, RELAY_2, PAYER]);
-    let query = decrypt_query(&world, PAYEE).unwrap();
-    assert!(query.prefix_bit_count == 0 && query.conditions.is_empty());
-    assert!(query.prefixes.iter().all(|prefix| prefix.0 == [0; 32]));
-    assert_eq!(list_actions(&world, RELAY_2), []);
+    for node in [PAYEE, RELAY_2, PAYER] {
+        let query = decrypt_query(&world, node).unwrap();
+        assert!(query.prefix_bit_count == 0 && query.conditions.is_empty());
+        assert!(query.prefixes.iter().all(|prefix| prefix.0 == [0; 32]));
+    }
+    assert_eq!(list_actions(&world, RELAY_2).len(), 1);
     let (filing, condition) = (decrypt_filing(&world), lock.condition);
     for field in [&condition.hash.0[..], &condition.terms_hash.0, &condition.payee.0] {
         assert!(!contains_bytes(&encode(&filing), field));
@@ -127,10 +129,9 @@ fn recorded_query_has_no_answer_in_the_visit_of_another_account() {
     assert_eq!(counts, [1, 0]);
 }
 
-#[test]
-fn wiped_payee_finds_its_secrets_among_more_filings_than_one_answer_holds() {
-    let mut world = create_saved_with_open_part();
-    let lock = get_incoming_lock(&world, RELAY_2, PAYER);
+/// The payer files more secrets of other locks than one answer holds.
+fn file_other_secrets(world: &mut World) {
+    let lock = get_incoming_lock(world, RELAY_2, PAYER);
     let (payer, payee) = (world.get_identity(PAYER), world.get_identity(PAYEE).key());
     let actions = (0..2 * MAX_LISTED_SECRET_COUNT).map(|index| {
         let other = Lock { payload: encode(&index), ..Lock::clone(&lock) };
@@ -140,6 +141,12 @@ fn wiped_payee_finds_its_secrets_among_more_filings_than_one_answer_holds() {
         Action::FileSecrets(EncryptedRequest::encrypt(payer, &ledger, &filing).unwrap())
     });
     assert_eq!(world.submit_actions(PAYER, actions.collect()).rejections, []);
+}
+
+#[test]
+fn wiped_payee_finds_its_secrets_among_more_filings_than_one_answer_holds() {
+    let mut world = create_saved_with_open_part();
+    file_other_secrets(&mut world);
     world.wipe(PAYEE);
     visit_after(&mut world, 29 * DAY, &[PAYER, PAYEE, RELAY_2]);
     visit_after(&mut world, 29 * DAY, &[PAYER, PAYEE, RELAY_2]);
@@ -195,4 +202,91 @@ fn secrets_of_a_committed_payer_close_and_settle_nothing_without_a_filed_proof()
         assert_eq!(count_locks(&world, relay, PAYEE), 1);
     }
     assert_eq!(world.assert_heals(), PAID);
+}
+
+/// `node` boots if `is_rebooted`, and reaches the ledger for two exchanges.
+fn make_short_contact(world: &mut World, node: NodeIndex, is_rebooted: bool) {
+    if is_rebooted {
+        world.reboot(node);
+    }
+    (0..2).for_each(|_| world.send_one_visit(node, true));
+    world.drop_packets();
+}
+
+fn assert_paid_whole_with_short_contacts(mut world: World, is_rebooted: bool) {
+    world.wipe(PAYEE);
+    for _ in 0..5 {
+        visit_after(&mut world, 24 * DAY, &[PAYER, RELAY_1, PAYEE]);
+        make_short_contact(&mut world, RELAY_2, is_rebooted);
+    }
+    world.run_until_stable(|_| true).unwrap();
+    assert_eq!(world.compute_gain(PAYEE), PAID[PAYEE], "the payee has the whole amount");
+}
+
+#[test]
+fn wiped_payee_is_paid_whole_although_its_relay_has_two_exchanges_per_contact() {
+    for is_rebooted in [false, true] {
+        assert_paid_whole_with_short_contacts(create_saved_with_open_part(), is_rebooted);
+    }
+}
+
+/// A known issue (`journal/close-for-secrets-in-a-short-contact.md`).
+#[test]
+#[should_panic(expected = "the payee has the whole amount")]
+fn two_exchanges_per_contact_suffice_among_more_filings_than_one_answer_holds() {
+    let mut world = create_saved_with_open_part();
+    file_other_secrets(&mut world);
+    assert_paid_whole_with_short_contacts(world, true);
+}
+
+/// A known issue (`journal/close-for-secrets-in-a-short-contact.md`).
+#[test]
+#[should_panic(expected = "the channel is open on day 31")]
+fn relay_keeps_its_channel_among_more_proofs_than_one_answer_holds() {
+    let mut world = create_saved_with_open_part();
+    let (lock, payee) = (get_incoming_lock(&world, RELAY_2, PAYER), world.get_identity(PAYEE));
+    let actions = (0_u32..).filter_map(|index| {
+        let secret = Secret(std::array::from_fn(|byte_index| index.to_be_bytes()[byte_index % 4]));
+        let terms = Terms {
+            payer: payee.key(),
+            payee: payee.key(),
+            payment_id: crate::split::PAYMENT_ID,
+            invoice_id: None,
+            // The ledger lists the tags in the order of the hashes.
+            hash: Some(secret.to_hash()).filter(|hash| *hash < lock.condition.hash)?,
+            amount: lock.amount,
+            deadline: lock.deadline,
+            blinding: None,
+        };
+        let condition =
+            Condition { hash: terms.hash, terms_hash: terms.to_digest(), payee: terms.payee };
+        let proof = Proof { secret, receipt: Receipt::sign(payee, terms).signature };
+        Some(Action::FileProof { condition, proof })
+    });
+    let actions = actions.take(MAX_LISTED_PROOF_TAG_COUNT).collect();
+    assert_eq!(world.submit_actions(PAYER, actions).rejections, []);
+    visit_after(&mut world, 20 * DAY, &[PAYER, PAYEE, RELAY_2]);
+    visit_after(&mut world, 11 * DAY, &[PAYEE, RELAY_2]);
+    let is_open = world.get_channel(RELAY_2, PAYEE).phase == ChannelPhase::Open;
+    assert!(is_open, "the channel is open on day 31");
+}
+
+#[test]
+fn rebooted_relay_sees_the_filed_proof_without_naming_the_lock() {
+    let mut world = create_saved_with_open_part();
+    visit_after(&mut world, 20 * DAY, &[PAYER, PAYEE, RELAY_2]);
+    visit_after(&mut world, 11 * DAY, &[PAYEE]);
+    make_short_contact(&mut world, RELAY_2, true);
+    assert_eq!(world.get_channel(RELAY_2, PAYEE).phase, ChannelPhase::Resuming);
+    assert!(decrypt_query(&world, RELAY_2).unwrap().conditions.is_empty());
+}
+
+#[test]
+fn rebooted_payee_asks_for_the_secrets_in_its_first_exchange() {
+    let mut world = create_saved_with_open_part();
+    world.wipe(PAYEE);
+    world.exchange(RELAY_2, PAYEE);
+    visit_after(&mut world, DAY, &[PAYEE, PAYER]);
+    world.reboot(PAYEE);
+    assert!(decrypt_query(&world, PAYEE).is_some());
 }

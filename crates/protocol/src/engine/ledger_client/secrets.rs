@@ -8,8 +8,8 @@ use meshpay_base::Timestamp;
 use crate::channel::Channel;
 use crate::engine::channel_set::{ChannelSet, MAX_QUERY_COUNT};
 use crate::engine::roles::Roles;
-use crate::engine::{Effect, Scope};
-use crate::keys::{Identity, NodeKey};
+use crate::engine::{Effect, Scope, Services};
+use crate::keys::NodeKey;
 use crate::ledger::{AccountView, Action, EncryptedRequest, EncryptedSecrets, SecretQuery};
 use crate::limits::OFF_LEDGER_MARGIN;
 use crate::lock::{ChannelId, Lock};
@@ -56,44 +56,62 @@ fn is_close_due(lock: &Lock, time: Timestamp) -> bool {
 }
 
 impl SecretFilings {
-    /// The filings and the query, encrypted for `ledger`.
-    pub fn list_actions(&self, identity: &Identity, ledger: &NodeKey) -> Vec<Action> {
+    /// The filings and the query, encrypted for `ledger`. The query covers every lock that is overdue at the
+    /// stored time, so that the first view after a boot or a long absence can decide a close.
+    pub fn list_actions(
+        &self,
+        services: &Services,
+        channels: &ChannelSet,
+        roles: &Roles,
+        ledger: &NodeKey,
+    ) -> Vec<Action> {
+        let (identity, time) = (&services.identity, services.clock.get_signed_time());
+        let recovered = roles.payee.iter_recovered_parts().map(|(lock, _)| lock);
+        let offered = iter_overdue_locks(channels, time)
+            .filter(|(channel, _)| !channel.is_frozen())
+            .map(|(_, lock)| lock);
+        let locks = recovered.filter(|lock| lock.deadline < time).chain(offered);
+        let mut query = self.query.clone();
+        // All keys have the same prefix of 0 bits.
+        let key_count = if query.prefix_bit_count == 0 { 1 } else { MAX_QUERY_COUNT };
+        let keys = locks.filter_map(EncryptedSecrets::derive_key).take(key_count);
+        query.prefixes.extend(keys.map(|key| self.query.truncate_key(key)));
         let filings =
             self.outgoing.iter().filter_map(|it| EncryptedRequest::encrypt(identity, ledger, it));
-        let query = Some(&self.query)
+        let query = Some(&query)
             .filter(|query| !query.prefixes.is_empty() || !query.conditions.is_empty())
             .and_then(|query| EncryptedRequest::encrypt(identity, ledger, query));
         filings.map(Action::FileSecrets).chain(query.map(Action::QuerySecrets)).collect()
     }
 
     /// The channels that must close after `view`, since only that shows their lock to a payee that does not resume.
+    /// Call [`Self::update_due_locks`] first.
     pub(super) fn find_due_channels(
         &self,
         channels: &ChannelSet,
         view: &AccountView,
     ) -> BTreeSet<ChannelId> {
-        let proofs = &view.secrets.proofs;
-        let is_proven = |condition| matches!(proofs.get(condition), Some(Some(_)));
+        let is_proven = |condition| view.secrets.shows_proof(condition);
         let due = iter_overdue_locks(channels, view.time).filter(|(_, lock)| {
             let others = self.due_locks.get(&lock.condition);
             others.is_some_and(|others| others.is_empty() || others.iter().any(is_proven))
-                && proofs.get(&lock.condition) == Some(&None)
+                && view.secrets.proof_tags.is_some()
+                && !is_proven(&lock.condition)
                 && is_close_due(lock, view.time)
         });
         due.map(|(channel, _)| channel.id).collect()
     }
 
-    /// Uses the filings in `view`, and lists the next visit's filings and query anew.
-    pub(super) fn handle_view(
+    /// Lists `due_locks` anew. Returns the own filings, and the filing keys of the due forwarded locks.
+    pub(super) fn update_due_locks(
         &mut self,
-        scope: &mut Scope<'_>,
-        roles: &mut Roles,
+        scope: &Scope<'_>,
+        roles: &Roles,
         view: &AccountView,
-    ) -> Result<(), StoreError> {
+    ) -> Result<(Vec<EncryptedSecrets>, BTreeSet<NodeKey>), StoreError> {
         let filings = BTreeMap::from_iter(view.secrets.filings.iter().map(|it| (it.key, it)));
-        let (mut keys, mut conditions) = self.deliver_secrets(scope, roles, view, &filings)?;
         self.due_locks.clear();
-        let mut outgoing = Vec::new();
+        let (mut outgoing, mut keys) = (Vec::new(), BTreeSet::new());
         for (channel, lock, payee, filing) in list_own_filings(scope, roles, view.time)? {
             if is_close_due(lock, view.time) && channel.peer().key == payee && !channel.is_closed()
             {
@@ -106,14 +124,35 @@ impl SecretFilings {
         });
         let mut forwarded = Vec::from_iter(forwarded.map(|(_, lock)| lock));
         forwarded.sort_by_key(|lock| lock.deadline);
-        for lock in forwarded.into_iter().take(MAX_QUERY_COUNT - keys.len()) {
+        for lock in forwarded.into_iter().take(MAX_QUERY_COUNT) {
             let Some(key) = EncryptedSecrets::derive_key(lock) else { continue };
             keys.insert(key);
             filings.get(&key).inspect(|filing| self.insert_due_lock(lock, filing));
         }
-        conditions.extend(self.due_locks.keys().chain(self.due_locks.values().flatten()));
+        Ok((outgoing, keys))
+    }
+
+    /// Uses the filings in `view`, and lists the next visit's filings and query anew.
+    pub(super) fn handle_view(
+        &mut self,
+        scope: &mut Scope<'_>,
+        roles: &mut Roles,
+        view: &AccountView,
+    ) -> Result<(), StoreError> {
+        let filings = BTreeMap::from_iter(view.secrets.filings.iter().map(|it| (it.key, it)));
+        let (mut keys, mut conditions) = self.deliver_secrets(scope, roles, view, &filings)?;
+        let (outgoing, forwarded_keys) = self.update_due_locks(scope, roles, view)?;
+        keys.extend(forwarded_keys);
+        for (condition, others) in &self.due_locks {
+            // The view may lack a tag. A named condition stays in the query, which then keeps showing its proof.
+            if self.query.conditions.contains(condition) || !view.secrets.shows_proof(condition) {
+                conditions.extend(others.iter().chain([condition]));
+            }
+        }
+        // A longer prefix tells the ledger more of a key, so it waits for a lock that needs the answer.
+        let is_overflow = view.secrets.is_overflow && !keys.is_empty();
         let prefix_bit_count = (self.query.prefix_bit_count
-            + u16::from(view.secrets.is_overflow) * PREFIX_STEP_BIT_COUNT)
+            + u16::from(is_overflow) * PREFIX_STEP_BIT_COUNT)
             .min(SecretQuery::MAX_PREFIX_BIT_COUNT);
         if outgoing.iter().any(|it| !self.outgoing.contains(it))
             || !keys.is_subset(&self.queried_keys)
