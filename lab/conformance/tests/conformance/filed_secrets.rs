@@ -290,3 +290,35 @@ fn rebooted_payee_asks_for_the_secrets_in_its_first_exchange() {
     world.reboot(PAYEE);
     assert!(decrypt_query(&world, PAYEE).is_some());
 }
+
+#[test]
+fn relay_closes_for_filed_secrets_behind_1024_older_locks() {
+    let other_paths = [4, 6, 8, 10, 12, 14].map(|payer| [payer, RELAY_2, payer + 1]);
+    let paths = [[PAYER, RELAY_1, PAYEE], [PAYER, RELAY_2, PAYEE]];
+    let hops = paths.iter().chain(&other_paths).flat_map(|path| path.windows(2));
+    let mut world = World::new(&Setup::build_graph(&Vec::from_iter(hops.map(|it| [it[0], it[1]]))));
+    for path in other_paths {
+        for _ in 0..6 {
+            (0..32).for_each(|_| _ = world.pay(&path, 1));
+            world.deliver_channel_messages();
+            world.drop_packets();
+        }
+        assert_eq!(count_locks(&world, RELAY_2, path[2]), 192);
+    }
+    world.advance_time(Duration::from_secs(1));
+    let payment = world.start_payment([PAYER, PAYEE], AMOUNT, None);
+    for (path, cents) in paths.iter().zip([4, 6]) {
+        world.start_part(payment, path, cents);
+        world
+            .deliver_matching(|it| it.sender.max(it.receiver) < 4 && it.get_kind() != Kind::Secret);
+    }
+    let secrets = world.take_packet(PAYER, Kind::Secret);
+    world.deliver(&secrets);
+    world.exchange(RELAY_1, PAYEE);
+    world.exchange(PAYER, RELAY_1);
+    assert_eq!(world.get_status(payment), Some(Status::Saved));
+    world.wipe(PAYEE);
+    visit_after(&mut world, 31 * DAY, &[PAYER, RELAY_2]);
+    assert_ne!(world.get_channel(RELAY_2, PAYEE).phase, ChannelPhase::Open);
+    assert_eq!(world.get_channel(RELAY_2, 5).phase, ChannelPhase::Open);
+}

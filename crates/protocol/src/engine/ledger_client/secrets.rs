@@ -122,9 +122,7 @@ impl SecretFilings {
         let forwarded = iter_overdue_locks(scope.channels, view.time).filter(|(channel, lock)| {
             is_close_due(lock, view.time) && !channel.is_frozen() && !lock.is_own(&channel.identity)
         });
-        let mut forwarded = Vec::from_iter(forwarded.map(|(_, lock)| lock));
-        forwarded.sort_by_key(|lock| lock.deadline);
-        for lock in forwarded.into_iter().take(MAX_QUERY_COUNT) {
+        for (_, lock) in forwarded {
             let Some(key) = EncryptedSecrets::derive_key(lock) else { continue };
             keys.insert(key);
             filings.get(&key).inspect(|filing| self.insert_due_lock(lock, filing));
@@ -187,7 +185,7 @@ impl SecretFilings {
     ) -> Result<(BTreeSet<NodeKey>, BTreeSet<Condition>), StoreError> {
         let overdue =
             roles.payee.iter_recovered_parts().filter(|(lock, _)| lock.deadline < view.time);
-        let parts = overdue.take(MAX_QUERY_COUNT).filter_map(|(lock, payment)| {
+        let parts = overdue.filter_map(|(lock, payment)| {
             Some((EncryptedSecrets::derive_key(lock)?, (payment, is_close_due(lock, view.time))))
         });
         let parts = BTreeMap::from_iter(parts);
