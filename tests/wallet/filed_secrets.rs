@@ -14,6 +14,7 @@ use crate::ledger_proxy::LedgerProxy;
 use crate::link::Link;
 use crate::network::{DEPOSIT_CENTS, Network, PAYMENT_ID};
 use crate::process::wait_until;
+use crate::runtime::build_clock_shim;
 
 const HOUR: Duration = Duration::from_secs(60 * 60);
 const DAY: Duration = Duration::from_secs(24 * HOUR.as_secs());
@@ -68,6 +69,37 @@ fn wiped_payee_is_paid_by_secrets_whose_filing_does_not_name_the_lock() {
     let SecretHash(hash) = find_submitted_hash(&relay_proxy).unwrap();
     let has_hash = |request: &Vec<u8>| request.windows(hash.len()).any(|window| window == hash);
     assert!(!proxy.list_requests().iter().any(has_hash), "the payer's visit names the lock");
+}
+
+#[test]
+fn wiped_payee_is_paid_by_filed_secrets_after_a_downtime_of_the_ledger() {
+    let (mut network, _proxy, _link) = start_with_filed_secrets();
+    let part_cents = find_channel(&network, RELAY, PAYEE)["locks"][0]["amount_cents"].as_i64();
+    [RELAY, PAYEE].into_iter().for_each(|node| network.nodes[node].kill());
+    fs::remove_dir_all(network.nodes[PAYEE].home.get_data_directory()).unwrap();
+    let library = build_clock_shim(network.directory.path());
+    network.start_ledger_with(|command| {
+        command.arg("--accept-clock-jump").env("LD_PRELOAD", &library);
+        command.env("WALL_OFFSET_S", (70 * DAY).as_secs().to_string());
+    });
+    network.advance_ledger_clock(28 * DAY);
+    network.nodes[RELAY].start();
+    wait_until("the relay has submitted", || {
+        visit_ledger(&network.nodes[RELAY]);
+        find_channel(&network, RELAY, PAYEE)["phase"] == "disputed"
+    });
+    network.advance_ledger_clock(28 * DAY);
+    network.nodes[PAYEE].start();
+    wait_until("the payee's lock has ended", || {
+        visit_ledger(&network.nodes[PAYEE]);
+        let channel = find_channel(&network, PAYEE, RELAY);
+        channel["phase"] == "closed" && channel["locks"][0].is_null()
+    });
+    let expected_cents = DEPOSIT_CENTS + part_cents.unwrap();
+    wait_until("the ledger has paid the part", || {
+        visit_ledger(&network.nodes[PAYEE]);
+        find_channel(&network, PAYEE, RELAY)["own_payout_cents"] == expected_cents
+    });
 }
 
 #[test]

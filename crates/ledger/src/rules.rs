@@ -113,9 +113,11 @@ pub struct Ledger {
     claimants: BTreeMap<Condition, BTreeSet<ChannelId>>,
     /// Index: the open funding locks of closed channels.
     funding_locks: BTreeMap<FundingCondition, BTreeSet<FundingLocation>>,
-    /// Index: the first time at which a dispute window has ended or a claim has expired, before
+    /// Index: the first time at which a dispute window has ended, before
     /// [`postpone_deadline`](Self::postpone_deadline).
     timers: BTreeSet<(Timestamp, Timer)>,
+    /// Index: the first time at which a claim has expired, before [`postpone_expiry`](Self::postpone_expiry).
+    claim_timers: BTreeSet<(Timestamp, Timer)>,
     /// The records changed since [`take_changes`](Self::take_changes); absent if nothing is stored.
     changes: Option<BTreeSet<RecordKey>>,
 }
@@ -203,6 +205,7 @@ impl Ledger {
             answers: BTreeMap::new(),
             claimants: BTreeMap::new(),
             timers: BTreeSet::new(),
+            claim_timers: BTreeSet::new(),
             changes: None,
         }
     }
@@ -244,7 +247,14 @@ impl Ledger {
 
     /// The next time at which a dispute window may end or a claim may expire.
     pub fn get_next_deadline(&self) -> Option<Timestamp> {
-        self.timers.first().map(|(time, _)| self.postpone_deadline(*time))
+        self.find_first_timer().map(|(time, _)| time)
+    }
+
+    /// The timer that takes effect first, with that time.
+    fn find_first_timer(&self) -> Option<(Timestamp, (Timestamp, Timer))> {
+        let window = self.timers.first().map(|it| (self.postpone_deadline(it.0), *it));
+        let claim = self.claim_timers.first().map(|it| (self.postpone_expiry(it.0), *it));
+        window.into_iter().chain(claim).min()
     }
 
     /// The money of `account` outside channels.
@@ -265,11 +275,14 @@ impl Ledger {
     /// Ends the dispute windows and expires the claims that are due at `now`.
     pub fn advance_time(&mut self, now: Timestamp) {
         self.time = self.time.max(now);
-        while let Some(&(time, timer)) = self.timers.first()
-            && self.postpone_deadline(time) <= self.time
+        while let Some((time, entry)) = self.find_first_timer()
+            && time <= self.time
         {
-            self.timers.pop_first();
-            match timer {
+            // Of two equal entries, the dispute window's is not the later one.
+            if !self.timers.remove(&entry) {
+                self.claim_timers.remove(&entry);
+            }
+            match entry.1 {
                 Timer::Channel(id) => self.handle_timer(id),
                 Timer::FundingLock(location) => self.pay_funding_lock(location, true),
                 Timer::Restore => self.decide_all_pending_locks(),

@@ -236,7 +236,8 @@ impl Ledger {
             self.timers.extend(dispute.ends_at.map(|time| (time, Timer::Channel(id))));
         }
         for lock in channel.iter_pending_locks() {
-            self.timers.insert((get_refund_time(lock.get_claim_expiry()), Timer::Channel(id)));
+            self.claim_timers
+                .insert((get_refund_time(lock.get_claim_expiry()), Timer::Channel(id)));
             self.claimants.entry(lock.condition).or_default().insert(id);
         }
         self.index_funding_locks(id);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meshpay_base::Timestamp;
-use meshpay_protocol::limits::DISPUTE_WINDOW;
+use meshpay_protocol::limits::{CLAIM_PERIOD, DISPUTE_WINDOW};
 
 use super::Ledger;
 use super::records::RecordKey;
@@ -36,27 +36,35 @@ impl Ledger {
         self.advance_time(now);
     }
 
-    /// When `deadline` takes effect. Each downtime that began before it adds its length, up to a
-    /// dispute window after its end; a lost period moves it to that limit. The result is monotonic in
-    /// `deadline`, so timers keep their order, and it depends on no channel, so all hops of a payment
-    /// expire together.
+    /// When `deadline`, the end of a dispute window, takes effect. Each downtime that began before it adds its
+    /// length, up to a dispute window after its end; a lost period moves it to that limit. The result is
+    /// monotonic in `deadline`, so timers keep their order.
     pub(super) fn postpone_deadline(&self, deadline: Timestamp) -> Timestamp {
-        self.apply_downtimes(deadline).0
+        self.apply_downtimes(deadline, DISPUTE_WINDOW).0
     }
 
-    /// The result of [`postpone_deadline`](Self::postpone_deadline), and the start of the first lost period
-    /// in which `deadline` may already have taken effect.
+    /// As [`postpone_deadline`](Self::postpone_deadline), for the end of a claim period. A downtime leaves it up
+    /// to that period, since M5 and V14 need three visits in sequence. It depends on no channel, so all hops of
+    /// a payment expire together.
+    pub(super) fn postpone_expiry(&self, expiry: Timestamp) -> Timestamp {
+        self.apply_downtimes(expiry, CLAIM_PERIOD).0
+    }
+
+    /// When `deadline`, the end of a `period`, takes effect, and the start of the first lost period in which
+    /// it may already have taken effect.
     pub(super) fn apply_downtimes(
         &self,
         mut deadline: Timestamp,
+        period: Duration,
     ) -> (Timestamp, Option<Timestamp>) {
         let mut loss_start = None;
         for (&start, &end) in &self.downtimes {
-            let limit = end + DISPUTE_WINDOW;
+            let is_lost = self.lost_periods.contains(&start);
+            let limit = end + if is_lost { DISPUTE_WINDOW } else { period };
             if deadline <= start || limit <= deadline {
                 continue;
             }
-            if self.lost_periods.contains(&start) {
+            if is_lost {
                 loss_start = loss_start.or((deadline <= end).then_some(start));
                 deadline = limit;
             } else {

@@ -7,6 +7,7 @@ use meshpay_base::Timestamp;
 use meshpay_protocol::codec::Digest;
 use meshpay_protocol::funding::{FundingClaim, FundingCondition, get_claim_total};
 use meshpay_protocol::ledger::{Claim, ExpiredLocks, Signed};
+use meshpay_protocol::limits::CLAIM_PERIOD;
 use meshpay_protocol::{Amount, Lock, NodeKey};
 
 use super::Ledger;
@@ -20,7 +21,7 @@ impl Ledger {
     /// and never changes once it is present.
     pub(super) fn find_claim(&self, lock: &Lock) -> Option<Claim> {
         let (refund_time, loss_start) =
-            self.apply_downtimes(get_refund_time(lock.get_claim_expiry()));
+            self.apply_downtimes(get_refund_time(lock.get_claim_expiry()), CLAIM_PERIOD);
         let filing = self.filings.get(&lock.condition).filter(|it| it.time < refund_time);
         // The lost records may have refunded the lock, and the nodes have until `refund_time` to show that.
         if loss_start.is_some_and(|start| filing.is_none_or(|it| start < it.time)) {
@@ -48,11 +49,13 @@ impl Ledger {
 
     /// Whether the claim expiry of `condition` may have taken effect in a lost period.
     pub(super) fn is_expiry_in_lost_period(&self, condition: &FundingCondition) -> bool {
-        self.apply_downtimes(get_refund_time(condition.get_claim_expiry())).1.is_some()
+        self.apply_downtimes(get_refund_time(condition.get_claim_expiry()), CLAIM_PERIOD)
+            .1
+            .is_some()
     }
 
     fn find_restored_funding_total(&self, condition: &FundingCondition) -> Option<Amount> {
-        let refund_time = self.postpone_deadline(get_refund_time(condition.get_claim_expiry()));
+        let refund_time = self.postpone_expiry(get_refund_time(condition.get_claim_expiry()));
         self.find_restored_total(&ExpiredLocks::hash_funding_condition(condition), refund_time)
     }
 

@@ -93,7 +93,7 @@ impl Ledger {
     }
 
     pub(super) fn has_claim_expired(&self, condition: &FundingCondition) -> bool {
-        self.time >= self.postpone_deadline(get_refund_time(condition.get_claim_expiry()))
+        self.time >= self.postpone_expiry(get_refund_time(condition.get_claim_expiry()))
     }
 
     /// Files the checked `claim`. After its expiry it has no effect, and if that may have passed in a lost
@@ -222,7 +222,7 @@ impl Ledger {
 
     pub(super) fn index_funding_locks(&mut self, id: ChannelId) {
         for (location, condition) in self.list_open_funding_locks(id) {
-            self.timers.insert(make_timer(location, &condition));
+            self.claim_timers.insert(make_timer(location, &condition));
             self.funding_locks.entry(condition).or_default().insert(location);
         }
     }
@@ -268,7 +268,7 @@ impl Ledger {
         self.pay_party(id, offerer.opposite(), payout);
         self.pay_party(id, offerer, refund);
         if is_ended && let Some(locations) = self.funding_locks.get_mut(&condition) {
-            self.timers.remove(&make_timer(location, &condition));
+            self.claim_timers.remove(&make_timer(location, &condition));
             if locations.remove(&location) && locations.is_empty() {
                 self.funding_locks.remove(&condition);
             }

@@ -73,7 +73,7 @@ impl Ledger {
     /// The restored total of the ended lock with `digest`. A statement after `claim_expiry` has no effect:
     /// it may be of an expiry, which must be the same on every hop.
     fn find_ended_total(&self, digest: &Digest, claim_expiry: Timestamp) -> Option<Amount> {
-        self.find_restored_total(digest, self.postpone_deadline(get_refund_time(claim_expiry)))
+        self.find_restored_total(digest, self.postpone_expiry(get_refund_time(claim_expiry)))
     }
 
     /// As [`find_claim`](Self::find_claim), for the pending lock `entry` of channel `id`.

@@ -64,7 +64,7 @@ impl Ledger {
     /// The tags of the proofs that were filed within a claim period. An omitted one can cause a needless close.
     fn list_proof_tags(&self) -> BTreeSet<[u8; 16]> {
         let recent = (self.filings.iter().take(MAX_SCANNED_PROOF_COUNT))
-            .filter(|(_, filing)| self.time <= filing.time + CLAIM_PERIOD);
+            .filter(|(_, filing)| self.time <= self.postpone_expiry(filing.time + CLAIM_PERIOD));
         let tags = recent.map(|(condition, _)| SecretAnswer::to_proof_tag(condition));
         tags.take(MAX_LISTED_PROOF_TAG_COUNT).collect()
     }
@@ -79,7 +79,7 @@ impl Ledger {
         });
         // A payer files after the lock's deadline, so the filing outlasts the claim expiry.
         let unexpired = (matches.by_ref().take(MAX_SCANNED_SECRET_COUNT + prefix_count))
-            .filter(|(time, _)| self.time <= self.postpone_deadline(*time + CLAIM_PERIOD));
+            .filter(|(time, _)| self.time <= self.postpone_expiry(*time + CLAIM_PERIOD));
         let filings = unexpired.take(MAX_LISTED_SECRET_COUNT + prefix_count);
         let filings = Vec::from_iter(filings.map(|(_, secrets)| secrets.clone()));
         matches.next().is_none().then_some(filings)

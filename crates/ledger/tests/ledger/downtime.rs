@@ -39,7 +39,7 @@ fn dispute_window_excludes_each_downtime_above_seven_days() {
 fn downtime_postpones_a_running_claim_period_whenever_the_channel_closes() {
     // The claims expire on day 90.
     for (downtime, filing_day, paid_cents) in
-        [([50, 100], 129, 37), ([50, 100], 130, 0), ([85, 100], 105, 37), ([91, 100], 100, 0)]
+        [([50, 100], 140, 37), ([50, 100], 141, 0), ([85, 100], 105, 37), ([91, 100], 100, 0)]
     {
         for is_closed_earlier in [false, true] {
             let (mut fixture, (lock, proof), funding_lock) =

@@ -33,3 +33,22 @@ fn committed_payment_is_decided_after_a_downtime_beyond_its_claim_expiry() {
         }
     }
 }
+
+#[test]
+fn wiped_payee_is_paid_whole_although_a_downtime_precedes_its_relays_close() {
+    let mut world = crate::split::create_half_settled();
+    world.exchange(PAYER, RELAY_1);
+    world.wipe(PAYEE);
+    let nodes = [PAYEE, RELAY_2, PAYER, RELAY_1];
+    crate::filings::pass_intervals(&mut world, 1, &nodes);
+    world.advance_time(40 * DAY);
+    world.resume_ledger();
+    for _ in 0..4 {
+        world.advance_time(29 * DAY);
+        nodes.into_iter().for_each(|node| world.visit_ledger(node));
+        world.drop_packets();
+    }
+    world.run_until_stable(|_| true).unwrap();
+    assert_eq!(world.get_status(PAYMENT), Some(Status::Saved));
+    assert_eq!(world.compute_gain(PAYEE), PAID[PAYEE]);
+}
