@@ -14,6 +14,6 @@ Without that lead, a relay that is online would always be first, since a payee n
 Its own next visit may be 30 days later and the payee's 30 days after that, which is past the claim expiry, so it cannot wait.
 A payee that filed as soon as it saw the secrets would narrow this, but would [name its lock](visits-name-the-ends-of-a-part.md) from the first day.
 
-**Cost.** One more visit before such a close.
+**Cost.** At first one more exchange before such a close, which [could lose the part](close-for-secrets-in-a-short-contact.md). The answer with the filing now shows the proof too.
 
 **Tests.** `relay_keeps_its_channel_with_a_payee_that_holds_the_proof` in `filed_secrets.rs` of `tests/wallet` and of `lab/conformance`. There, `relay_keeps_its_channel_although_it_visits_before_the_payee_files` is expected to fail.

@@ -18,7 +18,7 @@ Relays ask for their overdue locks too. A filing makes them close 30 days after 
 
 **Cost.** Each hop of such a part may close after 30 days instead of 60.
 
-**Not covered.** A [first part that settles late](part-of-a-payment-saved-late.md), and a relay's locks beyond the oldest 1,024.
+**Not covered.** A [first part that settles late](part-of-a-payment-saved-late.md), and [a payer with hundreds of open parts](secrets-behind-older-locks.md).
 
 Nor is a payer that loses its own disk before it files. No rule can pay that part while a lock needs its secret (P7): the secret is random, only payer and payee ever held it, and the other nodes hold its hash.
 A secret that the payer derives from its key would return, but not the knowledge of which attempts it had committed, so it would also give out those of aborted parts.

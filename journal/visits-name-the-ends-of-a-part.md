@@ -12,7 +12,7 @@ A payee that only restarted while a split payment was committed sent it at once.
 - A filing is named and signed by a *filing key*: the payer's one-time key, offset by the hash of the lock's payload. Every hop can derive it, and only the payer can sign with it. A filed proof has no payload, so it does not lead to the filing.
 - A query asks for all filings of the last 90 days, and the node picks its own. If more than 256 match, it asks again with 4 more bits of each key, so a flood costs privacy and visits, but no secret.
 - Both are encrypted for the ledger under the visitor's key. A relay that records requests could otherwise find its lock's filing key, or replay the request in its own visit.
-- A payee asks only after the deadline, and a relay only from day 30.
+- A node asks only after the deadline. Relays first asked only from day 30, which [took too many exchanges](close-for-secrets-in-a-short-contact.md).
 
 | rejected | why |
 | --- | --- |
