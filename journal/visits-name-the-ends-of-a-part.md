@@ -27,4 +27,5 @@ From day 30, L3 makes payer and payee of any open lock file its proof, and a rel
 **Cost.** A node that asks gets up to 256 filings of about 400 bytes with each visit. Its first query takes one more visit. The ledger cannot tell whether a pending lock waits for a filing, so a closed channel has a quota of one a day for each.
 No message of the mesh changes, and the towns were not run again.
 
-**Tests.** `filed_secrets.rs` in `tests/wallet` and in `lab/conformance`, where `ledger_cannot_match_a_filing_to_a_submitted_lock` is expected to fail.
+**Tests.** `filed_secrets.rs` in `tests/wallet` and in `lab/conformance`, where `ledger_cannot_match_a_filing_to_a_submitted_lock`,
+`payee_visit_does_not_name_a_lock_that_is_open_for_31_days` and `relay_of_a_committed_part_learns_no_condition_of_another_part` are expected to fail.

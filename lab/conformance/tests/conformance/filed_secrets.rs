@@ -322,3 +322,40 @@ fn relay_closes_for_filed_secrets_behind_1024_older_locks() {
     assert_ne!(world.get_channel(RELAY_2, PAYEE).phase, ChannelPhase::Open);
     assert_eq!(world.get_channel(RELAY_2, 5).phase, ChannelPhase::Open);
 }
+
+/// A known issue (`journal/visits-name-the-ends-of-a-part.md`).
+#[test]
+#[should_panic(expected = "the payee's visit names the lock on day 31")]
+fn payee_visit_does_not_name_a_lock_that_is_open_for_31_days() {
+    let mut world = create_saved_with_open_part();
+    visit_after(&mut world, 20 * DAY, &[PAYEE]);
+    assert!(!has_lock_hash_in_visit(&world, PAYEE));
+    world.advance_time(11 * DAY);
+    let is_named = (0..3).any(|_| {
+        let is_named = has_lock_hash_in_visit(&world, PAYEE);
+        world.send_one_visit(PAYEE, true);
+        is_named
+    });
+    assert!(!is_named, "the payee's visit names the lock on day 31");
+}
+
+/// Whether a query of `RELAY_2` names `condition` in one of its visits on day 31.
+fn has_condition_in_relay_query(world: &mut World, condition: &Condition) -> bool {
+    visit_after(world, 20 * DAY, &[PAYER, RELAY_2]);
+    world.advance_time(11 * DAY);
+    (0..3).any(|_| {
+        world.send_one_visit(RELAY_2, true);
+        decrypt_query(world, RELAY_2).is_some_and(|query| query.conditions.contains(condition))
+    })
+}
+
+/// A known issue (`journal/part-of-a-payment-saved-late.md`).
+#[test]
+#[should_panic(expected = "the relay knows the condition of another part")]
+fn relay_of_a_committed_part_learns_no_condition_of_another_part() {
+    let (mut world, _) = crate::split::create_committed_parts();
+    let other_lock = get_incoming_lock(&world, RELAY_1, PAYER);
+    assert_ne!(other_lock.condition, get_incoming_lock(&world, RELAY_2, PAYER).condition);
+    let is_named = has_condition_in_relay_query(&mut world, &other_lock.condition);
+    assert!(!is_named, "the relay knows the condition of another part");
+}
