@@ -4,12 +4,14 @@
 
 **Cause.** Only a node with a restored channel list asked its neighbors for channels, and an image looks like a reboot. The idle vendor sent nothing that would have named the channel.
 
-**Fix.** A node also asks once a channel has shown it a loss, in each boot until the ledger answers.
+**Fix.** A node also asks once a channel has shown it a loss, or if it has no open channel that could, in each boot until the ledger answers.
 
-**Test.** `disk_images::image_that_a_peer_exposes_learns_its_later_channel_from_a_neighbor`.
+A tester of the first version, which lacked the second condition, found five such images in 48 random restores.
 
-**Cost.** Such a node sends up to four queries per contact to each neighbor without a channel, also if it had only lost its store.
+**Tests.** `image_that_a_peer_exposes_learns_its_later_channel_from_a_neighbor` and `image_without_a_channel_learns_it_from_its_neighbor` in `disk_images`.
 
-**Open.** If no older peer has heard the node since the image, nothing shows the loss. The channel returns when its peer restarts or sends on it, or at the ledger.
+**Cost.** Such a node sends up to four queries per contact to each neighbor without a channel, also if it had only lost its store or is new.
+
+**Open.** If the image has an open channel whose peer has not heard the node since, nothing shows the loss. The channel returns when its peer restarts or sends on it, or at the ledger.
 Asking after every reboot would add those queries to nearly every contact of a town, and was not built.
 Expected to fail: `disk_images::image_that_no_peer_exposes_learns_its_later_channel_from_a_neighbor`.

@@ -10,4 +10,5 @@
 
 **Test.** `repeats::forced_batch_does_not_fail_a_paid_row_whose_recipient_is_away`. A test in `legacy_ids` expected the wrong exit code for such a row; it now expects 4, and checks the balance too.
 
-**Cost.** A row that was never paid is also `running` until its recipient answers. The wallet cannot tell the two apart.
+**Cost.** A row that was never paid is also `running` until its recipient answers. The wallet cannot tell the two apart. A tester of the fix found that a refusal advised to remove
+the `running` rows, which would drop such a recipient. It now advises to check with them.

@@ -210,8 +210,8 @@ fn image_that_lacks_a_channel_does_not_call_its_history_with_a_payee_complete() 
     assert_eq!(read_state(&network), "lost");
 }
 
-#[test]
-fn image_without_a_channel_states_its_money_as_an_estimate() {
+/// Node 0 pays 30.00 of its 100.00 on its first channel, and boots from an image from before that channel.
+fn roll_back_across_first_channel() -> Network {
     let mut network = Network::start(2, &[]);
     let home = network.nodes[0].home.get_directory().to_owned();
     let image = home.with_extension("image");
@@ -227,10 +227,25 @@ fn image_without_a_channel_states_its_money_as_an_estimate() {
     network.wait_until_idle();
     network.pay_invoice(0, 1, "30.00");
     network.kill_ledger();
-    network.nodes.iter_mut().for_each(|node| node.kill());
+    network.wait_until_idle();
+    network.nodes[0].kill();
+    network.nodes[1].get_process().send_signal(Signal::STOP);
     fs::remove_dir_all(&home).unwrap();
     fs::rename(image, home).unwrap();
     network.nodes[0].start();
+    network
+}
+
+#[test]
+fn image_without_a_channel_learns_it_from_its_neighbor() {
+    let network = roll_back_across_first_channel();
+    network.nodes[1].get_process().send_signal(Signal::CONT);
+    wait_until("the channel is back", || network.nodes[0].get_balance() == 2000);
+}
+
+#[test]
+fn image_without_a_channel_states_its_money_as_an_estimate() {
+    let network = roll_back_across_first_channel();
     let balance = network.nodes[0].run_json(&["balance"]);
     assert_eq!(balance["is_owned_estimated"], true, "{} is not 7000", balance["owned_cents"]);
 }

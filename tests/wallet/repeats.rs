@@ -250,6 +250,8 @@ fn forced_batch_does_not_fail_a_paid_row_whose_recipient_is_away() {
     let exit = network.nodes[0].run(&[&rerun[..], &["--timeout=2"]].concat());
     assert_contains(&fs::read_to_string(&result_path).unwrap(), ",running,");
     exit.expect_code(4);
+    // A row that never started is `running` too, so the advice must not drop it.
+    network.nodes[0].run(&batch).expect_error(1, "check with those that it shows as running");
     network.nodes[2].start();
     network.wait_until_idle();
     network.nodes[0].run(&rerun).expect_code(0);

@@ -267,8 +267,8 @@ pub fn check_due_rows(statuses: &[Status], histories: &[HistoryState]) -> anyhow
     ensure!(
         !has_due_row(HistoryState::Lost),
         "this run paid nothing: this wallet has lost history, so it cannot tell whom the batch has \
-         paid. Remove the recipients that an earlier result file shows as paid or running, and add \
-         --force"
+         paid. Remove the recipients that an earlier result file shows as paid, check with those \
+         that it shows as running, and add --force"
     );
     ensure!(
         !has_due_row(HistoryState::Unverified),

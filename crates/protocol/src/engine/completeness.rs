@@ -175,10 +175,11 @@ impl Completeness {
         self.has_answer
     }
 
-    /// Whether a channel has shown a loss, and the ledger has not listed the channels in this boot. The
-    /// loss may be that of a disk image, which also lacks the channels that opened after it.
-    pub fn may_lack_channel(&self) -> bool {
-        !self.has_ledger_answer && self.record.losses.contains_key(&HistoryScope::All)
+    /// Whether the ledger has not listed the channels in this boot, and a channel has shown a loss or none
+    /// is open to show one. A disk image also lacks the channels that opened after it.
+    pub fn may_lack_channel(&self, has_open_channel: impl FnOnce() -> bool) -> bool {
+        !self.has_ledger_answer
+            && (self.record.losses.contains_key(&HistoryScope::All) || !has_open_channel())
     }
 
     /// The last boot that wrote the store before this one.

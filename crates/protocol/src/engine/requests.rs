@@ -405,9 +405,11 @@ impl Engine {
         self.ledger_client.is_restored()
     }
 
-    /// Whether the channel list is restored, or may be from a disk image that a peer has exposed (S9).
+    /// Whether the channel list is restored, or may be from a disk image that a peer has exposed or
+    /// that no peer could expose (S9).
     pub fn may_lack_channel(&self) -> bool {
-        self.is_restored() || self.services.completeness.may_lack_channel()
+        let has_open_channel = || self.channels.iter().any(|channel| !channel.is_closing());
+        self.is_restored() || self.services.completeness.may_lack_channel(has_open_channel)
     }
 
     /// Asks `peer` for its channel with this node (S9).
