@@ -195,8 +195,9 @@ fn neighbor_is_added_by_host_name_at_one_end_and_removed_again() {
 #[test]
 fn channel_peers_pay_and_learn_routes_over_internet_links() {
     let mut network = Network::start_line(4);
+    // A node that still ran with its old configuration would form a radio link.
+    network.nodes.iter_mut().for_each(Node::kill);
     for node in &mut network.nodes {
-        node.kill();
         node.edit_config(|config| config.internet_peers = std::mem::take(&mut config.neighbors));
         node.start();
     }
