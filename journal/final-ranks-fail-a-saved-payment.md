@@ -11,4 +11,4 @@ When they met while the payee was off, the payment became `failed`.
 
 **Cost.** It stays `recovering` until the payee answers, as it does after the ledger has shown the payout.
 
-**Tests.** `restored_payer_with_no_lock_waits_for_the_payee_if_its_old_peer_answers_for_a_closed_channel` in `lab/conformance`.
+**Tests.** `saved_payment_does_not_fail_on_the_final_ranks_of_an_old_peer` in `tests/wallet`, and `restored_payer_with_no_lock_waits_for_the_payee_if_its_old_peer_answers_for_a_closed_channel` in `lab/conformance`.

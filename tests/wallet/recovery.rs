@@ -8,6 +8,8 @@ use rustix::process::Signal;
 use serde_json::json;
 
 use crate::api::{format_request, open_connection, send_request};
+use crate::closes::find_channel;
+use crate::frozen_channels::{VENDOR, close_with_unseen_payout, restart_vendor};
 use crate::ledger_fence::{back_up_store, restore_store};
 use crate::network::{DEPOSIT_CENTS, Network, Node, PAYMENT_ID, get_text};
 use crate::outcomes::wipe_store;
@@ -131,6 +133,55 @@ fn saved_payment_does_not_fail_on_a_pending_backup_beside_a_wiped_peer() {
     assert_eq!(status, "recovering", "only the payee knows the outcome");
     network.nodes[2].start();
     network.nodes[0].wait_for_payment_status(PAYMENT_ID, "saved");
+}
+
+/// The vendor has paid node 3 through node 2. Both have returned to earlier stores, and node 2 has answered
+/// for their closed channel. `None` if the vendor's store lacks the last signature of node 2, so that no answer counts.
+fn try_restoring_beside_closed_channel() -> Option<Network> {
+    let mut network = Network::start_line(4);
+    let address = network.nodes[3].get_address();
+    // The vendor's settlement is the last list, so it stores the countersignature.
+    network.pay_invoice(2, VENDOR, "1.00");
+    network.wait_until_idle();
+    let relay_backup = back_up_store(&network.nodes[2]);
+    network.nodes[2].kill();
+    restart_vendor(&mut network);
+    let payer = &network.nodes[VENDOR];
+    wait_until("the resume has ended", || find_channel(&network, VENDOR, 0)["is_pending"] == false);
+    // After the restore, the invoice is `checking` until node 2 has answered.
+    let (invoice_id, _) = payer.create_invoice("1.00", "");
+    let request = json!({
+        "id": PAYMENT_ID, "target": address, "amount_cents": 400, "is_first": true,
+        "wait": "none", "timeout_ms": 600_000,
+    });
+    send_request(payer, "POST", "/v1/payments", &request.to_string());
+    payer.wait_for_payment_status(PAYMENT_ID, "pending");
+    let payer_backup = back_up_store(payer);
+    network.nodes[2].start();
+    network.nodes[VENDOR].wait_for_payment_status(PAYMENT_ID, "saved");
+    network.wait_until_idle();
+
+    network.nodes[3].kill();
+    restore_store(&mut network.nodes[VENDOR], &payer_backup);
+    restore_store(&mut network.nodes[2], &relay_backup);
+    network.nodes[VENDOR].start();
+    close_with_unseen_payout(&mut network);
+    let is_answered = (0..100).any(|_| {
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        let exit = network.nodes[VENDOR].run(&["status", &invoice_id, "--json"]);
+        exit.parse_json()["status"] == "expired"
+    });
+    is_answered.then_some(network)
+}
+
+#[test]
+fn saved_payment_does_not_fail_on_the_final_ranks_of_an_old_peer() {
+    let mut network =
+        (0..10).find_map(|_| try_restoring_beside_closed_channel()).expect("the answer counts");
+    let payment = network.nodes[VENDOR].run(&["status", PAYMENT_ID, "--json"]).parse_json();
+    assert_eq!(payment["status"], "recovering", "only the payee knows the outcome");
+    network.nodes[3].start();
+    network.nodes[VENDOR].wait_for_payment_status(PAYMENT_ID, "saved");
 }
 
 #[test]
