@@ -23,4 +23,4 @@ during the wait returns only after its receiver's next boot or at its claim expi
 ## Still open
 
 The offerer has no statement if it has lost its store, or has learned of the release only from the outcome that its peer passed on.
-**Expected to fail:** `lock_that_was_released_before_a_restore_costs_a_wiped_relay_nothing`, in the same file.
+**Expected to fail:** `lock_that_was_released_before_a_restore_costs_a_wiped_relay_nothing` and `release_that_only_the_peer_passed_on_before_a_restore_costs_the_relay_nothing`, in the same file.

@@ -396,3 +396,26 @@ fn lock_that_was_released_before_a_restore_costs_a_wiped_relay_nothing() {
     let gain = world.compute_gain(PAYEE);
     assert_eq!(gain, 0, "the wiped relay pays a lock that it has refunded upstream");
 }
+
+#[test]
+#[should_panic(expected = "the relay pays a lock whose release only its peer has shown")]
+fn release_that_only_the_peer_passed_on_before_a_restore_costs_the_relay_nothing() {
+    let (mut world, filing) = withhold_proof_of_open_lock();
+    close_last_hop(&mut world);
+    let backup = world.clone();
+    world.advance_time(100 * TIMEOUT);
+    for _ in 0..3 {
+        world.visit_ledger(PAYEE);
+        world.fail_visit(RELAY_2);
+        world.deliver_matching(|packet| !packet.involves(PAYER) || packet.is_channel_message());
+    }
+    assert_eq!(count_locks(&world, PAYER, RELAY_1), 0);
+    world.drop_packets();
+    world.make_dishonest(PAYEE);
+    world.accept_lost_revision(&backup);
+    run_visits(&mut world);
+    world.submit_actions(PAYEE, vec![filing]);
+    (0..3).for_each(|_| world.pass_visit_interval());
+    let gains = PATH.map(|node| world.compute_gain(node));
+    assert_eq!(gains, REFUNDED, "the relay pays a lock whose release only its peer has shown");
+}
