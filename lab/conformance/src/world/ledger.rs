@@ -34,14 +34,27 @@ impl World {
 
     /// Replaces the ledger's records with the first openings of `channels`, between kiosks, and declares the loss.
     pub fn reset_ledger(&mut self, channels: &[[NodeIndex; 2]]) {
-        let deposits = [Amount(DEPOSIT); 2];
-        let nodes = self.iter_nodes().map(|it| (self.get_identity(it).clone(), NodeKind::Kiosk));
-        let channels = channels.iter().map(|&nodes| ChannelPlan { nodes, deposits }).collect();
         let mut ledger = Ledger::new(Identity::from_seed(&[255; 32]));
-        Town { nodes: nodes.collect(), channels }.provision(&mut ledger, super::START).unwrap();
+        self.provision_ledger(&mut ledger, channels);
         ledger.declare_loss(self.get_time());
         self.ledger = Shared::new(ledger);
         self.iter_nodes().for_each(|node| self.apply_input(node, Input::PrepareVisit));
+    }
+
+    /// Replaces the ledger of a new world with one that keeps revisions and account entries, as a server's
+    /// does. Only such a ledger reopens void channels.
+    pub fn start_stored_ledger(&mut self, channels: &[[NodeIndex; 2]]) {
+        let mut ledger = Ledger::restore(Identity::from_seed(&[255; 32]), []);
+        self.provision_ledger(&mut ledger, channels);
+        ledger.start_run(1);
+        self.ledger = Shared::new(ledger);
+    }
+
+    fn provision_ledger(&self, ledger: &mut Ledger, channels: &[[NodeIndex; 2]]) {
+        let deposits = [Amount(DEPOSIT); 2];
+        let nodes = self.iter_nodes().map(|it| (self.get_identity(it).clone(), NodeKind::Kiosk));
+        let channels = channels.iter().map(|&nodes| ChannelPlan { nodes, deposits }).collect();
+        Town { nodes: nodes.collect(), channels }.provision(ledger, super::START).unwrap();
     }
 
     /// Replaces the ledger's records with those of `earlier`, and accepts the restore.

@@ -58,3 +58,55 @@ fn relay_repeats_the_claim_that_the_restored_next_relay_has_lost() {
     restore_after_payout(&mut world, RELAY_2);
     assert_eq!([RELAY_2, PAYEE].map(|node| world.compute_gain(node)), [0, 4]);
 }
+
+#[test]
+fn payer_repeats_the_proof_before_its_void_channel_returns_as_closed() {
+    let mut world = create_line();
+    world.start_stored_ledger(&[[PAYER, RELAY_1], [RELAY_1, RELAY_2], [RELAY_2, PAYEE]]);
+    // After this payment, the payer's account in `backup` lacks the deposit of the next channel.
+    world.pay(&[PAYER, RELAY_1], 1);
+    world.deliver_all();
+    world.close_channel(PAYER, RELAY_1, false);
+    world.deliver_all();
+    world.visit_with_honest_nodes();
+    let backup = world.clone();
+    world.open_channel([PAYER, RELAY_1]);
+    world.deliver_all();
+    world.pay(&PATH, AMOUNT);
+    world.deliver_channel_messages();
+    world.deliver_one(PAYEE, Kind::Accept);
+    world.deliver_one(PAYER, Kind::Secret);
+    world.exchange(RELAY_2, PAYEE);
+    world.drop_packets();
+    // The payer submits last, and gets the statement of an outcome with a pending lock.
+    world.close_channel(RELAY_1, PAYER, true);
+    world.close_channel(PAYER, RELAY_1, true);
+    run_visits(&mut world, &[PAYER, RELAY_1]);
+    world.back_up(RELAY_1);
+    for _ in 0..3 {
+        world.reboot(RELAY_1);
+        run_visits(&mut world, &[RELAY_1, PAYER]);
+        world.exchange(RELAY_1, RELAY_2);
+    }
+    let get_balance = |world: &World, node| {
+        let key = world.get_identity(node).key();
+        world.get_ledger().get_balance(&key).0
+    };
+    let [payer_balance, relay_balance] = [PAYER, RELAY_1].map(|node| get_balance(&backup, node));
+    let lock_amount = PAID[PAYER].unsigned_abs();
+    world.restore(RELAY_1);
+    world.drop_packets();
+    world.accept_lost_revision(&backup);
+    // The first visit finds the channel void, and the second one returns it.
+    (0..2).for_each(|_| world.send_one_visit(PAYER, true));
+    assert_eq!(
+        get_balance(&world, PAYER),
+        payer_balance - lock_amount,
+        "the channel is still void"
+    );
+    world.retransmit(RELAY_1);
+    world.exchange(RELAY_1, RELAY_2);
+    run_visits(&mut world, &[RELAY_1, PAYER]);
+    let balance = get_balance(&world, RELAY_1);
+    assert_eq!(balance, relay_balance + lock_amount, "the relay has released a paid lock");
+}

@@ -83,7 +83,10 @@ impl Scope<'_> {
         id: ChannelId,
     ) -> Result<(), StoreError> {
         let RevertedClaims { locks, funding, mut filings } = self.load_reverted_claims(id)?;
-        filings.retain(|(index, filing)| is_filing_needed(&self.channels[id], *index, filing));
+        // A void channel can return as closed, and its peer can then release a lock at once.
+        if !self.channels.is_fundable(id) {
+            filings.retain(|(index, filing)| is_filing_needed(&self.channels[id], *index, filing));
+        }
         self.channels.set_lost_filings(id, filings.into_iter().map(|(_, it)| it).collect());
         for (index, condition, claim) in funding {
             self.channels.redeem_funding_lock(
