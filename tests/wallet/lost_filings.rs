@@ -3,11 +3,15 @@
 use std::fs;
 use std::time::Duration;
 
+use rustix::process::Signal;
+
+use crate::api::send_request;
 use crate::closes::{close_channel, find_channel};
 use crate::committed_payment::{
     PAYEE, PAYER, RELAY, WHOLE_CENTS, commit_payment, find_payee_lock, link_payer_to_payee,
     visit_ledger,
 };
+use crate::deadlines::pause_node;
 use crate::disk_images::copy_as_image;
 use crate::network::{DEPOSIT_CENTS, FEE_CENTS, Network, PAYMENT_ID};
 use crate::old_ledger::{accept_old_database, back_up_ledger};
@@ -72,4 +76,52 @@ fn saved_payment_stays_paid_after_a_restore_of_the_ledger_and_the_relay() {
         DEPOSIT_CENTS + WHOLE_CENTS + FEE_CENTS,
         "the saved payment is refunded at the relay's expense"
     );
+}
+
+#[test]
+fn relay_keeps_nothing_of_a_lock_that_a_restored_payee_had_released() {
+    let (mut network, _link, invoice_id) = commit_payment(WHOLE_CENTS);
+    network.start_ledger();
+    for ends in [[PAYEE, RELAY], [PAYER, RELAY]] {
+        close_channel(&network, ends, &["--force", "--accept-risk"]);
+    }
+    wait_until("both channels are closed", || {
+        network.nodes.iter().for_each(visit_ledger);
+        let mut ends = [[PAYER, RELAY], [RELAY, PAYER], [RELAY, PAYEE], [PAYEE, RELAY]].into_iter();
+        ends.all(|[own, peer]| find_channel(&network, own, peer)["phase"] == "closed")
+    });
+    network.nodes[PAYER].kill();
+    let backup = back_up_ledger(&mut network, "old");
+    let home = network.nodes[PAYEE].home.get_directory().to_owned();
+    let image = home.with_extension("image");
+    pause_node(&network.nodes[PAYEE]);
+    copy_as_image(&home, &image);
+    network.nodes[PAYEE].get_process().send_signal(Signal::CONT);
+    network.start_ledger();
+    send_request(&network.nodes[PAYEE], "POST", &format!("/v1/invoices/{invoice_id}/cancel"), "{}");
+    for ends in [[PAYEE, RELAY], [RELAY, PAYEE], [RELAY, PAYER]] {
+        wait_for_phase(&network, ends, "closed");
+    }
+    [RELAY, PAYEE].into_iter().for_each(|node| network.nodes[node].kill());
+
+    accept_old_database(&mut network, &backup);
+    fs::remove_dir_all(&home).unwrap();
+    fs::rename(image, home).unwrap();
+    network.nodes[PAYEE].start();
+    link_payer_to_payee(&mut network);
+    wait_until("the payee has the secret", || {
+        visit_ledger(&network.nodes[PAYEE]);
+        find_payee_lock(&network, RELAY)["waits_for"] != "payer"
+    });
+    for node in [PAYEE, PAYER] {
+        (0..3).for_each(|_| visit_ledger(&network.nodes[node]));
+    }
+    network.nodes[RELAY].start();
+    for ends in [[RELAY, PAYEE], [RELAY, PAYER], [PAYER, RELAY], [PAYEE, RELAY]] {
+        wait_for_phase(&network, ends, "closed");
+    }
+    let payouts_cents =
+        [PAYER, PAYEE].map(|node| find_channel(&network, node, RELAY)["own_payout_cents"].clone());
+    assert_eq!(payouts_cents, [DEPOSIT_CENTS; 2], "the relay keeps the amount of a refunded lock");
+    network.nodes[PAYER].wait_for_payment_status(PAYMENT_ID, "failed");
 }

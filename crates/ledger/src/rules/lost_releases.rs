@@ -13,7 +13,7 @@ use meshpay_protocol::{Amount, ChannelId, NodeKey};
 
 use super::close::get_refund_time;
 use super::funding::FundingLocation;
-use super::records::RecordKey;
+use super::records::{RecordKey, Stage};
 use super::{Ledger, Timer};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -24,16 +24,18 @@ pub(super) struct RestoreConfirmations {
     pub deferred_ends: BTreeSet<FundingLocation>,
 }
 
-/// The [`ExpiredLocks`] elements of the locks in `outcome` that `account` offered and that can pay no more.
+/// The [`ExpiredLocks`] elements of the locks in `outcome` that can pay no more: those that `account` offered,
+/// and the ordinary ones that it received.
 pub(super) fn iter_ended_locks(
     opening: &Opening,
     outcome: &Outcome,
     account: &NodeKey,
 ) -> impl Iterator<Item = (Digest, Amount)> {
     let (id, side) = (opening.to_channel_id(), opening.find_side(account).expect("it is a party"));
-    let refunded = (outcome.locks.iter())
-        .filter(move |it| it.offerer == side && it.claim == Claim::Refunded)
-        .map(move |it| (hash_lock_outcome(id, it), Amount::ZERO));
+    let refunded = (outcome.locks.iter()).filter(|it| it.claim == Claim::Refunded).map(move |it| {
+        let hash = if it.offerer == side { hash_lock_outcome } else { hash_received_lock };
+        (hash(id, it), Amount::ZERO)
+    });
     refunded.chain(outcome.funding[side].iter_ended(0).map(move |(index, entry)| {
         (ExpiredLocks::hash_ended_lock((id, side, index), &entry.lock.condition), entry.get_total())
     }))
@@ -41,6 +43,14 @@ pub(super) fn iter_ended_locks(
 
 fn hash_lock_outcome(id: ChannelId, entry: &LockOutcome) -> Digest {
     ExpiredLocks::hash_ended_lock((id, entry.offerer, entry.index), &entry.lock.condition)
+}
+
+/// As [`hash_lock_outcome`], in a statement for the lock's receiver.
+fn hash_received_lock(id: ChannelId, entry: &LockOutcome) -> Digest {
+    ExpiredLocks::hash_ended_lock(
+        (id, entry.offerer, entry.index),
+        &("received", entry.lock.condition),
+    )
 }
 
 impl Ledger {
@@ -62,10 +72,10 @@ impl Ledger {
             .extend(times.into_iter().flatten().map(|it| (it + DISPUTE_WINDOW, Timer::Restore)));
     }
 
-    /// Whether `offerer` may yet show that a pending lock of channel `id` had ended.
-    pub(super) fn awaits_confirmation(&self, id: ChannelId, offerer: Side) -> bool {
+    /// Whether `side` may yet show that a pending lock of channel `id` had ended.
+    pub(super) fn awaits_confirmation(&self, id: ChannelId, side: Side) -> bool {
         self.get_restore_time().is_some_and(|restore_time| {
-            let key = &self.channels[&id].get_opening().parties[offerer].key;
+            let key = &self.channels[&id].get_opening().parties[side].key;
             self.confirmations.by_account.get(key) != Some(&restore_time)
         })
     }
@@ -78,15 +88,42 @@ impl Ledger {
 
     /// As [`find_claim`](Self::find_claim), for the pending lock `entry` of channel `id`.
     pub(super) fn find_channel_claim(&self, id: ChannelId, entry: &LockOutcome) -> Option<Claim> {
+        let is_restored = |digest: &Digest| {
+            self.find_ended_total(digest, entry.lock.get_claim_expiry()).is_some()
+        };
+        // A relay's release counts only while its next hop has not paid.
         if !self.restored_expiries.is_empty()
-            && self
-                .find_ended_total(&hash_lock_outcome(id, entry), entry.lock.get_claim_expiry())
-                .is_some()
+            && (is_restored(&hash_lock_outcome(id, entry))
+                || is_restored(&hash_received_lock(id, entry))
+                    && !self.iter_next_claims(id, entry).any(|it| matches!(it, Claim::Paid(_))))
         {
             return Some(Claim::Refunded);
         }
+        // A relay may yet show that both of its hops were refunded.
+        let awaits_relay = || {
+            self.awaits_confirmation(id, entry.offerer.opposite())
+                && self.iter_next_claims(id, entry).next().is_some()
+        };
         self.find_claim(&entry.lock).filter(|claim| {
-            *claim == Claim::Refunded || !self.awaits_confirmation(id, entry.offerer)
+            *claim == Claim::Refunded
+                || !self.awaits_confirmation(id, entry.offerer) && !awaits_relay()
+        })
+    }
+
+    /// The claims on the locks with the condition of `entry` that its receiver offered on closed channels.
+    fn iter_next_claims(&self, id: ChannelId, entry: &LockOutcome) -> impl Iterator<Item = &Claim> {
+        let receiver = &self.channels[&id].get_opening().parties[entry.offerer.opposite()].key;
+        let condition = entry.lock.condition;
+        self.iter_channels(receiver).flat_map(move |channel| {
+            let side = channel.get_opening().find_side(receiver);
+            let locks = match &channel.stage {
+                Stage::Closed(outcome) => outcome.locks.as_slice(),
+                Stage::Open | Stage::Disputed(_) => &[],
+            };
+            let next = locks
+                .iter()
+                .filter(move |it| Some(it.offerer) == side && it.lock.condition == condition);
+            next.map(|it| &it.claim)
         })
     }
 

@@ -419,3 +419,50 @@ fn release_that_only_the_peer_passed_on_before_a_restore_costs_the_relay_nothing
     let gains = PATH.map(|node| world.compute_gain(node));
     assert_eq!(gains, REFUNDED, "the relay pays a lock whose release only its peer has shown");
 }
+
+/// Closes every channel of `PATH` with the lock pending, and lets the payee release it. Only `visitors` then
+/// visit, before the ledger loses the release and the payee files the proof.
+fn file_proof_after_lost_release(visitors: &[NodeIndex]) -> World {
+    let (mut world, filing) = withhold_proof_of_open_lock();
+    for [offerer, receiver] in CHANNELS {
+        world.close_channel(offerer, receiver, true);
+        world.close_channel(receiver, offerer, true);
+    }
+    run_visits(&mut world);
+    let backup = world.clone();
+    world.advance_time(100 * TIMEOUT);
+    world.visit_ledger(PAYEE);
+    visitors.iter().for_each(|node| world.visit_ledger(*node));
+    world.drop_packets();
+    world.make_dishonest(PAYEE);
+    world.accept_lost_revision(&backup);
+    world.submit_actions(PAYEE, vec![filing]);
+    world
+}
+
+#[test]
+fn relays_repeat_their_lost_releases_before_the_payer_pays() {
+    for order in [[PAYER, RELAY_1, RELAY_2], [RELAY_2, RELAY_1, PAYER]] {
+        let mut world = file_proof_after_lost_release(&[RELAY_2, RELAY_1]);
+        order.into_iter().for_each(|node| world.visit_ledger(node));
+        assert_eq!(world.get_ledger().audit().in_pending_locks.0, 0);
+        let gains = PATH.map(|node| world.compute_gain(node));
+        assert_eq!(gains, REFUNDED, "a relay keeps the amount of a refunded lock");
+    }
+}
+
+#[test]
+fn every_hop_pays_if_no_relay_saw_the_lost_release() {
+    let mut world = file_proof_after_lost_release(&[]);
+    run_visits(&mut world);
+    assert_eq!(PATH.map(|node| world.compute_gain(node)), PAID);
+}
+
+#[test]
+#[should_panic(expected = "a relay keeps the amount of a refunded lock")]
+fn hops_agree_if_only_the_last_relay_saw_the_lost_release() {
+    let mut world = file_proof_after_lost_release(&[RELAY_2]);
+    (0..2).for_each(|_| world.pass_visit_interval());
+    let gains = PATH.map(|node| world.compute_gain(node));
+    assert!([PAID, REFUNDED].contains(&gains), "a relay keeps the amount of a refunded lock");
+}
