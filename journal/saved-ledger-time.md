@@ -18,4 +18,11 @@
 A visitor whose own clock is unset likewise refuses the correct dates of a payer that has not visited.
 **Expected to fail:** `only_visitor_of_a_ledger_with_a_saved_clock_pays` and `unset_relay_forwards_after_a_visit_to_a_ledger_with_a_saved_clock` in `tests/wallet/known_issues/ledger_clock.rs`.
 
+**Attempts.** Each passed one of these tests. Neither was kept, since each widens what a dishonest payer may do while the ledger's time is right. The costs are calculated, not measured.
+
+- A node without an answer in this boot accepts dates back to its last signed time. The only visitor then pays. But after any reboot without the ledger, a backdated lock's claim expires 75 days after the signed time:
+  30 days after an estimate that is 45 days later, and sooner after a later one. That may suffice for a node that visits every 30 days. No fault search checked it.
+- A visitor with an unset clock accepts dates up to its peers' median, if that is at most 45 days after the ledger's time. The unset relay then forwards.
+  But of two peers, the later one is the median. One dishonest peer could thus freeze such a relay's funds 45 days longer, and no visit would prevent it.
+
 The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).

@@ -22,4 +22,7 @@ A restart of the payer fetches its peers' current readings. The fix is to send a
 For the same reason, a relay without a correct reading still refuses correct dates after an outage of over 47 days.
 **Expected to fail:** `unset_node_accepts_a_correct_date_after_50_days`, in the same file.
 
+**Attempts.** [Accepting dates back to the last signed time](saved-ledger-time.md) passed the first test without a new message, but shortens the time to claim a backdated lock.
+Accepting every later date at a node without any time source passed the second, but lets a dishonest payer freeze that node's funds without limit. Neither was kept.
+
 The on-time shares of three towns are in [the cost of the fixes](cost-of-the-fixes.md).
