@@ -14,4 +14,4 @@ A pass that is interrupted for an hour starts again, so the oldest locks never w
 
 **Cost.** At each regular visit, one more visit per 1,024 such locks.
 
-**Tests.** `lost_commit_is_paid_behind_a_full_page_of_expired_locks_at_the_relay` and `…_at_the_beneficiary` in `lab/conformance`. Both showed `failed` without the fix.
+**Tests.** `lost_commit_is_paid_behind_a_full_page_of_expired_locks_at_the_relay` and `lost_commit_is_paid_behind_a_full_page_of_expired_locks_at_the_beneficiary` in `lab/conformance`. Both showed `failed` without the fix.

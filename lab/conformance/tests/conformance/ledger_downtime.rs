@@ -52,3 +52,38 @@ fn wiped_payee_is_paid_whole_although_a_downtime_precedes_its_relays_close() {
     assert_eq!(world.get_status(PAYMENT), Some(Status::Saved));
     assert_eq!(world.compute_gain(PAYEE), PAID[PAYEE]);
 }
+
+/// The payee vanishes before it gets the secret, and the ledger is down for `downtime_day_count` days
+/// from day 30. Asserts that the ledger holds a pending lock on day 89, and none on day 92.
+fn assert_refund_after_claim_period(downtime_day_count: u32) {
+    let mut world = create_committed();
+    world.drop_packets();
+    for day in 1..=92 {
+        world.advance_time(DAY);
+        if (30..30 + downtime_day_count).contains(&day) {
+            continue;
+        }
+        world.resume_ledger();
+        [RELAY_2, RELAY_1, PAYER].into_iter().for_each(|node| world.visit_ledger(node));
+        world.run_until_stable(|packet| !packet.involves(PAYEE)).unwrap();
+        if day == 89 {
+            assert_ne!(world.get_ledger().audit().in_pending_locks.0, 0);
+        }
+    }
+    assert_eq!(
+        world.get_ledger().audit().in_pending_locks.0,
+        0,
+        "a lock is pending 92 days after its deadline"
+    );
+}
+
+#[test]
+fn lock_toward_an_absent_payee_ends_after_90_days() {
+    assert_refund_after_claim_period(0);
+}
+
+#[test]
+#[should_panic(expected = "a lock is pending 92 days after its deadline")]
+fn lock_toward_an_absent_payee_ends_after_90_days_although_the_ledger_was_down() {
+    assert_refund_after_claim_period(10);
+}

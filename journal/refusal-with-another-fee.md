@@ -1,0 +1,12 @@
+# A refusal names the fee of another amount
+
+**Found by** a tester of the wallet page, in Chromium and with the commands. 0.3 does the same.
+
+**Symptom.** A channel holds 50.00, and its relay charges 10% and 0.02. Payments of 46.00, 48.00 and 50.00 are all refused "with the relays' fee of 4.56", which is that of 45.44.
+The last "needs 54.56", but costs 55.02. The refusal itself and the amount that can be paid are right, and no money moves.
+
+**Cause.** `find_unaffordable_fee` in `crates/routing` adds up the fees of spending every own channel. `explain_insufficient_funds` omits that fee only for an amount above the balance.
+
+**Not fixed.** It was found too late for a fix to be attempted. The message could omit the fee and the sum whenever they come from that function.
+
+**Expected to fail:** `refusal_names_the_proportional_fee_of_its_own_amount` in `tests/wallet/known_issues/refusals.rs`.
