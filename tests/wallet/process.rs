@@ -28,7 +28,6 @@ pub fn wait_until(description: &str, mut is_met: impl FnMut() -> bool) {
     }
 }
 
-#[track_caller]
 /// Repeats `read` after a signal, such as SIGCHLD, which interrupts a read on a socket with a timeout.
 pub fn retry_interrupted<T>(mut read: impl FnMut() -> std::io::Result<T>) -> std::io::Result<T> {
     loop {
@@ -39,6 +38,7 @@ pub fn retry_interrupted<T>(mut read: impl FnMut() -> std::io::Result<T>) -> std
     }
 }
 
+#[track_caller]
 pub fn assert_contains(text: &str, expected: &str) {
     assert!(text.contains(expected), "expected {expected:?} in:\n{text}");
 }

@@ -1,5 +1,7 @@
 //! Locks that are open again after the ledger has lost records.
 
+use std::time::Duration;
+
 use meshpay_conformance::{DAY, TIMEOUT};
 use meshpay_protocol::ledger::Action;
 
@@ -465,4 +467,76 @@ fn hops_agree_if_only_the_last_relay_saw_the_lost_release() {
     (0..2).for_each(|_| world.pass_visit_interval());
     let gains = PATH.map(|node| world.compute_gain(node));
     assert!([PAID, REFUNDED].contains(&gains), "a relay keeps the amount of a refunded lock");
+}
+
+/// The ledger loses a release twice, `interval` apart, and the relay repeats it in between.
+fn assert_release_survives_two_restores(interval: Duration) {
+    let (mut world, filing) = withhold_proof_of_open_lock();
+    close_last_hop(&mut world);
+    let backup = world.clone();
+    world.advance_time(100 * TIMEOUT);
+    run_visits(&mut world);
+    world.deliver_channel_messages();
+    assert_eq!(count_locks(&world, PAYER, RELAY_1), 0);
+    world.drop_packets();
+    world.make_dishonest(PAYEE);
+    world.accept_lost_revision(&backup);
+    run_visits(&mut world);
+    world.advance_time(interval);
+    world.accept_lost_revision(&backup);
+    world.submit_actions(PAYEE, vec![filing]);
+    (0..3).for_each(|_| world.pass_visit_interval());
+    let gains = PATH.map(|node| world.compute_gain(node));
+    assert_eq!(gains, REFUNDED, "the relay pays a lock whose release was lost twice");
+}
+
+#[test]
+fn release_survives_two_restores_one_second_apart() {
+    assert_release_survives_two_restores(Duration::from_secs(1));
+}
+
+/// A known issue (`journal/two-restores-in-one-second.md`).
+#[test]
+#[should_panic(expected = "the relay pays a lock whose release was lost twice")]
+fn release_survives_two_restores_in_the_same_second() {
+    assert_release_survives_two_restores(Duration::ZERO);
+}
+
+/// Both hops of a funding lock are pending at the ledger, and the beneficiary ends the last with a total of 2.
+/// Only `visitors` then visit, before the ledger loses the ends and the beneficiary files a total of 4.
+fn assert_funding_hops_agree_after_lost_end(visitors: &[NodeIndex]) {
+    let mut world = create_open(3);
+    crate::voucher::commit_voucher(&mut world, 4, None);
+    world.drop_packets();
+    let condition = world.get_condition(&[FUNDER, RELAY, BENEFICIARY]);
+    let [lower, higher] = [2, 4].map(|total| world.forge_claim(&condition, total));
+    let channel = world.get_channel(BENEFICIARY, RELAY).id;
+    world.make_dishonest(BENEFICIARY);
+    [BENEFICIARY, FUNDER].into_iter().for_each(|peer| world.close_channel(RELAY, peer, true));
+    world.visit_ledger(RELAY);
+    (0..2).for_each(|_| world.pass_visit_interval());
+    let backup = world.clone();
+    let end = Action::End { channel, index: 0, claim: Some(lower) };
+    assert_eq!(world.submit_actions(BENEFICIARY, vec![end]).rejections, []);
+    visitors.iter().for_each(|node| (0..3).for_each(|_| world.visit_ledger(*node)));
+    world.drop_packets();
+    world.accept_lost_revision(&backup);
+    let filing = Action::FileClaim { condition: *condition, claim: higher };
+    world.submit_actions(BENEFICIARY, vec![filing]);
+    (0..3).for_each(|_| world.visit_ledger(FUNDER));
+    (0..5).for_each(|_| world.pass_visit_interval());
+    let gains = [FUNDER, RELAY, BENEFICIARY].map(|node| world.compute_gain(node));
+    assert!([[-2, 0, 2], [-4, 0, 4]].contains(&gains), "the hops pay different totals: {gains:?}");
+}
+
+#[test]
+fn funding_hops_agree_if_the_funder_saw_the_lost_end() {
+    assert_funding_hops_agree_after_lost_end(&[RELAY, FUNDER]);
+}
+
+/// A known issue (`journal/restored-end-on-one-funding-hop.md`).
+#[test]
+#[should_panic(expected = "the hops pay different totals: [-4, 2, 2]")]
+fn funding_hops_agree_if_only_the_relay_saw_the_lost_end() {
+    assert_funding_hops_agree_after_lost_end(&[RELAY]);
 }
