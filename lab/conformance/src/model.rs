@@ -122,8 +122,20 @@ impl Model {
 
     /// Visits every state, or stops at the first broken promise.
     pub fn check(&self, thread_count: usize) -> Report {
-        let builder = self.build_search().checker().threads(thread_count);
-        let checker = builder.finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
+        Self::build_report(self.configure_checker(thread_count).spawn_bfs().join())
+    }
+
+    /// Visits the same states as [`check`](Self::check) in far less memory, since it keeps no frontier.
+    /// Its counterexample may not be the shortest.
+    pub fn check_depth_first(&self, thread_count: usize) -> Report {
+        Self::build_report(self.configure_checker(thread_count).spawn_dfs().join())
+    }
+
+    fn configure_checker(&self, thread_count: usize) -> stateright::CheckerBuilder<Search> {
+        self.build_search().checker().threads(thread_count).finish_when(HasDiscoveries::AnyFailures)
+    }
+
+    fn build_report(checker: impl Checker<Search>) -> Report {
         let counterexample = checker.discovery(PROMISES).map(|path| {
             let world = path.last_state().world.clone();
             let describe =

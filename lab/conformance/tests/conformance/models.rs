@@ -5,7 +5,7 @@ use meshpay_conformance::model::{Model, list_models, list_walk_models};
 use meshpay_protocol::Experiments;
 use rayon::prelude::*;
 
-const THREAD_COUNT: usize = 2;
+const THREAD_COUNT: usize = 8;
 const PARALLEL_MODEL_COUNT: usize = 4;
 
 #[test]
@@ -13,7 +13,7 @@ fn every_model_keeps_the_promises() {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(PARALLEL_MODEL_COUNT).build().unwrap();
     pool.install(|| {
         list_models().into_par_iter().with_max_len(1).for_each(|model| {
-            let report = model.check(THREAD_COUNT);
+            let report = model.check_depth_first(THREAD_COUNT);
             assert!(report.counterexample.is_none(), "{}: {report:#?}", model.name);
             assert!(report.has_paid_execution, "no execution of {} pays", model.name);
         })
