@@ -16,3 +16,4 @@ therefore failed with 100.00, and the batch paid. The router now keeps the relea
 and a row that a voucher paid left that reservation's money to the other rows.
 
 **Still open.** A funder keeps only a reservation's total fee, so beyond its own hop a quote counts the released capacity alone. Where a relay is the bottleneck, it can refuse the last few cents.
+That is read from the code. One directed test, of a relay's whole deposit after a release, did not show it.
