@@ -8,13 +8,13 @@ use crate::closes::{close_channel, find_channel, wait_for_payout};
 use crate::network::{DEPOSIT_CENTS, Network, PAYMENT_ID};
 use crate::process::{Process, wait_until};
 
-const KIOSK: usize = 1;
+pub const KIOSK: usize = 1;
 
-fn count_locks(network: &Network, own: usize, peer: usize) -> usize {
+pub fn count_locks(network: &Network, own: usize, peer: usize) -> usize {
     find_channel(network, own, peer)["locks"].as_array().unwrap().len()
 }
 
-fn close_payee_channel(network: &mut Network) {
+pub fn close_payee_channel(network: &mut Network) {
     network.start_ledger();
     close_channel(network, [2, KIOSK], &[]);
     wait_for_payout(network, [2, KIOSK]);
@@ -22,7 +22,7 @@ fn close_payee_channel(network: &mut Network) {
 }
 
 /// Leaves node 0 paused with a signed lock toward node 2, which the killed kiosk has not seen.
-fn sign_undelivered_lock(network: &mut Network) -> Process {
+pub fn sign_undelivered_lock(network: &mut Network) -> Process {
     let (_, invoice) = network.nodes[2].create_invoice("20.00", "");
     network.nodes[0].run_json(&["pay", &invoice, "--quote"]);
     network.nodes[KIOSK].get_process().send_signal(Signal::STOP);

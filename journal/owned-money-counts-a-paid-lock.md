@@ -1,0 +1,10 @@
+# "You own" counts a paid lock after a disk loss
+
+**Found by** the tester of the [final record](final-record.md), in one run. It was not repeated.
+
+**Symptom.** A payer had deducted a payment of 4.12, with its fee, whose lock was still open. It lost its store. Once its peers had answered, "You own" was 4.12 higher and not marked as estimated,
+until the lock settled 2 s later. No money was lost.
+
+**Cause**, as read from the record. The lock returned in the resume, but the payment's record did not, so the wallet counted the lock as its own money.
+
+**Not fixed.** No fix was tried: the code was frozen. The figure could stay estimated while the wallet has a recovered lock without its payment. There was no time for a test.
