@@ -33,7 +33,7 @@ use self::output::Printer;
 use crate::amount::parse_amount;
 
 /// How long a node may take to answer a request that waits for nothing. It exceeds the timeout of
-/// a ledger visit.
+/// a ledger sync.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(45);
 
 /// The exit codes. Code 2 is a usage error.

@@ -217,7 +217,7 @@ fn build_town(roster: &Roster, wallets: &[Wallet]) -> Town {
 }
 
 /// Gives each of the user's homes whose node has never run its account as the ledger has it, so that it
-/// needs no visit. Any other wallet learns of its channels and funds at its next visit.
+/// needs no sync. Any other wallet learns of its channels and funds at its next sync.
 async fn update_first_lists(
     wallets: impl Iterator<Item = &Wallet>,
     client: &Client,

@@ -43,7 +43,7 @@ enum ChannelCommand {
     List,
     /// Close a channel, or withdraw or decline a proposal. The ledger pays out once both ends agree
     Close(CloseArgs),
-    /// Visit the ledger now, to complete opens and closes, and list the channels
+    /// Sync with the ledger now, to complete opens and closes, and list the channels
     Sync,
 }
 
@@ -97,7 +97,7 @@ pub(super) async fn manage_channels(
         }
         command @ (ChannelCommand::List | ChannelCommand::Sync) => {
             if matches!(command, ChannelCommand::Sync) {
-                // The node learns of proposals and closes at one visit, and answers them at the next.
+                // The node learns of proposals and closes at one sync, and answers them at the next.
                 client.visit_ledger().await?;
                 client.visit_ledger().await?;
             }

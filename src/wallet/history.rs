@@ -89,11 +89,11 @@ pub async fn wait_for_verification<T>(
     }
 }
 
-/// Calls `visit` for every entry that is not proven older than `max_age_s`, newest first.
-pub async fn visit_entries(
+/// Calls `sync_request` for every entry that is not proven older than `max_age_s`, newest first.
+pub async fn sync_entries(
     client: &Client,
     max_age_s: Option<u64>,
-    mut visit: impl FnMut(HistoryEntry),
+    mut sync_request: impl FnMut(HistoryEntry),
 ) -> Result<(), ClientError> {
     let mut before = None;
     loop {
@@ -101,7 +101,7 @@ pub async fn visit_entries(
             Some(max_age_s) => client.list_recent_history(before, PAGE_SIZE, max_age_s).await?,
             None => client.list_history(before, PAGE_SIZE).await?,
         };
-        page.entries.into_iter().for_each(&mut visit);
+        page.entries.into_iter().for_each(&mut sync_request);
         before = page.next_before;
         if before.is_none() {
             return Ok(());

@@ -80,7 +80,7 @@ pub(super) async fn show_node(context: &Context) -> anyhow::Result<Outcome> {
     };
     let payees = Payees::load(context)?;
     context.printer.print_result(&json!({ "node": info, "active_payments": payments }), || {
-        let last_visit = Some(info.ledger_time).filter(|&time| time > 0).map(format_local_time);
+        let last_sync = Some(info.ledger_time).filter(|&time| time > 0).map(format_local_time);
         let mut lines = vec![
             format_field(
                 "Node",
@@ -90,7 +90,7 @@ pub(super) async fn show_node(context: &Context) -> anyhow::Result<Outcome> {
             format_field("Links", info.statistics.link_count),
             format_field("Channels", info.statistics.channel_count),
             format_field("Open locks", info.statistics.open_lock_count),
-            format_field("Ledger data of", last_visit.as_deref().unwrap_or("never")),
+            format_field("Ledger data of", last_sync.as_deref().unwrap_or("never")),
         ];
         if !info.links.is_empty() {
             let rows = info.links.iter().map(|link| {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
 use meshpay_base::NodeKind;
-use meshpay_protocol::ledger::{ChannelList, Signed, Visit, VisitNonce};
+use meshpay_protocol::ledger::{ChannelList, Signed, SyncNonce, SyncRequest};
 use meshpay_protocol::{Identity, NodeKey};
 use meshpay_runtime::link::Endpoint;
 use meshpay_runtime::model::get_variant_name;
@@ -178,13 +178,22 @@ fn find_listed_kind(list: &ChannelList, key: NodeKey) -> Option<NodeKind> {
     kinds.max_by_key(|kind| *kind == NodeKind::Kiosk)
 }
 
-/// Asks the ledger for the wallet's kind in its newest channel, by a visit without actions.
+/// Asks the ledger for the wallet's kind in its newest channel, by a sync without actions.
 async fn fetch_certified_kind(ledger: SocketAddr, seed: &Seed) -> Option<NodeKind> {
     let identity = Identity::from_seed(seed);
-    let visit = Signed::sign(&identity, Visit::new(VisitNonce(rand::random()), Vec::new()));
+    let sync_request =
+        Signed::sign(&identity, SyncRequest::new(SyncNonce(rand::random()), Vec::new()));
     let client = meshpay_ledger::Client::new(ledger).with_timeout(LEDGER_TIMEOUT);
-    let opening =
-        client.visit(&identity, visit).await.ok()?.body.channels.pop()?.certificate.body.opening;
+    let opening = client
+        .sync(&identity, sync_request)
+        .await
+        .ok()?
+        .body
+        .channels
+        .pop()?
+        .certificate
+        .body
+        .opening;
     Some(opening.parties[opening.find_side(&identity.key())?].kind)
 }
 

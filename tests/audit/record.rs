@@ -154,7 +154,7 @@ pub struct Row {
 pub struct Account {
     pub healed_channels: Vec<Channel>,
     pub closed_channels: Vec<Channel>,
-    /// After the last ledger visit.
+    /// After the last ledger sync.
     pub info: Info,
     pub statement: Vec<Row>,
 }

@@ -188,12 +188,12 @@ async fn visit_ledger(network: &Network) {
     }
 }
 
-/// Ends the dispute window, in steps that keep every gap between two visits below 30 days.
+/// Ends the dispute window, in steps that keep every gap between two syncs below 30 days.
 async fn end_dispute_window(network: &Network) {
     let client = meshpay_ledger::Client::new(network.ledger_address);
     let operator = meshpay_ledger::key_file::load(&network.ledger_directory).unwrap();
     for _ in 0..2 {
-        // The second visit answers what the first one showed.
+        // The second sync answers what the first one showed.
         visit_ledger(network).await;
         visit_ledger(network).await;
         let time = client.audit(&operator).await.unwrap().time;

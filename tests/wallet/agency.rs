@@ -172,7 +172,7 @@ fn old_store_repeats_no_batch_or_refund_before_its_channels_resume() {
     agency.network.wait_until_idle();
 
     // After a failure, each is paid under an id that the backup does not derive.
-    agency.network.visit_ledger_once(1);
+    agency.network.sync_ledger_once(1);
     agency.network.nodes[0].kill();
     agency.run("Week 1", &["--timeout", "1"]).expect_code(3);
     agency.network.nodes[1].run(&["refund", &sale_id, "--timeout", "1"]).expect_code(3);

@@ -95,7 +95,7 @@ fn ledger_counts_the_time_of_a_suspend() {
 }
 
 #[test]
-fn correct_clock_pays_long_after_the_last_ledger_visit() {
+fn correct_clock_pays_long_after_the_last_ledger_sync() {
     let (mut network, offset_s) = (Network::start_line(3), 66 * DAY_S);
     network.nodes.iter_mut().for_each(Node::kill);
     network.nodes.iter().for_each(|node| node.home.write_clock_offset(offset_s).unwrap());

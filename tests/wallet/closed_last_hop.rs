@@ -15,13 +15,13 @@ use crate::network::{DEPOSIT_CENTS, Network, Node, PAYMENT_ID, draw_loopback_add
 use crate::owned::get_owned_cents;
 use crate::process::wait_until;
 
-/// Makes every ledger visit of `node` fail from its next start on.
+/// Makes every ledger sync of `node` fail from its next start on.
 pub fn cut_off_from_ledger(node: &Node) {
     let address = format!("{}:7400", draw_loopback_address());
     node.edit_config(|config| config.ledger = Some(address.parse().unwrap()));
 }
 
-fn attempt_visits(nodes: &[Node]) {
+fn attempt_syncs(nodes: &[Node]) {
     nodes.iter().for_each(|node| _ = node.run(&["channel", "sync"]));
 }
 
@@ -42,7 +42,7 @@ pub fn close_last_hop(network: &mut Network) {
     network.start_ledger();
     close_channel(network, [PAYEE, RELAY], &[]);
     wait_until("both ends have the outcome", || {
-        attempt_visits(&network.nodes[RELAY..]);
+        attempt_syncs(&network.nodes[RELAY..]);
         find_channel(network, PAYEE, RELAY)["phase"] == "closed"
             && find_channel(network, RELAY, PAYEE)["phase"] == "closed"
     });
@@ -50,7 +50,7 @@ pub fn close_last_hop(network: &mut Network) {
 
 fn wait_for_release(network: &Network) {
     wait_until("the payer has nothing reserved", || {
-        attempt_visits(&network.nodes);
+        attempt_syncs(&network.nodes);
         get_figures(&network.nodes[PAYER], ["reserved_cents"]) == [0]
     });
 }
@@ -78,7 +78,7 @@ fn check_commit_after_refill() -> bool {
     wait_for_release(&network);
     network.nodes[PAYER].wait_for_payment_status(PAYMENT_ID, "saved");
     wait_until("the ledger has paid the voucher", || {
-        attempt_visits(&network.nodes);
+        attempt_syncs(&network.nodes);
         get_figures(&network.nodes[PAYEE], ["account_cents"]) == [DEPOSIT_CENTS + 300]
     });
     true

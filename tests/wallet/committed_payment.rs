@@ -81,7 +81,7 @@ pub fn link_payer_to_payee(network: &mut Network) {
     });
 }
 
-/// Lets every node visit the ledger until the payee's channel with `peer` is closed.
+/// Lets every node sync with the ledger until the payee's channel with `peer` is closed.
 pub fn wait_for_close(network: &Network, peer: usize) {
     wait_until("the payee's channel is closed", || {
         network.nodes.iter().for_each(visit_ledger);

@@ -178,7 +178,7 @@ fn first_invoice_after_a_restore_is_paid_over_a_relearned_channel_and_never_deni
         let image = paths.map(|path| (fs::read(&path).ok(), path));
         process.send_signal(Signal::CONT);
         if has_ledger {
-            network.visit_ledger_once(1);
+            network.sync_ledger_once(1);
         }
         network.nodes[0].start();
         network.wait_until_idle();

@@ -22,10 +22,10 @@ const DAY: Duration = Duration::from_secs(24 * HOUR.as_secs());
 /// The hash of the first lock in a state that was submitted through `proxy`.
 fn find_submitted_hash(proxy: &LedgerProxy) -> Option<SecretHash> {
     proxy.list_requests().iter().find_map(|request| {
-        let Ok(Request::Visit(visit)) = decode_versioned(WIRE_VERSION, request) else {
+        let Ok(Request::SyncRequest(sync_request)) = decode_versioned(WIRE_VERSION, request) else {
             return None;
         };
-        visit.body.actions.iter().find_map(|action| {
+        sync_request.body.actions.iter().find_map(|action| {
             let Action::Submit { submission, .. } = action else { return None };
             let mut locks = submission.evidence.state.sides.iter().flat_map(|it| it.locks.values());
             Some(locks.next()?.lock.condition.hash)
@@ -56,7 +56,7 @@ fn wiped_payee_is_paid_by_secrets_whose_filing_does_not_name_the_lock() {
     network.nodes[PAYEE].start();
     let part_cents = find_channel(&network, RELAY, PAYEE)["locks"][0]["amount_cents"].as_i64();
     network.advance_ledger_clock(30 * DAY);
-    // Each node makes the further visits by itself.
+    // Each node makes the further syncs by itself.
     visit_ledger(&network.nodes[RELAY]);
     wait_until("the payee's channel is closed", || {
         visit_ledger(&network.nodes[PAYEE]);
@@ -125,11 +125,11 @@ fn rebooted_relay_submits_for_filed_secrets_in_its_second_exchange() {
         find_submitted_hash(&proxy).is_some()
     });
     let requests = proxy.list_requests();
-    let mut visits = requests[start_index..].iter().filter_map(|request| {
-        let Ok(Request::Visit(visit)) = decode_versioned(WIRE_VERSION, request) else {
+    let mut syncs = requests[start_index..].iter().filter_map(|request| {
+        let Ok(Request::SyncRequest(sync_request)) = decode_versioned(WIRE_VERSION, request) else {
             return None;
         };
-        Some(visit.body.actions.iter().any(|action| matches!(action, Action::Submit { .. })))
+        Some(sync_request.body.actions.iter().any(|action| matches!(action, Action::Submit { .. })))
     });
-    assert_eq!(visits.position(|has_submission| has_submission), Some(1));
+    assert_eq!(syncs.position(|has_submission| has_submission), Some(1));
 }

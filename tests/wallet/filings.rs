@@ -13,7 +13,7 @@ pub const PAYER: usize = 0;
 pub const VENDOR: usize = 1;
 pub const RELAY: usize = 2;
 pub const AMOUNT_CENTS: i64 = 800;
-const VISIT_INTERVAL: Duration = Duration::from_secs(20 * 24 * 60 * 60);
+const LEDGER_SYNC_INTERVAL: Duration = Duration::from_secs(20 * 24 * 60 * 60);
 
 /// The channels lead through the relay and the links through the vendor, so the payer reaches the vendor
 /// while the relay is off.
@@ -36,17 +36,17 @@ fn get_channel(node: &Node) -> Value {
     node.run_json(&["channel", "list"])[0].clone()
 }
 
-/// The first visit gives `node` the ledger's time, and the second does what is due by it.
+/// The first sync gives `node` the ledger's time, and the second does what is due by it.
 fn visit_ledger(node: &Node) {
     for _ in 0..2 {
         node.run_json(&["channel", "sync"]);
     }
 }
 
-/// Advances the ledger's clock `interval_count` times. The running nodes visit it after each.
+/// Advances the ledger's clock `interval_count` times. The running nodes sync it after each.
 pub fn pass_intervals(network: &Network, interval_count: usize) {
     for _ in 0..interval_count {
-        network.advance_ledger_clock(VISIT_INTERVAL);
+        network.advance_ledger_clock(LEDGER_SYNC_INTERVAL);
         network.nodes.iter().filter(|node| node.process.is_some()).for_each(visit_ledger);
     }
 }

@@ -25,7 +25,7 @@ pub fn close_with_unseen_payout(network: &mut Network) {
     network.nodes[2].kill();
     network.start_ledger();
     close_channel(network, [VENDOR, 2], &[]);
-    // The visits choose the consent, submit it and read the result.
+    // The syncs choose the consent, submit it and read the result.
     for _ in 0..3 {
         network.nodes[VENDOR].run_json(&["channel", "sync"]);
     }

@@ -44,21 +44,21 @@ fn repeat_batch_after_correction(ledger_offset_s: i64, node_offset_s: i64) -> Ex
     run_batch("Water", 2 * DAY_S, 2 * DAY_S)
 }
 
-/// Boots a line of nodes with the clock offsets `offsets_s`. Only those in `visitor_indices`
-/// visit a ledger with `ledger_offset_s`.
-pub fn boot_line(offsets_s: &[i64], ledger_offset_s: i64, visitor_indices: &[usize]) -> Network {
+/// Boots a line of nodes with the clock offsets `offsets_s`. Only those in `requester_indices`
+/// sync with a ledger with `ledger_offset_s`.
+pub fn boot_line(offsets_s: &[i64], ledger_offset_s: i64, requester_indices: &[usize]) -> Network {
     let mut network = Network::start_line(offsets_s.len());
     network.nodes.iter_mut().for_each(Node::kill);
     for (node, offset_s) in network.nodes.iter().zip(offsets_s) {
         node.home.write_clock_offset(*offset_s).unwrap();
     }
     restart_ledger(&mut network, ledger_offset_s);
-    for &index in visitor_indices {
+    for &index in requester_indices {
         network.nodes[index].start();
         network.nodes[index].run_json(&["channel", "sync"]);
     }
     network.kill_ledger();
-    for index in (0..offsets_s.len()).rev().filter(|index| !visitor_indices.contains(index)) {
+    for index in (0..offsets_s.len()).rev().filter(|index| !requester_indices.contains(index)) {
         network.nodes[index].start();
     }
     network.wait_until_idle();
@@ -77,7 +77,7 @@ pub fn boot_line_with_one_set_clock(offset_s: i64) -> Network {
 }
 
 #[test]
-fn set_and_unset_clocks_pay_each_other_after_visits_to_a_ledger_with_an_unset_clock() {
+fn set_and_unset_clocks_pay_each_other_after_syncs_with_a_ledger_with_an_unset_clock() {
     let mut network = boot_line_with_one_set_clock(20 * DAY_S);
     restart_ledger(&mut network, UNSET_OFFSET_S);
     for node in &network.nodes {
@@ -93,7 +93,7 @@ fn node_without_any_time_source_accepts_a_correct_date() {
 }
 
 #[test]
-fn relay_forwards_after_a_visit_to_a_ledger_with_a_saved_clock() {
+fn relay_forwards_after_a_sync_with_a_ledger_with_a_saved_clock() {
     boot_line(&[20 * DAY_S; 3], 0, &[1]).pay_invoice(0, 2, "1.00");
 }
 
@@ -143,7 +143,7 @@ fn correcting_a_saved_ledger_clock_does_not_end_the_repeat_check() {
 }
 
 #[test]
-fn relay_forwards_after_a_visit_to_a_ledger_with_an_unset_clock() {
+fn relay_forwards_after_a_sync_with_a_ledger_with_an_unset_clock() {
     let mut network = Network::start_line(3);
     restart_nodes(&mut network, 20 * DAY_S);
     for index in [0, 2] {

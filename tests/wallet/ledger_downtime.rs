@@ -111,7 +111,7 @@ fn relay_that_lost_a_settlement_is_paid_after_a_downtime_longer_than_the_claim_p
 }
 
 #[test]
-fn proof_that_became_due_since_the_last_visit_is_filed_before_the_next_periodic_one() {
+fn proof_that_became_due_since_the_last_sync_is_filed_before_the_next_periodic_one() {
     let mut network = (0..10).find_map(|_| try_losing_settlement()).expect("a link is cut in time");
     network.nodes.iter_mut().for_each(Node::kill);
     network.start_ledger();

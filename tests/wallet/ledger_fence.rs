@@ -20,7 +20,7 @@ use crate::network::{Network, Node, PAYMENT_ID};
 use crate::outcomes::wipe_store;
 use crate::process::{Process, wait_until};
 
-/// Returns the requests that reach the address of the stopped ledger during one visit of the payee.
+/// Returns the requests that reach the address of the stopped ledger during one sync of the payee.
 fn intercept_requests(network: &Network, ledger_address: SocketAddr) -> Vec<Vec<u8>> {
     let listener = TcpListener::bind(ledger_address).unwrap();
     listener.set_nonblocking(true).unwrap();
@@ -142,7 +142,7 @@ fn delayed_ledger_response_does_not_reopen_a_closed_channel() {
     payee.kill();
     payee.edit_config(|config| config.ledger = Some(proxy.local_addr().unwrap()));
     payee.start();
-    // A failed visit makes the payee turn to its peer.
+    // A failed sync makes the payee turn to its peer.
     drop(proxy.accept().unwrap());
     let _command = Process::spawn(payee.create_command(&["channel", "sync"]));
     let (mut stream, _) = proxy.accept().unwrap();
@@ -157,7 +157,7 @@ fn delayed_ledger_response_does_not_reopen_a_closed_channel() {
     link.cut();
     stream.write_all(&response).ok();
     drop(stream);
-    // This visit starts after the delayed one has ended.
+    // This sync starts after the delayed one has ended.
     network.nodes[PAYEE].run(&["channel", "sync"]);
     assert_eq!(find_channel(&network, PAYEE, RELAY)["phase"], "closed");
 }

@@ -7,7 +7,7 @@ use meshpay_ledger::RequestError;
 use meshpay_ledger::limits::{MAX_CONNECTION_COUNT, TRANSFER_TIMEOUT};
 use meshpay_ledger::wire::{Reply, Request, Response, WIRE_VERSION};
 use meshpay_protocol::codec::{Digest, decode_versioned, encode_versioned};
-use meshpay_protocol::ledger::{Action, Signed, Submission, Visit, VisitNonce};
+use meshpay_protocol::ledger::{Action, Signed, Submission, SyncNonce, SyncRequest};
 use meshpay_protocol::limits::MAX_OPERATION_COUNT;
 use meshpay_protocol::state::{Opening, Operation, Party, SignedState};
 use meshpay_protocol::{Amount, Identity};
@@ -15,10 +15,10 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::network::Network;
 
-fn encode_visit(visit: Visit) -> Vec<u8> {
+fn encode_sync_request(sync_request: SyncRequest) -> Vec<u8> {
     encode_versioned(
         WIRE_VERSION,
-        &Request::Visit(Signed::sign(&Identity::from_seed(&[1; 32]), visit)),
+        &Request::SyncRequest(Signed::sign(&Identity::from_seed(&[1; 32]), sync_request)),
     )
 }
 
@@ -49,7 +49,7 @@ fn request_that_decodes_to_many_times_its_size_is_refused() {
     let list = Some(vec![Operation::Close; MAX_OPERATION_COUNT]);
     let submission = Box::new(Submission::new(SignedState { list, ..SignedState::new(&opening) }));
     let actions = vec![Action::Submit { channel: opening.to_channel_id(), submission }; 1000];
-    let request = encode_visit(Visit::new(VisitNonce([0; 16]), actions));
+    let request = encode_sync_request(SyncRequest::new(SyncNonce([0; 16]), actions));
     let response = finish_request(connect_to_ledger(&network), &request);
     let error =
         decode_versioned::<Response>(WIRE_VERSION, &response).unwrap().map(drop).unwrap_err();
@@ -60,7 +60,7 @@ fn request_that_decodes_to_many_times_its_size_is_refused() {
 }
 
 #[test]
-fn idle_connections_do_not_block_a_visit() {
+fn idle_connections_do_not_block_a_sync() {
     let limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
     let mut network = Network::start_line(2);
@@ -76,8 +76,10 @@ fn request_that_arrives_steadily_may_outlast_the_transfer_timeout() {
     let mut network = Network::start_line(2);
     network.start_ledger();
     let known_funding = vec![Digest([0; 32]); 6000];
-    let request =
-        encode_visit(Visit { known_funding, ..Visit::new(VisitNonce([0; 16]), Vec::new()) });
+    let request = encode_sync_request(SyncRequest {
+        known_funding,
+        ..SyncRequest::new(SyncNonce([0; 16]), Vec::new())
+    });
     let mut stream = connect_to_ledger(&network);
     for part in request.chunks(request.len() / PART_COUNT as usize) {
         stream.write_all(part).unwrap();

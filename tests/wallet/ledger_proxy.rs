@@ -20,7 +20,7 @@ pub enum Verdict {
     Duplicate,
 }
 
-/// Gets whether the request is a visit with actions.
+/// Gets whether the request is a sync with actions.
 type Filter = fn(bool) -> Verdict;
 
 struct State {
@@ -83,7 +83,7 @@ fn forward_request(
     client.read_to_end(&mut request)?;
     let has_actions = matches!(
         decode_versioned(WIRE_VERSION, &request),
-        Ok(Request::Visit(visit)) if !visit.body.actions.is_empty()
+        Ok(Request::SyncRequest(sync_request)) if !sync_request.body.actions.is_empty()
     );
     let verdict = {
         let mut state = state.lock().unwrap();

@@ -27,7 +27,7 @@ impl RecordingProxy {
     }
 }
 
-/// Two nodes without a channel or an account. Node 0 visits through the proxy, and node 1 is off.
+/// Two nodes without a channel or an account. Node 0 syncs through the proxy, and node 1 is off.
 fn start_recorded_network() -> (Network, RecordingProxy) {
     let mut network = Network::start(2, &[]);
     network.start_ledger();
@@ -63,7 +63,7 @@ fn accept_proposals(network: &mut Network) -> i64 {
 }
 
 #[test]
-fn replayed_visit_neither_renews_nor_withdraws_a_proposal() {
+fn replayed_sync_neither_renews_nor_withdraws_a_proposal() {
     let (mut network, proxy) = start_recorded_network();
     let [own, peer] = [0, 1].map(|index| network.nodes[index].get_address());
     network.run_ledger_command(&["fund", &own, "100.00"]);
@@ -140,7 +140,7 @@ fn assert_replay_hides_balance(network: &Network, proxy: &RecordingProxy) {
 }
 
 #[test]
-fn replayed_visit_does_not_read_the_current_account() {
+fn replayed_sync_does_not_read_the_current_account() {
     let (network, proxy) = start_recorded_network();
     assert_replay_hides_balance(&network, &proxy);
 }

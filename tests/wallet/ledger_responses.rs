@@ -102,8 +102,8 @@ fn forged_response_leaves_a_withdrawal_undecided() {
 fn forged_response_leaves_a_proposal_undecided() {
     for forge_response in [forge_rejection, forge_version, forge_signer] {
         let mut network = start_funded_network();
-        let visitor = Identity::from_seed(&network.nodes[0].home.read_seed().unwrap());
-        let proxy = start_proxy(&network, move |it| forge_response(&visitor, it));
+        let requester = Identity::from_seed(&network.nodes[0].home.read_seed().unwrap());
+        let proxy = start_proxy(&network, move |it| forge_response(&requester, it));
         let peer = network.nodes[1].get_address();
         let node = &mut network.nodes[0];
         node.kill();

@@ -17,7 +17,7 @@ use crate::network::{DEPOSIT_CENTS, FEE_CENTS, Network, PAYMENT_ID};
 use crate::old_ledger::{accept_old_database, back_up_ledger};
 use crate::process::wait_until;
 
-/// Lets node `own` visit the ledger until its channel with `peer` has `phase` and, if closed, no lock.
+/// Lets node `own` sync with the ledger until its channel with `peer` has `phase` and, if closed, no lock.
 fn wait_for_phase(network: &Network, [own, peer]: [usize; 2], phase: &str) {
     wait_until(&format!("the channel of node {own} is {phase}"), || {
         visit_ledger(&network.nodes[own]);

@@ -1,4 +1,4 @@
-//! The work of a ledger visit stays linear in the number of closing channels.
+//! The work of a ledger sync stays linear in the number of closing channels.
 
 use meshpay_base::NodeKind;
 use meshpay_ledger::provision::{ChannelPlan, Town};
@@ -31,11 +31,11 @@ fn start_hub(channel_count: usize) -> Network {
 }
 
 #[test]
-fn visit_with_closing_channels_costs_about_as_much_as_one_with_open_channels() {
+fn sync_with_closing_channels_costs_about_as_much_as_one_with_open_channels() {
     let network = start_hub(CHANNEL_COUNT);
     let node = &network.nodes[0];
     // A ratio of CPU times depends neither on the machine's speed nor on its load.
-    let measure_visits = || {
+    let measure_syncs = || {
         let cpu_times = (0..3).map(|_| {
             let start = node.get_process().get_cpu_time();
             (0..3).for_each(|_| visit_ledger(node));
@@ -43,9 +43,9 @@ fn visit_with_closing_channels_costs_about_as_much_as_one_with_open_channels() {
         });
         cpu_times.min().unwrap()
     };
-    let open_time = measure_visits();
+    let open_time = measure_syncs();
     node.run_json(&["channel", "close", "--all"]);
-    let closing_time = measure_visits();
+    let closing_time = measure_syncs();
     assert!(closing_time < 3 * open_time, "closing: {closing_time:?}; open: {open_time:?}");
 }
 

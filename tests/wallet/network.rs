@@ -246,8 +246,8 @@ impl Network {
         self.ledger = None;
     }
 
-    /// Runs the stopped ledger for one visit of the node at `index`.
-    pub fn visit_ledger_once(&mut self, index: usize) {
+    /// Runs the stopped ledger for one sync of the node at `index`.
+    pub fn sync_ledger_once(&mut self, index: usize) {
         self.start_ledger();
         self.nodes[index].run_json(&["channel", "sync"]);
         self.kill_ledger();

@@ -135,7 +135,7 @@ fn home_from_before_a_channel_denies_no_payment_on_it() {
 }
 
 #[test]
-fn copied_home_pays_and_sells_and_is_complete_after_one_ledger_visit() {
+fn copied_home_pays_and_sells_and_is_complete_after_one_ledger_sync() {
     let mut network = Network::start_line(2);
     network.nodes[0].kill();
     let directory = network.nodes[0].home.get_directory().to_owned();
@@ -346,7 +346,7 @@ fn payee_refuses_a_batch_row_whose_retry_it_was_paid() {
         network.nodes[0].run(&[&["pay-all", path.to_str().unwrap()], &options[..]].concat())
     };
     let backup = Backup::create_of_store(&mut network, 0);
-    network.visit_ledger_once(0);
+    network.sync_ledger_once(0);
     network.nodes[2].kill();
     run_batch(&network, "1").expect_code(3);
     network.nodes[2].start();

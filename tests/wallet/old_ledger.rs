@@ -103,7 +103,7 @@ fn header_that_selects_the_previous_commit_is_refused() {
     const PRIMARY_SLOT_OFFSET: usize = 9;
     let (mut network, _) = withdraw_after_backup();
     let address = network.nodes[0].get_address();
-    // Without a visit after it, this withdrawal is the last commit.
+    // Without a sync after it, this withdrawal is the last commit.
     network.nodes.iter_mut().for_each(|node| node.kill());
     network.run_ledger_command(&["withdraw", &address, "1.00"]);
     network.kill_ledger();
@@ -114,7 +114,7 @@ fn header_that_selects_the_previous_commit_is_refused() {
 }
 
 #[test]
-fn visit_exposes_an_old_directory_and_the_operator_can_accept_the_loss() {
+fn sync_exposes_an_old_directory_and_the_operator_can_accept_the_loss() {
     let (mut network, old) = withdraw_after_backup();
     network.nodes[1].run_json(&["channel", "sync"]);
     network.open_channel([0, 1]);
@@ -168,7 +168,7 @@ pub fn accept_old_database(network: &mut Network, backup: &Path) {
     network.start_ledger_with(|command| _ = command.args(["--accept-lost-revision", &revision]));
 }
 
-/// Lets the nodes visit until all channels are closed, and expects the accounts to hold `expected_cents`.
+/// Lets the nodes sync until all channels are closed, and expects the accounts to hold `expected_cents`.
 #[track_caller]
 pub fn wait_for_payouts(network: &Network, expected_cents: [u64; 2]) {
     let audit = || network.run_ledger_command(&["audit"]).parse_json();
@@ -321,7 +321,7 @@ fn operator_accepts_each_loss_that_only_nodes_without_a_revision_see() {
 }
 
 #[test]
-fn old_directory_refuses_a_withdrawal_before_any_visit() {
+fn old_directory_refuses_a_withdrawal_before_any_sync() {
     let (mut network, old) = withdraw_after_backup();
     let address = network.nodes[0].get_address();
     network.nodes.iter_mut().for_each(Node::kill);

@@ -130,7 +130,7 @@ fn payment_without_a_lock_fails_after_a_reboot_while_the_payee_is_off() {
     network.nodes[1].get_process().send_signal(Signal::CONT);
     wait_until("the payer has resumed", || network.nodes[0].is_idle());
     assert_eq!(get_status(&network.nodes[0], PAYMENT_ID), "recovering");
-    network.visit_ledger_once(0);
+    network.sync_ledger_once(0);
     network.nodes[0].wait_for_payment_status(PAYMENT_ID, "failed");
 }
 
@@ -152,7 +152,7 @@ fn payment_without_a_lock_fails_by_the_payees_refusal_after_a_reboot_of_the_rela
     network.nodes[1].start();
     wait_until("the payer has resumed", || network.nodes[0].is_idle());
     assert_eq!(get_status(&network.nodes[0], PAYMENT_ID), "recovering");
-    network.visit_ledger_once(0);
+    network.sync_ledger_once(0);
     assert_eq!(get_status(&network.nodes[0], PAYMENT_ID), "recovering");
     network.nodes[2].start();
     network.nodes[0].wait_for_payment_status(PAYMENT_ID, "failed");

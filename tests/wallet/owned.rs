@@ -159,7 +159,7 @@ fn old_home_that_has_missed_a_payout_states_its_money_as_an_estimate() {
     let is_estimated = |node: &Node| node.run_json(&["balance"])["is_owned_estimated"] == true;
     assert!(is_estimated(node), "{} cents are stated as certain", get_owned_cents(node));
     assert_contains(&node.run(&["balance"]).stdout, "(estimated");
-    network.visit_ledger_once(0);
+    network.sync_ledger_once(0);
     network.nodes[0].kill();
     network.nodes[0].start();
     wait_until("a reboot needs no ledger visit", || !is_estimated(&network.nodes[0]));

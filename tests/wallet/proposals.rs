@@ -12,7 +12,7 @@ use crate::ledger_proxy::{LedgerProxy, Verdict};
 use crate::network::{Network, Node, get_text};
 use crate::process::{Process, wait_until};
 
-/// Two nodes with 100.00 each. The first visits the ledger through the proxy.
+/// Two nodes with 100.00 each. The first syncs with the ledger through the proxy.
 fn start_proxied_pair() -> (Network, LedgerProxy, [String; 2]) {
     let (mut network, addresses) = crate::ledger::start_funded_pair();
     let proxy = LedgerProxy::start(&mut network.nodes[0]);
@@ -84,12 +84,12 @@ fn lowered_crossing_proposal_opens_with_both_deposits_after_a_ledger_restart() {
 }
 
 #[test]
-fn crossing_proposals_cause_no_loop_of_visits() {
+fn crossing_proposals_cause_no_loop_of_syncs() {
     let (_network, proxy, ..) = cross_proposals();
     let (start, start_count) = (std::time::Instant::now(), proxy.get_request_count());
     std::thread::sleep(Duration::from_secs(2));
-    let visit_count = (proxy.get_request_count() - start_count) as u64;
-    assert!(visit_count <= start.elapsed().as_secs() + 3, "{visit_count} visits");
+    let sync_count = (proxy.get_request_count() - start_count) as u64;
+    assert!(sync_count <= start.elapsed().as_secs() + 3, "{sync_count} visits");
 }
 
 #[test]
@@ -102,7 +102,7 @@ fn proposal_overtakes_an_acceptance_that_is_not_sent_yet() {
     proxy.wait_for_hold();
     let arguments = ["channel", "open", &addresses[1], "50.00"];
     let mut command = Process::spawn(network.nodes[0].create_command(&arguments));
-    // No API shows that a request waits for a visit. One that arrives later is refused.
+    // No API shows that a request waits for a sync. One that arrives later is refused.
     std::thread::sleep(Duration::from_secs(1));
     proxy.set_filter(|_| Verdict::Forward);
     let expected_cents = if command.wait_for_exit() == Some(0) { 5000 } else { 0 };
@@ -167,7 +167,7 @@ fn closed_channels_do_not_stop_automatic_acceptance() {
 }
 
 #[test]
-fn sync_succeeds_although_another_request_of_its_visit_is_rejected() {
+fn sync_succeeds_although_another_request_of_its_sync_is_rejected() {
     let (network, proxy, addresses) = start_proxied_pair();
     let spawn_command =
         |arguments: &[&str]| Process::spawn(network.nodes[0].create_command(arguments));
@@ -177,7 +177,7 @@ fn sync_succeeds_although_another_request_of_its_visit_is_rejected() {
     let requests = [&["channel", "sync"][..], &["channel", "open", &addresses[1], "500.00"]];
     let commands = requests.map(|arguments| {
         let command = spawn_command(arguments);
-        // No API shows that a request waits for a visit. The exit codes hold in any order.
+        // No API shows that a request waits for a sync. The exit codes hold in any order.
         std::thread::sleep(Duration::from_secs(1));
         command
     });

@@ -12,7 +12,7 @@ use crate::network::{Network, PAYMENT_ID};
 use crate::outcomes::wipe_store;
 use crate::process::wait_until;
 
-/// Advances the ledger's clock by `step_count` steps of 16 days. Every node visits after each.
+/// Advances the ledger's clock by `step_count` steps of 16 days. Every node syncs after each.
 fn advance_ledger_time(network: &Network, step_count: usize) {
     for _ in 0..step_count {
         network.advance_ledger_clock(OFF_LEDGER_MARGIN * 16 / 30);

@@ -15,9 +15,9 @@ fn restart_without_ledger(node: &mut Node) {
     node.start();
 }
 
-/// Lets node `own` visit the ledger until its channel with `peer` is in `phase`.
+/// Lets node `own` sync with the ledger until its channel with `peer` is in `phase`.
 #[track_caller]
-fn visit_until_phase(network: &Network, [own, peer]: [usize; 2], phase: &str) {
+fn sync_until_phase(network: &Network, [own, peer]: [usize; 2], phase: &str) {
     wait_until(&format!("the channel is {phase}"), || {
         network.nodes[own].run_json(&["channel", "sync"]);
         find_channel(network, own, peer)["phase"] == phase
@@ -33,13 +33,13 @@ fn start_with_reservation() -> Network {
 }
 
 #[test]
-fn channel_whose_ends_never_met_is_paid_out_at_the_second_ends_visit() {
+fn channel_whose_ends_never_met_is_paid_out_at_the_second_ends_sync() {
     let mut network = Network::start(3, &[]);
     network.nodes[1].kill();
     network.start_ledger();
     network.open_channel([0, 2]);
     close_channel(&network, [0, 2], &[]);
-    visit_until_phase(&network, [2, 0], "closed");
+    sync_until_phase(&network, [2, 0], "closed");
     assert_eq!(find_channel(&network, 2, 0)["own_payout_cents"], DEPOSIT_CENTS);
 }
 
@@ -50,7 +50,7 @@ fn channel_with_a_reservation_closes_with_one_end_at_the_ledger() {
         network.nodes[2].kill();
         restart_without_ledger(&mut network.nodes[0]);
         close_channel(&network, ends, &[]);
-        visit_until_phase(&network, [1, 0], "closed");
+        sync_until_phase(&network, [1, 0], "closed");
         assert_eq!(find_channel(&network, 1, 0)["own_payout_cents"], DEPOSIT_CENTS);
     }
 }
@@ -67,7 +67,7 @@ fn proposer_closes_a_channel_that_it_learned_from_its_peer() {
     network.nodes[1].start();
     wait_until("the channel is open", || find_channel(&network, 0, 1)["phase"] == "open");
     close_channel(&network, [0, 1], &[]);
-    visit_until_phase(&network, [1, 0], "closed");
+    sync_until_phase(&network, [1, 0], "closed");
 }
 
 #[test]
@@ -75,13 +75,13 @@ fn wallet_restored_from_its_phrase_finishes_a_close_through_its_peer() {
     let mut network = start_with_reservation();
     network.nodes[..2].iter_mut().for_each(Node::kill);
     close_channel(&network, [2, 1], &[]);
-    // The first visit chooses the consent, and the second submits it.
+    // The first sync chooses the consent, and the second submits it.
     for _ in 0..2 {
         network.nodes[2].run_json(&["channel", "sync"]);
     }
     network.nodes[2].kill();
     network.nodes[1].start();
-    visit_until_phase(&network, [1, 2], "disputed");
+    sync_until_phase(&network, [1, 2], "disputed");
 
     let node = &mut network.nodes[2];
     let (config, phrase) = (node.home.read_config().unwrap(), node.run(&["phrase"]).stdout);
@@ -125,14 +125,14 @@ fn end_without_the_ledger_learns_of_the_payout_of_an_idle_channel() {
     network.wait_until_idle();
     network.start_ledger();
     close_channel(&network, [1, 0], &[]);
-    visit_until_phase(&network, [1, 0], "closed");
+    sync_until_phase(&network, [1, 0], "closed");
     wait_until("the end without the ledger shows the payout", || {
         network.nodes[0].run(&["channel", "sync"]);
         find_channel(&network, 0, 1)["phase"] == "closed"
     });
 }
 
-/// The relay closes its channel with a committed payer that lacks the ledger, and visits again after 6 s.
+/// The relay closes its channel with a committed payer that lacks the ledger, and syncs again after 6 s.
 fn close_first_hop(network: &mut Network) {
     restart_without_ledger(&mut network.nodes[PAYER]);
     wait_until("the channel is open", || find_channel(network, PAYER, RELAY)["phase"] == "open");
@@ -162,5 +162,5 @@ fn channel_with_an_overdue_lock_closes_with_one_end_at_the_ledger() {
     let (mut network, _link, _) = commit_payment(WHOLE_CENTS);
     close_first_hop(&mut network);
     network.advance_ledger_clock(Duration::from_secs(3600));
-    visit_until_phase(&network, [RELAY, PAYER], "closed");
+    sync_until_phase(&network, [RELAY, PAYER], "closed");
 }

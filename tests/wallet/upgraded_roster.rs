@@ -36,6 +36,6 @@ fn owned_amount_is_estimated_until_the_home_has_read_its_account() {
         (get_owned_cents(node), node.run_json(&["balance"])["is_owned_estimated"] == true)
     };
     assert_eq!(restart_and_get_owned(&mut network.nodes[0]), (10_000, true));
-    network.visit_ledger_once(0);
+    network.sync_ledger_once(0);
     assert_eq!(restart_and_get_owned(&mut network.nodes[0]), (11_000, false));
 }

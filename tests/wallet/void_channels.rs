@@ -8,7 +8,7 @@ use crate::old_ledger::{
 };
 use crate::process::wait_until;
 
-pub fn run_visits(network: &Network, node_indices: &[usize]) {
+pub fn run_ledger_syncs(network: &Network, node_indices: &[usize]) {
     for index in node_indices {
         network.nodes[*index].run_json(&["channel", "sync"]);
     }
@@ -25,7 +25,7 @@ fn payee_keeps_a_void_channel_until_its_user_accepts_a_new_one() {
     wait_for_payouts(&network, [0, 0]);
     network.run_ledger_command(&["fund", &payer, "5.00"]);
     let proposal = network.nodes[0].run_json(&["channel", "open", &payee, "5.00"]);
-    run_visits(&network, &[1, 1, 1, 0]);
+    run_ledger_syncs(&network, &[1, 1, 1, 0]);
     let get_channel_cents =
         || network.run_ledger_command(&["audit"]).parse_json()["in_channels"].clone();
     assert_eq!(get_channel_cents(), 0, "the payee has forfeited the void channel");
@@ -49,7 +49,7 @@ fn payment_survives_the_loss_of_its_channel_opening() {
         node.run_json(&["channel", "sync"]);
         network.run_ledger_command(&["fund", &node.get_address(), "100.00"]);
     }
-    run_visits(&network, &[0, 1]);
+    run_ledger_syncs(&network, &[0, 1]);
     let balance = network.nodes[1].run_json(&["balance"]);
     assert_eq!(balance["owned_cents"], 12_000, "the payment on the forgotten channel is reversed");
     network.wait_until_idle();
@@ -66,7 +66,7 @@ fn payments_survive_the_loss_of_two_refills() {
         network.nodes[0].run_json(&["channel", "close", "--all"]);
         wait_for_payouts(&network, [10_000 - paid_cents, 10_000 + paid_cents]);
         network.nodes[0].run_json(&["channel", "open", &payee, "90.00"]);
-        run_visits(&network, &[1, 1, 0]);
+        run_ledger_syncs(&network, &[1, 1, 0]);
         network.wait_until_idle();
         network.pay_invoice(0, 1, "10.00");
     }
@@ -74,11 +74,11 @@ fn payments_survive_the_loss_of_two_refills() {
         network.wait_until_idle();
         accept_old_database(&mut network, &old);
         if needs_restart {
-            run_visits(&network, &[1]);
+            run_ledger_syncs(&network, &[1]);
             restart_nodes(&mut network);
         }
         wait_until("the newest channel is funded again", || {
-            run_visits(&network, &[0, 1]);
+            run_ledger_syncs(&network, &[0, 1]);
             let balances = [0, 1].map(|index| network.nodes[index].run_json(&["balance"]));
             balances[0]["account_cents"] == 0
                 && balances[0]["owned_cents"] == 10_000 - paid_cents
@@ -108,7 +108,7 @@ pub fn start_funded_nodes(balances: &[&str]) -> Network {
 pub fn open_one_sided_channel(network: &Network, [proposer, peer]: [usize; 2], deposit: &str) {
     let address = network.nodes[peer].get_address();
     network.nodes[proposer].run_json(&["channel", "open", &address, deposit]);
-    run_visits(network, &[peer, peer, proposer]);
+    run_ledger_syncs(network, &[peer, peer, proposer]);
     network.wait_until_idle();
 }
 
@@ -132,7 +132,7 @@ fn withdrawn_proposal_does_not_open_after_a_restore() {
     network.nodes[0].run_json(&["channel", "close", &get_text(&proposal["id"])]);
     accept_old_database(&mut network, &old);
     network.nodes[1].start();
-    run_visits(&network, &[1, 1, 1]);
+    run_ledger_syncs(&network, &[1, 1, 1]);
     let audit = network.run_ledger_command(&["audit"]).parse_json();
     assert_eq!(audit["in_channels"], 0, "the withdrawn proposal has opened");
 }
@@ -158,7 +158,7 @@ fn assert_restored_proposal_is_removed(is_payer_restored: bool) {
     network.nodes[1].run_json(&["channel", "open", &payer, "10.00", "--peer-deposit=50.00"]);
     network.nodes[0].start();
     network.nodes[0].run_json(&["channel", "open", &payee, "50.00", "--peer-deposit=10.00"]);
-    run_visits(&network, &[1, 0]);
+    run_ledger_syncs(&network, &[1, 0]);
     network.wait_until_idle();
     network.pay_invoice(0, 1, "20.00");
     network.wait_until_idle();
@@ -170,15 +170,15 @@ fn assert_restored_proposal_is_removed(is_payer_restored: bool) {
     accept_old_database(&mut network, &old);
     if is_payer_restored {
         network.nodes[0].start();
-        run_visits(&network, &[0, 0, 0]);
+        run_ledger_syncs(&network, &[0, 0, 0]);
         network.nodes[1].start();
     }
-    run_visits(&network, &[0, 0, 0, 1, 1]);
+    run_ledger_syncs(&network, &[0, 0, 0, 1, 1]);
     assert_eq!(network.nodes[1].run_json(&["balance"])["owned_cents"], 12_000);
 }
 
 #[test]
-fn payee_cannot_propose_in_its_first_visit_after_a_restore() {
+fn payee_cannot_propose_in_its_first_sync_after_a_restore() {
     let mut network = start_funded_nodes(&["1.00", "100.00"]);
     let payer = network.nodes[0].get_address();
     let old = back_up_ledger(&mut network, "old");
@@ -206,7 +206,7 @@ fn beneficiary_of_a_reservation_on_a_void_channel_cannot_propose() {
         network.nodes[0].run(&["reservation", "open", &vendor, "12.00"]).code == Some(0)
     });
     accept_old_database(&mut network, &old);
-    run_visits(&network, &[2]);
+    run_ledger_syncs(&network, &[2]);
     network.nodes[2].run(&["channel", "open", &relay, "5.00"]).expect_error(1, "forfeit the 12.00");
 }
 
@@ -221,9 +221,9 @@ fn lost_channels_that_used_one_deposit_in_turn_both_return() {
     open_one_sided_channel(&network, [0, 2], "80.00");
     network.nodes[..2].iter_mut().for_each(|node| node.kill());
     accept_old_database(&mut network, &old);
-    run_visits(&network, &[2, 2]);
+    run_ledger_syncs(&network, &[2, 2]);
     network.nodes[..2].iter_mut().for_each(|node| node.start());
-    run_visits(&network, &[0, 1].repeat(4));
+    run_ledger_syncs(&network, &[0, 1].repeat(4));
     let balance = network.nodes[1].run_json(&["balance"]);
     assert_eq!(balance["owned_cents"], 12_000, "the payment on the earlier channel is missing");
     let audit = network.run_ledger_command(&["audit"]).parse_json();
@@ -239,12 +239,12 @@ fn replacement_of_a_void_channel_returns_after_a_second_restore() {
     network.run_ledger_command(&["fund", &network.nodes[1].get_address(), "10.00"]);
     open_one_sided_channel(&network, [1, 0], "10.00");
     accept_old_database(&mut network, &old);
-    run_visits(&network, &[0, 1]);
+    run_ledger_syncs(&network, &[0, 1]);
     open_one_sided_channel(&network, [0, 1], "50.00");
     network.pay_invoice(0, 1, "20.00");
     network.wait_until_idle();
     accept_old_database(&mut network, &old);
-    run_visits(&network, &[0, 1].repeat(4));
+    run_ledger_syncs(&network, &[0, 1].repeat(4));
     let balance = network.nodes[1].run_json(&["balance"]);
     assert_eq!(balance["owned_cents"], 2100, "the payment on the replacement is missing");
 }
@@ -258,7 +258,7 @@ fn forfeited_channel_does_not_displace_its_replacement_after_a_second_restore() 
     network.run_ledger_command(&["fund", &payee, "10.00"]);
     open_one_sided_channel(&network, [1, 0], "10.00");
     accept_old_database(&mut network, &old);
-    run_visits(&network, &[0, 1]);
+    run_ledger_syncs(&network, &[0, 1]);
     open_one_sided_channel(&network, [0, 1], "50.00");
     network.pay_invoice(0, 1, "20.00");
     network.wait_until_idle();
@@ -266,7 +266,7 @@ fn forfeited_channel_does_not_displace_its_replacement_after_a_second_restore() 
     accept_old_database(&mut network, &old);
     network.run_ledger_command(&["fund", &payee, "10.00"]);
     restart_nodes(&mut network);
-    run_visits(&network, &[0, 1].repeat(4));
+    run_ledger_syncs(&network, &[0, 1].repeat(4));
     let balance = network.nodes[1].run_json(&["balance"]);
     assert_eq!(balance["owned_cents"], 3100, "the payment on the replacement is missing");
     network.wait_until_idle();

@@ -13,16 +13,16 @@ use crate::old_ledger::{accept_old_database, back_up_ledger, restart_nodes};
 use crate::outcomes::wipe_store;
 use crate::process::{Exit, Process};
 use crate::void_channels::{
-    close_channels, open_one_sided_channel, run_visits, start_funded_nodes,
+    close_channels, open_one_sided_channel, run_ledger_syncs, start_funded_nodes,
 };
 
-const VISIT_ORDER_KEY: [u8; 1] = [37];
+const SYNC_ORDER_KEY: [u8; 1] = [37];
 
 /// Deletes the record with the ledger's revision from the store of `node`. Release 0.3 stored none.
 fn delete_revision(node: &Node) {
     let store = RedbStore::open_file(&node.home.get_store_path()).unwrap();
-    assert!(store.get(&VISIT_ORDER_KEY).unwrap().is_some());
-    let records = [(VISIT_ORDER_KEY.to_vec(), None)].into();
+    assert!(store.get(&SYNC_ORDER_KEY).unwrap().is_some());
+    let records = [(SYNC_ORDER_KEY.to_vec(), None)].into();
     store.commit(&WriteBatch { records, channel_list: None }).unwrap();
 }
 
@@ -62,12 +62,12 @@ fn wiped_payee_cannot_propose_beside_a_void_channel() {
 }
 
 #[test]
-fn payee_without_a_revision_cannot_propose_in_its_first_visit_after_a_restore() {
+fn payee_without_a_revision_cannot_propose_in_its_first_sync_after_a_restore() {
     let (mut network, payer) = lose_closed_channel();
     network.kill_ledger();
     delete_revision(&network.nodes[1]);
     network.nodes[1].start();
-    // The boot's visit must fail before the ledger starts.
+    // The boot's sync must fail before the ledger starts.
     network.nodes[1].run(&["channel", "sync"]).expect_code(5);
     network.start_ledger();
     let exit = network.nodes[1].run(&["channel", "open", &payer, "5.00"]);
@@ -82,14 +82,14 @@ fn wiped_payee_cannot_propose_beside_a_void_channel_that_was_open() {
     network.nodes.iter_mut().for_each(Node::kill);
     accept_old_database(&mut network, &old);
     wipe_store(&mut network.nodes[1]);
-    run_visits(&network, &[1]);
+    run_ledger_syncs(&network, &[1]);
     let exit = network.nodes[1].run(&["channel", "open", &payer, "5.00"]);
     assert_ne!(exit.code, Some(0), "the ledger accepted a proposal that forfeits a void channel");
     exit.expect_error(1, "up to 50.00");
 }
 
 #[test]
-fn proposal_that_waits_for_the_first_visit_after_a_restore_fails() {
+fn proposal_that_waits_for_the_first_sync_after_a_restore_fails() {
     let (mut network, old, payer) = open_channel_after_backup();
     network.pay_invoice(0, 1, "20.00");
     close_channels(&network, [0, 1]);
@@ -115,9 +115,9 @@ pub fn propose_with_old_store() -> (Network, Exit) {
     network.wait_until_idle();
     restore_store(&mut network.nodes[1], &store);
     accept_old_database(&mut network, &old);
-    run_visits(&network, &[0]);
+    run_ledger_syncs(&network, &[0]);
     network.nodes[1].start();
-    run_visits(&network, &[1]);
+    run_ledger_syncs(&network, &[1]);
     let exit = network.nodes[1].run(&["channel", "open", &payer, "5.00"]);
     (network, exit)
 }
@@ -126,7 +126,7 @@ pub fn propose_with_old_store() -> (Network, Exit) {
 fn payer_refuses_the_proposal_of_a_payee_with_an_old_store() {
     let (network, exit) = propose_with_old_store();
     exit.expect_code(0);
-    run_visits(&network, &[0, 0, 0]);
+    run_ledger_syncs(&network, &[0, 0, 0]);
     let audit = network.run_ledger_command(&["audit"]).parse_json();
     assert_eq!(audit["in_channels"], 0, "the payee has forfeited the void channel");
 }
@@ -136,6 +136,6 @@ fn restarted_end_of_an_unused_void_channel_can_propose() {
     let (mut network, old, payer) = open_channel_after_backup();
     accept_old_database(&mut network, &old);
     restart_nodes(&mut network);
-    run_visits(&network, &[0, 1]);
+    run_ledger_syncs(&network, &[0, 1]);
     network.nodes[1].run_json(&["channel", "open", &payer, "5.00"]);
 }

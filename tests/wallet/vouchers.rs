@@ -206,7 +206,7 @@ fn vendor_with_an_old_disk_is_paid_through_the_ledger() {
     restore_store(&mut network.nodes[VENDOR]);
     network.start_ledger();
     network.advance_ledger_clock(29 * DAY);
-    // The first visit shows the expiry, and the second files the close request.
+    // The first sync shows the expiry, and the second files the close request.
     for _ in 0..2 {
         network.nodes[CUSTOMER].run_json(&["channel", "sync"]);
     }

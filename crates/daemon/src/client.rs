@@ -249,7 +249,7 @@ impl Client {
 
     /// Returns whether the node has a record of every payment that it has made to `payee`.
     ///
-    /// It is `complete` only once the node has visited the ledger since its start.
+    /// It is `complete` only once the node has synced with the ledger since its start.
     pub async fn get_sent_history(&self, payee: NodeKey) -> Result<HistoryState, ClientError> {
         self.get(&format!("/v1/history/{payee}")).await
     }
@@ -390,7 +390,7 @@ impl Client {
         self.post("/v1/reservations/automatic", &AutomaticReservationsRequest { is_enabled }).await
     }
 
-    /// Makes the node visit the ledger now.
+    /// Makes the node sync with the ledger now.
     pub async fn visit_ledger(&self) -> Result<Info, ClientError> {
         self.post("/v1/ledger/visit", &()).await
     }

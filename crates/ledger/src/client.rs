@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use meshpay_base::Timestamp;
 use meshpay_protocol::codec::{DecodeError, decode, decode_versioned, encode_versioned};
-use meshpay_protocol::ledger::{AccountView, Agreement, ChannelList, Signed, Visit};
+use meshpay_protocol::ledger::{AccountView, Agreement, ChannelList, Signed, SyncRequest};
 use meshpay_protocol::{Amount, Identity, NodeKey};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -80,13 +80,13 @@ impl Client {
         Self { timeout, ..self }
     }
 
-    /// Sends the `visit` of `visitor`. The caller verifies the signer, signature and nonce of the view.
-    pub async fn visit(
+    /// Sends the `sync_request` of `requester`. The caller verifies the signer, signature and nonce of the view.
+    pub async fn sync(
         &self,
-        visitor: &Identity,
-        visit: Signed<Visit>,
+        requester: &Identity,
+        sync_request: Signed<SyncRequest>,
     ) -> Result<Box<Signed<AccountView>>, ClientError> {
-        match self.send_request(visitor, &Request::Visit(visit)).await? {
+        match self.send_request(requester, &Request::SyncRequest(sync_request)).await? {
             Reply::View(view) => Ok(view),
             _ => Err(ClientError::UnexpectedReply),
         }
@@ -157,7 +157,7 @@ impl Client {
         }
     }
 
-    /// Returns the channel list with which a new node of `account` needs no visit.
+    /// Returns the channel list with which a new node of `account` needs no sync.
     pub async fn get_channel_list(
         &self,
         operator: &Identity,
@@ -169,7 +169,7 @@ impl Client {
         }
     }
 
-    /// Whether `key` has an account, or has visited since the ledger started.
+    /// Whether `key` has an account, or has synced since the ledger started.
     pub async fn check_key(&self, operator: &Identity, key: NodeKey) -> Result<bool, ClientError> {
         match self.send_command(operator, Command::CheckKey(key)).await? {
             Reply::IsKnown(is_known) => Ok(is_known),
@@ -209,7 +209,7 @@ impl Client {
         self.send_control(operator, Command::AdvanceClock(time)).await
     }
 
-    /// A test control: makes every visit fail, or succeed again. Returns the ledger's time.
+    /// A test control: makes every sync fail, or succeed again. Returns the ledger's time.
     pub async fn set_reachable(
         &self,
         operator: &Identity,

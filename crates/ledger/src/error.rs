@@ -65,9 +65,9 @@ pub enum RequestError {
     /// The ledger has rejected the same command before, and must not apply it now.
     #[error("the request was delivered twice; its first delivery has decided it")]
     Repeated,
-    /// The ledger has applied the same visit before, and no longer has the results of its actions.
+    /// The ledger has applied the same sync before, and no longer has the results of its actions.
     #[error("the visit was delivered twice, and the answer to its first delivery did not arrive")]
-    RepeatedVisit,
+    RepeatedSync,
     /// The ledger runs on a copy of its directory. The value is the ledger's time.
     #[error(
         "the ledger runs on a copy of its directory, which may lack later withdrawals. If it is the \
@@ -81,16 +81,16 @@ pub enum RequestError {
 /// Why an action had no effect.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
 pub enum ActionError {
-    /// The visit has more than [`MAX_ACTION_COUNT`] actions. This one and all later ones failed.
+    /// The sync has more than [`MAX_ACTION_COUNT`] actions. This one and all later ones failed.
     #[error("a visit holds at most {MAX_ACTION_COUNT} actions; the rest were not applied")]
     TooManyActions,
-    /// The visitor never had a deposit or a channel.
+    /// The requester never had a deposit or a channel.
     #[error("the ledger has no account for this key; ask its operator to fund one")]
     UnknownAccount,
     /// The opening has unordered or invalid keys, or its total is out of range.
     #[error("the opening needs two distinct valid keys and a total of 1 to {}", Amount::MAX)]
     InvalidOpening,
-    /// The visitor is neither party.
+    /// The requester is neither party.
     #[error("the account is not a party of the channel")]
     NotParty,
     /// The signature of an opening or a state does not verify.
@@ -129,7 +129,7 @@ pub enum ActionError {
     /// A release names a channel that is open or disputed.
     #[error("channel {0} is not closed")]
     ChannelNotClosed(ChannelId),
-    /// A release names a lock that the visitor did not receive in the deciding state.
+    /// A release names a lock that the requester did not receive in the deciding state.
     #[error("the deciding state has no lock {0} that this account received")]
     UnknownLock(u64),
     /// A release names a lock that was paid.
@@ -144,11 +144,11 @@ pub enum ActionError {
     /// Forwarded actions are not the channel peer's, or are no part of a close.
     #[error("the forwarded actions are not the peer's part in the close of channel {0}")]
     InvalidForward(ChannelId),
-    /// The visit's sequence does not exceed that of an earlier one, or its revision precedes a loss of records.
+    /// The sync's sequence does not exceed that of an earlier one, or its revision precedes a loss of records.
     #[error(
         "the ledger has seen a later request of this wallet, or was restored since its last visit; repeat the command"
     )]
-    OutdatedVisit,
+    OutdatedSync,
     /// The account has added as many filings today as its channels justify.
     #[error("the account has reached its quota of {0} filings a day")]
     FilingQuotaReached(u64),
@@ -158,7 +158,7 @@ pub enum ActionError {
          never funded; retry tomorrow, or ask the operator to fund one of the two"
     )]
     OpeningQuotaReached,
-    /// The proposal that the visitor accepts is no longer there.
+    /// The proposal that the requester accepts is no longer there.
     #[error("proposal {0} was withdrawn or changed")]
     UnknownProposal(ChannelId),
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-/// Actions of one visit that the ledger applies. It rejects the rest.
+/// Actions of one sync that the ledger applies. It rejects the rest.
 pub const MAX_ACTION_COUNT: usize = 16_384;
 /// Unanswered proposals of one account. A further one withdraws the oldest.
 pub const MAX_PROPOSAL_COUNT: usize = 64;

@@ -31,7 +31,7 @@ pub fn derive_identities(run_seed: u64, node_count: u32) -> Vec<Identity> {
 }
 
 impl Ledger {
-    /// The channel list with which a new node of `account` needs no visit.
+    /// The channel list with which a new node of `account` needs no sync.
     pub fn build_channel_list(&self, account: NodeKey) -> ChannelList {
         ChannelList {
             ledger_key: Some(self.key()),

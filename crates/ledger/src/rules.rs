@@ -26,7 +26,7 @@ use meshpay_protocol::codec::Digest;
 use meshpay_protocol::funding::{FundingClaim, FundingClose, FundingCondition};
 use meshpay_protocol::ledger::{
     AccountView, Action, EncryptedSecrets, Fences, LedgerStatus, ListedChannel, Rejection, Signed,
-    SubmittedRanks, Visit,
+    SubmittedRanks, SyncRequest,
 };
 use meshpay_protocol::message::VoucherCommit;
 use meshpay_protocol::state::{Opening, Side, SignedState};
@@ -38,7 +38,7 @@ use self::lost_releases::RestoreConfirmations;
 use self::quotas::Quotas;
 use self::records::{Account, Channel, Filing, Stage};
 pub use self::records::{Record, RecordKey};
-use self::replay::VisitPosition;
+use self::replay::SyncPosition;
 use self::revisions::Revisions;
 use crate::error::{ActionError, RequestError};
 use crate::limits::MAX_ACTION_COUNT;
@@ -77,10 +77,10 @@ pub struct Ledger {
     adjustments: BTreeMap<DepositId, Adjustment>,
     /// The commands with an adjustment that was rejected.
     rejected_commands: BTreeSet<CommandNonce>,
-    /// The visit with the highest sequence of each account.
-    last_visits: BTreeMap<NodeKey, VisitPosition>,
+    /// The sync with the highest sequence of each account.
+    last_syncs: BTreeMap<NodeKey, SyncPosition>,
     /// The same for recent keys without an account. It is not stored.
-    last_stranger_visits: BTreeMap<NodeKey, VisitPosition>,
+    last_stranger_syncs: BTreeMap<NodeKey, SyncPosition>,
     revisions: Revisions,
     /// The end of each long downtime, by its start.
     downtimes: BTreeMap<Timestamp, Timestamp>,
@@ -92,7 +92,7 @@ pub struct Ledger {
     deferred_claims: BTreeMap<(FundingCondition, Amount), Arc<FundingClaim>>,
     /// The claim with which each funding lock had ended in lost records, by its digest in `restored_expiries`.
     restored_ends: BTreeMap<Digest, Option<Arc<FundingClaim>>>,
-    /// It is not stored, since a node repeats its confirmation at every visit.
+    /// It is not stored, since a node repeats its confirmation at every sync.
     confirmations: RestoreConfirmations,
     /// Absent until [`start_run`](Self::start_run).
     quotas: Option<Quotas>,
@@ -101,7 +101,7 @@ pub struct Ledger {
     /// The statements, by account and index.
     entries: BTreeMap<(NodeKey, u64), Entry>,
     /// Each proposer's signature of the opening that merges its proposal with its recipient's. It is
-    /// not stored, since a node repeats it at every visit.
+    /// not stored, since a node repeats it at every sync.
     answers: BTreeMap<[NodeKey; 2], (Opening, Signature)>,
     /// Index: the sum of the corrections that credit an account.
     credited: Amount,
@@ -187,8 +187,8 @@ impl Ledger {
             funding_locks: BTreeMap::new(),
             adjustments: BTreeMap::new(),
             rejected_commands: BTreeSet::new(),
-            last_visits: BTreeMap::new(),
-            last_stranger_visits: BTreeMap::new(),
+            last_syncs: BTreeMap::new(),
+            last_stranger_syncs: BTreeMap::new(),
             revisions: Revisions::default(),
             downtimes: BTreeMap::new(),
             lost_periods: BTreeSet::new(),
@@ -290,25 +290,27 @@ impl Ledger {
         }
     }
 
-    /// Applies the actions of `visit` in order, and returns the account as it is after them.
-    pub fn handle_visit(
+    /// Applies the actions of `sync_request` in order, and returns the account as it is after them.
+    pub fn handle_sync_request(
         &mut self,
         now: Timestamp,
-        visit: &Signed<Visit>,
+        sync_request: &Signed<SyncRequest>,
     ) -> Result<Signed<AccountView>, RequestError> {
-        if !visit.verify() {
+        if !sync_request.verify() {
             return Err(RequestError::InvalidSignature);
         }
         self.advance_time(now);
-        let is_outdated = self.check_visit_order(visit)?;
+        let is_outdated = self.check_sync_order(sync_request)?;
         let (mut filed, mut rejections) = (Vec::new(), Vec::new());
-        for (action_index, action) in (0..).zip(&visit.body.actions).take(MAX_ACTION_COUNT + 1) {
+        for (action_index, action) in
+            (0..).zip(&sync_request.body.actions).take(MAX_ACTION_COUNT + 1)
+        {
             let result = if action_index as usize == MAX_ACTION_COUNT {
                 Err(ActionError::TooManyActions)
             } else if is_outdated && action.changes_proposal() {
-                Err(ActionError::OutdatedVisit)
+                Err(ActionError::OutdatedSync)
             } else {
-                self.apply_action(visit.signer, action)
+                self.apply_action(sync_request.signer, action)
             };
             match result {
                 Ok(()) => filed.extend(action.to_filing_digest()),
@@ -317,34 +319,36 @@ impl Ledger {
                 }
             }
         }
-        let mut channels = self.list_channels(&visit.signer);
-        prune_funding(&mut channels, &visit.body.known_funding);
-        let ids = self.accounts.get(&visit.signer).into_iter().flat_map(|it| &it.channels);
+        let mut channels = self.list_channels(&sync_request.signer);
+        prune_funding(&mut channels, &sync_request.body.known_funding);
+        let ids = self.accounts.get(&sync_request.signer).into_iter().flat_map(|it| &it.channels);
         let fences = ids.clone().filter_map(|id| Some((*id, *self.fences.get(id)?)));
         let ranks = ids.filter_map(|id| Some((*id, *self.submitted_ranks.get(id)?)));
         let view = AccountView {
-            account: visit.signer,
-            nonce: visit.body.nonce,
+            account: sync_request.signer,
+            nonce: sync_request.body.nonce,
             time: self.time,
-            balance: self.accounts.get(&visit.signer).map(|account| account.balance),
-            credential: self.issue_credential(visit.signer),
+            balance: self.accounts.get(&sync_request.signer).map(|account| account.balance),
+            credential: self.issue_credential(sync_request.signer),
             channels,
             submitted_ranks: ranks.collect(),
             fences: fences.collect(),
-            close_results: self.list_close_results(&visit.signer, &visit.body.actions),
-            proposals: self.list_proposals(&visit.signer),
+            close_results: self
+                .list_close_results(&sync_request.signer, &sync_request.body.actions),
+            proposals: self.list_proposals(&sync_request.signer),
             filed,
-            funding_filings: self.answer_filing_queries(&visit.body.actions),
-            secrets: self.answer_secret_query(&visit.signer, &visit.body.actions),
+            funding_filings: self.answer_filing_queries(&sync_request.body.actions),
+            secrets: self.answer_secret_query(&sync_request.signer, &sync_request.body.actions),
             rejections,
-            sequence: self.get_last_visit(&visit.signer).map_or(0, |it| it.sequence),
+            sequence: self.get_last_sync(&sync_request.signer).map_or(0, |it| it.sequence),
             revision: self.get_revision().map(|revision| Signed::sign(&self.identity, revision)),
             loss_time: self.get_loss_time(),
             is_time_lower_bound: self.is_time_lower_bound,
             running_time: Timestamp(self.time.0.saturating_sub(self.step_total_s)),
-            expired_locks: self.sign_expired_locks(&visit.signer),
-            skipped_generations: self.sign_skipped_generations(&visit.signer),
-            closed_channels: self.sign_closed_channels(&visit.signer, &visit.body.actions),
+            expired_locks: self.sign_expired_locks(&sync_request.signer),
+            skipped_generations: self.sign_skipped_generations(&sync_request.signer),
+            closed_channels: self
+                .sign_closed_channels(&sync_request.signer, &sync_request.body.actions),
             restore_time: self.get_restore_time(),
         };
         Ok(Signed::sign(&self.identity, view))
@@ -381,55 +385,55 @@ impl Ledger {
         ids.map(|id| &self.channels[id])
     }
 
-    fn apply_action(&mut self, visitor: NodeKey, action: &Action) -> Result<(), ActionError> {
+    fn apply_action(&mut self, requester: NodeKey, action: &Action) -> Result<(), ActionError> {
         match action {
-            Action::Open { opening, signature } => self.agree(visitor, opening, *signature),
+            Action::Open { opening, signature } => self.agree(requester, opening, *signature),
             Action::Answer { opening, signature } => {
-                self.answer_proposal(visitor, opening, *signature)
+                self.answer_proposal(requester, opening, *signature)
             }
             Action::Accept { opening, signature } => {
-                self.accept_proposal(visitor, opening, *signature)
+                self.accept_proposal(requester, opening, *signature)
             }
             Action::Refuse { channel, refusal } => {
-                self.refuse_proposal(visitor, *channel, *refusal)
+                self.refuse_proposal(requester, *channel, *refusal)
             }
-            Action::Reopen(reopening) => self.reopen_channel(visitor, reopening),
-            _ if !self.accounts.contains_key(&visitor) => Err(ActionError::UnknownAccount),
-            Action::Withdraw { channel } => self.withdraw_proposal(visitor, *channel),
-            Action::Submit { channel, submission } => self.submit(visitor, *channel, submission),
-            Action::FileClose { condition, close } => self.file_close(visitor, condition, close),
-            Action::FileClaim { condition, claim } => self.file_claim(visitor, condition, claim),
+            Action::Reopen(reopening) => self.reopen_channel(requester, reopening),
+            _ if !self.accounts.contains_key(&requester) => Err(ActionError::UnknownAccount),
+            Action::Withdraw { channel } => self.withdraw_proposal(requester, *channel),
+            Action::Submit { channel, submission } => self.submit(requester, *channel, submission),
+            Action::FileClose { condition, close } => self.file_close(requester, condition, close),
+            Action::FileClaim { condition, claim } => self.file_claim(requester, condition, claim),
             Action::FileCommit { condition, commit } => {
-                self.file_commit(visitor, condition, commit)
+                self.file_commit(requester, condition, commit)
             }
             Action::FileState { channel, evidence, .. } => {
-                self.file_state(visitor, *channel, evidence)
+                self.file_state(requester, *channel, evidence)
             }
             Action::QueryFilings { .. } | Action::QuerySecrets(_) => Ok(()),
             Action::End { channel, index, claim } => {
-                self.end_funding_lock(visitor, *channel, *index, claim.as_ref())
+                self.end_funding_lock(requester, *channel, *index, claim.as_ref())
             }
             Action::FileProof { condition, proof } => {
                 self.check_proof(condition, proof)?;
-                self.file_proof(visitor, *condition, proof)
+                self.file_proof(requester, *condition, proof)
             }
             Action::Settle { channel, index, proof } => {
-                self.settle_lock(visitor, *channel, *index, proof)
+                self.settle_lock(requester, *channel, *index, proof)
             }
-            Action::SettleAll { proofs } => self.settle_all_locks(visitor, proofs),
-            Action::FileAllClaims { claims } => self.file_all_claims(visitor, claims),
+            Action::SettleAll { proofs } => self.settle_all_locks(requester, proofs),
+            Action::FileAllClaims { claims } => self.file_all_claims(requester, claims),
             Action::ConfirmRestore { restore_time, ends } => {
-                self.confirm_restore(visitor, *restore_time, ends);
+                self.confirm_restore(requester, *restore_time, ends);
                 Ok(())
             }
             Action::RestoreExpiries(signed) => self.restore_expiries(signed),
-            Action::FileSecrets(request) => self.file_secrets(visitor, request),
-            Action::Forward(signed) => self.apply_forwarded(visitor, signed),
+            Action::FileSecrets(request) => self.file_secrets(requester, request),
+            Action::Forward(signed) => self.apply_forwarded(requester, signed),
             Action::Release { channel, index, boot_nonce } => {
-                self.release_lock(visitor, *channel, *index, *boot_nonce)
+                self.release_lock(requester, *channel, *index, *boot_nonce)
             }
             Action::Fence { channel, previous, boot_nonce } => {
-                self.fence_channel(visitor, *channel, *previous, *boot_nonce)
+                self.fence_channel(requester, *channel, *previous, *boot_nonce)
             }
         }
     }

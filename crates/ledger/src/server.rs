@@ -2,11 +2,11 @@
 
 mod clock;
 mod connection;
+mod copy_marker_file;
 mod creation;
 mod database;
 mod revision_file;
 mod scheduler;
-mod witness_file;
 mod worker;
 
 use std::io;
@@ -74,7 +74,7 @@ pub enum ServerError {
     /// The key file cannot be read or created.
     #[error(transparent)]
     KeyFile(#[from] KeyFileError),
-    /// The data directory cannot be created, or its revision or witness file cannot be written.
+    /// The data directory cannot be created, or its revision or copy marker file cannot be written.
     #[error("{}: {cause}", path.display())]
     Directory { path: PathBuf, cause: io::Error },
     /// The key file exists, and the database does not.

@@ -4,7 +4,7 @@
 use meshpay_base::{Timestamp, define_bytes};
 use meshpay_protocol::codec::{Digest, decode, encode, hash};
 use meshpay_protocol::ledger::{
-    AccountView, Agreement, Certificate, ChannelList, EncryptedReply, Signable, Signed, Visit,
+    AccountView, Agreement, Certificate, ChannelList, EncryptedReply, Signable, Signed, SyncRequest,
 };
 use meshpay_protocol::{Amount, ChannelId, Credential, Identity, NodeKey};
 use serde::{Deserialize, Serialize};
@@ -102,7 +102,7 @@ pub enum Cause {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
     /// From an account holder.
-    Visit(Signed<Visit>),
+    SyncRequest(Signed<SyncRequest>),
     /// From the operator, who signs with the ledger's key.
     Command(Signed<CommandRequest>),
 }
@@ -111,7 +111,7 @@ impl Request {
     /// The key for which the reply is encrypted.
     pub fn get_signer(&self) -> NodeKey {
         match self {
-            Self::Visit(visit) => visit.signer,
+            Self::SyncRequest(sync_request) => sync_request.signer,
             Self::Command(command) => command.signer,
         }
     }
@@ -128,9 +128,9 @@ pub enum Command {
     Audit,
     /// A test control: the clock jumps to this time, unless it is already later, and runs on.
     AdvanceClock(Timestamp),
-    /// A test control: while `false`, every visit fails. A restart resets it to `true`.
+    /// A test control: while `false`, every sync fails. A restart resets it to `true`.
     SetReachable(bool),
-    /// Asks whether the key has an account, or has visited since the ledger started.
+    /// Asks whether the key has an account, or has synced since the ledger started.
     CheckKey(NodeKey),
     /// Withdraws from an account, or corrects it.
     Adjust(Adjustment),
@@ -186,7 +186,7 @@ pub struct Provisioned {
 /// The answer to a request that succeeded.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply {
-    /// To a visit.
+    /// To a sync.
     View(Box<Signed<AccountView>>),
     /// To a deposit or an adjustment: the account's balance.
     Balance(Amount),

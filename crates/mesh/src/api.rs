@@ -28,7 +28,7 @@ pub enum Priority {
     /// Searches for the channel path of such a lock.
     Background,
     /// A copy for a neighbor's store. Payment traffic.
-    Replica,
+    Bundle,
     /// Maintains routing state.
     Upkeep,
 }
@@ -36,7 +36,7 @@ pub enum Priority {
 impl Priority {
     /// Whether messages of this class count as payment traffic.
     pub fn is_payment(self) -> bool {
-        matches!(self, Self::Resolve | Self::Lock | Self::RemoteLock | Self::Replica)
+        matches!(self, Self::Resolve | Self::Lock | Self::RemoteLock | Self::Bundle)
     }
 }
 
@@ -56,7 +56,7 @@ impl Locator {
     }
 }
 
-/// Ends the replicas of one message. The message holds only the token's hash, so a third party that
+/// Ends the bundles of one message. The message holds only the token's hash, so a third party that
 /// cannot compute the token cannot stop the message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PurgeToken(pub [u8; 8]);
@@ -64,7 +64,7 @@ pub struct PurgeToken(pub [u8; 8]);
 impl PurgeToken {
     /// The token of a message whose sender names none. Any node can compute it.
     pub fn from_payload(payload: &[u8]) -> Self {
-        Self(crate::wire::replication::hash_parts(&[b"public purge token", payload]))
+        Self(crate::wire::dtn::hash_parts(&[b"public purge token", payload]))
     }
 }
 
@@ -84,7 +84,7 @@ pub enum Spread {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Carry {
     /// A secret that the destination can compute from the payload, and then passes to
-    /// [`Mesh::purge`](crate::Mesh::purge). Without one, any node can end the message's replicas.
+    /// [`Mesh::purge`](crate::Mesh::purge). Without one, any node can end the message's bundles.
     pub purge_token: Option<PurgeToken>,
     /// A sender widens this when it repeats a message.
     pub spread: Spread,
@@ -151,8 +151,8 @@ pub struct Arrival {
     pub priority: Priority,
     pub(crate) progress: Progress,
     pub(crate) spread: Spread,
-    /// Present if replicas exist.
-    pub(crate) replica_age_s: Option<u16>,
+    /// Present if bundles exist.
+    pub(crate) bundle_age_s: Option<u16>,
 }
 
 impl Arrival {
@@ -175,7 +175,7 @@ pub enum Event {
         /// Whether the message was relayed or carried although its source is a neighbor now. A
         /// source uses its direct link, so such a message is probably old.
         is_detoured: bool,
-        /// Whether replicas of the message exist, which [`Mesh::purge`](crate::Mesh::purge) ends.
+        /// Whether bundles of the message exist, which [`Mesh::purge`](crate::Mesh::purge) ends.
         is_replicated: bool,
         /// For [`Mesh::confirm_delivery`](crate::Mesh::confirm_delivery).
         arrival: Arrival,
@@ -226,12 +226,12 @@ pub struct MeshStatistics {
     pub forwarded_count: u64,
     /// Packets that found no route at this node and waited.
     pub held_count: u64,
-    /// Replicas that this node has stored.
-    pub replica_count: u64,
-    /// Replicas that it has passed on.
-    pub replica_transfer_count: u64,
-    /// Replicas dropped because the store was full.
-    pub replica_eviction_count: u64,
+    /// Bundles that this node has stored.
+    pub bundle_count: u64,
+    /// Bundles that it has passed on.
+    pub bundle_transfer_count: u64,
+    /// Bundles dropped because the store was full.
+    pub bundle_eviction_count: u64,
     /// Packets dropped because no route appeared in time.
     pub no_route_drop_count: u64,
     /// Packets dropped because a queue was full, or held them for too long.

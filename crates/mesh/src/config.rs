@@ -51,11 +51,11 @@ impl MeshConfig {
 pub struct MeshOptions {
     /// Whether messages cross more than one link. Off, this is the direct-contact-only baseline.
     pub relay: bool,
-    /// How much older than the freshest report that a replica has passed a node's report may be, for the
-    /// node to pass the replica on. More slack is faster and costs radio time; 65535 ignores
+    /// How much older than the freshest report that a bundle has passed a node's report may be, for the
+    /// node to pass the bundle on. More slack is faster and costs radio time; 65535 ignores
     /// the gradient (`journal/replication.md`).
     pub replica_slack_s: u16,
-    /// What a phone spends on other nodes' replicas. A kiosk spends four times as much. By default
+    /// What a phone spends on other nodes' bundles. A kiosk spends four times as much. By default
     /// 24 MB, and up to 28 MB in a large town.
     pub replica_bytes_per_hour: Option<u64>,
 }

@@ -12,8 +12,8 @@ use crate::expiring_map::ExpiringMap;
 use crate::id::KioskId;
 use crate::reputation::Reputation;
 use crate::timer::find_earliest;
+use crate::wire::dtn::Commitment;
 use crate::wire::packet::Packet;
-use crate::wire::replication::Commitment;
 use crate::{Priority, PurgeToken};
 
 const MAX_RECORD_COUNT: usize = 2048;
@@ -195,9 +195,9 @@ impl DeliveryTracker {
     }
 }
 
-/// The hash of the token that proves the delivery of `packet`. One with replicas needs no proof.
+/// The hash of the token that proves the delivery of `packet`. One with bundles needs no proof.
 pub fn get_commitment(packet: &Packet) -> Option<Commitment> {
-    packet.commitment.filter(|_| packet.replica.is_none() && !packet.detour.skips_proof)
+    packet.commitment.filter(|_| packet.bundle.is_none() && !packet.detour.skips_proof)
 }
 
 /// Whether a customer waits for `packet`, which then passes the queues of all others.

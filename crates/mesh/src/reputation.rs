@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use meshpay_base::{Instant, Rate, TokenBucket};
 
-use crate::wire::replication::Commitment;
+use crate::wire::dtn::Commitment;
 
 const OVERDUE_PENALTY: i16 = 4;
 const MIN_CREDIT: i16 = -3 * OVERDUE_PENALTY;

@@ -16,7 +16,7 @@ pub use meshpay_protocol::{
 pub use meshpay_routing::Quote;
 
 use crate::ReservationOptions;
-pub use crate::contacts::{Contact, InvoiceQuery};
+pub use crate::contacts::{InvoiceQuery, Reachability};
 pub use crate::fee_limit::get_fee_limit;
 pub use crate::funds::{Funds, PeerFunds};
 pub use crate::paid_ids::PaidIdQuery;
@@ -61,7 +61,7 @@ pub enum Request {
         timeout: Option<Duration>,
         query: Option<InvoiceQuery>,
     },
-    /// [`Response::Contacts`], at once: whether each of `peers` has answered an echo request that is
+    /// [`Response::Reachability`], at once: whether each of `peers` has answered an echo request that is
     /// at most `max_age` old. It sends those that are due, so repeat it until the answers have come.
     /// With `query`, only a reply to that query counts.
     ProbePeers { peers: Vec<Address>, query: Option<InvoiceQuery>, max_age: Duration },
@@ -97,7 +97,7 @@ pub enum Request {
     /// [`Response::Channels`].
     ListChannels,
     /// Agrees at the ledger to a channel with the node of the address `peer`. The peer must agree
-    /// to the mirrored amounts, which its node does by itself at its next ledger visit if
+    /// to the mirrored amounts, which its node does by itself at its next ledger sync if
     /// `peer_deposit` is zero. [`Response::Channel`] if the channel is open, else
     /// [`Response::Proposed`].
     OpenChannel { peer: String, deposit: Amount, peer_deposit: Amount },
@@ -112,7 +112,7 @@ pub enum Request {
     /// [`Response::Reservations`]: those of both roles that still hold money or look for a route, and
     /// the latest that failed.
     ListReservations,
-    /// [`Response::Proposals`], as of the last ledger visit.
+    /// [`Response::Proposals`], as of the last ledger sync.
     ListProposals,
     /// Agrees at the ledger to the proposal `id`. It is answered like [`Request::OpenChannel`].
     AcceptProposal { id: ChannelId },
@@ -129,8 +129,8 @@ pub enum Request {
     /// `purchases`, and at the vendors that channel peers know of. Unless `is_dry_run`, it starts to
     /// open those reservations. A repeat adds only what is missing. [`Response::Preparation`], at once.
     Prepare { purchases: Vec<PastPurchase>, is_dry_run: bool },
-    /// Visits the ledger now. [`Response::Info`].
-    VisitLedger,
+    /// Syncs with the ledger now. [`Response::Info`].
+    SyncLedger,
 }
 
 /// A purchase that was not paid with this wallet.
@@ -234,7 +234,7 @@ pub enum Response {
     Invoices(Vec<InvoiceView>),
     Payment(Box<Payment>),
     LockedFunds(Amount),
-    Contacts(Vec<Contact>),
+    Reachability(Vec<Reachability>),
     HistoryState(HistoryState),
     PaidIds(Option<meshpay_protocol::PaidIdPage>),
     Payments(Vec<Payment>),
@@ -272,7 +272,7 @@ pub struct NodeInfo {
     pub clock_error: Option<ClockError>,
     /// Whether the node has a record of all its payments and invoices.
     pub history: HistoryState,
-    /// The same for the channels that the node knows, which needs no ledger visit after a plain reboot.
+    /// The same for the channels that the node knows, which needs no ledger sync after a plain reboot.
     pub known_channel_history: HistoryState,
     /// If history was lost, the sequence of the first entry after the last gap.
     pub loss_sequence: Option<u64>,

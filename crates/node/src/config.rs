@@ -27,7 +27,7 @@ pub struct NodeConfig {
     pub reservations: ReservationOptions,
     /// Whether the node emits [`Output::History`](crate::Output::History).
     pub record_history: bool,
-    /// The time between two ledger visits while the ledger answers.
+    /// The time between two ledger syncs while the ledger answers.
     pub ledger_interval_s: u64,
     /// How long the countersignature of a new lock waits for the lock's resolution.
     pub ack_delay_ms: u64,

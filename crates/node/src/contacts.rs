@@ -37,7 +37,7 @@ type RoundKey = (Address, Option<InvoiceQuery>);
 
 /// What a round of echo requests has shown of a peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Contact {
+pub enum Reachability {
     /// It has answered, with its reason if it refuses the invoice of the [`InvoiceQuery`].
     Confirmed(Option<FailureReason>),
     /// It has answered that the invoice of the [`InvoiceQuery`] cannot use some of its channels.
@@ -99,7 +99,7 @@ impl Round {
 
 /// The latest round of echo requests to each peer, and that of each query.
 #[derive(Debug, Default)]
-pub(crate) struct Contacts {
+pub(crate) struct PeerProber {
     rounds: BTreeMap<RoundKey, Round>,
     /// The latest round along the path of each reservation.
     path_rounds: BTreeMap<ReservationId, Round>,
@@ -109,7 +109,7 @@ pub(crate) struct Contacts {
     echo_bucket: TokenBucket,
 }
 
-impl Contacts {
+impl PeerProber {
     pub fn answer_echo_request(
         &mut self,
         scope: &mut Scope,
@@ -187,16 +187,16 @@ impl Contacts {
         now: Instant,
         id: ReservationId,
         max_age: Duration,
-    ) -> Contact {
+    ) -> Reachability {
         self.prune_rounds(now);
         let round = self.path_rounds.entry(id).or_insert(Round::new(now, false));
         if round.poll_request(now, max_age.min(RESULT_LIFETIME)) {
             tunnel::start_packet(scope, now, id, true, Vec::new());
         }
         match round.unanswered_since {
-            None => Contact::Confirmed(None),
-            Some(_) if round.is_overdue(now) => Contact::Absent,
-            Some(_) => Contact::Expected,
+            None => Reachability::Confirmed(None),
+            Some(_) if round.is_overdue(now) => Reachability::Absent,
+            Some(_) => Reachability::Expected,
         }
     }
 
@@ -272,11 +272,11 @@ impl Contacts {
         (peer, query): RoundKey,
         locator: Option<Locator>,
         max_age: Duration,
-    ) -> Contact {
+    ) -> Reachability {
         if scope.mesh.iter_neighbors().next().is_none() && !has_internet_link(scope.mesh, now, peer)
         {
             self.rounds.remove(&(peer, None));
-            return Contact::Absent;
+            return Reachability::Absent;
         }
         let (is_direct, max_age) =
             (has_direct_link(scope.mesh, now, peer), max_age.min(RESULT_LIFETIME));
@@ -289,15 +289,15 @@ impl Contacts {
         let round = &self.rounds[&(peer, query)];
         match round.unanswered_since {
             None if round.refusal.is_none() && !round.excluded_peers.is_empty() => {
-                Contact::Restricted
+                Reachability::Restricted
             }
-            None => Contact::Confirmed(round.refusal),
+            None => Reachability::Confirmed(round.refusal),
             Some(since)
                 if now - since < REACH_TIMEOUT && self.is_in_reach(scope.mesh, now, peer) =>
             {
-                Contact::Expected
+                Reachability::Expected
             }
-            Some(_) => Contact::Absent,
+            Some(_) => Reachability::Absent,
         }
     }
 }

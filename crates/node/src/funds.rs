@@ -34,7 +34,7 @@ pub struct Funds {
     pub reserved: ReservedFunds,
     /// The part of `reserved.own` that the wallet takes back by itself when a payment needs it.
     pub releasable: Amount,
-    /// The ledger account's balance at the last visit, less the deposits since.
+    /// The ledger account's balance at the last sync, less the deposits since.
     pub account: Amount,
     /// The deposits of the node's own proposals. They are still in `account`.
     pub proposed: Amount,

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use meshpay_base::{LinkId, LinkKind};
 use meshpay_history::NodeEvent;
 use meshpay_protocol::WriteBatch;
-use meshpay_protocol::ledger::{AccountView, Signed, Visit};
+use meshpay_protocol::ledger::{AccountView, Signed, SyncRequest};
 
 use crate::api::{ApiError, Request, Response, WalletEvent};
 
@@ -39,7 +39,7 @@ pub enum Input {
     /// The answer to the last [`Output::Ledger`], or why there is none. The driver always gives
     /// one, within its own timeout.
     Ledger(Result<Box<Signed<AccountView>>, String>),
-    /// In place of [`Input::Ledger`], why a visit that the ledger may have applied has no answer.
+    /// In place of [`Input::Ledger`], why a sync that the ledger may have applied has no answer.
     LedgerUnconfirmed(String),
     /// The driver will drop the node after the commits that follow.
     Stop,
@@ -57,8 +57,8 @@ pub enum Output {
     Reply { id: RequestId, result: Result<Response, ApiError> },
     /// Tell subscribed clients. The change is durable.
     Wallet(WalletEvent),
-    /// Send the visit to the ledger, then give [`Input::Ledger`]. At most one is in progress.
-    Ledger(Box<Signed<Visit>>),
+    /// Send the sync to the ledger, then give [`Input::Ledger`]. At most one is in progress.
+    Ledger(Box<Signed<SyncRequest>>),
     /// Append to the run's history, before any later output is acted on. Only with
     /// [`NodeConfig::record_history`](crate::NodeConfig::record_history).
     History(NodeEvent),

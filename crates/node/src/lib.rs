@@ -2,13 +2,13 @@
 //! simulator and the daemon are two drivers of the same [`Node`].
 
 mod admission;
-mod advice;
-mod advice_sender;
 pub mod api;
 mod challenge_limit;
 mod channel_queries;
 mod config;
 mod contacts;
+mod control;
+mod control_sender;
 mod delayed_ack;
 mod duplicate_filter;
 mod fee_limit;
@@ -17,6 +17,7 @@ mod funds;
 mod io;
 mod key_directory;
 mod layers;
+mod ledger_sync;
 mod message_sender;
 mod node;
 mod output_queue;
@@ -33,7 +34,6 @@ mod scope;
 mod transfers;
 mod transport;
 mod urgency;
-mod visits;
 mod waiters;
 mod wallet;
 

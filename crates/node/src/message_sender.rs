@@ -14,7 +14,7 @@ use crate::transport::{decode_locator, derive_mesh_topic};
 use crate::urgency::Urgency;
 
 /// For this long after a boot, no message of a resume or of a payment's recovery is replicated. When
-/// many nodes start at once, they have no routes yet, and those replicas would fill the radio for minutes.
+/// many nodes start at once, they have no routes yet, and those bundles would fill the radio for minutes.
 const STARTUP_TIME: Duration = Duration::from_secs(45);
 
 pub(crate) struct MessageSender {

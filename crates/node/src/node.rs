@@ -1,6 +1,6 @@
 //! The state machine that joins the protocol engine, the router and the mesh.
 
-mod advice;
+mod control;
 mod effects;
 mod messages;
 
@@ -19,14 +19,15 @@ use meshpay_protocol::{
 use meshpay_routing::{Router, RouterConfig};
 
 use crate::admission::Policy;
-use crate::advice_sender::AdviceSender;
 use crate::api::{ApiError, Response, Statistics};
 use crate::channel_queries::ChannelQueries;
 use crate::config::NodeConfig;
-use crate::contacts::Contacts;
+use crate::contacts::PeerProber;
+use crate::control_sender::ControlSender;
 use crate::fifo_map::FifoMap;
 use crate::io::{Input, Output};
 use crate::key_directory::KeyDirectory;
+use crate::ledger_sync::{LedgerRequest, LedgerSync};
 use crate::message_sender::MessageSender;
 use crate::output_queue::OutputQueue;
 use crate::own_address::AddressBuilder;
@@ -34,11 +35,10 @@ use crate::paid_ids::PaidIdQueries;
 use crate::pathfinding::{MeshRadio, Pathfinder};
 use crate::probes::Probes;
 use crate::quotes::{FirstQuotes, MAX_BATCH_COUNT, QuoteBatch};
-use crate::reservation_policy::{PolicyDriver, ReleaseContext, ReleaseEstimator, Releaser};
+use crate::reservation_policy::{FundsReclaimer, PolicyDriver, ReleaseContext, ReleaseEstimator};
 use crate::reservations::{ReservationMessage, Reservations};
 use crate::scope::borrow_scope;
 use crate::transport::Transport;
-use crate::visits::{LedgerRequest, Visits};
 use crate::waiters::Waiters;
 
 /// One boot of one node.
@@ -55,16 +55,16 @@ pub struct Node {
     pub(crate) pathfinder: Pathfinder,
     pub(crate) transport: Transport,
     pub(crate) waiters: Waiters,
-    pub(crate) visits: Visits,
-    pub(crate) contacts: Contacts,
+    pub(crate) ledger_sync: LedgerSync,
+    pub(crate) contacts: PeerProber,
     pub(crate) paid_id_queries: PaidIdQueries,
     pub(crate) quote_batches: FifoMap<u64, QuoteBatch, MAX_BATCH_COUNT>,
     pub(crate) first_quotes: FirstQuotes,
     pub(crate) reservations: Reservations,
     pub(crate) channel_queries: ChannelQueries,
     pub(crate) policy_driver: PolicyDriver,
-    releaser: Releaser,
-    pub(crate) advice_sender: AdviceSender,
+    reclaimer: FundsReclaimer,
+    pub(crate) control_sender: ControlSender,
     probes: Probes,
     pub(crate) message_sender: MessageSender,
     links: BTreeSet<LinkId>,
@@ -139,19 +139,19 @@ impl Node {
                 store,
                 now.monotonic,
             )?,
-            releaser: Releaser::default(),
-            advice_sender: AdviceSender::new(address, keys),
+            reclaimer: FundsReclaimer::default(),
+            control_sender: ControlSender::new(address, keys),
             probes: Probes::new(identity.clone(), derive_seed("probes")),
             transport: Transport::new(identity, engine.boot_nonce()),
             engine,
             mesh,
             pathfinder: Pathfinder::new(router),
             waiters: Waiters::default(),
-            contacts: Contacts::default(),
+            contacts: PeerProber::default(),
             paid_id_queries: PaidIdQueries::default(),
             quote_batches: FifoMap::default(),
             first_quotes: FirstQuotes::default(),
-            visits: Visits::new(now.monotonic),
+            ledger_sync: LedgerSync::new(now.monotonic),
             reservations: Reservations::default(),
             channel_queries: ChannelQueries::default(),
             message_sender: MessageSender::new(
@@ -214,23 +214,24 @@ impl Node {
                 self.engine.finish_commit();
             }
             Input::Ledger(answer) => {
-                self.finish_visit(now, store, answer.map_err(ApiError::LedgerUnreachable))?;
+                self.finish_sync(now, store, answer.map_err(ApiError::LedgerUnreachable))?;
             }
             Input::LedgerUnconfirmed(cause) => {
-                self.finish_visit(now, store, Err(ApiError::LedgerUnconfirmed(cause)))?;
+                self.finish_sync(now, store, Err(ApiError::LedgerUnconfirmed(cause)))?;
             }
         }
         Ok(())
     }
 
-    fn finish_visit(
+    fn finish_sync(
         &mut self,
         now: Now,
         store: &dyn Store,
         answer: Result<Box<Signed<AccountView>>, ApiError>,
     ) -> Result<(), StoreError> {
         self.needs_exchange = true;
-        let outcomes = self.visits.finish_visit(&mut borrow_scope!(self), now, store, answer)?;
+        let outcomes =
+            self.ledger_sync.finish_sync(&mut borrow_scope!(self), now, store, answer)?;
         for (id, outcome) in outcomes {
             let result = outcome.map(|it| self.make_ledger_response(now, store, it));
             self.emit_when_durable(Output::Reply { id, result });
@@ -283,7 +284,7 @@ impl Node {
             resolve_wait_frame_count: self.mesh.get_statistics().max_resolve_wait_frame_count,
             mesh_state_bytes: self.mesh.get_state_size_bytes(),
             routing_state_bytes: self.pathfinder.router.get_state_size_bytes()
-                + self.advice_sender.get_directory_size_bytes(),
+                + self.control_sender.get_directory_size_bytes(),
             max_channel_bytes: self.engine.get_max_channel_bytes(),
             rejected_message_count: self.counters.rejected_message_count
                 + self.engine.rejected_message_count(),
@@ -306,12 +307,12 @@ impl Node {
         let deadlines = [
             self.engine.get_next_deadline(),
             self.pathfinder.router.get_next_deadline(),
-            self.advice_sender.get_next_deadline(),
+            self.control_sender.get_next_deadline(),
             self.message_sender.get_next_deadline(),
             self.waiters.get_next_deadline(),
-            self.visits.get_next_deadline(),
+            self.ledger_sync.get_next_deadline(),
             self.channel_queries.get_next_deadline(&self.engine, &self.mesh),
-            self.releaser.get_next_deadline(),
+            self.reclaimer.get_next_deadline(),
             self.first_quotes.values().filter_map(|quote| quote.check_at).min(),
             self.reservations.get_next_deadline(),
             self.policy_driver.get_next_deadline(),
@@ -328,14 +329,14 @@ impl Node {
         borrow_scope!(self).call_engine(now, store, call)
     }
 
-    fn call_releaser(&mut self, call: impl FnOnce(&mut Releaser, &mut ReleaseContext)) {
+    fn call_reclaimer(&mut self, call: impl FnOnce(&mut FundsReclaimer, &mut ReleaseContext)) {
         let mut context = ReleaseContext {
             scope: &mut borrow_scope!(self),
             driver: &mut self.policy_driver,
             reservations: &mut self.reservations,
             contacts: &self.contacts,
         };
-        call(&mut self.releaser, &mut context);
+        call(&mut self.reclaimer, &mut context);
     }
 
     pub(crate) fn get_release_estimator(&self) -> ReleaseEstimator<'_> {

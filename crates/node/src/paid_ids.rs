@@ -5,7 +5,7 @@ use meshpay_mesh::Priority;
 use meshpay_protocol::{NodeKey, PaidIdPage, PaymentId, Store, StoreError};
 use serde::{Deserialize, Serialize};
 
-use crate::advice::{Advice, Disclosure, OutgoingAdvice};
+use crate::control::{ControlMessage, Disclosure, OutgoingControlMessage};
 use crate::fifo_map::FifoMap;
 use crate::layers::borrow_layers;
 use crate::scope::Scope;
@@ -45,7 +45,7 @@ impl PaidIdQueries {
         }
         if is_due {
             self.replies.insert(key, None);
-            send_advice(scope, now, (payee, query), Advice::PaidIdQuery(query));
+            send_control_message(scope, now, (payee, query), ControlMessage::PaidIdQuery(query));
         }
         None
     }
@@ -59,7 +59,12 @@ impl PaidIdQueries {
     ) -> Result<(), StoreError> {
         if self.reply_bucket.try_consume(now, REPLY_RATE, 1) {
             let page = scope.engine.list_paid_ids(store, payer, query.before)?;
-            send_advice(scope, now, (payer, query), Advice::PaidIds(query.nonce, page));
+            send_control_message(
+                scope,
+                now,
+                (payer, query),
+                ControlMessage::PaidIds(query.nonce, page),
+            );
         }
         Ok(())
     }
@@ -71,19 +76,19 @@ impl PaidIdQueries {
     }
 }
 
-fn send_advice(
+fn send_control_message(
     scope: &mut Scope,
     now: Instant,
     (receiver, PaidIdQuery { is_carried, .. }): (NodeKey, PaidIdQuery),
-    advice: Advice,
+    control: ControlMessage,
 ) {
-    scope.advice_sender.learn_keys(&scope.pathfinder.router, [receiver]);
-    let outgoing = OutgoingAdvice::new(
+    scope.control_sender.learn_keys(&scope.pathfinder.router, [receiver]);
+    let outgoing = OutgoingControlMessage::new(
         receiver.to_address(),
         Priority::Discovery,
         Disclosure::Private,
-        advice,
+        control,
     );
-    let outgoing = OutgoingAdvice { is_carried, ..outgoing };
-    scope.advice_sender.send_advice(&mut borrow_layers!(scope), now, outgoing);
+    let outgoing = OutgoingControlMessage { is_carried, ..outgoing };
+    scope.control_sender.send_control_message(&mut borrow_layers!(scope), now, outgoing);
 }

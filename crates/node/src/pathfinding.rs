@@ -14,7 +14,7 @@ use meshpay_routing::{
     Router, SearchId, SearchRequest, TrafficClass,
 };
 
-use crate::advice::{Advice, Disclosure, OutgoingAdvice};
+use crate::control::{ControlMessage, Disclosure, OutgoingControlMessage};
 use crate::io::RequestId;
 
 /// The router's view of the mesh at one instant.
@@ -98,15 +98,15 @@ pub(crate) struct RouteRequest {
 }
 
 /// What the pathfinder asks of the node.
-pub(crate) enum Step {
+pub(crate) enum RouterAction {
     Attempt(SearchSubject, Vec<Hop>),
     Part(PaymentId, Vec<Hop>, Amount),
     Quote(RequestId, Quote),
     GiveUp(SearchSubject, FailureReason),
     Probe(ProbeRequest),
-    Send(OutgoingAdvice),
+    Send(OutgoingControlMessage),
     /// With the relays whose keys go with it.
-    Answer(OutgoingAdvice, Vec<Address>),
+    Answer(OutgoingControlMessage, Vec<Address>),
     /// The table has these relays from this node.
     LearnRelays(Address, Vec<Address>),
     /// A search may need the channel with `peer`.
@@ -118,7 +118,7 @@ pub(crate) enum Step {
     StoreTable(Vec<u8>),
 }
 
-impl Step {
+impl RouterAction {
     /// The hops for which the step builds an onion.
     pub fn get_route(&self) -> &[Hop] {
         match self {
@@ -137,7 +137,7 @@ pub(crate) struct Pathfinder {
     /// With the payee's hints.
     payee_keys: BTreeMap<(Address, SearchId), (NodeKey, Vec<u8>)>,
     search_count: u64,
-    /// The arguments of each [`Step::ExpediteResume`] that is due.
+    /// The arguments of each [`RouterAction::ExpediteResume`] that is due.
     needed_resumes: Vec<(Address, bool)>,
 }
 
@@ -301,50 +301,58 @@ impl Pathfinder {
         }
     }
 
-    pub fn poll_step(&mut self, now: Instant) -> Option<Step> {
+    pub fn poll_step(&mut self, now: Instant) -> Option<RouterAction> {
         if let Some((peer, is_urgent)) = self.needed_resumes.pop() {
-            return Some(Step::ExpediteResume { peer, is_urgent });
+            return Some(RouterAction::ExpediteResume { peer, is_urgent });
         }
         loop {
             let step = match self.router.poll_output()? {
                 Output::Attempt { search, route } => {
-                    self.subjects.get(&search).map(|&subject| Step::Attempt(subject, route))
+                    self.subjects.get(&search).map(|&subject| RouterAction::Attempt(subject, route))
                 }
                 Output::Part { search, route, amount } => match self.subjects.get(&search) {
-                    Some(&SearchSubject::Payment(id)) => Some(Step::Part(id, route, amount)),
+                    Some(&SearchSubject::Payment(id)) => {
+                        Some(RouterAction::Part(id, route, amount))
+                    }
                     _ => None,
                 },
                 Output::Quote { search, quote } => match self.subjects.get(&search) {
                     Some(&subject @ SearchSubject::Quote(id)) => {
                         self.finish_search(now, subject, None);
-                        Some(Step::Quote(id, quote))
+                        Some(RouterAction::Quote(id, quote))
                     }
                     _ => None,
                 },
                 Output::GiveUp { search, reason } => {
-                    self.subjects.get(&search).map(|&subject| Step::GiveUp(subject, reason))
+                    self.subjects.get(&search).map(|&subject| RouterAction::GiveUp(subject, reason))
                 }
-                Output::StoreTable(bytes) => Some(Step::StoreTable(bytes)),
-                Output::AnnounceLocation => Some(Step::AnnounceLocation),
-                Output::Probe(request) => Some(Step::Probe(request)),
-                Output::LearnRelays { source, relays } => Some(Step::LearnRelays(source, relays)),
+                Output::StoreTable(bytes) => Some(RouterAction::StoreTable(bytes)),
+                Output::AnnounceLocation => Some(RouterAction::AnnounceLocation),
+                Output::Probe(request) => Some(RouterAction::Probe(request)),
+                Output::LearnRelays { source, relays } => {
+                    Some(RouterAction::LearnRelays(source, relays))
+                }
                 Output::Send { destination, is_to_kiosk, class, kind, payload } => {
                     let priority = match class {
                         TrafficClass::Blocking => Priority::Lock,
                         TrafficClass::Interactive => Priority::Discovery,
                         TrafficClass::Background => Priority::Background,
-                        TrafficClass::Upkeep => Priority::Upkeep,
+                        TrafficClass::Gossip => Priority::Upkeep,
                     };
-                    let advice = Advice::Routing(payload, Vec::new());
-                    let address_advice = |disclosure| OutgoingAdvice {
+                    let control = ControlMessage::Routing(payload, Vec::new());
+                    let address_control_message = |disclosure| OutgoingControlMessage {
                         locator: is_to_kiosk.then(|| Locator::from_kiosk(destination)),
-                        ..OutgoingAdvice::new(destination, priority, disclosure, advice)
+                        ..OutgoingControlMessage::new(destination, priority, disclosure, control)
                     };
                     Some(match kind {
-                        MessageKind::Table => Step::Send(address_advice(Disclosure::Public)),
-                        MessageKind::Query => Step::Send(address_advice(Disclosure::Anonymous)),
+                        MessageKind::Table => {
+                            RouterAction::Send(address_control_message(Disclosure::Public))
+                        }
+                        MessageKind::Query => {
+                            RouterAction::Send(address_control_message(Disclosure::Anonymous))
+                        }
                         MessageKind::Answer(relays) => {
-                            Step::Answer(address_advice(Disclosure::Reply), relays)
+                            RouterAction::Answer(address_control_message(Disclosure::Reply), relays)
                         }
                     })
                 }

@@ -7,7 +7,7 @@ use meshpay_base::{Address, Instant, Now};
 use meshpay_protocol::{Amount, ChannelPhase, FailureReason, NodeKey, Party, ReleaseCause};
 use meshpay_routing::{Quote, QuoteOptions};
 
-use crate::contacts::Contact;
+use crate::contacts::Reachability;
 use crate::funds::is_usable;
 use crate::io::RequestId;
 use crate::node::Node;
@@ -128,7 +128,7 @@ impl Node {
             && (reason == FailureReason::Refused
                 || is_hop_full && !excluded_peers.is_empty()
                 || may_lack_own_liquidity(reason, request.payee, &released))
-            && !self.probe_release_paths(now, Duration::MAX).contains(&Contact::Expected)
+            && !self.probe_release_paths(now, Duration::MAX).contains(&Reachability::Expected)
         {
             let radio = MeshRadio { mesh: &self.mesh, now: now.monotonic };
             let options = QuoteOptions { is_max: false, released, batch_id, excluded_peers };
@@ -189,7 +189,7 @@ impl Node {
         estimator.predict_fallback_release(now, request, routed.min(funds).max(request.amount))
     }
 
-    fn probe_release_paths(&mut self, now: Now, max_age: Duration) -> Vec<Contact> {
+    fn probe_release_paths(&mut self, now: Now, max_age: Duration) -> Vec<Reachability> {
         let ids = self.get_release_estimator().list_echo_paths(now).into_iter();
         let scope = &mut borrow_scope!(self);
         ids.map(|id| self.contacts.probe_path(scope, now.monotonic, id, max_age)).collect()

@@ -39,7 +39,8 @@ use self::history::PurchaseHistory;
 use self::preparation::FollowUp;
 use self::record::PolicyRecord;
 pub(crate) use self::release::{
-    ChannelFilter, EchoTarget, ReleaseContext, ReleaseEstimator, Releaser, may_lack_own_liquidity,
+    ChannelFilter, EchoTarget, FundsReclaimer, ReleaseContext, ReleaseEstimator,
+    may_lack_own_liquidity,
 };
 
 /// A purchase that takes this long is slow.

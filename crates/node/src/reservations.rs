@@ -173,7 +173,7 @@ impl Reservations {
                 self.online_retry_at = Some(now + ONLINE_RETRY_INTERVAL);
                 self.retry_dropped_routes(scope, now, id);
             } else {
-                self.give_up_reservation(scope, now, id, FailureReason::Timeout);
+                self.abandon_reservation(scope, now, id, FailureReason::Timeout);
             }
         }
         scope.pathfinder.router.handle_reachability_changed(now);
@@ -234,7 +234,7 @@ impl Reservations {
             return;
         };
         if !is_affordable {
-            return self.give_up_reservation(scope, now.monotonic, id, FailureReason::Cancelled);
+            return self.abandon_reservation(scope, now.monotonic, id, FailureReason::Cancelled);
         }
         let result = scope.call_engine(now, store, |engine, context| {
             engine.start_reservation(context, &order, route)
@@ -251,7 +251,7 @@ impl Reservations {
     }
 
     /// Ends the search of the reservation `id`, which has failed unless a funding lock is under way.
-    pub fn give_up_reservation(
+    pub fn abandon_reservation(
         &mut self,
         scope: &mut Scope,
         now: Instant,
@@ -296,7 +296,7 @@ impl Reservations {
                 _ => Party::Relay(path.nodes[position - 1]),
             });
             let reason = FailureReason::HopFailed { sender, receiver, cause };
-            self.give_up_reservation(scope, now, view.id, reason);
+            self.abandon_reservation(scope, now, view.id, reason);
         }
     }
 
@@ -368,8 +368,9 @@ impl Reservations {
         let request = self.deferred_searches.remove(&id)?;
         match cause.and_then(FailureReason::from_payee_cause) {
             Some(reason) => {
-                scope
-                    .call_engine(now, store, |engine, context| engine.give_up(context, id, reason));
+                scope.call_engine(now, store, |engine, context| {
+                    engine.fail_payment(context, id, reason)
+                });
                 None
             }
             None => Some(request),

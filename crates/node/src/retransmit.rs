@@ -97,7 +97,7 @@ pub(crate) struct Retransmitter {
     /// Lacks a topic from when its timer fires until the engine has produced the message again.
     deadlines: Deadlines<Topic>,
     by_receiver: BTreeMap<Address, ReceiverTopics>,
-    /// Includes every receiver with a carried message. Every live message would otherwise visit all
+    /// Includes every receiver with a carried message. Every live message would otherwise sync all
     /// timers of its sender, of which a busy payer has thousands.
     /// The value is the time in `probes`.
     carried_receivers: BTreeMap<Address, Instant>,
@@ -106,7 +106,7 @@ pub(crate) struct Retransmitter {
     resume_bucket: TokenBucket,
 }
 
-/// The timers of one receiver. An event that occurs once per message must not visit `all`.
+/// The timers of one receiver. An event that occurs once per message must not sync `all`.
 #[derive(Debug, Default)]
 struct ReceiverTopics {
     all: BTreeSet<Topic>,

@@ -5,9 +5,9 @@ use meshpay_mesh::{Locator, Mesh, Priority};
 use meshpay_protocol::{ChannelPhase, Context, Engine, NodeKey, PaymentId, ReleaseCause, Store};
 
 use crate::admission::Policy;
-use crate::advice::{Advice, Disclosure, OutgoingAdvice};
-use crate::advice_sender::AdviceSender;
 use crate::config::NodeConfig;
+use crate::control::{ControlMessage, Disclosure, OutgoingControlMessage};
+use crate::control_sender::ControlSender;
 use crate::layers::{borrow_layers, has_internet_link};
 use crate::message_sender::MessageSender;
 use crate::output_queue::OutputQueue;
@@ -23,7 +23,7 @@ pub(crate) struct Scope<'a> {
     pub mesh: &'a mut Mesh,
     pub pathfinder: &'a mut Pathfinder,
     pub transport: &'a mut Transport,
-    pub advice_sender: &'a mut AdviceSender,
+    pub control_sender: &'a mut ControlSender,
     pub message_sender: &'a mut MessageSender,
     pub outputs: &'a mut OutputQueue,
 }
@@ -38,7 +38,7 @@ macro_rules! borrow_scope {
             mesh: &mut $node.mesh,
             pathfinder: &mut $node.pathfinder,
             transport: &mut $node.transport,
-            advice_sender: &mut $node.advice_sender,
+            control_sender: &mut $node.control_sender,
             message_sender: &mut $node.message_sender,
             outputs: &mut $node.outputs,
         }
@@ -92,13 +92,13 @@ impl Scope<'_> {
             }
             _ => (Priority::Discovery, Disclosure::Private),
         };
-        let advice = Advice::Reservation(message.clone());
-        self.advice_sender.send_advice(
+        let control = ControlMessage::Reservation(message.clone());
+        self.control_sender.send_control_message(
             &mut borrow_layers!(self),
             now,
-            OutgoingAdvice {
+            OutgoingControlMessage {
                 locator,
-                ..OutgoingAdvice::new(receiver, priority, disclosure, advice)
+                ..OutgoingControlMessage::new(receiver, priority, disclosure, control)
             },
         );
     }

@@ -22,7 +22,7 @@ use meshpay_protocol::message::{BeneficiaryStatus, FunderRequest};
 use meshpay_protocol::state::BootNonce;
 use meshpay_protocol::{Identity, Message, NodeKey, Outgoing, Signature, Topic};
 
-use crate::advice::{Advice, Disclosure, OutgoingAdvice};
+use crate::control::{ControlMessage, Disclosure, OutgoingControlMessage};
 use crate::duplicate_filter::DuplicateFilter;
 use crate::fifo_map::FifoMap;
 use crate::pseudonyms::{HiddenSource, Pseudonyms, seal_payload};
@@ -35,14 +35,14 @@ const CHANNEL_QUERY_KIND: u8 = 0x84;
 const KEY_QUERY_KIND: u8 = 0x93;
 /// Answers that, version 3: the key follows.
 const KEY_KIND: u8 = 0xa3;
-/// The first byte of the plaintext of [`Advice`], version 3. That of a protocol message is lower.
-const ADVICE_KIND: u8 = 0xb3;
+/// The first byte of the plaintext of [`ControlMessage`], version 3. That of a protocol message is lower.
+const CONTROL_KIND: u8 = 0xb3;
 /// The same for a [`TransferKind`] and a [`TransferMessage`], version 4.
 const TRANSFER_KIND: u8 = 0xc4;
 
 /// How long the mesh may carry a protocol message.
 pub const PAYMENT_MESSAGE_LIFETIME: Duration = Duration::from_secs(3600);
-const ADVICE_LIFETIME: Duration = Duration::from_secs(10);
+const CONTROL_MESSAGE_LIFETIME: Duration = Duration::from_secs(10);
 /// How long after an urgent lock the messages of its channel are urgent too.
 pub const URGENT_EXCHANGE_TIME: Duration = Duration::from_secs(5);
 /// A lock with at most this much time left is one that a customer waits for.
@@ -62,9 +62,9 @@ pub(crate) enum Received {
         boot_nonce: BootNonce,
         message: Message,
     },
-    Advice {
+    ControlMessage {
         sender: NodeKey,
-        advice: Advice,
+        control: ControlMessage,
     },
     /// A step of a large message's transfer, which `replies` answer.
     Transfer {
@@ -81,7 +81,7 @@ pub(crate) enum Received {
 pub(crate) enum Revealed {
     /// The source is only a claim until the envelope opens.
     Envelope(HiddenSource, Vec<u8>),
-    Anonymous(Advice, Option<PurgeToken>),
+    Anonymous(ControlMessage, Option<PurgeToken>),
 }
 
 /// A message for the mesh, and the alias that its header names as the source, if any.
@@ -244,30 +244,30 @@ impl Transport {
         Some(match self.pseudonyms.unwrap_payload(&self.sealer, alias, payload)? {
             (Some(source), envelope) => Revealed::Envelope(source, envelope),
             (None, plaintext) => Revealed::Anonymous(
-                decode_advice(&plaintext)?,
+                decode_control_message(&plaintext)?,
                 self.pseudonyms.derive_token(alias, payload),
             ),
         })
     }
 
     /// Encrypts `outgoing` for `receiver`, which knows this node's key if it `is_peer`.
-    pub fn pack_advice(
+    pub fn pack_control_message(
         &mut self,
         now: Instant,
-        outgoing: &OutgoingAdvice,
+        outgoing: &OutgoingControlMessage,
         (receiver, is_peer): (&NodeKey, bool),
         own_locator: Option<Locator>,
     ) -> Option<Packed> {
-        let plaintext = encode_versioned(ADVICE_KIND, &outgoing.advice);
+        let plaintext = encode_versioned(CONTROL_KIND, &outgoing.control);
         if outgoing.disclosure == Disclosure::Anonymous {
             let (alias, payload) =
                 self.pseudonyms.wrap_payload(now, &mut self.sealer, receiver, None, &plaintext)?;
             let token = self.pseudonyms.derive_token(outgoing.receiver, &payload);
-            return Some(Packed(frame_advice(outgoing, payload, token), Some(alias)));
+            return Some(Packed(frame_control_message(outgoing, payload, token), Some(alias)));
         }
         let payload = self.sealer.seal(receiver, &plaintext, !is_peer)?;
         let token = self.derive_purge_token(receiver, &payload);
-        let message = frame_advice(outgoing, payload, token);
+        let message = frame_control_message(outgoing, payload, token);
         match outgoing.disclosure {
             Disclosure::Public => Some(Packed(message, None)),
             _ => self.hide_sender(now, message, receiver, own_locator),
@@ -275,22 +275,22 @@ impl Transport {
     }
 
     /// Encrypts `outgoing` for the alias that is its receiver.
-    pub fn pack_reply(&mut self, outgoing: &OutgoingAdvice) -> Option<Packed> {
-        let plaintext = encode_versioned(ADVICE_KIND, &outgoing.advice);
+    pub fn pack_reply(&mut self, outgoing: &OutgoingControlMessage) -> Option<Packed> {
+        let plaintext = encode_versioned(CONTROL_KIND, &outgoing.control);
         let payload =
             self.pseudonyms.wrap_reply(&mut self.sealer, outgoing.receiver, &plaintext)?;
         let locator = Some(Locator::RETURN_PATH);
         Some(Packed(
-            meshpay_mesh::Message { locator, ..frame_advice(outgoing, payload, None) },
+            meshpay_mesh::Message { locator, ..frame_control_message(outgoing, payload, None) },
             None,
         ))
     }
 
     /// Decodes and authenticates what `source` has sent to an alias of this node.
-    pub fn unpack_reply(&self, source: Address, payload: &[u8]) -> Option<Advice> {
+    pub fn unpack_reply(&self, source: Address, payload: &[u8]) -> Option<ControlMessage> {
         match decode_versioned::<NodeKey>(KEY_KIND, payload) {
-            Ok(key) => (key.to_address() == source).then(|| Advice::Keys(vec![key])),
-            Err(_) => decode_advice(&self.pseudonyms.unwrap_reply(source, payload)?),
+            Ok(key) => (key.to_address() == source).then(|| ControlMessage::Keys(vec![key])),
+            Err(_) => decode_control_message(&self.pseudonyms.unwrap_reply(source, payload)?),
         }
     }
 
@@ -318,7 +318,7 @@ impl Transport {
         }
     }
 
-    /// The token that ends the replicas of `payload`, which was exchanged with the node `other`.
+    /// The token that ends the bundles of `payload`, which was exchanged with the node `other`.
     pub fn derive_purge_token(&self, other: &NodeKey, payload: &[u8]) -> Option<PurgeToken> {
         self.sealer.derive_delivery_secret(other, payload).map(PurgeToken)
     }
@@ -358,9 +358,9 @@ impl Transport {
             return Some(Received::Protocol { sender, boot_nonce, message });
         }
         let opened = self.sealer.open(source, known_key, payload).ok()?;
-        if opened.plaintext.starts_with(&[ADVICE_KIND]) {
-            let advice = decode_advice(&opened.plaintext)?;
-            return Some(Received::Advice { sender: opened.sender, advice });
+        if opened.plaintext.starts_with(&[CONTROL_KIND]) {
+            let control = decode_control_message(&opened.plaintext)?;
+            return Some(Received::ControlMessage { sender: opened.sender, control });
         }
         if !self.duplicates.insert_envelope(payload) {
             return Some(Received::Duplicate);
@@ -396,18 +396,18 @@ impl Transport {
 }
 
 /// The packet of `outgoing`. With `purge_token`, its delivery is proven unless it is upkeep.
-fn frame_advice(
-    outgoing: &OutgoingAdvice,
+fn frame_control_message(
+    outgoing: &OutgoingControlMessage,
     payload: Vec<u8>,
     purge_token: Option<PurgeToken>,
 ) -> meshpay_mesh::Message {
-    let OutgoingAdvice { receiver, locator, priority, is_carried, .. } = *outgoing;
+    let OutgoingControlMessage { receiver, locator, priority, is_carried, .. } = *outgoing;
     let is_proven = purge_token.is_some() && priority < Priority::Upkeep;
     meshpay_mesh::Message {
         destination: receiver,
         locator,
         priority: if is_carried { Priority::RemoteLock } else { priority },
-        lifetime: if is_carried { PAYMENT_MESSAGE_LIFETIME } else { ADVICE_LIFETIME },
+        lifetime: if is_carried { PAYMENT_MESSAGE_LIFETIME } else { CONTROL_MESSAGE_LIFETIME },
         carry: (is_carried || is_proven).then(|| Carry { purge_token, ..Carry::default() }),
         topic: None,
         payload,
@@ -419,7 +419,7 @@ fn frame_key_message(
     locator: Option<Locator>,
     payload: Vec<u8>,
 ) -> meshpay_mesh::Message {
-    let (priority, lifetime) = (Priority::Discovery, ADVICE_LIFETIME);
+    let (priority, lifetime) = (Priority::Discovery, CONTROL_MESSAGE_LIFETIME);
     meshpay_mesh::Message {
         destination,
         locator,
@@ -431,8 +431,8 @@ fn frame_key_message(
     }
 }
 
-fn decode_advice(plaintext: &[u8]) -> Option<Advice> {
-    decode_versioned(ADVICE_KIND, plaintext).ok().filter(Advice::is_well_formed)
+fn decode_control_message(plaintext: &[u8]) -> Option<ControlMessage> {
+    decode_versioned(CONTROL_KIND, plaintext).ok().filter(ControlMessage::is_well_formed)
 }
 
 /// Whether `message` is between the two ends of a channel, which tables name anyway. Every other one is
@@ -589,7 +589,7 @@ mod tests {
             let key = self.sender.own_key;
             match self.receiver.unpack(Instant(0), key.to_address(), Some(key), session, payload)? {
                 Received::Protocol { message, .. } => Some(message),
-                Received::Advice { .. }
+                Received::ControlMessage { .. }
                 | Received::Transfer { .. }
                 | Received::KeyQuery
                 | Received::Duplicate => None,

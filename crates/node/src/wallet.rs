@@ -19,11 +19,11 @@ use crate::api::{
 use crate::contacts::InvoiceQuery;
 use crate::fee_limit::get_fee_limit;
 use crate::io::{Output, RequestId};
+use crate::ledger_sync::LedgerRequest;
 use crate::node::Node;
 use crate::pathfinding::RouteRequest;
 use crate::scope::borrow_scope;
 use crate::transport::{decode_locator, encode_locator};
-use crate::visits::LedgerRequest;
 
 /// The most by which a payer decides ahead of its deadline, so that the answer is durable by then.
 const MAX_DECISION_MARGIN: Duration = Duration::from_millis(750);
@@ -127,7 +127,7 @@ impl Node {
                     (batch_id, timeout),
                 );
             }
-            Request::ProbePeers { peers, query, max_age } => Response::Contacts(
+            Request::ProbePeers { peers, query, max_age } => Response::Reachability(
                 peers
                     .into_iter()
                     .map(|peer| {
@@ -144,7 +144,7 @@ impl Node {
             Request::ProbePayee { key, locator, query, max_age } => {
                 // A key query would depend on the resolvers, which may not know the payee yet.
                 self.learn_keys([key]);
-                Response::Contacts(vec![self.contacts.probe_peer(
+                Response::Reachability(vec![self.contacts.probe_peer(
                     &mut borrow_scope!(self),
                     now.monotonic,
                     (key.to_address(), query),
@@ -156,11 +156,11 @@ impl Node {
                 let ids = self.get_release_estimator().list_echo_paths(now);
                 let scope = &mut borrow_scope!(self);
                 let probe_path = |id| self.contacts.probe_path(scope, now.monotonic, id, max_age);
-                Response::Contacts(ids.into_iter().map(probe_path).collect())
+                Response::Reachability(ids.into_iter().map(probe_path).collect())
             }
             Request::CancelPayment { id } => {
                 self.call_engine(now, store, |engine, context| {
-                    engine.give_up(context, id, FailureReason::Cancelled)
+                    engine.fail_payment(context, id, FailureReason::Cancelled)
                 });
                 return self.wait_for_payment(store, request_id, id, Wait::None, now.monotonic);
             }
@@ -224,7 +224,11 @@ impl Node {
                 self.engine.check_proposal(store, &opening).map_err(convert_request_error)?;
                 // The channel may open although the ledger's answer is lost.
                 self.transport.remember_key(peer.key.to_address(), peer.key);
-                self.visits.add_request(now.monotonic, request_id, LedgerRequest::Open(opening));
+                self.ledger_sync.add_request(
+                    now.monotonic,
+                    request_id,
+                    LedgerRequest::Open(opening),
+                );
                 return Ok(None);
             }
             Request::ListProposals => Response::Proposals(self.engine.iter_proposals().collect()),
@@ -238,15 +242,15 @@ impl Node {
                 } else {
                     LedgerRequest::Accept(proposal.opening)
                 };
-                self.visits.add_request(now.monotonic, request_id, request);
+                self.ledger_sync.add_request(now.monotonic, request_id, request);
                 return Ok(None);
             }
             Request::CloseChannel { id, mode } => {
-                // A proposal stays listed until the next visit, also if its channel has opened.
+                // A proposal stays listed until the next sync, also if its channel has opened.
                 if let (None, Some(proposal)) = (self.describe_channel(id), self.find_proposal(id))
                 {
                     let request = LedgerRequest::Cancel(Box::new(proposal));
-                    self.visits.add_request(now.monotonic, request_id, request);
+                    self.ledger_sync.add_request(now.monotonic, request_id, request);
                     return Ok(None);
                 }
                 if mode == CloseMode::Forced {
@@ -329,8 +333,8 @@ impl Node {
                 self.policy_driver.policy.options = options;
                 Response::Reservations(self.reservations.list_all(&self.engine))
             }
-            Request::VisitLedger => {
-                self.visits.add_request(now.monotonic, request_id, LedgerRequest::Synchronize);
+            Request::SyncLedger => {
+                self.ledger_sync.add_request(now.monotonic, request_id, LedgerRequest::Synchronize);
                 return Ok(None);
             }
         }))
@@ -557,7 +561,7 @@ impl Node {
             kind: self.config.kind,
             contact: contact.to_string(),
             funds: self.compute_funds(now, store),
-            ledger_mismatch: self.visits.mismatch.clone(),
+            ledger_mismatch: self.ledger_sync.mismatch.clone(),
             has_automatic_reservations: self.policy_driver.policy.is_enabled(),
             ledger_time: self.engine.get_account().0,
             history: self.engine.get_history_state_on_any_channel(),

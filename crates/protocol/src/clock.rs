@@ -13,7 +13,7 @@ use meshpay_base::{Address, Instant, Now, Timestamp};
 use serde::{Deserialize, Serialize};
 use transit::TransitEstimator;
 
-use crate::channel::LockAdvice;
+use crate::channel::LockHints;
 use crate::limits::{CLOCK_TOLERANCE, MAX_TIMEOUT, OFF_LEDGER_MARGIN};
 use crate::lock::ReleaseCause;
 use crate::state::BootNonce;
@@ -148,7 +148,7 @@ impl Clock {
         self.booted_at
     }
 
-    /// Notes the `time` in the ledger's answer to a visit of this boot.
+    /// Notes the `time` in the ledger's answer to a sync of this boot.
     pub fn set_signed_time(&mut self, now: Instant, time: Timestamp, is_lower_bound: bool) {
         self.is_lower_bound = is_lower_bound;
         if time > self.signed_time || self.signed_at.is_none() {
@@ -167,7 +167,7 @@ impl Clock {
             .extrapolate(now)
     }
 
-    /// The ledger's time if this boot has it exactly, else the wall clock if a node that visits the
+    /// The ledger's time if this boot has it exactly, else the wall clock if a node that syncs the
     /// ledger as often as it must could have that time or the peers confirm it, else the peers' time.
     fn find_plausible_time(&self, now: Now) -> Option<Timestamp> {
         let min_time = self.get_min_time(now.monotonic);
@@ -263,16 +263,16 @@ impl Clock {
         }
     }
 
-    /// The timing of an update to the boot `nonce` of `peer` that adds locks with `advice`; `None`
+    /// The timing of an update to the boot `nonce` of `peer` that adds locks with `lock_hints`; `None`
     /// if it adds none.
     pub fn make_timing(
         &self,
         now: Instant,
         (peer, nonce): (Address, BootNonce),
-        advice: impl Iterator<Item = LockAdvice>,
+        lock_hints: impl Iterator<Item = LockHints>,
     ) -> Option<LockTiming> {
         let (times_left, mut ranks): (Vec<_>, Vec<_>) =
-            advice.map(|it| (Ticks::new(it.deadline - now), it.rank)).unzip();
+            lock_hints.map(|it| (Ticks::new(it.deadline - now), it.rank)).unzip();
         while ranks.pop_if(|rank| *rank == 0).is_some() {}
         (!times_left.is_empty()).then(|| {
             let uptime = self.transits.get(&peer).map(|it| it.get_min_uptime(nonce, now));

@@ -29,8 +29,8 @@ const CHANNEL_LIST_VERSION: u8 = 4;
 const PROVISIONED_DOMAIN: &str = "provisioned-certificate";
 
 define_bytes! {
-    /// The random value that ties an [`AccountView`] to its [`Visit`].
-    VisitNonce, 16
+    /// The random value that ties an [`AccountView`] to its [`SyncRequest`].
+    SyncNonce, 16
 }
 
 /// A value that can be signed.
@@ -116,27 +116,27 @@ impl Signable for Revision {
 
 /// One request to the ledger. The account holder signs it. Every action is idempotent.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Visit {
-    pub nonce: VisitNonce,
+pub struct SyncRequest {
+    pub nonce: SyncNonce,
     pub actions: Vec<Action>,
-    /// The root hashes of the [`Outcome::funding`] sets that the visitor holds. The answer prunes
+    /// The root hashes of the [`Outcome::funding`] sets that the requester holds. The answer prunes
     /// those sets.
     pub known_funding: Vec<Digest>,
     /// The ledger rejects the actions on proposals unless this exceeds [`AccountView::sequence`], so a
-    /// repeated or delayed visit cannot undo a later one. A node always sets it; without it they always apply.
+    /// repeated or delayed sync cannot undo a later one. A node always sets it; without it they always apply.
     pub sequence: Option<u64>,
-    /// The [`AccountView::revision`] of the visitor's last answer.
+    /// The [`AccountView::revision`] of the requester's last answer.
     pub revision: Option<Signed<Revision>>,
 }
 
-impl Visit {
-    /// A visit whose answer is complete.
-    pub fn new(nonce: VisitNonce, actions: Vec<Action>) -> Self {
+impl SyncRequest {
+    /// A sync whose answer is complete.
+    pub fn new(nonce: SyncNonce, actions: Vec<Action>) -> Self {
         Self { nonce, actions, known_funding: Vec::new(), sequence: None, revision: None }
     }
 }
 
-impl Signable for Visit {
+impl Signable for SyncRequest {
     const DOMAIN: &'static str = "visit";
 }
 
@@ -180,7 +180,7 @@ impl Submission {
     }
 }
 
-/// One action of a [`Visit`].
+/// One action of a [`SyncRequest`].
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Action {
     /// Agrees to an opening. The channel opens when both parties have agreed.
@@ -238,11 +238,11 @@ pub enum Action {
     RestoreExpiries(Box<Signed<ExpiredLocks>>),
     /// Leaves the [`EncryptedSecrets`] of a saved split payment for its payee (M5). It pays nothing.
     FileSecrets(EncryptedRequest),
-    /// Holds a [`SecretQuery`] (M5). The ledger answers the first of a visit.
+    /// Holds a [`SecretQuery`] (M5). The ledger answers the first of a sync.
     QuerySecrets(EncryptedRequest),
     /// Ends again the account holder's outgoing funding locks in `ends`, each with the total of its restored
     /// [`ExpiredLocks`] element. If `restore_time` is the [`AccountView::restore_time`], it also states that
-    /// the visit has returned every lost element, so the holder's other pending locks may pay.
+    /// the sync has returned every lost element, so the holder's other pending locks may pay.
     ConfirmRestore { restore_time: Option<Timestamp>, ends: Vec<LostEnd> },
 }
 
@@ -375,11 +375,11 @@ pub enum ProposalRefusal {
     VoidChannel,
 }
 
-/// The ledger's signed answer to a [`Visit`], after its actions.
+/// The ledger's signed answer to a [`SyncRequest`], after its actions.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct AccountView {
     pub account: NodeKey,
-    pub nonce: VisitNonce,
+    pub nonce: SyncNonce,
     pub time: Timestamp,
     /// Absent if the ledger has no account for the key.
     pub balance: Option<Amount>,
@@ -391,19 +391,19 @@ pub struct AccountView {
     pub submitted_ranks: BTreeMap<ChannelId, SubmittedRanks>,
     /// The fences of each closed channel that has one.
     pub fences: BTreeMap<ChannelId, Fences>,
-    /// The answers to the visit's [`Action::Forward`]s.
+    /// The answers to the sync's [`Action::Forward`]s.
     pub close_results: Vec<Signed<CloseResult>>,
     /// The proposals by and to the account holder.
     pub proposals: Vec<Proposal>,
-    /// The [`Action::to_filing_digest`] of the visit's valid filings.
+    /// The [`Action::to_filing_digest`] of the sync's valid filings.
     pub filed: Vec<Digest>,
-    /// The answers to the visit's [`Action::QueryFilings`].
+    /// The answers to the sync's [`Action::QueryFilings`].
     pub funding_filings: Vec<FundingFilings>,
-    /// The answer to the visit's [`Action::QuerySecrets`].
+    /// The answer to the sync's [`Action::QuerySecrets`].
     pub secrets: SecretAnswer,
     /// The actions that had no effect.
     pub rejections: Vec<Rejection>,
-    /// The highest [`Visit::sequence`] of the account so far.
+    /// The highest [`SyncRequest::sequence`] of the account so far.
     pub sequence: u64,
     /// The last change that this view includes. Absent if the ledger has no database.
     pub revision: Option<Signed<Revision>>,
@@ -417,7 +417,7 @@ pub struct AccountView {
     pub expired_locks: Option<Signed<ExpiredLocks>>,
     /// One for each of the newest channels that replaced a void one.
     pub skipped_generations: Vec<Signed<SkippedGenerations>>,
-    /// The closed channels for which the visit held a submission or forwarded actions.
+    /// The closed channels for which the sync held a submission or forwarded actions.
     pub closed_channels: Vec<Signed<ClosedChannel>>,
     /// Present while a pending lock pays only after its offerer's [`Action::ConfirmRestore`] with this time.
     pub restore_time: Option<Timestamp>,
@@ -436,7 +436,7 @@ pub type Fences = [Option<BootNonce>; 2];
 /// An action that the ledger rejected.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Rejection {
-    /// The index in [`Visit::actions`].
+    /// The index in [`SyncRequest::actions`].
     pub action_index: u32,
     /// The cause, for display.
     pub message: String,
@@ -534,22 +534,22 @@ pub struct ChannelList {
 impl ChannelList {
     /// The stored form: a format version, the list and a checksum.
     pub fn encode(&self) -> Vec<u8> {
-        self.encode_with_witness(None)
+        self.encode_with_copy_marker(None)
     }
 
-    /// The stored form with a `witness`, by which the host tells its own file from a copy (S9).
-    pub fn encode_with_witness(&self, witness: Option<Digest>) -> Vec<u8> {
-        let content = (self, witness);
+    /// The stored form with a `copy_marker`, by which the host tells its own file from a copy (S9).
+    pub fn encode_with_copy_marker(&self, copy_marker: Option<Digest>) -> Vec<u8> {
+        let content = (self, copy_marker);
         encode_versioned(CHANNEL_LIST_VERSION, &(content, hash("channel-list", &content)))
     }
 
     /// The inverse of [`encode`](Self::encode). It also reads format versions 1 to 3.
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        Ok(Self::decode_with_witness(bytes)?.0)
+        Ok(Self::decode_with_copy_marker(bytes)?.0)
     }
 
-    /// The inverse of [`encode_with_witness`](Self::encode_with_witness).
-    pub fn decode_with_witness(bytes: &[u8]) -> Result<(Self, Option<Digest>), DecodeError> {
+    /// The inverse of [`encode_with_copy_marker`](Self::encode_with_copy_marker).
+    pub fn decode_with_copy_marker(bytes: &[u8]) -> Result<(Self, Option<Digest>), DecodeError> {
         match migration::upgrade_channel_list(bytes)? {
             Some(list) => Ok((list, None)),
             None => Self::decode_with_checksum(CHANNEL_LIST_VERSION, bytes),

@@ -35,8 +35,8 @@ pub const MAX_CHANNEL_COUNT: usize = 4096;
 /// The number of unclosed channels from which on a node agrees to no proposal by itself. It bounds
 /// what strangers can add to the node's channel list.
 pub const MAX_AUTOMATIC_CHANNEL_COUNT: usize = 256;
-/// Bytes of evidence and proofs in one ledger visit, unless a single action is larger.
-pub const MAX_VISIT_BYTES: usize = 192 << 10;
+/// Bytes of evidence and proofs in one ledger sync, unless a single action is larger.
+pub const MAX_SYNC_REQUEST_BYTES: usize = 192 << 10;
 /// Payments of one payer that are not final.
 pub const MAX_ACTIVE_PAYMENT_COUNT: usize = 4096;
 /// Attempts of one payment that run in parallel.
@@ -65,7 +65,7 @@ pub const MAX_DEADLINE_DISTANCE: Duration = Duration::from_secs(2 * DAY_S);
 /// How far after its own clock a relay admits the expiry of a funding lock (V1).
 pub const MAX_EXPIRY_DISTANCE: Duration = Duration::from_secs(14 * DAY_S);
 /// How long after the expiry a beneficiary ends a funding lock without its funder's request. The
-/// funder has visited the ledger by then (V14).
+/// funder has synced with the ledger by then (V14).
 pub const UNREQUESTED_END_DELAY: Duration = Duration::from_secs(31 * DAY_S);
 /// What a beneficiary adds to that while its store may be old: two ends whose clocks are a week behind
 /// still pay for that long after the expiry.

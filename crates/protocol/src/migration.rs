@@ -219,7 +219,7 @@ fn convert_record(key: &[u8], value: &[u8]) -> Result<Vec<Entry>, DecodeError> {
     Ok(match decode(key)? {
         v1::Key::Owner => vec![make_entry(Key::Owner, &decode_v1::<NodeKey>(value)?)],
         v1::Key::Channel(id) => {
-            let record = decode_v1::<(v1::ReplicaRecord, v1::CloseIntent)>(value)?;
+            let record = decode_v1::<(v1::ChannelCopyRecord, v1::CloseIntent)>(value)?;
             vec![make_entry(Key::Channel(id), &record)]
         }
         v1::Key::ActivePayment(id) => {

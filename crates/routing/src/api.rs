@@ -145,7 +145,7 @@ pub enum TrafficClass {
     /// Any other payment.
     Background,
     /// The tables.
-    Upkeep,
+    Gossip,
 }
 
 /// What a routing message may reveal.

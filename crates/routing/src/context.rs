@@ -57,7 +57,7 @@ impl Shared {
     }
 
     pub fn send_message(&mut self, destination: Address, message: &Message) {
-        self.send_as(destination, message, TrafficClass::Upkeep, MessageKind::Table);
+        self.send_as(destination, message, TrafficClass::Gossip, MessageKind::Table);
     }
 
     pub fn send_as(

@@ -13,6 +13,7 @@ mod config;
 mod context;
 mod cost;
 mod fees;
+mod gossip;
 mod graph;
 mod neighbors;
 mod path;
@@ -26,7 +27,6 @@ mod selection;
 mod sketch;
 mod table;
 mod units;
-mod upkeep;
 mod wire;
 
 pub use api::{

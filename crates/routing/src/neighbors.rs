@@ -1,4 +1,4 @@
-//! Upkeep with the nodes nearby. A message to one of them crosses a tenth of the radio links that
+//! Gossip with the nodes nearby. A message to one of them crosses a tenth of the radio links that
 //! a message to a channel peer does.
 
 use std::collections::BTreeMap;

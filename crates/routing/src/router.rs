@@ -1,4 +1,4 @@
-//! The router's interface: it dispatches inputs to the table, the upkeep and the searches.
+//! The router's interface: it dispatches inputs to the table, the gossip and the searches.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -13,6 +13,7 @@ use crate::cache::Cache;
 use crate::checkpoint::{Checkpointer, restore_table};
 use crate::context::{QueryTokens, Shared};
 use crate::fees::FeeDemands;
+use crate::gossip::Gossip;
 use crate::graph::Graph;
 use crate::neighbors::Neighbors;
 use crate::probe::{ProbeResult, ProbeTerms, RelayReport, check_hop};
@@ -21,7 +22,6 @@ use crate::search::{Event, Search, estimate_max_sendable};
 use crate::search_set::SearchSet;
 use crate::table::Table;
 use crate::units::{Delay, Tick};
-use crate::upkeep::Upkeep;
 use crate::wire::{DecodeError, Message, Scope, WireGraph, decode_hints, decode_value};
 use crate::{ChannelInfo, Output, QuoteOptions, Radio, RouterConfig, SearchId, SearchRequest};
 
@@ -38,7 +38,7 @@ const SKETCH_EDGE_COUNT: usize = 16;
 /// After each call, drain [`Self::poll_output`] and read [`Self::get_next_deadline`].
 pub struct Router {
     shared: Shared,
-    upkeep: Upkeep,
+    gossip: Gossip,
     neighbors: Neighbors,
     searches: SearchSet,
     checkpointer: Checkpointer,
@@ -61,7 +61,7 @@ impl Router {
             config,
         };
         Self {
-            upkeep: Upkeep::new(&mut shared, now),
+            gossip: Gossip::new(&mut shared, now),
             neighbors: Neighbors::new(&mut shared, now),
             shared,
             searches: SearchSet::default(),
@@ -82,16 +82,16 @@ impl Router {
         self.shared.config.fees = fees;
         self.shared.table.set_fees(fees.into());
         for (peer, _) in Vec::from_iter(self.shared.table.list_peers()) {
-            self.upkeep.reset_peer(&mut self.shared, now, peer);
+            self.gossip.reset_peer(&mut self.shared, now, peer);
         }
-        self.upkeep.announce_fees();
+        self.gossip.announce_fees();
     }
 
     /// Adds or updates one of this node's channels. Call it after every change of a balance.
     pub fn update_channel(&mut self, now: Instant, channel: ChannelInfo) {
         let previous = self.shared.table.update_channel(channel);
         if previous.is_none() {
-            self.upkeep.reset_peer(&mut self.shared, now, channel.peer);
+            self.gossip.reset_peer(&mut self.shared, now, channel.peer);
         }
         let get_balance =
             |own: ChannelInfo| if own.is_usable { own.outbound } else { Amount::ZERO };
@@ -106,14 +106,14 @@ impl Router {
     /// Forgets the channel with `peer`.
     pub fn remove_channel(&mut self, now: Instant, peer: Address) {
         self.shared.table.remove_channel(peer);
-        self.upkeep.remove_peer(&self.shared, now, peer);
+        self.gossip.remove_peer(&self.shared, now, peer);
         self.searches.wake_blocked(now, |_| true);
     }
 
     /// Notes that `peer` has lost its routing state, or has resumed for the first time.
     pub fn handle_peer_restarted(&mut self, now: Instant, peer: Address) {
         self.shared.fee_demands.remove_policy(peer);
-        self.upkeep.reset_peer(&mut self.shared, now, peer);
+        self.gossip.reset_peer(&mut self.shared, now, peer);
     }
 
     /// Notes that a link came up or a peer became reachable, for the searches that wait for that.
@@ -201,7 +201,7 @@ impl Router {
                 }
             }
             Message::Sketch(sketch) if is_peer => {
-                self.upkeep.handle_sketch(&mut self.shared, now, &sketch)
+                self.gossip.handle_sketch(&mut self.shared, now, &sketch)
             }
             Message::Sketch(_) | Message::Report(_) | Message::Query(_) => {}
         }
@@ -249,7 +249,7 @@ impl Router {
         }
         if !(is_reply && self.neighbors.handle_reply(&mut self.shared, tick, source, &graph, radio))
         {
-            self.upkeep.handle_table(&mut self.shared, now, source, &graph);
+            self.gossip.handle_table(&mut self.shared, now, source, &graph);
         }
         self.announce_relays(source, &graph);
         Ok(())
@@ -290,7 +290,7 @@ impl Router {
 
     /// Runs the timers that are due.
     pub fn handle_timeout(&mut self, now: Instant, radio: &dyn Radio) {
-        self.upkeep.handle_timeout(&mut self.shared, now, radio);
+        self.gossip.handle_timeout(&mut self.shared, now, radio);
         self.neighbors.handle_timeout(&mut self.shared, now, radio);
         self.checkpointer.handle_timeout(&mut self.shared, now);
         for id in self.searches.list_due_ids(now) {
@@ -303,12 +303,12 @@ impl Router {
 
     /// The time of the next call of [`Self::handle_timeout`].
     pub fn get_next_deadline(&self) -> Option<Instant> {
-        let upkeep = [
-            self.upkeep.get_next_deadline(),
+        let gossip = [
+            self.gossip.get_next_deadline(),
             self.neighbors.get_next_deadline(),
             self.checkpointer.get_next_deadline(),
         ];
-        upkeep.into_iter().chain(self.searches.get_next_deadline()).min()
+        gossip.into_iter().chain(self.searches.get_next_deadline()).min()
     }
 
     /// Takes the next action.
@@ -451,8 +451,8 @@ impl Router {
         }
         // Searches may take a third of the limit, and the table gives way to them.
         let max_edge_count = self.shared.table.get_channel_limit() / 3;
-        let allowance = self.searches.compute_allowance(now, &search, max_edge_count);
-        match search.handle_event(&mut self.shared, (now, radio), event, allowance) {
+        let budget = self.searches.compute_budget(now, &search, max_edge_count);
+        match search.handle_event(&mut self.shared, (now, radio), event, budget) {
             Ok(()) => {
                 // A queued search evicts no running one.
                 let held_count =
@@ -483,7 +483,7 @@ impl Router {
         size_of::<Self>()
             + self.shared.table.get_size_bytes()
             + self.shared.cache.get_size_bytes()
-            + self.upkeep.get_size_bytes()
+            + self.gossip.get_size_bytes()
             + self.neighbors.get_size_bytes()
             + self.searches.get_size_bytes()
     }

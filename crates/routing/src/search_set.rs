@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use meshpay_base::Instant;
 
 use crate::SearchId;
-use crate::search::{Allowance, INTERACTIVE_DURATION, Search};
+use crate::search::{INTERACTIVE_DURATION, Search, SearchBudget};
 
 /// The congestion window: how many searches may wait for a reply at once. Interactive payments
 /// count toward it but never wait for it (`journal/source-control.md`).
@@ -87,18 +87,18 @@ impl SearchSet {
     }
 
     /// What the searches in the set leave to `search`, if all share `max_edge_count` edges.
-    pub fn compute_allowance(
+    pub fn compute_budget(
         &mut self,
         now: Instant,
         search: &Search,
         max_edge_count: usize,
-    ) -> Allowance {
+    ) -> SearchBudget {
         let share = max_edge_count / (self.searches.len() + 1);
         let free_count = max_edge_count.saturating_sub(self.overlay_edge_count);
         let [min_count, max_count] = OVERLAY_EDGE_COUNTS;
         let max_edge_count = share.max(free_count).clamp(min_count, max_count);
         let may_send = self.has_room(now) && (search.is_queued() || !self.has_queue());
-        Allowance { may_send, is_batch: self.searches.len() >= MIN_WINDOW_SIZE, max_edge_count }
+        SearchBudget { may_send, is_batch: self.searches.len() >= MIN_WINDOW_SIZE, max_edge_count }
     }
 
     pub fn insert(&mut self, id: SearchId, search: Box<Search>) {

@@ -115,7 +115,7 @@ pub enum LogLevel {
     /// Starts, stops, links and payment results.
     #[default]
     Info,
-    /// Also payments in progress, failed ledger visits and discarded datagrams.
+    /// Also payments in progress, failed ledger syncs and discarded datagrams.
     Debug,
 }
 

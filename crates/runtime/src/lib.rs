@@ -8,6 +8,7 @@
 mod bindings;
 pub mod clock;
 mod config;
+mod copy_marker;
 mod embedded;
 mod files;
 mod history_log;
@@ -24,7 +25,6 @@ mod runtime;
 mod store;
 mod unused_home;
 mod wallet;
-mod witness;
 
 pub use config::{ApiLimits, Config, ConfigError, EmulatorConfig, LogConfig, LogFormat, LogLevel};
 pub use embedded::EmbeddedNode;

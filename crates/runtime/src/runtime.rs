@@ -21,11 +21,11 @@ use self::event_loop::EventLoop;
 use self::handle::Call;
 pub(crate) use self::handle::{Command, NodeHandle};
 use crate::clock::{Clock, Timer};
+use crate::copy_marker::load_channel_list;
 use crate::files::{FileLock, create_private_directory, lock_directory};
 use crate::history_log::HistoryLog;
 use crate::link::{DriverPair, EmulatorSession, LinkDriver, NetworkDriver, UdpDriver};
 use crate::model::{ErrorBody, ErrorCode};
-use crate::witness::load_channel_list;
 use crate::{AddressBook, Config, DatabaseError, Home, HomeError, RedbStore, Wallet};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(250);

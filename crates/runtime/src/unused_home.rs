@@ -14,9 +14,9 @@ impl Home {
             return Ok(());
         }
         let _lock = lock_directory(self.get_directory())?;
-        let (earlier, witness) = ChannelList::decode_with_witness(&read_bytes(&path)?)
+        let (earlier, copy_marker) = ChannelList::decode_with_copy_marker(&read_bytes(&path)?)
             .map_err(HomeError::wrap_invalid(&path))?;
-        if earlier.is_restored || earlier.has_store || witness.is_some() {
+        if earlier.is_restored || earlier.has_store || copy_marker.is_some() {
             return Ok(());
         }
         self.write_channel_list(&ChannelList {

@@ -107,9 +107,9 @@ impl Wallet {
         self.request_info(Request::GetInfo).await
     }
 
-    /// Visits the ledger now: opens agreed channels, submits closes and reads the account.
+    /// Syncs with the ledger now: opens agreed channels, submits closes and reads the account.
     pub async fn visit_ledger(&self) -> Answer<Info> {
-        self.request_info(Request::VisitLedger).await
+        self.request_info(Request::SyncLedger).await
     }
 
     /// Returns the metrics as OpenMetrics text, also while a storage failure has stopped the node.

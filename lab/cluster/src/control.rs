@@ -90,7 +90,7 @@ pub(crate) enum Request {
     /// Starts a cooperative close of every open channel. `usize`: the nodes that have a channel
     /// whose close is not yet signed by both ends.
     StartCloses,
-    /// Visits the ledger for closing channels. `usize`: the nodes that had a channel left.
+    /// Syncs with the ledger for closing channels. `usize`: the nodes that had a channel left.
     SubmitCloses,
     /// `Vec<Record>`: the events of `node`, or with none the worker's own records.
     ReadRecords { node: Option<NodeId> },

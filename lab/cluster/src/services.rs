@@ -12,7 +12,7 @@ use meshpay_history::Entry;
 use meshpay_ledger::provision::{ChannelPlan, Town, derive_ledger_seed};
 use meshpay_ledger::{Client, Server};
 use meshpay_protocol::Identity;
-use meshpay_protocol::ledger::{ChannelList, LedgerStatus, Signed, Visit, VisitNonce};
+use meshpay_protocol::ledger::{ChannelList, LedgerStatus, Signed, SyncNonce, SyncRequest};
 use meshpay_runner::{build_payout_entry, build_town};
 use meshpay_scenario::{NodeId, Scenario};
 use serde::Deserialize;
@@ -20,7 +20,7 @@ use serde::de::DeserializeOwned;
 
 use crate::child::{Process, build_command, describe_log};
 
-const VISIT_CONCURRENCY: usize = 16;
+const SYNC_CONCURRENCY: usize = 16;
 
 /// A child that answers in lines of JSON on its standard output.
 struct Service {
@@ -145,15 +145,15 @@ impl Ledger {
         plans.sort_by_key(|plan| plan.nodes[0]);
         let groups = plans.chunk_by(|left, right| left.nodes[0] == right.nodes[0]);
         let reads = stream::iter(groups).map(|plans| self.read_payouts(plans));
-        reads.buffered(VISIT_CONCURRENCY).try_concat().await
+        reads.buffered(SYNC_CONCURRENCY).try_concat().await
     }
 
-    /// Visits the account of the first node of `plans`, which they share.
+    /// Syncs the account of the first node of `plans`, which they share.
     async fn read_payouts(&self, plans: &[ChannelPlan]) -> Result<Vec<Entry>> {
         let identity = &self.town.nodes[plans[0].nodes[0]].0;
-        let visit = Visit::new(VisitNonce([0; 16]), Vec::new());
+        let sync_request = SyncRequest::new(SyncNonce([0; 16]), Vec::new());
         let channels =
-            self.client.visit(identity, Signed::sign(identity, visit)).await?.body.channels;
+            self.client.sync(identity, Signed::sign(identity, sync_request)).await?.body.channels;
         let find_payout = |plan: &ChannelPlan| {
             let opening = self.town.build_opening(plan);
             let channel = channels.iter().find(|it| it.certificate.body.opening == opening)?;

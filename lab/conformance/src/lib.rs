@@ -11,6 +11,6 @@ mod world;
 pub use node::AdmitAll;
 pub use packet::{Kind, Packet};
 pub use world::{
-    DAY, DEPOSIT, FEE, Forgery, HOLD_DURATION, LIFETIME, NodeIndex, PaymentIndex, ReservationIndex,
-    START, Setup, Status, TIMEOUT, VISIT_INTERVAL, Violation, World,
+    DAY, DEPOSIT, FEE, Forgery, HOLD_DURATION, LEDGER_SYNC_INTERVAL, LIFETIME, NodeIndex,
+    PaymentIndex, ReservationIndex, START, Setup, Status, TIMEOUT, Violation, World,
 };

@@ -89,7 +89,7 @@ struct State {
     remaining_fault_count: u8,
     /// Only one node loses its disk, since two are outside the guarantee.
     damaged_node: Option<NodeIndex>,
-    /// The honest nodes that must visit the ledger before more time passes (L2).
+    /// The honest nodes that must sync with the ledger before more time passes (L2).
     due_nodes: Vec<NodeIndex>,
 }
 
@@ -120,12 +120,12 @@ impl Model {
         Search { model: self.clone(), initial, forged }
     }
 
-    /// Visits every state, or stops at the first broken promise.
+    /// Syncs every state, or stops at the first broken promise.
     pub fn check(&self, thread_count: usize) -> Report {
         Self::build_report(self.configure_checker(thread_count).spawn_bfs().join())
     }
 
-    /// Visits the same states as [`check`](Self::check) in far less memory, since it keeps no frontier.
+    /// Syncs the same states as [`check`](Self::check) in far less memory, since it keeps no frontier.
     /// Its counterexample may not be the shortest.
     pub fn check_depth_first(&self, thread_count: usize) -> Report {
         Self::build_report(self.configure_checker(thread_count).spawn_dfs().join())

@@ -54,8 +54,8 @@ pub(crate) struct Disk {
 
 #[derive(Clone, Debug, Hash)]
 pub(crate) enum Input {
-    /// Signs a visit in the engine itself, which then compares the next view with its current listings.
-    PrepareVisit,
+    /// Signs a sync in the engine itself, which then compares the next view with its current listings.
+    PrepareSync,
     Message {
         sender: NodeKey,
         nonce: BootNonce,
@@ -97,7 +97,7 @@ pub(crate) enum Input {
         force: bool,
     },
     QueryChannel(Address),
-    VisitFailure,
+    SyncFailure,
     View(Shared<Signed<AccountView>>),
 }
 
@@ -191,9 +191,9 @@ impl Node {
             Input::Voucher(id) => _ = engine.request_voucher(context, id, Amount::MAX),
             // A node with an old channel list does not know the channel.
             Input::Close { channel, force } => engine.close_channel(channel, force).unwrap_or(()),
-            Input::VisitFailure => engine.handle_visit_failure(context),
+            Input::SyncFailure => engine.handle_sync_failure(context),
             Input::QueryChannel(peer) => engine.query_channel(peer),
-            Input::PrepareVisit => _ = engine.prepare_visit(Vec::new()),
+            Input::PrepareSync => _ = engine.prepare_sync(Vec::new()),
             Input::View(view) => {
                 engine.handle_account_view(context, view.body.nonce, &view).unwrap()
             }

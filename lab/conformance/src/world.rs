@@ -20,7 +20,7 @@ use std::time::Duration;
 use meshpay_base::{Instant, NodeKind, Now, Timestamp};
 use meshpay_ledger::Ledger;
 use meshpay_ledger::provision::{ChannelPlan, Town};
-use meshpay_protocol::ledger::{AccountView, ChannelList, Signed, Visit};
+use meshpay_protocol::ledger::{AccountView, ChannelList, Signed, SyncRequest};
 use meshpay_protocol::{
     Amount, ChannelView, Effect, Engine, EngineConfig, Experiments, FeePolicy, FundingLimits,
     Identity, MemoryStore, NodeKey, Store,
@@ -47,8 +47,8 @@ pub const TIMEOUT: Duration = Duration::from_secs(60);
 pub const HOLD_DURATION: Duration = Duration::from_secs(661);
 /// One day.
 pub const DAY: Duration = Duration::from_secs(24 * 60 * 60);
-/// The longest interval between an honest node's visits: just inside the dispute window (L2).
-pub const VISIT_INTERVAL: Duration = Duration::from_secs(29 * DAY.as_secs());
+/// The longest interval between an honest node's syncs: just inside the dispute window (L2).
+pub const LEDGER_SYNC_INTERVAL: Duration = Duration::from_secs(29 * DAY.as_secs());
 /// The cents that each end deposits in each channel.
 pub const DEPOSIT: u64 = 1000;
 /// The cents that each relay keeps.
@@ -88,7 +88,7 @@ struct Environment {
     nodes: Memo<Shared<Node>>,
     ledgers: Memo<Shared<Ledger>>,
     transitions: Memo<Transition>,
-    visits: Memo<Shared<Signed<Visit>>>,
+    syncs: Memo<Shared<Signed<SyncRequest>>>,
     views: Memo<(Shared<Ledger>, Shared<Signed<AccountView>>)>,
     forgeries: Memo<Option<Packet>>,
     conditions: Memo<Option<meshpay_protocol::funding::OpenedCondition>>,
@@ -132,7 +132,7 @@ pub struct World {
     network: Vec<Packet>,
     ledger: Shared<Ledger>,
     /// The ledger requests in flight. Their senders no longer wait for an answer.
-    delayed_visits: Vec<Shared<Signed<Visit>>>,
+    delayed_syncs: Vec<Shared<Signed<SyncRequest>>>,
     elapsed: Duration,
     observations: Shared<Observations>,
 }
@@ -183,7 +183,7 @@ impl World {
             })),
             network: Vec::new(),
             ledger: Shared::new(ledger),
-            delayed_visits: Vec::new(),
+            delayed_syncs: Vec::new(),
             elapsed: Duration::ZERO,
             observations: Shared::new(Observations::default()),
         };

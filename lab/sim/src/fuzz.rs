@@ -164,7 +164,7 @@ pub fn run_case(case: &Case) -> Outcome {
                 coverage.add_count(format!("crash aimed {point:?}"), count);
             }
             coverage.add_count("replay of a link".into(), result.replay_count);
-            for (fault, count) in &result.visit_fault_counts {
+            for (fault, count) in &result.sync_fault_counts {
                 coverage.add_count(format!("fault {fault:?} of a visit"), *count);
             }
             match checker.finish_run() {

@@ -15,9 +15,9 @@ mod machine;
 mod preparation;
 mod replay;
 mod reservations;
+mod syncs;
 mod tasks;
 mod till;
-mod visits;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
@@ -42,9 +42,9 @@ pub use self::disk::DiskOptions;
 pub use self::disruptions::{Cancellation, Disruptions, ForcedClose, Misbehavior};
 use self::machine::{Machine, MachineSetup, Report};
 pub use self::reservations::ReservationRequest;
+pub use self::syncs::SyncFault;
 use self::tasks::Task;
 use self::till::Invoices;
-pub use self::visits::VisitFault;
 use crate::engine::{Engine, EngineOptions, Event, EventKind, get_wall_time};
 
 /// The most simulated time between two calls of [`Observer::handle_progress`].
@@ -113,8 +113,8 @@ pub struct TownResult {
     pub crash_counts: CrashCounts,
     /// How many replays were scheduled.
     pub replay_count: u64,
-    /// How many visits had each fault.
-    pub visit_fault_counts: BTreeMap<VisitFault, u64>,
+    /// How many syncs had each fault.
+    pub sync_fault_counts: BTreeMap<SyncFault, u64>,
     /// The nodes with a channel that was still not resumed, countersigned or free of locks when
     /// the drain gave up.
     pub busy_nodes: Vec<NodeId>,
@@ -180,7 +180,7 @@ pub fn run_town(
         busy_nodes,
         forced_close_count: forced_indices.len(),
         stuck_channels: town.list_stuck_channels(&forced_indices),
-        visit_fault_counts: town.visit_fault_counts,
+        sync_fault_counts: town.sync_fault_counts,
     })
 }
 
@@ -209,7 +209,7 @@ struct Town<'a> {
     random: Xoshiro256PlusPlus,
     replay_rate: f64,
     replay_count: u64,
-    visit_fault_counts: BTreeMap<VisitFault, u64>,
+    sync_fault_counts: BTreeMap<SyncFault, u64>,
 }
 
 impl<'a> Town<'a> {
@@ -265,7 +265,7 @@ impl<'a> Town<'a> {
             random: Xoshiro256PlusPlus::seed_from_u64(!seed),
             replay_rate: options.replay_rate,
             replay_count: 0,
-            visit_fault_counts: BTreeMap::new(),
+            sync_fault_counts: BTreeMap::new(),
         })
     }
 
@@ -363,7 +363,9 @@ impl<'a> Town<'a> {
                     self.close_reservation(node, &view, None);
                 }
             }
-            EventKind::Report(Report::Visit(visit)) => self.handle_visit(time_us, node, visit),
+            EventKind::Report(Report::SyncRequest(sync_request)) => {
+                self.handle_sync_request(time_us, node, sync_request)
+            }
             EventKind::Report(Report::Recording(recording)) => {
                 self.schedule_replays(node, &recording)
             }

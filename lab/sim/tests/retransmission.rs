@@ -6,7 +6,7 @@ use meshpay_base::{Instant, LinkId, LinkKind, NodeKind, Now, Timestamp};
 use meshpay_ledger::Ledger;
 use meshpay_ledger::provision::{ChannelPlan, Town};
 use meshpay_mesh::interception::Received;
-use meshpay_node::api::{Contact, Request, Response};
+use meshpay_node::api::{Reachability, Request, Response};
 use meshpay_node::{Input, Node, NodeConfig, Output, RequestId};
 use meshpay_protocol::text::Target;
 use meshpay_protocol::{Amount, Identity, MemoryStore, ReservationPhase};
@@ -188,7 +188,7 @@ fn echo_request_of_a_quote_reaches_a_payee_in_a_new_network() {
             let request = Request::ProbePayee { key, locator, query: None, max_age: Duration::MAX };
             let response = network.send_request(payer, request);
             network.run_for_seconds(1);
-            matches!(response, Response::Contacts(it) if it == [Contact::Confirmed(None)])
+            matches!(response, Response::Reachability(it) if it == [Reachability::Confirmed(None)])
         })
     };
     let failed_seeds = Vec::from_iter((0..12).filter(misses_payee));

@@ -12,7 +12,7 @@ use meshpay_runtime::model::{
 
 use super::name::BatchName;
 use super::recipients::Recipient;
-use crate::wallet::history::{visit_entries, wait_for_verification};
+use crate::wallet::history::{sync_entries, wait_for_verification};
 
 /// Where one recipient of a batch stands.
 #[derive(Clone)]
@@ -69,7 +69,7 @@ async fn collect_entries(
     names: &mut Vec<(NodeKey, BatchName)>,
 ) -> Result<HashMap<NodeKey, Vec<HistoryEntry>>, ClientError> {
     let mut entries: HashMap<_, _> = recipients.iter().map(|it| (it.key, Vec::new())).collect();
-    visit_entries(client, None, |entry| {
+    sync_entries(client, None, |entry| {
         let (Some(key), Some(id)) = (entry.counterparty_key, parse_payment_id(&entry)) else {
             return;
         };
@@ -170,7 +170,7 @@ pub async fn find_statuses(
         .filter(|it| batch.match_payment(it.payee_key, it.id, &it.memo).is_none())
         .map(|it| ((Some(it.payee_key), it.amount_cents), it.memo.clone()))
         .collect();
-    visit_entries(client, Some(HistoryQuery::RECENT_PAYMENT_S), |entry| {
+    sync_entries(client, Some(HistoryQuery::RECENT_PAYMENT_S), |entry| {
         if entry.kind == HistoryKind::Sent {
             other_memos.entry((entry.counterparty_key, entry.amount_cents)).or_insert(entry.memo);
         }

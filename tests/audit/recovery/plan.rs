@@ -30,7 +30,7 @@ pub enum Step {
     /// The kiosk dies before it gets the vendor's countersignature of the funding lock.
     ReserveAsKioskDies,
     CloseReservations,
-    /// This node forces the close of its channel that has changed most, and both ends visit the ledger.
+    /// This node forces the close of its channel that has changed most, and both ends sync with the ledger.
     ForceClose(usize),
     Stop(usize),
     Start(usize),

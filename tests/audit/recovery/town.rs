@@ -194,7 +194,7 @@ impl Town {
         }
     }
 
-    /// Every running node visits three times, since a visit answers what the previous ones showed.
+    /// Every running node syncs three times, since a sync answers what the previous ones showed.
     pub fn visit_ledger(&self) {
         (0..9).for_each(|index| drop(self.run(index % 3, &["channel", "sync"])));
     }

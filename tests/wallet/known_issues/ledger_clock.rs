@@ -15,7 +15,7 @@ fn assert_date_accepted(network: &Network, payer: usize, payee: usize) {
 
 #[test]
 #[should_panic(expected = "the payer's date is refused")]
-fn only_visitor_of_a_ledger_with_a_saved_clock_pays() {
+fn only_requester_of_a_ledger_with_a_saved_clock_pays() {
     assert_date_accepted(&boot_line(&[20 * DAY_S; 3], 0, &[2]), 2, 0);
 }
 
@@ -33,7 +33,7 @@ fn unset_node_accepts_a_correct_date_after_50_days() {
 
 #[test]
 #[should_panic(expected = "the payer's date is refused")]
-fn unset_relay_forwards_after_a_visit_to_a_ledger_with_a_saved_clock() {
+fn unset_relay_forwards_after_a_sync_with_a_ledger_with_a_saved_clock() {
     assert_date_accepted(&boot_line(&[20 * DAY_S, UNSET_OFFSET_S, 20 * DAY_S], 0, &[1]), 0, 2);
 }
 

@@ -5,7 +5,7 @@ use crate::void_proposals::propose_with_old_store;
 
 #[test]
 #[should_panic(expected = "the old ledger pays out money that was already withdrawn")]
-fn old_disk_image_refuses_a_withdrawal_before_any_visit() {
+fn old_disk_image_refuses_a_withdrawal_before_any_sync() {
     let (mut network, old) = withdraw_after_backup();
     let address = network.nodes[0].get_address();
     network.nodes.iter_mut().for_each(|node| node.kill());

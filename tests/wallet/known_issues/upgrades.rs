@@ -17,7 +17,7 @@ fn loss_under_version_1_is_found_although_its_payments_sum_to_zero() {
 
 #[test]
 #[should_panic(expected = "one close pays the channel out")]
-fn unused_channel_of_version_3_is_paid_out_at_the_second_ends_visit() {
+fn unused_channel_of_version_3_is_paid_out_at_the_second_ends_sync() {
     let (mut network, _) = unpack_town(VERSION_3_UNUSED);
     network.start_ledger();
     [0, 2].into_iter().for_each(|index| network.nodes[index].start());

@@ -29,7 +29,7 @@ pub(super) async fn get_funds(State(wallet): State<Wallet>) -> Answer<Funds> {
     Ok(Json(wallet.get_funds().await?))
 }
 
-/// Visits the ledger now: opens agreed channels, submits closes and reads the account.
+/// Syncs with the ledger now: opens agreed channels, submits closes and reads the account.
 #[utoipa::path(post, path = "/v1/ledger/visit",
     responses((status = OK, description = "The node after the visit", body = Info)))]
 pub(super) async fn visit_ledger(State(wallet): State<Wallet>) -> Answer<Info> {
@@ -111,7 +111,7 @@ pub(super) async fn list_history(
     Ok(Json(wallet.list_history(query).await?))
 }
 
-/// Returns all channels with their open locks, and then the proposals as of the last ledger visit.
+/// Returns all channels with their open locks, and then the proposals as of the last ledger sync.
 #[utoipa::path(get, path = "/v1/channels",
     responses((status = OK, description = "The channels", body = Vec<Channel>)))]
 pub(super) async fn list_channels(State(wallet): State<Wallet>) -> Answer<Vec<Channel>> {
@@ -229,7 +229,7 @@ pub(super) async fn remove_payee(
 
 /// Returns whether the node has a record of every payment that it has made to this public key.
 ///
-/// It is `complete` only once the node has visited the ledger since its start.
+/// It is `complete` only once the node has synced with the ledger since its start.
 #[utoipa::path(get, path = "/v1/history/{key}",
     params(("key" = String, Path, pattern = "^[0-9a-f]{64}$")),
     responses((status = OK, description = "`complete`, `unverified` or `lost`", body = String,

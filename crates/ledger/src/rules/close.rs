@@ -27,11 +27,11 @@ impl Ledger {
     /// dispute.
     pub(super) fn submit(
         &mut self,
-        visitor: NodeKey,
+        requester: NodeKey,
         id: ChannelId,
         submission: &Submission,
     ) -> Result<(), ActionError> {
-        let side = self.file_evidence(visitor, id, &submission.evidence, &submission.offered)?;
+        let side = self.file_evidence(requester, id, &submission.evidence, &submission.offered)?;
         let mut dispute = match &self.channels[&id].stage {
             Stage::Open => Box::default(),
             Stage::Disputed(dispute) => dispute.clone(),
@@ -50,14 +50,14 @@ impl Ledger {
         Ok(())
     }
 
-    /// Keeps `evidence` for the visitor's later submissions, unless a newer state is filed (V9).
+    /// Keeps `evidence` for the requester's later submissions, unless a newer state is filed (V9).
     pub(super) fn file_state(
         &mut self,
-        visitor: NodeKey,
+        requester: NodeKey,
         id: ChannelId,
         evidence: &SignedState,
     ) -> Result<(), ActionError> {
-        let key = (id, self.file_evidence(visitor, id, evidence, &OfferedLocks::default())?);
+        let key = (id, self.file_evidence(requester, id, evidence, &OfferedLocks::default())?);
         if self.filed_states.get(&key).is_none_or(|it| it.get_rank() < evidence.get_rank()) {
             self.filed_states.insert(key, Box::new(evidence.clone()));
             self.mark_changed(RecordKey::FiledState(key));
@@ -65,15 +65,15 @@ impl Ledger {
         Ok(())
     }
 
-    /// Checks `evidence` and `offered`, files the proofs and claims in them, and returns the visitor's side.
+    /// Checks `evidence` and `offered`, files the proofs and claims in them, and returns the requester's side.
     fn file_evidence(
         &mut self,
-        visitor: NodeKey,
+        requester: NodeKey,
         id: ChannelId,
         evidence: &SignedState,
         offered: &OfferedLocks,
     ) -> Result<Side, ActionError> {
-        let (channel, side) = self.find_own_channel(&visitor, id)?;
+        let (channel, side) = self.find_own_channel(&requester, id)?;
         let signer = side.opposite();
         check_evidence(channel.get_opening(), signer, evidence, offered)?;
         for (condition, proof) in iter_proofs(signer, evidence) {
@@ -82,7 +82,7 @@ impl Ledger {
         let claims = list_claims(signer, evidence);
         self.check_claims(&claims)?;
         // The evidence pays its own locks, so it counts even if a quota refuses their filings.
-        let filer = Filer { account: visitor, evidence_channel: Some(id) };
+        let filer = Filer { account: requester, evidence_channel: Some(id) };
         for (condition, claim) in claims {
             self.store_claim(filer, condition, claim).ok();
         }
@@ -120,16 +120,16 @@ impl Ledger {
         Ok(())
     }
 
-    /// Replaces the visitor's fence of the closed channel `id`, if it is `previous` (L10). A mismatch is
-    /// no error: the answer shows the fence, and a visitor that is still running names it next time.
+    /// Replaces the requester's fence of the closed channel `id`, if it is `previous` (L10). A mismatch is
+    /// no error: the answer shows the fence, and a requester that is still running names it next time.
     pub(super) fn fence_channel(
         &mut self,
-        visitor: NodeKey,
+        requester: NodeKey,
         id: ChannelId,
         previous: Option<BootNonce>,
         boot_nonce: BootNonce,
     ) -> Result<(), ActionError> {
-        let (channel, side) = self.find_own_channel(&visitor, id)?;
+        let (channel, side) = self.find_own_channel(&requester, id)?;
         if !matches!(channel.stage, Stage::Closed(_)) {
             return Err(ActionError::ChannelNotClosed(id));
         }
@@ -148,12 +148,12 @@ impl Ledger {
     /// has fenced the channel (L10).
     pub(super) fn release_lock(
         &mut self,
-        visitor: NodeKey,
+        requester: NodeKey,
         id: ChannelId,
         index: u64,
         boot_nonce: BootNonce,
     ) -> Result<(), ActionError> {
-        let (position, entry) = self.find_received_lock(visitor, id, index)?;
+        let (position, entry) = self.find_received_lock(requester, id, index)?;
         let fence = self.get_fences(id)[entry.offerer.opposite()];
         match entry.claim {
             _ if fence.is_some_and(|fence| fence != boot_nonce) => {}
@@ -171,15 +171,15 @@ impl Ledger {
     /// Files the `proof` of a lock that its receiver has not released.
     pub(super) fn settle_lock(
         &mut self,
-        visitor: NodeKey,
+        requester: NodeKey,
         id: ChannelId,
         index: u64,
         proof: &Proof,
     ) -> Result<(), ActionError> {
-        let (_, entry) = self.find_received_lock(visitor, id, index)?;
+        let (_, entry) = self.find_received_lock(requester, id, index)?;
         self.check_proof(&entry.lock.condition, proof)?;
         if entry.claim == Claim::Pending {
-            self.file_proof(visitor, entry.lock.condition, proof)?;
+            self.file_proof(requester, entry.lock.condition, proof)?;
         }
         Ok(())
     }
@@ -187,7 +187,7 @@ impl Ledger {
     /// Files all `proofs`, unless one of their locks is refunded.
     pub(super) fn settle_all_locks(
         &mut self,
-        visitor: NodeKey,
+        requester: NodeKey,
         proofs: &[(LockReference, Proof)],
     ) -> Result<(), ActionError> {
         if proofs.len() > MAX_PART_COUNT {
@@ -195,7 +195,7 @@ impl Ledger {
         }
         for (reference, proof) in proofs {
             let (_, entry) =
-                self.find_received_lock(visitor, reference.channel, reference.index)?;
+                self.find_received_lock(requester, reference.channel, reference.index)?;
             self.check_proof(&entry.lock.condition, proof)?;
             if entry.claim == Claim::Refunded {
                 return Ok(());
@@ -203,17 +203,17 @@ impl Ledger {
         }
         proofs
             .iter()
-            .try_for_each(|(it, proof)| self.settle_lock(visitor, it.channel, it.index, proof))
+            .try_for_each(|(it, proof)| self.settle_lock(requester, it.channel, it.index, proof))
     }
 
-    /// The lock `index` that `visitor` received on the closed channel `id`, and its position in the outcome.
+    /// The lock `index` that `requester` received on the closed channel `id`, and its position in the outcome.
     fn find_received_lock(
         &self,
-        visitor: NodeKey,
+        requester: NodeKey,
         id: ChannelId,
         index: u64,
     ) -> Result<(usize, &LockOutcome), ActionError> {
-        let (channel, side) = self.find_own_channel(&visitor, id)?;
+        let (channel, side) = self.find_own_channel(&requester, id)?;
         let Stage::Closed(outcome) = &channel.stage else {
             return Err(ActionError::ChannelNotClosed(id));
         };
@@ -245,11 +245,11 @@ impl Ledger {
 
     pub(super) fn find_own_channel(
         &self,
-        visitor: &NodeKey,
+        requester: &NodeKey,
         id: ChannelId,
     ) -> Result<(&Channel, Side), ActionError> {
         let channel = self.channels.get(&id).ok_or(ActionError::UnknownChannel(id))?;
-        Ok((channel, channel.get_opening().find_side(visitor).ok_or(ActionError::NotParty)?))
+        Ok((channel, channel.get_opening().find_side(requester).ok_or(ActionError::NotParty)?))
     }
 
     /// Closes the channel with the decided state. Then each unproven lock becomes pending at the

@@ -25,7 +25,7 @@ pub(super) struct Dispute {
 
 impl Dispute {
     /// Keeps what `submission` adds to what `submitter` gave before. An equal rank does not replace
-    /// the evidence, and a consent never falls, so a replayed visit changes nothing.
+    /// the evidence, and a consent never falls, so a replayed sync changes nothing.
     pub fn insert_submission(&mut self, now: Timestamp, submitter: Side, submission: &Submission) {
         let Submission { evidence, offered, consent, is_forced } = submission;
         self.insert_evidence(submitter, evidence, offered);

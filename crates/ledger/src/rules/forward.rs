@@ -1,4 +1,4 @@
-//! The part in a close of a party whose channel peer visits for it (L9).
+//! The part in a close of a party whose channel peer syncs for it (L9).
 
 use std::collections::BTreeMap;
 
@@ -15,11 +15,11 @@ impl Ledger {
     /// Applies the actions in `signed` as their signer's, up to the first that fails.
     pub(super) fn apply_forwarded(
         &mut self,
-        visitor: NodeKey,
+        requester: NodeKey,
         signed: &Signed<CloseActions>,
     ) -> Result<(), ActionError> {
         let id = signed.body.channel;
-        let (channel, side) = self.find_own_channel(&visitor, id)?;
+        let (channel, side) = self.find_own_channel(&requester, id)?;
         let is_part_of_close = |action: &Action| match action {
             Action::Submit { channel, .. }
             | Action::Settle { channel, .. }
@@ -38,10 +38,10 @@ impl Ledger {
         actions.iter().try_for_each(|action| self.apply_action(signed.signer, action))
     }
 
-    /// The result of each closed channel of `visitor` for which `actions` hold its peer's.
+    /// The result of each closed channel of `requester` for which `actions` hold its peer's.
     pub(super) fn list_close_results(
         &self,
-        visitor: &NodeKey,
+        requester: &NodeKey,
         actions: &[Action],
     ) -> Vec<Signed<CloseResult>> {
         let nonces = BTreeMap::from_iter(actions.iter().filter_map(|action| match action {
@@ -49,12 +49,12 @@ impl Ledger {
             _ => None,
         }));
         let results = nonces.into_iter().filter_map(|(id, boot_nonce)| {
-            let (channel, side) = self.find_own_channel(visitor, id).ok()?;
+            let (channel, side) = self.find_own_channel(requester, id).ok()?;
             let Stage::Closed(outcome) = &channel.stage else { return None };
             let submitted_ranks = self.submitted_ranks.get(&id).copied();
             let opening = channel.get_opening();
             let peer = opening.parties[side.opposite()].key;
-            let is_newest = self.iter_channels(visitor).map(|it| it.get_opening()).all(|other| {
+            let is_newest = self.iter_channels(requester).map(|it| it.get_opening()).all(|other| {
                 other.generation <= opening.generation || other.find_side(&peer).is_none()
             });
             let (outcome, fences) = (outcome.clone(), self.get_fences(id));

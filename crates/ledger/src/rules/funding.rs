@@ -45,18 +45,18 @@ pub(super) fn list_claims(signer: Side, evidence: &SignedState) -> Vec<ClaimFili
 impl Ledger {
     pub(super) fn file_claim(
         &mut self,
-        visitor: NodeKey,
+        requester: NodeKey,
         condition: &FundingCondition,
         claim: &Arc<FundingClaim>,
     ) -> Result<(), ActionError> {
         self.check_claims(&[(condition, claim)])?;
-        self.store_claim(visitor, condition, claim)
+        self.store_claim(requester, condition, claim)
     }
 
-    /// Files all `claims`, unless one may have expired or exceeds the quota of `visitor`.
+    /// Files all `claims`, unless one may have expired or exceeds the quota of `requester`.
     pub(super) fn file_all_claims(
         &mut self,
-        visitor: NodeKey,
+        requester: NodeKey,
         claims: &[(FundingCondition, Arc<FundingClaim>)],
     ) -> Result<(), ActionError> {
         if claims.len() > MAX_DRAW_COUNT {
@@ -71,7 +71,7 @@ impl Ledger {
         }
         for (condition, _) in claims {
             if !self.claims.contains_key(condition) {
-                self.charge_filing(visitor, FilingSubject::FundingLock(condition))?;
+                self.charge_filing(requester, FilingSubject::FundingLock(condition))?;
             }
         }
         for (condition, claim) in claims {
@@ -140,7 +140,7 @@ impl Ledger {
     /// Keeps `commit` for the beneficiary, unless a commit with as high a total is filed (V14).
     pub(super) fn file_commit(
         &mut self,
-        visitor: NodeKey,
+        requester: NodeKey,
         condition: &OpenedCondition,
         commit: &VoucherCommit,
     ) -> Result<(), ActionError> {
@@ -148,7 +148,7 @@ impl Ledger {
             return Err(ActionError::InvalidClaim);
         }
         if !self.commits.contains_key(condition) {
-            self.charge_filing(visitor, FilingSubject::FundingLock(condition))?;
+            self.charge_filing(requester, FilingSubject::FundingLock(condition))?;
         }
         if self.commits.get(condition).is_none_or(|it| it.offer.total < commit.offer.total) {
             self.commits.insert(**condition, commit.clone());
@@ -160,7 +160,7 @@ impl Ledger {
     /// Keeps `close` for the beneficiary, unless a close with as high a total is filed (V14).
     pub(super) fn file_close(
         &mut self,
-        visitor: NodeKey,
+        requester: NodeKey,
         condition: &FundingCondition,
         close: &FundingClose,
     ) -> Result<(), ActionError> {
@@ -170,7 +170,7 @@ impl Ledger {
         }
         if filed.is_none_or(|it| it.total < close.total) {
             if filed.is_none() {
-                self.charge_filing(visitor, FilingSubject::FundingLock(condition))?;
+                self.charge_filing(requester, FilingSubject::FundingLock(condition))?;
             }
             self.funding_closes.insert(*condition, *close);
             self.mark_changed(RecordKey::FundingClose(*condition));
@@ -195,19 +195,19 @@ impl Ledger {
     /// leaves the lock to its claim expiry.
     pub(super) fn end_funding_lock(
         &mut self,
-        visitor: NodeKey,
+        requester: NodeKey,
         id: ChannelId,
         index: u64,
         claim: Option<&Arc<FundingClaim>>,
     ) -> Result<(), ActionError> {
-        let (channel, side) = self.find_own_channel(&visitor, id)?;
+        let (channel, side) = self.find_own_channel(&requester, id)?;
         let Stage::Closed(outcome) = &channel.stage else {
             return Err(ActionError::ChannelNotClosed(id));
         };
         let entry = outcome.funding[side.opposite()].get(index);
         let condition = entry.ok_or(ActionError::UnknownLock(index))?.lock.condition;
         if let Some(claim) = claim {
-            self.file_claim(visitor, &condition, claim)?;
+            self.file_claim(requester, &condition, claim)?;
         }
         self.pay_funding_lock((id, side.opposite(), index), !self.has_undecided_claim(&condition));
         Ok(())

@@ -59,7 +59,7 @@ impl Ledger {
         self.revisions.accepted_loss_time.max(self.revisions.copy_time)
     }
 
-    /// That time, until every node has had a dispute window to visit.
+    /// That time, until every node has had a dispute window to sync.
     pub(super) fn get_restore_time(&self) -> Option<Timestamp> {
         let time = self.get_last_restore_time()?;
         (self.time < self.postpone_deadline(time + DISPUTE_WINDOW)).then_some(time)
@@ -142,10 +142,10 @@ impl Ledger {
     }
 
     /// Stores the `ends` that a restored statement covers, also for channels that have yet to close again.
-    /// With the current `restore_time`, the other pending locks that `visitor` offered may pay.
+    /// With the current `restore_time`, the other pending locks that `requester` offered may pay.
     pub(super) fn confirm_restore(
         &mut self,
-        visitor: NodeKey,
+        requester: NodeKey,
         restore_time: Option<Timestamp>,
         ends: &[LostEnd],
     ) {
@@ -165,9 +165,9 @@ impl Ledger {
             }
         }
         if let Some(time) = restore_time.filter(|time| Some(*time) == self.get_restore_time())
-            && self.confirmations.by_account.insert(visitor, time) != Some(time)
+            && self.confirmations.by_account.insert(requester, time) != Some(time)
         {
-            self.decide_pending_locks(self.accounts[&visitor].channels.clone());
+            self.decide_pending_locks(self.accounts[&requester].channels.clone());
         }
     }
 

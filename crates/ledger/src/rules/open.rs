@@ -63,20 +63,21 @@ impl Ledger {
         Ok(Certificate::sign_provisioned(&self.identity, agreement.clone()))
     }
 
-    /// Records the visitor's signature of `opening`, and opens the channel if it is the second.
+    /// Records the requester's signature of `opening`, and opens the channel if it is the second.
     pub(super) fn agree(
         &mut self,
-        visitor: NodeKey,
+        requester: NodeKey,
         opening: &Opening,
         signature: Signature,
     ) -> Result<(), ActionError> {
-        let side = opening.find_side(&visitor).ok_or(ActionError::NotParty)?;
+        let side = opening.find_side(&requester).ok_or(ActionError::NotParty)?;
         if self.has_channel(opening) {
             return Ok(());
         }
-        self.check_signed_opening(visitor, opening, &signature)?;
+        self.check_signed_opening(requester, opening, &signature)?;
         let peer = opening.parties[side.opposite()].key;
-        let Some(proposal) = self.find_proposal(&peer, &visitor).filter(|p| p.opening == *opening)
+        let Some(proposal) =
+            self.find_proposal(&peer, &requester).filter(|p| p.opening == *opening)
         else {
             let proposal =
                 Proposal { recipient: peer, opening: opening.clone(), signature, refusal: None };
@@ -87,46 +88,47 @@ impl Ledger {
         self.open_channel(opening, signatures)
     }
 
-    /// Opens the channel that the visitor's peer proposes with `opening`. It never makes a proposal.
+    /// Opens the channel that the requester's peer proposes with `opening`. It never makes a proposal.
     pub(super) fn accept_proposal(
         &mut self,
-        visitor: NodeKey,
+        requester: NodeKey,
         opening: &Opening,
         signature: Signature,
     ) -> Result<(), ActionError> {
-        let is_proposed = self.iter_proposals_to(&visitor).any(|it| it.opening == *opening);
+        let is_proposed = self.iter_proposals_to(&requester).any(|it| it.opening == *opening);
         if !is_proposed && !self.has_channel(opening) {
             return Err(ActionError::UnknownProposal(opening.to_channel_id()));
         }
-        self.agree(visitor, opening, signature)
+        self.agree(requester, opening, signature)
     }
 
     /// Opens the channel if the pair's proposals still give `opening`, and the peer has signed it. An
     /// answer that a withdrawal or a new proposal has overtaken does nothing.
     pub(super) fn answer_proposal(
         &mut self,
-        visitor: NodeKey,
+        requester: NodeKey,
         opening: &Opening,
         signature: Signature,
     ) -> Result<(), ActionError> {
-        let side = opening.find_side(&visitor).ok_or(ActionError::NotParty)?;
+        let side = opening.find_side(&requester).ok_or(ActionError::NotParty)?;
         let peer = opening.parties[side.opposite()].key;
-        let [own, incoming] = [[visitor, peer], [peer, visitor]].map(|[proposer, recipient]| {
-            let proposal = self.find_proposal(&proposer, &recipient);
-            proposal.filter(|it| self.describe_proposal(it).refusal.is_none())
-        });
+        let [own, incoming] =
+            [[requester, peer], [peer, requester]].map(|[proposer, recipient]| {
+                let proposal = self.find_proposal(&proposer, &recipient);
+                proposal.filter(|it| self.describe_proposal(it).refusal.is_none())
+            });
         let Some(incoming) = incoming.filter(|it| {
             it.opening.to_answer(side, own.map(|own| &own.opening)).as_ref() == Some(opening)
         }) else {
             return Ok(());
         };
-        self.check_signed_opening(visitor, opening, &signature)?;
+        self.check_signed_opening(requester, opening, &signature)?;
         let mut signatures = [signature; 2];
-        signatures[side.opposite()] = match self.answers.get(&[peer, visitor]) {
+        signatures[side.opposite()] = match self.answers.get(&[peer, requester]) {
             _ if incoming.opening == *opening => incoming.signature,
             Some((answered, peer_signature)) if answered == opening => *peer_signature,
             _ => {
-                self.answers.insert([visitor, peer], (opening.clone(), signature));
+                self.answers.insert([requester, peer], (opening.clone(), signature));
                 return Ok(());
             }
         };
@@ -196,33 +198,33 @@ impl Ledger {
         protocol::Proposal { opening, proposer, refusal }
     }
 
-    /// Removes the proposal `id` of `visitor`, if it is still there.
+    /// Removes the proposal `id` of `requester`, if it is still there.
     pub(super) fn withdraw_proposal(
         &mut self,
-        visitor: NodeKey,
+        requester: NodeKey,
         id: ChannelId,
     ) -> Result<(), ActionError> {
         self.check_not_opened(id)?;
-        let mut proposals = self.accounts[&visitor].proposals.iter();
+        let mut proposals = self.accounts[&requester].proposals.iter();
         if let Some(proposal) = proposals.find(|it| it.opening.to_channel_id() == id) {
-            self.remove_proposal(visitor, proposal.recipient);
+            self.remove_proposal(requester, proposal.recipient);
         }
         Ok(())
     }
 
-    /// Records why `visitor` does not agree to the proposal `id`, if it is still there.
+    /// Records why `requester` does not agree to the proposal `id`, if it is still there.
     pub(super) fn refuse_proposal(
         &mut self,
-        visitor: NodeKey,
+        requester: NodeKey,
         id: ChannelId,
         refusal: ProposalRefusal,
     ) -> Result<(), ActionError> {
         self.check_not_opened(id)?;
-        let found = self.iter_proposals_to(&visitor).find(|it| it.opening.to_channel_id() == id);
+        let found = self.iter_proposals_to(&requester).find(|it| it.opening.to_channel_id() == id);
         if let Some(proposer) = found.map(|it| it.opening.parties[it.get_proposer_side()].key) {
             let proposals = self.edit_account(proposer).proposals.iter_mut();
             proposals
-                .filter(|it| it.recipient == visitor)
+                .filter(|it| it.recipient == requester)
                 .for_each(|it| it.refusal = Some(refusal));
         }
         Ok(())

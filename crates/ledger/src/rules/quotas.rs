@@ -1,4 +1,4 @@
-//! Daily quotas on the records that visitors add. The ledger cannot tell an invented condition from
+//! Daily quotas on the records that requesters add. The ledger cannot tell an invented condition from
 //! that of a lock on an open channel, so an account may file as much as its channels can hold.
 
 use std::collections::BTreeMap;

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Ledger;
 use super::dispute::Dispute;
-use super::replay::VisitPosition;
+use super::replay::SyncPosition;
 use crate::wire::{Adjustment, AdjustmentKind, Cause, CommandNonce, Deposit, DepositId, Entry};
 
 const RECORD_VERSION: u8 = 4;
@@ -120,13 +120,13 @@ pub enum RecordKey {
     FiledState((ChannelId, Side)),
     Fences(ChannelId),
     FundingClose(FundingCondition),
-    LastVisit(NodeKey),
+    LastSync(NodeKey),
     RejectedCommand(CommandNonce),
     Revision(u64),
     AcceptedLoss,
     Downtime(Timestamp),
     DeclaredLoss,
-    Witness,
+    CopyMarker,
     LostPeriod(Timestamp),
     RestoredExpiry(Digest),
     DeferredClaim((FundingCondition, Amount)),
@@ -153,13 +153,13 @@ pub enum Record {
     FiledState((ChannelId, Side), Box<SignedState>),
     Fences(ChannelId, Fences),
     FundingClose(FundingCondition, FundingClose),
-    LastVisit(NodeKey, VisitPosition),
+    LastSync(NodeKey, SyncPosition),
     RejectedCommand(CommandNonce),
     Revision(Revision),
     AcceptedLoss(Option<Timestamp>),
     Downtime { start: Timestamp, end: Timestamp },
     DeclaredLoss(Option<Timestamp>),
-    Witness { digest: Option<Digest>, copy_time: Option<Timestamp> },
+    CopyMarker { digest: Option<Digest>, copy_time: Option<Timestamp> },
     LostPeriod(Timestamp),
     RestoredExpiry(Digest, (Timestamp, Amount)),
     DeferredClaim((FundingCondition, Amount), Arc<FundingClaim>),
@@ -210,14 +210,15 @@ impl Ledger {
                 Record::Fences(id, fences) => _ = ledger.fences.insert(id, fences),
                 Record::Filing(condition, filing) => drop(ledger.filings.insert(condition, filing)),
                 Record::FiledState(key, state) => drop(ledger.filed_states.insert(key, state)),
-                Record::LastVisit(key, position) => _ = ledger.last_visits.insert(key, position),
+                Record::LastSync(key, position) => _ = ledger.last_syncs.insert(key, position),
                 Record::RejectedCommand(nonce) => _ = ledger.rejected_commands.insert(nonce),
                 Record::Revision(revision) => ledger.revisions.insert(revision),
                 Record::AcceptedLoss(time) => ledger.revisions.accepted_loss_time = time,
                 Record::Downtime { start, end } => _ = ledger.downtimes.insert(start, end),
                 Record::DeclaredLoss(time) => ledger.revisions.declared_loss_time = time,
-                Record::Witness { digest, copy_time } => {
-                    (ledger.revisions.witness, ledger.revisions.copy_time) = (digest, copy_time);
+                Record::CopyMarker { digest, copy_time } => {
+                    (ledger.revisions.copy_marker, ledger.revisions.copy_time) =
+                        (digest, copy_time);
                 }
                 Record::LostPeriod(start) => _ = ledger.lost_periods.insert(start),
                 Record::RestoredExpiry(key, it) => _ = ledger.restored_expiries.insert(key, it),
@@ -272,14 +273,14 @@ impl Ledger {
                 Record::FiledSecrets(Box::new(self.filed_secrets[&key].clone()))
             }
             RecordKey::FiledState(key) => Record::FiledState(key, self.filed_states[&key].clone()),
-            RecordKey::LastVisit(key) => Record::LastVisit(key, self.last_visits[&key]),
+            RecordKey::LastSync(key) => Record::LastSync(key, self.last_syncs[&key]),
             RecordKey::RejectedCommand(nonce) => Record::RejectedCommand(nonce),
             RecordKey::Revision(run_id) => Record::Revision(self.revisions.by_run[&run_id]),
             RecordKey::AcceptedLoss => Record::AcceptedLoss(self.revisions.accepted_loss_time),
             RecordKey::Downtime(start) => Record::Downtime { start, end: self.downtimes[&start] },
             RecordKey::DeclaredLoss => Record::DeclaredLoss(self.revisions.declared_loss_time),
-            RecordKey::Witness => Record::Witness {
-                digest: self.revisions.witness,
+            RecordKey::CopyMarker => Record::CopyMarker {
+                digest: self.revisions.copy_marker,
                 copy_time: self.revisions.copy_time,
             },
             RecordKey::LostPeriod(start) => Record::LostPeriod(start),
@@ -327,8 +328,8 @@ impl Ledger {
         if !self.has_account(&key) {
             self.accounts.insert(key, Account::default());
             self.addresses.insert(key.to_address());
-            if let Some(position) = self.last_stranger_visits.remove(&key) {
-                self.record_visit(key, position);
+            if let Some(position) = self.last_stranger_syncs.remove(&key) {
+                self.record_sync(key, position);
             }
         }
         self.accounts.get_mut(&key).expect("the account exists")

@@ -18,15 +18,15 @@ const MAX_STATEMENT_COUNT: usize = 256;
 
 impl Ledger {
     /// Opens the channel of `reopening` again after a loss of records. An opening that is not possible
-    /// yet is no error: the visitor repeats it at every visit, and a rejection would delay its other actions.
+    /// yet is no error: the requester repeats it at every sync, and a rejection would delay its other actions.
     pub(super) fn reopen_channel(
         &mut self,
-        visitor: NodeKey,
+        requester: NodeKey,
         reopening: &Reopening,
     ) -> Result<(), ActionError> {
         let Reopening { certificate, skipped, closed } = reopening;
         let opening = &certificate.body.opening;
-        let side = opening.find_side(&visitor).ok_or(ActionError::NotParty)?;
+        let side = opening.find_side(&requester).ok_or(ActionError::NotParty)?;
         if !self.has_signed(certificate)
             || skipped.iter().any(|it| it.body.opening != *opening || !self.has_signed(it))
             || closed.iter().any(|it| it.body.opening != *opening || !self.has_signed(it))
@@ -37,7 +37,7 @@ impl Ledger {
             return Err(ActionError::InvalidOpening);
         }
         let peer = opening.parties[side.opposite()].key;
-        let openings = self.iter_channels(&visitor).map(Channel::get_opening);
+        let openings = self.iter_channels(&requester).map(Channel::get_opening);
         let previous = openings.filter(|it| it.find_side(&peer).is_some()).last();
         // Skipping a generation forfeits it, which one party alone must not decide.
         let first_generation =
@@ -51,7 +51,7 @@ impl Ledger {
         if opening.parties.iter().all(|party| self.check_deposit(party).is_ok()) {
             self.fund_channel(certificate.clone());
         } else if let Some(closed) = closed {
-            self.restore_closed_channel(visitor, certificate, &closed.body);
+            self.restore_closed_channel(requester, certificate, &closed.body);
         }
         Ok(())
     }
@@ -64,7 +64,7 @@ impl Ledger {
     /// together with its payout. A later channel may have taken the rest of the deposit.
     fn restore_closed_channel(
         &mut self,
-        visitor: NodeKey,
+        requester: NodeKey,
         certificate: &Certificate,
         closed: &ClosedChannel,
     ) {
@@ -92,12 +92,12 @@ impl Ledger {
         // The lost submissions had filed these. As there, a quota does not undo the close.
         for entry in &outcome.locks {
             if let Claim::Paid(proof) = &entry.claim {
-                self.file_proof(visitor, entry.lock.condition, proof).ok();
+                self.file_proof(requester, entry.lock.condition, proof).ok();
             }
         }
         for (_, entry) in outcome.funding.iter().flat_map(|set| set.iter()) {
             if let Some(claim) = &entry.claim {
-                self.store_claim(visitor, &entry.lock.condition, claim).ok();
+                self.store_claim(requester, &entry.lock.condition, claim).ok();
             }
         }
     }
@@ -123,10 +123,10 @@ impl Ledger {
         newest.map(|statement| Signed::sign(&self.identity, statement)).collect()
     }
 
-    /// A statement for each closed channel of `visitor` whose close is among `actions`.
+    /// A statement for each closed channel of `requester` whose close is among `actions`.
     pub(super) fn sign_closed_channels(
         &self,
-        visitor: &NodeKey,
+        requester: &NodeKey,
         actions: &[Action],
     ) -> Vec<Signed<ClosedChannel>> {
         let ids = BTreeSet::from_iter(actions.iter().filter_map(|action| match action {
@@ -135,7 +135,7 @@ impl Ledger {
             _ => None,
         }));
         let closed = ids.into_iter().filter_map(|id| {
-            let (channel, _) = self.find_own_channel(visitor, id).ok()?;
+            let (channel, _) = self.find_own_channel(requester, id).ok()?;
             let Stage::Closed(outcome) = &channel.stage else { return None };
             Some((channel.get_opening(), outcome, *self.submitted_ranks.get(&id)?))
         });

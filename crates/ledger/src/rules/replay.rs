@@ -1,7 +1,7 @@
 //! Keeps a recorded or delayed request from taking effect later. Only two kinds could: an action on a
 //! proposal, which a later one may have undone, and an adjustment that was rejected.
 
-use meshpay_protocol::ledger::{Action, Signed, Visit, VisitNonce};
+use meshpay_protocol::ledger::{Action, Signed, SyncNonce, SyncRequest};
 use meshpay_protocol::{Amount, NodeKey};
 use serde::{Deserialize, Serialize};
 
@@ -12,55 +12,56 @@ use crate::wire::{Adjustment, CommandNonce};
 
 const MAX_STRANGER_COUNT: usize = 65_536;
 
-/// The first visit of a key with its highest sequence.
+/// The first sync of a key with its highest sequence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct VisitPosition {
+pub struct SyncPosition {
     pub(super) sequence: u64,
-    nonce: VisitNonce,
+    nonce: SyncNonce,
 }
 
 impl Ledger {
-    pub(super) fn get_last_visit(&self, key: &NodeKey) -> Option<VisitPosition> {
-        self.last_visits.get(key).or_else(|| self.last_stranger_visits.get(key)).copied()
+    pub(super) fn get_last_sync(&self, key: &NodeKey) -> Option<SyncPosition> {
+        self.last_syncs.get(key).or_else(|| self.last_stranger_syncs.get(key)).copied()
     }
 
-    /// Records the sequence of `visit`, and returns whether an earlier request has reached it, or the
-    /// visitor does not know yet which of its channels a loss has made void.
-    pub(super) fn check_visit_order(
+    /// Records the sequence of `sync_request`, and returns whether an earlier request has reached it, or the
+    /// requester does not know yet which of its channels a loss has made void.
+    pub(super) fn check_sync_order(
         &mut self,
-        visit: &Signed<Visit>,
+        sync_request: &Signed<SyncRequest>,
     ) -> Result<bool, RequestError> {
-        let Some(sequence) = visit.body.sequence else { return Ok(false) };
-        let position = VisitPosition { sequence, nonce: visit.body.nonce };
-        let last = self.get_last_visit(&visit.signer);
-        // The visitor may still wait for this nonce, and would take a rejection for the first delivery's.
-        if last == Some(position) && visit.body.actions.iter().any(Action::changes_proposal) {
-            return Err(RequestError::RepeatedVisit);
+        let Some(sequence) = sync_request.body.sequence else { return Ok(false) };
+        let position = SyncPosition { sequence, nonce: sync_request.body.nonce };
+        let last = self.get_last_sync(&sync_request.signer);
+        // The requester may still wait for this nonce, and would take a rejection for the first delivery's.
+        if last == Some(position) && sync_request.body.actions.iter().any(Action::changes_proposal)
+        {
+            return Err(RequestError::RepeatedSync);
         }
         if sequence <= last.map_or(0, |it| it.sequence) {
             return Ok(true);
         }
-        self.record_visit(visit.signer, position);
-        Ok(match visit.body.revision.as_ref().filter(|it| it.signer == self.key()) {
+        self.record_sync(sync_request.signer, position);
+        Ok(match sync_request.body.revision.as_ref().filter(|it| it.signer == self.key()) {
             Some(revision) => self.precedes_loss(&revision.body),
             // An upgraded or wiped node stores the revision of this answer, unless it has no account.
             None => {
                 self.get_loss_time().is_some()
                     && self.get_revision().is_some()
-                    && self.has_account(&visit.signer)
+                    && self.has_account(&sync_request.signer)
             }
         })
     }
 
-    pub(super) fn record_visit(&mut self, key: NodeKey, position: VisitPosition) {
+    pub(super) fn record_sync(&mut self, key: NodeKey, position: SyncPosition) {
         if self.has_account(&key) {
-            self.last_visits.insert(key, position);
-            self.mark_changed(RecordKey::LastVisit(key));
+            self.last_syncs.insert(key, position);
+            self.mark_changed(RecordKey::LastSync(key));
         } else {
-            if self.last_stranger_visits.len() == MAX_STRANGER_COUNT {
-                self.last_stranger_visits.pop_first();
+            if self.last_stranger_syncs.len() == MAX_STRANGER_COUNT {
+                self.last_stranger_syncs.pop_first();
             }
-            self.last_stranger_visits.insert(key, position);
+            self.last_stranger_syncs.insert(key, position);
         }
     }
 

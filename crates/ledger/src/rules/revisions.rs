@@ -20,8 +20,8 @@ pub(super) struct Revisions {
     pub accepted_loss_time: Option<Timestamp>,
     /// The same for a loss that no revision shows. A missing revision still stops the ledger.
     pub declared_loss_time: Option<Timestamp>,
-    /// See [`Ledger::get_witness`].
-    pub witness: Option<Digest>,
+    /// See [`Ledger::get_copy_marker`].
+    pub copy_marker: Option<Digest>,
     /// When the ledger last started on a copy. It pays no withdrawal until the operator accepts that.
     pub copy_time: Option<Timestamp>,
 }
@@ -113,20 +113,20 @@ impl Ledger {
         if self.revisions.copy_time.take().is_none() {
             self.remove_all_proposals();
         }
-        self.mark_dirty(RecordKey::Witness);
+        self.mark_dirty(RecordKey::CopyMarker);
         self.decide_all_pending_locks();
     }
 
-    /// The digest of the witness file beside which the records were stored. Earlier releases had none.
-    pub fn get_witness(&self) -> Option<Digest> {
-        self.revisions.witness
+    /// The digest of the copy marker file beside which the records were stored. Earlier releases had none.
+    pub fn get_copy_marker(&self) -> Option<Digest> {
+        self.revisions.copy_marker
     }
 
     /// Returns whether `digest` differs from the stored one.
-    pub fn set_witness(&mut self, digest: Digest) -> bool {
-        let is_changed = self.revisions.witness.replace(digest) != Some(digest);
+    pub fn set_copy_marker(&mut self, digest: Digest) -> bool {
+        let is_changed = self.revisions.copy_marker.replace(digest) != Some(digest);
         if is_changed {
-            self.mark_dirty(RecordKey::Witness);
+            self.mark_dirty(RecordKey::CopyMarker);
         }
         is_changed
     }
@@ -137,6 +137,6 @@ impl Ledger {
         self.remove_all_proposals();
         self.revisions.copy_time = Some(self.time);
         self.index_restore();
-        self.mark_dirty(RecordKey::Witness);
+        self.mark_dirty(RecordKey::CopyMarker);
     }
 }

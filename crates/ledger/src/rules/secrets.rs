@@ -20,15 +20,15 @@ impl Ledger {
     /// Stores the first valid filing of each key, and replaces it with the first that has a receipt.
     pub(super) fn file_secrets(
         &mut self,
-        visitor: NodeKey,
+        requester: NodeKey,
         request: &EncryptedRequest,
     ) -> Result<(), ActionError> {
-        let secrets = request.decrypt(&self.identity, &visitor).filter(EncryptedSecrets::verify);
+        let secrets = request.decrypt(&self.identity, &requester).filter(EncryptedSecrets::verify);
         let secrets = secrets.ok_or(ActionError::InvalidProof)?;
         let stored = self.filed_secrets.get(&secrets.key).map(|(_, it)| it.has_receipt());
         if stored < Some(secrets.has_receipt()) {
             if stored.is_none() {
-                self.charge_secret_filing(visitor)?;
+                self.charge_secret_filing(requester)?;
             }
             self.mark_changed(RecordKey::FiledSecrets(secrets.key));
             self.filed_secrets.insert(secrets.key, (self.time, secrets));
@@ -36,17 +36,17 @@ impl Ledger {
         Ok(())
     }
 
-    /// Answers the first [`Action::QuerySecrets`] in `actions`, if `visitor` has an account.
+    /// Answers the first [`Action::QuerySecrets`] in `actions`, if `requester` has an account.
     pub(super) fn answer_secret_query(
         &self,
-        visitor: &NodeKey,
+        requester: &NodeKey,
         actions: &[Action],
     ) -> SecretAnswer {
         let request = actions.iter().take(MAX_ACTION_COUNT).find_map(|action| match action {
-            Action::QuerySecrets(request) if self.has_account(visitor) => Some(request),
+            Action::QuerySecrets(request) if self.has_account(requester) => Some(request),
             _ => None,
         });
-        let Some(query) = request.and_then(|it| it.decrypt(&self.identity, visitor)) else {
+        let Some(query) = request.and_then(|it| it.decrypt(&self.identity, requester)) else {
             return SecretAnswer::default();
         };
         let filings = self.list_matching_secrets(&query);

@@ -11,10 +11,10 @@ use meshpay_protocol::{Amount, Identity, NodeKey};
 use tokio::sync::oneshot;
 
 use super::clock::{Clock, read_system_time};
+use super::copy_marker_file::CopyMarkerFile;
 use super::database::Database;
 use super::revision_file::RevisionFile;
 use super::scheduler::Scheduler;
-use super::witness_file::WitnessFile;
 use super::{ServerConfig, ServerError};
 use crate::wire::{
     Command, CommandRequest, CommandResponse, Reply, Request, Response, WIRE_VERSION,
@@ -24,7 +24,7 @@ use crate::{Ledger, Record, RequestError, key_file};
 /// An idle ledger stores its time this often, so that a restart can tell downtime from idleness.
 const IDLE_COMMIT_INTERVAL: Duration = Duration::from_secs(60 * 60);
 
-const MAX_VISITOR_COUNT: usize = 65_536;
+const MAX_SYNCOR_COUNT: usize = 65_536;
 /// The size of the waiting responses from which on the worker commits and sends them.
 const MAX_BATCH_BYTES: usize = 16 << 20;
 /// The processing time from which on it does so.
@@ -47,14 +47,14 @@ pub(super) struct Worker {
     ledger: Ledger,
     database: Database,
     revision_file: RevisionFile,
-    witness_file: WitnessFile,
+    copy_marker_file: CopyMarkerFile,
     clock: Clock,
     /// The time in the last commit. Absent before the first commit of this process.
     committed_time: Option<Timestamp>,
     has_test_controls: bool,
     is_reachable: bool,
-    /// The keys without an account that have visited. Such a key is not mistyped.
-    visitors: BTreeSet<NodeKey>,
+    /// The keys without an account that have synced. Such a key is not mistyped.
+    requesters: BTreeSet<NodeKey>,
 }
 
 impl Worker {
@@ -92,12 +92,12 @@ impl Worker {
         if let Some(accepted) = accepted_loss.map(|it| it.report_time).filter(|time| *time > now) {
             return Err(ServerError::FutureLoss { accepted, now });
         }
-        let (expected, number) = (ledger.get_witness(), ledger.get_revision_number());
-        let witness_file = WitnessFile::open(&config.data_directory, expected, number)?;
-        let is_new_witness = ledger.set_witness(witness_file.get_digest());
+        let (expected, number) = (ledger.get_copy_marker(), ledger.get_revision_number());
+        let copy_marker_file = CopyMarkerFile::open(&config.data_directory, expected, number)?;
+        let is_new_copy_marker = ledger.set_copy_marker(copy_marker_file.get_digest());
         let is_copy = match expected {
-            Some(_) => is_new_witness,
-            // Earlier releases had no witness. Only a copy of their database is younger than its last commit.
+            Some(_) => is_new_copy_marker,
+            // Earlier releases had no copy marker. Only a copy of their database is younger than its last commit.
             None => {
                 audit.supply > Amount::ZERO
                     && database
@@ -124,12 +124,12 @@ impl Worker {
             ledger,
             database,
             revision_file,
-            witness_file,
+            copy_marker_file,
             clock,
             committed_time: None,
             has_test_controls: config.has_test_controls,
             is_reachable: true,
-            visitors: BTreeSet::new(),
+            requesters: BTreeSet::new(),
         })
     }
 
@@ -198,8 +198,8 @@ impl Worker {
             self.database.commit(&changes)?;
             self.committed_time = time;
         }
-        self.witness_file.set_number(self.ledger.get_revision_number())?;
-        if self.ledger.set_witness(self.witness_file.get_digest()) {
+        self.copy_marker_file.set_number(self.ledger.get_revision_number())?;
+        if self.ledger.set_copy_marker(self.copy_marker_file.get_digest()) {
             self.database.commit(&self.ledger.take_changes())?;
         }
         self.ledger.get_revision().map_or(Ok(()), |it| self.revision_file.write_revision(it))
@@ -207,8 +207,8 @@ impl Worker {
 
     /// Fails, now and at every later start, if `request` proves that the database is old.
     fn check_revision(&mut self, request: &Request) -> Result<(), ServerError> {
-        if let Request::Visit(visit) = request
-            && let Some(signed) = &visit.body.revision
+        if let Request::SyncRequest(sync_request) = request
+            && let Some(signed) = &sync_request.body.revision
             && self.ledger.lacks_revision(&signed.body)
             && signed.signer == self.ledger.key()
             && signed.verify()
@@ -224,14 +224,14 @@ impl Worker {
 
     fn handle_request(&mut self, request: &Request) -> Response {
         match request {
-            Request::Visit(_) if !self.is_reachable => Err(RequestError::Unreachable),
-            Request::Visit(visit) => {
-                let view = self.ledger.handle_visit(self.clock.read_time(), visit)?;
+            Request::SyncRequest(_) if !self.is_reachable => Err(RequestError::Unreachable),
+            Request::SyncRequest(sync_request) => {
+                let view = self.ledger.handle_sync_request(self.clock.read_time(), sync_request)?;
                 if view.body.balance.is_none() {
-                    if self.visitors.len() == MAX_VISITOR_COUNT {
-                        self.visitors.pop_first();
+                    if self.requesters.len() == MAX_SYNCOR_COUNT {
+                        self.requesters.pop_first();
                     }
-                    self.visitors.insert(visit.signer);
+                    self.requesters.insert(sync_request.signer);
                 }
                 Ok(Reply::View(Box::new(view)))
             }
@@ -259,7 +259,7 @@ impl Worker {
                 self.ledger.provision(self.clock.read_time(), agreements).map(Reply::Provisioned)
             }
             Command::CheckKey(key) => {
-                Ok(Reply::IsKnown(self.ledger.has_account(key) || self.visitors.contains(key)))
+                Ok(Reply::IsKnown(self.ledger.has_account(key) || self.requesters.contains(key)))
             }
             Command::Adjust(adjustment) => {
                 self.ledger.apply_adjustment_command(adjustment, request.nonce).map(Reply::Balance)

@@ -246,7 +246,7 @@ fn fence_voids_the_delayed_release_and_fence_of_an_earlier_boot() {
     let build_release = |boot_nonce| Action::Release { channel, index: 0, boot_nonce };
     fixture.apply(B, build_fence(None, later));
     fixture.apply(A, build_fence(Some(later), earlier));
-    let view = fixture.visit(B, vec![build_fence(None, earlier), build_release(earlier)]);
+    let view = fixture.sync(B, vec![build_fence(None, earlier), build_release(earlier)]);
     assert_eq!(view.fences[&channel], [None, Some(later)]);
     fixture.assert_payouts([70, 100]);
     fixture.apply(B, build_release(later));

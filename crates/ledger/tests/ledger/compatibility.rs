@@ -1,4 +1,4 @@
-//! Records of format version 1 decode to what the same visits store now.
+//! Records of format version 1 decode to what the same syncs store now.
 
 use meshpay_ledger::{Ledger, Record};
 use meshpay_protocol::ledger::Action;
@@ -15,7 +15,7 @@ const VERSION_1_RECORDS: &str = include_str!("records-v1.hex");
 fn every_kind_of_record_of_version_1_is_readable() {
     let decode = |line| Record::decode(&hex::decode(line).unwrap()).unwrap();
     let decoded = Vec::from_iter(VERSION_1_RECORDS.lines().map(decode));
-    // A new lock has another sealed payload, so the visits use the stored ones.
+    // A new lock has another sealed payload, so the syncs use the stored ones.
     let stored =
         Fixture { ledger: Ledger::restore(create_identity(0), decoded.clone()), ..Fixture::fund() };
     let locks = Vec::from_iter(stored.get_outcome().locks.into_iter().map(|entry| entry.lock));

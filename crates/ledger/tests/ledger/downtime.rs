@@ -28,7 +28,7 @@ fn dispute_window_excludes_each_downtime_above_seven_days() {
         fixture.ledger = Ledger::restore(create_identity(0), records);
         assert_eq!(fixture.ledger.get_next_deadline(), Some(ends_at));
         fixture.set_time(START + (end_day - 1) * DAY);
-        let status = fixture.visit(B, Vec::new()).channels.remove(0).status;
+        let status = fixture.sync(B, Vec::new()).channels.remove(0).status;
         assert!(matches!(status, LedgerStatus::Disputed(it) if it.ends_at == Some(ends_at)));
         fixture.set_time(ends_at);
         fixture.assert_payouts([DEPOSIT; 2]);

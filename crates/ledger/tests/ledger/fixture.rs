@@ -6,7 +6,7 @@ use meshpay_base::{NodeKind, Timestamp};
 use meshpay_ledger::wire::{Deposit, DepositId};
 use meshpay_ledger::{ActionError, Ledger};
 use meshpay_protocol::ledger::{
-    AccountView, Action, Consent, LedgerStatus, Outcome, Signed, Submission, Visit, VisitNonce,
+    AccountView, Action, Consent, LedgerStatus, Outcome, Signed, Submission, SyncNonce, SyncRequest,
 };
 use meshpay_protocol::state::{
     ChannelState, Opening, Operation, OperationList, Party, Side, SignedState, hash_signed_state,
@@ -42,8 +42,8 @@ pub fn sign_opening(signer: &Identity, opening: &Opening) -> Action {
     Action::Open { opening: opening.clone(), signature: signer.sign(&opening.to_digest()) }
 }
 
-pub fn sign_visit(visitor: &Identity, actions: Vec<Action>) -> Signed<Visit> {
-    Signed::sign(visitor, Visit::new(VisitNonce([7; 16]), actions))
+pub fn sign_sync_request(requester: &Identity, actions: Vec<Action>) -> Signed<SyncRequest> {
+    Signed::sign(requester, SyncRequest::new(SyncNonce([7; 16]), actions))
 }
 
 /// A lock whose deadline is [`START`], and its proof.
@@ -128,28 +128,36 @@ impl Fixture {
         }
     }
 
-    pub fn visit_as(&mut self, visitor: &Identity, actions: Vec<Action>) -> AccountView {
-        let view = self.ledger.handle_visit(self.now, &sign_visit(visitor, actions)).unwrap();
+    pub fn sync_as(&mut self, requester: &Identity, actions: Vec<Action>) -> AccountView {
+        let view = self
+            .ledger
+            .handle_sync_request(self.now, &sign_sync_request(requester, actions))
+            .unwrap();
         assert!(view.verify() && view.signer == self.ledger.key());
         assert!(self.ledger.audit().is_balanced());
         view.body
     }
 
-    pub fn visit(&mut self, side: Side, actions: Vec<Action>) -> AccountView {
-        self.visit_as(&self.parties[side].clone(), actions)
+    pub fn sync(&mut self, side: Side, actions: Vec<Action>) -> AccountView {
+        self.sync_as(&self.parties[side].clone(), actions)
     }
 
     #[track_caller]
     pub fn apply(&mut self, side: Side, action: Action) {
-        assert_eq!(self.visit(side, vec![action]).rejections, []);
+        assert_eq!(self.sync(side, vec![action]).rejections, []);
     }
 
     /// Asserts that the ledger rejects `action` with `expected` and changes nothing.
     #[track_caller]
-    pub fn assert_rejected(&mut self, visitor: &Identity, action: Action, expected: &ActionError) {
+    pub fn assert_rejected(
+        &mut self,
+        requester: &Identity,
+        action: Action,
+        expected: &ActionError,
+    ) {
         self.ledger.advance_time(self.now);
         let before = self.ledger.clone();
-        let view = self.visit_as(visitor, vec![action]);
+        let view = self.sync_as(requester, vec![action]);
         let messages: Vec<_> = view.rejections.into_iter().map(|each| each.message).collect();
         assert_eq!(messages, [expected.to_string()]);
         assert!(self.ledger == before, "a rejected action changed the ledger");

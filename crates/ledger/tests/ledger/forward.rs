@@ -36,7 +36,7 @@ fn only_the_peers_own_close_actions_are_applied() {
         let action = Action::Forward(Box::new(invalid));
         fixture.assert_rejected(&offerer, action, &ActionError::InvalidForward(channel));
     }
-    let view = fixture.visit(A, vec![Action::Forward(Box::new(sign(&receiver, release)))]);
+    let view = fixture.sync(A, vec![Action::Forward(Box::new(sign(&receiver, release)))]);
     let [result] = &view.close_results[..] else { panic!("{view:?}") };
     assert!(result.verify() && result.body.is_newest);
     assert_eq!(result.body.outcome.locks[0].claim, Claim::Refunded);

@@ -8,7 +8,7 @@ use meshpay_protocol::codec::encode;
 use meshpay_protocol::funding::{
     Draw, FundingClaim, FundingCondition, FundingEntry, FundingId, FundingLock, Voucher,
 };
-use meshpay_protocol::ledger::{Action, Consent, Signed, Visit, VisitNonce};
+use meshpay_protocol::ledger::{Action, Consent, Signed, SyncNonce, SyncRequest};
 use meshpay_protocol::limits::{CLAIM_PERIOD, DISPUTE_WINDOW};
 use meshpay_protocol::state::Operation::{AddFunding, Redeem};
 use meshpay_protocol::state::Side::{A, B};
@@ -172,9 +172,12 @@ fn channel_with_5000_funding_locks_closes_at_once() {
     fixture.assert_payouts([DEPOSIT, DEPOSIT + LOCK_COUNT]);
 
     let known_funding = Vec::from_iter(fixture.get_outcome().funding[A].get_digest());
-    let visit = Visit { known_funding, ..Visit::new(VisitNonce([0; 16]), Vec::new()) };
-    let view =
-        fixture.ledger.handle_visit(START, &Signed::sign(&fixture.parties[A], visit)).unwrap();
+    let sync_request =
+        SyncRequest { known_funding, ..SyncRequest::new(SyncNonce([0; 16]), Vec::new()) };
+    let view = fixture
+        .ledger
+        .handle_sync_request(START, &Signed::sign(&fixture.parties[A], sync_request))
+        .unwrap();
     assert!(
         encode(&view).len() < 1000,
         "a visitor that has the outcome gets {} bytes",
@@ -183,7 +186,7 @@ fn channel_with_5000_funding_locks_closes_at_once() {
 
     let channel = fixture.opening.to_channel_id();
     let ends = (0..LOCK_COUNT / 2).map(|index| Action::End { channel, index, claim: None });
-    assert_eq!(fixture.visit(B, ends.collect()).rejections, []);
+    assert_eq!(fixture.sync(B, ends.collect()).rejections, []);
     fixture.assert_payouts([DEPOSIT + LOCK_COUNT, DEPOSIT + LOCK_COUNT]);
     fixture.set_time(START + CLAIM_PERIOD + DISPUTE_WINDOW);
     fixture.assert_payouts([DEPOSIT + 2 * LOCK_COUNT, DEPOSIT + LOCK_COUNT]);

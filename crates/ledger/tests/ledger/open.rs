@@ -40,15 +40,15 @@ fn channel_opens_when_both_parties_agree() {
     fixture.apply(A, sign_opening(&fixture.parties[A], &opening));
     assert_eq!(fixture.get_balances(), [FUNDING; 2]);
     let expected = [Proposal { opening: opening.clone(), proposer: A, refusal: None }];
-    assert_eq!(fixture.visit(A, vec![]).proposals, expected);
-    assert_eq!(fixture.visit(B, vec![]).proposals, expected);
+    assert_eq!(fixture.sync(A, vec![]).proposals, expected);
+    assert_eq!(fixture.sync(B, vec![]).proposals, expected);
 
     // The second round repeats both actions.
     for _ in 0..2 {
         fixture.open_generation(0);
         assert_eq!(fixture.get_balances(), [FUNDING - DEPOSIT; 2]);
     }
-    let view = fixture.visit(B, vec![]);
+    let view = fixture.sync(B, vec![]);
     assert_eq!((view.proposals.len(), view.channels.len()), (0, 1));
     let certificate = &view.channels[0].certificate;
     assert!(certificate.verify() && certificate.signer == fixture.ledger.key());
@@ -101,7 +101,7 @@ fn unfunded_key_may_accept_but_not_propose() {
     let action = sign_opening(&unfunded, &opening);
     fixture.assert_rejected(&unfunded, action.clone(), &ActionError::UnknownAccount);
     fixture.apply(A, sign_opening(&funded, &opening));
-    assert_eq!(fixture.visit_as(&unfunded, vec![action]).channels.len(), 1);
+    assert_eq!(fixture.sync_as(&unfunded, vec![action]).channels.len(), 1);
 }
 
 #[test]
@@ -109,8 +109,8 @@ fn balance_cannot_fund_two_proposals() {
     let mut fixture = Fixture::fund();
     let (proposer, peers) = (fixture.parties[A].clone(), [8, 9].map(create_identity));
     let openings = peers.each_ref().map(|peer| build_opening([&proposer, peer], [FUNDING, 0], 0));
-    fixture.visit(A, openings.iter().map(|opening| sign_opening(&proposer, opening)).collect());
-    fixture.visit_as(&peers[0], vec![sign_opening(&peers[0], &openings[0])]);
+    fixture.sync(A, openings.iter().map(|opening| sign_opening(&proposer, opening)).collect());
+    fixture.sync_as(&peers[0], vec![sign_opening(&peers[0], &openings[0])]);
     let expected = ActionError::InsufficientBalance {
         account: proposer.address(),
         balance: Amount::ZERO,
@@ -148,32 +148,35 @@ fn oldest_proposal_is_withdrawn_past_the_limit() {
     for peer in &peers {
         fixture.apply(A, sign_opening(&proposer, &build_opening([&proposer, peer], [1, 0], 0)));
     }
-    assert_eq!(fixture.visit_as(&peers[0], vec![]).proposals.len(), 0);
-    assert_eq!(fixture.visit_as(&peers[1], vec![]).proposals.len(), 1);
+    assert_eq!(fixture.sync_as(&peers[0], vec![]).proposals.len(), 0);
+    assert_eq!(fixture.sync_as(&peers[1], vec![]).proposals.len(), 1);
 }
 
 #[test]
 fn actions_past_the_limit_get_one_rejection() {
     let mut fixture = Fixture::open();
     let action = sign_opening(&fixture.parties[A], &fixture.opening);
-    let view = fixture.visit(A, vec![action; MAX_ACTION_COUNT + 5]);
+    let view = fixture.sync(A, vec![action; MAX_ACTION_COUNT + 5]);
     let indices: Vec<_> = view.rejections.iter().map(|each| each.action_index as usize).collect();
     assert_eq!(indices, [MAX_ACTION_COUNT]);
 }
 
 #[test]
-fn visit_signed_by_another_key_is_rejected() {
+fn sync_signed_by_another_key_is_rejected() {
     let mut fixture = Fixture::fund();
-    let mut visit = sign_visit(&create_identity(9), vec![]);
-    visit.signer = fixture.parties[A].key();
-    assert_eq!(fixture.ledger.handle_visit(START, &visit), Err(RequestError::InvalidSignature));
+    let mut sync_request = sign_sync_request(&create_identity(9), vec![]);
+    sync_request.signer = fixture.parties[A].key();
+    assert_eq!(
+        fixture.ledger.handle_sync_request(START, &sync_request),
+        Err(RequestError::InvalidSignature)
+    );
 }
 
 #[test]
 fn signed_time_never_decreases() {
     let mut fixture = Fixture::open();
     fixture.now = Timestamp(5);
-    assert_eq!(fixture.visit(A, vec![]).time, START);
+    assert_eq!(fixture.sync(A, vec![]).time, START);
 }
 
 /// A ring of `node_count` nodes in which each node deposits 30 cents forward and 10 backward.
@@ -215,11 +218,8 @@ fn two_keys_with_one_address_do_not_both_get_an_account() {
     let (mut fixture, taken) = (Fixture::fund(), ActionError::AddressTaken(first.address()));
     let proposer = fixture.parties[A].clone();
     let openings = [&first, &second].map(|peer| build_opening([&proposer, peer], [1, 0], 0));
-    fixture.visit(A, openings.iter().map(|opening| sign_opening(&proposer, opening)).collect());
-    assert_eq!(
-        fixture.visit_as(&first, vec![sign_opening(&first, &openings[0])]).channels.len(),
-        1
-    );
+    fixture.sync(A, openings.iter().map(|opening| sign_opening(&proposer, opening)).collect());
+    assert_eq!(fixture.sync_as(&first, vec![sign_opening(&first, &openings[0])]).channels.len(), 1);
     fixture.assert_rejected(&second, sign_opening(&second, &openings[1]), &taken);
     assert_eq!(
         fixture.ledger.deposit(build_deposit(9, &second, 1)),
@@ -232,10 +232,10 @@ fn only_keys_that_the_operator_funded_get_a_credential() {
     let mut fixture = Fixture::fund();
     let (funded, invented) = (fixture.parties[A].clone(), create_identity(9));
     let opening = build_opening([&funded, &invented], [DEPOSIT, 0], 0);
-    let credential = fixture.visit_as(&funded, vec![sign_opening(&funded, &opening)]).credential;
+    let credential = fixture.sync_as(&funded, vec![sign_opening(&funded, &opening)]).credential;
     let digest = Credential::hash_subject(funded.key(), NodeKind::Phone);
     assert!(fixture.ledger.key().verify(&digest, &credential.unwrap().signature));
-    let view = fixture.visit_as(&invented, vec![sign_opening(&invented, &opening)]);
+    let view = fixture.sync_as(&invented, vec![sign_opening(&invented, &opening)]);
     assert_eq!((view.channels.len(), view.credential), (1, None));
 }
 

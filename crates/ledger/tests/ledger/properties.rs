@@ -86,8 +86,8 @@ fn apply_step(fixture: &mut Fixture, states: &mut Vec<ChannelState>, step: Step)
             },
         ),
     };
-    let first = fixture.visit(side, vec![action.clone()]);
-    let second = fixture.visit(side, vec![action]);
+    let first = fixture.sync(side, vec![action.clone()]);
+    let second = fixture.sync(side, vec![action]);
     assert_eq!(first, second, "every action is idempotent");
 }
 
@@ -108,7 +108,7 @@ proptest! {
             }
             stored.extend(fixtures[1].ledger.take_changes());
             fixtures[1].ledger = Ledger::restore(create_identity(0), stored.values().cloned());
-            prop_assert_eq!(fixtures[0].visit(Side::A, vec![]), fixtures[1].visit(Side::A, vec![]));
+            prop_assert_eq!(fixtures[0].sync(Side::A, vec![]), fixtures[1].sync(Side::A, vec![]));
         }
         for fixture in &mut fixtures {
             fixture.set_time(Timestamp(u64::MAX));
@@ -128,21 +128,21 @@ proptest! {
         let mut fixture = Fixture::open();
         let state = fixture.build_state(&[[&[Operation::Add(build_lock(1, 30).0)], &[]]]);
         let list = vec![Operation::Add(build_lock(2, 30).0)];
-        let visit = sign_visit(&fixture.parties[0], vec![fixture.sign_state(Side::B, &state, Some(list))]);
-        let mut bytes = encode_versioned(WIRE_VERSION, &Request::Visit(visit));
+        let sync_request = sign_sync_request(&fixture.parties[0], vec![fixture.sign_state(Side::B, &state, Some(list))]);
+        let mut bytes = encode_versioned(WIRE_VERSION, &Request::SyncRequest(sync_request));
         for (index, byte) in edits {
             *index.get_mut(&mut bytes) = byte;
         }
         let _ = decode_versioned::<Response>(WIRE_VERSION, &bytes);
-        if let Ok(Request::Visit(visit)) = decode_versioned(WIRE_VERSION, &bytes) {
+        if let Ok(Request::SyncRequest(sync_request)) = decode_versioned(WIRE_VERSION, &bytes) {
             let sign_again = |action| match action {
                 Action::Submit { submission, .. } => {
                     fixture.sign_state(Side::B, &submission.evidence.state, submission.evidence.list)
                 }
                 other => other,
             };
-            let actions = visit.body.actions.into_iter().map(sign_again).collect();
-            fixture.visit(Side::A, actions);
+            let actions = sync_request.body.actions.into_iter().map(sign_again).collect();
+            fixture.sync(Side::A, actions);
             fixture.set_time(Timestamp(u64::MAX));
             prop_assert_eq!(fixture.ledger.audit().in_pending_locks, Amount::ZERO);
         }

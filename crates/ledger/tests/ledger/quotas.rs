@@ -27,7 +27,7 @@ fn exhaust_quota(fixture: &mut Fixture, quota: u64) {
     let actions = Vec::from_iter(actions);
     // A repeated filing adds no record, and is confirmed again.
     for _ in 0..2 {
-        let view = fixture.visit(B, actions.clone());
+        let view = fixture.sync(B, actions.clone());
         assert_eq!((view.filed.len() as u64, view.rejections.len()), (quota, 10));
     }
 }
@@ -43,8 +43,8 @@ fn account_files_only_its_quota_in_each_period() {
             let (lock, proof) = build_lock(seed, 1);
             Action::FileProof { condition: lock.condition, proof }
         });
-        let visitor = fixture.parties[B].clone();
-        fixture.assert_rejected(&visitor, first.clone(), &ActionError::FilingQuotaReached(quota));
+        let requester = fixture.parties[B].clone();
+        fixture.assert_rejected(&requester, first.clone(), &ActionError::FilingQuotaReached(quota));
         fixture.apply(A, second);
         fixture.set_time(START + QUOTA_PERIOD);
         fixture.apply(B, first);
@@ -135,7 +135,7 @@ fn dispute_does_not_exhaust_the_quota_of_another_channel() {
         let mut state = large.build_state(&[[&adds, &[]]]);
         state.version = version;
         large.submit(B, &state, None);
-        large.visit(B, locks.iter().map(|lock| build_filing(lock, 1)).collect());
+        large.sync(B, locks.iter().map(|lock| build_filing(lock, 1)).collect());
     }
     fixture.ledger = large.ledger;
     fixture.apply(side, Action::FileProof { condition: lock.condition, proof });
@@ -161,7 +161,7 @@ fn one_cent_opens_only_the_quota_of_channels_between_keys_that_were_never_funded
     fixture.opening = build_opening([&funded, &stranger], [1, 0], 0);
     fixture.parties = [funded, stranger.clone()];
     for party in fixture.parties.clone() {
-        fixture.visit_as(&party, vec![sign_opening(&party, &fixture.opening)]);
+        fixture.sync_as(&party, vec![sign_opening(&party, &fixture.opening)]);
     }
     fixture.parties.sort_by_key(Identity::key);
     let mut state = fixture.build_state(&[]);
@@ -172,7 +172,7 @@ fn one_cent_opens_only_the_quota_of_channels_between_keys_that_were_never_funded
     for generation in 0..=UNENROLLED_OPENING_QUOTA {
         let opening = build_opening(parties, [1, 0], generation as u32);
         let [_, view] =
-            parties.map(|party| fixture.visit_as(party, vec![sign_opening(party, &opening)]));
+            parties.map(|party| fixture.sync_as(party, vec![sign_opening(party, &opening)]));
         if generation == UNENROLLED_OPENING_QUOTA {
             return assert_eq!(
                 view.rejections[0].message,
@@ -184,7 +184,7 @@ fn one_cent_opens_only_the_quota_of_channels_between_keys_that_were_never_funded
             Consent::Full,
         );
         for party in parties {
-            assert_eq!(fixture.visit_as(party, vec![close.clone()]).rejections, []);
+            assert_eq!(fixture.sync_as(party, vec![close.clone()]).rejections, []);
         }
     }
 }

@@ -25,16 +25,16 @@ fn build_reopening(
 fn only_the_own_certificate_of_the_next_generation_reopens_a_channel_after_a_loss() {
     let mut fixture = Fixture::fund();
     let reopening = build_reopening(&fixture, 0, Signed::sign);
-    assert_eq!(fixture.visit(A, vec![reopening.clone()]).channels, []);
+    assert_eq!(fixture.sync(A, vec![reopening.clone()]).channels, []);
     fixture.ledger.declare_loss(START);
     let invalid_actions = vec![
         build_reopening(&fixture, 1, Signed::sign),
         build_reopening(&fixture, 0, Certificate::sign_provisioned),
         build_reopening(&fixture, 0, |_, it| Signed::sign(&fixture.parties[A], it)),
     ];
-    assert_eq!(fixture.visit(A, invalid_actions).channels, []);
+    assert_eq!(fixture.sync(A, invalid_actions).channels, []);
     for side in [A, B] {
-        let view = fixture.visit(side, vec![reopening.clone()]);
+        let view = fixture.sync(side, vec![reopening.clone()]);
         assert_eq!((view.balance, view.rejections), (Some(Amount(FUNDING - DEPOSIT)), Vec::new()));
         assert_eq!(view.channels[0].status, LedgerStatus::Open);
     }
@@ -47,14 +47,14 @@ fn replacement_skips_only_the_generations_that_it_had_skipped() {
     fixture.ledger.declare_loss(START);
     let mut after_first = fixture.clone();
     fixture.open_generation(2);
-    let mut view = fixture.visit(A, Vec::new());
+    let mut view = fixture.sync(A, Vec::new());
     let (certificate, skipped) =
         (view.channels.remove(1).certificate, view.skipped_generations.pop());
     let action = Action::Reopen(Box::new(Reopening { certificate, skipped, closed: None }));
     let mut before_first = Fixture::fund();
     before_first.ledger.declare_loss(START);
-    assert_eq!(before_first.visit(B, vec![action.clone()]).channels, []);
-    assert_eq!(after_first.visit(B, vec![action]).channels.len(), 2);
+    assert_eq!(before_first.sync(B, vec![action.clone()]).channels, []);
+    assert_eq!(after_first.sync(B, vec![action]).channels.len(), 2);
 }
 
 /// Closes the channel with a pending lock of 30 cents from side A, and returns its reopening.
@@ -62,7 +62,7 @@ fn close_with_pending_lock(fixture: &mut Fixture) -> Reopening {
     let state = fixture.build_state(&[[&[Operation::Add(build_lock(1, 30).0)], &[]]]);
     let [_, mut view] = [A, B].map(|side| {
         let submission = fixture.sign_state(side.opposite(), &state, None);
-        fixture.visit(side, vec![give_consent(submission, Consent::Full)])
+        fixture.sync(side, vec![give_consent(submission, Consent::Full)])
     });
     let (certificate, closed) = (view.channels.remove(0).certificate, view.closed_channels.pop());
     Reopening { certificate, skipped: None, closed }
@@ -77,7 +77,7 @@ fn closed_channel_returns_once_if_the_accounts_cover_its_net_amounts() {
     fixture.ledger.declare_loss(START);
     let payer = fixture.parties[A].clone();
     fixture.ledger.deposit(build_deposit(0, &payer, 29)).unwrap();
-    assert_eq!(fixture.visit(B, vec![action.clone()]).channels, []);
+    assert_eq!(fixture.sync(B, vec![action.clone()]).channels, []);
     fixture.ledger.deposit(build_deposit(1, &payer, 1)).unwrap();
 
     let mut forged = reopening.clone();

@@ -88,19 +88,20 @@ async fn answered_requests_and_the_time_survive_a_crash() {
     let action = build_submission(opening.to_channel_id(), SignedState::new(&opening));
     let later = lists[0].ledger_time + Duration::from_secs(1_000_000);
     server.client.advance_clock(&server.operator, later).await.unwrap();
-    let before = server.client.visit(holder, sign_visit(holder, vec![action])).await.unwrap().body;
+    let before =
+        server.client.sync(holder, sign_sync_request(holder, vec![action])).await.unwrap().body;
     for name in ["ledger.key", "ledger.redb"] {
         std::fs::copy(directories[0].path().join(name), directories[1].path().join(name)).unwrap();
     }
     server.stop().await;
 
     let server = RunningServer::start(build_config(directories[1].path())).await;
-    let after = server.client.visit(holder, sign_visit(holder, vec![])).await.unwrap().body;
+    let after = server.client.sync(holder, sign_sync_request(holder, vec![])).await.unwrap().body;
     assert_eq!(after.channels, before.channels);
     assert!(after.time >= before.time && before.time >= later);
     let LedgerStatus::Disputed(dispute) = &after.channels[0].status else { panic!() };
     server.client.advance_clock(&server.operator, dispute.ends_at.unwrap()).await.unwrap();
-    let closed = server.client.visit(holder, sign_visit(holder, vec![])).await.unwrap().body;
+    let closed = server.client.sync(holder, sign_sync_request(holder, vec![])).await.unwrap().body;
     assert_eq!(closed.balance, Some(Amount(30)));
     server.stop().await;
 }
@@ -136,15 +137,15 @@ async fn commands_need_the_ledger_key_and_controls_need_the_flag() {
 }
 
 #[tokio::test]
-async fn unreachable_ledger_answers_no_visit() {
+async fn unreachable_ledger_answers_no_sync() {
     let directory = tempfile::tempdir().unwrap();
     let server = RunningServer::start(build_config(directory.path())).await;
-    let visit = sign_visit(&create_identity(1), vec![]);
+    let sync_request = sign_sync_request(&create_identity(1), vec![]);
     server.client.set_reachable(&server.operator, false).await.unwrap();
-    let result = server.client.visit(&create_identity(1), visit.clone()).await;
+    let result = server.client.sync(&create_identity(1), sync_request.clone()).await;
     assert!(matches!(result, Err(ClientError::Unsigned(RequestError::Unreachable))), "{result:?}");
     server.client.set_reachable(&server.operator, true).await.unwrap();
-    assert!(server.client.visit(&create_identity(1), visit).await.unwrap().verify());
+    assert!(server.client.sync(&create_identity(1), sync_request).await.unwrap().verify());
     server.stop().await;
 }
 
@@ -229,7 +230,8 @@ async fn ledger_of_another_version_is_named() {
         let response: Response = Err(RequestError::Malformed("format version".into()));
         stream.write_all(&encode_versioned(1, &response)).await.unwrap();
     };
-    let visitor = create_identity(1);
-    let (result, ()) = tokio::join!(client.visit(&visitor, sign_visit(&visitor, vec![])), answer);
+    let requester = create_identity(1);
+    let (result, ()) =
+        tokio::join!(client.sync(&requester, sign_sync_request(&requester, vec![])), answer);
     assert!(matches!(result, Err(ClientError::OtherVersion(1))), "{result:?}");
 }

@@ -21,7 +21,7 @@ const VICINITY_RECORD_LIFETIME: Duration = Duration::from_secs(60);
 const VICINITY_RECORD_RATE: Rate =
     Rate { token_interval: Duration::from_secs(2), burst_token_count: 5 };
 /// After this many recomputations in a row, vicinity records share one per
-/// [`URGENT_RECOMPUTATION_DELAY_PER_KIOSK`]. Each also retries every waiting packet and replica.
+/// [`URGENT_RECOMPUTATION_DELAY_PER_KIOSK`]. Each also retries every waiting packet and bundle.
 const RECOMPUTATION_BURST_COUNT: u32 = 8;
 /// An outage or a new link is not reported if the detour around it costs at most this much.
 const MAX_UNREPORTED_DETOUR_COST: u16 = 4 * LINK_COST as u16;

@@ -118,12 +118,12 @@ impl Pacer {
         self.carried_byte_count = self.carried_byte_count.wrapping_add(byte_count);
     }
 
-    /// Counts the `records` of a frame of either direction toward the utilization. Replicas yield to
+    /// Counts the `records` of a frame of either direction toward the utilization. Bundles yield to
     /// searches, so they do not count.
     pub fn count_load(&mut self, now: Instant, records: &[u8], radio: &RadioEstimator) {
         let byte_count = Record::decode_all(records)
             .flatten()
-            .filter(|record| record.stream.get_priority() != Some(Priority::Replica))
+            .filter(|record| record.stream.get_priority() != Some(Priority::Bundle))
             .map(|record| RECORD_HEADER_BYTES + record.bytes.len())
             .sum();
         let virtual_time = radio.compute_airtime(byte_count) * 100 / SPARE_UTILIZATION_PERCENT;

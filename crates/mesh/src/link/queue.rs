@@ -22,7 +22,7 @@ pub(crate) enum Flow {
     },
     /// This node's other messages.
     Own,
-    /// Replicas, packets that waited at this node, and its control packets.
+    /// Bundles, packets that waited at this node, and its control packets.
     Stored,
     Link(LinkId),
 }

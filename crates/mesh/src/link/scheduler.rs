@@ -43,7 +43,7 @@ const BULK_PRIORITIES: [Priority; 5] = [
     Priority::Discovery,
     Priority::RemoteLock,
     Priority::Background,
-    Priority::Replica,
+    Priority::Bundle,
     Priority::Upkeep,
 ];
 
@@ -366,7 +366,7 @@ impl Scheduler {
         let (mut packet, flow, wait) =
             self.queues[stream.get_index()].pop(now, &mut self.drop_count)?;
         let queue_delay = &mut self.queue_delays[usize::from(packet.is_relayed_excess())];
-        // Replicas and upkeep fill what is left by design, so their wait shows no congestion.
+        // Bundles and upkeep fill what is left by design, so their wait shows no congestion.
         if priority <= Priority::Background && wait > queue_delay.get(now) {
             queue_delay.add_sample(now, wait);
         }

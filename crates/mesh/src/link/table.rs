@@ -401,7 +401,7 @@ impl LinkTable {
     pub fn is_idle(&self, now: Instant, id: LinkId, is_excess: bool) -> bool {
         self.find_index(id).is_some_and(|index| {
             let Link { scheduler, pacer, .. } = &*self.slots[index].link;
-            scheduler.count_bytes_ahead(Stream::new(Priority::Replica, is_excess))
+            scheduler.count_bytes_ahead(Stream::new(Priority::Bundle, is_excess))
                 < MAX_IDLE_BACKLOG_BYTES
                 && scheduler.get_queue_delay(now, is_excess) < CONGESTED_QUEUE_DELAY
                 && pacer.find_pause_end(now, Tier::Bulk).is_none()

@@ -5,11 +5,11 @@ use meshpay_base::{Address, Instant, LinkId};
 use super::bypass::is_for_resolver;
 use super::{Mesh, Role};
 use crate::PathEstimate;
-use crate::replication::{Attachment, Selection};
+use crate::dtn::{Attachment, Selection};
 use crate::wire::packet::Packet;
 
 impl Mesh {
-    /// Whether most of the town is reached only by replicas, and those are in use.
+    /// Whether most of the town is reached only by bundles, and those are in use.
     pub fn is_partitioned(&self, now: Instant) -> bool {
         self.replicator.is_partitioned(now)
     }
@@ -31,7 +31,7 @@ impl Mesh {
         // A resolver says nothing about where the destination is.
         let kiosk = packet.destination.kiosk;
         if is_for_resolver(packet) {
-            if packet.replica.is_some() {
+            if packet.bundle.is_some() {
                 return;
             }
             packet.destination.kiosk = None;
@@ -39,26 +39,26 @@ impl Mesh {
         let is_looked_up = packet.progress.lookup_count > 0 || kiosk == Some(self.id);
         self.replicator.replicate(now, packet, is_looked_up);
         (packet.destination.kiosk, packet.is_replicated_here) = (kiosk, true);
-        // An urgent replica may arrive as soon as a live packet would.
+        // An urgent bundle may arrive as soon as a live packet would.
         if !packet.is_urgent {
             self.report_failure_once(now, packet);
         }
     }
 
-    /// Stores a replica from the neighbor on `link`.
-    pub(super) fn accept_replica(&mut self, now: Instant, link: LinkId, packet: Packet) {
+    /// Stores a bundle from the neighbor on `link`.
+    pub(super) fn accept_bundle(&mut self, now: Instant, link: LinkId, packet: Packet) {
         let destination = packet.destination.address;
         if let Some(id) = self.replicator.accept(now, link, packet)
             && matches!(self.role, Role::Kiosk(_))
         {
             let is_destination_local =
                 destination.is_some_and(|phone| self.find_host_link(now, phone).is_some());
-            self.route_replicas(now, Selection::New { id, is_destination_local });
+            self.route_bundles(now, Selection::New { id, is_destination_local });
         }
     }
 
-    /// Sends each replica in `selection` for which a kiosk has a live route on that route.
-    pub(super) fn route_replicas(&mut self, now: Instant, selection: Selection) {
+    /// Sends each bundle in `selection` for which a kiosk has a live route on that route.
+    pub(super) fn route_bundles(&mut self, now: Instant, selection: Selection) {
         let Role::Kiosk(kiosk) = &self.role else { return };
         let has_route = |packet: &Packet| {
             let phone = packet.destination.address;
@@ -90,7 +90,7 @@ impl Mesh {
                     kiosks,
                 );
                 if kiosk_count > 1 {
-                    self.route_replicas(now, Selection::All);
+                    self.route_bundles(now, Selection::All);
                 }
             }
         }

@@ -14,8 +14,8 @@ use crate::wire::control::{Control, hash_payload};
 use crate::wire::packet::{Endpoint, Packet};
 use crate::{Arrival, Event, Locator, MAX_SHORT_PAYLOAD_BYTES, Priority, PurgeToken};
 
-/// A replica that arrives within this many seconds has crossed a live path.
-const MAX_LIVE_REPLICA_AGE_S: u16 = 1;
+/// A bundle that arrives within this many seconds has crossed a live path.
+const MAX_LIVE_BUNDLE_AGE_S: u16 = 1;
 
 impl Mesh {
     /// Handles a packet that arrived on `link`.
@@ -33,7 +33,7 @@ impl Mesh {
                 self.return_paths.record_packet(now, link, &packet);
             }
             if packet.is_for_store() && !is_destination {
-                return self.accept_replica(now, link, packet);
+                return self.accept_bundle(now, link, packet);
             }
             if !(is_destination && packet.source.address == Some(neighbor.address)) {
                 self.deliveries.record_arrival(now, link, &packet);
@@ -106,9 +106,7 @@ impl Mesh {
             self.statistics.hop_limit_drop_count += 1;
             return;
         }
-        if self.is_source(&packet)
-            && packet.replica.is_none()
-            && packet.source.get_alias().is_none()
+        if self.is_source(&packet) && packet.bundle.is_none() && packet.source.get_alias().is_none()
         {
             packet.source = self.get_endpoint();
         }
@@ -166,7 +164,7 @@ impl Mesh {
         // A packet blocks its class until its end, and starts again in each contact. One that may outlast
         // this contact too must not hold up the shorter messages with which its two ends agree.
         if packet.payload.len() > MAX_SHORT_PAYLOAD_BYTES
-            && (packet.held_since.is_some() || packet.replica.is_some())
+            && (packet.held_since.is_some() || packet.bundle.is_some())
             && self.links.find_direct_link(packet.destination, self.is_source(&packet))
                 == Some(link)
         {
@@ -184,7 +182,7 @@ impl Mesh {
     }
 
     fn deliver(&mut self, now: Instant, packet: Packet) {
-        let is_replicated = packet.replica.is_some();
+        let is_replicated = packet.bundle.is_some();
         if is_replicated && !self.replicator.record_delivery(&packet) {
             return;
         }
@@ -201,7 +199,7 @@ impl Mesh {
             priority: packet.priority,
             progress: packet.progress,
             spread: packet.spread,
-            replica_age_s: packet.replica.map(|tag| tag.age_s),
+            bundle_age_s: packet.bundle.map(|tag| tag.age_s),
         };
         if packet.commitment.is_some() {
             self.prove_delivery(now, arrival, PurgeToken::from_payload(&packet.payload));
@@ -220,7 +218,7 @@ impl Mesh {
     }
 
     /// Tells the mesh that the payload of `arrival` is authentic and from `sender`. The mesh remembers
-    /// how to answer, proves the delivery to the path with `token`, and ends the replicas.
+    /// how to answer, proves the delivery to the path with `token`, and ends the bundles.
     pub fn confirm_delivery(
         &mut self,
         now: Instant,
@@ -228,19 +226,15 @@ impl Mesh {
         sender: Address,
         token: Option<PurgeToken>,
     ) {
-        let Arrival { locator, progress, spread, replica_age_s, .. } = arrival;
+        let Arrival { locator, progress, spread, bundle_age_s, .. } = arrival;
         let kiosk = locator.map(|locator| locator.kiosk);
         self.peers.record_spread(now, sender, spread);
         self.peers.record_queue_delay(now, sender, progress.get_queue_delay());
         if self.peers.get_key(sender).is_some() {
             self.links.queue_delay.add_sample(now, progress.get_queue_delay());
         }
-        self.replicator.record_source(
-            now,
-            Endpoint::new(sender, kiosk),
-            replica_age_s.unwrap_or(0),
-        );
-        if replica_age_s.is_none_or(|age_s| age_s <= MAX_LIVE_REPLICA_AGE_S) {
+        self.replicator.record_source(now, Endpoint::new(sender, kiosk), bundle_age_s.unwrap_or(0));
+        if bundle_age_s.is_none_or(|age_s| age_s <= MAX_LIVE_BUNDLE_AGE_S) {
             self.record_location(now, sender, kiosk, Some(progress.hop_count).filter(|it| *it > 0));
         }
         if let Some(token) = token {
@@ -254,7 +248,7 @@ impl Mesh {
     /// The part of [`Self::confirm_delivery`] that needs no authentic payload: a wrong `token` has no effect.
     pub fn prove_delivery(&mut self, now: Instant, arrival: Arrival, token: PurgeToken) {
         self.deliveries.confirm_delivery(now, token);
-        if arrival.replica_age_s.is_some() {
+        if arrival.bundle_age_s.is_some() {
             self.purge(now, token);
         }
     }
@@ -404,13 +398,13 @@ impl Mesh {
         self.statistics.held_count += u64::from(packet.held_since.is_none());
         let held_since = *packet.held_since.get_or_insert(now);
         // A route is usually repaired or found within the delay.
-        if now - held_since >= REPORT_DELAY || packet.replica.is_some() {
+        if now - held_since >= REPORT_DELAY || packet.bundle.is_some() {
             self.replicate(now, &mut packet);
         }
         if now - held_since >= REPORT_DELAY {
             self.report_failure_once(now, &mut packet);
         }
-        // A replica is routed again when a route appears, unless a lookup is under way.
+        // A bundle is routed again when a route appears, unless a lookup is under way.
         let is_stored = packet.is_replicated_here && self.is_far(now, packet.destination);
         let is_over = is_stored || now - held_since >= MAX_HOLD_TIME || packet.expires_at <= now;
         let dropped = if is_over { Some(packet) } else { self.held.push(now, held_since, packet) };

@@ -12,8 +12,8 @@ pub use crate::link::Received;
 pub use crate::meter::RateLabel;
 pub use crate::signature::PublicIdentity;
 pub use crate::wire::control::*;
+pub use crate::wire::dtn::*;
 pub use crate::wire::packet::{Endpoint, Packet};
-pub use crate::wire::replication::*;
 pub use crate::wire::signed::UNSIGNED;
 
 /// The payload of a control packet.

@@ -58,8 +58,8 @@ impl Mesh {
             packet.set_target(home);
             return Step::Retarget;
         }
-        // The lookup goes on, but a replica that was sent here is to look for the phone here.
-        if packet.replica.is_some() {
+        // The lookup goes on, but a bundle that was sent here is to look for the phone here.
+        if packet.bundle.is_some() {
             self.replicate(now, packet);
         }
         self.handle_unknown_phone(now, phone, packet)

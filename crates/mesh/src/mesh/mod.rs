@@ -36,13 +36,13 @@ use self::presence::Presence;
 use self::return_paths::ReturnPaths;
 use self::search::Search;
 use crate::delivery::DeliveryTracker;
+use crate::dtn::{Replicator, Selection};
 use crate::gradient::replace_advertisement;
 use crate::handshake::FRAME_TAG_BYTES;
 use crate::hold::HoldBuffer;
 use crate::id::{Boot, KioskId};
 use crate::link::{LinkChange, LinkTable, MIN_MTU_BYTES, Received};
 use crate::peers::Peers;
-use crate::replication::{Replicator, Selection};
 use crate::role::Role;
 use crate::timer::find_earliest;
 use crate::wire::control::{Control, LinkMessage};
@@ -244,7 +244,7 @@ impl Mesh {
         self.propagate_changes(now);
     }
 
-    /// Ends the replicas of a delivered message whose sender gave it `token`.
+    /// Ends the bundles of a delivered message whose sender gave it `token`.
     pub fn purge(&mut self, now: Instant, token: PurgeToken) {
         self.replicator.purge(now, token, None);
     }
@@ -304,9 +304,9 @@ impl Mesh {
             queue_drop_count: self.links.drop_count,
             link_stall_count: self.links.stall_count,
             max_resolve_wait_frame_count: self.links.max_resolve_wait_frame_count,
-            replica_count: self.replicator.stored_count,
-            replica_transfer_count: self.replicator.transfer_count,
-            replica_eviction_count: self.replicator.get_eviction_count(),
+            bundle_count: self.replicator.stored_count,
+            bundle_transfer_count: self.replicator.transfer_count,
+            bundle_eviction_count: self.replicator.get_eviction_count(),
             ..self.statistics
         }
     }
@@ -347,8 +347,7 @@ impl Mesh {
 
     fn handle_link_message(&mut self, now: Instant, link: LinkId, message: LinkMessage) {
         let neighbor = self.links.get_neighbor_mut(link);
-        let is_accepted =
-            self.config.options.relay || matches!(message, LinkMessage::Replication(_));
+        let is_accepted = self.config.options.relay || matches!(message, LinkMessage::Dtn(_));
         let Some(neighbor) = neighbor.filter(|n| n.is_radio && is_accepted) else {
             return;
         };
@@ -378,7 +377,7 @@ impl Mesh {
             LinkMessage::Reply { id, proof } => {
                 dispatch!(self.search.handle_reply(now, sender, id, proof))
             }
-            LinkMessage::Replication(message) => {
+            LinkMessage::Dtn(message) => {
                 self.replicator.handle_message(now, &mut self.links, link, message)
             }
             LinkMessage::Hello { .. }
@@ -442,7 +441,7 @@ impl Mesh {
 
     fn retry_destination(&mut self, now: Instant, address: Address) {
         if self.links.find_radio_link(address).is_none() {
-            self.route_replicas(now, Selection::Destination(address));
+            self.route_bundles(now, Selection::Destination(address));
         }
         self.retry_held(address);
     }

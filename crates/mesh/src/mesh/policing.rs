@@ -45,7 +45,7 @@ impl Policer {
         is_destination: bool,
     ) -> bool {
         context.links.label_received_packet(context.now, neighbor.link, packet);
-        // Honest carriers exchange replicas without a handshake.
+        // Honest carriers exchange bundles without a handshake.
         let is_exempt = neighbor.authentication == Authentication::Certified
             || packet.is_for_store() && !neighbor.authentication.is_proven();
         if is_exempt || !neighbor.is_radio || context.config.credential.is_none() {

@@ -20,7 +20,7 @@ const PUBLISH_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_PUBLISH_DOUBLING_COUNT: u8 = 4;
 /// The time from one resolver's confirmation to the publication at the next.
 const NEXT_RESOLVER_DELAY: Duration = Duration::from_secs(40);
-/// In a smaller component, a replica whose phone has no known kiosk is not worth a lookup.
+/// In a smaller component, a bundle whose phone has no known kiosk is not worth a lookup.
 const MIN_LOOKUP_KIOSK_COUNT: usize = 4;
 
 #[derive(Debug)]

@@ -5,8 +5,8 @@ use meshpay_base::{Address, NodeKind};
 use meshpay_protocol::{NodeKey, Signature};
 use serde::{Deserialize, Serialize};
 
+use super::dtn::DtnMessage;
 use super::packet::Endpoint;
-use super::replication::ReplicationMessage;
 use crate::PurgeToken;
 use crate::handshake::Nonce;
 use crate::id::{Boot, KioskId, ShortId};
@@ -47,7 +47,7 @@ pub enum LinkMessage {
     Probe,
     /// Travels up the gradient to a kiosk: the sender has lost its host routes to these phones.
     Lost(Vec<Address>),
-    Replication(ReplicationMessage),
+    Dtn(DtnMessage),
     /// Starts or answers the handshake that proves the addresses of the hellos.
     Identity {
         identity: PublicIdentity,

@@ -2,9 +2,9 @@
 //! message is a link message or a packet. docs/mesh.md describes the layout.
 
 pub(crate) mod control;
+pub(crate) mod dtn;
 pub(crate) mod frame;
 pub(crate) mod packet;
-pub(crate) mod replication;
 pub(crate) mod signed;
 #[cfg(test)]
 mod tests;

@@ -7,7 +7,7 @@ use meshpay_base::{Address, Instant};
 use serde::{Deserialize, Serialize};
 
 use super::control::Control;
-use super::replication::{Commitment, ReplicaTag};
+use super::dtn::{BundleTag, Commitment};
 use super::{WireError, check_length, decode_prefix, encode, encode_flag};
 use crate::id::{Edge, KioskId, ShortId};
 use crate::meter::RateLabel;
@@ -37,7 +37,7 @@ const HAS_DETOUR: u8 = 0x80;
 const IS_DESCENDING: u8 = 0x10;
 const IS_BOUNCED: u8 = 0x20;
 const IS_REPORTED: u8 = 0x40;
-const HAS_REPLICA_TAG: u8 = 0x80;
+const HAS_BUNDLE_TAG: u8 = 0x80;
 
 /// The source or the destination of a packet. At least one field is present.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -191,14 +191,14 @@ pub struct Packet {
     pub expires_at: Instant,
     pub progress: Progress,
     pub detour: Detour,
-    /// Present if replicas of the packet exist.
-    pub replica: Option<ReplicaTag>,
+    /// Present if bundles of the packet exist.
+    pub bundle: Option<BundleTag>,
     pub payload: Vec<u8>,
     /// The topic of a message of this node. Not transmitted.
     pub topic: Option<u32>,
     /// The token behind `commitment`, in a message of this node. Not transmitted.
     pub purge_token: Option<PurgeToken>,
-    /// Whether this node has stored a replica of the packet. Not transmitted.
+    /// Whether this node has stored a bundle of the packet. Not transmitted.
     pub is_replicated_here: bool,
     /// When this node first found no route for the packet. Not transmitted.
     pub held_since: Option<Instant>,
@@ -231,7 +231,7 @@ impl Packet {
             expires_at,
             progress: Progress { distance: u8::MAX, ..Progress::default() },
             detour: Detour::default(),
-            replica: None,
+            bundle: None,
             payload,
             held_since: None,
             is_local: false,
@@ -251,7 +251,7 @@ impl Packet {
 
     /// Whether the receiver of this packet stores it, and does not route it.
     pub fn is_for_store(&self) -> bool {
-        self.replica.is_some_and(|tag| !tag.is_routed)
+        self.bundle.is_some_and(|tag| !tag.is_routed)
     }
 
     /// Whether the packet has exceeded a quota. It then uses only spare time and space.
@@ -295,8 +295,8 @@ impl Packet {
         self.destination.kiosk = Some(kiosk);
         self.progress.distance = u8::MAX;
         self.detour.clear();
-        if let Some(tag) = &mut self.replica {
-            *tag = ReplicaTag { is_routed: true, age_s: tag.age_s, ..ReplicaTag::INITIAL };
+        if let Some(tag) = &mut self.bundle {
+            *tag = BundleTag { is_routed: true, age_s: tag.age_s, ..BundleTag::INITIAL };
         }
     }
 
@@ -313,7 +313,7 @@ impl Packet {
                 | encode_flag(progress.is_descending, IS_DESCENDING)
                 | encode_flag(progress.is_bounced, IS_BOUNCED)
                 | encode_flag(progress.is_reported, IS_REPORTED)
-                | encode_flag(self.replica.is_some(), HAS_REPLICA_TAG),
+                | encode_flag(self.bundle.is_some(), HAS_BUNDLE_TAG),
             progress.hop_count,
             progress.distance,
         ]);
@@ -325,7 +325,7 @@ impl Packet {
         if has_detour {
             bytes.extend(encode(&self.detour));
         }
-        if let Some(tag) = self.replica {
+        if let Some(tag) = self.bundle {
             tag.encode(&mut bytes);
         }
         bytes.extend_from_slice(&self.payload);
@@ -368,8 +368,8 @@ impl Packet {
         let commitment = spread.map(|_| input.try_get_u64()).transpose()?.map(Commitment);
         let detour: Detour =
             if flags & HAS_DETOUR != 0 { decode_prefix(&mut input)? } else { Detour::default() };
-        let replica =
-            (state & HAS_REPLICA_TAG != 0).then(|| ReplicaTag::decode(&mut input)).transpose()?;
+        let bundle =
+            (state & HAS_BUNDLE_TAG != 0).then(|| BundleTag::decode(&mut input)).transpose()?;
         check_length(detour.route.len(), MAX_ROUTE_LENGTH)?;
         check_length(detour.failed_edges.len(), MAX_FAILED_EDGE_COUNT)?;
         check_length(input.len(), MAX_PAYLOAD_BYTES)?;
@@ -391,7 +391,7 @@ impl Packet {
                 is_reported: state & IS_REPORTED != 0,
             },
             detour,
-            replica,
+            bundle,
             ..Self::new(priority, source, destination, expires_at, input.to_vec())
         })
     }

@@ -7,11 +7,11 @@ use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
 use super::control::{Control, LinkMessage};
+use super::dtn::{AgeCode, BundleTag, Commitment};
 use super::frame::{
     Acknowledgement, FrameHeader, MAX_HEADER_BYTES, MAX_RECORD_BYTES, Record, Stream,
 };
 use super::packet::{Detour, Endpoint, Packet, Progress, QUEUE_DELAY_STEPS};
-use super::replication::{AgeCode, Commitment, ReplicaTag};
 use super::{WireError, decode};
 use crate::id::{Edge, KioskId, ShortId};
 use crate::meter::RateLabel;
@@ -82,12 +82,12 @@ rate_label: RateLabel(hop_count / 16),
             hop_count, distance, lookup_count, redirect_count, is_descending, is_bounced, is_reported,
         };
         let packet = create_packet(source, destination, Duration::from_secs(30));
-        let replica = tag.map(|(is_routed, age_s, code, token)| ReplicaTag {
-            is_routed, age_s, best_age: AgeCode(code), superseded: token.map(PurgeToken), ..ReplicaTag::INITIAL
+        let bundle = tag.map(|(is_routed, age_s, code, token)| BundleTag {
+            is_routed, age_s, best_age: AgeCode(code), superseded: token.map(PurgeToken), ..BundleTag::INITIAL
         });
         let commitment = carry.map(|carry| Commitment(carry.0));
         let spread = [Spread::Narrow, Spread::Wide, Spread::Epidemic][carry.map_or(0, |carry| carry.1)];
-        let packet = Packet { is_control: is_marked && carry.is_none(), is_urgent: is_marked && carry.is_some(), commitment, spread, progress, detour, replica, payload, ..packet };
+        let packet = Packet { is_control: is_marked && carry.is_none(), is_urgent: is_marked && carry.is_some(), commitment, spread, progress, detour, bundle, payload, ..packet };
         let bytes = packet.encode(Instant(0));
         prop_assert_eq!(Packet::decode(Instant(0), Priority::Lock, &bytes), Ok(packet));
     }

@@ -73,7 +73,7 @@ fn congestion_reaches_the_source_and_is_no_missing_route() {
     assert!(source.get_queue_delay(now, destination) >= CONGESTED_QUEUE_DELAY);
     assert!(matches!(source.estimate_path(now, destination, None), PathEstimate::Live { .. }));
     assert!(!network.events.iter().any(|event| matches!(event.2, Event::Undeliverable { .. })));
-    assert!(network.meshes.iter().all(|mesh| mesh.get_statistics().replica_count == 0));
+    assert!(network.meshes.iter().all(|mesh| mesh.get_statistics().bundle_count == 0));
     assert!(network.meshes[3].is_congested(now));
     network.run_for_ms(15_000);
     assert_eq!(network.meshes[0].get_queue_delay(network.now, destination), Duration::ZERO);
@@ -109,7 +109,7 @@ fn duplicates_hide_most_of_the_delay_of_losses() {
 }
 
 #[test]
-fn replica_for_an_absent_phone_waits_for_its_return() {
+fn bundle_for_an_absent_phone_waits_for_its_return() {
     let mut network = Network::new("KKKKKKKKKKKKKP");
     let links = network.connect_path(&Vec::from_iter(0..13));
     let (mut last_link, phone_link) = (links[11], network.connect(6, 13));

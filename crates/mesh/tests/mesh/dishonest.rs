@@ -324,7 +324,7 @@ fn search_does_not_flood_a_connected_town() {
 }
 
 #[test]
-fn replicas_from_one_neighbor_do_not_displace_a_carried_message() {
+fn bundles_from_one_neighbor_do_not_displace_a_carried_message() {
     let mut network = Network::new("PPPP");
     let link = network.connect(0, 1);
     network.send(0, create_carried_message(3, b"honest"));
@@ -337,14 +337,14 @@ fn replicas_from_one_neighbor_do_not_displace_a_carried_message() {
         let expires_at = network.now + Duration::from_secs(3600);
         let packet = Packet {
             commitment: Some(Commitment(index << 48)),
-            replica: Some(ReplicaTag::INITIAL),
-            ..Packet::new(Priority::Replica, source, destination, expires_at, vec![0; 1000])
+            bundle: Some(BundleTag::INITIAL),
+            ..Packet::new(Priority::Bundle, source, destination, expires_at, vec![0; 1000])
         };
         network.meshes[2].inject_packet(network.now, LinkId(link as u32), packet);
         network.drain_outputs(2);
         network.run_for_ms(300);
     }
-    assert!(network.meshes[1].get_statistics().replica_eviction_count > 0);
+    assert!(network.meshes[1].get_statistics().bundle_eviction_count > 0);
     network.disconnect(link);
     network.connect(1, 3);
     network.run_for_ms(10_000);

@@ -3,11 +3,11 @@
 mod aliases;
 mod congestion;
 mod dishonest;
+mod dtn;
 mod invalid_input;
 mod link;
 mod location;
 mod network;
 mod recovery;
-mod replication;
 mod routing;
 mod uncertified;

@@ -6,11 +6,11 @@ use meshpay_protocol::{
 };
 
 use super::Node;
-use crate::advice::Advice;
 use crate::api::{Response, WalletEvent};
+use crate::control::ControlMessage;
 use crate::io::Output;
 use crate::layers::borrow_layers;
-use crate::pathfinding::{MeshRadio, RouteRequest, SearchSubject, Step};
+use crate::pathfinding::{MeshRadio, RouteRequest, RouterAction, SearchSubject};
 use crate::reservation_policy::{ChannelFilter, may_lack_own_liquidity};
 use crate::scope::borrow_scope;
 
@@ -19,11 +19,11 @@ impl Node {
     /// if an effect may have caused more work.
     pub(super) fn exchange_outputs(&mut self, now: Now, store: &dyn Store) {
         self.handle_effects(now, store);
-        self.call_releaser(|releaser, context| {
-            releaser.resume_waiting_payments(context, now, store)
+        self.call_reclaimer(|reclaimer, context| {
+            reclaimer.resume_waiting_payments(context, now, store)
         });
         self.run_pathfinder(now, store);
-        self.visits.start_due_visit(&mut borrow_scope!(self), now.monotonic);
+        self.ledger_sync.start_due_sync(&mut borrow_scope!(self), now.monotonic);
         self.channel_queries.send_due_queries(&mut self.engine, &self.mesh, now.monotonic);
         if let Some(batch) =
             self.call_engine(now, store, |engine, context| engine.begin_commit(context))
@@ -35,35 +35,35 @@ impl Node {
     }
 
     pub(super) fn run_pathfinder(&mut self, now: Now, store: &dyn Store) {
-        let due = self.advice_sender.take_due_steps(&borrow_layers!(self), now.monotonic);
+        let due = self.control_sender.take_due_steps(&borrow_layers!(self), now.monotonic);
         for (step, has_keys) in due {
             if has_keys {
-                self.take_step(now, store, step)
+                self.execute_router_action(now, store, step)
             } else {
                 self.abandon_step(now.monotonic, step)
             }
         }
         while let Some(step) = self.pathfinder.poll_step(now.monotonic) {
-            self.take_step(now, store, step);
+            self.execute_router_action(now, store, step);
         }
     }
 
     /// Tells the router that the first node of `step` whose key is unknown cannot be reached.
-    pub(super) fn abandon_step(&mut self, now: Instant, step: Step) {
+    pub(super) fn abandon_step(&mut self, now: Instant, step: RouterAction) {
         let nodes = Vec::from_iter(step.get_route().iter().map(|hop| hop.node));
         let index = nodes
             .iter()
-            .position(|node| self.advice_sender.find_key(&borrow_layers!(self), *node).is_none())
+            .position(|node| self.control_sender.find_key(&borrow_layers!(self), *node).is_none())
             .unwrap_or(0);
         let cause = ReleaseCause::Unreachable;
         match step {
-            Step::Attempt(subject, _) => {
+            RouterAction::Attempt(subject, _) => {
                 if let SearchSubject::Reservation(id) = subject {
                     self.reservations.record_missing_key(id);
                 }
                 borrow_scope!(self).report_failed_route(now, subject, (&nodes, index), cause)
             }
-            Step::Part(id, _, amount) => {
+            RouterAction::Part(id, _, amount) => {
                 let radio = MeshRadio { mesh: &self.mesh, now };
                 self.pathfinder.handle_part_failed(&radio, id, (&nodes, amount), (index, cause));
             }
@@ -71,16 +71,16 @@ impl Node {
         }
     }
 
-    fn take_step(&mut self, now: Now, store: &dyn Store, step: Step) {
+    fn execute_router_action(&mut self, now: Now, store: &dyn Store, step: RouterAction) {
         let (mut route, mut missing) = (Vec::new(), Vec::new());
         for hop in step.get_route() {
-            match self.advice_sender.find_key(&borrow_layers!(self), hop.node) {
+            match self.control_sender.find_key(&borrow_layers!(self), hop.node) {
                 Some(key) => route.push(RouteHop { key, fee: hop.fee }),
                 None => missing.push(hop.node),
             }
         }
         if !missing.is_empty() {
-            if let Some(step) = self.advice_sender.wait_for_keys(
+            if let Some(step) = self.control_sender.wait_for_keys(
                 &mut borrow_layers!(self),
                 now.monotonic,
                 missing,
@@ -90,13 +90,15 @@ impl Node {
             }
             return;
         }
-        if let Step::Attempt(SearchSubject::Payment(id), ..) | Step::Part(id, ..) = step {
+        if let RouterAction::Attempt(SearchSubject::Payment(id), ..) | RouterAction::Part(id, ..) =
+            step
+        {
             let payment = self.engine.get_payment(store, id).ok().flatten();
             self.message_sender.urgency.is_paying_invoice =
                 payment.is_some_and(|it| it.order.invoice_id.is_some());
         }
         match step {
-            Step::Attempt(SearchSubject::Reservation(id), _) => {
+            RouterAction::Attempt(SearchSubject::Reservation(id), _) => {
                 let is_affordable = self.policy_driver.is_reservation_affordable(
                     &self.engine,
                     &self.reservations,
@@ -107,55 +109,54 @@ impl Node {
                 let scope = &mut borrow_scope!(self);
                 self.reservations.start_funding_lock(scope, now, store, id, &route, is_affordable)
             }
-            Step::GiveUp(SearchSubject::Reservation(id), reason) => self
+            RouterAction::GiveUp(SearchSubject::Reservation(id), reason) => self
                 .reservations
-                .give_up_reservation(&mut borrow_scope!(self), now.monotonic, id, reason),
-            Step::Attempt(SearchSubject::Payment(id), _) => {
+                .abandon_reservation(&mut borrow_scope!(self), now.monotonic, id, reason),
+            RouterAction::Attempt(SearchSubject::Payment(id), _) => {
                 self.call_engine(now, store, |engine, context| {
                     engine.start_attempt(context, id, &route)
                 })
             }
-            Step::GiveUp(SearchSubject::Payment(id), reason) => {
+            RouterAction::GiveUp(SearchSubject::Payment(id), reason) => {
                 self.handle_failed_search(now, store, id, reason)
             }
-            Step::Part(id, _, amount) => self.call_engine(now, store, |engine, context| {
+            RouterAction::Part(id, _, amount) => self.call_engine(now, store, |engine, context| {
                 engine.start_part(context, id, &route, amount)
             }),
-            Step::Quote(id, quote) => {
+            RouterAction::Quote(id, quote) => {
                 self.first_quotes.remove(&id);
                 self.outputs.push(Output::Reply { id, result: Ok(Response::Quote(Ok(quote))) })
             }
-            Step::GiveUp(subject @ SearchSubject::Quote(id), reason) => {
+            RouterAction::GiveUp(subject @ SearchSubject::Quote(id), reason) => {
                 self.pathfinder.finish_search(now.monotonic, subject, None);
                 if !self.retry_quote(now, id, reason) {
                     self.outputs
                         .push(Output::Reply { id, result: Ok(Response::Quote(Err(reason))) })
                 }
             }
-            Step::Attempt(SearchSubject::Quote(..), _) => unreachable!("a quote locks nothing"),
-            Step::StoreTable(table) => {
-                self.advice_sender.store_table(&mut borrow_layers!(self), &table)
+            RouterAction::Attempt(SearchSubject::Quote(..), _) => {
+                unreachable!("a quote locks nothing")
             }
-            Step::ExpediteResume { peer, is_urgent } => self.message_sender.expedite_resume(
-                &mut self.engine,
-                now.monotonic,
-                peer,
-                is_urgent,
-            ),
-            Step::AnnounceLocation => self.mesh.announce_location(now.monotonic),
-            Step::Probe(request) => {
+            RouterAction::StoreTable(table) => {
+                self.control_sender.store_table(&mut borrow_layers!(self), &table)
+            }
+            RouterAction::ExpediteResume { peer, is_urgent } => self
+                .message_sender
+                .expedite_resume(&mut self.engine, now.monotonic, peer, is_urgent),
+            RouterAction::AnnounceLocation => self.mesh.announce_location(now.monotonic),
+            RouterAction::Probe(request) => {
                 if let Some(step) = self.probes.start_probe(request, &route) {
                     self.take_probe_step(now.monotonic, step);
                 }
             }
-            Step::Send(outgoing) => self.send_advice(now.monotonic, outgoing),
-            Step::Answer(mut outgoing, relays) => {
-                if let Advice::Routing(_, keys) = &mut outgoing.advice {
-                    *keys = self.advice_sender.list_public_keys(&borrow_layers!(self), &relays);
+            RouterAction::Send(outgoing) => self.send_control_message(now.monotonic, outgoing),
+            RouterAction::Answer(mut outgoing, relays) => {
+                if let ControlMessage::Routing(_, keys) = &mut outgoing.control {
+                    *keys = self.control_sender.list_public_keys(&borrow_layers!(self), &relays);
                 }
-                self.send_advice(now.monotonic, outgoing)
+                self.send_control_message(now.monotonic, outgoing)
             }
-            Step::LearnRelays(source, relays) => self.advice_sender.request_table_keys(
+            RouterAction::LearnRelays(source, relays) => self.control_sender.request_table_keys(
                 &mut borrow_layers!(self),
                 now.monotonic,
                 source,
@@ -179,7 +180,7 @@ impl Node {
         let may_lack_funds =
             matches!(reason, FailureReason::NoLiquidity | FailureReason::HopFailed { .. });
         if (lacks_funds || may_lack_funds)
-            && let Some(request) = self.releaser.take_search_request(id)
+            && let Some(request) = self.reclaimer.take_search_request(id)
             && let Ok(Some(payment)) = self.engine.get_payment(store, id)
             && let missing = request.amount.saturating_sub(self.engine.sum_locked_funds(&payment))
             && let estimator = self.get_release_estimator()
@@ -187,7 +188,7 @@ impl Node {
             && let is_short =
                 (is_due && !estimator.predict_release(now, missing, request.max_fee).is_empty())
             && (is_short
-                || self.releaser.has_late_release(now.monotonic, id)
+                || self.reclaimer.has_late_release(now.monotonic, id)
                 || estimator
                     .predict_fallback_release(now, &request, missing)
                     .is_some_and(|it| may_lack_own_liquidity(reason, request.payee, &it)))
@@ -195,11 +196,11 @@ impl Node {
             let filter = if is_short { ChannelFilter::All } else { ChannelFilter::FirstHops };
             self.pathfinder.finish_search(now.monotonic, SearchSubject::Payment(id), None);
             self.call_engine(now, store, |engine, context| engine.abort_parts(context, id));
-            return self.call_releaser(|releaser, context| {
-                releaser.start_funded_search(context, now, store, id, request, filter)
+            return self.call_reclaimer(|reclaimer, context| {
+                reclaimer.start_funded_search(context, now, store, id, request, filter)
             });
         }
-        self.call_engine(now, store, |engine, context| engine.give_up(context, id, reason))
+        self.call_engine(now, store, |engine, context| engine.fail_payment(context, id, reason))
     }
 
     /// Returns whether there was any effect.
@@ -262,7 +263,7 @@ impl Node {
                 Effect::PeerResumed(peer) => {
                     self.pathfinder.router.handle_peer_restarted(instant, peer)
                 }
-                Effect::LedgerVisitNeeded => self.visits.request_visit(instant),
+                Effect::LedgerSyncNeeded => self.ledger_sync.request_sync(instant),
                 Effect::Barrier => self.outputs.handle_barrier(),
                 Effect::History(event) => self.outputs.push(Output::History(*event)),
             }
@@ -273,7 +274,7 @@ impl Node {
     fn announce_payment(&mut self, now: Instant, payment: Box<Payment>) {
         self.pathfinder.handle_status(now, &payment);
         self.policy_driver.policy.handle_payment_status(now, &payment);
-        self.releaser.handle_payment_status(&payment);
+        self.reclaimer.handle_payment_status(&payment);
         self.policy_driver.schedule_restorations();
         if payment.status != PaymentStatus::Pending {
             self.reservations.cancel_deferred_search(payment.order.id);
@@ -307,8 +308,8 @@ impl Node {
         let scope = &mut borrow_scope!(self);
         if let Some(request) = self.reservations.handle_failed_voucher(scope, now, store, id, cause)
         {
-            self.call_releaser(|releaser, context| {
-                releaser.start_funded_search(context, now, store, id, request, ChannelFilter::All)
+            self.call_reclaimer(|reclaimer, context| {
+                reclaimer.start_funded_search(context, now, store, id, request, ChannelFilter::All)
             });
         }
     }

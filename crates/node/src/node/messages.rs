@@ -21,7 +21,7 @@ use crate::transport::{Packed, Received, Revealed, is_channel_message};
 #[derive(Clone, Copy)]
 enum Sender {
     OfMessage(NodeKey),
-    OfAdvice(NodeKey),
+    OfControlMessage(NodeKey),
     Unproven,
 }
 
@@ -70,13 +70,13 @@ impl Node {
                 }
                 let derive_token = |key| self.transport.derive_purge_token(&key, &payload);
                 match sender {
-                    Sender::OfAdvice(key) if !is_replicated => {
+                    Sender::OfControlMessage(key) if !is_replicated => {
                         self.mesh.confirm_delivery(instant, arrival, key.to_address(), None);
                         if let Some(token) = derive_token(key) {
                             self.mesh.prove_delivery(instant, arrival, token);
                         }
                     }
-                    Sender::OfAdvice(key) | Sender::OfMessage(key) => {
+                    Sender::OfControlMessage(key) | Sender::OfMessage(key) => {
                         self.mesh.confirm_delivery(instant, arrival, source, derive_token(key))
                     }
                     // A channel peer's message has arrived even if it belongs to another session.
@@ -132,11 +132,11 @@ impl Node {
     ) -> Option<(HiddenSource, Vec<u8>)> {
         let is_valid = match self.transport.reveal_sender(alias, payload) {
             Some(Revealed::Envelope(source, envelope)) => return Some((source, envelope)),
-            Some(Revealed::Anonymous(advice, token)) => {
+            Some(Revealed::Anonymous(control, token)) => {
                 if let Some((arrival, token)) = arrival.zip(token) {
                     self.mesh.prove_delivery(now, arrival, token);
                 }
-                self.handle_anonymous_advice(now, alias, advice)
+                self.handle_anonymous_control_message(now, alias, control)
             }
             None => false,
         };
@@ -176,7 +176,7 @@ impl Node {
         let peer_key = self.engine.get_peer_key(source);
         let session = self.engine.get_peer_session(source);
         let known_key = peer_key.or_else(|| self.engine.find_reservation_peer_key(source));
-        // The other party of a proposal may have opened the channel since the last ledger visit.
+        // The other party of a proposal may have opened the channel since the last ledger sync.
         let known_key = known_key.or_else(|| {
             self.engine
                 .iter_proposals()
@@ -203,7 +203,7 @@ impl Node {
             Some(Received::Protocol { sender, .. } | Received::Transfer { sender, .. }) => {
                 Sender::OfMessage(*sender)
             }
-            Some(Received::Advice { sender, .. }) => Sender::OfAdvice(*sender),
+            Some(Received::ControlMessage { sender, .. }) => Sender::OfControlMessage(*sender),
             _ => Sender::Unproven,
         };
         let is_valid = match received {
@@ -227,8 +227,8 @@ impl Node {
                 })?;
                 true
             }
-            Some(Received::Advice { sender, advice }) => {
-                self.handle_advice(now, store, sender, advice)?
+            Some(Received::ControlMessage { sender, control }) => {
+                self.handle_control_message(now, store, sender, control)?
             }
             Some(Received::Transfer { sender, kind, replies }) => {
                 for reply in &replies {
@@ -307,7 +307,7 @@ impl Node {
                     tunnel::start_packet(scope, instant, packet.id, false, Vec::new());
                 } else {
                     self.contacts.record_path_answer(packet.id);
-                    self.releaser.handle_echo_reply(EchoTarget::Path(packet.id));
+                    self.reclaimer.handle_echo_reply(EchoTarget::Path(packet.id));
                 }
             }
             ReservationMessage::EchoRequest(query) => {
@@ -321,7 +321,7 @@ impl Node {
                     voucher_waits,
                     (refusal, excluded_peers),
                 );
-                self.releaser.handle_echo_reply(EchoTarget::Payee(source));
+                self.reclaimer.handle_echo_reply(EchoTarget::Payee(source));
                 self.message_sender.retransmitter.handle_live_message(instant, source);
             }
         }

@@ -20,7 +20,7 @@ use self::silent_peers::PeerCheck;
 use self::stalled_searches::StallCheck;
 use super::driver::{PolicyDriver, measure_funds};
 use super::{Action, Funds, ReservationPolicy};
-use crate::contacts::Contacts;
+use crate::contacts::PeerProber;
 use crate::fee_limit::get_fee_limit;
 use crate::funds::is_usable;
 use crate::layers::has_internet_link;
@@ -96,16 +96,16 @@ impl WaitingPayment {
     }
 }
 
-/// All that the [`Releaser`] can reach during one call, besides its own state.
+/// All that the [`FundsReclaimer`] can reach during one call, besides its own state.
 pub(crate) struct ReleaseContext<'a, 'scope> {
     pub scope: &'a mut Scope<'scope>,
     pub driver: &'a mut PolicyDriver,
     pub reservations: &'a mut Reservations,
-    pub contacts: &'a Contacts,
+    pub contacts: &'a PeerProber,
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct Releaser {
+pub(crate) struct FundsReclaimer {
     waiting_payments: BTreeMap<PaymentId, WaitingPayment>,
     /// The searches that it has started, each with its request until that is taken for a retry.
     searches: BTreeMap<PaymentId, Option<RouteRequest>>,
@@ -116,7 +116,7 @@ pub(crate) struct Releaser {
     late_releases: BTreeMap<PaymentId, Instant>,
 }
 
-impl Releaser {
+impl FundsReclaimer {
     pub fn get_next_deadline(&self) -> Option<Instant> {
         let payments = self.waiting_payments.values();
         let deadlines = payments.flat_map(|it| {
@@ -347,14 +347,14 @@ impl Releaser {
     }
 }
 
-/// Computes what the [`Releaser`] would take back, without changing anything.
+/// Computes what the [`FundsReclaimer`] would take back, without changing anything.
 pub(crate) struct ReleaseEstimator<'a> {
     pub own_address: Address,
     pub engine: &'a Engine,
     pub mesh: &'a Mesh,
     pub policy: &'a ReservationPolicy,
     pub reservations: &'a Reservations,
-    pub contacts: &'a Contacts,
+    pub contacts: &'a PeerProber,
 }
 
 impl ReleaseEstimator<'_> {
@@ -497,7 +497,7 @@ fn is_first_hop(channel: &ChannelView, view: &ReservationView) -> bool {
 fn sum_live_balance(
     engine: &Engine,
     mesh: &Mesh,
-    contacts: &Contacts,
+    contacts: &PeerProber,
     now: Instant,
     funds: &Funds,
     filter: ChannelFilter,
@@ -514,7 +514,7 @@ fn sum_live_balance(
 /// Whether `view` has a funding lock, and its first hop and its payee may be in reach.
 fn may_return_money(
     mesh: &Mesh,
-    contacts: &Contacts,
+    contacts: &PeerProber,
     now: Instant,
     view: &ReservationView,
 ) -> bool {

@@ -2,7 +2,7 @@
 //!
 //! | consent | the end exchanges lists | it relies on the peer's signatures |
 //! | --- | --- | --- |
-//! | none, `Draining` | yes | yes: the ledger waits for its next visit |
+//! | none, `Draining` | yes | yes: the ledger waits for its next sync |
 //! | `Withheld`, `IfIdle` | only to refund locks that were under way | no, and it has no lock that needs them |
 //! | `Full` | no | no |
 
@@ -30,7 +30,7 @@ impl Channel {
             || self.has_close_notice
             || self.consent.is_some()
             || self.listing.status != LedgerStatus::Open
-            || self.replica.state.sides.iter().any(|side| side.is_closing)
+            || self.copy.state.sides.iter().any(|side| side.is_closing)
     }
 
     /// Whether only the ledger can change the channel now.
@@ -44,7 +44,7 @@ impl Channel {
     /// Whether an ordinary lock waits for the ledger, and with it the locks on the hops before it.
     pub fn holds_up_lock(&self) -> bool {
         let mut incoming = self.iter_locks(self.peer_side());
-        let countersigned = &self.replica.record.evidence.state.sides[self.peer_side()];
+        let countersigned = &self.copy.record.evidence.state.sides[self.peer_side()];
         self.is_frozen()
             && (self.iter_unresolved_locks().next().is_some()
                 || incoming.any(|known| !self.is_resolution_countersigned(known.index))
@@ -67,7 +67,7 @@ impl Channel {
     pub fn can_enforce_locks(&self) -> bool {
         self.consent <= Some(Consent::Draining)
             || self.is_closed()
-            || self.get_filed_consent(self.replica.side) == Some(Consent::Full)
+            || self.get_filed_consent(self.copy.side) == Some(Consent::Full)
     }
 
     pub fn get_dispute(&self) -> Option<&DisputeStatus> {
@@ -88,7 +88,7 @@ impl Channel {
 
     /// Whether this end signed a newer state than its copy, as the peer's submission shows.
     pub fn is_behind_ledger(&self) -> bool {
-        let own_rank = self.replica.get_signed_rank();
+        let own_rank = self.copy.get_signed_rank();
         let submitted = self.get_dispute().and_then(|dispute| dispute.submitted[self.peer_side()]);
         submitted.is_some_and(|(rank, _)| rank > own_rank)
     }
@@ -100,8 +100,8 @@ impl Channel {
 
     /// Whether either end submitted a state that this copy has not reached.
     pub fn has_newer_signature(&self, ranks: SubmittedRanks) -> bool {
-        ranks[self.peer_side()] > Some(self.replica.get_signed_rank())
-            || ranks[self.replica.side] > Some(self.replica.record.evidence.get_rank())
+        ranks[self.peer_side()] > Some(self.copy.get_signed_rank())
+            || ranks[self.copy.side] > Some(self.copy.record.evidence.get_rank())
     }
 
     /// The balances that the dispute decides so far, if they are of a newer state than this copy.
@@ -112,13 +112,13 @@ impl Channel {
 
     /// Whether this copy is old, or as empty as one that was lost. Every resume leaves a fence.
     fn is_stale(&self) -> bool {
-        !self.is_resumed && (self.replica.state.version == 0 || self.is_behind_ledger())
+        !self.is_resumed && (self.copy.state.version == 0 || self.is_behind_ledger())
     }
 
     /// Whether a lock of either kind is open, or the peer has not countersigned its resolution.
     pub fn has_unresolved_lock(&self) -> bool {
-        let countersigned = &self.replica.record.evidence.state.sides[self.peer_side()];
-        let mut sides = self.replica.state.sides.iter().chain([countersigned]);
+        let countersigned = &self.copy.record.evidence.state.sides[self.peer_side()];
+        let mut sides = self.copy.state.sides.iter().chain([countersigned]);
         sides.any(|side| side.iter_open_locks().next().is_some() || side.funding.count_open() > 0)
             || self.iter_uncommitted_locks().next().is_some()
             || self.iter_uncommitted_funding_locks().next().is_some()
@@ -130,14 +130,14 @@ impl Channel {
     /// Whether the ends have exchanged close flags, and a payment in flight may still end between them.
     /// Freezing the channel would make it depend on both ends reaching the ledger again.
     pub fn is_resolving_directly(&self, ledger_time: Timestamp) -> bool {
-        let sides = &self.replica.state.sides;
+        let sides = &self.copy.state.sides;
         self.is_resumed
             && sides.iter().all(|side| side.is_closing)
             && sides.iter().any(|side| side.iter_open_locks().next().is_some())
             && self.consent_since.is_none_or(|time| ledger_time < time + DIRECT_RESOLUTION_TIMEOUT)
     }
 
-    /// The consent after a visit at `ledger_time`. `is_awaited` tells whether a lock, on this channel
+    /// The consent after a sync at `ledger_time`. `is_awaited` tells whether a lock, on this channel
     /// or another, depends on this channel.
     pub fn choose_consent(&self, ledger_time: Timestamp, is_awaited: bool) -> Option<Consent> {
         use Consent::{Draining, Full, IfIdle, Withheld};
@@ -146,9 +146,9 @@ impl Channel {
         {
             return self.consent;
         }
-        let filed = self.get_filed_consent(self.replica.side);
+        let filed = self.get_filed_consent(self.copy.side);
         let ends_at = self.get_dispute().and_then(|dispute| dispute.ends_at);
-        // The next visit may be a whole window away (L2).
+        // The next sync may be a whole window away (L2).
         let can_drain = filed <= Some(Draining)
             && ends_at.is_none_or(|ends_at| ledger_time + DISPUTE_WINDOW <= ends_at);
         let chosen = match (self.get_filed_consent(self.peer_side()), is_awaited) {
@@ -167,22 +167,22 @@ impl Channel {
 
     /// What this end has to submit, if the ledger lacks any of it.
     pub fn prepare_submission(&self) -> Option<Submission> {
-        let (replica, dispute) = (&self.replica, self.get_dispute());
+        let (copy, dispute) = (&self.copy, self.get_dispute());
         // In a final state the peer's signature alone shows the balances (C5).
-        let is_final = replica.state.is_final() && !replica.is_pending();
+        let is_final = copy.state.is_final() && !copy.is_pending();
         let consent = self.consent.or(is_final.then_some(Consent::Draining))?;
-        // An end that has frozen the channel for its peer must not depend on that peer's next visit.
+        // An end that has frozen the channel for its peer must not depend on that peer's next sync.
         let is_forced = self.close_intent == CloseIntent::Unilateral
             || consent == Consent::Full && self.has_peer_submitted();
-        let evidence = &replica.record.evidence;
+        let evidence = &copy.record.evidence;
         let is_filed = dispute.is_some_and(|dispute| {
             (dispute.ends_at.is_some() || !is_forced)
-                && dispute.submitted[replica.side]
+                && dispute.submitted[copy.side]
                     .is_some_and(|(rank, filed)| rank >= evidence.get_rank() && filed >= consent)
         });
         (!is_filed && !self.is_closed()).then(|| Submission {
             evidence: evidence.clone(),
-            offered: replica.list_offered_locks(),
+            offered: copy.list_offered_locks(),
             consent,
             is_forced,
         })
@@ -202,8 +202,7 @@ impl Channel {
             !entry.is_ended && !self.is_ending(*index, &entry.lock.condition)
                 || total.is_some_and(|total| !self.is_total_countersigned(*index, total))
         });
-        let outgoing =
-            self.get_funding_set(self.replica.side).iter().filter(|(_, it)| !it.is_ended);
+        let outgoing = self.get_funding_set(self.copy.side).iter().filter(|(_, it)| !it.is_ended);
         let outgoing =
             outgoing.map(|(_, entry)| &entry.lock).chain(self.iter_uncommitted_funding_locks());
         let outgoing = outgoing.map(|lock| (lock, lock.is_own(&self.identity)));

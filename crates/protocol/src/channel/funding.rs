@@ -72,13 +72,13 @@ impl Channel {
     pub fn get_funding_set(&self, offerer: Side) -> &FundingSet {
         match &self.listing.status {
             LedgerStatus::Closed(outcome) => &outcome.funding[offerer],
-            _ => &self.replica.state.sides[offerer].funding,
+            _ => &self.copy.state.sides[offerer].funding,
         }
     }
 
     /// The outgoing funding locks that are signed and not committed.
     pub fn iter_signed_funding_locks(&self) -> impl Iterator<Item = (u64, &Arc<FundingLock>)> {
-        let operations = if self.is_closed() { &[] } else { self.replica.get_pending_operations() };
+        let operations = if self.is_closed() { &[] } else { self.copy.get_pending_operations() };
         self.own_state().iter_adds(operations).filter_map(|(index, operation)| match operation {
             Operation::AddFunding(lock) => Some((index, lock)),
             _ => None,
@@ -100,7 +100,7 @@ impl Channel {
         if self.is_closed() {
             return is_covered(self.get_funding_set(self.peer_side()));
         }
-        let signed = &self.replica.record.evidence.state.sides[self.peer_side()];
+        let signed = &self.copy.record.evidence.state.sides[self.peer_side()];
         index < signed.next_lock_index && is_covered(&signed.funding)
     }
 
@@ -138,12 +138,12 @@ impl Channel {
     pub fn is_ending(&self, index: u64, condition: &FundingCondition) -> bool {
         let is_end = |operation: &Operation| matches!(operation, Operation::End { index: other, .. } if *other == index);
         self.funding_queue.ends.contains_key(&(index, *condition))
-            || self.replica.iter_unconfirmed_operations().any(is_end)
+            || self.copy.iter_unconfirmed_operations().any(is_end)
     }
 
     /// The total with which the incoming `entry` has ended, or with which this end has signed its end.
     pub fn find_final_total(&self, index: u64, entry: &FundingEntry) -> Option<Amount> {
-        let signed = self.replica.iter_unconfirmed_operations().find_map(|it| match it {
+        let signed = self.copy.iter_unconfirmed_operations().find_map(|it| match it {
             Operation::End { index: other, claim, .. } if *other == index => {
                 Some(get_claim_total(claim.as_ref()).max(entry.get_total()))
             }
@@ -158,7 +158,7 @@ impl Channel {
         index: u64,
         entry: &'a FundingEntry,
     ) -> Option<&'a Arc<FundingClaim>> {
-        let signed = self.replica.iter_unconfirmed_operations();
+        let signed = self.copy.iter_unconfirmed_operations();
         let signed = signed.filter_map(Operation::get_redeemed_claim);
         let signed = signed.filter(|(other, _)| *other == index).map(|(_, claim)| claim);
         let queued = self.funding_queue.get_claim(index, &entry.lock.condition);

@@ -12,10 +12,10 @@
 //! ```
 
 mod closing;
+mod copy;
 mod events;
 mod funding;
 mod queue;
-mod replica;
 mod session;
 mod snapshot;
 
@@ -23,13 +23,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 pub(crate) use closing::adds_funding_lock;
+pub use copy::UpdateError;
+pub(crate) use copy::{ChannelCopy, ChannelCopyRecord, Merge};
 pub(crate) use events::{FundingEvent, FundingStep, LockEvent, LockStep};
 use funding::FundingQueue;
 use meshpay_base::{Address, Instant, Timestamp};
 pub use queue::exceeds_share;
 pub(crate) use queue::has_slot;
-pub use replica::UpdateError;
-pub(crate) use replica::{Merge, Replica, ReplicaRecord};
 use serde::{Deserialize, Serialize};
 pub(crate) use session::{Echo, Session};
 pub(crate) use snapshot::SnapshotMerge;
@@ -65,7 +65,7 @@ pub(crate) enum Resolution {
 pub(crate) struct QueuedLock {
     pub lock: Arc<Lock>,
     pub expires_at: Instant,
-    pub advice: LockAdvice,
+    pub lock_hints: LockHints,
     /// The rank with which it competes for this channel's slots.
     pub slot_rank: u8,
     /// Whether the last list had no slot for it.
@@ -74,7 +74,7 @@ pub(crate) struct QueuedLock {
 
 /// What travels with a lock and is not signed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct LockAdvice {
+pub(crate) struct LockHints {
     /// When the payer stops waiting, on this node's monotonic clock.
     pub deadline: Instant,
     /// The most open locks that were ahead of this one on a channel of its path.
@@ -107,11 +107,11 @@ pub(crate) struct Channel {
     pub identity: Identity,
     pub peer_address: Address,
     pub listing: Arc<ListedChannel>,
-    pub replica: Replica,
+    pub copy: ChannelCopy,
     pub close_intent: CloseIntent,
     /// What this end tells the ledger in a close. The channel list holds it (L8).
     pub consent: Option<Consent>,
-    /// The ledger's time when `consent` last changed, or at the last visit before the boot.
+    /// The ledger's time when `consent` last changed, or at the last sync before the boot.
     pub consent_since: Option<Timestamp>,
     /// Whether the peer has said that it no longer uses the channel.
     pub has_close_notice: bool,
@@ -131,8 +131,8 @@ pub(crate) struct Channel {
     /// Since when the pending list has waited for its countersignature.
     pub pending_since: Option<Instant>,
     pub queued_locks: Vec<QueuedLock>,
-    /// The [`QueuedLock::advice`] of each lock that this boot signed and may still transmit.
-    pub signed_advice: BTreeMap<SecretHash, LockAdvice>,
+    /// The [`QueuedLock::lock_hints`] of each lock that this boot signed and may still transmit.
+    pub signed_hints: BTreeMap<SecretHash, LockHints>,
     /// By index and condition of the incoming lock. If both ends lose their copies, a forward of a
     /// lost lock refers to an index that another lock takes.
     pub resolutions: BTreeMap<(u64, Condition), Resolution>,
@@ -155,15 +155,15 @@ impl Channel {
     pub fn new(
         identity: Identity,
         listing: Arc<ListedChannel>,
-        replica: Replica,
+        copy: ChannelCopy,
         close_intent: CloseIntent,
         session: Session,
     ) -> Self {
         Self {
             identity,
-            id: replica.opening.to_channel_id(),
-            peer_address: replica.opening.parties[replica.side.opposite()].key.to_address(),
-            stored_funding: replica
+            id: copy.opening.to_channel_id(),
+            peer_address: copy.opening.parties[copy.side.opposite()].key.to_address(),
+            stored_funding: copy
                 .record
                 .evidence
                 .state
@@ -171,7 +171,7 @@ impl Channel {
                 .each_ref()
                 .map(|side| side.funding.clone()),
             listing,
-            replica,
+            copy,
             close_intent,
             consent: None,
             consent_since: None,
@@ -186,7 +186,7 @@ impl Channel {
             has_requested_list: false,
             pending_since: None,
             queued_locks: Vec::new(),
-            signed_advice: BTreeMap::new(),
+            signed_hints: BTreeMap::new(),
             resolutions: BTreeMap::new(),
             needs_fence: true,
             ledger_fence: None,
@@ -197,19 +197,19 @@ impl Channel {
     }
 
     pub fn peer(&self) -> &Party {
-        &self.replica.opening.parties[self.peer_side()]
+        &self.copy.opening.parties[self.peer_side()]
     }
 
     pub fn peer_side(&self) -> Side {
-        self.replica.side.opposite()
+        self.copy.side.opposite()
     }
 
     pub fn own_state(&self) -> &SideState {
-        &self.replica.state.sides[self.replica.side]
+        &self.copy.state.sides[self.copy.side]
     }
 
     pub fn peer_state(&self) -> &SideState {
-        &self.replica.state.sides[self.peer_side()]
+        &self.copy.state.sides[self.peer_side()]
     }
 
     /// Whether a new lock may wait for a list, now or after the resume.
@@ -219,7 +219,7 @@ impl Channel {
 
     /// Whether the peer owes this end a message.
     pub fn expects_reply(&self) -> bool {
-        !self.is_frozen() && (!self.is_resumed || self.replica.is_pending())
+        !self.is_frozen() && (!self.is_resumed || self.copy.is_pending())
     }
 
     /// The locks of `offerer` that are open or paid: by the ledger's outcome if there is one (L6),
@@ -227,7 +227,7 @@ impl Channel {
     pub fn iter_locks(&self, offerer: Side) -> impl Iterator<Item = KnownLock<'_>> {
         let (outcome, state) = match &self.listing.status {
             LedgerStatus::Closed(outcome) => (&outcome.locks[..], None),
-            _ => (&[][..], Some(&self.replica.state.sides[offerer].locks)),
+            _ => (&[][..], Some(&self.copy.state.sides[offerer].locks)),
         };
         let on_ledger = outcome.iter().filter(move |entry| entry.offerer == offerer);
         let on_ledger = on_ledger.filter_map(|entry| {
@@ -247,19 +247,19 @@ impl Channel {
 
     /// The outgoing locks that are not in the committed state yet: signed or queued.
     pub fn iter_uncommitted_locks(&self) -> impl Iterator<Item = &Arc<Lock>> {
-        let signed = self.replica.iter_pending_adds().filter(|_| !self.is_closed());
+        let signed = self.copy.iter_pending_adds().filter(|_| !self.is_closed());
         signed.map(|(_, lock)| lock).chain(self.queued_locks.iter().map(|queued| &queued.lock))
     }
 
     /// Every outgoing lock that is or may become open.
     pub fn iter_unresolved_locks(&self) -> impl Iterator<Item = &Arc<Lock>> {
-        let open = self.iter_locks(self.replica.side).filter(|known| known.proof.is_none());
+        let open = self.iter_locks(self.copy.side).filter(|known| known.proof.is_none());
         open.map(|known| known.lock).chain(self.iter_uncommitted_locks())
     }
 
     /// The first outgoing lock that satisfies `predicate`, as its proof if it is paid.
     pub fn find_outgoing(&self, predicate: impl Fn(&Lock) -> bool) -> Option<Option<&Proof>> {
-        let known = self.iter_locks(self.replica.side).find(|known| predicate(known.lock));
+        let known = self.iter_locks(self.copy.side).find(|known| predicate(known.lock));
         let uncommitted =
             || self.iter_uncommitted_locks().any(|lock| predicate(lock)).then_some(None);
         known.map(|known| known.proof).or_else(uncommitted)
@@ -274,7 +274,7 @@ impl Channel {
 
     /// This end's balance, less the locks of both kinds that its pending list adds.
     pub fn get_signed_balance(&self) -> Amount {
-        let ordinary = self.replica.iter_pending_adds().filter(|_| !self.is_closed());
+        let ordinary = self.copy.iter_pending_adds().filter(|_| !self.is_closed());
         let funding = self.iter_signed_funding_locks().map(|(_, lock)| lock.amount);
         let signed = ordinary.map(|(_, lock)| lock.amount).chain(funding).sum();
         self.own_state().balance.saturating_sub(signed)
@@ -283,7 +283,7 @@ impl Channel {
     /// How this end resolves the open incoming `lock` at `index`, if it has decided.
     pub fn get_resolution(&self, index: u64, lock: &Lock) -> Option<Resolution> {
         let signed =
-            self.replica.iter_unconfirmed_operations().find_map(|operation| match operation {
+            self.copy.iter_unconfirmed_operations().find_map(|operation| match operation {
                 Operation::Settle { index: other, proof } if *other == index => {
                     Some(Resolution::Settle(proof.clone()))
                 }
@@ -310,7 +310,7 @@ impl Channel {
     /// Whether an uncountersigned list of this end releases the incoming lock `index`. The peer may have
     /// refunded the hop before it.
     pub fn has_signed_release(&self, index: u64) -> bool {
-        let mut operations = self.replica.iter_unconfirmed_operations();
+        let mut operations = self.copy.iter_unconfirmed_operations();
         operations
             .any(|it| matches!(it, Operation::Release { index: other, .. } if *other == index))
     }
@@ -322,7 +322,7 @@ impl Channel {
             let mut locks = self.iter_locks(self.peer_side());
             return !locks.any(|known| known.index == index && known.proof.is_none());
         }
-        let signed = &self.replica.record.evidence.state.sides[self.peer_side()];
+        let signed = &self.copy.record.evidence.state.sides[self.peer_side()];
         index < signed.next_lock_index && signed.get_open_lock(index).is_none()
     }
 
@@ -342,12 +342,12 @@ impl Channel {
 
     /// Whether the peer countersigned a list from the boot `nonce` (S5).
     pub fn is_fenced(&self, nonce: BootNonce) -> bool {
-        self.replica.record.evidence.state.sides[self.replica.side].fence == Some(nonce)
+        self.copy.record.evidence.state.sides[self.copy.side].fence == Some(nonce)
     }
 
     /// Whether this end may sign a new list (C1, S2).
     pub fn can_propose(&self) -> bool {
-        self.is_resumed && !self.is_frozen() && self.replica.record.pending_list.is_none()
+        self.is_resumed && !self.is_frozen() && self.copy.record.pending_list.is_none()
     }
 
     /// Makes the next flush send at least `transmission`.
@@ -368,10 +368,10 @@ impl Channel {
         let tokens = self.session.get_tokens();
         let requested_indices = std::mem::take(&mut self.requested_indices);
         let needs_snapshot = !self.is_resumed || transmission == Transmission::Comparison;
-        let pages = self.replica.to_pages(requested_indices).filter(|_| !needs_snapshot);
+        let pages = self.copy.to_pages(requested_indices).filter(|_| !needs_snapshot);
         Some(match tokens {
             Some((_, echo)) if self.is_resumed && transmission == Transmission::Update => {
-                let mut update = self.replica.to_update();
+                let mut update = self.copy.to_update();
                 update.last_list.take_if(|_| has_crossed && is_reachable());
                 Message::Update { echo, update }
             }
@@ -381,7 +381,7 @@ impl Channel {
                 echo: tokens.map(|(_, echo)| echo),
                 snapshot: tokens
                     .filter(|_| pages.is_none())
-                    .map(|_| Box::new(self.replica.to_snapshot())),
+                    .map(|_| Box::new(self.copy.to_snapshot())),
                 pages,
                 needs_snapshot,
                 clock: None,

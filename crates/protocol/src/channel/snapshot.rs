@@ -4,7 +4,7 @@
 //! agree. An end that must adopt the peer's copy fills it from its own, and asks for the rest page
 //! by page. Its own signature covers the roots, so the pages need no further authentication.
 
-use super::replica::{Merge, Replica, ReplicaRecord, UpdateError};
+use super::copy::{ChannelCopy, ChannelCopyRecord, Merge, UpdateError};
 use crate::funding::FundingSet;
 use crate::message::Snapshot;
 use crate::state::{OperationList, Side, SignedState};
@@ -21,7 +21,7 @@ pub(crate) enum SnapshotMerge {
     },
 }
 
-impl Replica {
+impl ChannelCopy {
     /// This end's copy, and what it still lacks of the peer's.
     pub fn to_snapshot(&self) -> Snapshot {
         let mut evidence = self.record.evidence.clone();
@@ -77,7 +77,7 @@ impl Replica {
         if state.is_complete() {
             // This end's earlier self held `evidence`. Continuing from there checks the peer's
             // lists and signature like any other update.
-            let mut record = ReplicaRecord::new(&self.opening);
+            let mut record = ChannelCopyRecord::new(&self.opening);
             record.pending_list.clone_from(&evidence.list);
             let mut adopted = self.with_state(record, state);
             adopted.merge_update(update)?;

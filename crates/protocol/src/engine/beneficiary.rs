@@ -13,7 +13,7 @@ use meshpay_base::{Address, Instant, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::channel_set::{ChannelSet, KnownFundingLock, QueryCursor};
-use super::completeness::Source;
+use super::history_verifier::Source;
 use super::outbox::Key;
 use super::payee::{Payee, get_history_state};
 use super::reservation_table::{ReservationRecord, ReservationTable};
@@ -252,7 +252,7 @@ impl Beneficiary {
         for (key, total) in totals {
             if let Some(boot) = scope.load(Key::ReservationBoot(key))? {
                 let recovery_boot = scope.load(Key::ReservationRecoveryBoot(key))?.unwrap_or(boot);
-                scope.services.completeness.set_arrival_boot(key, boot, recovery_boot);
+                scope.services.history_verifier.set_arrival_boot(key, boot, recovery_boot);
             }
             let total = scope.load(Key::QueriedTotal(key))?.unwrap_or(total);
             beneficiary.start_query(scope.services, key, total);
@@ -264,7 +264,7 @@ impl Beneficiary {
     /// Notes that an earlier boot may have taken vouchers beyond `stored_total` on `key` (V13).
     fn start_query(&mut self, services: &mut Services, key: ReservationKey, stored_total: Amount) {
         self.queries.insert(key, stored_total);
-        services.completeness.expect_source(Source::Funder(key));
+        services.history_verifier.expect_source(Source::Funder(key));
     }
 
     fn finish_query(&mut self, services: &mut Services, reservation: &IncomingReservation) {
@@ -272,7 +272,7 @@ impl Beneficiary {
         if self.queries.remove(&key).is_some_and(|total| total < reservation.get_total()) {
             services.outbox.delete(Key::QueriedTotal(key));
         }
-        services.completeness.verify_source(Source::Funder(key));
+        services.history_verifier.verify_source(Source::Funder(key));
     }
 
     /// The last hops of the open virtual channels that take no voucher yet (V3).
@@ -335,15 +335,19 @@ impl Beneficiary {
             // The previous resume showed every lock that a boot before it had seen.
             if let Some(boot) = scope.load(Key::ResumedBoot(location.channel))? {
                 scope.services.outbox.put(Key::ReservationBoot(new.get_key()), &boot);
-                let recovery_boot = scope.services.completeness.get_current_boot();
+                let recovery_boot = scope.services.history_verifier.get_current_boot();
                 scope
                     .services
                     .outbox
                     .put(Key::ReservationRecoveryBoot(new.get_key()), &recovery_boot);
-                scope.services.completeness.set_arrival_boot(new.get_key(), boot, recovery_boot);
+                scope.services.history_verifier.set_arrival_boot(
+                    new.get_key(),
+                    boot,
+                    recovery_boot,
+                );
             }
         } else if old.is_none() {
-            let boot = scope.services.completeness.get_current_boot();
+            let boot = scope.services.history_verifier.get_current_boot();
             scope.services.outbox.put(Key::ReservationBoot(new.get_key()), &boot);
         }
         if let Some(claim) = entry.claim.clone() {

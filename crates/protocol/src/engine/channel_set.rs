@@ -25,10 +25,10 @@ use meshpay_base::{Address, Deadlines, Timestamp};
 use meshpay_history::StateCause;
 pub(super) use storage::prune_record;
 use storage::{load_record, report_corruption, store_channel};
-pub(super) use timing::{AdviceByHash, MessageTimes, find_advice};
+pub(super) use timing::{HintsByHash, MessageTimes, find_hints};
 
 use super::{Context, Defect, Effect, Services};
-use crate::channel::{Channel, CloseIntent, Replica, ReplicaRecord, Session, Transmission};
+use crate::channel::{Channel, ChannelCopy, ChannelCopyRecord, CloseIntent, Session, Transmission};
 use crate::engine::outbox::Key;
 use crate::keys::NodeKey;
 use crate::ledger::{Action, Consent, ListedChannel};
@@ -130,24 +130,19 @@ impl ChannelSet {
             self.exchange_times.insert(id, time);
         }
         let (record, close_intent) =
-            stored.unwrap_or_else(|| (ReplicaRecord::new(&opening), CloseIntent::None));
-        let replica =
-            Replica::new(opening, side, record).map_err(|error| report_corruption(id, error))?;
+            stored.unwrap_or_else(|| (ChannelCopyRecord::new(&opening), CloseIntent::None));
+        let copy = ChannelCopy::new(opening, side, record)
+            .map_err(|error| report_corruption(id, error))?;
         let session = Session::new(services.derive_session_key(id));
-        let mut channel = Channel::new(
-            services.identity.clone(),
-            Arc::new(listing),
-            replica,
-            close_intent,
-            session,
-        );
+        let mut channel =
+            Channel::new(services.identity.clone(), Arc::new(listing), copy, close_intent, session);
         channel.request_transmission(Transmission::Snapshot);
         channel.pending_since = Some(context.now.monotonic);
         channel.needs_fence = !services.config.has_defect(Defect::NoFence);
         if is_new {
             self.repeat_one_fence(context, id);
             store_channel(&mut services.outbox, &mut channel);
-            let deposit = channel.replica.opening.parties[side].deposit;
+            let deposit = channel.copy.opening.parties[side].deposit;
             let activity =
                 Activity::ChannelOpened { channel: id, peer: channel.peer().key, deposit };
             services.append_history(context.now, activity);
@@ -165,7 +160,7 @@ impl ChannelSet {
     fn index_generation(&mut self, id: ChannelId) {
         let channel = &self.channels[&id];
         let ids = self.generations.entry(channel.peer_address).or_default();
-        let indexed_id = ids.entry(channel.replica.opening.generation).or_insert(id);
+        let indexed_id = ids.entry(channel.copy.opening.generation).or_insert(id);
         if !channel.listing.status.is_void() {
             *indexed_id = id;
         }
@@ -179,7 +174,7 @@ impl ChannelSet {
         if let Some(id) = reachable.or_else(|| resumed.next()).map(|channel| channel.id) {
             let channel = self.touch(id);
             channel.repeats_fence = true;
-            let Replica { state, record, .. } = &channel.replica;
+            let ChannelCopy { state, record, .. } = &channel.copy;
             let signed_version = state.version + u64::from(record.pending_list.is_some());
             self.fences_for_new.insert(new_id, (id, signed_version));
         }
@@ -188,7 +183,7 @@ impl ChannelSet {
     /// An older channel whose peer holds a signature that every copy without channel `id` lacks.
     pub fn find_exposing_channel(&self, id: ChannelId) -> Option<ChannelId> {
         let &(older, signed_version) = self.fences_for_new.get(&id)?;
-        (self[older].replica.record.evidence.state.version > signed_version).then_some(older)
+        (self[older].copy.record.evidence.state.version > signed_version).then_some(older)
     }
 
     /// Notes that the ledger has listed every channel. Returns whether that is new in this boot.

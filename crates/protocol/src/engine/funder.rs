@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use vouchers::{LiveOffer, VoucherRequest};
 
 use super::channel_set::ChannelSet;
-use super::completeness::Source;
+use super::history_verifier::Source;
 use super::outbox::Key;
 use super::payer::Payer;
 use super::reservation_table::{ReservationRecord, ReservationTable};
@@ -204,7 +204,7 @@ impl Funder {
         let queries = reservations.iter().map(Reservation::get_key).collect();
         let mut funder = Self { reservations, queries, ..Self::default() };
         for key in funder.reservations.iter().map(Reservation::get_key) {
-            scope.services.completeness.expect_source(Source::Beneficiary(key));
+            scope.services.history_verifier.expect_source(Source::Beneficiary(key));
             funder.retransmit(scope.services, key);
         }
         funder.load_receipts(scope)?;
@@ -213,7 +213,7 @@ impl Funder {
 
     fn finish_query(&mut self, services: &mut Services, key: ReservationKey) {
         self.queries.remove(&key);
-        services.completeness.verify_source(Source::Beneficiary(key));
+        services.history_verifier.verify_source(Source::Beneficiary(key));
     }
 
     /// The reservations whose first hop has not ended.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use meshpay_base::{Instant, Now, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::completeness::BootIndex;
+use super::history_verifier::BootIndex;
 use super::outbox::{Key, scan_records};
 use super::{Engine, Services};
 use crate::clock::Anchor;
@@ -60,7 +60,7 @@ impl Services {
             && self.clock.get_min_time(now.monotonic) - now.wall <= MAX_WALL_LAG;
         let period = HistoryPeriod {
             first_sequence,
-            boot: self.completeness.get_current_boot(),
+            boot: self.history_verifier.get_current_boot(),
             end: end - Instant(0),
             ledger_end: self
                 .ledger_running_time
@@ -80,12 +80,12 @@ impl Engine {
         store: &dyn Store,
         min_age: Duration,
     ) -> Result<u64, StoreError> {
-        let Services { clock, completeness, outbox, ledger_running_time, .. } = &self.services;
+        let Services { clock, history_verifier, outbox, ledger_running_time, .. } = &self.services;
         let time = outbox.get(store, Key::LedgerRunningTime)?.unwrap_or_default();
         let stored = Anchor { time, at: clock.get_boot_instant() };
         let running_time = ledger_running_time.unwrap_or(stored).extrapolate(now);
         let is_old = |period: &HistoryPeriod| {
-            if period.boot == completeness.get_current_boot() {
+            if period.boot == history_verifier.get_current_boot() {
                 now - (Instant(0) + period.end) >= min_age
             } else {
                 period.ledger_end.is_some_and(|end| {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use super::Engine;
 use super::channel_set::ChannelSet;
-use super::completeness::{BootIndex, HistoryScope};
+use super::history_verifier::{BootIndex, HistoryScope};
 use super::payer::Payer;
 use super::views::describe_channel;
 use crate::amount::Amount;
@@ -36,7 +36,7 @@ pub struct Holdings {
     pub relayed: Amount,
     /// What incoming funding locks owe the node for their claims, without its relay fees.
     pub unredeemed: Amount,
-    /// The ledger account's balance at the last visit, with the payouts and deposits known since.
+    /// The ledger account's balance at the last sync, with the payouts and deposits known since.
     pub account: Amount,
     /// Whether an open reservation may have paid more than the store shows: its record is missing, or
     /// its other end has not shown its total in this boot (V13).
@@ -117,13 +117,13 @@ impl Engine {
     }
 
     fn is_unverified(&self, scope: HistoryScope) -> bool {
-        self.services.completeness.has_unverified_source(scope, BootIndex::MIN)
+        self.services.history_verifier.has_unverified_source(scope, BootIndex::MIN)
     }
 
     /// Whether a funded channel has not resumed in this boot, in any phase, or nobody has answered yet:
     /// a disk image may predate every channel.
     pub fn has_unverified_balance(&self) -> bool {
-        !self.services.completeness.has_answer()
+        !self.services.history_verifier.has_answer()
             || self.channels.iter().any(|it| !it.is_closed() && !it.is_resumed)
     }
 
@@ -151,7 +151,7 @@ impl Engine {
         }
         let has_seen_close = |channel: &Channel| {
             channel.close_intent != CloseIntent::None
-                || channel.replica.state.sides.iter().any(|side| side.is_closing)
+                || channel.copy.state.sides.iter().any(|side| side.is_closing)
         };
         let paid_out =
             self.channels.iter().filter(|it| self.channels.is_superseded(it) && has_seen_close(it));
@@ -163,8 +163,8 @@ impl Engine {
     }
 
     fn add_ordinary_locks(&self, holdings: &mut Holdings, store: &dyn Store, channel: &Channel) {
-        let committed = channel.iter_locks(channel.replica.side).filter(|it| it.proof.is_none());
-        let signed = channel.replica.iter_pending_adds().filter(|_| !channel.is_closed());
+        let committed = channel.iter_locks(channel.copy.side).filter(|it| it.proof.is_none());
+        let signed = channel.copy.iter_pending_adds().filter(|_| !channel.is_closed());
         for lock in committed.map(|it| it.lock).chain(signed.map(|(_, lock)| lock)) {
             add_amount(&mut holdings.locked, lock.amount);
             let is_paid = match lock.is_own(&channel.identity) {
@@ -221,7 +221,7 @@ impl Engine {
         channel: &Channel,
         reservations: &BTreeMap<ReservationId, ReservationView>,
     ) {
-        let committed = channel.get_funding_set(channel.replica.side).iter();
+        let committed = channel.get_funding_set(channel.copy.side).iter();
         let committed =
             committed.filter(|(_, it)| !it.is_ended).map(|(_, it)| (&it.lock, it.get_total()));
         let signed = channel.iter_signed_funding_locks().map(|(_, lock)| (lock, Amount::ZERO));
@@ -236,7 +236,7 @@ impl Engine {
                 add_amount(&mut holdings.reserved, unspent);
                 holdings.has_unverified_reservation |= view.is_none_or(|view| {
                     let scope = HistoryScope::Sent(Some(view.peer.to_address()));
-                    let history = self.services.completeness.get_state(scope, BootIndex::MIN);
+                    let history = self.services.history_verifier.get_state(scope, BootIndex::MIN);
                     // A record that was rebuilt from its lock learns its total by closing (V7).
                     self.is_unverified(scope)
                         || history == HistoryState::Lost && view.phase == ReservationPhase::Closing

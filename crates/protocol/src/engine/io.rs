@@ -129,8 +129,8 @@ pub enum Effect {
     ChannelChanged(Address),
     /// A channel was resumed with a boot of the peer that this boot had not talked to.
     PeerResumed(Address),
-    /// [`Engine::prepare_visit`](crate::Engine::prepare_visit) has an action that should not wait.
-    LedgerVisitNeeded,
+    /// [`Engine::prepare_sync`](crate::Engine::prepare_visit) has an action that should not wait.
+    LedgerSyncNeeded,
     /// The marker of [`Engine::add_barrier`](crate::Engine::add_barrier).
     Barrier,
     /// An entry for the run's history.

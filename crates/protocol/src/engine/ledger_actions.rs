@@ -13,8 +13,8 @@ use crate::amount::Amount;
 use crate::channel::{Channel, Resolution};
 use crate::codec::{Digest, encode};
 use crate::funding::{FundingClaim, FundingLock};
-use crate::ledger::{AccountView, Action, Visit, VisitNonce};
-use crate::limits::{MAX_VISIT_BYTES, OFF_LEDGER_MARGIN};
+use crate::ledger::{AccountView, Action, SyncNonce, SyncRequest};
+use crate::limits::{MAX_SYNC_REQUEST_BYTES, OFF_LEDGER_MARGIN};
 use crate::lock::Lock;
 use crate::route::RoutedLock;
 use crate::state::{Operation, Side};
@@ -23,18 +23,18 @@ use crate::terms::Proof;
 /// How long before its last relay would close their channel a payee files the proof of a part (M5).
 const PART_FILING_LEAD: Duration = Duration::from_secs(24 * 60 * 60);
 
-/// The progress of this boot's visits.
+/// The progress of this boot's syncs.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub(super) struct VisitProgress {
+pub(super) struct SyncProgress {
     /// The filings that the ledger has confirmed and that a channel would otherwise repeat.
     filed: BTreeSet<Digest>,
     /// The [`AccountView::loss_time`] of those confirmations. A later loss may include the filings.
     loss_time: Option<Timestamp>,
-    /// Whether the last visit had no room for some action.
+    /// Whether the last sync had no room for some action.
     has_backlog: bool,
 }
 
-/// Actions that go into one visit in their order, and the money that depends on them.
+/// Actions that go into one sync in their order, and the money that depends on them.
 struct ActionGroup {
     stake: Amount,
     actions: Vec<Action>,
@@ -56,23 +56,23 @@ fn make_claim_filing(lock: &FundingLock, claim: &Arc<FundingClaim>) -> Action {
     Action::FileClaim { condition: lock.condition, claim: claim.clone() }
 }
 
-impl VisitProgress {
-    /// A visit that starts with `actions` and then does what the channels need, the largest stake
+impl SyncProgress {
+    /// A sync that starts with `actions` and then does what the channels need, the largest stake
     /// first: many small disputes cannot displace a large one. Send it only after a barrier, since it
     /// may depend on state that is not durable yet.
-    pub fn prepare_visit(
+    pub fn prepare_sync(
         &mut self,
         services: &mut Services,
         channels: &ChannelSet,
         mut actions: Vec<Action>,
-    ) -> Visit {
+    ) -> SyncRequest {
         let mut groups = self.remove_filed(list_groups(services, channels));
         groups.sort_by_key(|group| Reverse(group.stake));
         let mut byte_count = 0;
         self.has_backlog = false;
         for (index, group) in groups.into_iter().enumerate() {
             byte_count += encode(&group.actions).len();
-            self.has_backlog = index > 0 && byte_count > MAX_VISIT_BYTES;
+            self.has_backlog = index > 0 && byte_count > MAX_SYNC_REQUEST_BYTES;
             if self.has_backlog {
                 break;
             }
@@ -81,12 +81,12 @@ impl VisitProgress {
         let closed = channels.iter().filter(|channel| channel.is_closed());
         let sets = closed.flat_map(|channel| Side::BOTH.map(|side| channel.get_funding_set(side)));
         let known_funding = sets.filter_map(|set| set.get_digest()).collect();
-        let nonce = VisitNonce(services.draw_random());
-        Visit { known_funding, ..Visit::new(nonce, actions) }
+        let nonce = SyncNonce(services.draw_random());
+        SyncRequest { known_funding, ..SyncRequest::new(nonce, actions) }
     }
 
-    /// Notes what the visit that `view` answers has filed, and asks for another if work is left.
-    pub fn finish_visit(
+    /// Notes what the sync that `view` answers has filed, and asks for another if work is left.
+    pub fn finish_sync(
         &mut self,
         services: &mut Services,
         channels: &ChannelSet,
@@ -95,14 +95,14 @@ impl VisitProgress {
         if std::mem::replace(&mut self.loss_time, view.loss_time) != view.loss_time
             && !std::mem::take(&mut self.filed).is_empty()
         {
-            services.outbox.push(Effect::LedgerVisitNeeded);
+            services.outbox.push(Effect::LedgerSyncNeeded);
         }
         self.filed.extend(&view.filed);
         let groups = list_groups(services, channels);
         let digests = groups.iter().flat_map(|it| &it.actions).filter_map(Action::to_filing_digest);
         self.filed = digests.filter(|digest| self.filed.contains(digest)).collect();
         if self.has_backlog || self.remove_filed(groups).iter().any(|group| group.is_urgent) {
-            services.outbox.push(Effect::LedgerVisitNeeded);
+            services.outbox.push(Effect::LedgerSyncNeeded);
         }
     }
 
@@ -141,7 +141,7 @@ fn iter_channel_groups(
 ) -> impl Iterator<Item = ActionGroup> {
     let resolutions = list_resolutions(services, channel).chain(list_funding_ends(channel));
     // They precede the submission, after which the peer can release their locks.
-    let stake = channel.replica.opening.sum_deposits();
+    let stake = channel.copy.opening.sum_deposits();
     let filings =
         channel.lost_filings.iter().map(move |it| ActionGroup::new(stake, it.clone(), false));
     filings.chain(prepare_close(channel)).chain(prepare_fence(services, channel)).chain(resolutions)
@@ -156,7 +156,7 @@ fn prepare_fence(services: &Services, channel: &Channel) -> Option<ActionGroup> 
         && !services.config.has_defect(Defect::NoLedgerFence)
         && channel.iter_locks(channel.peer_side()).any(|known| known.proof.is_none());
     let action = Action::Fence { channel: channel.id, previous, boot_nonce };
-    is_needed.then(|| ActionGroup::new(channel.replica.opening.sum_deposits(), action, true))
+    is_needed.then(|| ActionGroup::new(channel.copy.opening.sum_deposits(), action, true))
 }
 
 /// What this end has to do at the ledger for `channel` and its incoming locks.
@@ -168,9 +168,9 @@ pub(super) fn list_channel_actions(services: &Services, channel: &Channel) -> Ve
 /// end's lists: a declared lock may spend what they pay (L7).
 fn prepare_close(channel: &Channel) -> Option<ActionGroup> {
     let submission = Box::new(channel.prepare_submission()?);
-    let states = [&channel.replica.record.evidence.state, &channel.replica.state];
+    let states = [&channel.copy.record.evidence.state, &channel.copy.state];
     let incoming = states.map(|state| &state.sides[channel.peer_side()]);
-    let filings = channel.replica.iter_unconfirmed_operations().filter_map(|operation| {
+    let filings = channel.copy.iter_unconfirmed_operations().filter_map(|operation| {
         if let Operation::Settle { index, proof } = operation {
             let entry = incoming.iter().find_map(|side| side.locks.get(index))?;
             return Some(make_proof_filing(&entry.lock, proof));
@@ -181,14 +181,14 @@ fn prepare_close(channel: &Channel) -> Option<ActionGroup> {
     });
     let filings = filings.filter(|_| channel.is_frozen());
     let actions = filings.chain([Action::Submit { channel: channel.id, submission }]).collect();
-    Some(ActionGroup { stake: channel.replica.opening.sum_deposits(), actions, is_urgent: true })
+    Some(ActionGroup { stake: channel.copy.opening.sum_deposits(), actions, is_urgent: true })
 }
 
 /// The state of `channel`, if L4 leaves it open although an incoming funding lock is within the margin
 /// of its claim expiry. After a disk loss, that lock then does not depend on the peer (V9).
 fn prepare_state_filing(services: &Services, channel: &Channel) -> Option<ActionGroup> {
     let due_time = services.clock.get_signed_time() + OFF_LEDGER_MARGIN;
-    let evidence = (!channel.is_frozen()).then_some(&channel.replica.record.evidence)?;
+    let evidence = (!channel.is_frozen()).then_some(&channel.copy.record.evidence)?;
     let incoming = evidence.state.sides[channel.peer_side()].funding.iter();
     let due =
         incoming.filter(|(_, it)| !it.is_ended && it.lock.condition.get_claim_expiry() <= due_time);
@@ -218,7 +218,7 @@ fn iter_backup_filings(
     (!channel.is_closed()).then(|| proofs.chain(claims)).into_iter().flatten()
 }
 
-/// Whether a node files a proof or claim that only another node may need (L3). A visit is prepared with
+/// Whether a node files a proof or claim that only another node may need (L3). A sync is prepared with
 /// the time of the previous one, so two margins before `claim_expiry` leave room for one that is in time.
 /// It stays due after `claim_expiry`, which the ledger may have postponed (L2).
 pub(super) fn is_backup_filing_due(services: &Services, claim_expiry: Timestamp) -> bool {
@@ -267,7 +267,7 @@ fn list_funding_ends(channel: &Channel) -> impl Iterator<Item = ActionGroup> {
 
 /// Whether the payee keeps its proof of the incoming `lock` off the ledger for now (L3). A filed
 /// proof is a receipt in the payer's hands, while a payee that loses its disk could still release
-/// the lock. The proof is due when the channel is frozen, or when one more visit may be the last in time.
+/// the lock. The proof is due when the channel is frozen, or when one more sync may be the last in time.
 /// That of a part is due [`PART_FILING_LEAD`] earlier.
 fn is_filing_premature(services: &Services, channel: &Channel, lock: &Lock) -> bool {
     let due_time = services.clock.get_signed_time() + 2 * OFF_LEDGER_MARGIN;

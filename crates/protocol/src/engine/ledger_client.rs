@@ -14,7 +14,7 @@ use meshpay_base::Timestamp;
 pub(super) use proposals::{make_opening, sign_opening};
 
 use super::channel_set::ChannelSet;
-use super::ledger_actions::VisitProgress;
+use super::ledger_actions::SyncProgress;
 use super::outbox::Key;
 use super::reservation_table::prune_reservations;
 use super::roles::Roles;
@@ -25,7 +25,7 @@ use crate::credential::Credential;
 use crate::keys::NodeKey;
 use crate::ledger::{
     AccountView, Action, Certificate, ChannelList, LedgerStatus, ListedChannel, Outcome, Proposal,
-    Signed, Visit, VisitNonce,
+    Signed, SyncNonce, SyncRequest,
 };
 use crate::lock::ChannelId;
 use crate::records::Activity;
@@ -39,7 +39,7 @@ pub enum ViewError {
     /// The answer is signed by a key other than the one in the channel list.
     #[error("the answer is signed by ledger {found}, but this node's ledger is {expected}")]
     OtherLedger { found: NodeKey, expected: NodeKey },
-    /// The signature is invalid, or the answer is for another account or visit.
+    /// The signature is invalid, or the answer is for another account or sync.
     #[error("the answer has an invalid signature or belongs to another request")]
     Invalid,
     /// The answer lacks a channel or a close that the same ledger has confirmed.
@@ -72,8 +72,8 @@ pub(super) struct LedgerClient {
     is_restored: bool,
     copy_nonce: u64,
     has_store: bool,
-    visits: VisitProgress,
-    order: order::VisitOrder,
+    syncs: SyncProgress,
+    order: order::SyncOrder,
     pub proxy: proxy::CloseProxy,
     secrets: secrets::SecretFilings,
 }
@@ -116,7 +116,7 @@ impl LedgerClient {
         let opened = proposals.extract_if(.., |it| ids.contains(&it.opening.to_channel_id()));
         let opened = opened.map(|proposal| &scope.channels[proposal.opening.to_channel_id()]);
         let unlisted_deposits = opened.map(|it| (it.id, get_account_debit(it))).collect();
-        let (visits, proxy, secrets) = Default::default();
+        let (syncs, proxy, secrets) = Default::default();
         Ok((
             Self {
                 key,
@@ -129,8 +129,8 @@ impl LedgerClient {
                 is_restored,
                 copy_nonce,
                 has_store,
-                visits,
-                order: order::VisitOrder::load(scope)?,
+                syncs,
+                order: order::SyncOrder::load(scope)?,
                 proxy,
                 secrets,
             },
@@ -143,7 +143,7 @@ impl LedgerClient {
     }
 
     /// Whether the channel list may be that of a roster of release 0.2, which omitted the account's balance.
-    /// Later rosters store a credential, and a visit stores a revision.
+    /// Later rosters store a credential, and a sync stores a revision.
     pub fn may_lack_account_balance(&self) -> bool {
         self.key.is_some() && self.credential.is_none() && !self.order.has_revision()
     }
@@ -161,27 +161,27 @@ impl LedgerClient {
         self.unlisted_deposits.values().copied().sum()
     }
 
-    pub fn prepare_visit(
+    pub fn prepare_sync(
         &mut self,
         services: &mut Services,
         channels: &ChannelSet,
         roles: &Roles,
         mut actions: Vec<Action>,
-    ) -> Signed<Visit> {
+    ) -> Signed<SyncRequest> {
         if let Some(ledger) = &self.key {
             actions.extend(self.secrets.list_actions(services, channels, roles, ledger));
         }
         actions.extend(self.proxy.iter_forwards());
-        let visit = self.visits.prepare_visit(services, channels, actions);
-        self.order.sign_visit(services, channels, visit)
+        let sync_request = self.syncs.prepare_sync(services, channels, actions);
+        self.order.sign_sync_request(services, channels, sync_request)
     }
 
-    /// Applies the ledger's answer to the visit with `nonce`.
+    /// Applies the ledger's answer to the sync with `nonce`.
     pub fn handle_account_view(
         &mut self,
         scope: &mut Scope<'_>,
         roles: &mut Roles,
-        nonce: VisitNonce,
+        nonce: SyncNonce,
         signed: &Signed<AccountView>,
     ) -> Result<(), ViewError> {
         let view = &signed.body;
@@ -229,11 +229,9 @@ impl LedgerClient {
             });
             match known.filter(|it| it.listing.status.is_newer_than(&listing.status)) {
                 // An outcome that the peer passed on has overtaken this answer (L9).
-                Some(channel) => self.credit_payout(
-                    channel.replica.side,
-                    &listing.status,
-                    &channel.listing.status,
-                ),
+                Some(channel) => {
+                    self.credit_payout(channel.copy.side, &listing.status, &channel.listing.status)
+                }
                 None => changed.extend(update_listing(scope, listing)?),
             }
         }
@@ -258,7 +256,7 @@ impl LedgerClient {
         self.secrets.handle_view(scope, roles, view)?;
         self.proxy.handle_view(scope, view);
         prune_reservations(scope)?;
-        self.visits.finish_visit(scope.services, scope.channels, view);
+        self.syncs.finish_sync(scope.services, scope.channels, view);
         Ok(())
     }
 
@@ -278,8 +276,8 @@ impl LedgerClient {
 
     fn store_channel_list(&self, scope: &mut Scope<'_>) {
         let unlisted = self.unlisted_deposits.keys().map(|id| {
-            let replica = &scope.channels[*id].replica;
-            Proposal { opening: (*replica.opening).clone(), proposer: replica.side, refusal: None }
+            let copy = &scope.channels[*id].copy;
+            Proposal { opening: (*copy.opening).clone(), proposer: copy.side, refusal: None }
         });
         scope.services.outbox.put_channel_list(ChannelList {
             ledger_key: self.key,
@@ -298,7 +296,7 @@ impl LedgerClient {
     }
 
     /// Adds a channel that the channel list lacks, on the ledger's and this node's own signature.
-    /// A restored node that does not know its ledger's key has only the latter, until its next visit.
+    /// A restored node that does not know its ledger's key has only the latter, until its next sync.
     pub fn handle_certificate(
         &mut self,
         scope: &mut Scope<'_>,
@@ -323,7 +321,7 @@ impl LedgerClient {
         let peer = scope.channels[id].peer().key;
         self.proposals.retain(|proposal| proposal.opening.find_side(&peer).is_none());
         self.store_channel_list(scope);
-        scope.services.outbox.push(Effect::LedgerVisitNeeded);
+        scope.services.outbox.push(Effect::LedgerSyncNeeded);
         roles.reconcile_channels(scope, &[id])
     }
 }
@@ -332,7 +330,7 @@ impl LedgerClient {
 fn get_account_debit(channel: &Channel) -> Amount {
     match channel.listing.certificate.is_provisioned() {
         true => Amount::ZERO,
-        false => channel.replica.opening.parties[channel.replica.side].deposit,
+        false => channel.copy.opening.parties[channel.copy.side].deposit,
     }
 }
 
@@ -405,7 +403,7 @@ fn update_listing(
 fn record_payout(scope: &mut Scope<'_>, id: ChannelId) -> Result<(), StoreError> {
     let channel = &scope.channels[id];
     let LedgerStatus::Closed(outcome) = &channel.listing.status else { return Ok(()) };
-    let (total, peer) = (outcome.payouts[channel.replica.side], channel.peer().key);
+    let (total, peer) = (outcome.payouts[channel.copy.side], channel.peer().key);
     let paid_by_ledger = channel.iter_locks(channel.peer_side()).filter(|known| {
         known.proof.is_some() && channel.peer_state().get_open_lock(known.index).is_some()
     });

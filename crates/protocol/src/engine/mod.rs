@@ -6,10 +6,10 @@
 
 mod beneficiary;
 mod channel_set;
-mod completeness;
 mod config;
 mod funder;
 mod history_age;
+mod history_verifier;
 pub(crate) mod holdings;
 mod io;
 mod ledger_actions;
@@ -30,10 +30,10 @@ mod views;
 use beneficiary::Beneficiary;
 pub use channel_set::funding_path::FundingHop;
 use channel_set::{ChannelSet, MessageTimes};
-use completeness::Completeness;
-pub use completeness::{HistoryScope, UnpaidWitness};
 pub use config::{Defect, EngineConfig, Experiments, FundingLimits};
 use funder::Funder;
+use history_verifier::HistoryVerifier;
+pub use history_verifier::{HistoryScope, UnpaidWitness};
 pub use io::{Admission, Context, Effect, LockOffer, Outgoing, RequestError, Topic};
 use ledger_client::LedgerClient;
 pub use ledger_client::ViewError;
@@ -78,9 +78,9 @@ impl Engine {
         let own_key = identity.key();
         let clock = Clock::new(context.now.monotonic, list.ledger_time);
         let mut outbox = outbox::Outbox::default();
-        let completeness = Completeness::load(context.store, &mut outbox, &list)?;
+        let history_verifier = HistoryVerifier::load(context.store, &mut outbox, &list)?;
         let mut services =
-            Services::new(config, identity, seed, clock, next_sequence, outbox, completeness);
+            Services::new(config, identity, seed, clock, next_sequence, outbox, history_verifier);
         let (mut channels, mut roles) = (ChannelSet::default(), Roles::default());
         let scope = &mut Scope::new(context, &mut services, &mut channels);
         match scope.load::<NodeKey>(Key::Owner)? {
@@ -221,12 +221,12 @@ impl Engine {
                 roles.beneficiary.handle_returned_voucher(scope, payee, sender, *returned)?;
             }
         }
-        let advice = times.map(|times| {
+        let lock_hints = times.map(|times| {
             let (clock, now) = (&mut scope.services.clock, context.now);
             scope.channels.read_times(clock, now, (sender, nonce), times)
         });
-        let advice = advice.unwrap_or_default();
-        change.map_or(Ok(()), |change| roles.handle_channel_change(scope, change, &advice))
+        let lock_hints = lock_hints.unwrap_or_default();
+        change.map_or(Ok(()), |change| roles.handle_channel_change(scope, change, &lock_hints))
     }
 
     /// Ends the payments, invoices and accepted locks whose time has come. Queued locks expire in

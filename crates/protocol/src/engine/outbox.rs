@@ -61,7 +61,7 @@ pub(crate) enum Key {
     /// The secrets of a committed split payment (M3).
     PaymentParts(PaymentId),
     /// The index of the last boot, and the losses of history that were found (S10).
-    Completeness,
+    HistoryVerifier,
     /// Since when the id of an unfinished payment may have been in use (S8).
     PaymentProvenance(PaymentId),
     /// A boot that no payment with this payer and id precedes, if earlier history may be lost (S10).
@@ -88,8 +88,8 @@ pub(crate) enum Key {
     SettledSecret(SecretHash),
     /// Present if the first hop of this node's reservation ended without paying its highest claim (V15).
     UnpaidReservation(ReservationId),
-    /// The last sequence of this node's visits, and the last revision that the ledger has shown.
-    VisitOrder,
+    /// The last sequence of this node's syncs, and the last revision that the ledger has shown.
+    SyncOrder,
     /// The number of payments that were closed although no lock of theirs had arrived.
     UnknownClosureCount,
     /// The latest possible time of some history entries, by the big-endian sequence of the first.
@@ -109,7 +109,7 @@ pub(crate) enum Key {
     ReservationRecoveryBoot(ReservationKey),
     /// The boot from which a superseded or closing channel has taken no lock or offer for an invoice (V15).
     SupersededBoot(ChannelId),
-    /// The payout of a channel when its peer first showed that the ledger has a successor, until the next visit.
+    /// The payout of a channel when its peer first showed that the ledger has a successor, until the next sync.
     SupersededPayout(ChannelId),
     /// The receipt signatures of a received payment's other parts, by the hash of its receipt (L3).
     PartSignatures(SecretHash),
@@ -125,7 +125,7 @@ pub(crate) enum Key {
     SkippedGenerations,
     /// The ledger's statement of a channel's close, until it lists the channel as not closed.
     ClosedChannel(ChannelId),
-    /// The payout of an unlisted channel in the first outcome that its peer passed on, until the next visit.
+    /// The payout of an unlisted channel in the first outcome that its peer passed on, until the next sync.
     FirstPayout(ChannelId),
 }
 

@@ -332,5 +332,5 @@ impl Payee {
 
 /// Whether the store shows every payment that `payer` ever made to this node (S10).
 pub(super) fn get_history_state(services: &Services, payer: NodeKey) -> HistoryState {
-    services.completeness.get_state_for_payer(payer.to_address())
+    services.history_verifier.get_state_for_payer(payer.to_address())
 }

@@ -56,7 +56,7 @@ pub(super) struct Payer {
     incomplete_sets: Deadlines<PaymentId>,
     /// The committed payments, with their attempts or parts that the payee refused.
     refused: BTreeMap<PaymentId, BTreeSet<SecretHash>>,
-    /// The payments that fail once [`Completeness`](super::Completeness) confirms it.
+    /// The payments that fail once [`HistoryVerifier`](super::Completeness) confirms it.
     failing: BTreeSet<PaymentId>,
     interrupted: InterruptedPayments,
     /// By the hash of their lock.
@@ -224,7 +224,12 @@ impl Payer {
     }
 
     /// Ends the attempts of the payment `id` if it is pending (P5).
-    pub fn give_up(&mut self, scope: &mut Scope<'_>, id: PaymentId, reason: FailureReason) {
+    pub fn fail_uncommitted_payment(
+        &mut self,
+        scope: &mut Scope<'_>,
+        id: PaymentId,
+        reason: FailureReason,
+    ) {
         let is_pending = self.get_active_status(id) == Some(&PaymentStatus::Pending);
         if is_pending && !scope.services.config.has_defect(Defect::IgnoreDeadline) {
             self.fail_payment(scope, id, reason);
@@ -282,13 +287,13 @@ impl Payer {
         deadline: Instant,
     ) -> &mut ActivePayment {
         let (attempts, channel_count) =
-            (BTreeSet::new(), scope.services.completeness.get_channel_count());
+            (BTreeSet::new(), scope.services.history_verifier.get_channel_count());
         let active = ActivePayment {
             payment,
             deadline,
             attempts,
             provenance: Provenance {
-                since: scope.services.completeness.get_current_boot(),
+                since: scope.services.history_verifier.get_current_boot(),
                 failure: None,
             },
             refusal: None,
@@ -334,7 +339,7 @@ impl Payer {
             self.active.remove(&id);
             self.refused.remove(&id);
             self.failing.remove(&id);
-            if since != scope.services.completeness.get_current_boot() {
+            if since != scope.services.history_verifier.get_current_boot() {
                 scope.services.outbox.delete(Key::PaymentProvenance(id));
             }
             if has_channels {
@@ -402,7 +407,7 @@ impl Payer {
             } else {
                 FailureReason::NoChannel
             };
-            self.give_up(scope, id, reason);
+            self.fail_uncommitted_payment(scope, id, reason);
         }
         while let Some(id) = self.incomplete_sets.pop_due(scope.now.monotonic) {
             self.abort_parts(scope, id);

@@ -22,7 +22,7 @@ use meshpay_base::Address;
 use super::Scope;
 use super::channel_set::ChannelSet;
 use crate::amount::Amount;
-use crate::channel::{LockAdvice, Resolution};
+use crate::channel::{LockHints, Resolution};
 use crate::lock::{ChannelId, Hop, Lock, LockReference, ReleaseCause};
 use crate::message::LockFingerprint;
 use crate::route::RoutedLock;
@@ -45,18 +45,18 @@ impl Relay {
         scope: &mut Scope<'_>,
         reference: LockReference,
         incoming: &Lock,
-        advice: LockAdvice,
+        lock_hints: LockHints,
     ) {
-        let result = scope.check_deadline(incoming, advice.deadline).and_then(|()| {
+        let result = scope.check_deadline(incoming, lock_hints.deadline).and_then(|()| {
             let forward = incoming.to_forward(&scope.services.identity, Some(reference));
             let (hop, outgoing) = forward.ok_or(ReleaseCause::InvalidTerms)?;
             check_forward(scope, reference.channel, hop, outgoing.amount)?;
             if self.forwarded.contains_key(&incoming.condition) {
                 return Err(ReleaseCause::InvalidTerms);
             }
-            let rank = self.raise_rank(reference.channel, advice.rank);
-            scope.offer_lock(hop.node, Arc::new(outgoing), LockAdvice { rank, ..advice })?;
-            self.incoming_ranks.insert((reference.channel, reference.index), advice.rank);
+            let rank = self.raise_rank(reference.channel, lock_hints.rank);
+            scope.offer_lock(hop.node, Arc::new(outgoing), LockHints { rank, ..lock_hints })?;
+            self.incoming_ranks.insert((reference.channel, reference.index), lock_hints.rank);
             self.forwarded.insert(incoming.condition, reference);
             Ok(())
         });
@@ -159,8 +159,8 @@ fn check_forward(
     forwarded: Amount,
 ) -> Result<(), ReleaseCause> {
     let fees = scope.services.config.fees;
-    let visited = [scope.channels[source].peer_address, scope.services.identity.address()];
-    if visited.contains(&hop.node) {
+    let synced = [scope.channels[source].peer_address, scope.services.identity.address()];
+    if synced.contains(&hop.node) {
         Err(ReleaseCause::InvalidTerms)
     } else if forwarded.0 == 0 || hop.fee != fees.compute_fee(forwarded) {
         Err(ReleaseCause::Fee(fees))

@@ -169,7 +169,7 @@ impl Engine {
         if let Some(pending) = earlier
             .take_if(|it| it.status == PaymentStatus::Pending && it.order.invoice_id == original)
         {
-            self.give_up(context, pending.order.id, FailureReason::Cancelled);
+            self.fail_payment(context, pending.order.id, FailureReason::Cancelled);
             earlier = self.resolve_replacement(context, payee, id, original)?;
         }
         match earlier {

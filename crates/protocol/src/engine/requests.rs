@@ -7,12 +7,12 @@ use meshpay_base::{Now, Timestamp};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::completeness::{BootIndex, HistoryScope, UnpaidWitness};
+use super::history_verifier::{BootIndex, HistoryScope, UnpaidWitness};
 use super::outbox::Key;
 use super::{Context, Engine, RequestError, Scope, ViewError, ledger_client};
 use crate::amount::{Amount, FeePolicy};
 use crate::keys::NodeKey;
-use crate::ledger::{AccountView, Action, Signed, Visit, VisitNonce};
+use crate::ledger::{AccountView, Action, Signed, SyncNonce, SyncRequest};
 use crate::lock::{ChannelId, ReleaseCause};
 use crate::onion::RouteHop;
 use crate::records::{
@@ -174,9 +174,9 @@ impl Engine {
     }
 
     /// Fails the payment `id` if it is pending (P5).
-    pub fn give_up(&mut self, context: Context<'_>, id: PaymentId, reason: FailureReason) {
+    pub fn fail_payment(&mut self, context: Context<'_>, id: PaymentId, reason: FailureReason) {
         let (scope, roles) = &mut self.enter_scope(context);
-        roles.payer.give_up(scope, id, reason);
+        roles.payer.fail_uncommitted_payment(scope, id, reason);
     }
 
     /// The payment `id`. Its status may not be durable yet.
@@ -200,38 +200,38 @@ impl Engine {
 
     /// Whether the store has a record of every payment and invoice that this node ever had (S10).
     pub fn get_history_state(&self) -> HistoryState {
-        self.services.completeness.get_state(HistoryScope::All, BootIndex::MIN)
+        self.services.history_verifier.get_state(HistoryScope::All, BootIndex::MIN)
     }
 
     /// Confirms that no payment in `scope` was ever made of which the store has no record (S10).
     pub fn confirm_unpaid(&self, scope: HistoryScope) -> Result<UnpaidWitness, HistoryState> {
-        self.services.completeness.confirm_unpaid(scope, BootIndex::MIN)
+        self.services.history_verifier.confirm_unpaid(scope, BootIndex::MIN)
     }
 
     /// As [`get_history_state`](Self::get_history_state), but also for the channels that a disk image
-    /// may lack. It needs this boot's ledger visit.
+    /// may lack. It needs this boot's ledger sync.
     pub fn get_history_state_on_any_channel(&self) -> HistoryState {
         let result = self
             .services
-            .completeness
+            .history_verifier
             .confirm_unpaid_on_any_channel(HistoryScope::All, BootIndex::MIN);
         result.err().unwrap_or(HistoryState::Complete)
     }
 
     /// Whether the store has a record of every payment to `payee`, on any channel. It needs this boot's
-    /// ledger visit.
+    /// ledger sync.
     pub fn get_sent_history(&self, payee: NodeKey) -> HistoryState {
         let scope = HistoryScope::Sent(Some(payee.to_address()));
         let result =
-            self.services.completeness.confirm_unpaid_on_any_channel(scope, BootIndex::MIN);
+            self.services.history_verifier.confirm_unpaid_on_any_channel(scope, BootIndex::MIN);
         result.err().unwrap_or(HistoryState::Complete)
     }
 
     /// As [`confirm_unpaid`](Self::confirm_unpaid), for a payment id that has no record. It needs this
-    /// boot's ledger visit.
+    /// boot's ledger sync.
     pub fn confirm_no_payment(&self) -> Result<UnpaidWitness, HistoryState> {
         self.services
-            .completeness
+            .history_verifier
             .confirm_unpaid_on_any_channel(HistoryScope::Sent(None), BootIndex::MIN)
     }
 
@@ -350,7 +350,7 @@ impl Engine {
         Action::Accept { signature: self.services.identity.sign(&opening.to_digest()), opening }
     }
 
-    /// The proposals by and to this node, as of its last visit.
+    /// The proposals by and to this node, as of its last sync.
     pub fn iter_proposals(&self) -> impl Iterator<Item = ProposalView> {
         self.ledger_client.iter_proposals(self.services.identity.key())
     }
@@ -372,7 +372,7 @@ impl Engine {
         let channel = self.channels.get(id).ok_or(Refusal::UnknownChannel(id))?;
         let has_window = channel.get_dispute().is_some_and(|dispute| dispute.ends_at.is_some());
         if self.channels.is_old_copy(id) && !channel.has_peer_submitted() && !has_window {
-            let total = channel.replica.opening.sum_deposits();
+            let total = channel.copy.opening.sum_deposits();
             return Err(Refusal::UnconfirmedState {
                 id,
                 balance: channel.get_signed_balance(),
@@ -387,7 +387,7 @@ impl Engine {
     pub fn is_awaiting_ledger(&self) -> bool {
         self.iter_proposals().any(|it| it.is_outgoing && it.refusal.is_none())
             || self.channels.iter().any(|channel| {
-                let funding = channel.get_funding_set(channel.replica.side);
+                let funding = channel.get_funding_set(channel.copy.side);
                 channel.is_closing() && !channel.is_closed()
                     || channel.is_closed()
                         && (channel.iter_unresolved_locks().next().is_some()
@@ -397,7 +397,7 @@ impl Engine {
 
     /// If history was lost, the sequence of the first entry after the last gap.
     pub fn get_loss_sequence(&self) -> Option<u64> {
-        self.services.completeness.get_loss_sequence()
+        self.services.history_verifier.get_loss_sequence()
     }
 
     /// Whether the channel list was restored and may lack channels that only the peers know (S9).
@@ -409,7 +409,7 @@ impl Engine {
     /// that no peer could expose (S9).
     pub fn may_lack_channel(&self) -> bool {
         let has_open_channel = || self.channels.iter().any(|channel| !channel.is_closing());
-        self.is_restored() || self.services.completeness.may_lack_channel(has_open_channel)
+        self.is_restored() || self.services.history_verifier.may_lack_channel(has_open_channel)
     }
 
     /// Asks `peer` for its channel with this node (S9).
@@ -417,29 +417,29 @@ impl Engine {
         self.services.send_channel_query(peer, None);
     }
 
-    /// A visit that starts with `actions` and does what the channels need. Send it only after a
+    /// A sync that starts with `actions` and does what the channels need. Send it only after a
     /// barrier, since it may depend on state that is not durable yet.
-    pub fn prepare_visit(&mut self, mut actions: Vec<Action>) -> Signed<Visit> {
+    pub fn prepare_sync(&mut self, mut actions: Vec<Action>) -> Signed<SyncRequest> {
         actions.extend(self.roles.payee.iter_filings());
         actions.extend(self.roles.payer.list_filings(&self.services));
         actions.extend(self.roles.funder.list_filings(&self.services, &self.channels));
         actions.extend(self.roles.beneficiary.list_ledger_queries(&self.services));
         let time = self.services.clock.get_signed_time();
         actions.extend(self.channels.list_commit_queries(time));
-        self.ledger_client.prepare_visit(&mut self.services, &self.channels, &self.roles, actions)
+        self.ledger_client.prepare_sync(&mut self.services, &self.channels, &self.roles, actions)
     }
 
-    /// Reports that a visit did not reach the ledger, so that closes go on through the peers (L9).
-    pub fn handle_visit_failure(&mut self, context: Context<'_>) {
+    /// Reports that a sync did not reach the ledger, so that closes go on through the peers (L9).
+    pub fn handle_sync_failure(&mut self, context: Context<'_>) {
         let scope = &mut Scope::new(context, &mut self.services, &mut self.channels);
-        self.ledger_client.handle_visit_failure(scope);
+        self.ledger_client.handle_sync_failure(scope);
     }
 
-    /// Applies the ledger's answer to the visit with `nonce`.
+    /// Applies the ledger's answer to the sync with `nonce`.
     pub fn handle_account_view(
         &mut self,
         context: Context<'_>,
-        nonce: VisitNonce,
+        nonce: SyncNonce,
         signed: &Signed<AccountView>,
     ) -> Result<(), ViewError> {
         let scope = &mut Scope::new(context, &mut self.services, &mut self.channels);

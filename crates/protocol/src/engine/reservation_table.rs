@@ -18,7 +18,7 @@ use crate::store::StoreError;
 /// How often an end looks for virtual channels that have expired or need a reminder.
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(15 * 60);
 
-/// The most finished records that one ledger visit deletes.
+/// The most finished records that one ledger sync deletes.
 const PRUNE_BATCH_SIZE: usize = 1024;
 
 /// What one end stores of a virtual channel.

@@ -4,9 +4,9 @@
 use std::collections::BTreeSet;
 
 use super::beneficiary::Beneficiary;
-use super::channel_set::{AdviceByHash, ChannelChange, find_advice};
-use super::completeness::Source;
+use super::channel_set::{ChannelChange, HintsByHash, find_hints};
 use super::funder::Funder;
+use super::history_verifier::Source;
 use super::payee::Payee;
 use super::payer::Payer;
 use super::relay::Relay;
@@ -33,7 +33,7 @@ impl Roles {
         &mut self,
         scope: &mut Scope<'_>,
         change: ChannelChange,
-        advice_by_hash: &AdviceByHash,
+        hints_by_hash: &HintsByHash,
     ) -> Result<(), StoreError> {
         let ChannelChange { id, events, funding_events, is_adopted, is_recovery, has_new_fence } =
             change;
@@ -46,7 +46,7 @@ impl Roles {
             }
         }
         for event in events {
-            self.handle_lock_event(scope, id, event, is_recovery, advice_by_hash)?;
+            self.handle_lock_event(scope, id, event, is_recovery, hints_by_hash)?;
         }
         let identity = scope.services.identity.clone();
         let is_own_end = |event: &&FundingEvent| event.ends_own_lock(&identity);
@@ -94,7 +94,7 @@ impl Roles {
         channel: ChannelId,
         event: LockEvent,
         is_recovery: bool,
-        advice_by_hash: &AdviceByHash,
+        hints_by_hash: &HintsByHash,
     ) -> Result<(), StoreError> {
         scope.services.trace_lock_event(&scope.channels[channel], &event);
         let LockEvent { is_outgoing, index, lock, step } = event;
@@ -121,11 +121,11 @@ impl Roles {
                 scope.channels.release_lock(reference, &lock, ReleaseCause::UnknownPeer);
             }
             (false, LockStep::Added) if !is_recovery => {
-                let advice = find_advice(advice_by_hash, &scope.services.clock, scope.now, &lock);
+                let lock_hints = find_hints(hints_by_hash, &scope.services.clock, scope.now, &lock);
                 match lock.get_next_hop(&scope.services.identity) {
-                    Some(_) => self.relay.forward_lock(scope, reference, &lock, advice),
+                    Some(_) => self.relay.forward_lock(scope, reference, &lock, lock_hints),
                     None => {
-                        self.payee.track_lock(scope, reference, &lock, Some(advice.deadline))?
+                        self.payee.track_lock(scope, reference, &lock, Some(lock_hints.deadline))?
                     }
                 }
             }

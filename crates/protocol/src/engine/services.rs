@@ -7,11 +7,11 @@ use meshpay_base::{Address, Instant, Now};
 use serde::de::DeserializeOwned;
 
 use super::channel_set::ChannelSet;
-use super::completeness::Completeness;
+use super::history_verifier::HistoryVerifier;
 use super::outbox::{Key, Outbox};
 use super::{Admission, Context, Effect, EngineConfig, Outgoing, Topic};
 use crate::amount::Amount;
-use crate::channel::LockAdvice;
+use crate::channel::LockHints;
 use crate::clock::{Anchor, Clock};
 use crate::codec::{Digest, hash};
 use crate::funding::{FundingCondition, FundingLock};
@@ -31,7 +31,7 @@ pub(super) struct Services {
     pub boot_nonce: BootNonce,
     pub outbox: Outbox,
     pub clock: Clock,
-    pub completeness: Completeness,
+    pub history_verifier: HistoryVerifier,
     seed: Digest,
     random_count: u64,
     pub next_history_sequence: u64,
@@ -54,7 +54,7 @@ impl Services {
         clock: Clock,
         next_history_sequence: u64,
         outbox: Outbox,
-        completeness: Completeness,
+        history_verifier: HistoryVerifier,
     ) -> Self {
         Self {
             config,
@@ -62,7 +62,7 @@ impl Services {
             boot_nonce: BootNonce(hash("boot-nonce", &seed).truncate()),
             outbox,
             clock,
-            completeness,
+            history_verifier,
             seed: Digest(seed),
             random_count: 0,
             next_history_sequence,
@@ -159,16 +159,16 @@ impl<'a> Scope<'a> {
         &mut self,
         peer: Address,
         lock: Arc<Lock>,
-        advice: LockAdvice,
+        lock_hints: LockHints,
     ) -> Result<(), ReleaseCause> {
         let max_expiry =
-            self.services.clock.limit_queue_time(self.now, lock.deadline, advice.deadline);
+            self.services.clock.limit_queue_time(self.now, lock.deadline, lock_hints.deadline);
         self.channels.offer_lock(
             self.to_context(),
             self.services.config.kind,
             peer,
             lock,
-            (advice, max_expiry),
+            (lock_hints, max_expiry),
         )
     }
 

@@ -96,31 +96,26 @@ impl Services {
 
     pub fn trace_state(&mut self, channel: &Channel, cause: StateCause) {
         self.trace(|| {
-            let replica = &channel.replica;
+            let copy = &channel.copy;
             let open_locks = iter_open_locks(channel).map(|(outgoing, index, lock)| OpenLock {
                 outgoing,
                 index,
                 hash: to_fingerprint(&lock.condition.hash),
                 amount: lock.amount.0,
             });
-            let pending_list = replica.record.pending_list.as_ref();
+            let pending_list = copy.record.pending_list.as_ref();
             NodeEvent::State {
                 channel: ChannelName(channel.id.0),
                 peer: channel.peer_address,
                 cause,
-                version: replica.state.version,
-                state_hash: Fingerprint(replica.state_hash.truncate()),
+                version: copy.state.version,
+                state_hash: Fingerprint(copy.state_hash.truncate()),
                 own_balance: channel.own_state().balance.0,
                 peer_balance: channel.peer_state().balance.0,
                 open_locks: open_locks.collect(),
-                reserved_cents: replica
-                    .state
-                    .sides
-                    .iter()
-                    .map(|it| it.funding.sum_locked().0)
-                    .sum(),
+                reserved_cents: copy.state.sides.iter().map(|it| it.funding.sum_locked().0).sum(),
                 pending_list: pending_list.map(|list| Fingerprint(hash("list", list).truncate())),
-                countersigned_version: replica.record.evidence.state.version,
+                countersigned_version: copy.record.evidence.state.version,
             }
         });
         if cause == StateCause::Loaded {
@@ -148,9 +143,9 @@ impl Services {
         offerer: Side,
         change: FundingLockChange,
     ) {
-        let is_outgoing = offerer == channel.replica.side;
+        let is_outgoing = offerer == channel.copy.side;
         self.trace_all(|| {
-            let entries = channel.replica.state.sides[offerer].funding.iter();
+            let entries = channel.copy.state.sides[offerer].funding.iter();
             entries.filter(|(_, entry)| !entry.is_ended).map(|(index, entry)| {
                 describe_funding_lock(channel, (is_outgoing, index, entry), change)
             })
@@ -159,8 +154,7 @@ impl Services {
 
     pub fn trace_signed_locks(&mut self, channel: &Channel) {
         self.trace_all(|| {
-            let adds =
-                channel.replica.iter_pending_adds().map(|(index, lock)| (true, index, &**lock));
+            let adds = channel.copy.iter_pending_adds().map(|(index, lock)| (true, index, &**lock));
             adds.map(|lock| describe_lock(channel, lock, LockChange::Signed, None))
                 .collect::<Vec<_>>()
         });

@@ -46,7 +46,7 @@ impl Engine {
 
     /// The committed state of channel `id`.
     pub fn get_channel_state(&self, id: ChannelId) -> Option<&ChannelState> {
-        self.channels.get(id).map(|channel| &channel.replica.state)
+        self.channels.get(id).map(|channel| &channel.copy.state)
     }
 
     /// The key of the channel peer `peer`.
@@ -83,7 +83,7 @@ impl Engine {
 }
 
 pub(super) fn describe_channel(channel: &Channel) -> ChannelView {
-    let side = channel.replica.side;
+    let side = channel.copy.side;
     let phase = match &channel.listing.status {
         LedgerStatus::Closed(outcome) => ChannelPhase::Closed {
             own_payout: outcome.payouts[side],
@@ -100,13 +100,13 @@ pub(super) fn describe_channel(channel: &Channel) -> ChannelView {
         let open = channel.iter_locks(offerer).filter(|known| known.proof.is_none());
         open.map(move |known| describe_lock(channel, offerer == side, known.index, known.lock))
     });
-    let signed = channel.replica.iter_pending_adds().filter(|_| !channel.is_closed());
+    let signed = channel.copy.iter_pending_adds().filter(|_| !channel.is_closed());
     let signed: Vec<_> =
         signed.map(|(index, lock)| describe_lock(channel, true, index, lock)).collect();
     let (own_balance, peer_balance, locks, funding) = match channel.find_newer_balances() {
         // The stored locks are of an older state than these balances, which may include them.
         Some(balances) => {
-            let total = channel.replica.opening.sum_deposits();
+            let total = channel.copy.opening.sum_deposits();
             let unattributed_amount = total.saturating_sub(balances.into_iter().sum());
             let funding = FundingView { unattributed_amount, ..FundingView::default() };
             (balances[side], balances[side.opposite()], Vec::new(), funding)
@@ -121,10 +121,10 @@ pub(super) fn describe_channel(channel: &Channel) -> ChannelView {
         peer: channel.peer().key,
         peer_kind: channel.peer().kind,
         phase,
-        version: channel.replica.state.version,
+        version: channel.copy.state.version,
         own_balance,
         peer_balance,
-        is_pending: !channel.is_frozen() && channel.replica.is_pending(),
+        is_pending: !channel.is_frozen() && channel.copy.is_pending(),
         is_frozen: channel.is_frozen(),
         locks,
         funding,
@@ -133,7 +133,7 @@ pub(super) fn describe_channel(channel: &Channel) -> ChannelView {
 
 fn describe_funding(channel: &Channel) -> FundingView {
     let [outgoing, incoming] =
-        [channel.replica.side, channel.peer_side()].map(|side| channel.get_funding_set(side));
+        [channel.copy.side, channel.peer_side()].map(|side| channel.get_funding_set(side));
     let signed = Vec::from_iter(channel.iter_signed_funding_locks().map(|(_, lock)| lock.amount));
     FundingView {
         lock_count: outgoing.count_open() + incoming.count_open() + signed.len(),

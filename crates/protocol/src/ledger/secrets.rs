@@ -117,7 +117,7 @@ pub struct SecretQuery {
     pub prefix_bit_count: u16,
     /// Results of [`truncate_key`](Self::truncate_key).
     pub prefixes: BTreeSet<NodeKey>,
-    /// Those whose filed proofs decide whether the visitor closes a channel, or settles a part.
+    /// Those whose filed proofs decide whether the requester closes a channel, or settles a part.
     pub conditions: BTreeSet<Condition>,
 }
 
@@ -163,20 +163,24 @@ impl SecretAnswer {
     }
 }
 
-/// The content of an action that only its visitor and the ledger can read. In another account's visit it
+/// The content of an action that only its requester and the ledger can read. In another account's sync it
 /// does not decrypt.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct EncryptedRequest(SaltedCiphertext);
 
 impl EncryptedRequest {
     /// Returns `None` if `ledger` is not a valid key.
-    pub fn encrypt(visitor: &Identity, ledger: &NodeKey, value: &impl Serialize) -> Option<Self> {
-        SaltedCiphertext::encrypt(visitor, ledger, REQUEST_DOMAIN, value).map(Self)
+    pub fn encrypt(requester: &Identity, ledger: &NodeKey, value: &impl Serialize) -> Option<Self> {
+        SaltedCiphertext::encrypt(requester, ledger, REQUEST_DOMAIN, value).map(Self)
     }
 
-    /// Returns `None` unless `visitor` encrypted a `T` for `ledger`.
-    pub fn decrypt<T: DeserializeOwned>(&self, ledger: &Identity, visitor: &NodeKey) -> Option<T> {
-        self.0.decrypt(ledger, visitor, REQUEST_DOMAIN)
+    /// Returns `None` unless `requester` encrypted a `T` for `ledger`.
+    pub fn decrypt<T: DeserializeOwned>(
+        &self,
+        ledger: &Identity,
+        requester: &NodeKey,
+    ) -> Option<T> {
+        self.0.decrypt(ledger, requester, REQUEST_DOMAIN)
     }
 }
 

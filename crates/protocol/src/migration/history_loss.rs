@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::make_entry;
-use crate::channel::{CloseIntent, ReplicaRecord};
+use crate::channel::{ChannelCopyRecord, CloseIntent};
 use crate::codec::{DecodeError, encode};
 use crate::engine::{Key, read_record};
 use crate::state::{Operation, Side};
@@ -37,7 +37,7 @@ impl Discrepancy {
         let key = Key::Channel(id);
         let report_corruption =
             |cause| StoreError::Corrupt { key: encode(&key), cause: DecodeError::Malformed(cause) };
-        let (record, _) = read_record::<(ReplicaRecord, CloseIntent)>(store, key)?
+        let (record, _) = read_record::<(ChannelCopyRecord, CloseIntent)>(store, key)?
             .ok_or_else(|| report_corruption("an opened channel has no record".to_owned()))?;
         let state = record.compute_state(side).map_err(|it| report_corruption(it.to_string()))?;
         let (own, peer) = (&state.sides[side], &state.sides[side.opposite()]);

@@ -173,7 +173,7 @@ freeze! {
         History([u8; 8]),
         Payout(ChannelId),
     }
-    pub(super) struct ReplicaRecord => crate::channel::ReplicaRecord {
+    pub(super) struct ChannelCopyRecord => crate::channel::ChannelCopyRecord {
         evidence: SignedState,
         last_list: Option<Vec<Operation>>,
         pending_list: Option<Vec<Operation>>,

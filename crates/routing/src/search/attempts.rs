@@ -6,7 +6,7 @@ use meshpay_base::{Address, Instant};
 use meshpay_protocol::{Amount, FailureReason, Hop};
 
 use super::plan::Plan;
-use super::step::{Route, Step};
+use super::step::{Route, SearchContext};
 use crate::Output;
 use crate::fees::{list_nodes, sum_fees};
 use crate::path::{self, BLOCKED};
@@ -59,7 +59,7 @@ impl Attempts {
 
     pub fn start_attempt(
         &mut self,
-        step: &mut Step<'_>,
+        step: &mut SearchContext<'_>,
         hops: Vec<Hop>,
         delay: Duration,
         hedge_factor: f32,
@@ -87,7 +87,7 @@ pub struct Unaffordable {
     pub reason: FailureReason,
 }
 
-pub fn check_affordable(step: &Step<'_>, hops: &[Hop]) -> Result<(), Unaffordable> {
+pub fn check_affordable(step: &SearchContext<'_>, hops: &[Hop]) -> Result<(), Unaffordable> {
     let (fee, max_fee) = (sum_fees(hops), step.order.max_fee);
     if fee > max_fee {
         let hop_index = (0..hops.len()).max_by_key(|&index| hops[index].fee).unwrap_or(0);
@@ -107,7 +107,7 @@ pub fn check_affordable(step: &Step<'_>, hops: &[Hop]) -> Result<(), Unaffordabl
 /// The cheapest path whose fees the payer can afford, with its hops. It blocks the paths that it
 /// rejects in `plan`. The error holds the one of them with the lowest fees.
 pub fn find_affordable_path(
-    step: &Step<'_>,
+    step: &SearchContext<'_>,
     plan: &mut Plan,
 ) -> Result<(Vec<path::Hop>, Vec<Hop>), Option<Unaffordable>> {
     let mut cheapest: Option<Unaffordable> = None;

@@ -7,12 +7,12 @@ use super::attempts::Attempt;
 use super::failures::Failures;
 use super::flow::Flow;
 use super::plan::Plan;
-use super::step::{Step, iter_hops};
+use super::step::{SearchContext, iter_hops};
 use crate::fees::sum_fees;
 use crate::path::{BLOCKED, Hop};
 
 /// The reason why no own channel covers the amount now, if none does.
-pub fn diagnose_own_channels(step: &Step<'_>) -> Option<FailureReason> {
+pub fn diagnose_own_channels(step: &SearchContext<'_>) -> Option<FailureReason> {
     let Some(channel_balance) = step.iter_open_channels().map(|own| own.outbound).max() else {
         return Some(FailureReason::NoChannel);
     };
@@ -25,7 +25,7 @@ pub fn diagnose_own_channels(step: &Step<'_>) -> Option<FailureReason> {
 }
 
 /// Names the first hop of `attempts` if no first hop of one has countersigned.
-pub fn diagnose_open_attempts(step: &Step<'_>, attempts: &[Attempt]) -> FailureReason {
+pub fn diagnose_open_attempts(step: &SearchContext<'_>, attempts: &[Attempt]) -> FailureReason {
     let channels = step.shared.table.get_own_channels();
     let is_silent = |it: &Attempt| channels.get(&it.route[0]).is_some_and(|own| own.is_pending);
     match attempts.first().filter(|_| attempts.iter().all(is_silent)) {
@@ -36,13 +36,21 @@ pub fn diagnose_open_attempts(step: &Step<'_>, attempts: &[Attempt]) -> FailureR
 }
 
 /// Names the first hop of `path` that has no live radio path.
-pub fn diagnose_carried_hop(step: &Step<'_>, plan: &Plan, path: &[Hop]) -> Option<FailureReason> {
+pub fn diagnose_carried_hop(
+    step: &SearchContext<'_>,
+    plan: &Plan,
+    path: &[Hop],
+) -> Option<FailureReason> {
     let hop = plan.get_hop_ends(path[plan.find_carried_hop(path)?]);
     Some(step.describe_hop_failure(hop, ReleaseCause::Unreachable))
 }
 
 /// Why no route of `plan` carried the whole amount.
-pub fn diagnose_routes(step: &Step<'_>, plan: &Plan, failures: &Failures) -> FailureReason {
+pub fn diagnose_routes(
+    step: &SearchContext<'_>,
+    plan: &Plan,
+    failures: &Failures,
+) -> FailureReason {
     let full_hop = find_full_payee_channel(step, plan, failures);
     let failed_hop = (full_hop.map(|hop| (hop, ReleaseCause::NoLiquidity)))
         .or_else(|| failures.iter_hops().next())
@@ -56,7 +64,7 @@ pub fn diagnose_routes(step: &Step<'_>, plan: &Plan, failures: &Failures) -> Fai
 
 /// A hop into the payee, if a report or a release shows each of them short of the amount.
 pub fn find_full_payee_channel(
-    step: &Step<'_>,
+    step: &SearchContext<'_>,
     plan: &Plan,
     failures: &Failures,
 ) -> Option<[Address; 2]> {
@@ -69,7 +77,7 @@ pub fn find_full_payee_channel(
 }
 
 /// The hop that rules out the best path.
-fn find_blocked_hop(step: &Step<'_>, plan: &Plan) -> Option<([Address; 2], ReleaseCause)> {
+fn find_blocked_hop(step: &SearchContext<'_>, plan: &Plan) -> Option<([Address; 2], ReleaseCause)> {
     let payer = step.get_payer();
     let mut channels = step.iter_open_channels();
     if let Some(own) = channels.find(|own| own.is_resuming && own.outbound >= plan.amount) {
@@ -88,7 +96,7 @@ fn find_blocked_hop(step: &Step<'_>, plan: &Plan) -> Option<([Address; 2], Relea
 
 /// Why `flow` cannot carry `missing` more.
 pub fn diagnose_shortfall(
-    step: &Step<'_>,
+    step: &SearchContext<'_>,
     plan: &Plan,
     failures: &Failures,
     (flow, missing): (&Flow, Amount),
@@ -119,7 +127,7 @@ pub fn diagnose_shortfall(
 
 /// The fees of spending every own channel, if they leave less than `missing` beside `flow`.
 fn find_unaffordable_fee(
-    step: &Step<'_>,
+    step: &SearchContext<'_>,
     plan: &Plan,
     flow: &Flow,
     missing: Amount,

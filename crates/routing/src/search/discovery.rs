@@ -9,7 +9,7 @@ use rand::RngExt;
 use rand::seq::SliceRandom;
 
 use super::plan::{ALTERNATIVE_PATH_COUNT, Plan};
-use super::step::Step;
+use super::step::SearchContext;
 use crate::concealment::{Concealment, RoughAmount};
 use crate::query::{Direction, MAX_EXCLUDED_HOP_COUNT, QUERY_EDGE_COUNT, select_access_edges};
 use crate::units::Delay;
@@ -47,7 +47,7 @@ pub struct Question<'a> {
 
 impl Question<'_> {
     /// The payer's outbound edges and the payee's inbound edges.
-    fn select_access_edges(&self, step: &Step<'_>) -> [Vec<usize>; 2] {
+    fn select_access_edges(&self, step: &SearchContext<'_>) -> [Vec<usize>; 2] {
         [(step.get_payer(), Direction::Outbound), (step.order.payee, Direction::Inbound)].map(
             |(node, direction)| {
                 select_access_edges(
@@ -94,7 +94,7 @@ impl Discovery {
     /// Asks the next few nodes for paths, if a round is due. Returns the time of the next round.
     pub fn send_queries(
         &mut self,
-        step: &mut Step<'_>,
+        step: &mut SearchContext<'_>,
         question: &Question<'_>,
     ) -> Option<Instant> {
         let is_funded = !step.get_released().is_empty()
@@ -108,7 +108,7 @@ impl Discovery {
         Some(self.next_round_at)
     }
 
-    fn run_round(&mut self, step: &mut Step<'_>, question: &Question<'_>) {
+    fn run_round(&mut self, step: &mut SearchContext<'_>, question: &Question<'_>) {
         let factor = ROUND_DELAY_FACTOR.powi(self.round_count as i32);
         self.next_round_at =
             step.now + step.schedule.query_delay.mul_f64(factor).min(MAX_ROUND_DELAY);
@@ -140,7 +140,7 @@ impl Discovery {
     /// Gets a recent answer from a node nearby before the payer locks. Returns until when to wait.
     pub fn wait_for_neighbor(
         &mut self,
-        step: &mut Step<'_>,
+        step: &mut SearchContext<'_>,
         question: &Question<'_>,
     ) -> Option<Instant> {
         let now = step.now;
@@ -162,7 +162,11 @@ impl Discovery {
 
     /// Asks the payee if it is nearby and its table may hold a better path, and otherwise a kiosk
     /// nearby, whose table is newer than a phone's. Returns whom it asked.
-    fn ask_neighbor(&mut self, step: &mut Step<'_>, question: &Question<'_>) -> Option<Address> {
+    fn ask_neighbor(
+        &mut self,
+        step: &mut SearchContext<'_>,
+        question: &Question<'_>,
+    ) -> Option<Address> {
         let (plan, payee) = (question.plan, step.order.payee);
         if question.needs_alternatives && step.radio.estimate_path(payee).is_nearby() {
             self.send_query(step, question, payee, true);
@@ -179,7 +183,7 @@ impl Discovery {
 
     fn send_query(
         &mut self,
-        step: &mut Step<'_>,
+        step: &mut SearchContext<'_>,
         question: &Question<'_>,
         responder: Address,
         has_tree: bool,
@@ -224,7 +228,11 @@ impl Discovery {
 
     /// The nodes whose tables may hold a path, those not yet asked first: the payee, the nearest
     /// kiosk, then in turns the nodes on the outbound and on the inbound edges, then any neighbor.
-    fn list_responders(&self, step: &mut Step<'_>, question: &Question<'_>) -> Vec<Address> {
+    fn list_responders(
+        &self,
+        step: &mut SearchContext<'_>,
+        question: &Question<'_>,
+    ) -> Vec<Address> {
         let (plan, graph, payee) = (question.plan, &question.plan.graph, step.order.payee);
         let access = question.select_access_edges(step);
         let kiosk = step.shared.list_nearby_kiosks(step.radio).first().copied();

@@ -9,7 +9,7 @@ use meshpay_protocol::limits::{MAX_PART_COUNT, exceeds_share};
 
 use super::attempts::MAX_REJECTED_PATH_COUNT;
 use super::plan::Plan;
-use super::step::Step;
+use super::step::SearchContext;
 use crate::context::Shared;
 use crate::fees::{Part, sum_fees};
 use crate::path::{self, BLOCKED, Costs};
@@ -22,7 +22,7 @@ pub type Capacities = Vec<[Amount; 2]>;
 
 /// The inputs of a division.
 pub struct Division<'a> {
-    pub step: &'a Step<'a>,
+    pub step: &'a SearchContext<'a>,
     pub plan: &'a Plan,
     /// The parts that are locked already, and deducted from the capacities.
     pub open_parts: &'a [Part],

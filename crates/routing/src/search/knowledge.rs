@@ -10,7 +10,7 @@ use super::failures::Failures;
 use super::plan::Plan;
 use super::probing::Probes;
 use super::schedule::INTERACTIVE_DURATION;
-use super::step::Step;
+use super::step::SearchContext;
 use crate::concealment::Concealment;
 use crate::context::Shared;
 use crate::graph::Graph;
@@ -22,7 +22,7 @@ use crate::wire::decode_hints;
 const OVERDUE_PROBE_PENALTY_MS: u32 = 300;
 
 #[derive(Default)]
-pub struct Knowledge {
+pub struct SearchCache {
     /// The bytes from the payee's invoice or address. An empty `overlay` is decoded from them.
     hints: Box<[u8]>,
     /// The edges from the hints and from answers.
@@ -32,7 +32,7 @@ pub struct Knowledge {
     pub probes: Probes,
 }
 
-impl Knowledge {
+impl SearchCache {
     pub fn new(hints: &[u8]) -> Self {
         Self { hints: hints.into(), ..Self::default() }
     }
@@ -52,7 +52,7 @@ impl Knowledge {
         self.overlay = Graph::default();
     }
 
-    pub fn load_hints(&mut self, step: &Step<'_>) {
+    pub fn load_hints(&mut self, step: &SearchContext<'_>) {
         if self.overlay.get_edge_count() == 0 {
             let tick = step.shared.get_tick(step.order.started_at);
             // An address does not tell its age, and any answer is newer.
@@ -61,18 +61,18 @@ impl Knowledge {
         }
     }
 
-    pub fn handle_answer(&mut self, step: &Step<'_>, answer: &Graph) {
+    pub fn handle_answer(&mut self, step: &SearchContext<'_>, answer: &Graph) {
         let concealment = Concealment::new(step.get_payer(), Some(step.order.payee));
         self.overlay.merge(&concealment.reveal_graph(answer, &self.create_snapshot(step)));
         self.discovery.handle_answer();
     }
 
-    pub fn create_snapshot(&self, step: &Step<'_>) -> Graph {
+    pub fn create_snapshot(&self, step: &SearchContext<'_>) -> Graph {
         step.shared.create_snapshot(&self.overlay, step.now, step.radio)
     }
 
     /// Prices every known hop for a lock of `amount`.
-    pub fn create_plan(&self, step: &Step<'_>, amount: Amount) -> Plan {
+    pub fn create_plan(&self, step: &SearchContext<'_>, amount: Amount) -> Plan {
         let mut plan = Plan::new(step, self.create_snapshot(step), amount);
         self.failures.apply_penalties(&mut plan, step.now);
         for &relay in self.probes.iter_overdue_routes(step.now).flatten() {
@@ -91,7 +91,7 @@ impl Knowledge {
 
     /// Drops what exceeds `max_edge_count`, keeping the edges that `plan` uses, then its best
     /// paths, then the payee's inbound edges.
-    pub fn trim_overlay(&mut self, step: &Step<'_>, plan: &Plan, max_edge_count: usize) {
+    pub fn trim_overlay(&mut self, step: &SearchContext<'_>, plan: &Plan, max_edge_count: usize) {
         if self.overlay.get_edge_count() <= max_edge_count {
             return;
         }
@@ -117,7 +117,7 @@ impl Knowledge {
     /// Excludes the hop to `route[index]`, which refused `amount`, for at least `min_delay`.
     pub fn record_failure(
         &mut self,
-        step: &mut Step<'_>,
+        step: &mut SearchContext<'_>,
         (route, amount): (&[Address], Amount),
         (index, cause): (usize, ReleaseCause),
         min_delay: Duration,
@@ -135,7 +135,7 @@ impl Knowledge {
     /// Lets the next searches avoid `hop` too.
     fn cache_failure(
         &self,
-        step: &mut Step<'_>,
+        step: &mut SearchContext<'_>,
         [from, to]: [Address; 2],
         amount: Amount,
         cause: ReleaseCause,

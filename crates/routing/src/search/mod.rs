@@ -24,13 +24,13 @@ use self::diagnosis::{
 };
 use self::failures::Failures;
 pub use self::flow::estimate_max_sendable;
-use self::knowledge::Knowledge;
+use self::knowledge::SearchCache;
 use self::plan::Plan;
 use self::schedule::ANSWER_TIMEOUT;
 pub use self::schedule::{INTERACTIVE_DURATION, MAX_INTERACTIVE_TIMEOUT};
 use self::split::{Purpose, Split};
 pub use self::step::Timers;
-use self::step::{Order, Step};
+use self::step::{Order, SearchContext};
 use self::whole::WholePayment;
 use crate::cache::Loads;
 use crate::context::Shared;
@@ -66,7 +66,7 @@ pub enum Event<'a> {
 
 /// What the other searches leave to one search.
 #[derive(Clone, Copy)]
-pub struct Allowance {
+pub struct SearchBudget {
     /// Whether the congestion window has room.
     pub may_send: bool,
     /// Whether the payer has so many searches that the window paces them.
@@ -102,7 +102,7 @@ impl Search {
             quote: QuoteOptions::default(),
         };
         let strategy = Strategy {
-            knowledge: Knowledge::new(request.hints),
+            knowledge: SearchCache::new(request.hints),
             whole: WholePayment::new(now),
             is_quoted: quoted_parts.is_some(),
             split: quoted_parts.map(|parts| Split::new(Purpose::Payment, parts)),
@@ -189,15 +189,21 @@ impl Search {
         shared: &mut Shared,
         (now, radio): (Instant, &dyn Radio),
         event: Event<'_>,
-        allowance: Allowance,
+        budget: SearchBudget,
     ) -> Result<(), FailureReason> {
         let Self { order, timers, queued_at, strategy } = self;
         let (schedule, give_up_at) = (order.get_schedule(now), order.get_give_up_time());
-        let may_send =
-            allowance.may_send || schedule.is_interactive || now < timers.in_flight_until;
+        let may_send = budget.may_send || schedule.is_interactive || now < timers.in_flight_until;
         (timers.wake_at, timers.replan_from) = (give_up_at, None);
-        let step =
-            &mut Step { shared, radio, order, now, schedule, timers, is_batch: allowance.is_batch };
+        let step = &mut SearchContext {
+            shared,
+            radio,
+            order,
+            now,
+            schedule,
+            timers,
+            is_batch: budget.is_batch,
+        };
         strategy.knowledge.load_hints(step);
         strategy.handle_event(step, event)?;
         if let Some(queued_at) = queued_at.take() {
@@ -209,7 +215,7 @@ impl Search {
         let has_confirmation =
             strategy.knowledge.probes.iter_current(now).any(|probe| probe.round_trip.is_some());
         if may_send || has_confirmation || now >= give_up_at {
-            return strategy.advance(step, allowance.max_edge_count);
+            return strategy.advance(step, budget.max_edge_count);
         }
         *queued_at = Some(now);
         Ok(())
@@ -218,7 +224,7 @@ impl Search {
 
 #[derive(Default)]
 struct Strategy {
-    knowledge: Knowledge,
+    knowledge: SearchCache,
     whole: WholePayment,
     /// While it is present, `whole` is suspended.
     split: Option<Box<Split>>,
@@ -236,7 +242,11 @@ struct Strategy {
 }
 
 impl Strategy {
-    fn handle_event(&mut self, step: &mut Step<'_>, event: Event<'_>) -> Result<(), FailureReason> {
+    fn handle_event(
+        &mut self,
+        step: &mut SearchContext<'_>,
+        event: Event<'_>,
+    ) -> Result<(), FailureReason> {
         match event {
             Event::Timeout => {}
             Event::Answer { graph, is_congested } => {
@@ -257,7 +267,7 @@ impl Strategy {
 
     fn handle_probe_result(
         &mut self,
-        step: &mut Step<'_>,
+        step: &mut SearchContext<'_>,
         route: &[Address],
         failure: Option<(usize, ReleaseCause)>,
         reports: Option<&[RelayReport]>,
@@ -285,7 +295,7 @@ impl Strategy {
 
     fn handle_release(
         &mut self,
-        step: &mut Step<'_>,
+        step: &mut SearchContext<'_>,
         route: &[Address],
         amount: Option<Amount>,
         (index, cause): (usize, ReleaseCause),
@@ -326,7 +336,11 @@ impl Strategy {
     }
 
     /// Does what is due. Afterwards the overlay holds at most `max_edge_count` edges.
-    fn advance(&mut self, step: &mut Step<'_>, max_edge_count: usize) -> Result<(), FailureReason> {
+    fn advance(
+        &mut self,
+        step: &mut SearchContext<'_>,
+        max_edge_count: usize,
+    ) -> Result<(), FailureReason> {
         let mut peers = step.shared.table.get_own_channels().keys();
         let has_link = !step.radio.get_neighbors().is_empty()
             || peers.any(|&peer| step.radio.estimate_path(peer).may_be_live());
@@ -379,7 +393,7 @@ impl Strategy {
     }
 
     /// A search whose routes are all too expensive, or at their funding limit, waits only for an answer.
-    fn get_idle_timeout(&self, step: &Step<'_>) -> Duration {
+    fn get_idle_timeout(&self, step: &SearchContext<'_>) -> Duration {
         let last_failure = self.knowledge.failures.iter_hops().next();
         let is_limited = matches!(last_failure, Some((_, ReleaseCause::FundingLimit)))
             && step.timers.replan_from.is_some();
@@ -393,7 +407,7 @@ impl Strategy {
     }
 
     /// Ends the search if no own channel can cover the amount, however its open locks resolve.
-    fn check_own_channels(&self, step: &mut Step<'_>) -> Result<(), FailureReason> {
+    fn check_own_channels(&self, step: &mut SearchContext<'_>) -> Result<(), FailureReason> {
         let attempts = self.whole.get_attempts();
         let funds = step.iter_open_channels().map(|own| own.outbound.saturating_add(own.locked));
         // A released attempt may be followed by a split.
@@ -409,7 +423,7 @@ impl Strategy {
         diagnose_own_channels(step).map_or(Ok(()), Err)
     }
 
-    fn diagnose_failure(&self, step: &Step<'_>, plan: &Plan) -> FailureReason {
+    fn diagnose_failure(&self, step: &SearchContext<'_>, plan: &Plan) -> FailureReason {
         let (open_attempts, failures) =
             (self.whole.get_attempts().get_open(), &self.knowledge.failures);
         if open_attempts.is_empty() {
@@ -436,7 +450,7 @@ impl Strategy {
         }
     }
 
-    fn may_start_split(&self, step: &Step<'_>) -> bool {
+    fn may_start_split(&self, step: &SearchContext<'_>) -> bool {
         self.split.is_none()
             && step.order.max_open_attempt_count > 1
             && self.whole.get_attempts().get_open().is_empty()
@@ -445,7 +459,7 @@ impl Strategy {
     }
 
     /// Whether no own channel covers the amount, with the fees if those are known.
-    fn lacks_own_channel(&self, step: &Step<'_>) -> bool {
+    fn lacks_own_channel(&self, step: &SearchContext<'_>) -> bool {
         let reason = self.whole.get_unaffordable_reason();
         matches!(reason, Some(FailureReason::InsufficientFunds { .. }))
             || diagnose_own_channels(step).is_some()
@@ -453,7 +467,7 @@ impl Strategy {
 
     /// Whether the channels of the payee or of relays are too small for the best path of `plan`,
     /// and could carry the amount together.
-    fn lacks_wide_route(&self, step: &Step<'_>, plan: &Plan) -> bool {
+    fn lacks_wide_route(&self, step: &SearchContext<'_>, plan: &Plan) -> bool {
         let (amount, failures) = (step.order.amount, &self.knowledge.failures);
         if is_payee_full(step, plan) {
             return false;
@@ -478,7 +492,7 @@ impl Strategy {
     /// Does what is due in the split, and ends it if one route suffices, or may once balances change.
     fn advance_split(
         &mut self,
-        step: &mut Step<'_>,
+        step: &mut SearchContext<'_>,
         max_edge_count: usize,
     ) -> Result<(), FailureReason> {
         let Some(mut split) = self.split.take() else { return Ok(()) };
@@ -514,7 +528,7 @@ impl Strategy {
 }
 
 /// Whether all channels of an invoice's payee hold too little for it. The balances in an address may be old.
-fn is_payee_full(step: &Step<'_>, plan: &Plan) -> bool {
+fn is_payee_full(step: &SearchContext<'_>, plan: &Plan) -> bool {
     let inbound: Amount = plan.iter_last_hops().map(|hop| plan.get_max_balance(hop)).sum();
     inbound < step.order.amount && plan.has_all_last_hops() && step.order.is_invoice
 }

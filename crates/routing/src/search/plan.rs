@@ -6,7 +6,7 @@ use meshpay_base::Address;
 use meshpay_protocol::Amount;
 use meshpay_protocol::limits::MAX_PART_COUNT;
 
-use super::step::{Step, iter_hops};
+use super::step::{SearchContext, iter_hops};
 use crate::cost::{CostModel, find_diverse_edges};
 use crate::graph::{Edge, Graph};
 use crate::path::{BLOCKED, Costs, Hop, PathTree, add_penalty, find_path};
@@ -34,7 +34,7 @@ pub struct Plan {
 }
 
 impl Plan {
-    pub fn new(step: &Step<'_>, graph: Graph, amount: Amount) -> Self {
+    pub fn new(step: &SearchContext<'_>, graph: Graph, amount: Amount) -> Self {
         let (payer, payee) = (step.get_payer(), step.order.payee);
         let ends = graph.find_vertex(payer).zip(graph.find_vertex(payee)).map(Into::into);
         let model = step.shared.create_cost_model(&graph, ends, step.now, step.radio);
@@ -116,7 +116,7 @@ impl Plan {
     /// The nodes of `path` with the relays' fees for `amount`.
     pub fn price_path(
         &self,
-        step: &Step<'_>,
+        step: &SearchContext<'_>,
         path: &[Hop],
         amount: Amount,
     ) -> Vec<meshpay_protocol::Hop> {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use meshpay_base::{Address, Instant};
 use meshpay_protocol::{Amount, Hop};
 
-use super::step::{Route, Step};
+use super::step::{Route, SearchContext};
 use crate::fees::list_nodes;
 use crate::{Output, ProbeRequest, ProbeTerms};
 
@@ -56,7 +56,7 @@ impl Probes {
     /// relay reports its balance and fees.
     pub fn send_probe(
         &mut self,
-        step: &mut Step<'_>,
+        step: &mut SearchContext<'_>,
         hops: Vec<Hop>,
         delay: Duration,
         amount: Option<Amount>,

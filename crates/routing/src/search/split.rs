@@ -12,10 +12,10 @@ use meshpay_protocol::{Amount, FailureReason, ReleaseCause};
 use super::attempts::MAX_ATTEMPT_COUNT;
 use super::diagnosis::{diagnose_carried_hop, diagnose_own_channels, diagnose_shortfall};
 use super::flow::{Capacities, Division, Flow};
-use super::knowledge::Knowledge;
+use super::knowledge::SearchCache;
 use super::plan::Plan;
 use super::schedule::ANSWER_TIMEOUT;
-use super::step::{Step, iter_hops};
+use super::step::{SearchContext, iter_hops};
 use crate::cache::Loads;
 use crate::fees::{Part, sum_fees};
 use crate::probe::RelayReport;
@@ -89,7 +89,7 @@ impl Split {
     /// Takes the `reports` of the relays of `route`, up to the hop that failed.
     pub fn handle_reports(
         &mut self,
-        step: &mut Step<'_>,
+        step: &mut SearchContext<'_>,
         route: &[Address],
         reports: &[RelayReport],
     ) {
@@ -103,8 +103,8 @@ impl Split {
     /// Handles the release of the part with `route` and `amount`. Returns whether it was open.
     pub fn handle_release(
         &mut self,
-        step: &mut Step<'_>,
-        knowledge: &mut Knowledge,
+        step: &mut SearchContext<'_>,
+        knowledge: &mut SearchCache,
         (route, amount): (&[Address], Amount),
         failure: (usize, ReleaseCause),
     ) -> bool {
@@ -126,8 +126,8 @@ impl Split {
     /// Does what is due. Returns a part that carries the whole amount, which is left to the caller.
     pub fn advance(
         &mut self,
-        step: &mut Step<'_>,
-        knowledge: &mut Knowledge,
+        step: &mut SearchContext<'_>,
+        knowledge: &mut SearchCache,
         plan: &mut Plan,
     ) -> Result<Option<Part>, FailureReason> {
         let locked = self.open_parts.iter().map(|part| part.amount).sum();
@@ -162,14 +162,14 @@ impl Split {
     }
 
     /// The parts of a quote on only the hops that have reported, if those suffice.
-    fn find_reported_parts(&self, step: &Step<'_>, plan: &Plan) -> Option<Vec<Part>> {
+    fn find_reported_parts(&self, step: &SearchContext<'_>, plan: &Plan) -> Option<Vec<Part>> {
         let flow = self.compute_flow(step, plan, step.order.amount, Estimate::Zero);
         let needed = if self.purpose == Purpose::MaxQuote { Amount(1) } else { step.order.amount };
         (needed <= flow.sum_amounts() && diagnose_direct_part(step, plan, &flow).is_none())
             .then_some(flow.parts)
     }
 
-    fn are_quoted_parts_usable(&self, step: &Step<'_>, knowledge: &Knowledge) -> bool {
+    fn are_quoted_parts_usable(&self, step: &SearchContext<'_>, knowledge: &SearchCache) -> bool {
         let mut needed = Loads::new();
         add_loads(&mut needed, step.get_payer(), &self.quoted_parts);
         needed.into_iter().all(|(hop, amount)| {
@@ -183,8 +183,8 @@ impl Split {
     /// The parts for `amount`, or none while the split waits for reports or routes.
     fn divide_amount(
         &mut self,
-        step: &mut Step<'_>,
-        knowledge: &mut Knowledge,
+        step: &mut SearchContext<'_>,
+        knowledge: &mut SearchCache,
         plan: &mut Plan,
         amount: Amount,
     ) -> Result<Vec<Part>, FailureReason> {
@@ -231,7 +231,7 @@ impl Split {
     }
 
     /// Whether a quote that falls short would be covered with the channels that its invoice excludes.
-    fn needs_excluded_hop(&self, step: &Step<'_>, knowledge: &Knowledge) -> bool {
+    fn needs_excluded_hop(&self, step: &SearchContext<'_>, knowledge: &SearchCache) -> bool {
         let amount = step.order.amount;
         !step.order.quote.excluded_peers.is_empty() && {
             let plan = knowledge.create_plan(step, Amount(1));
@@ -253,7 +253,7 @@ impl Split {
 
     fn compute_flow(
         &self,
-        step: &Step<'_>,
+        step: &SearchContext<'_>,
         plan: &Plan,
         amount: Amount,
         estimate: Estimate,
@@ -284,8 +284,8 @@ impl Split {
     /// Probes those of `parts` that have a hop without a report. Returns whether there is any.
     fn wait_for_reports(
         &mut self,
-        step: &mut Step<'_>,
-        Knowledge { probes, .. }: &mut Knowledge,
+        step: &mut SearchContext<'_>,
+        SearchCache { probes, .. }: &mut SearchCache,
         plan: &Plan,
         parts: &[Part],
     ) -> bool {
@@ -311,8 +311,8 @@ impl Split {
     /// or for a hop to recover. The wait starts again whenever the flow grows.
     fn wait_for_routes(
         &mut self,
-        step: &mut Step<'_>,
-        knowledge: &mut Knowledge,
+        step: &mut SearchContext<'_>,
+        knowledge: &mut SearchCache,
         (flow, missing): (&Flow, Amount),
         reason: FailureReason,
         lacks_reports: bool,
@@ -351,7 +351,7 @@ impl Split {
 
     fn start_parts(
         &mut self,
-        step: &mut Step<'_>,
+        step: &mut SearchContext<'_>,
         mut parts: Vec<Part>,
     ) -> Result<Option<Part>, FailureReason> {
         let (search, max_fee) = (step.order.id, step.order.max_fee);
@@ -400,18 +400,22 @@ impl Split {
 }
 
 /// When a split stops waiting, since a result in time is better than a timeout.
-fn compute_last_step_time(step: &Step<'_>) -> Instant {
+fn compute_last_step_time(step: &SearchContext<'_>) -> Instant {
     step.order.started_at + step.schedule.give_up_delay * 7 / 8
 }
 
 /// Names the channel with the payee if `flow` uses it without a live path. No probe tests that channel.
-fn diagnose_direct_part(step: &Step<'_>, plan: &Plan, flow: &Flow) -> Option<FailureReason> {
+fn diagnose_direct_part(
+    step: &SearchContext<'_>,
+    plan: &Plan,
+    flow: &Flow,
+) -> Option<FailureReason> {
     let direct = flow.parts.iter().find(|part| part.hops.len() == 1)?;
     diagnose_carried_hop(step, plan, &plan.find_route(&direct.get_route()))
 }
 
 /// Why no probe has brought the balances of the best path.
-fn diagnose_missing_reports(step: &Step<'_>, plan: &Plan) -> FailureReason {
+fn diagnose_missing_reports(step: &SearchContext<'_>, plan: &Plan) -> FailureReason {
     let path = plan.find_path(&plan.costs).unwrap_or_default();
     diagnose_carried_hop(step, plan, &path).unwrap_or(FailureReason::Timeout)
 }
@@ -428,8 +432,8 @@ fn add_loads(loads: &mut Loads, payer: Address, parts: &[Part]) {
 
 /// Asks for routes that carry a quarter of what is `missing`, around the hops that `flow` fills.
 fn ask_for_routes(
-    step: &mut Step<'_>,
-    knowledge: &mut Knowledge,
+    step: &mut SearchContext<'_>,
+    knowledge: &mut SearchCache,
     plan: &Plan,
     flow: &Flow,
     missing: Amount,

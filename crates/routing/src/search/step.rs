@@ -57,7 +57,7 @@ pub struct Timers {
     pub turn_count: u32,
 }
 
-pub struct Step<'a> {
+pub struct SearchContext<'a> {
     pub shared: &'a mut Shared,
     pub radio: &'a dyn Radio,
     pub order: &'a Order,
@@ -68,7 +68,7 @@ pub struct Step<'a> {
     pub is_batch: bool,
 }
 
-impl Step<'_> {
+impl SearchContext<'_> {
     pub fn get_payer(&self) -> Address {
         self.shared.config.address
     }

@@ -6,11 +6,11 @@ use meshpay_base::{Address, Instant};
 use meshpay_protocol::{FailureReason, Hop, ReleaseCause};
 
 use super::attempts::{Attempts, Unaffordable, check_affordable, find_affordable_path};
-use super::knowledge::Knowledge;
+use super::knowledge::SearchCache;
 use super::plan::Plan;
 use super::probing::{Probes, SentProbe};
 use super::schedule::MAX_INTERACTIVE_TIMEOUT;
-use super::step::{Step, iter_hops};
+use super::step::{SearchContext, iter_hops};
 use crate::path;
 
 /// How long a search stays cautious after a report of congestion (`journal/source-control.md`), on a
@@ -95,7 +95,7 @@ impl WholePayment {
     }
 
     /// Whether the payment has met congestion, and has the time to wait for its end.
-    fn is_deferrable(&self, step: &Step<'_>) -> bool {
+    fn is_deferrable(&self, step: &SearchContext<'_>) -> bool {
         self.is_congested(step.now)
             && !step.schedule.is_interactive
             && step.order.timeout > MAX_INTERACTIVE_TIMEOUT
@@ -113,8 +113,8 @@ impl WholePayment {
 
     pub fn handle_probe_refusal(
         &mut self,
-        step: &mut Step<'_>,
-        knowledge: &mut Knowledge,
+        step: &mut SearchContext<'_>,
+        knowledge: &mut SearchCache,
         route: &[Address],
         failure: (usize, ReleaseCause),
     ) {
@@ -127,8 +127,8 @@ impl WholePayment {
     /// Handles the release of the attempt on `route`. Returns whether it was open.
     pub fn handle_release(
         &mut self,
-        step: &mut Step<'_>,
-        knowledge: &mut Knowledge,
+        step: &mut SearchContext<'_>,
+        knowledge: &mut SearchCache,
         route: &[Address],
         failure: (usize, ReleaseCause),
     ) -> bool {
@@ -153,8 +153,8 @@ impl WholePayment {
 
     fn record_failure(
         &mut self,
-        step: &mut Step<'_>,
-        knowledge: &mut Knowledge,
+        step: &mut SearchContext<'_>,
+        knowledge: &mut SearchCache,
         route: &[Address],
         failure: (usize, ReleaseCause),
     ) {
@@ -168,7 +168,12 @@ impl WholePayment {
     }
 
     /// Sends the queries, the probes and the attempt that are due.
-    pub fn advance(&mut self, step: &mut Step<'_>, knowledge: &mut Knowledge, plan: &mut Plan) {
+    pub fn advance(
+        &mut self,
+        step: &mut SearchContext<'_>,
+        knowledge: &mut SearchCache,
+        plan: &mut Plan,
+    ) {
         if step.radio.is_congested() {
             self.handle_congestion(step.now);
         }
@@ -185,7 +190,7 @@ impl WholePayment {
     }
 
     /// Brings the hedge of carried attempts forward once a live path has appeared.
-    fn watch_carried_attempts(&mut self, step: &mut Step<'_>, plan: &Plan) {
+    fn watch_carried_attempts(&mut self, step: &mut SearchContext<'_>, plan: &Plan) {
         if self.carry_delay.is_zero() || self.attempts.get_hedge_time() <= step.now {
             return;
         }
@@ -199,7 +204,7 @@ impl WholePayment {
         }
     }
 
-    fn is_attempt_allowed(&self, step: &Step<'_>, time: Instant) -> bool {
+    fn is_attempt_allowed(&self, step: &SearchContext<'_>, time: Instant) -> bool {
         let max_count = if self.is_congested(time) { 1 } else { step.schedule.max_parallel_count };
         let open_count = self.attempts.get_open().len();
         !self.attempts.is_exhausted()
@@ -207,7 +212,12 @@ impl WholePayment {
             && (open_count == 0 || time >= self.attempts.get_hedge_time())
     }
 
-    fn try_next_route(&mut self, step: &mut Step<'_>, knowledge: &mut Knowledge, plan: &mut Plan) {
+    fn try_next_route(
+        &mut self,
+        step: &mut SearchContext<'_>,
+        knowledge: &mut SearchCache,
+        plan: &mut Plan,
+    ) {
         let now = step.now;
         if self.carry_delay.is_zero() && now > self.attempts.get_hedge_time() {
             // No other route was cheap enough when the hedge became due.
@@ -255,7 +265,11 @@ impl WholePayment {
     }
 
     /// Locks on the fastest confirmed route that is still usable. Returns whether there is one.
-    fn try_confirmed_route(&mut self, step: &mut Step<'_>, knowledge: &mut Knowledge) -> bool {
+    fn try_confirmed_route(
+        &mut self,
+        step: &mut SearchContext<'_>,
+        knowledge: &mut SearchCache,
+    ) -> bool {
         let is_usable = |probe: &SentProbe| {
             check_affordable(step, &probe.hops).is_ok()
                 && !self.attempts.is_open(&probe.route)
@@ -275,7 +289,7 @@ impl WholePayment {
     /// The cheapest path if it can arrive in time, and otherwise the cheapest that may be live.
     fn select_path(
         &mut self,
-        step: &Step<'_>,
+        step: &SearchContext<'_>,
         probes: &Probes,
         plan: &mut Plan,
     ) -> Option<(Vec<path::Hop>, Vec<Hop>)> {
@@ -301,8 +315,8 @@ impl WholePayment {
     /// Starts probing if a lock on `path` is likely to fail. Returns until when that lock waits.
     fn wait_for_probes(
         &mut self,
-        step: &Step<'_>,
-        knowledge: &Knowledge,
+        step: &SearchContext<'_>,
+        knowledge: &SearchCache,
         plan: &Plan,
         path: &[path::Hop],
     ) -> Option<Instant> {
@@ -342,7 +356,7 @@ impl WholePayment {
     }
 
     /// Probes the cheapest routes that overlap little, if a round is due.
-    fn send_probes(&mut self, step: &mut Step<'_>, probes: &mut Probes, plan: &Plan) {
+    fn send_probes(&mut self, step: &mut SearchContext<'_>, probes: &mut Probes, plan: &Plan) {
         let now = step.now;
         if self.is_deferrable(step) {
             self.probe_round_at = self.probe_round_at.map(|time| time.max(self.backoff_until));
@@ -361,7 +375,7 @@ impl WholePayment {
         step.schedule_wake(self.probe_round_at);
     }
 
-    fn run_probe_round(&self, step: &mut Step<'_>, probes: &mut Probes, plan: &Plan) {
+    fn run_probe_round(&self, step: &mut SearchContext<'_>, probes: &mut Probes, plan: &Plan) {
         let (now, amount) = (step.now, step.order.amount);
         let mut costs = plan.block_nodes(|reach| {
             reach.get_carry_ms() > MAX_PROBED_DELAY_MS && !reach.may_be_live()
@@ -388,7 +402,7 @@ impl WholePayment {
         }
     }
 
-    pub fn start_attempt(&mut self, step: &mut Step<'_>, hops: Vec<Hop>, delay: Duration) {
+    pub fn start_attempt(&mut self, step: &mut SearchContext<'_>, hops: Vec<Hop>, delay: Duration) {
         let hedge_factor = HEDGE_DELAY_FACTORS[usize::from(!self.carry_delay.is_zero())];
         self.attempts.start_attempt(step, hops, delay, hedge_factor);
         let live_delay = delay.saturating_sub(self.carry_delay);

@@ -129,7 +129,7 @@ pub struct Network {
     pub stored_tables: BTreeMap<usize, Vec<u8>>,
     pub attempted_idle_searches: BTreeSet<SearchId>,
     pub now: Instant,
-    pub upkeep_byte_count: usize,
+    pub gossip_byte_count: usize,
     pub max_known_channel_count: usize,
     options: RouterOptions,
     events: BTreeMap<(Instant, u64), (usize, Event)>,
@@ -156,7 +156,7 @@ impl Network {
             stored_tables: BTreeMap::new(),
             attempted_idle_searches: BTreeSet::new(),
             now: Instant(0),
-            upkeep_byte_count: 0,
+            gossip_byte_count: 0,
             max_known_channel_count: 0,
             options,
             events: BTreeMap::new(),
@@ -390,10 +390,10 @@ impl Network {
         self.mesh.flat_nodes.contains(&node) || self.mesh.silent_nodes.contains(&node)
     }
 
-    fn send_event(&mut self, [node, target]: [usize; 2], is_upkeep: bool, event: Event) {
+    fn send_event(&mut self, [node, target]: [usize; 2], is_gossip: bool, event: Event) {
         let is_adjacent = self.mesh.are_neighbors(node, target);
         self.payment.discovery_message_count +=
-            usize::from(!is_upkeep && !is_adjacent && self.payment.attempt_count == 0);
+            usize::from(!is_gossip && !is_adjacent && self.payment.attempt_count == 0);
         let has_path =
             self.mesh.carry_delay.is_none() || (is_adjacent && self.mesh.has_live_neighbors);
         if has_path && !self.is_deaf(node) && !self.is_deaf(target) {
@@ -434,11 +434,11 @@ impl Network {
         while let Some(output) = self.routers[node].poll_output() {
             match output {
                 Output::Send { destination, class, payload, .. } => {
-                    let is_upkeep = class == meshpay_routing::TrafficClass::Upkeep;
-                    self.upkeep_byte_count += if is_upkeep { payload.len() } else { 0 };
+                    let is_gossip = class == meshpay_routing::TrafficClass::Gossip;
+                    self.gossip_byte_count += if is_gossip { payload.len() } else { 0 };
                     self.send_event(
                         [node, get_node(destination)],
-                        is_upkeep,
+                        is_gossip,
                         Event::Message(node, payload),
                     );
                 }

@@ -45,7 +45,7 @@ pub struct Balance {
     pub max_sendable_cents: u64,
     /// The most that one payment can bring now, over the channels whose peers are in reach.
     pub max_receivable_cents: u64,
-    /// The ledger account's balance at the last ledger visit.
+    /// The ledger account's balance at the last ledger sync.
     pub account_cents: u64,
     /// Whether `owned_cents` rests on data that may be old: a channel peer or the other end of a
     /// reservation has not answered since the node started, or the ledger has not since a restore, a

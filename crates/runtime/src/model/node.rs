@@ -27,9 +27,9 @@ pub struct Info {
     pub kind: NodeKind,
     /// The node's wall clock.
     pub time: u64,
-    /// The time of the last ledger visit by the ledger's clock; 0 before the first.
+    /// The time of the last ledger sync by the ledger's clock; 0 before the first.
     pub ledger_time: u64,
-    /// `complete`; `unverified` until every channel has resumed and the node has visited the ledger
+    /// `complete`; `unverified` until every channel has resumed and the node has synced with the ledger
     /// since its start; or `lost` once the node has run on an old or empty store.
     #[schema(value_type = String)]
     pub history: api::HistoryState,

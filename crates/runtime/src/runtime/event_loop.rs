@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use meshpay_node::api::{Request, WalletEvent};
 use meshpay_node::{Input, Node, Output, RequestId};
-use meshpay_protocol::ledger::{Signed, Visit};
+use meshpay_protocol::ledger::{Signed, SyncRequest};
 use meshpay_protocol::{PaymentStatus, WriteBatch};
 use tokio::task::{JoinError, JoinSet};
 
@@ -15,9 +15,9 @@ use super::handle::{Call, ReplySender, deduct_delay};
 use super::{Fault, NodeRuntime};
 use crate::RedbStore;
 use crate::clock::get_system_time;
+use crate::copy_marker::save_channel_list;
 use crate::link::{LinkDriver, LinkEvent};
 use crate::model::{ErrorBody, ErrorCode};
-use crate::witness::save_channel_list;
 
 /// Requests that the node has not answered, and whose client still waits.
 const MAX_OPEN_REQUEST_COUNT: usize = 16_384;
@@ -30,7 +30,7 @@ pub(super) struct EventLoop<'a, L> {
     links: &'a mut L,
     node: Node,
     store: Arc<RedbStore>,
-    /// At most one commit and one ledger visit.
+    /// At most one commit and one ledger sync.
     tasks: JoinSet<Result<Input, Fault>>,
     is_committing: bool,
     replies: HashMap<RequestId, ReplySender>,
@@ -209,7 +209,7 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
                 self.links.send_frame(link, bytes, payment_byte_count);
             }
             Output::Commit(batch) => self.start_commit(batch),
-            Output::Ledger(visit) => self.start_ledger_visit(visit),
+            Output::Ledger(sync_request) => self.start_ledger_sync(sync_request),
             Output::Reply { id, result } => {
                 if let Some(reply) = self.replies.remove(&id) {
                     // The client may have disconnected.
@@ -246,16 +246,17 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
         });
     }
 
-    fn start_ledger_visit(&mut self, visit: Box<Signed<Visit>>) {
+    fn start_ledger_sync(&mut self, sync_request: Box<Signed<SyncRequest>>) {
         let (ledger, identity) = (self.runtime.config.ledger, self.runtime.identity.clone());
         self.tasks.spawn(async move {
             let Some(address) = ledger else {
                 return Ok(Input::Ledger(Err("config.toml sets no `ledger` address".into())));
             };
-            let cause = match meshpay_ledger::Client::new(address).visit(&identity, *visit).await {
-                Ok(view) => return Ok(Input::Ledger(Ok(view))),
-                Err(cause) => cause,
-            };
+            let cause =
+                match meshpay_ledger::Client::new(address).sync(&identity, *sync_request).await {
+                    Ok(view) => return Ok(Input::Ledger(Ok(view))),
+                    Err(cause) => cause,
+                };
             if matches!(cause, meshpay_ledger::ClientError::OtherVersion(_)) {
                 tracing::warn!(%cause, "the ledger runs another release");
             }

@@ -7,7 +7,7 @@ use super::{Answer, Wallet, call_node};
 use crate::model::{Channel, CloseChannelRequest, OpenChannelRequest, OpenChannelResponse};
 
 impl Wallet {
-    /// Returns all channels with their open locks, and then the proposals as of the last ledger visit.
+    /// Returns all channels with their open locks, and then the proposals as of the last ledger sync.
     pub async fn list_channels(&self) -> Answer<Vec<Channel>> {
         let channels = call_node!(self, Request::ListChannels, Response::Channels);
         let mut proposals = call_node!(self, Request::ListProposals, Response::Proposals);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meshpay_base::Address;
-use meshpay_node::api::{Contact, InvoiceQuery, NodeInfo, Request, Response};
+use meshpay_node::api::{InvoiceQuery, NodeInfo, Reachability, Request, Response};
 
 use super::takings::describe_filling;
 use super::{Answer, Wallet, call_node};
@@ -54,7 +54,7 @@ impl Wallet {
         query: Option<InvoiceQuery>,
         max_age: Duration,
         timeout: Duration,
-    ) -> Answer<Vec<Contact>> {
+    ) -> Answer<Vec<Reachability>> {
         let create_request = |max_age| Request::ProbePeers { peers: peers.clone(), query, max_age };
         self.poll_contacts(create_request, max_age, timeout).await
     }
@@ -64,7 +64,7 @@ impl Wallet {
         &self,
         max_age: Duration,
         timeout: Duration,
-    ) -> Answer<Vec<Contact>> {
+    ) -> Answer<Vec<Reachability>> {
         self.poll_contacts(|max_age| Request::ProbeReservations { max_age }, max_age, timeout).await
     }
 
@@ -73,15 +73,15 @@ impl Wallet {
         create_request: impl Fn(Duration) -> Request,
         mut max_age: Duration,
         timeout: Duration,
-    ) -> Answer<Vec<Contact>> {
+    ) -> Answer<Vec<Reachability>> {
         let (deadline, mut delay) =
             (self.handle.clock.get_instant() + timeout, Duration::from_millis(1));
         loop {
             let request = create_request(max_age);
-            let contacts = call_node!(self, request, Response::Contacts);
+            let contacts = call_node!(self, request, Response::Reachability);
             let is_late = deadline <= self.handle.clock.get_instant();
-            if !contacts.contains(&Contact::Expected)
-                && (is_late || !contacts.contains(&Contact::Absent))
+            if !contacts.contains(&Reachability::Expected)
+                && (is_late || !contacts.contains(&Reachability::Absent))
             {
                 return Ok(contacts);
             }

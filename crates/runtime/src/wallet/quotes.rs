@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meshpay_node::api::{self, ApiError, Contact, InvoiceQuery, Request, Response};
+use meshpay_node::api::{self, ApiError, InvoiceQuery, Reachability, Request, Response};
 use meshpay_protocol::text::{Invoice, Target};
 use meshpay_protocol::{Amount, FailureReason, FundingLimits, NodeKey};
 
@@ -78,9 +78,13 @@ impl Wallet {
             let limit = get_remaining_time().unwrap_or(Duration::MAX);
             let contacts = match tokio::time::timeout(limit, probe).await {
                 Ok(contacts) => contacts?,
-                Err(_) => call_node!(self, create_request(Duration::MAX), Response::Contacts),
+                Err(_) => call_node!(self, create_request(Duration::MAX), Response::Reachability),
             };
-            Answer::Ok(if contacts[0] == Contact::Expected { Contact::Absent } else { contacts[0] })
+            Answer::Ok(if contacts[0] == Reachability::Expected {
+                Reachability::Absent
+            } else {
+                contacts[0]
+            })
         };
         let mut contact = probe_payee(MAX_PAYEE_ANSWER_AGE, Duration::ZERO).await?;
         if asked_amount.is_some()
@@ -116,17 +120,17 @@ impl Wallet {
         };
         let timeout = time_limit.map(|it| compute_search_timeout(it, get_elapsed()));
         let mut result = search_routes(timeout).await?;
-        if result.is_ok() && contact == Contact::Absent {
+        if result.is_ok() && contact == Reachability::Absent {
             contact = probe_payee(Duration::MAX, PAYEE_TIMEOUT).await?;
             // The search lacked this reply. In a batch, a second one would count the amount twice.
-            if contact == Contact::Restricted && batch_id.is_none() {
+            if contact == Reachability::Restricted && batch_id.is_none() {
                 let timeout = compute_second_search_timeout(time_limit, get_elapsed());
                 result = search_routes(Some(timeout)).await?;
             }
         }
         let result = match (contact, invoice) {
-            (Contact::Confirmed(refusal), _) => refusal.map_or(result, Err),
-            (Contact::Restricted, _) => result,
+            (Reachability::Confirmed(refusal), _) => refusal.map_or(result, Err),
+            (Reachability::Restricted, _) => result,
             (_, Some(invoice)) if self.is_expired(&invoice).await? => {
                 Err(FailureReason::InvalidInvoice)
             }

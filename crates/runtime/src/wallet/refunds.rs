@@ -19,7 +19,7 @@ const HISTORY_POLL_INTERVAL: Duration = Duration::from_millis(100);
 impl Wallet {
     /// Returns whether the node has a record of every payment that it has made to `payee`.
     ///
-    /// It is `complete` only once the node has visited the ledger since its start.
+    /// It is `complete` only once the node has synced with the ledger since its start.
     pub async fn get_sent_history(&self, payee: NodeKey) -> Answer<HistoryState> {
         Ok(call_node!(self, Request::GetSentHistory { payee }, Response::HistoryState))
     }

@@ -8,7 +8,7 @@ use meshpay_base::NodeKind;
 use meshpay_ledger::wire::{Request, WIRE_VERSION};
 use meshpay_protocol::codec::{decode, decode_versioned, encode, encode_versioned};
 use meshpay_protocol::envelope::Sealer;
-use meshpay_protocol::ledger::{Action, ChannelList, Signed, Submission, Visit, VisitNonce};
+use meshpay_protocol::ledger::{Action, ChannelList, Signed, Submission, SyncNonce, SyncRequest};
 use meshpay_protocol::state::{BootNonce, Operation, OperationList};
 use meshpay_protocol::text::{self, Contact, Invoice};
 use meshpay_protocol::{
@@ -206,7 +206,7 @@ pub(super) const CHANNEL_LIST: Target = Target {
         let mut world = create_world();
         world.close_channel(RELAY, DISHONEST, true);
         let build_seed = |_| {
-            world.pass_visit_interval();
+            world.pass_sync_interval();
             let channels = world.get_ledger().list_channels(&world.get_identity(RELAY).key());
             ChannelList { ledger_time: START, channels, ..ChannelList::default() }.encode()
         };
@@ -214,14 +214,16 @@ pub(super) const CHANNEL_LIST: Target = Target {
     },
 };
 
-/// Visits of a dishonest party. Afterwards no honest node may have lost money.
+/// Syncs of a dishonest party. Afterwards no honest node may have lost money.
 pub(super) const LEDGER_REQUEST: Target = Target {
     name: "ledger-request",
     run: |input| {
-        let Ok(Request::Visit(visit)) = decode_versioned(WIRE_VERSION, input) else { return false };
+        let Ok(Request::SyncRequest(sync_request)) = decode_versioned(WIRE_VERSION, input) else {
+            return false;
+        };
         let mut world = create_world();
         let before = world.get_ledger().clone();
-        let view = world.submit_actions(DISHONEST, visit.body.actions);
+        let view = world.submit_actions(DISHONEST, sync_request.body.actions);
         if *world.get_ledger() != before {
             world.assert_heals();
         }
@@ -239,11 +241,11 @@ pub(super) const LEDGER_REQUEST: Target = Target {
                 Action::Submit { channel, submission },
                 Action::FileProof { condition: lock.condition, proof: proof.clone() },
             ];
-            let visit = Signed::sign(
+            let sync_request = Signed::sign(
                 world.get_identity(DISHONEST),
-                Visit::new(VisitNonce([0; 16]), actions),
+                SyncRequest::new(SyncNonce([0; 16]), actions),
             );
-            encode_versioned(WIRE_VERSION, &Request::Visit(visit))
+            encode_versioned(WIRE_VERSION, &Request::SyncRequest(sync_request))
         };
         world.list_evidence(DISHONEST, RELAY).into_iter().map(build_seed).collect()
     },

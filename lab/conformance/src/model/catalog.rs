@@ -7,8 +7,8 @@ use super::steps::Fault::{
     self, Clock, DiskLoss, ForgedPayment, Forgery, KeyRestore, LostAnswer, Network, Reboot, Stall,
 };
 use super::steps::Request::{
-    self, Attempt, BackUp, CancelInvoice, Close, FailVisit, PassDeadline, PassGracePeriod,
-    PassVisitInterval, Pay, Visit, VisitOnce,
+    self, Attempt, BackUp, CancelInvoice, Close, FailSync, PassDeadline, PassGracePeriod,
+    PassSyncInterval, Pay, SyncLedger, SyncOnce,
 };
 use crate::{Kind, Setup, World};
 
@@ -115,7 +115,7 @@ fn list_carried_models() -> Vec<Model> {
             .with_preparation(queue_operations),
         Model::new("carried-close", 2, 0, &[Reboot])
             .with_preparation(queue_operations)
-            .with_script(&[Close { ends: [1, 0], force: true }, Visit(1), Visit(0)]),
+            .with_script(&[Close { ends: [1, 0], force: true }, SyncLedger(1), SyncLedger(0)]),
     ]
 }
 
@@ -224,9 +224,9 @@ pub(super) fn forward_release(world: &mut World) {
 pub(super) fn create_lost_release_model(name: &'static str) -> Model {
     Model::new(name, 3, 1, &[DiskLoss(&[1])]).without_payment().with_script(&[
         Close { ends: [2, 1], force: false },
-        Visit(2),
-        Visit(1),
-        Visit(2),
+        SyncLedger(2),
+        SyncLedger(1),
+        SyncLedger(2),
     ])
 }
 
@@ -235,7 +235,7 @@ fn list_ledger_models() -> Vec<Model> {
         Model::new(name, 3, 1, &[DiskLoss(&[0, 1, 2])]).with_script(&[
             Pay(TWO_HOPS, 10),
             Close { ends, force },
-            Visit(ends[0]),
+            SyncLedger(ends[0]),
         ])
     };
     vec![
@@ -246,7 +246,7 @@ fn list_ledger_models() -> Vec<Model> {
         // The payee's close races with the lock, so the payee may consent before the lock arrives.
         Model::new("idle-close", 3, 0, &[Reboot, LostAnswer, DiskLoss(&[1, 2])])
             .with_script(&[Pay(TWO_HOPS, 10)])
-            .with_script(&[Close { ends: [2, 1], force: true }, Visit(2), Visit(1)]),
+            .with_script(&[Close { ends: [2, 1], force: true }, SyncLedger(2), SyncLedger(1)]),
         Model::new("both-close", 3, 0, &[Reboot, LostAnswer, DiskLoss(&[1, 2])])
             .with_preparation(|world| {
                 world.pay(TWO_HOPS, 10);
@@ -254,11 +254,11 @@ fn list_ledger_models() -> Vec<Model> {
             })
             .with_script(&[
                 Close { ends: [1, 2], force: false },
-                VisitOnce(1),
-                VisitOnce(1),
-                VisitOnce(1),
+                SyncOnce(1),
+                SyncOnce(1),
+                SyncOnce(1),
             ])
-            .with_script(&[VisitOnce(2), VisitOnce(2)]),
+            .with_script(&[SyncOnce(2), SyncOnce(2)]),
         // The payee has frozen the channel, and the relay no longer reaches the ledger.
         Model::new("close-by-proxy", 3, 1, &[Reboot, DiskLoss(&[1, 2])])
             .with_preparation(|world| {
@@ -266,10 +266,10 @@ fn list_ledger_models() -> Vec<Model> {
                 world.deliver_matching(|packet| packet.get_kind() != Kind::Secret);
                 world.close_channel(1, 2, false);
                 world.take_packets(|packet| packet.is_channel_message());
-                world.visit_ledger(1);
-                world.visit_ledger(2);
+                world.sync_ledger(1);
+                world.sync_ledger(2);
             })
-            .with_script(&[FailVisit(1), Visit(2), Visit(2)]),
+            .with_script(&[FailSync(1), SyncLedger(2), SyncLedger(2)]),
         // Both channels are closed. The payee releases by proxy, and may get the secret after a boot.
         Model::new("release-by-proxy", 3, 1, &[Reboot, DiskLoss(&[2])])
             .with_preparation(|world| {
@@ -278,13 +278,13 @@ fn list_ledger_models() -> Vec<Model> {
                 world.close_channel(1, 0, true);
                 world.close_channel(1, 2, true);
                 for node in [1, 0, 2, 1, 0, 2] {
-                    world.visit_ledger(node);
+                    world.sync_ledger(node);
                 }
                 world.take_packets(|packet| packet.is_channel_message());
                 world.advance_time(crate::HOLD_DURATION);
             })
-            .with_script(&[FailVisit(2), Visit(2)])
-            .with_script(&[VisitOnce(1)]),
+            .with_script(&[FailSync(2), SyncLedger(2)])
+            .with_script(&[SyncOnce(1)]),
         create_lost_release_model("lost-release").with_preparation(|world| {
             world.pay(TWO_HOPS, 10);
             world.deliver_matching(|packet| packet.get_kind() != Kind::Secret);
@@ -297,16 +297,16 @@ fn list_ledger_models() -> Vec<Model> {
             .with_preparation(|world| {
                 world.back_up(1);
                 world.close_channel(2, 1, true);
-                world.visit_ledger(2);
+                world.sync_ledger(2);
                 world.drop_packets();
             })
             .with_script(&[Pay(TWO_HOPS, 10)])
-            .with_script(&[Visit(1), Visit(2)]),
+            .with_script(&[SyncLedger(1), SyncLedger(2)]),
         Model::new("close-from-backup", 3, 1, &[DiskLoss(&[1])]).with_script(&[
             Pay(TWO_HOPS, 10),
             BackUp(1),
             Close { ends: [1, 2], force: true },
-            Visit(1),
+            SyncLedger(1),
         ]),
         Model::new("reopened-channel", 3, 1, &[DiskLoss(&[1])])
             .with_preparation(|world| {
@@ -315,7 +315,7 @@ fn list_ledger_models() -> Vec<Model> {
             })
             .with_script(&[Pay(TWO_HOPS, 10)]),
         Model::new("claim-expiry", 3, 0, &[Network, Reboot, DiskLoss(&[0, 1, 2])])
-            .with_script(&[&[Pay(TWO_HOPS, 10)][..], &[const { PassVisitInterval }; 4]].concat()),
+            .with_script(&[&[Pay(TWO_HOPS, 10)][..], &[const { PassSyncInterval }; 4]].concat()),
     ]
 }
 
@@ -342,7 +342,7 @@ fn list_dishonest_models() -> Vec<Model> {
                 world.deliver_matching(|packet| packet.get_kind() != Kind::Secret);
                 world.deliver_one(0, Kind::Secret);
             })
-            .with_script(&[PassVisitInterval, Visit(2)]),
+            .with_script(&[PassSyncInterval, SyncLedger(2)]),
         Model::new("dishonest-relay", 3, 1, &[Forgery, Reboot])
             .with_preparation(|world| world.make_dishonest(1))
             .with_script(&[Pay(TWO_HOPS, 10), PassDeadline]),
@@ -350,18 +350,18 @@ fn list_dishonest_models() -> Vec<Model> {
             .with_channels(&[[0, 1], [1, 2], [2, 3], [1, 3]])
             .with_preparation(|world| world.make_dishonest(1))
             .with_script(&[Pay(&[0, 1, 2, 3], 10)]),
-        // The payee's own visit files the proof of a settlement that it withholds.
+        // The payee's own sync files the proof of a settlement that it withholds.
         Model::new("dishonest-payee", 3, 1, &[Forgery])
             .with_preparation(|world| world.make_dishonest(2))
-            .with_script(&[Pay(TWO_HOPS, 10), Visit(2)]),
+            .with_script(&[Pay(TWO_HOPS, 10), SyncLedger(2)]),
         Model::new("late-proof", 3, 0, &[Forgery, Reboot])
             .with_preparation(|world| {
                 world.make_dishonest(2);
                 world.pay(TWO_HOPS, 10);
                 world.deliver_matching(|packet| packet.get_kind() != Kind::Secret);
             })
-            .with_script(&[const { PassVisitInterval }; 5])
-            .with_script(&[Visit(2)]),
+            .with_script(&[const { PassSyncInterval }; 5])
+            .with_script(&[SyncLedger(2)]),
     ]
 }
 
@@ -388,11 +388,11 @@ fn list_ordinary_walk_models() -> Vec<Model> {
             .with_script(&[Attempt(&[0, 1, 2, 3]), Attempt(&[0, 1, 3]), Attempt(&[0, 1, 2, 3])])
             .with_script(&[Pay(&[4, 2, 3], 10), Pay(&[4, 2, 1], 600), Pay(&[4, 2, 1], 600)])
             .with_script(&[Pay(&[3, 2, 1, 0], 30), Pay(&[1, 2], 40), Pay(&[2, 1, 0], 50)])
-            .with_script(&[Close { ends: [1, 2], force: false }, Visit(1), Visit(2)])
-            .with_script(&[Close { ends: [0, 1], force: true }, Visit(0), Visit(1)])
-            .with_script(&[Close { ends: [3, 2], force: true }, Visit(3), Visit(2)])
+            .with_script(&[Close { ends: [1, 2], force: false }, SyncLedger(1), SyncLedger(2)])
+            .with_script(&[Close { ends: [0, 1], force: true }, SyncLedger(0), SyncLedger(1)])
+            .with_script(&[Close { ends: [3, 2], force: true }, SyncLedger(3), SyncLedger(2)])
             .with_script(
-                &[&[PassDeadline, PassGracePeriod][..], &[const { PassVisitInterval }; 4]].concat(),
+                &[&[PassDeadline, PassGracePeriod][..], &[const { PassSyncInterval }; 4]].concat(),
             )
     };
     let dishonest = |name| combine(name, &[Network, Reboot, Stall, Forgery, Forgery]);

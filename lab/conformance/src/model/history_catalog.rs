@@ -3,7 +3,7 @@
 use super::Model;
 use super::steps::Fault::{DiskLoss, FileRestore, KeyRestore, Reboot};
 use super::steps::Request::{
-    Attempt, BackUp, Close, Part, PassDeadline, PassGracePeriod, Pay, Resend, Visit, Voucher,
+    Attempt, BackUp, Close, Part, PassDeadline, PassGracePeriod, Pay, Resend, SyncLedger, Voucher,
 };
 use crate::{Kind, World};
 
@@ -55,7 +55,12 @@ pub(super) fn list_history_models() -> Vec<Model> {
             .with_script(&[Resend(10), Voucher, PassDeadline]),
         Model::new("resent-id-after-close", 3, 1, &[DiskLoss(&[0]), Reboot])
             .with_preparation(pay_after_backup)
-            .with_script(&[Close { ends: [0, 1], force: true }, Visit(0), Visit(1), Visit(0)])
+            .with_script(&[
+                Close { ends: [0, 1], force: true },
+                SyncLedger(0),
+                SyncLedger(1),
+                SyncLedger(0),
+            ])
             .with_script(&[Resend(10)]),
         // The backup's channel list lacks the channel that pays.
         Model::new("payment-on-a-later-channel", 3, 1, &[DiskLoss(&[0])])
@@ -83,11 +88,11 @@ pub(super) fn list_history_models() -> Vec<Model> {
                 world.pay(ONE_HOP, 10);
                 world.close_channel(0, 1, true);
                 for node in [0, 1, 0] {
-                    world.visit_ledger(node);
+                    world.sync_ledger(node);
                 }
                 world.drop_packets();
             })
-            .with_script(&[Visit(1), Visit(1), Visit(1)]),
+            .with_script(&[SyncLedger(1), SyncLedger(1), SyncLedger(1)]),
         Model::new("last-channel-closes", 2, 1, &[Reboot, DiskLoss(&[0])])
             .with_preparation(|world| _ = world.start_payment([0, 1], 10, None))
             .with_script(&[Part(ONE_HOP, 5), Part(ONE_HOP, 5)])

@@ -3,10 +3,10 @@
 use super::Model;
 use super::catalog::{create_lost_release_model, forward_release};
 use super::steps::Fault::{
-    self, DelayedVisit, DiskLoss, ForgedSet, Forgery, LostAnswer, Network, OldChannelList, Reboot,
+    self, DelayedSync, DiskLoss, ForgedSet, Forgery, LostAnswer, Network, OldChannelList, Reboot,
 };
 use super::steps::Request::{
-    Attempt, BackUp, CancelInvoice, Close, FailVisit, Part, PassDeadline, Visit, VisitOnce,
+    Attempt, BackUp, CancelInvoice, Close, FailSync, Part, PassDeadline, SyncLedger, SyncOnce,
 };
 use crate::{Kind, World};
 
@@ -44,20 +44,20 @@ fn commit_staggered_parts(world: &mut World) {
     world.advance_time(crate::HOLD_DURATION - crate::TIMEOUT * 5 / 4);
 }
 
-/// The relayed part is pending at the ledger and has timed out. The payee has not visited since.
+/// The relayed part is pending at the ledger and has timed out. The payee has not synced since.
 fn time_out_part_at_ledger(world: &mut World) {
     commit_staggered_parts(world);
     world.close_channel(1, 2, false);
-    [1, 2, 1, 2].into_iter().for_each(|node| world.visit_ledger(node));
+    [1, 2, 1, 2].into_iter().for_each(|node| world.sync_ledger(node));
     world.take_packets(|packet| packet.is_channel_message());
     world.back_up(2);
     world.advance_time(crate::TIMEOUT);
 }
 
-/// Both channels of the payee close under a committed set, with every fault of a ledger visit (L10).
+/// Both channels of the payee close under a committed set, with every fault of a ledger sync (L10).
 pub(super) fn list_walk_models() -> Vec<Model> {
     let faults =
-        [Network, Reboot, LostAnswer, DelayedVisit(&[0, 1, 2]), OldChannelList(2), DiskLoss(&[2])];
+        [Network, Reboot, LostAnswer, DelayedSync(&[0, 1, 2]), OldChannelList(2), DiskLoss(&[2])];
     // No disk loss before the first close: the payee would withhold its consent (L8), and the other part
     // wait for that channel (`journal/incomplete-sets.md`).
     let model = create_model("mixed-ledger-faults", 8, &faults[..faults.len() - 1])
@@ -69,10 +69,20 @@ pub(super) fn list_walk_models() -> Vec<Model> {
     });
     Vec::from([model, released].map(|model| {
         model
-            .with_script(&[Close { ends: [1, 2], force: false }, Visit(1), Visit(2), Visit(1)])
-            .with_script(&[Close { ends: [2, 0], force: false }, Visit(2), Visit(0), Visit(2)])
-            .with_script(&[FailVisit(2), VisitOnce(1), FailVisit(2), VisitOnce(1), VisitOnce(1)])
-            .with_script(&[const { VisitOnce(2) }; 5])
+            .with_script(&[
+                Close { ends: [1, 2], force: false },
+                SyncLedger(1),
+                SyncLedger(2),
+                SyncLedger(1),
+            ])
+            .with_script(&[
+                Close { ends: [2, 0], force: false },
+                SyncLedger(2),
+                SyncLedger(0),
+                SyncLedger(2),
+            ])
+            .with_script(&[FailSync(2), SyncOnce(1), FailSync(2), SyncOnce(1), SyncOnce(1)])
+            .with_script(&[const { SyncOnce(2) }; 5])
             .with_script(&[const { BackUp(2) }; 3])
     }))
 }
@@ -128,22 +138,22 @@ pub(super) fn list_split_models() -> Vec<Model> {
             .with_script(&[CancelInvoice(2)]),
         create_model("split-close", 0, &[DiskLoss(&[2])])
             .with_preparation(commit_parts)
-            .with_script(&[Close { ends: [1, 2], force: true }, Visit(1)]),
+            .with_script(&[Close { ends: [1, 2], force: true }, SyncLedger(1)]),
         create_model(
             "split-ledger-release",
             2,
-            &[DelayedVisit(&[2]), OldChannelList(2), DiskLoss(&[2])],
+            &[DelayedSync(&[2]), OldChannelList(2), DiskLoss(&[2])],
         )
         .with_preparation(time_out_part_at_ledger)
-        .with_script(&[Visit(2)]),
+        .with_script(&[SyncLedger(2)]),
         // The relay holds the payee's release, and has not reached the ledger with it (L9).
         create_model("split-forwarded-release", 1, &[OldChannelList(2), DiskLoss(&[2])])
             .with_preparation(|world| {
                 time_out_part_at_ledger(world);
-                world.fail_visit(2);
+                world.fail_sync(2);
                 world.deliver_channel_messages();
             })
-            .with_script(&[Visit(2), VisitOnce(1)]),
+            .with_script(&[SyncLedger(2), SyncOnce(1)]),
         create_lost_release_model("split-lost-release")
             .with_channels(&[[0, 1], [1, 2], [0, 2]])
             .with_preparation(|world| {

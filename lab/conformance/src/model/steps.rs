@@ -6,7 +6,9 @@ use meshpay_protocol::state::Operation;
 
 use super::forgeries::list_forgeries;
 use super::{Search, State};
-use crate::{DAY, Forgery, HOLD_DURATION, NodeIndex, PaymentIndex, TIMEOUT, VISIT_INTERVAL, World};
+use crate::{
+    DAY, Forgery, HOLD_DURATION, LEDGER_SYNC_INTERVAL, NodeIndex, PaymentIndex, TIMEOUT, World,
+};
 
 /// One line of a script.
 #[derive(Clone, Debug, PartialEq)]
@@ -42,13 +44,13 @@ pub(super) enum Request {
         ends: [NodeIndex; 2],
         force: bool,
     },
-    Visit(NodeIndex),
-    /// One request and its answer, where [`Request::Visit`] repeats them until nothing changes.
-    VisitOnce(NodeIndex),
-    /// A visit that does not reach the ledger.
-    FailVisit(NodeIndex),
-    /// Lets 29 days pass. Every honest node then has to visit the ledger.
-    PassVisitInterval,
+    SyncLedger(NodeIndex),
+    /// One request and its answer, where [`Request::SyncLedger`] repeats them until nothing changes.
+    SyncOnce(NodeIndex),
+    /// A sync that does not reach the ledger.
+    FailSync(NodeIndex),
+    /// Lets 29 days pass. Every honest node then has to sync with the ledger.
+    PassSyncInterval,
 }
 
 /// A kind of fault that a model allows.
@@ -56,10 +58,10 @@ pub(super) enum Request {
 pub(super) enum Fault {
     /// A message is dropped, duplicated, overtaken on its link or retransmitted.
     Network,
-    /// The ledger applies a visit of any honest node, and the answer is lost.
+    /// The ledger applies a sync of any honest node, and the answer is lost.
     LostAnswer,
-    /// A visit of one of these nodes reaches the ledger at any later time, and gets no answer.
-    DelayedVisit(&'static [NodeIndex]),
+    /// A sync of one of these nodes reaches the ledger at any later time, and gets no answer.
+    DelayedSync(&'static [NodeIndex]),
     /// Any honest node loses power.
     Reboot,
     /// A commit of any node takes arbitrarily long, so that inputs share the next one.
@@ -110,15 +112,15 @@ pub(super) enum Step {
     Deliver(usize),
     Unstall(NodeIndex),
     Repeat(PaymentIndex),
-    DueVisit(NodeIndex),
+    DueSync(NodeIndex),
     Overtake(usize),
     Drop(usize),
     Duplicate(usize),
     Retransmit(NodeIndex),
     LoseAnswer(NodeIndex),
-    DelayVisit(NodeIndex),
-    /// Delivers the delayed visit at this index.
-    DeliverVisit(usize),
+    DelaySync(NodeIndex),
+    /// Delivers the delayed sync at this index.
+    DeliverSync(usize),
     /// With `loses_output`, the messages that the node had not transmitted yet are lost.
     Boot {
         node: NodeIndex,
@@ -147,8 +149,8 @@ impl Search {
         for (script, requests) in self.model.scripts.iter().enumerate() {
             let request = requests.get(usize::from(state.positions[script]));
             let is_enabled = request.is_some_and(|request| match request {
-                Request::PassVisitInterval => state.due_nodes.is_empty(),
-                Request::Visit(node) | Request::VisitOnce(node) => !world.is_stalled(*node),
+                Request::PassSyncInterval => state.due_nodes.is_empty(),
+                Request::SyncLedger(node) | Request::SyncOnce(node) => !world.is_stalled(*node),
                 _ => true,
             });
             steps.extend(
@@ -158,9 +160,9 @@ impl Search {
             );
         }
         steps.extend(world.iter_nodes().filter(|node| world.is_stalled(*node)).map(Step::Unstall));
-        steps.extend((0..world.count_delayed_visits()).map(Step::DeliverVisit));
-        let visitors = state.due_nodes.iter().filter(|node| !world.is_stalled(**node));
-        steps.extend(visitors.copied().map(Step::DueVisit));
+        steps.extend((0..world.count_delayed_syncs()).map(Step::DeliverSync));
+        let requesters = state.due_nodes.iter().filter(|node| !world.is_stalled(**node));
+        steps.extend(requesters.copied().map(Step::DueSync));
         // Each refused repeat returns a receipt, so the messages in flight would have no bound.
         let has_receipt =
             world.get_packets().iter().any(|it| it.get_kind() == crate::Kind::ReturnedReceipt);
@@ -188,9 +190,9 @@ impl Search {
             }
             Fault::LostAnswer => steps
                 .extend(honest_nodes.filter(|node| !world.is_stalled(*node)).map(Step::LoseAnswer)),
-            Fault::DelayedVisit(nodes) => {
+            Fault::DelayedSync(nodes) => {
                 let running = nodes.iter().copied().filter(|node| !world.is_stalled(*node));
-                steps.extend(running.map(Step::DelayVisit));
+                steps.extend(running.map(Step::DelaySync));
             }
             Fault::Stall => steps.extend(honest_nodes.map(Step::Stall)),
             Fault::Clock => {
@@ -248,10 +250,10 @@ fn list_boots(world: &World, node: NodeIndex, disk: BootDisk, steps: &mut Vec<St
 
 impl Step {
     pub fn is_fault(&self) -> bool {
-        use Step::{Deliver, DeliverVisit, DueVisit, Repeat, Request, Unstall};
+        use Step::{Deliver, DeliverSync, DueSync, Repeat, Request, Unstall};
         !matches!(
             self,
-            Request { .. } | Deliver(_) | Unstall(_) | Repeat(_) | DueVisit(_) | DeliverVisit(_)
+            Request { .. } | Deliver(_) | Unstall(_) | Repeat(_) | DueSync(_) | DeliverSync(_)
         )
     }
 
@@ -286,15 +288,15 @@ impl Step {
                 world.send(packet);
             }
             Self::Retransmit(node) => world.retransmit(node),
-            Self::LoseAnswer(node) => world.send_one_visit(node, false),
-            Self::DelayVisit(node) => world.delay_visit(node),
-            Self::DeliverVisit(index) => world.deliver_visit(index),
+            Self::LoseAnswer(node) => world.send_one_sync(node, false),
+            Self::DelaySync(node) => world.delay_sync(node),
+            Self::DeliverSync(index) => world.deliver_sync(index),
             Self::Stall(node) => world.set_stalled(node, true),
             Self::Unstall(node) => world.set_stalled(node, false),
             Self::Repeat(payment) => world.request_payment(payment, true),
-            Self::DueVisit(node) => {
+            Self::DueSync(node) => {
                 state.due_nodes.retain(|other| *other != node);
-                world.visit_ledger(node);
+                world.sync_ledger(node);
             }
             Self::Boot { node, disk, loses_output } => {
                 world.take_packets(|packet| loses_output && packet.sender == node);
@@ -354,11 +356,11 @@ impl Request {
             }
             Self::BackUp(node) => world.back_up(node),
             Self::Close { ends: [node, peer], force } => world.close_channel(node, peer, force),
-            Self::Visit(node) => world.visit_ledger(node),
-            Self::FailVisit(node) => world.fail_visit(node),
-            Self::VisitOnce(node) => world.send_one_visit(node, true),
-            Self::PassVisitInterval => {
-                world.advance_time(VISIT_INTERVAL);
+            Self::SyncLedger(node) => world.sync_ledger(node),
+            Self::FailSync(node) => world.fail_sync(node),
+            Self::SyncOnce(node) => world.send_one_sync(node, true),
+            Self::PassSyncInterval => {
+                world.advance_time(LEDGER_SYNC_INTERVAL);
                 state.due_nodes =
                     world.iter_nodes().filter(|node| world.is_honest(*node)).collect();
             }

@@ -9,7 +9,8 @@ use super::steps::Fault::{
 };
 use super::steps::Request::{
     self, Attempt, BackUp, CancelInvoice, Close, CloseReservation, Part, PassDeadline, PassExpiry,
-    PassGracePeriod, PassVisitInterval, Pay, PayByVoucher, ReplaceInvoice, Reserve, Visit, Voucher,
+    PassGracePeriod, PassSyncInterval, Pay, PayByVoucher, ReplaceInvoice, Reserve, SyncLedger,
+    Voucher,
 };
 use crate::{Kind, World};
 
@@ -220,10 +221,10 @@ fn list_recovery_models() -> Vec<Model> {
                 world.drop_packets();
                 world.restore(2);
                 world.deliver_channel_messages();
-                world.pass_visit_interval();
+                world.pass_sync_interval();
                 world.drop_packets();
             })
-            .with_script(&[PassVisitInterval]),
+            .with_script(&[PassSyncInterval]),
     ]
 }
 
@@ -274,7 +275,7 @@ fn list_ledger_models() -> Vec<Model> {
     let close = |name, ends: [usize; 2], force| {
         Model::new(name, 3, 0, &[DiskLoss(&[0, 1, 2])])
             .with_preparation(open_and_pay)
-            .with_script(&[SECOND, Close { ends, force }, Visit(ends[0])])
+            .with_script(&[SECOND, Close { ends, force }, SyncLedger(ends[0])])
     };
     vec![
         close("first-hop-closes", [1, 0], true),
@@ -282,30 +283,30 @@ fn list_ledger_models() -> Vec<Model> {
         close("beneficiary-closes", [2, 1], false),
         Model::new("close-while-funding", 3, 0, &[DiskLoss(&[0, 1, 2])])
             .with_script(&[Reserve(PATH, CAPACITY), FIRST])
-            .with_script(&[Close { ends: [0, 1], force: true }, Visit(0)]),
+            .with_script(&[Close { ends: [0, 1], force: true }, SyncLedger(0)]),
         // The beneficiary may consent to the payout before the funding lock arrives.
         Model::new("idle-close-while-funding", 3, 0, &[Reboot, DiskLoss(&[1, 2])])
             .with_script(&[Reserve(PATH, CAPACITY), FIRST])
-            .with_script(&[Close { ends: [2, 1], force: true }, Visit(2), Visit(1)]),
+            .with_script(&[Close { ends: [2, 1], force: true }, SyncLedger(2), SyncLedger(1)]),
         // The restored beneficiary has forgotten its close and its consent.
         Model::new("funding-after-consent", 3, 0, &[Reboot, DiskLoss(&[2])])
             .with_preparation(|world| {
                 world.back_up(2);
                 world.close_channel(2, 1, true);
-                world.visit_ledger(2);
+                world.sync_ledger(2);
                 world.drop_packets();
                 world.restore(2);
                 world.deliver_all();
             })
             .with_script(&[Reserve(PATH, CAPACITY), FIRST])
-            .with_script(&[Visit(1), Visit(2)]),
+            .with_script(&[SyncLedger(1), SyncLedger(2)]),
         Model::new("funding-claim-expiry", 3, 0, &[Reboot, DiskLoss(&[0, 1])])
             .with_preparation(|world| {
                 open_and_pay(world);
-                (0..2).for_each(|_| world.pass_visit_interval());
+                (0..2).for_each(|_| world.pass_sync_interval());
                 world.drop_packets();
             })
-            .with_script(&[const { PassVisitInterval }; 2]),
+            .with_script(&[const { PassSyncInterval }; 2]),
     ]
 }
 
@@ -344,17 +345,17 @@ fn list_dishonest_models() -> Vec<Model> {
                 world.make_dishonest(0);
                 world.make_dishonest(2);
             })
-            .with_script(&[PassVisitInterval]),
+            .with_script(&[PassSyncInterval]),
         // The colluding ends hold their claim back until around its expiry.
         create_model("late-claim", 1, &[Forgery])
             .with_preparation(|world| {
                 open_and_pay(world);
                 world.make_dishonest(0);
                 world.make_dishonest(2);
-                (0..2).for_each(|_| world.pass_visit_interval());
+                (0..2).for_each(|_| world.pass_sync_interval());
                 world.drop_packets();
             })
-            .with_script(&[const { PassVisitInterval }; 3]),
+            .with_script(&[const { PassSyncInterval }; 3]),
         // In the last two, the node that loses its disk is no peer of the dishonest one.
         Model::new("wipe-behind-a-dishonest-relay", 4, 1, &[Forgery, DiskLoss(&[3])])
             .with_preparation(|world| {
@@ -401,13 +402,13 @@ pub(super) fn list_walk_models() -> Vec<Model> {
                 .concat(),
             )
             .with_script(&[CloseReservation(3), CloseReservation(0)])
-            .with_script(&[Close { ends: [1, 2], force: false }, Visit(1), Visit(2)])
-            .with_script(&[Close { ends: [0, 1], force: true }, Visit(0), Visit(1)])
-            .with_script(&[Close { ends: [3, 2], force: true }, Visit(3), Visit(2)])
+            .with_script(&[Close { ends: [1, 2], force: false }, SyncLedger(1), SyncLedger(2)])
+            .with_script(&[Close { ends: [0, 1], force: true }, SyncLedger(0), SyncLedger(1)])
+            .with_script(&[Close { ends: [3, 2], force: true }, SyncLedger(3), SyncLedger(2)])
             .with_script(
                 &[
                     &[PassDeadline, PassGracePeriod, PassExpiry][..],
-                    &[const { PassVisitInterval }; 4],
+                    &[const { PassSyncInterval }; 4],
                 ]
                 .concat(),
             )

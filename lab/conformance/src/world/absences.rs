@@ -2,14 +2,14 @@
 
 use meshpay_protocol::limits::CLAIM_PERIOD;
 
-use super::{DAY, NodeIndex, VISIT_INTERVAL, Violation, World};
+use super::{DAY, LEDGER_SYNC_INTERVAL, NodeIndex, Violation, World};
 
 /// What happens between a state and its healing.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Absence {
-    /// Every node visits the ledger, and no message arrives until all claims have expired.
+    /// Every node syncs with the ledger, and no message arrives until all claims have expired.
     Partition,
-    /// This funder reaches neither the ledger nor a node until the last visit before the claim expiry.
+    /// This funder reaches neither the ledger nor a node until the last sync before the claim expiry.
     Funder(NodeIndex),
 }
 
@@ -55,16 +55,16 @@ impl World {
     fn run_partition(&mut self) {
         let end = self.elapsed + CLAIM_PERIOD;
         while self.elapsed <= end {
-            self.pass_visit_interval();
+            self.pass_sync_interval();
         }
         self.drop_packets();
     }
 
     fn run_without_node(&mut self, absent_node: NodeIndex) -> Result<(), Violation> {
-        while self.elapsed + VISIT_INTERVAL < CLAIM_PERIOD {
-            self.advance_time(VISIT_INTERVAL);
+        while self.elapsed + LEDGER_SYNC_INTERVAL < CLAIM_PERIOD {
+            self.advance_time(LEDGER_SYNC_INTERVAL);
             for node in self.iter_nodes().filter(|node| *node != absent_node) {
-                self.visit_ledger(node);
+                self.sync_ledger(node);
             }
             self.run_until_stable(|packet| !packet.involves(absent_node))?;
         }

@@ -8,7 +8,7 @@ use meshpay_protocol::{ChannelPhase, ChannelView};
 use super::oracle::require;
 use super::{NodeIndex, TIMEOUT, Violation, World};
 
-/// More rounds of visits than a close and the resolution of its locks need on the longest path.
+/// More rounds of syncs than a close and the resolution of its locks need on the longest path.
 const ROUND_COUNT: usize = 6;
 
 impl World {
@@ -65,7 +65,7 @@ impl World {
     fn resolve_with_ledger(&mut self) -> Result<(), Violation> {
         self.pass_deadlines();
         for _ in 0..ROUND_COUNT {
-            self.visit_with_honest_nodes();
+            self.sync_with_honest_nodes();
             self.advance_time(TIMEOUT / ROUND_COUNT as u32);
             let cut = Vec::from_iter(
                 self.list_filed_ends()
@@ -90,7 +90,7 @@ impl World {
         self.pass_deadlines();
         for _ in 0..ROUND_COUNT {
             for node in self.iter_nodes() {
-                if node == offline_node { self.fail_visit(node) } else { self.visit_ledger(node) }
+                if node == offline_node { self.fail_sync(node) } else { self.sync_ledger(node) }
             }
             self.run_until_stable(|_| true)?;
             if self.check_no_locks().is_ok() {

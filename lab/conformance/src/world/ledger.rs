@@ -1,21 +1,21 @@
-//! Visits to the ledger.
+//! Syncs to the ledger.
 
 use meshpay_base::NodeKind;
 use meshpay_ledger::Ledger;
 use meshpay_ledger::provision::{ChannelPlan, Town};
 use meshpay_ledger::wire::{Deposit, DepositId};
 use meshpay_protocol::ledger::{
-    AccountView, Action, Agreement, Certificate, Revision, Signed, Visit, VisitNonce,
+    AccountView, Action, Agreement, Certificate, Revision, Signed, SyncNonce, SyncRequest,
 };
 use meshpay_protocol::state::{Opening, Party};
 use meshpay_protocol::{Amount, Identity};
 
-use super::{DEPOSIT, NodeIndex, VISIT_INTERVAL, World};
+use super::{DEPOSIT, LEDGER_SYNC_INTERVAL, NodeIndex, World};
 use crate::cache::Shared;
 use crate::node::Input;
 
 impl World {
-    /// The ledger as of the last visit.
+    /// The ledger as of the last sync.
     pub fn get_ledger(&self) -> &Ledger {
         &self.ledger
     }
@@ -26,7 +26,7 @@ impl World {
         self.ledger.edit(|ledger| ledger.advance_time(time));
     }
 
-    /// Starts the ledger after a downtime since its last visit.
+    /// Starts the ledger after a downtime since its last sync.
     pub fn resume_ledger(&mut self) {
         let time = self.get_time();
         self.ledger.edit(|ledger| ledger.resume_at(time));
@@ -38,7 +38,7 @@ impl World {
         self.provision_ledger(&mut ledger, channels);
         ledger.declare_loss(self.get_time());
         self.ledger = Shared::new(ledger);
-        self.iter_nodes().for_each(|node| self.apply_input(node, Input::PrepareVisit));
+        self.iter_nodes().for_each(|node| self.apply_input(node, Input::PrepareSync));
     }
 
     /// Replaces the ledger of a new world with one that keeps revisions and account entries, as a server's
@@ -62,7 +62,7 @@ impl World {
         let time = self.get_time();
         self.ledger = earlier.ledger.clone();
         self.ledger.edit(|ledger| ledger.accept_restore(time, time));
-        self.iter_nodes().for_each(|node| self.apply_input(node, Input::PrepareVisit));
+        self.iter_nodes().for_each(|node| self.apply_input(node, Input::PrepareSync));
     }
 
     /// As [`restore_ledger`](Self::restore_ledger), for records that are known to lack a revision.
@@ -90,9 +90,9 @@ impl World {
             let deposit = Deposit { id: DepositId(id.truncate()), account, amount };
             self.ledger.edit(|ledger| ledger.deposit(deposit)).unwrap();
             self.hosts[node].funding += DEPOSIT;
-            self.visit_once(node, std::slice::from_ref(&opening));
+            self.sync_once(node, std::slice::from_ref(&opening));
         }
-        self.visit_ledger(nodes[0]);
+        self.sync_ledger(nodes[0]);
     }
 
     /// Makes `node` open a channel with `peer` and only its own `deposit`. Only `peer` gets the ledger's answer.
@@ -100,10 +100,10 @@ impl World {
         let party = (self.get_identity(peer).key(), NodeKind::Kiosk);
         let opening = self.get_engine(node).make_opening(party, deposit, Amount::ZERO).unwrap();
         self.request_view(node, std::slice::from_ref(&opening));
-        self.visit_once(peer, &[opening]);
+        self.sync_once(peer, &[opening]);
     }
 
-    /// Makes each of `strangers` propose a channel that costs `node` nothing, and `node` visit the ledger.
+    /// Makes each of `strangers` propose a channel that costs `node` nothing, and `node` sync with the ledger.
     pub fn receive_proposals(&mut self, node: NodeIndex, strangers: &[Identity]) {
         let (engine, now, amount) = (self.get_engine(node).clone(), self.get_time(), Amount(1));
         self.ledger.edit(|ledger| {
@@ -116,14 +116,14 @@ impl World {
                     engine.make_opening((account, NodeKind::Phone), Amount::ZERO, amount).unwrap();
                 let open = Action::Open { signature: stranger.sign(&opening.to_digest()), opening };
                 ledger
-                    .handle_visit(
+                    .handle_sync_request(
                         now,
-                        &Signed::sign(stranger, Visit::new(VisitNonce([0; 16]), vec![open])),
+                        &Signed::sign(stranger, SyncRequest::new(SyncNonce([0; 16]), vec![open])),
                     )
                     .unwrap();
             }
         });
-        self.visit_ledger(node);
+        self.sync_ledger(node);
     }
 
     /// An opening that both `nodes` signed and no ledger funded, certified by the second node.
@@ -141,84 +141,84 @@ impl World {
     pub fn reopen_channel(&mut self, nodes: [NodeIndex; 2]) {
         self.close_channel(nodes[0], nodes[1], false);
         self.deliver_all();
-        self.visit_with_honest_nodes();
+        self.sync_with_honest_nodes();
         self.open_channel(nodes);
         self.deliver_all();
     }
 
-    /// Makes `node` visit the ledger until a visit changes nothing, as a node that is online does.
-    pub fn visit_ledger(&mut self, node: NodeIndex) {
+    /// Makes `node` sync with the ledger until a sync changes nothing, as a node that is online does.
+    pub fn sync_ledger(&mut self, node: NodeIndex) {
         assert!(!self.is_stalled(node), "a visit waits for the node's commit");
         loop {
             let before = (self.ledger.clone(), self.hosts[node].node.clone());
-            self.visit_once(node, &[]);
+            self.sync_once(node, &[]);
             if before == (self.ledger.clone(), self.hosts[node].node.clone()) {
                 return;
             }
         }
     }
 
-    /// Makes `node` send one visit. With `is_answered` it also receives the answer.
-    pub fn send_one_visit(&mut self, node: NodeIndex, is_answered: bool) {
+    /// Makes `node` send one sync. With `is_answered` it also receives the answer.
+    pub fn send_one_sync(&mut self, node: NodeIndex, is_answered: bool) {
         let view = self.request_view(node, &[]);
         if is_answered {
             self.apply_input(node, Input::View(view));
         }
     }
 
-    /// Makes `node` send a visit that stays in flight until [`deliver_visit`](Self::deliver_visit).
-    pub fn delay_visit(&mut self, node: NodeIndex) {
-        self.delayed_visits.push(self.prepare_visit(node, &[]));
+    /// Makes `node` send a sync that stays in flight until [`deliver_sync`](Self::deliver_visit).
+    pub fn delay_sync(&mut self, node: NodeIndex) {
+        self.delayed_syncs.push(self.prepare_sync(node, &[]));
     }
 
-    /// Makes `node` send one visit, whose answer arrives after `run_meanwhile`.
+    /// Makes `node` send one sync, whose answer arrives after `run_meanwhile`.
     pub fn delay_answer(&mut self, node: NodeIndex, run_meanwhile: impl FnOnce(&mut Self)) {
         let view = self.request_view(node, &[]);
         run_meanwhile(self);
         self.apply_input(node, Input::View(view));
     }
 
-    /// The number of visits in flight.
-    pub fn count_delayed_visits(&self) -> usize {
-        self.delayed_visits.len()
+    /// The number of syncs in flight.
+    pub fn count_delayed_syncs(&self) -> usize {
+        self.delayed_syncs.len()
     }
 
-    /// Gives the ledger the delayed visit at `index`, and drops the answer.
-    pub fn deliver_visit(&mut self, index: usize) {
-        let visit = self.delayed_visits.remove(index);
-        self.send_visit(&visit);
+    /// Gives the ledger the delayed sync at `index`, and drops the answer.
+    pub fn deliver_sync(&mut self, index: usize) {
+        let sync_request = self.delayed_syncs.remove(index);
+        self.send_sync(&sync_request);
     }
 
-    /// Makes a visit of `node` fail to reach the ledger.
-    pub fn fail_visit(&mut self, node: NodeIndex) {
-        self.apply_input(node, Input::VisitFailure);
+    /// Makes a sync of `node` fail to reach the ledger.
+    pub fn fail_sync(&mut self, node: NodeIndex) {
+        self.apply_input(node, Input::SyncFailure);
     }
 
-    /// Makes every honest node visit the ledger.
-    pub fn visit_with_honest_nodes(&mut self) {
+    /// Makes every honest node sync with the ledger.
+    pub fn sync_with_honest_nodes(&mut self) {
         for node in self.iter_nodes() {
             if self.is_honest(node) {
-                self.visit_ledger(node);
+                self.sync_ledger(node);
             }
         }
     }
 
-    /// Makes every honest node visit the ledger, lets 29 days pass, and makes them visit again.
-    pub fn pass_visit_interval(&mut self) {
-        self.visit_with_honest_nodes();
-        self.advance_time(VISIT_INTERVAL);
-        self.visit_with_honest_nodes();
+    /// Makes every honest node sync with the ledger, lets 29 days pass, and makes them sync again.
+    pub fn pass_sync_interval(&mut self) {
+        self.sync_with_honest_nodes();
+        self.advance_time(LEDGER_SYNC_INTERVAL);
+        self.sync_with_honest_nodes();
     }
 
     /// Sends the ledger `actions` in the name of `node`, without its engine.
     pub fn submit_actions(&mut self, node: NodeIndex, actions: Vec<Action>) -> AccountView {
-        let visit = Visit::new(VisitNonce([0; 16]), actions);
-        let sign = || Shared::new(Signed::sign(self.get_identity(node), visit.clone()));
-        let signed = self.environment.0.visits.get_or_compute(&(node, &visit), sign);
-        self.send_visit(&signed).body.clone()
+        let sync_request = SyncRequest::new(SyncNonce([0; 16]), actions);
+        let sign = || Shared::new(Signed::sign(self.get_identity(node), sync_request.clone()));
+        let signed = self.environment.0.syncs.get_or_compute(&(node, &sync_request), sign);
+        self.send_sync(&signed).body.clone()
     }
 
-    fn visit_once(&mut self, node: NodeIndex, openings: &[Opening]) {
+    fn sync_once(&mut self, node: NodeIndex, openings: &[Opening]) {
         let view = self.request_view(node, openings);
         self.apply_input(node, Input::View(view));
     }
@@ -228,27 +228,31 @@ impl World {
         node: NodeIndex,
         openings: &[Opening],
     ) -> Shared<Signed<AccountView>> {
-        self.send_visit(&self.prepare_visit(node, openings))
+        self.send_sync(&self.prepare_sync(node, openings))
     }
 
-    fn prepare_visit(&self, node: NodeIndex, openings: &[Opening]) -> Shared<Signed<Visit>> {
+    fn prepare_sync(&self, node: NodeIndex, openings: &[Opening]) -> Shared<Signed<SyncRequest>> {
         let current = &self.hosts[node].node;
-        // The copy keeps the visit's nonce out of the engine's state.
+        // The copy keeps the sync's nonce out of the engine's state.
         let prepare = || {
             let actions =
                 openings.iter().map(|it| current.engine.sign_opening(it.clone())).collect();
-            Shared::new(current.engine.clone().prepare_visit(actions))
+            Shared::new(current.engine.clone().prepare_sync(actions))
         };
-        self.environment.0.visits.get_or_compute(&(current, openings), prepare)
+        self.environment.0.syncs.get_or_compute(&(current, openings), prepare)
     }
 
-    fn send_visit(&mut self, visit: &Shared<Signed<Visit>>) -> Shared<Signed<AccountView>> {
+    fn send_sync(
+        &mut self,
+        sync_request: &Shared<Signed<SyncRequest>>,
+    ) -> Shared<Signed<AccountView>> {
         let (environment, now) = (&self.environment.0, self.get_time());
-        let (ledger, view) = environment.views.get_or_compute(&(&self.ledger, now, visit), || {
-            let mut ledger = Ledger::clone(&self.ledger);
-            let view = ledger.handle_visit(now, visit).unwrap();
-            (environment.ledgers.intern(ledger), Shared::new(view))
-        });
+        let (ledger, view) =
+            environment.views.get_or_compute(&(&self.ledger, now, sync_request), || {
+                let mut ledger = Ledger::clone(&self.ledger);
+                let view = ledger.handle_sync_request(now, sync_request).unwrap();
+                (environment.ledgers.intern(ledger), Shared::new(view))
+            });
         self.ledger = ledger;
         view
     }

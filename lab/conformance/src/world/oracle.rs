@@ -8,7 +8,7 @@ use meshpay_protocol::{ChannelPhase, ChannelView, HistoryState, InvoiceStatus, R
 use super::payments::ObservedPayment;
 use super::{DAY, DEPOSIT, FEE, HOLD_DURATION, NodeIndex, PaymentIndex, Status, TIMEOUT, World};
 
-/// Visit intervals after which every dispute has ended and every claim has expired.
+/// Sync intervals after which every dispute has ended and every claim has expired.
 const HEALING_INTERVAL_COUNT: usize = 6;
 
 /// A broken promise.
@@ -22,7 +22,7 @@ pub enum Violation {
     SavedButUnpaid(PaymentIndex),
     /// A committed payment failed, although all are honest and its payer kept its disk.
     CommittedButUnpaid(PaymentIndex),
-    /// An honest node refused an honest payer's lock for its date, within a week of a ledger visit.
+    /// An honest node refused an honest payer's lock for its date, within a week of a ledger sync.
     RefusedByClock(PaymentIndex),
     /// An invoice of this node was shown as expired or cancelled, and also as paid. Or its status
     /// is still `checking` after healing, or is unknown although the node lost nothing.
@@ -167,7 +167,7 @@ impl World {
             is_complete &= self.get_engine(ends[1]).get_channel_state(channel.id).is_some();
         }
         if !is_complete {
-            self.visit_with_honest_nodes();
+            self.sync_with_honest_nodes();
             self.run_honest_nodes()?;
         }
         Ok(())
@@ -177,9 +177,9 @@ impl World {
     /// dishonest peers, so that only the ledger's payouts count.
     fn settle_on_ledger(&mut self) -> Result<(), Violation> {
         for _ in 0..HEALING_INTERVAL_COUNT {
-            self.visit_with_honest_nodes();
+            self.sync_with_honest_nodes();
             self.run_honest_nodes()?;
-            self.pass_visit_interval();
+            self.pass_sync_interval();
             self.run_honest_nodes()?;
         }
         let ends: Vec<_> = self.iter_honest_ends().map(|(ends, _)| ends).collect();
@@ -189,7 +189,7 @@ impl World {
             }
         }
         for _ in 0..2 {
-            self.pass_visit_interval();
+            self.pass_sync_interval();
         }
         self.run_honest_nodes()
     }

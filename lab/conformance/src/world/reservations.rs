@@ -11,7 +11,7 @@ use super::oracle::require;
 use super::{DAY, FEE, NodeIndex, PaymentIndex, Violation, World};
 use crate::node::Input;
 
-/// From the start of every reservation to its expiry. It fits between a visit interval and the
+/// From the start of every reservation to its expiry. It fits between a sync interval and the
 /// dispute window, so that an expiry makes no node miss a dispute.
 pub const LIFETIME: Duration = Duration::from_secs(DAY.as_secs() / 4);
 /// Longer than the interval at which an end reviews its virtual channels.
@@ -95,7 +95,7 @@ impl World {
     }
 
     /// Checks that the channels catch up with what was paid, and then lets the reservations expire.
-    /// No client asks for either. Where the ledger takes part, its visit intervals do the same.
+    /// No client asks for either. Where the ledger takes part, its sync intervals do the same.
     pub(super) fn heal_reservations(&mut self) -> Result<(), Violation> {
         if self.observations.reservation_paths.is_empty() || self.needs_ledger() {
             return Ok(());

@@ -19,7 +19,7 @@ fn create_locks_toward_closed_channel() -> World {
     world.drop_packets();
     world.close_channel(VENDOR, RELAY, false);
     world.exchange(RELAY, VENDOR);
-    world.visit_with_honest_nodes();
+    world.sync_with_honest_nodes();
     world.drop_packets();
     world
 }
@@ -86,7 +86,7 @@ fn restored_relay_keeps_a_lock_whose_forward_is_pending_on_a_closed_channel() {
         world.drop_packets();
         world.close_channel(RELAY, VENDOR, true);
         for _ in 0..2 {
-            world.visit_with_honest_nodes();
+            world.sync_with_honest_nodes();
         }
         assert!(matches!(world.get_channel(VENDOR, RELAY).phase, ChannelPhase::Closed { .. }));
         if is_reopened {

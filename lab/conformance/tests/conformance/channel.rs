@@ -144,10 +144,10 @@ fn cooperative_close_waits_for_the_lock_and_then_pays_at_once() {
     let mut world = create_committed();
     world.close_channel(RELAY_1, RELAY_2, false);
     world.exchange(RELAY_1, RELAY_2);
-    world.visit_with_honest_nodes();
+    world.sync_with_honest_nodes();
     assert_eq!(world.get_channel(RELAY_2, RELAY_1).phase, ChannelPhase::Closing);
     world.deliver_all();
-    world.visit_with_honest_nodes();
+    world.sync_with_honest_nodes();
     assert!(matches!(world.get_channel(RELAY_1, RELAY_2).phase, ChannelPhase::Closed { .. }));
     assert_eq!(world.assert_heals(), PAID);
 }

@@ -54,10 +54,10 @@ fn node_with_a_reset_clock_pays_relays_and_receives_after_a_month_without_the_le
 
 #[test]
 fn payment_succeeds_after_the_ledger_ran_ahead() {
-    for visitors in [&PATH[..], &[PAYER], &[RELAY_2, PAYEE]] {
+    for requesters in [&PATH[..], &[PAYER], &[RELAY_2, PAYEE]] {
         let mut world = create_line();
         world.advance_ledger_time(Duration::from_hours(2));
-        visitors.iter().for_each(|node| world.visit_ledger(*node));
+        requesters.iter().for_each(|node| world.sync_ledger(*node));
         assert_payment_succeeds(world.clone(), "in the boot of the visit");
         assert_payment_succeeds(boot_with_offsets(world, [0; 4]), "after a boot");
     }
@@ -98,7 +98,7 @@ fn relay_refuses_a_date_outside_the_tolerance() {
 fn node_with_a_reset_clock_pays_after_66_days_without_the_ledger() {
     let mut world = create_line();
     world.advance_time(66 * DAY);
-    PATH[1..].iter().for_each(|node| world.visit_ledger(*node));
+    PATH[1..].iter().for_each(|node| world.sync_ledger(*node));
     assert_payment_succeeds(boot_with_offsets(world.clone(), [0; 4]), "every clock is correct");
     let world = boot_with_offsets(world, [RESET_S, 0, 0, 0]);
     assert_payment_succeeds(world, "the payer's clock is reset");

@@ -4,7 +4,7 @@ use meshpay_conformance::{DAY, DEPOSIT, Forgery, Status, TIMEOUT};
 use meshpay_mesh::MAX_PAYLOAD_BYTES;
 use meshpay_protocol::codec::encode;
 use meshpay_protocol::ledger::{Action, CloseActions, Consent, LedgerStatus, Signed, Submission};
-use meshpay_protocol::limits::MAX_VISIT_BYTES;
+use meshpay_protocol::limits::MAX_SYNC_REQUEST_BYTES;
 use meshpay_protocol::state::Operation::Add;
 use meshpay_protocol::{ChannelPhase, FundingLimits, Message};
 
@@ -18,15 +18,15 @@ fn is_paid_out(world: &World, node: NodeIndex, peer: NodeIndex) -> bool {
 }
 
 #[test]
-fn idle_channel_is_paid_out_at_the_second_ends_visit() {
+fn idle_channel_is_paid_out_at_the_second_ends_sync() {
     for force in [false, true] {
         let mut world = create_started();
         world.deliver_all();
         world.close_channel(RELAY_1, RELAY_2, force);
-        world.visit_ledger(RELAY_1);
+        world.sync_ledger(RELAY_1);
         assert!(!is_paid_out(&world, RELAY_1, RELAY_2));
         world.reboot(RELAY_2);
-        world.visit_ledger(RELAY_2);
+        world.sync_ledger(RELAY_2);
         assert!(is_paid_out(&world, RELAY_1, RELAY_2));
     }
 }
@@ -37,7 +37,7 @@ fn wiped_end_consents_when_a_lock_waits_for_it() {
     world.close_channel(RELAY_1, RELAY_2, true);
     world.wipe(RELAY_2);
     for node in [RELAY_1, RELAY_2, RELAY_1] {
-        world.visit_ledger(node);
+        world.sync_ledger(node);
     }
     assert!(is_paid_out(&world, RELAY_1, RELAY_2));
     assert_eq!(world.check_prompt_closes(), Ok(()));
@@ -46,14 +46,14 @@ fn wiped_end_consents_when_a_lock_waits_for_it() {
 
 /// The peer releases the lock off the ledger, and submits the older state that it can still claim.
 #[test]
-fn draining_end_has_a_whole_window_for_its_next_visit() {
+fn draining_end_has_a_whole_window_for_its_next_sync() {
     let mut world = create_settling();
     world.drop_packets();
     world.make_dishonest(PAYEE);
     world.close_channel(RELAY_2, PAYEE, true);
-    world.visit_ledger(RELAY_2);
+    world.sync_ledger(RELAY_2);
     world.advance_time(DAY);
-    world.visit_ledger(RELAY_2);
+    world.sync_ledger(RELAY_2);
     world.submit_evidence(
         PAYEE,
         RELAY_2,
@@ -62,10 +62,10 @@ fn draining_end_has_a_whole_window_for_its_next_visit() {
     );
     world.deliver_forged_list([PAYEE, RELAY_2], Forgery::Concurrent, &[build_release(0)]);
     assert_eq!(count_locks(&world, RELAY_2, PAYEE), 0);
-    world.visit_ledger(PAYEE);
+    world.sync_ledger(PAYEE);
     world.advance_time(30 * DAY - TIMEOUT);
     assert!(!is_paid_out(&world, RELAY_2, PAYEE));
-    world.visit_ledger(RELAY_2);
+    world.sync_ledger(RELAY_2);
     assert!(world.assert_heals()[RELAY_2] >= 0);
 }
 
@@ -73,10 +73,10 @@ fn draining_end_has_a_whole_window_for_its_next_visit() {
 fn end_stops_draining_when_the_window_is_too_short() {
     let mut world = create_locked();
     world.close_channel(RELAY_2, PAYEE, true);
-    world.visit_ledger(RELAY_2);
+    world.sync_ledger(RELAY_2);
     assert!(!world.get_channel(RELAY_2, PAYEE).is_frozen);
     world.advance_time(DAY + TIMEOUT);
-    world.visit_ledger(RELAY_2);
+    world.sync_ledger(RELAY_2);
     assert!(world.get_channel(RELAY_2, PAYEE).is_frozen);
 }
 
@@ -89,7 +89,7 @@ fn end_that_has_consented_signs_no_receipt_for_a_later_lock() {
         world.make_dishonest(0);
         world.close_channel(1, 0, true);
         world.drop_packets();
-        world.visit_ledger(1);
+        world.sync_ledger(1);
         let newest = world.list_evidence(0, 1).len() - 1;
         world.submit_evidence(0, 1, newest, Consent::Full);
         assert!(is_paid_out(&world, 1, 0));
@@ -115,9 +115,9 @@ fn relay_stops_using_a_channel_that_its_peer_has_frozen() {
     let mut world = create_locked();
     world.close_channel(PAYEE, RELAY_2, true);
     world.drop_packets();
-    world.visit_ledger(PAYEE);
+    world.sync_ledger(PAYEE);
     world.advance_time(2 * DAY);
-    world.visit_ledger(PAYEE);
+    world.sync_ledger(PAYEE);
     world.reboot(RELAY_2);
     world.deliver_channel_messages();
     assert_eq!(world.get_channel(RELAY_2, PAYEE).phase, ChannelPhase::Closing);
@@ -132,15 +132,15 @@ fn late_claim_pays_both_hops_although_the_relay_is_wiped() {
     save_voucher(&mut world, 1);
     world.deliver_all();
     world.close_channel(RELAY, BENEFICIARY, true);
-    world.visit_with_honest_nodes();
-    world.visit_with_honest_nodes();
+    world.sync_with_honest_nodes();
+    world.sync_with_honest_nodes();
     assert!(is_paid_out(&world, RELAY, BENEFICIARY));
     let condition = world.get_condition(&FUNDING_PATH);
     let claim = world.forge_claim(&condition, 3);
     world.make_dishonest(FUNDER);
     world.make_dishonest(BENEFICIARY);
     world.drop_packets();
-    (0..3).for_each(|_| world.pass_visit_interval());
+    (0..3).for_each(|_| world.pass_sync_interval());
     world.advance_time(condition.get_claim_expiry() - world.get_time());
     world.submit_actions(BENEFICIARY, vec![Action::FileClaim { condition: *condition, claim }]);
     world.wipe(RELAY);
@@ -157,15 +157,15 @@ fn close_leaves_only_the_funding_locks_pending_and_they_end_through_the_ledger()
         save_voucher(&mut world, 1);
         world.drop_packets();
         world.close_channel(closer, RELAY + BENEFICIARY - closer, true);
-        world.visit_with_honest_nodes();
-        world.visit_with_honest_nodes();
+        world.sync_with_honest_nodes();
+        world.sync_with_honest_nodes();
         assert!(is_paid_out(&world, RELAY, BENEFICIARY));
         assert_eq!(world.get_ledger().audit().in_pending_locks.0, LOCK_COUNT as u64 - 1);
 
         (0..LOCK_COUNT).for_each(|reservation| world.close_reservation(FUNDER, reservation));
         world.deliver_all();
-        world.visit_ledger(BENEFICIARY);
-        world.visit_ledger(RELAY);
+        world.sync_ledger(BENEFICIARY);
+        world.sync_ledger(RELAY);
         world.deliver_all();
         assert_eq!(world.get_ledger().audit().in_pending_locks.0, 0);
         assert_eq!(world.get_channel(FUNDER, RELAY).funding.lock_count, 0);
@@ -181,7 +181,7 @@ fn restored_node_voids_a_channel_that_the_ledger_never_opened() {
     world.restore_key(0);
     world.deliver_forged(2, 0, meshpay_protocol::Message::Certificate(Box::new(certificate)));
     assert_eq!(world.get_channel(0, 2).phase, ChannelPhase::Resuming);
-    world.visit_ledger(0);
+    world.sync_ledger(0);
     let zero = meshpay_protocol::Amount::ZERO;
     assert_eq!(
         world.get_channel(0, 2).phase,
@@ -193,7 +193,7 @@ fn restored_node_voids_a_channel_that_the_ledger_never_opened() {
 
 /// The payee consents to an idle close on an old copy, and then gets a lock and its secret back.
 #[test]
-fn committed_lock_on_a_refund_only_channel_is_paid_without_a_visit_of_its_offerer() {
+fn committed_lock_on_a_refund_only_channel_is_paid_without_a_sync_of_its_offerer() {
     let mut world = create_line();
     world.back_up(PAYEE);
     world.pay(&PATH, AMOUNT);
@@ -202,8 +202,8 @@ fn committed_lock_on_a_refund_only_channel_is_paid_without_a_visit_of_its_offere
     world.restore_store(PAYEE);
     world.close_channel(PAYEE, RELAY_2, false);
     for _ in 0..4 {
-        world.visit_ledger(PAYEE);
-        world.fail_visit(RELAY_2);
+        world.sync_ledger(PAYEE);
+        world.fail_sync(RELAY_2);
         world.run_until_stable(|_| true).unwrap();
     }
     assert_eq!(world.get_status(PAYMENT), Some(Status::Saved));
@@ -219,7 +219,7 @@ fn secret_that_waits_for_a_fence_is_taken_when_the_channel_freezes() {
     world.drop_packets();
     world.close_channel(RELAY_2, PAYEE, true);
     for node in [RELAY_2, PAYEE, RELAY_2, PAYEE] {
-        world.visit_ledger(node);
+        world.sync_ledger(node);
     }
     assert_eq!((world.count_sales(PAYMENT), world.compute_gain(PAYEE)), (1, AMOUNT as i64));
     assert_eq!(world.assert_heals(), PAID);
@@ -231,7 +231,7 @@ fn is_consent_forwarded(min_byte_count: usize) -> bool {
     let mut world = World::new(&Setup::build_line(2));
     world.make_dishonest(1);
     world.close_channel(0, 1, true);
-    world.visit_ledger(0);
+    world.sync_ledger(0);
     let (channel, evidence) = (world.get_channel(0, 1).id, world.list_evidence(1, 0).pop());
     let submission =
         Submission { consent: Consent::Full, ..Submission::new(evidence.unwrap().clone()) };
@@ -244,14 +244,14 @@ fn is_consent_forwarded(min_byte_count: usize) -> bool {
     };
     let signed = Signed::sign(world.get_identity(1), actions);
     world.deliver_forged(1, 0, Message::CloseActions(Box::new(signed)));
-    world.visit_ledger(0);
+    world.sync_ledger(0);
     is_paid_out(&world, 0, 1)
 }
 
 #[test]
-fn peer_forwards_close_actions_that_exceed_one_visit() {
-    assert!(is_consent_forwarded(MAX_VISIT_BYTES / 2));
-    assert!(is_consent_forwarded(MAX_VISIT_BYTES), "the actions were dropped");
+fn peer_forwards_close_actions_that_exceed_one_sync() {
+    assert!(is_consent_forwarded(MAX_SYNC_REQUEST_BYTES / 2));
+    assert!(is_consent_forwarded(MAX_SYNC_REQUEST_BYTES), "the actions were dropped");
 }
 
 /// A known issue (`journal/large-close-actions.md`).
@@ -270,11 +270,11 @@ fn close_actions_for_2000_reservations_fit_into_a_message() {
         world.deliver_all();
     }
     world.close_channel(0, 1, true);
-    world.visit_ledger(0);
+    world.sync_ledger(0);
     world.advance_time(2 * DAY);
-    world.visit_ledger(0);
+    world.sync_ledger(0);
     world.exchange(0, 1);
-    world.fail_visit(1);
+    world.fail_sync(1);
     let byte_count = encode(world.take_packet(1, Kind::CloseNotice).get_message()).len();
     assert!(byte_count <= MAX_PAYLOAD_BYTES, "the mesh cannot carry the actions");
 }

@@ -1,10 +1,10 @@
-//! A dishonest node cannot take all of a kiosk's lock slots, funds, memory, disk or ledger visits.
+//! A dishonest node cannot take all of a kiosk's lock slots, funds, memory, disk or ledger syncs.
 
 use meshpay_conformance::{DEPOSIT, Forgery, Kind, Setup, Status, TIMEOUT, World};
 use meshpay_protocol::codec::encode;
 use meshpay_protocol::ledger::Action;
 use meshpay_protocol::limits::{
-    MAX_AUTOMATIC_CHANNEL_COUNT, MAX_CHANNEL_COUNT, MAX_LOCK_COUNT, MAX_VISIT_BYTES,
+    MAX_AUTOMATIC_CHANNEL_COUNT, MAX_CHANNEL_COUNT, MAX_LOCK_COUNT, MAX_SYNC_REQUEST_BYTES,
 };
 use meshpay_protocol::state::Operation::Add;
 use meshpay_protocol::{Amount, Message, PaymentId, Proof, SecretHash, Terms};
@@ -207,8 +207,8 @@ fn small_proofs_neither_displace_a_dispute_nor_are_filed_twice() {
     let spokes = peers.into_iter().chain([VENDOR]).map(|node| [KIOSK, node]);
     let mut world = World::new(&Setup::build_graph(&Vec::from_iter(spokes)));
     world.close_channel(KIOSK, VENDOR, true);
-    // The node decides on its consent at one visit, and submits at the next.
-    world.send_one_visit(KIOSK, true);
+    // The node decides on its consent at one sync, and submits at the next.
+    world.send_one_sync(KIOSK, true);
     for path in peers.map(|peer| [peer, KIOSK]) {
         let locks = (0..=u8::MAX).map(|seed| world.forge_lock(&path, 1, seed));
         let (list, sales): (Vec<_>, Vec<_>) =
@@ -220,12 +220,14 @@ fn small_proofs_neither_displace_a_dispute_nor_are_filed_twice() {
         world.drop_packets();
     }
     let prepare_actions =
-        |world: &World| world.get_engine(KIOSK).clone().prepare_visit(Vec::new()).body.actions;
+        |world: &World| world.get_engine(KIOSK).clone().prepare_sync(Vec::new()).body.actions;
     let actions = prepare_actions(&world);
     assert!(matches!(actions[0], Action::Submit { .. }));
     assert!(actions.len() < peers.len() * MAX_LOCK_COUNT);
-    assert!(actions.iter().map(|action| encode(action).len()).sum::<usize>() <= MAX_VISIT_BYTES);
-    world.visit_ledger(KIOSK);
+    assert!(
+        actions.iter().map(|action| encode(action).len()).sum::<usize>() <= MAX_SYNC_REQUEST_BYTES
+    );
+    world.sync_ledger(KIOSK);
     assert_eq!(prepare_actions(&world), []);
 }
 

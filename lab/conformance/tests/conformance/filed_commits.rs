@@ -7,19 +7,19 @@ use crate::PAYMENT;
 use crate::funding::*;
 use crate::voucher::commit_voucher;
 
-/// Lets 120 days pass without a message. Each node visits the ledger every 29 days, from its offset on.
+/// Lets 120 days pass without a message. Each node syncs with the ledger every 29 days, from its offset on.
 fn run_partition(world: &mut World, offset_days: [u32; 3]) {
     for day in 0..120 {
         world.advance_time(DAY);
         for node in FUNDING_PATH.into_iter().filter(|node| day % 29 == offset_days[*node]) {
-            world.visit_ledger(node);
+            world.sync_ledger(node);
         }
         world.drop_packets();
     }
 }
 
 #[test]
-fn lost_commit_is_paid_in_each_order_of_visits() {
+fn lost_commit_is_paid_in_each_order_of_syncs() {
     for path in [&FUNDING_PATH[..], &ENDS] {
         for lose_disk in [World::wipe as fn(&mut World, NodeIndex), World::restore] {
             for offset_days in [[28, 27, 26], [0, 1, 0], [28, 0, 28], [0, 28, 27]] {
@@ -37,7 +37,7 @@ fn lost_commit_is_paid_in_each_order_of_visits() {
     }
 }
 
-/// The queries for filings that one role sends in one visit.
+/// The queries for filings that one role sends in one sync.
 const QUERY_COUNT: usize = 1024;
 
 /// Opens [`QUERY_COUNT`] reservations along `other_paths`, and a later one whose commit the beneficiary
@@ -66,11 +66,11 @@ fn check_commit_behind_other_locks(
     let [_, commit] = commit_voucher(&mut world, 4, None);
     world.deliver(&commit);
     lose_disk(&mut world, BENEFICIARY);
-    // The visits of `run_partition` with the offsets 28, 27 and 26, past the claim expiry.
+    // The syncs of `run_partition` with the offsets 28, 27 and 26, past the claim expiry.
     for _ in 0..4 {
         for (day_count, node) in [(27, BENEFICIARY), (1, RELAY), (1, FUNDER)] {
             world.advance_time(day_count * DAY);
-            world.visit_ledger(node);
+            world.sync_ledger(node);
             world.drop_packets();
         }
     }
@@ -100,14 +100,14 @@ fn busy_channel_stays_open_after_a_reboot() {
     for day_count in [1, 28, 2] {
         world.advance_time(day_count * DAY);
         world.drop_packets();
-        world.visit_ledger(FUNDER);
-        world.visit_ledger(RELAY);
+        world.sync_ledger(FUNDER);
+        world.sync_ledger(RELAY);
         world.pay(&[RELAY, BENEFICIARY], 1);
         world.deliver_matching(|packet| !packet.involves(FUNDER));
     }
     world.reboot(RELAY);
     for _ in 0..2 {
-        world.visit_ledger(RELAY);
+        world.sync_ledger(RELAY);
         assert_eq!(world.get_channel(RELAY, BENEFICIARY).phase, ChannelPhase::Resuming);
     }
     world.exchange(RELAY, BENEFICIARY);
@@ -115,8 +115,8 @@ fn busy_channel_stays_open_after_a_reboot() {
 }
 
 #[test]
-fn channel_stays_open_without_a_commit_or_after_an_exchange_or_the_beneficiarys_visit() {
-    for (has_commit, has_exchange, has_visit) in
+fn channel_stays_open_without_a_commit_or_after_an_exchange_or_the_beneficiarys_sync() {
+    for (has_commit, has_exchange, has_sync) in
         [(false, false, false), (true, true, false), (true, false, true)]
     {
         let mut world = create_open(3);
@@ -126,16 +126,16 @@ fn channel_stays_open_without_a_commit_or_after_an_exchange_or_the_beneficiarys_
         for day_count in [1, 28, 2] {
             world.advance_time(day_count * DAY);
             world.drop_packets();
-            world.visit_ledger(FUNDER);
-            world.visit_ledger(RELAY);
+            world.sync_ledger(FUNDER);
+            world.sync_ledger(RELAY);
             assert_eq!(world.get_channel(RELAY, BENEFICIARY).phase, ChannelPhase::Open);
             if has_exchange {
                 let payment = world.pay(&[RELAY, BENEFICIARY], 1);
                 world.deliver_matching(|packet| !packet.involves(FUNDER));
                 assert_eq!(world.get_status(payment), Some(Status::Saved));
             }
-            if has_visit {
-                world.visit_ledger(BENEFICIARY);
+            if has_sync {
+                world.sync_ledger(BENEFICIARY);
             }
         }
         assert_eq!(world.get_channel(FUNDER, RELAY).phase, ChannelPhase::Open);
@@ -154,7 +154,7 @@ fn lost_commit_is_paid_although_the_beneficiary_reboots_between_its_only_resume_
     world.drop_packets();
     world.wipe(BENEFICIARY);
     world.advance_time(DAY);
-    world.visit_ledger(RELAY);
+    world.sync_ledger(RELAY);
     world.exchange(RELAY, BENEFICIARY);
     world.reboot(BENEFICIARY);
     run_partition(&mut world, [28, 27, 26]);

@@ -20,34 +20,34 @@ fn create_saved_with_open_part() -> World {
     world
 }
 
-fn visit_after(world: &mut World, duration: Duration, nodes: &[NodeIndex]) {
+fn sync_after(world: &mut World, duration: Duration, nodes: &[NodeIndex]) {
     world.advance_time(duration);
-    nodes.iter().for_each(|node| world.visit_ledger(*node));
+    nodes.iter().for_each(|node| world.sync_ledger(*node));
     world.drop_packets();
 }
 
-/// Whether the next visit of `node` contains the hash of the lock that `RELAY_2` forwards.
-fn has_lock_hash_in_visit(world: &World, node: NodeIndex) -> bool {
+/// Whether the next sync of `node` contains the hash of the lock that `RELAY_2` forwards.
+fn has_lock_hash_in_sync(world: &World, node: NodeIndex) -> bool {
     let hash = encode(&get_incoming_lock(world, RELAY_2, PAYER).condition.hash);
-    let request = encode(&world.get_engine(node).clone().prepare_visit(Vec::new()));
+    let request = encode(&world.get_engine(node).clone().prepare_sync(Vec::new()));
     request.windows(hash.len()).any(|window| window == hash)
 }
 
 #[test]
-fn payer_visit_does_not_name_an_open_part() {
+fn payer_sync_does_not_name_an_open_part() {
     let mut world = create_saved_with_open_part();
-    assert!(!has_lock_hash_in_visit(&world, PAYER));
-    visit_after(&mut world, DAY, &[PAYER]);
-    assert!(!has_lock_hash_in_visit(&world, PAYER), "the payer's visit names the lock");
+    assert!(!has_lock_hash_in_sync(&world, PAYER));
+    sync_after(&mut world, DAY, &[PAYER]);
+    assert!(!has_lock_hash_in_sync(&world, PAYER), "the payer's visit names the lock");
 }
 
 #[test]
-fn rebooted_payee_visit_does_not_name_an_open_part() {
+fn rebooted_payee_sync_does_not_name_an_open_part() {
     let (mut world, _) = crate::split::create_committed_parts();
-    assert!(!has_lock_hash_in_visit(&world, PAYEE));
+    assert!(!has_lock_hash_in_sync(&world, PAYEE));
     world.reboot(PAYEE);
     world.exchange(RELAY_2, PAYEE);
-    assert!(!has_lock_hash_in_visit(&world, PAYEE), "the payee's visit names the lock");
+    assert!(!has_lock_hash_in_sync(&world, PAYEE), "the payee's visit names the lock");
 }
 
 #[test]
@@ -56,7 +56,7 @@ fn relay_keeps_its_channel_with_a_payee_that_holds_the_proof() {
         let mut world = create_saved_with_open_part();
         let nodes = if has_filing { &[PAYER, PAYEE, RELAY_2][..] } else { &[PAYEE, RELAY_2] };
         for day_count in [20, 11] {
-            visit_after(&mut world, day_count * DAY, nodes);
+            sync_after(&mut world, day_count * DAY, nodes);
         }
         let is_open = world.get_channel(RELAY_2, PAYEE).phase == ChannelPhase::Open;
         assert!(is_open, "the channel is open on day 31, has_filing: {has_filing}");
@@ -68,10 +68,10 @@ fn create_ledger_identity() -> Identity {
 }
 
 fn list_actions(world: &World, node: NodeIndex) -> Vec<Action> {
-    world.get_engine(node).clone().prepare_visit(Vec::new()).body.actions
+    world.get_engine(node).clone().prepare_sync(Vec::new()).body.actions
 }
 
-/// What the ledger reads in the query of the next visit of `node`.
+/// What the ledger reads in the query of the next sync of `node`.
 fn decrypt_query(world: &World, node: NodeIndex) -> Option<SecretQuery> {
     list_actions(world, node).into_iter().find_map(|action| match action {
         Action::QuerySecrets(it) => {
@@ -81,7 +81,7 @@ fn decrypt_query(world: &World, node: NodeIndex) -> Option<SecretQuery> {
     })
 }
 
-/// What the ledger reads in the first filing of the payer's next visit.
+/// What the ledger reads in the first filing of the payer's next sync.
 fn decrypt_filing(world: &World) -> EncryptedSecrets {
     let filing = list_actions(world, PAYER).into_iter().find_map(|action| match action {
         Action::FileSecrets(it) => {
@@ -102,7 +102,7 @@ fn ledger_reads_no_condition_in_a_filing_or_in_a_query_for_it() {
     let lock = get_incoming_lock(&world, RELAY_2, PAYER);
     world.wipe(PAYEE);
     world.exchange(RELAY_2, PAYEE);
-    visit_after(&mut world, DAY, &[PAYEE, RELAY_2, PAYER]);
+    sync_after(&mut world, DAY, &[PAYEE, RELAY_2, PAYER]);
     for node in [PAYEE, RELAY_2, PAYER] {
         let query = decrypt_query(&world, node).unwrap();
         assert!(query.prefix_bit_count == 0 && query.conditions.is_empty());
@@ -118,11 +118,11 @@ fn ledger_reads_no_condition_in_a_filing_or_in_a_query_for_it() {
 }
 
 #[test]
-fn recorded_query_has_no_answer_in_the_visit_of_another_account() {
+fn recorded_query_has_no_answer_in_the_sync_of_another_account() {
     let mut world = create_saved_with_open_part();
     world.wipe(PAYEE);
     world.exchange(RELAY_2, PAYEE);
-    visit_after(&mut world, DAY, &[PAYEE, PAYER]);
+    sync_after(&mut world, DAY, &[PAYEE, PAYER]);
     let actions = list_actions(&world, PAYEE);
     let counts = [PAYEE, RELAY_2]
         .map(|node| world.submit_actions(node, actions.clone()).secrets.filings.len());
@@ -148,37 +148,37 @@ fn wiped_payee_finds_its_secrets_among_more_filings_than_one_answer_holds() {
     let mut world = create_saved_with_open_part();
     file_other_secrets(&mut world);
     world.wipe(PAYEE);
-    visit_after(&mut world, 29 * DAY, &[PAYER, PAYEE, RELAY_2]);
-    visit_after(&mut world, 29 * DAY, &[PAYER, PAYEE, RELAY_2]);
-    visit_after(&mut world, 29 * DAY, &[PAYEE]);
+    sync_after(&mut world, 29 * DAY, &[PAYER, PAYEE, RELAY_2]);
+    sync_after(&mut world, 29 * DAY, &[PAYER, PAYEE, RELAY_2]);
+    sync_after(&mut world, 29 * DAY, &[PAYEE]);
     assert_eq!(world.assert_heals(), PAID);
 }
 
 #[test]
 fn payee_files_the_proof_of_a_part_a_day_before_its_relay_would_close() {
     let mut world = create_saved_with_open_part();
-    visit_after(&mut world, 29 * DAY + DAY / 2, &[PAYER, PAYEE, RELAY_2]);
-    visit_after(&mut world, DAY, &[RELAY_2]);
+    sync_after(&mut world, 29 * DAY + DAY / 2, &[PAYER, PAYEE, RELAY_2]);
+    sync_after(&mut world, DAY, &[RELAY_2]);
     assert_eq!(world.get_channel(RELAY_2, PAYEE).phase, ChannelPhase::Open);
 }
 
 /// A known issue (`journal/early-close-for-an-intact-payee.md`).
 #[test]
 #[should_panic(expected = "the channel is open on day 31")]
-fn relay_keeps_its_channel_although_it_visits_before_the_payee_files() {
+fn relay_keeps_its_channel_although_it_syncs_before_the_payee_files() {
     let mut world = create_saved_with_open_part();
-    visit_after(&mut world, 20 * DAY, &[PAYER, PAYEE, RELAY_2]);
-    visit_after(&mut world, 11 * DAY, &[RELAY_2]);
+    sync_after(&mut world, 20 * DAY, &[PAYER, PAYEE, RELAY_2]);
+    sync_after(&mut world, 11 * DAY, &[RELAY_2]);
     let is_open = world.get_channel(RELAY_2, PAYEE).phase == ChannelPhase::Open;
     assert!(is_open, "the channel is open on day 31");
 }
 
-/// A known issue (`journal/visits-name-the-ends-of-a-part.md`).
+/// A known issue (`journal/syncs-name-the-ends-of-a-part.md`).
 #[test]
 #[should_panic(expected = "a submitted lock leads to the payer's filing")]
 fn ledger_cannot_match_a_filing_to_a_submitted_lock() {
     let mut world = create_saved_with_open_part();
-    visit_after(&mut world, DAY, &[PAYER]);
+    sync_after(&mut world, DAY, &[PAYER]);
     let key = EncryptedSecrets::derive_key(&get_incoming_lock(&world, PAYEE, RELAY_2));
     assert_ne!(
         key,
@@ -192,10 +192,10 @@ fn secrets_of_a_committed_payer_close_and_settle_nothing_without_a_filed_proof()
     let (mut world, _) = crate::split::create_committed_parts();
     world.reboot(PAYEE);
     world.run_until_stable(|packet| !packet.involves(PAYER)).unwrap();
-    visit_after(&mut world, 29 * DAY, &PATH);
+    sync_after(&mut world, 29 * DAY, &PATH);
     assert!(!decrypt_filing(&world).has_receipt());
     assert!(decrypt_query(&world, PAYEE).unwrap().conditions.is_empty());
-    visit_after(&mut world, 29 * DAY, &PATH);
+    sync_after(&mut world, 29 * DAY, &PATH);
     world.run_until_stable(|packet| !packet.involves(PAYER)).unwrap();
     for relay in [RELAY_1, RELAY_2] {
         assert_eq!(world.get_channel(relay, PAYEE).phase, ChannelPhase::Open);
@@ -209,14 +209,14 @@ fn make_short_contact(world: &mut World, node: NodeIndex, is_rebooted: bool) {
     if is_rebooted {
         world.reboot(node);
     }
-    (0..2).for_each(|_| world.send_one_visit(node, true));
+    (0..2).for_each(|_| world.send_one_sync(node, true));
     world.drop_packets();
 }
 
 fn assert_paid_whole_with_short_contacts(mut world: World, is_rebooted: bool) {
     world.wipe(PAYEE);
     for _ in 0..5 {
-        visit_after(&mut world, 24 * DAY, &[PAYER, RELAY_1, PAYEE]);
+        sync_after(&mut world, 24 * DAY, &[PAYER, RELAY_1, PAYEE]);
         make_short_contact(&mut world, RELAY_2, is_rebooted);
     }
     world.run_until_stable(|_| true).unwrap();
@@ -265,8 +265,8 @@ fn relay_keeps_its_channel_among_more_proofs_than_one_answer_holds() {
     });
     let actions = actions.take(MAX_LISTED_PROOF_TAG_COUNT).collect();
     assert_eq!(world.submit_actions(PAYER, actions).rejections, []);
-    visit_after(&mut world, 20 * DAY, &[PAYER, PAYEE, RELAY_2]);
-    visit_after(&mut world, 11 * DAY, &[PAYEE, RELAY_2]);
+    sync_after(&mut world, 20 * DAY, &[PAYER, PAYEE, RELAY_2]);
+    sync_after(&mut world, 11 * DAY, &[PAYEE, RELAY_2]);
     let is_open = world.get_channel(RELAY_2, PAYEE).phase == ChannelPhase::Open;
     assert!(is_open, "the channel is open on day 31");
 }
@@ -274,8 +274,8 @@ fn relay_keeps_its_channel_among_more_proofs_than_one_answer_holds() {
 #[test]
 fn rebooted_relay_sees_the_filed_proof_without_naming_the_lock() {
     let mut world = create_saved_with_open_part();
-    visit_after(&mut world, 20 * DAY, &[PAYER, PAYEE, RELAY_2]);
-    visit_after(&mut world, 11 * DAY, &[PAYEE]);
+    sync_after(&mut world, 20 * DAY, &[PAYER, PAYEE, RELAY_2]);
+    sync_after(&mut world, 11 * DAY, &[PAYEE]);
     make_short_contact(&mut world, RELAY_2, true);
     assert_eq!(world.get_channel(RELAY_2, PAYEE).phase, ChannelPhase::Resuming);
     assert!(decrypt_query(&world, RELAY_2).unwrap().conditions.is_empty());
@@ -286,7 +286,7 @@ fn rebooted_payee_asks_for_the_secrets_in_its_first_exchange() {
     let mut world = create_saved_with_open_part();
     world.wipe(PAYEE);
     world.exchange(RELAY_2, PAYEE);
-    visit_after(&mut world, DAY, &[PAYEE, PAYER]);
+    sync_after(&mut world, DAY, &[PAYEE, PAYER]);
     world.reboot(PAYEE);
     assert!(decrypt_query(&world, PAYEE).is_some());
 }
@@ -318,33 +318,33 @@ fn relay_closes_for_filed_secrets_behind_1024_older_locks() {
     world.exchange(PAYER, RELAY_1);
     assert_eq!(world.get_status(payment), Some(Status::Saved));
     world.wipe(PAYEE);
-    visit_after(&mut world, 31 * DAY, &[PAYER, RELAY_2]);
+    sync_after(&mut world, 31 * DAY, &[PAYER, RELAY_2]);
     assert_ne!(world.get_channel(RELAY_2, PAYEE).phase, ChannelPhase::Open);
     assert_eq!(world.get_channel(RELAY_2, 5).phase, ChannelPhase::Open);
 }
 
-/// A known issue (`journal/visits-name-the-ends-of-a-part.md`).
+/// A known issue (`journal/syncs-name-the-ends-of-a-part.md`).
 #[test]
 #[should_panic(expected = "the payee's visit names the lock on day 31")]
-fn payee_visit_does_not_name_a_lock_that_is_open_for_31_days() {
+fn payee_sync_does_not_name_a_lock_that_is_open_for_31_days() {
     let mut world = create_saved_with_open_part();
-    visit_after(&mut world, 20 * DAY, &[PAYEE]);
-    assert!(!has_lock_hash_in_visit(&world, PAYEE));
+    sync_after(&mut world, 20 * DAY, &[PAYEE]);
+    assert!(!has_lock_hash_in_sync(&world, PAYEE));
     world.advance_time(11 * DAY);
     let is_named = (0..3).any(|_| {
-        let is_named = has_lock_hash_in_visit(&world, PAYEE);
-        world.send_one_visit(PAYEE, true);
+        let is_named = has_lock_hash_in_sync(&world, PAYEE);
+        world.send_one_sync(PAYEE, true);
         is_named
     });
     assert!(!is_named, "the payee's visit names the lock on day 31");
 }
 
-/// Whether a query of `RELAY_2` names `condition` in one of its visits on day 31.
+/// Whether a query of `RELAY_2` names `condition` in one of its syncs on day 31.
 fn has_condition_in_relay_query(world: &mut World, condition: &Condition) -> bool {
-    visit_after(world, 20 * DAY, &[PAYER, RELAY_2]);
+    sync_after(world, 20 * DAY, &[PAYER, RELAY_2]);
     world.advance_time(11 * DAY);
     (0..3).any(|_| {
-        world.send_one_visit(RELAY_2, true);
+        world.send_one_sync(RELAY_2, true);
         decrypt_query(world, RELAY_2).is_some_and(|query| query.conditions.contains(condition))
     })
 }

@@ -1,6 +1,6 @@
 //! Who files a proof or a claim after a disk loss (L3, V14).
 
-use meshpay_conformance::{Forgery, Kind, NodeIndex, Setup, Status, VISIT_INTERVAL, World};
+use meshpay_conformance::{Forgery, Kind, LEDGER_SYNC_INTERVAL, NodeIndex, Setup, Status, World};
 use meshpay_protocol::funding::FundingClose;
 use meshpay_protocol::ledger::Action;
 use meshpay_protocol::state::Operation;
@@ -13,11 +13,11 @@ use crate::voucher::commit_voucher;
 use crate::voucher_recovery::get_invoice_status;
 use crate::{PAID, PATH, PAYEE, PAYER, PAYMENT, RELAY_1, RELAY_2, create_settling};
 
-/// Lets `interval_count` visit intervals pass without any message. `nodes` visit the ledger after each.
+/// Lets `interval_count` sync intervals pass without any message. `nodes` sync with the ledger after each.
 pub fn pass_intervals(world: &mut World, interval_count: usize, nodes: &[NodeIndex]) {
     for _ in 0..interval_count {
-        world.advance_time(VISIT_INTERVAL);
-        nodes.iter().for_each(|node| world.visit_ledger(*node));
+        world.advance_time(LEDGER_SYNC_INTERVAL);
+        nodes.iter().for_each(|node| world.sync_ledger(*node));
         world.drop_packets();
     }
 }
@@ -57,9 +57,9 @@ fn saved_payer_files_the_proof_that_a_relay_has_lost() {
 fn saved_payer_files_the_proof_until_a_postponed_claim_expiry() {
     let mut world = create_wiped_relay(RELAY_1);
     world.deliver_one(PAYEE, Kind::Receipt);
-    world.advance_time(4 * VISIT_INTERVAL);
+    world.advance_time(4 * LEDGER_SYNC_INTERVAL);
     world.resume_ledger();
-    world.visit_ledger(PAYER);
+    world.sync_ledger(PAYER);
     pass_intervals(&mut world, 3, &[PAYER, RELAY_1]);
     assert_eq!(world.assert_heals(), PAID);
 }
@@ -92,7 +92,7 @@ fn beneficiary_files_the_claim_of_an_ended_lock_that_a_relay_has_lost() {
     assert_eq!(world.assert_heals(), [-4, 0, 4]);
 }
 
-/// As [`pass_intervals`], and `nodes` exchange all their messages after each visit.
+/// As [`pass_intervals`], and `nodes` exchange all their messages after each sync.
 fn pass_intervals_in_contact(world: &mut World, interval_count: usize, nodes: &[NodeIndex]) {
     for _ in 0..interval_count {
         pass_intervals(world, 1, nodes);
@@ -140,10 +140,10 @@ fn funder_files_its_claim_until_a_postponed_claim_expiry() {
             assert!(world.get_reservation(FUNDER, 0).is_none());
         }
         world.drop_packets();
-        world.advance_time(4 * VISIT_INTERVAL);
+        world.advance_time(4 * LEDGER_SYNC_INTERVAL);
         world.reboot(FUNDER);
         world.resume_ledger();
-        world.visit_ledger(FUNDER);
+        world.sync_ledger(FUNDER);
         pass_intervals(&mut world, 4, &[BENEFICIARY]);
         assert_eq!(world.compute_gain(BENEFICIARY), 4);
     }
@@ -155,7 +155,7 @@ fn close_request_at_the_ledger_ends_the_lock_and_keeps_the_channels_open() {
     world.reboot(BENEFICIARY);
     for _ in 0..4 {
         pass_intervals_in_contact(&mut world, 1, &[RELAY, BENEFICIARY]);
-        world.visit_ledger(FUNDER);
+        world.sync_ledger(FUNDER);
         world.exchange(FUNDER, RELAY);
     }
     assert_eq!(world.compute_gain(FUNDER), 0);
@@ -183,7 +183,7 @@ fn commit_in_the_last_days_of_its_lock_is_paid_once_the_ledger_has_the_claim() {
     pass_intervals_in_contact(&mut world, 3, &[RELAY, BENEFICIARY]);
     world.run_until_stable(is_direct).unwrap();
     assert_eq!(world.get_status(PAYMENT), Some(Status::Committed));
-    world.visit_ledger(BENEFICIARY);
+    world.sync_ledger(BENEFICIARY);
     assert_eq!(world.assert_heals(), [-4, 0, 4]);
 }
 
@@ -193,7 +193,7 @@ fn commit_that_could_not_be_filed_in_time_is_refused() {
     commit_voucher(&mut world, 4, None);
     world.reboot(BENEFICIARY);
     pass_intervals_in_contact(&mut world, 3, &[RELAY, BENEFICIARY]);
-    world.advance_time(VISIT_INTERVAL);
+    world.advance_time(LEDGER_SYNC_INTERVAL);
     world.run_until_stable(is_direct).unwrap();
     pass_intervals_in_contact(&mut world, 2, &FUNDING_PATH);
     assert_eq!(world.get_status(PAYMENT), Some(Status::Failed));

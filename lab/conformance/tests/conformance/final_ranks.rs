@@ -28,10 +28,10 @@ fn close_without_vendor(world: &mut World) {
 /// The vendor closes while the customer is away, which then boots and sees the payout.
 fn close_with_vendor_consent(world: &mut World) {
     world.close_channel(VENDOR, CUSTOMER, false);
-    world.visit_ledger(VENDOR);
+    world.sync_ledger(VENDOR);
     world.drop_packets();
     world.reboot(CUSTOMER);
-    world.visit_ledger(CUSTOMER);
+    world.sync_ledger(CUSTOMER);
     world.drop_packets();
     assert!(matches!(world.get_channel(CUSTOMER, VENDOR).phase, ChannelPhase::Closed { .. }));
 }
@@ -61,7 +61,7 @@ fn invoice_that_a_lost_disk_took_on_the_closed_channel_stays_checking() {
             close(&mut world);
             if is_peer_wiped {
                 world.wipe(CUSTOMER);
-                world.visit_ledger(CUSTOMER);
+                world.sync_ledger(CUSTOMER);
             }
             world.restore(VENDOR);
             assert!(is_checking_after_contact(&mut world, invoice));
@@ -74,7 +74,7 @@ fn peer_with_a_later_channel_does_not_answer_for_the_closed_one() {
     let (mut world, invoice) = create_with_invoice();
     close_with_vendor_consent(&mut world);
     world.back_up(VENDOR);
-    world.visit_ledger(VENDOR);
+    world.sync_ledger(VENDOR);
     world.open_channel([VENDOR, CUSTOMER]);
     world.drop_packets();
     world.restore(VENDOR);
@@ -102,7 +102,7 @@ fn unpaid_invoice_is_final_although_the_closed_peer_has_lost_its_store() {
     let (mut world, invoice) = create_with_invoice();
     close_with_vendor_consent(&mut world);
     world.wipe(CUSTOMER);
-    world.visit_ledger(CUSTOMER);
+    world.sync_ledger(CUSTOMER);
     world.reboot(VENDOR);
     assert!(!is_checking_after_contact(&mut world, invoice), "the invoice is final");
 }
@@ -115,8 +115,8 @@ fn unpaid_invoice_is_final_although_neither_end_has_seen_the_payout() {
     world.pay(&[CUSTOMER, VENDOR], AMOUNT);
     world.drop_packets();
     world.close_channel(VENDOR, CUSTOMER, true);
-    world.visit_ledger(VENDOR);
-    world.visit_ledger(CUSTOMER);
+    world.sync_ledger(VENDOR);
+    world.sync_ledger(CUSTOMER);
     world.drop_packets();
     [CUSTOMER, VENDOR].into_iter().for_each(|node| world.reboot(node));
     assert!(!is_checking_after_contact(&mut world, invoice), "the invoice is final");
@@ -129,7 +129,7 @@ fn is_checking_after_forced_close(prepare: impl FnOnce(&mut World)) -> bool {
     prepare(&mut world);
     world.drop_packets();
     world.close_channel(VENDOR, CUSTOMER, true);
-    world.visit_ledger(VENDOR);
+    world.sync_ledger(VENDOR);
     [VENDOR, CUSTOMER].into_iter().for_each(|node| world.reboot(node));
     world.drop_packets();
     crate::filings::pass_intervals(&mut world, 2, &[CUSTOMER]);

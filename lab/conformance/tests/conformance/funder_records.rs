@@ -1,6 +1,6 @@
 //! What a funder keeps for a beneficiary that is absent or has lost its disk (V7, V15).
 
-use meshpay_conformance::VISIT_INTERVAL;
+use meshpay_conformance::LEDGER_SYNC_INTERVAL;
 use meshpay_protocol::HistoryState;
 
 use crate::funding::{BENEFICIARY, ENDS, FUNDER, RELAY, create_open, is_direct, save_voucher};
@@ -12,9 +12,9 @@ fn record_with_a_claim_finishes_after_the_claim_expiry_without_the_beneficiary()
     save_voucher(&mut world, 4);
     world.drop_packets();
     for _ in 0..6 {
-        world.advance_time(VISIT_INTERVAL);
+        world.advance_time(LEDGER_SYNC_INTERVAL);
         world.reboot(FUNDER);
-        [RELAY, FUNDER].into_iter().for_each(|node| world.visit_ledger(node));
+        [RELAY, FUNDER].into_iter().for_each(|node| world.sync_ledger(node));
         world.run_until_stable(|packet| !packet.involves(BENEFICIARY)).unwrap();
     }
     assert_eq!(world.get_engine(FUNDER).get_history_state(), HistoryState::Complete);

@@ -69,7 +69,7 @@ fn take_decision(world: &mut World) -> Option<VoucherDecision> {
 fn close_last_hop(world: &mut World) {
     world.close_channel(BENEFICIARY, RELAY, false);
     for node in [BENEFICIARY, RELAY].repeat(3) {
-        world.visit_ledger(node);
+        world.sync_ledger(node);
     }
     assert!(matches!(world.get_channel(RELAY, BENEFICIARY).phase, ChannelPhase::Closed { .. }));
 }
@@ -132,7 +132,7 @@ fn old_home_refuses_a_commit_that_ended_on_a_channel_which_it_never_knew() {
             world.deliver_all();
             commit_voucher(&mut world, 4, None);
             world.advance_time(33 * DAY);
-            world.visit_ledger(BENEFICIARY);
+            world.sync_ledger(BENEFICIARY);
         } else {
             world.pay(&FUNDING_PATH, 4);
             world.deliver_matching(|packet| packet.get_kind() != Kind::Secret);
@@ -153,9 +153,9 @@ fn old_home_refuses_a_commit_that_ended_on_a_channel_which_it_never_knew() {
 fn run_without_ledger_at_beneficiary(world: &mut World, filter: fn(&Packet) -> bool) {
     for _ in 0..4 {
         world.run_until_stable(filter).unwrap();
-        world.fail_visit(BENEFICIARY);
+        world.fail_sync(BENEFICIARY);
         world.deliver_matching(filter);
-        world.visit_ledger(RELAY);
+        world.sync_ledger(RELAY);
         world.deliver_matching(filter);
     }
 }

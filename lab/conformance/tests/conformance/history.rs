@@ -37,14 +37,14 @@ fn ledger_record_of_a_closed_channel_shows_lost_history() {
     let mut world = create_forgotten_payment();
     world.close_channel(PAYER, RELAY_1, false);
     world.deliver_all();
-    world.visit_with_honest_nodes();
+    world.sync_with_honest_nodes();
     // A store without an open channel may predate one, so only the ledger can confirm it.
     for (boot, expected) in
         [(World::reboot as fn(&mut World, _), Complete), (World::restore_store, Lost)]
     {
         boot(&mut world, PAYER);
         assert_eq!(world.get_engine(PAYER).get_history_state(), Unverified);
-        world.visit_ledger(PAYER);
+        world.sync_ledger(PAYER);
         assert_eq!(world.get_engine(PAYER).get_history_state(), expected);
     }
 }
@@ -145,7 +145,7 @@ fn restored_payer_with_no_lock_waits_for_the_payee_if_its_peer_has_lost_its_disk
         for boot in [World::restore, World::reboot] {
             boot(&mut world, PAYER);
             world.run_until_stable(|packet| !packet.involves(PAYEE)).unwrap();
-            world.visit_ledger(PAYER);
+            world.sync_ledger(PAYER);
             assert!(!world.was_shown(PAYMENT, Status::Failed), "the saved payment has failed");
         }
         world.run_until_stable(|_| true).unwrap();
@@ -162,11 +162,11 @@ fn restored_payer_with_no_lock_waits_for_the_payee_if_its_peer_closes_with_an_ol
     }
     for _ in 0..3 {
         world.drop_packets();
-        [PAYER, RELAY_1].into_iter().for_each(|node| world.visit_ledger(node));
+        [PAYER, RELAY_1].into_iter().for_each(|node| world.sync_ledger(node));
     }
     assert_eq!(world.get_engine(PAYER).get_history_state(), Complete);
     world.reboot(PAYER);
-    world.visit_ledger(PAYER);
+    world.sync_ledger(PAYER);
     assert!(!world.was_shown(PAYMENT, Status::Failed), "the saved payment has failed");
     world.run_until_stable(|_| true).unwrap();
     assert_eq!(world.get_status(PAYMENT), Some(Status::Saved));
@@ -179,7 +179,7 @@ fn restored_payer_with_no_lock_waits_for_the_payee_if_its_old_peer_answers_for_a
     world.close_channel(PAYER, RELAY_1, true);
     for node in [PAYER, RELAY_1] {
         world.drop_packets();
-        world.visit_ledger(node);
+        world.sync_ledger(node);
     }
     world.run_until_stable(|packet| !packet.involves(PAYEE)).unwrap();
     assert_eq!(world.get_engine(PAYER).get_history_state(), Complete);
@@ -266,7 +266,7 @@ fn copied_channel_list_leaves_only_the_boots_before_each_restore_unverified() {
         boot(&mut world, PAYER);
         world.exchange(PAYER, RELAY_1);
         assert_eq!(world.get_status(payment), Some(expected));
-        world.visit_ledger(PAYER);
+        world.sync_ledger(PAYER);
         assert_eq!(world.get_status(payment), Some(Status::Failed));
     }
 }
@@ -282,10 +282,10 @@ fn lock_that_only_the_ledger_delivered_is_no_loss_of_history() {
     world.reboot(PAYEE);
     for _ in 0..4 {
         world.drop_packets();
-        world.visit_with_honest_nodes();
+        world.sync_with_honest_nodes();
     }
     for _ in 0..4 {
-        world.visit_with_honest_nodes();
+        world.sync_with_honest_nodes();
         world.retransmit(PAYEE);
         world.deliver_all();
     }
@@ -293,7 +293,7 @@ fn lock_that_only_the_ledger_delivered_is_no_loss_of_history() {
     // The outcome holds the whole payment, so even a store from before it misses nothing.
     for boot in [World::reboot, World::restore_store] {
         boot(&mut world, PAYEE);
-        world.visit_ledger(PAYEE);
+        world.sync_ledger(PAYEE);
         assert_eq!(world.get_engine(PAYEE).get_history_state(), Complete);
         let activities = world.list_activities(PAYEE).into_iter();
         assert_eq!(activities.filter(|it| matches!(it, Activity::Received { .. })).count(), 1);
@@ -313,10 +313,10 @@ fn old_store_shows_the_ledgers_balances_without_its_own_outdated_locks() {
     world.deliver_channel_messages();
     let newest = world.get_channel(PAYER, RELAY_1);
     world.close_channel(PAYER, RELAY_1, true);
-    world.visit_ledger(PAYER);
+    world.sync_ledger(PAYER);
     world.restore_store(RELAY_1);
     world.drop_packets();
-    world.visit_ledger(RELAY_1);
+    world.sync_ledger(RELAY_1);
     let view = world.get_channel(RELAY_1, PAYER);
     assert_eq!((view.own_balance, view.peer_balance), (newest.peer_balance, newest.own_balance));
     assert_eq!((view.locks.len(), view.funding.unattributed_amount), (0, newest.locks[0].amount));
@@ -356,7 +356,7 @@ fn complete_history_fails_an_unmarked_request_but_leaves_a_repeat_to_the_payee()
         assert_eq!(world.get_status(PAYMENT), Some(Status::Recovering));
         world.deliver_channel_messages();
         assert_eq!(world.get_status(PAYMENT), Some(Status::Recovering));
-        world.visit_ledger(PAYER);
+        world.sync_ledger(PAYER);
         assert_eq!(world.get_status(PAYMENT), Some(expected));
     }
 }
@@ -372,14 +372,14 @@ fn close_shows_lost_history_although_the_payout_equals_the_stored_balance() {
                 world.deliver_all();
             }
             world.close_channel(PAYER, RELAY_1, true);
-            world.visit_ledger(PAYER);
+            world.sync_ledger(PAYER);
             if has_peer_submitted {
-                world.visit_ledger(RELAY_1);
-                world.visit_ledger(PAYER);
+                world.sync_ledger(RELAY_1);
+                world.sync_ledger(PAYER);
             }
             boot(&mut world, PAYER);
             assert_ne!(world.get_engine(PAYER).get_history_state(), Complete);
-            world.visit_ledger(PAYER);
+            world.sync_ledger(PAYER);
             assert_eq!(world.get_engine(PAYER).get_history_state(), Lost);
         }
     }
@@ -392,7 +392,7 @@ fn losses_before_a_payment_do_not_make_it_unknown() {
     for node in [PAYER, PAYEE] {
         world.wipe(node);
         world.deliver_all();
-        world.visit_ledger(node);
+        world.sync_ledger(node);
     }
     let payment = world.pay(&PATH, AMOUNT);
     world.reboot(PAYER);
@@ -480,7 +480,7 @@ fn close_first_channel(world: &mut World) {
     world.reboot(RELAY_1);
     world.close_channel(PAYER, RELAY_1, true);
     for node in [PAYER, RELAY_1, PAYER, RELAY_1] {
-        world.visit_ledger(node);
+        world.sync_ledger(node);
     }
 }
 
@@ -499,7 +499,7 @@ fn relay_does_not_count_a_forward_whose_incoming_lock_the_ledger_has_paid() {
     let mut world = create_settling();
     world.close_channel(PAYEE, RELAY_2, true);
     for node in [PAYEE, RELAY_2, PAYEE] {
-        world.visit_ledger(node);
+        world.sync_ledger(node);
     }
     close_first_channel(&mut world);
     let holdings = world.compute_holdings(RELAY_1);

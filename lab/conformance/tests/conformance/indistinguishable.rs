@@ -56,7 +56,7 @@ fn invoice_waits_since_the_absent_peer_may_have_paid_a_lost_copy() {
     assert_eq!(paid.get_status(PAYMENT), Some(Status::Saved));
     for world in [&mut paid, &mut unpaid] {
         restore_without_first_relay(world);
-        world.visit_ledger(PAYEE);
+        world.sync_ledger(PAYEE);
         assert_eq!(world.get_invoice_status(PAYEE, invoice), Some(InvoiceStatus::Checking));
     }
     for node in [RELAY_2, PAYEE] {

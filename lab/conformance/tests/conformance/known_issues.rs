@@ -36,7 +36,7 @@ fn saved_payment_survives_a_lost_disk_and_a_close_with_an_old_state() {
     world.restore(0);
     world.close_channel(0, 1, true);
     world.wipe(1);
-    (0..2).for_each(|_| world.pass_visit_interval());
+    (0..2).for_each(|_| world.pass_sync_interval());
     assert_eq!(world.compute_gain(1), 10, "the saved payment is reversed");
 }
 
@@ -46,9 +46,9 @@ fn saved_payment_survives_a_dispute_window_without_the_ledger() {
     let mut world = create_paid_pair();
     world.restore(0);
     world.close_channel(0, 1, true);
-    world.visit_ledger(0);
+    world.sync_ledger(0);
     world.advance_time(32 * DAY);
-    world.visit_with_honest_nodes();
+    world.sync_with_honest_nodes();
     assert_eq!(world.compute_gain(1), 10, "the saved payment is reversed");
 }
 
@@ -153,7 +153,7 @@ fn locks_across_a_frozen_channel_end_without_the_ledger() {
     let mut world = create_committed();
     let secret = world.take_packet(PAYER, Kind::Secret);
     world.close_channel(RELAY_1, RELAY_2, true);
-    (0..2).for_each(|_| world.visit_with_honest_nodes());
+    (0..2).for_each(|_| world.sync_with_honest_nodes());
     world.deliver(&secret);
     world.run_until_stable(|_| true).unwrap();
     assert_eq!(count_locks(&world, RELAY_2, PAYEE), 0);
@@ -213,20 +213,20 @@ fn relay_between_two_colluding_relays_earns_its_fee() {
 #[should_panic(expected = "the intact wallet does not own its account")]
 fn wallet_owns_its_account_before_the_certificate_of_its_unanswered_proposal() {
     let mut world = World::new(&Setup::build_line(2));
-    world.visit_with_honest_nodes();
+    world.sync_with_honest_nodes();
     // The pending funding lock makes node 0 go on passing the close's results to node 1.
     world.reserve(&[0, 1], AMOUNT);
     world.deliver_all();
     world.close_channel(0, 1, true);
-    world.visit_ledger(0);
+    world.sync_ledger(0);
     world.advance_time(2 * DAY);
-    world.visit_ledger(0);
+    world.sync_ledger(0);
     world.drop_packets();
     world.retransmit(0);
     world.deliver_one(0, Kind::CloseNotice);
-    world.fail_visit(1);
+    world.fail_sync(1);
     world.deliver_one(1, Kind::CloseNotice);
-    world.visit_ledger(0);
+    world.sync_ledger(0);
     world.deliver_one(0, Kind::CloseNotice);
     world.drop_packets();
     assert_eq!(world.compute_holdings(1).account, Amount(DEPOSIT));
@@ -255,17 +255,17 @@ fn relay_without_a_channel_list_is_paid_when_its_void_channel_returns() {
 
 #[test]
 #[should_panic(expected = "the relay has released a lock that it was paid")]
-fn restored_relay_is_paid_although_it_visits_the_restored_ledger_first() {
+fn restored_relay_is_paid_although_it_syncs_with_the_restored_ledger_first() {
     let mut world = create_settling();
     world.close_channel(RELAY_1, RELAY_2, true);
     world.close_channel(RELAY_2, RELAY_1, true);
-    (0..3).for_each(|_| [RELAY_1, RELAY_2].into_iter().for_each(|it| world.visit_ledger(it)));
+    (0..3).for_each(|_| [RELAY_1, RELAY_2].into_iter().for_each(|it| world.sync_ledger(it)));
     world.back_up(RELAY_2);
     let backup = world.clone();
     world.exchange(RELAY_2, PAYEE);
     for _ in 0..3 {
         world.reboot(RELAY_2);
-        [RELAY_2, RELAY_1].into_iter().for_each(|node| world.visit_ledger(node));
+        [RELAY_2, RELAY_1].into_iter().for_each(|node| world.sync_ledger(node));
         world.exchange(RELAY_2, PAYEE);
     }
     assert_eq!(world.compute_gain(RELAY_2), 1);
@@ -274,7 +274,7 @@ fn restored_relay_is_paid_although_it_visits_the_restored_ledger_first() {
     world.restore_ledger(&backup);
     world.retransmit(RELAY_2);
     world.exchange(RELAY_2, PAYEE);
-    (0..3).for_each(|_| world.visit_ledger(RELAY_2));
-    (0..3).for_each(|_| world.visit_with_honest_nodes());
+    (0..3).for_each(|_| world.sync_ledger(RELAY_2));
+    (0..3).for_each(|_| world.sync_with_honest_nodes());
     assert_eq!(world.compute_gain(RELAY_2), 1, "the relay has released a lock that it was paid");
 }

@@ -8,12 +8,12 @@ use crate::split::{PAYMENT_ID, create_committed_parts};
 use crate::voucher::commit_voucher;
 use crate::*;
 
-/// Boots the payee of the committed `world`, and delivers the secrets after 66 days with only ledger visits.
+/// Boots the payee of the committed `world`, and delivers the secrets after 66 days with only ledger syncs.
 fn deliver_secrets_late(world: &mut World, boot: fn(&mut World, NodeIndex)) {
     boot(world, PAYEE);
     for _ in 0..3 {
         world.advance_time(22 * DAY);
-        world.visit_with_honest_nodes();
+        world.sync_with_honest_nodes();
     }
     world.drop_packets();
     world.run_until_stable(|_| true).unwrap();
@@ -29,7 +29,7 @@ fn payment_is_saved_when_its_payee_returns_within_the_off_ledger_margin() {
             second_boot(&mut world, PAYEE);
             for _ in 0..3 {
                 world.run_until_stable(|_| true).unwrap();
-                world.visit_with_honest_nodes();
+                world.sync_with_honest_nodes();
             }
             assert_eq!(world.get_status(PAYMENT), Some(Status::Saved));
             assert_eq!(world.assert_heals(), PAID);
@@ -41,12 +41,12 @@ fn payment_is_saved_when_its_payee_returns_within_the_off_ledger_margin() {
 fn late_proofs_that_miss_the_claim_expiry_reach_nobody() {
     for mut world in [create_committed(), create_committed_parts().0] {
         deliver_secrets_late(&mut world, World::reboot);
-        world.delay_visit(PAYEE);
-        world.fail_visit(PAYEE);
+        world.delay_sync(PAYEE);
+        world.fail_sync(PAYEE);
         world.run_until_stable(|_| true).unwrap();
-        [RELAY_1, RELAY_2, PAYER].into_iter().for_each(|node| world.visit_ledger(node));
+        [RELAY_1, RELAY_2, PAYER].into_iter().for_each(|node| world.sync_ledger(node));
         world.advance_time(25 * DAY);
-        world.deliver_visit(0);
+        world.deliver_sync(0);
         assert_eq!(world.assert_heals(), REFUNDED);
     }
 }
@@ -57,12 +57,12 @@ fn abort_that_races_with_late_proofs_refunds_all_parts_or_none() {
         let (mut world, _) = create_committed_parts();
         let hash = world.get_channel(PAYER, RELAY_2).locks[0].hash;
         deliver_secrets_late(&mut world, World::reboot);
-        world.delay_visit(PAYEE);
+        world.delay_sync(PAYEE);
         world.deliver_forged(PAYER, PAYEE, Message::Abort { payment_id: PAYMENT_ID, hash });
         if is_release_first {
-            world.visit_ledger(PAYEE);
+            world.sync_ledger(PAYEE);
         }
-        world.deliver_visit(0);
+        world.deliver_sync(0);
         assert_eq!(world.assert_heals()[PAYEE], expected[PAYEE]);
     }
 }
@@ -75,10 +75,10 @@ fn invoice_stays_undecided_while_late_proofs_can_overtake_an_abort() {
     world.deliver_matching(|packet| packet.get_kind() != Kind::Secret);
     let hash = world.get_channel(PAYER, RELAY_1).locks[0].hash;
     deliver_secrets_late(&mut world, World::reboot);
-    world.delay_visit(PAYEE);
+    world.delay_sync(PAYEE);
     world.deliver_forged(PAYER, PAYEE, Message::Abort { payment_id: PAYMENT_ID, hash });
     assert_eq!(world.get_invoice_status(PAYEE, invoice), Some(InvoiceStatus::Checking));
-    world.deliver_visit(0);
+    world.deliver_sync(0);
     assert_eq!(world.assert_heals()[PAYEE], PAID[PAYEE]);
 }
 
@@ -95,13 +95,13 @@ fn voucher_on_two_reservations_is_paid_only_before_the_first_claim_expiry() {
         world.reboot(BENEFICIARY);
         for _ in 0..3 {
             world.advance_time(26 * DAY);
-            [RELAY, BENEFICIARY].into_iter().for_each(|node| world.visit_ledger(node));
+            [RELAY, BENEFICIARY].into_iter().for_each(|node| world.sync_ledger(node));
             world.run_until_stable(|packet| !packet.involves(FUNDER)).unwrap();
         }
         world.run_until_stable(is_direct).unwrap();
         world.advance_time(day_count * DAY);
         for _ in 0..3 {
-            world.visit_with_honest_nodes();
+            world.sync_with_honest_nodes();
             world.run_until_stable(|_| true).unwrap();
             world.advance_time(10 * DAY);
         }
@@ -127,16 +127,16 @@ fn late_secrets_are_kept_until_the_channel_of_every_part_is_closed() {
     world.run_until_stable(|packet| !packet.involves(PAYER)).unwrap();
     for _ in 0..3 {
         world.advance_time(22 * DAY);
-        [PAYEE, RELAY_1].repeat(4).into_iter().for_each(|node| world.visit_ledger(node));
+        [PAYEE, RELAY_1].repeat(4).into_iter().for_each(|node| world.sync_ledger(node));
     }
     world.deliver(&secrets);
     assert_paid_without_payer(&mut world);
 }
 
-/// Lets the claim expiry pass with only ledger visits.
+/// Lets the claim expiry pass with only ledger syncs.
 fn assert_paid_without_payer(world: &mut World) {
     for _ in 0..15 {
-        world.visit_with_honest_nodes();
+        world.sync_with_honest_nodes();
         world.advance_time(2 * DAY);
     }
     world.drop_packets();
@@ -153,11 +153,11 @@ fn retry_is_paid_after_late_proofs_have_missed_the_claim_expiry() {
         world.advance_time(25 * DAY);
         if is_commit_lost {
             world.back_up(PAYEE);
-            world.visit_ledger(PAYEE);
+            world.sync_ledger(PAYEE);
             world.restore_store(PAYEE);
         }
         for _ in 0..3 {
-            world.visit_with_honest_nodes();
+            world.sync_with_honest_nodes();
             world.run_until_stable(|_| true).unwrap();
         }
         assert_eq!(world.get_status(PAYMENT), Some(Status::Failed));

@@ -26,14 +26,14 @@ fn proof_after_the_upstream_close_still_pays_the_relay() {
     // A recovered lock does not time out at the payee (P11).
     world.reboot(PAYEE);
     world.close_channel(PAYER, RELAY_1, true);
-    world.pass_visit_interval();
+    world.pass_sync_interval();
     world.advance_time(2 * DAY);
-    world.visit_with_honest_nodes();
+    world.sync_with_honest_nodes();
     assert!(is_closed(&world, RELAY_1, PAYER));
     assert_eq!(world.assert_heals(), PAID);
 }
 
-/// X29. The payee settles just before the relay's visit at which L4 would close the channel.
+/// X29. The payee settles just before the relay's sync at which L4 would close the channel.
 #[test]
 fn relay_that_honours_a_late_proof_files_it_in_time() {
     let mut world = create_settling();
@@ -43,22 +43,22 @@ fn relay_that_honours_a_late_proof_files_it_in_time() {
     let settlement = world.take_packet(PAYEE, Kind::Update);
     world.drop_packets();
     world.advance_time(DAY);
-    world.pass_visit_interval();
-    world.pass_visit_interval();
+    world.pass_sync_interval();
+    world.pass_sync_interval();
     world.advance_time(29 * DAY);
     world.deliver(&settlement);
     assert_eq!(count_locks(&world, RELAY_2, PAYEE), 0);
     assert_eq!(world.assert_heals()[RELAY_2], 1);
 }
 
-/// X29, continued: after that visit the relay takes no proof off the ledger.
+/// X29, continued: after that sync the relay takes no proof off the ledger.
 #[test]
 fn relay_closes_before_claim_expiry_and_ignores_a_later_settlement() {
     let mut world = create_settling();
     let settlement = world.take_packet(PAYEE, Kind::Update);
     world.make_dishonest(PAYEE);
     for _ in 0..3 {
-        world.pass_visit_interval();
+        world.pass_sync_interval();
     }
     assert!(matches!(world.get_channel(RELAY_2, PAYEE).phase, ChannelPhase::Disputed { .. }));
     world.advance_time(10 * DAY);
@@ -72,7 +72,7 @@ fn relay_with_a_reset_clock_refuses_an_expired_claim() {
     let mut world = create_line();
     let (lock, ..) = world.forge_lock(&PATH, AMOUNT, 1);
     for _ in 0..4 {
-        world.pass_visit_interval();
+        world.pass_sync_interval();
     }
     world.set_clock_offset(RELAY_1, START.0 as i64 - world.get_time().0 as i64);
     world.reboot(RELAY_1);
@@ -91,11 +91,11 @@ fn refund_on_the_ledger_closes_no_other_channel() {
     let mut world = create_locked();
     world.advance_time(TIMEOUT);
     world.close_channel(RELAY_2, PAYEE, true);
-    world.visit_with_honest_nodes();
+    world.sync_with_honest_nodes();
     world.run_until_stable(|_| true).unwrap();
     world.advance_time(30 * DAY);
-    world.visit_ledger(PAYEE);
-    world.visit_ledger(RELAY_2);
+    world.sync_ledger(PAYEE);
+    world.sync_ledger(RELAY_2);
     assert!(is_closed(&world, RELAY_2, PAYEE));
     assert_eq!(world.assert_heals(), REFUNDED);
     assert_open(&world, PAYER, RELAY_1);
@@ -107,7 +107,7 @@ fn refund_on_the_ledger_closes_no_other_channel() {
 fn clock_jump_closes_no_channel_and_leaves_no_trace() {
     let mut world = create_committed();
     world.set_clock_offset(RELAY_1, 365 * DAY.as_secs() as i64);
-    world.visit_ledger(RELAY_1);
+    world.sync_ledger(RELAY_1);
     world.reboot(RELAY_1);
     world.deliver_channel_messages();
     world.set_clock_offset(RELAY_1, 0);
@@ -141,8 +141,8 @@ fn close_from_a_backup_does_not_revive_a_fenced_lock() {
     world.restore(RELAY_2);
     world.close_channel(RELAY_2, PAYEE, true);
     world.drop_packets();
-    world.pass_visit_interval();
-    world.pass_visit_interval();
+    world.pass_sync_interval();
+    world.pass_sync_interval();
     let status = world.get_ledger().get_status(world.get_channel(PAYEE, RELAY_2).id);
     assert!(matches!(status, Some(LedgerStatus::Closed(outcome)) if outcome.locks.is_empty()));
     assert_eq!(world.assert_heals(), REFUNDED);
@@ -157,7 +157,7 @@ fn wiped_relay_files_a_proof_before_it_sees_the_incoming_lock() {
     world.wipe(RELAY_1);
     world.deliver_matching(|packet| !packet.involves(PAYER));
     for _ in 0..3 {
-        world.pass_visit_interval();
+        world.pass_sync_interval();
     }
     assert_eq!(world.assert_heals(), PAID);
 }
@@ -173,9 +173,9 @@ fn payee_repeats_an_undelivered_release_at_the_ledger() {
     world.deliver_one(RELAY_2, Kind::Update);
     world.drop_packets();
     world.close_channel(RELAY_2, PAYEE, true);
-    world.pass_visit_interval();
+    world.pass_sync_interval();
     world.advance_time(DAY);
-    world.visit_ledger(PAYEE);
+    world.sync_ledger(PAYEE);
     assert_eq!(world.get_ledger().audit().in_pending_locks.0, 0);
     assert_eq!(world.assert_heals(), REFUNDED);
 }
@@ -207,7 +207,7 @@ fn proof_that_pays_downstream_on_the_ledger_pays_upstream_too() {
     let proof = meshpay_protocol::Proof { secret, receipt: receipt.signature };
     world.make_dishonest(PAYEE);
     for _ in 0..3 {
-        world.pass_visit_interval();
+        world.pass_sync_interval();
     }
     world.advance_time(lock.get_claim_expiry() - world.get_time());
     world.submit_actions(
@@ -223,13 +223,13 @@ fn proof_that_pays_downstream_on_the_ledger_pays_upstream_too() {
 fn wiped_payee_does_not_release_a_late_lock_whose_proof_it_filed() {
     let mut world = create_settling();
     world.drop_packets();
-    world.pass_visit_interval();
-    world.pass_visit_interval();
+    world.pass_sync_interval();
+    world.pass_sync_interval();
     world.wipe(PAYEE);
     world.drop_packets();
     world.advance_time(29 * DAY);
-    world.visit_ledger(PAYER);
-    world.visit_ledger(PAYEE);
+    world.sync_ledger(PAYER);
+    world.sync_ledger(PAYEE);
     assert_eq!(world.assert_heals(), PAID);
 }
 
@@ -241,7 +241,7 @@ fn payout_and_fee_from_the_ledger_enter_the_history_once() {
         world.back_up(RELAY_1);
         assert_eq!(world.assert_heals(), PAID);
         restore(&mut world, RELAY_1);
-        world.visit_ledger(RELAY_1);
+        world.sync_ledger(RELAY_1);
         let (mut payout_cents, mut fee_cents) = (0, 0);
         for activity in world.list_activities(RELAY_1) {
             match activity {

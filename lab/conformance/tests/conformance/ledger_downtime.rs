@@ -25,7 +25,7 @@ fn committed_payment_is_decided_after_a_downtime_beyond_its_claim_expiry() {
             world.advance_time(day_count * DAY);
             world.resume_ledger();
             for _ in 0..4 {
-                world.visit_with_honest_nodes();
+                world.sync_with_honest_nodes();
                 world.run_until_stable(|_| true).unwrap();
             }
             assert_eq!(world.get_status(PAYMENT), Some(Status::Saved));
@@ -45,7 +45,7 @@ fn wiped_payee_is_paid_whole_although_a_downtime_precedes_its_relays_close() {
     world.resume_ledger();
     for _ in 0..4 {
         world.advance_time(29 * DAY);
-        nodes.into_iter().for_each(|node| world.visit_ledger(node));
+        nodes.into_iter().for_each(|node| world.sync_ledger(node));
         world.drop_packets();
     }
     world.run_until_stable(|_| true).unwrap();
@@ -64,7 +64,7 @@ fn assert_refund_after_claim_period(downtime_day_count: u32) {
             continue;
         }
         world.resume_ledger();
-        [RELAY_2, RELAY_1, PAYER].into_iter().for_each(|node| world.visit_ledger(node));
+        [RELAY_2, RELAY_1, PAYER].into_iter().for_each(|node| world.sync_ledger(node));
         world.run_until_stable(|packet| !packet.involves(PAYEE)).unwrap();
         if day == 89 {
             assert_ne!(world.get_ledger().audit().in_pending_locks.0, 0);

@@ -23,12 +23,12 @@ fn create_staggered_parts() -> (World, Packet) {
 /// Closes the last channel of the first part at the ledger, without an exchange.
 fn close_first_channel(world: &mut World) {
     world.close_channel(RELAY_1, PAYEE, false);
-    [RELAY_1, PAYEE, RELAY_1, PAYEE].into_iter().for_each(|node| world.visit_ledger(node));
+    [RELAY_1, PAYEE, RELAY_1, PAYEE].into_iter().for_each(|node| world.sync_ledger(node));
     world.drop_packets();
     assert!(matches!(world.get_channel(PAYEE, RELAY_1).phase, ChannelPhase::Closed { .. }));
 }
 
-/// The first part is pending at the ledger, and the payee's next visit releases it.
+/// The first part is pending at the ledger, and the payee's next sync releases it.
 fn create_timed_out_part() -> World {
     let (mut world, _) = create_staggered_parts();
     close_first_channel(&mut world);
@@ -44,7 +44,7 @@ const BOOTS: [fn(&mut World, NodeIndex); 5] =
 fn payee_that_has_forgotten_a_refund_by_the_ledger_signs_no_receipt() {
     for (boot, is_answered) in BOOTS.into_iter().flat_map(|boot| [(boot, false), (boot, true)]) {
         let mut world = create_timed_out_part();
-        world.send_one_visit(PAYEE, is_answered);
+        world.send_one_sync(PAYEE, is_answered);
         boot(&mut world, PAYEE);
         assert_eq!(world.assert_heals(), REFUNDED);
     }
@@ -54,15 +54,15 @@ fn payee_that_has_forgotten_a_refund_by_the_ledger_signs_no_receipt() {
 fn release_that_reaches_the_ledger_after_the_receipt_refunds_nothing() {
     for boot in BOOTS {
         let mut world = create_timed_out_part();
-        world.delay_visit(PAYEE);
-        world.fail_visit(PAYEE);
+        world.delay_sync(PAYEE);
+        world.fail_sync(PAYEE);
         world.deliver_channel_messages();
         boot(&mut world, PAYEE);
-        world.visit_ledger(PAYEE);
+        world.sync_ledger(PAYEE);
         world.run_until_stable(|_| true).unwrap();
         assert_eq!(world.get_status(PAYMENT), Some(Status::Saved));
-        world.deliver_visit(0);
-        world.visit_ledger(RELAY_1);
+        world.deliver_sync(0);
+        world.sync_ledger(RELAY_1);
         assert_eq!(world.assert_heals(), PAID);
     }
 }
@@ -71,10 +71,10 @@ fn release_that_reaches_the_ledger_after_the_receipt_refunds_nothing() {
 fn payee_without_the_ledger_replaces_an_earlier_fence_through_its_peer() {
     let mut world = create_timed_out_part();
     world.reboot(PAYEE);
-    world.fail_visit(PAYEE);
+    world.fail_sync(PAYEE);
     for _ in 0..4 {
         world.run_until_stable(|_| true).unwrap();
-        world.visit_ledger(RELAY_1);
+        world.sync_ledger(RELAY_1);
     }
     assert_eq!(world.compute_gain(PAYEE), AMOUNT as i64);
     assert_eq!(world.assert_heals(), PAID);
@@ -88,9 +88,9 @@ fn old_copy_of_a_frozen_channel_gives_no_receipt() {
     world.exchange(RELAY_1, PAYEE);
     world.restore(PAYEE);
     world.close_channel(PAYEE, RELAY_1, true);
-    world.visit_ledger(PAYEE);
+    world.sync_ledger(PAYEE);
     world.advance_time(2 * DAY);
-    world.visit_ledger(PAYEE);
+    world.sync_ledger(PAYEE);
     assert!(world.get_channel(PAYEE, RELAY_1).is_frozen);
     world.exchange(RELAY_2, PAYEE);
     world.deliver(&secrets);
@@ -116,14 +116,14 @@ fn release_on_a_backup_is_not_repeated_at_the_ledger() {
 fn delayed_answer_does_not_replace_a_newer_outcome_from_the_peer() {
     let mut world = create_timed_out_part();
     world.reboot(PAYEE);
-    world.fail_visit(PAYEE);
+    world.fail_sync(PAYEE);
     world.delay_answer(PAYEE, |world| {
         world.deliver_channel_messages();
         let hash = world.get_channel(PAYEE, RELAY_1).locks[0].hash;
         world.deliver_forged(PAYER, PAYEE, Message::Abort { payment_id: PAYMENT_ID, hash });
         world.deliver_channel_messages();
         for _ in 0..2 {
-            world.visit_ledger(RELAY_1);
+            world.sync_ledger(RELAY_1);
             world.deliver_channel_messages();
         }
         assert_eq!(count_locks(world, PAYEE, RELAY_1), 0);
@@ -162,7 +162,7 @@ fn restored_payee_files_the_part_of_a_saved_payment_without_its_relay() {
     world.run_until_stable(|packet| !packet.involves(RELAY_2)).unwrap();
     for _ in 0..5 {
         world.advance_time(21 * DAY);
-        [PAYER, RELAY_1, PAYEE].into_iter().for_each(|node| world.visit_ledger(node));
+        [PAYER, RELAY_1, PAYEE].into_iter().for_each(|node| world.sync_ledger(node));
     }
     assert_eq!(world.assert_heals(), PAID);
 }
@@ -174,16 +174,16 @@ fn peer_that_withholds_the_result_of_a_release_gets_no_proof() {
         close_first_channel(&mut world);
         world.back_up(PAYEE);
         world.advance_time(TIMEOUT);
-        world.fail_visit(PAYEE);
+        world.fail_sync(PAYEE);
         world.exchange(RELAY_1, PAYEE);
-        world.visit_ledger(RELAY_1);
+        world.sync_ledger(RELAY_1);
         world.drop_packets();
         assert_eq!(count_locks(&world, RELAY_1, PAYEE), 0);
         boot(&mut world, PAYEE);
         world.exchange(RELAY_2, PAYEE);
         world.deliver(&secrets);
         world.drop_packets();
-        world.fail_visit(PAYEE);
+        world.fail_sync(PAYEE);
         let actions = world.get_packets().iter().find_map(|packet| match packet.get_message() {
             Message::CloseActions(it) => decode::<Vec<Action>>(&it.body.encoded_actions).ok(),
             _ => None,

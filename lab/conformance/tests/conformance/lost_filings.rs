@@ -3,8 +3,8 @@
 use crate::funding::{CAPACITY, is_direct};
 use crate::*;
 
-fn run_visits(world: &mut World, nodes: &[NodeIndex]) {
-    (0..3).for_each(|_| nodes.iter().for_each(|node| world.visit_ledger(*node)));
+fn run_ledger_syncs(world: &mut World, nodes: &[NodeIndex]) {
+    (0..3).for_each(|_| nodes.iter().for_each(|node| world.sync_ledger(*node)));
 }
 
 /// Lets the ledger pay the lock of the node before `relay`, and `relay` drop its forward. Then restores
@@ -15,22 +15,22 @@ fn restore_after_payout(world: &mut World, relay: NodeIndex) {
     world.drop_packets();
     world.close_channel(offerer, relay, true);
     world.close_channel(relay, offerer, true);
-    run_visits(world, &[offerer, relay]);
+    run_ledger_syncs(world, &[offerer, relay]);
     world.retransmit(offerer);
     world.deliver_matching(|packet| packet.is_channel_message() && !packet.involves(relay));
     for _ in 0..2 {
         world.reboot(relay);
-        world.visit_ledger(relay);
+        world.sync_ledger(relay);
         world.exchange(relay, receiver);
     }
     world.restore(relay);
     world.drop_packets();
     world.reset_ledger(&[[PAYER, RELAY_1], [RELAY_1, RELAY_2], [RELAY_2, PAYEE]]);
-    world.visit_ledger(offerer);
+    world.sync_ledger(offerer);
     world.reboot(offerer);
     world.retransmit(relay);
     world.exchange(relay, receiver);
-    run_visits(world, &[offerer, relay]);
+    run_ledger_syncs(world, &[offerer, relay]);
 }
 
 #[test]
@@ -68,7 +68,7 @@ fn payer_repeats_the_proof_before_its_void_channel_returns_as_closed() {
     world.deliver_all();
     world.close_channel(PAYER, RELAY_1, false);
     world.deliver_all();
-    world.visit_with_honest_nodes();
+    world.sync_with_honest_nodes();
     let backup = world.clone();
     world.open_channel([PAYER, RELAY_1]);
     world.deliver_all();
@@ -81,11 +81,11 @@ fn payer_repeats_the_proof_before_its_void_channel_returns_as_closed() {
     // The payer submits last, and gets the statement of an outcome with a pending lock.
     world.close_channel(RELAY_1, PAYER, true);
     world.close_channel(PAYER, RELAY_1, true);
-    run_visits(&mut world, &[PAYER, RELAY_1]);
+    run_ledger_syncs(&mut world, &[PAYER, RELAY_1]);
     world.back_up(RELAY_1);
     for _ in 0..3 {
         world.reboot(RELAY_1);
-        run_visits(&mut world, &[RELAY_1, PAYER]);
+        run_ledger_syncs(&mut world, &[RELAY_1, PAYER]);
         world.exchange(RELAY_1, RELAY_2);
     }
     let get_balance = |world: &World, node| {
@@ -97,8 +97,8 @@ fn payer_repeats_the_proof_before_its_void_channel_returns_as_closed() {
     world.restore(RELAY_1);
     world.drop_packets();
     world.accept_lost_revision(&backup);
-    // The first visit finds the channel void, and the second one returns it.
-    (0..2).for_each(|_| world.send_one_visit(PAYER, true));
+    // The first sync finds the channel void, and the second one returns it.
+    (0..2).for_each(|_| world.send_one_sync(PAYER, true));
     assert_eq!(
         get_balance(&world, PAYER),
         payer_balance - lock_amount,
@@ -106,7 +106,7 @@ fn payer_repeats_the_proof_before_its_void_channel_returns_as_closed() {
     );
     world.retransmit(RELAY_1);
     world.exchange(RELAY_1, RELAY_2);
-    run_visits(&mut world, &[RELAY_1, PAYER]);
+    run_ledger_syncs(&mut world, &[RELAY_1, PAYER]);
     let balance = get_balance(&world, RELAY_1);
     assert_eq!(balance, relay_balance + lock_amount, "the relay has released a paid lock");
 }

@@ -76,8 +76,8 @@ fn open_lock_is_settled_although_its_receipt_has_returned_before_the_resume() {
     world.deliver_one(PAYER, Kind::Secret);
     // The payee's filed proof pays the middle hop, and the last hop stays open.
     world.close_channel(RELAY_1, RELAY_2, false);
-    (0..2).for_each(|_| world.pass_visit_interval());
-    world.visit_ledger(RELAY_1);
+    (0..2).for_each(|_| world.pass_sync_interval());
+    world.sync_ledger(RELAY_1);
     world.exchange(PAYER, RELAY_1);
     assert_eq!(world.get_status(PAYMENT), Some(Status::Saved));
     world.drop_packets();

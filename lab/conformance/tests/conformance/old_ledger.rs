@@ -10,14 +10,14 @@ use crate::*;
 
 const CHANNELS: [[NodeIndex; 2]; 3] = [[PAYER, RELAY_1], [RELAY_1, RELAY_2], [RELAY_2, PAYEE]];
 
-fn run_visits(world: &mut World) {
-    (0..3).for_each(|_| world.visit_with_honest_nodes());
+fn run_ledger_syncs(world: &mut World) {
+    (0..3).for_each(|_| world.sync_with_honest_nodes());
 }
 
 fn close_last_hop(world: &mut World) {
     world.close_channel(PAYEE, RELAY_2, true);
     world.close_channel(RELAY_2, PAYEE, true);
-    run_visits(world);
+    run_ledger_syncs(world);
 }
 
 #[test]
@@ -25,11 +25,11 @@ fn relay_keeps_its_incoming_lock_while_a_void_channel_can_be_funded_again() {
     let mut world = create_committed();
     let secret = world.take_packet(PAYER, Kind::Secret);
     world.reset_ledger(&CHANNELS[..2]);
-    world.visit_ledger(RELAY_2);
+    world.sync_ledger(RELAY_2);
     assert_eq!(count_locks(&world, RELAY_2, PAYEE), 0, "the channel is not void");
     world.deliver_matching(|packet| !packet.involves(PAYEE));
     world.reset_ledger(&CHANNELS);
-    run_visits(&mut world);
+    run_ledger_syncs(&mut world);
     world.deliver(&secret);
     world.run_until_stable(|_| true).unwrap();
     assert_eq!(PATH.map(|node| world.compute_gain(node)), PAID);
@@ -41,16 +41,16 @@ fn repeated_close_refunds_a_refunded_lock() {
     let secret = world.take_packet(PAYER, Kind::Secret);
     close_last_hop(&mut world);
     world.advance_time(100 * TIMEOUT);
-    run_visits(&mut world);
+    run_ledger_syncs(&mut world);
     world.deliver_channel_messages();
     assert_eq!(count_locks(&world, PAYER, RELAY_1), 0);
     world.drop_packets();
     world.reset_ledger(&CHANNELS);
-    world.visit_ledger(PAYEE);
+    world.sync_ledger(PAYEE);
     world.reboot(PAYEE);
-    run_visits(&mut world);
+    run_ledger_syncs(&mut world);
     world.deliver(&secret);
-    run_visits(&mut world);
+    run_ledger_syncs(&mut world);
     assert_eq!(PATH.map(|node| world.compute_gain(node)), REFUNDED);
 }
 
@@ -60,13 +60,13 @@ fn repeated_close_pays_a_paid_lock() {
     let secret = world.take_packet(PAYER, Kind::Secret);
     close_last_hop(&mut world);
     world.deliver(&secret);
-    run_visits(&mut world);
+    run_ledger_syncs(&mut world);
     world.run_until_stable(|_| true).unwrap();
     assert_eq!(PATH.map(|node| world.compute_gain(node)), PAID);
     world.reset_ledger(&CHANNELS);
-    world.visit_ledger(PAYEE);
+    world.sync_ledger(PAYEE);
     world.reboot(PAYEE);
-    run_visits(&mut world);
+    run_ledger_syncs(&mut world);
     assert_eq!(PATH.map(|node| world.compute_gain(node)), PAID);
     assert_eq!(world.count_sales(PAYMENT), 1);
 }
@@ -76,10 +76,10 @@ fn close_without_funder(world: &mut World) {
     world.close_channel(RELAY, FUNDER, true);
     for delay in [TIMEOUT, 16 * DAY, 16 * DAY] {
         world.advance_time(delay);
-        (0..3).for_each(|_| world.visit_ledger(RELAY));
+        (0..3).for_each(|_| world.sync_ledger(RELAY));
     }
     world.exchange(RELAY, BENEFICIARY);
-    (0..3).for_each(|_| world.visit_ledger(RELAY));
+    (0..3).for_each(|_| world.sync_ledger(RELAY));
 }
 
 #[test]
@@ -91,13 +91,13 @@ fn repeated_close_pays_a_funding_lock_whose_next_hop_was_dropped() {
     close_without_funder(&mut world);
     // The fence of a boot takes the drop along.
     world.reboot(RELAY);
-    world.visit_ledger(RELAY);
+    world.sync_ledger(RELAY);
     world.exchange(RELAY, BENEFICIARY);
     assert!(world.list_funding_locks(RELAY, BENEFICIARY).is_empty());
     assert_eq!([RELAY, BENEFICIARY].map(|node| world.compute_gain(node)), [0, 4]);
 
     world.reset_ledger(&[[FUNDER, RELAY], [RELAY, BENEFICIARY]]);
-    world.visit_ledger(RELAY);
+    world.sync_ledger(RELAY);
     world.reboot(RELAY);
     close_without_funder(&mut world);
     assert_eq!([RELAY, BENEFICIARY].map(|node| world.compute_gain(node)), [0, 4]);
@@ -106,7 +106,7 @@ fn repeated_close_pays_a_funding_lock_whose_next_hop_was_dropped() {
 /// Reboots `relay`. Its fence takes along every drop that it allows on its channel with `peer`.
 fn send_drops(world: &mut World, relay: NodeIndex, peer: NodeIndex) {
     world.reboot(relay);
-    world.visit_ledger(relay);
+    world.sync_ledger(relay);
     world.exchange(relay, peer);
 }
 
@@ -114,11 +114,11 @@ fn send_drops(world: &mut World, relay: NodeIndex, peer: NodeIndex) {
 fn relay_keeps_the_proof_for_a_void_incoming_channel() {
     let mut world = create_settling();
     world.reset_ledger(&[CHANNELS[0], CHANNELS[2]]);
-    run_visits(&mut world);
+    run_ledger_syncs(&mut world);
     world.exchange(RELAY_2, PAYEE);
     (0..2).for_each(|_| send_drops(&mut world, RELAY_2, PAYEE));
     world.reset_ledger(&CHANNELS);
-    run_visits(&mut world);
+    run_ledger_syncs(&mut world);
     world.run_until_stable(|_| true).unwrap();
     assert_eq!(PATH.map(|node| world.compute_gain(node)), PAID);
 }
@@ -130,18 +130,18 @@ fn relay_keeps_the_claim_for_a_void_incoming_channel() {
     world.close_reservation(FUNDER, 0);
     world.deliver_matching(is_direct);
     world.reset_ledger(&[[RELAY, BENEFICIARY]]);
-    world.visit_ledger(RELAY);
+    world.sync_ledger(RELAY);
     world.exchange(RELAY, BENEFICIARY);
     (0..2).for_each(|_| send_drops(&mut world, RELAY, BENEFICIARY));
 
     let mut closing = world.clone();
     closing.close_channel(BENEFICIARY, RELAY, false);
     closing.exchange(RELAY, BENEFICIARY);
-    run_visits(&mut closing);
+    run_ledger_syncs(&mut closing);
     assert_eq!(closing.get_ledger().audit().in_channels.0, 0, "the kept claim delays a close");
 
     world.reset_ledger(&[[FUNDER, RELAY], [RELAY, BENEFICIARY]]);
-    run_visits(&mut world);
+    run_ledger_syncs(&mut world);
     world.run_until_stable(|_| true).unwrap();
     assert_eq!([RELAY, BENEFICIARY].map(|node| world.compute_gain(node)), [0, 4]);
 }
@@ -152,12 +152,12 @@ fn relay_repeats_a_filing_that_the_ledger_has_lost() {
     let backup = world.clone();
     world.exchange(RELAY_2, PAYEE);
     world.drop_packets();
-    world.visit_ledger(RELAY_2);
+    world.sync_ledger(RELAY_2);
     world.restore_ledger(&backup);
     // The relay forces the close on day 87, so it ends after the claim expiry.
     for _ in 0..6 {
         world.advance_time(29 * DAY);
-        world.visit_ledger(RELAY_2);
+        world.sync_ledger(RELAY_2);
     }
     assert_eq!(world.compute_gain(RELAY_2), PAID[RELAY_2]);
 }
@@ -172,7 +172,7 @@ fn withhold_proof() -> (World, Action) {
     world.drop_packets();
     world.make_dishonest(PAYEE);
     [RELAY_1, PAYEE].into_iter().for_each(|peer| world.close_channel(RELAY_2, peer, true));
-    (0..3).for_each(|_| world.pass_visit_interval());
+    (0..3).for_each(|_| world.pass_sync_interval());
     (world, Action::FileProof { condition, proof })
 }
 
@@ -182,15 +182,15 @@ fn lock_that_expired_before_a_restore_costs_the_relay_nothing() {
         let (mut world, filing) = withhold_proof();
         let backup = world.clone();
         world.advance_time(5 * DAY);
-        run_visits(&mut world);
+        run_ledger_syncs(&mut world);
         world.restore_ledger(&backup);
         if is_filing_first {
             PATH.into_iter().for_each(|node| world.reboot(node));
         } else {
-            run_visits(&mut world);
+            run_ledger_syncs(&mut world);
         }
         world.submit_actions(PAYEE, vec![filing]);
-        (0..2).for_each(|_| world.pass_visit_interval());
+        (0..2).for_each(|_| world.pass_sync_interval());
         let gains = PATH.map(|node| world.compute_gain(node));
         assert_eq!(gains, REFUNDED, "the relay pays a lock that it has refunded upstream");
     }
@@ -202,9 +202,9 @@ fn lost_filing_is_paid_although_its_claim_expiry_preceded_the_restore() {
     let backup = world.clone();
     world.submit_actions(PAYEE, vec![filing]);
     world.advance_time(5 * DAY);
-    run_visits(&mut world);
+    run_ledger_syncs(&mut world);
     world.restore_ledger(&backup);
-    (0..2).for_each(|_| world.pass_visit_interval());
+    (0..2).for_each(|_| world.pass_sync_interval());
     assert_eq!(PATH.map(|node| world.compute_gain(node)), PAID);
 }
 
@@ -221,7 +221,7 @@ fn withhold_claims() -> (World, [Action; 2]) {
     });
     world.make_dishonest(BENEFICIARY);
     world.close_channel(RELAY, BENEFICIARY, true);
-    (0..3).for_each(|_| world.pass_visit_interval());
+    (0..3).for_each(|_| world.pass_sync_interval());
     (world, filings)
 }
 
@@ -231,16 +231,16 @@ fn funding_lock_that_expired_before_a_restore_costs_the_relay_nothing() {
         let (mut world, [_, filing]) = withhold_claims();
         let backup = world.clone();
         world.advance_time(10 * DAY);
-        run_visits(&mut world);
+        run_ledger_syncs(&mut world);
         world.exchange(RELAY, FUNDER);
         assert_eq!([FUNDER, RELAY].map(|node| world.compute_gain(node)), [0, 0]);
         world.restore_ledger(&backup);
         if !is_filing_first {
             world.reboot(RELAY);
-            run_visits(&mut world);
+            run_ledger_syncs(&mut world);
         }
         world.submit_actions(BENEFICIARY, vec![filing]);
-        (0..3).for_each(|_| world.pass_visit_interval());
+        (0..3).for_each(|_| world.pass_sync_interval());
         let gain = world.compute_gain(RELAY);
         assert_eq!(gain, 0, "the relay pays a claim after it has ended the lock upstream");
     }
@@ -253,11 +253,11 @@ fn late_claim_does_not_displace_one_that_was_paid_before_a_restore() {
     let backup = world.clone();
     world.submit_actions(BENEFICIARY, vec![timely_filing.clone()]);
     world.advance_time(10 * DAY);
-    run_visits(&mut world);
+    run_ledger_syncs(&mut world);
     world.exchange(RELAY, FUNDER);
     world.restore_ledger(&backup);
     world.submit_actions(BENEFICIARY, vec![late_filing, timely_filing]);
-    (0..3).for_each(|_| world.pass_visit_interval());
+    (0..3).for_each(|_| world.pass_sync_interval());
     assert_eq!([RELAY, BENEFICIARY].map(|node| world.compute_gain(node)), [0, 2]);
 }
 
@@ -270,7 +270,7 @@ fn deferred_claim_is_paid_if_no_node_saw_the_expiry() {
     world.advance_time(10 * DAY);
     world.restore_ledger(&backup);
     world.submit_actions(BENEFICIARY, vec![Action::End { channel, index: 0, claim: Some(claim) }]);
-    (0..3).for_each(|_| world.pass_visit_interval());
+    (0..3).for_each(|_| world.pass_sync_interval());
     world.exchange(RELAY, FUNDER);
     assert_eq!([RELAY, BENEFICIARY].map(|node| world.compute_gain(node)), [0, 4]);
 }
@@ -298,19 +298,19 @@ fn lock_that_was_released_before_a_restore_costs_the_relay_nothing() {
         close_last_hop(&mut world);
         let backup = if is_close_lost { before_close } else { world.clone() };
         world.advance_time(100 * TIMEOUT);
-        run_visits(&mut world);
+        run_ledger_syncs(&mut world);
         world.deliver_channel_messages();
         assert_eq!(count_locks(&world, PAYER, RELAY_1), 0);
         world.drop_packets();
         world.make_dishonest(PAYEE);
         world.accept_lost_revision(&backup);
-        world.send_one_visit(RELAY_2, true);
+        world.send_one_sync(RELAY_2, true);
         world.reboot(RELAY_2);
         if !is_filing_first {
-            run_visits(&mut world);
+            run_ledger_syncs(&mut world);
         }
         world.submit_actions(PAYEE, vec![filing]);
-        (0..3).for_each(|_| world.pass_visit_interval());
+        (0..3).for_each(|_| world.pass_sync_interval());
         let gains = PATH.map(|node| world.compute_gain(node));
         assert_eq!(gains, REFUNDED, "the relay pays a lock that it has refunded upstream");
     }
@@ -329,32 +329,32 @@ fn funding_lock_that_was_ended_before_a_restore_pays_no_higher_claim() {
         let channel = world.get_channel(BENEFICIARY, RELAY).id;
         world.make_dishonest(BENEFICIARY);
         world.close_channel(RELAY, BENEFICIARY, true);
-        world.visit_ledger(RELAY);
+        world.sync_ledger(RELAY);
         let before_close = world.clone();
-        (0..2).for_each(|_| world.pass_visit_interval());
+        (0..2).for_each(|_| world.pass_sync_interval());
         let backup = if is_close_lost { before_close } else { world.clone() };
         let end = Action::End { channel, index: 0, claim: Some(lower) };
         assert_eq!(world.submit_actions(BENEFICIARY, vec![end]).rejections, []);
-        run_visits(&mut world);
+        run_ledger_syncs(&mut world);
         world.exchange(RELAY, FUNDER);
         assert_eq!([RELAY, BENEFICIARY].map(|node| world.compute_gain(node)), [0, 2]);
         world.accept_lost_revision(&backup);
-        world.send_one_visit(RELAY, true);
+        world.send_one_sync(RELAY, true);
         world.reboot(RELAY);
         if !is_filing_first {
-            run_visits(&mut world);
+            run_ledger_syncs(&mut world);
         }
         let end = Action::End { channel, index: 0, claim: Some(higher.clone()) };
         let filing = Action::FileClaim { condition: *condition, claim: higher };
         world.submit_actions(BENEFICIARY, vec![filing, end]);
-        (0..4).for_each(|_| world.pass_visit_interval());
+        (0..4).for_each(|_| world.pass_sync_interval());
         let gains = [RELAY, BENEFICIARY].map(|node| world.compute_gain(node));
         assert_eq!(gains, [0, 2], "the relay pays a claim after it has ended the lock upstream");
     }
 }
 
 #[test]
-fn pending_lock_pays_after_a_restore_once_its_offerer_has_visited_or_30_days_have_passed() {
+fn pending_lock_pays_after_a_restore_once_its_offerer_has_synced_or_30_days_have_passed() {
     let (mut world, filing) = withhold_proof_of_open_lock();
     close_last_hop(&mut world);
     world.make_dishonest(PAYEE);
@@ -372,7 +372,7 @@ fn pending_lock_pays_after_a_restore_once_its_offerer_has_visited_or_30_days_hav
     assert_eq!(get_pending_cents(&world), AMOUNT);
     let (key, mut absent) = (world.get_identity(PAYEE).key(), world.clone());
     let balance = world.get_ledger().get_balance(&key).0;
-    world.visit_ledger(RELAY_2);
+    world.sync_ledger(RELAY_2);
     absent.advance_ledger_time(30 * DAY);
     for world in [world, absent] {
         assert_eq!(world.get_ledger().get_balance(&key).0, balance + AMOUNT);
@@ -386,7 +386,7 @@ fn lock_that_was_released_before_a_restore_costs_a_wiped_relay_nothing() {
     close_last_hop(&mut world);
     let backup = world.clone();
     world.advance_time(100 * TIMEOUT);
-    run_visits(&mut world);
+    run_ledger_syncs(&mut world);
     world.deliver_channel_messages();
     assert_eq!(count_locks(&world, PAYER, RELAY_1), 0);
     world.drop_packets();
@@ -394,7 +394,7 @@ fn lock_that_was_released_before_a_restore_costs_a_wiped_relay_nothing() {
     world.wipe(RELAY_2);
     world.accept_lost_revision(&backup);
     world.submit_actions(PAYEE, vec![filing]);
-    (0..3).for_each(|_| world.pass_visit_interval());
+    (0..3).for_each(|_| world.pass_sync_interval());
     let gain = world.compute_gain(PAYEE);
     assert_eq!(gain, 0, "the wiped relay pays a lock that it has refunded upstream");
 }
@@ -407,34 +407,34 @@ fn release_that_only_the_peer_passed_on_before_a_restore_costs_the_relay_nothing
     let backup = world.clone();
     world.advance_time(100 * TIMEOUT);
     for _ in 0..3 {
-        world.visit_ledger(PAYEE);
-        world.fail_visit(RELAY_2);
+        world.sync_ledger(PAYEE);
+        world.fail_sync(RELAY_2);
         world.deliver_matching(|packet| !packet.involves(PAYER) || packet.is_channel_message());
     }
     assert_eq!(count_locks(&world, PAYER, RELAY_1), 0);
     world.drop_packets();
     world.make_dishonest(PAYEE);
     world.accept_lost_revision(&backup);
-    run_visits(&mut world);
+    run_ledger_syncs(&mut world);
     world.submit_actions(PAYEE, vec![filing]);
-    (0..3).for_each(|_| world.pass_visit_interval());
+    (0..3).for_each(|_| world.pass_sync_interval());
     let gains = PATH.map(|node| world.compute_gain(node));
     assert_eq!(gains, REFUNDED, "the relay pays a lock whose release only its peer has shown");
 }
 
-/// Closes every channel of `PATH` with the lock pending, and lets the payee release it. Only `visitors` then
-/// visit, before the ledger loses the release and the payee files the proof.
-fn file_proof_after_lost_release(visitors: &[NodeIndex]) -> World {
+/// Closes every channel of `PATH` with the lock pending, and lets the payee release it. Only `requesters` then
+/// sync, before the ledger loses the release and the payee files the proof.
+fn file_proof_after_lost_release(requesters: &[NodeIndex]) -> World {
     let (mut world, filing) = withhold_proof_of_open_lock();
     for [offerer, receiver] in CHANNELS {
         world.close_channel(offerer, receiver, true);
         world.close_channel(receiver, offerer, true);
     }
-    run_visits(&mut world);
+    run_ledger_syncs(&mut world);
     let backup = world.clone();
     world.advance_time(100 * TIMEOUT);
-    world.visit_ledger(PAYEE);
-    visitors.iter().for_each(|node| world.visit_ledger(*node));
+    world.sync_ledger(PAYEE);
+    requesters.iter().for_each(|node| world.sync_ledger(*node));
     world.drop_packets();
     world.make_dishonest(PAYEE);
     world.accept_lost_revision(&backup);
@@ -446,7 +446,7 @@ fn file_proof_after_lost_release(visitors: &[NodeIndex]) -> World {
 fn relays_repeat_their_lost_releases_before_the_payer_pays() {
     for order in [[PAYER, RELAY_1, RELAY_2], [RELAY_2, RELAY_1, PAYER]] {
         let mut world = file_proof_after_lost_release(&[RELAY_2, RELAY_1]);
-        order.into_iter().for_each(|node| world.visit_ledger(node));
+        order.into_iter().for_each(|node| world.sync_ledger(node));
         assert_eq!(world.get_ledger().audit().in_pending_locks.0, 0);
         let gains = PATH.map(|node| world.compute_gain(node));
         assert_eq!(gains, REFUNDED, "a relay keeps the amount of a refunded lock");
@@ -456,7 +456,7 @@ fn relays_repeat_their_lost_releases_before_the_payer_pays() {
 #[test]
 fn every_hop_pays_if_no_relay_saw_the_lost_release() {
     let mut world = file_proof_after_lost_release(&[]);
-    run_visits(&mut world);
+    run_ledger_syncs(&mut world);
     assert_eq!(PATH.map(|node| world.compute_gain(node)), PAID);
 }
 
@@ -464,7 +464,7 @@ fn every_hop_pays_if_no_relay_saw_the_lost_release() {
 #[should_panic(expected = "a relay keeps the amount of a refunded lock")]
 fn hops_agree_if_only_the_last_relay_saw_the_lost_release() {
     let mut world = file_proof_after_lost_release(&[RELAY_2]);
-    (0..2).for_each(|_| world.pass_visit_interval());
+    (0..2).for_each(|_| world.pass_sync_interval());
     let gains = PATH.map(|node| world.compute_gain(node));
     assert!([PAID, REFUNDED].contains(&gains), "a relay keeps the amount of a refunded lock");
 }
@@ -475,17 +475,17 @@ fn assert_release_survives_two_restores(interval: Duration) {
     close_last_hop(&mut world);
     let backup = world.clone();
     world.advance_time(100 * TIMEOUT);
-    run_visits(&mut world);
+    run_ledger_syncs(&mut world);
     world.deliver_channel_messages();
     assert_eq!(count_locks(&world, PAYER, RELAY_1), 0);
     world.drop_packets();
     world.make_dishonest(PAYEE);
     world.accept_lost_revision(&backup);
-    run_visits(&mut world);
+    run_ledger_syncs(&mut world);
     world.advance_time(interval);
     world.accept_lost_revision(&backup);
     world.submit_actions(PAYEE, vec![filing]);
-    (0..3).for_each(|_| world.pass_visit_interval());
+    (0..3).for_each(|_| world.pass_sync_interval());
     let gains = PATH.map(|node| world.compute_gain(node));
     assert_eq!(gains, REFUNDED, "the relay pays a lock whose release was lost twice");
 }
@@ -503,8 +503,8 @@ fn release_survives_two_restores_in_the_same_second() {
 }
 
 /// Both hops of a funding lock are pending at the ledger, and the beneficiary ends the last with a total of 2.
-/// Only `visitors` then visit, before the ledger loses the ends and the beneficiary files a total of 4.
-fn assert_funding_hops_agree_after_lost_end(visitors: &[NodeIndex]) {
+/// Only `requesters` then sync, before the ledger loses the ends and the beneficiary files a total of 4.
+fn assert_funding_hops_agree_after_lost_end(requesters: &[NodeIndex]) {
     let mut world = create_open(3);
     crate::voucher::commit_voucher(&mut world, 4, None);
     world.drop_packets();
@@ -513,18 +513,18 @@ fn assert_funding_hops_agree_after_lost_end(visitors: &[NodeIndex]) {
     let channel = world.get_channel(BENEFICIARY, RELAY).id;
     world.make_dishonest(BENEFICIARY);
     [BENEFICIARY, FUNDER].into_iter().for_each(|peer| world.close_channel(RELAY, peer, true));
-    world.visit_ledger(RELAY);
-    (0..2).for_each(|_| world.pass_visit_interval());
+    world.sync_ledger(RELAY);
+    (0..2).for_each(|_| world.pass_sync_interval());
     let backup = world.clone();
     let end = Action::End { channel, index: 0, claim: Some(lower) };
     assert_eq!(world.submit_actions(BENEFICIARY, vec![end]).rejections, []);
-    visitors.iter().for_each(|node| (0..3).for_each(|_| world.visit_ledger(*node)));
+    requesters.iter().for_each(|node| (0..3).for_each(|_| world.sync_ledger(*node)));
     world.drop_packets();
     world.accept_lost_revision(&backup);
     let filing = Action::FileClaim { condition: *condition, claim: higher };
     world.submit_actions(BENEFICIARY, vec![filing]);
-    (0..3).for_each(|_| world.visit_ledger(FUNDER));
-    (0..5).for_each(|_| world.pass_visit_interval());
+    (0..3).for_each(|_| world.sync_ledger(FUNDER));
+    (0..5).for_each(|_| world.pass_sync_interval());
     let gains = [FUNDER, RELAY, BENEFICIARY].map(|node| world.compute_gain(node));
     assert!([[-2, 0, 2], [-4, 0, 4]].contains(&gains), "the hops pay different totals: {gains:?}");
 }

@@ -105,7 +105,7 @@ fn saved_payment_is_paid_whole_although_payer_and_payee_lose_the_secrets() {
     assert_eq!(world.compute_gain(PAYEE), PAID[PAYEE], "the payee has the whole amount");
 }
 
-/// The payee is wiped, and each of `nodes` visits the ledger every 29 days, in that order.
+/// The payee is wiped, and each of `nodes` syncs with the ledger every 29 days, in that order.
 fn assert_paid_whole_after_months_apart(mut world: World, nodes: &[NodeIndex]) {
     world.wipe(PAYEE);
     pass_intervals(&mut world, 6, nodes);
@@ -154,12 +154,12 @@ fn secrets_with_a_receipt_replace_those_of_a_committed_payer() {
     let mut world = crate::split::create_half_settled();
     world.wipe(PAYEE);
     world.advance_time(meshpay_conformance::DAY);
-    world.visit_ledger(PAYER);
+    world.sync_ledger(PAYER);
     world.drop_packets();
-    // The first relay is paid before it visits, so it files no proof.
+    // The first relay is paid before it syncs, so it files no proof.
     world.exchange(PAYER, RELAY_1);
     world.exchange(RELAY_2, PAYEE);
-    [PAYER, PAYEE].into_iter().for_each(|node| world.visit_ledger(node));
+    [PAYER, PAYEE].into_iter().for_each(|node| world.sync_ledger(node));
     world.exchange(RELAY_2, PAYEE);
     assert_eq!(count_locks(&world, RELAY_2, PAYEE), 0);
     assert_eq!(world.assert_heals(), PAID);

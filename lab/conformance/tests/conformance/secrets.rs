@@ -5,11 +5,11 @@ use meshpay_conformance::{DAY, HOLD_DURATION, Status};
 use crate::split::{create_committed_parts, create_half_settled, drop_first_part_and_wipe};
 use crate::*;
 
-/// Lets every node but the payer exchange messages and visit the ledger. Returns the payee's gain.
+/// Lets every node but the payer exchange messages and sync with the ledger. Returns the payee's gain.
 fn settle_without_payer(world: &mut World) -> i64 {
     for _ in 0..3 {
         world.run_until_stable(|packet| !packet.involves(PAYER)).unwrap();
-        [PAYEE, RELAY_1, RELAY_2].into_iter().for_each(|node| world.visit_ledger(node));
+        [PAYEE, RELAY_1, RELAY_2].into_iter().for_each(|node| world.sync_ledger(node));
     }
     world.compute_gain(PAYEE)
 }
@@ -26,7 +26,7 @@ fn secret_on_a_refund_only_channel_is_kept_until_the_channel_freezes() {
     for (mut world, secret) in list_commits() {
         world.wipe(PAYEE);
         world.close_channel(PAYEE, RELAY_2, false);
-        world.visit_ledger(PAYEE);
+        world.sync_ledger(PAYEE);
         world.deliver_channel_messages();
         world.deliver(&secret);
         assert_eq!(settle_without_payer(&mut world), AMOUNT as i64);
@@ -51,8 +51,8 @@ fn secret_that_arrives_before_the_resume_survives_a_reboot() {
 fn lock_whose_secret_waits_for_a_consent_does_not_time_out() {
     for (mut world, secret) in list_commits() {
         world.close_channel(RELAY_2, PAYEE, false);
-        world.visit_ledger(RELAY_2);
-        world.send_one_visit(PAYEE, true);
+        world.sync_ledger(RELAY_2);
+        world.send_one_sync(PAYEE, true);
         world.deliver(&secret);
         world.advance_time(2 * HOLD_DURATION);
         assert_eq!(settle_without_payer(&mut world), AMOUNT as i64);
@@ -66,7 +66,7 @@ fn part_of_a_saved_payment_is_settled_within_the_margin_of_its_claim_expiry() {
     drop_first_part_and_wipe(&mut world);
     for _ in 0..3 {
         world.advance_time(21 * DAY);
-        world.visit_with_honest_nodes();
+        world.sync_with_honest_nodes();
     }
     assert_eq!(world.assert_heals(), PAID);
 }
@@ -75,8 +75,8 @@ fn part_of_a_saved_payment_is_settled_within_the_margin_of_its_claim_expiry() {
 fn payer_that_a_filed_proof_has_saved_returns_the_secret_to_a_wiped_payee() {
     let mut world = create_settling();
     world.close_channel(RELAY_1, RELAY_2, false);
-    (0..2).for_each(|_| world.pass_visit_interval());
-    world.visit_ledger(RELAY_1);
+    (0..2).for_each(|_| world.pass_sync_interval());
+    world.sync_ledger(RELAY_1);
     world.exchange(PAYER, RELAY_1);
     assert_eq!(world.get_status(PAYMENT), Some(Status::Saved));
     world.drop_packets();

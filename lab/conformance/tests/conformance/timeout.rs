@@ -29,7 +29,7 @@ fn vanished_payer_freezes_only_its_own_hop() {
     // The first relay is releasing its lock, so it has no reason to close any channel.
     for _ in 0..4 {
         world.advance_time(29 * DAY);
-        PATH[1..].iter().for_each(|node| world.visit_ledger(*node));
+        PATH[1..].iter().for_each(|node| world.sync_ledger(*node));
     }
     for (node, peer) in [(RELAY_1, PAYER), (RELAY_1, RELAY_2), (RELAY_2, PAYEE)] {
         assert_eq!(world.get_channel(node, peer).phase, meshpay_protocol::ChannelPhase::Open);
@@ -53,10 +53,10 @@ fn recovered_lock_never_times_out() {
     // The payee files its proof once the lock is a month old.
     for _ in 0..2 {
         world.advance_time(16 * DAY);
-        world.visit_with_honest_nodes();
+        world.sync_with_honest_nodes();
     }
     world.close_channel(PAYER, RELAY_1, true);
-    world.visit_ledger(PAYER);
+    world.sync_ledger(PAYER);
     world.drop_packets();
     world.wipe(PAYEE);
     world.exchange(RELAY_2, PAYEE);
@@ -148,7 +148,7 @@ fn payee_files_no_receipt_while_it_could_still_release_the_lock() {
     let mut world = create_settling();
     let hash = get_incoming_lock(&world, PAYEE, RELAY_2).condition.hash;
     world.drop_packets();
-    world.visit_ledger(PAYEE);
+    world.sync_ledger(PAYEE);
     world.wipe(PAYEE);
     world.exchange(RELAY_2, PAYEE);
     deliver_forged_abort(&mut world, hash);
@@ -157,10 +157,10 @@ fn payee_files_no_receipt_while_it_could_still_release_the_lock() {
     world.drop_packets();
     world.close_channel(PAYER, RELAY_1, true);
     for _ in 0..3 {
-        world.visit_ledger(PAYER);
-        world.pass_visit_interval();
+        world.sync_ledger(PAYER);
+        world.pass_sync_interval();
     }
-    world.visit_ledger(PAYER);
+    world.sync_ledger(PAYER);
     assert_ne!(world.get_status(PAYMENT), Some(Status::Saved));
     assert_eq!(PATH.map(|node| world.compute_gain(node))[PAYEE], 0);
 }

@@ -13,7 +13,7 @@ fn close_in_absence(
     let peer = 1 - node;
     world.close_channel(peer, node, true);
     for _ in 0..2 {
-        world.visit_ledger(peer);
+        world.sync_ledger(peer);
         world.drop_packets();
         world.advance_time(32 * meshpay_conformance::DAY);
     }

@@ -12,7 +12,7 @@ use crate::*;
 const PAIR: [NodeIndex; 2] = [0, 1];
 const LINE: [[NodeIndex; 2]; 2] = [[FUNDER, RELAY], [RELAY, BENEFICIARY]];
 
-/// Restores a ledger that has only `channels`. The nodes visit it, and then repeat their messages.
+/// Restores a ledger that has only `channels`. The nodes sync it, and then repeat their messages.
 pub fn restore_channels(world: &mut World, channels: &[[NodeIndex; 2]]) {
     world.reset_ledger(channels);
     run_rounds(world);
@@ -20,7 +20,7 @@ pub fn restore_channels(world: &mut World, channels: &[[NodeIndex; 2]]) {
 
 fn run_rounds(world: &mut World) {
     for _ in 0..3 {
-        world.visit_with_honest_nodes();
+        world.sync_with_honest_nodes();
         world.iter_nodes().for_each(|node| world.retransmit(node));
         world.deliver_all();
     }
@@ -109,7 +109,7 @@ fn payer_keeps_a_refused_payment_whose_lock_is_on_a_void_channel() {
     world.make_dishonest(1);
     world.drop_packets();
     world.reset_ledger(&[]);
-    world.visit_ledger(PAYER);
+    world.sync_ledger(PAYER);
     world.deliver(&refusal);
     assert_eq!(world.get_status(PAYMENT), Some(Status::Committed));
 }
@@ -130,13 +130,13 @@ fn old_store_of_a_payer_fails_no_payment_with_a_lock_on_a_void_channel() {
     world.pay(&PAIR, AMOUNT);
     world.deliver_channel_messages();
     world.reset_ledger(&[]);
-    world.visit_ledger(PAYER);
+    world.sync_ledger(PAYER);
     world.back_up(PAYER);
     world.deliver_one(1, Kind::Accept);
     world.deliver_one(PAYER, Kind::Secret);
     world.restore(PAYER);
     world.drop_packets();
-    world.visit_ledger(PAYER);
+    world.sync_ledger(PAYER);
     assert!(!world.was_shown(PAYMENT, Status::Failed), "the payment has failed");
     restore_channels(&mut world, &[PAIR]);
     assert_eq!(world.get_status(PAYMENT), Some(Status::Saved));
@@ -160,7 +160,7 @@ fn summary_does_not_rule_out_a_lock_on_a_void_channel() {
     world.drop_packets();
     world.restore_key(RELAY_2);
     world.reset_ledger(&[[PAYER, RELAY_1], [RELAY_1, RELAY_2]]);
-    world.visit_ledger(PAYEE);
+    world.sync_ledger(PAYEE);
     for _ in 0..3 {
         world.retransmit(RELAY_2);
         world.deliver_all();
@@ -174,7 +174,7 @@ fn reservation_on_a_void_first_hop_is_not_closed() {
     save_voucher(&mut world, 4);
     world.drop_packets();
     world.reset_ledger(&LINE[1..]);
-    world.visit_ledger(FUNDER);
+    world.sync_ledger(FUNDER);
     assert_eq!(get_phase(&world, 0), Some(ReservationPhase::Closing));
     restore_channels(&mut world, &LINE);
     assert_eq!(get_phase(&world, 0), None);
@@ -205,10 +205,10 @@ fn old_store_of_a_beneficiary_keeps_a_voucher_on_a_void_last_hop() {
     world.restore(BENEFICIARY);
     world.drop_packets();
     world.reset_ledger(&LINE[..1]);
-    world.visit_ledger(BENEFICIARY);
+    world.sync_ledger(BENEFICIARY);
     world.drop_packets();
     world.reset_ledger(&LINE);
-    world.visit_ledger(BENEFICIARY);
+    world.sync_ledger(BENEFICIARY);
     world.deliver_channel_messages();
     assert_undecided(&world, BENEFICIARY, invoice);
     run_rounds(&mut world);

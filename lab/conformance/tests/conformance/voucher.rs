@@ -385,7 +385,7 @@ fn beneficiary_that_recovers_its_lock_late_waits_for_the_close_request() {
     // The close request arrives throughout, but the relay is away until 40 days after the expiry.
     for _ in 0..2 {
         world.advance_time(20 * DAY + LIFETIME);
-        world.visit_with_honest_nodes();
+        world.sync_with_honest_nodes();
         world.run_until_stable(is_direct).unwrap();
     }
     world.exchange(RELAY, BENEFICIARY);

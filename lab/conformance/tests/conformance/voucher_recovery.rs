@@ -23,11 +23,11 @@ pub fn get_invoice_status(world: &World, id: InvoiceId) -> &'static str {
     world.get_invoice_status(BENEFICIARY, id).as_ref().map_or("unrecorded", InvoiceStatus::as_str)
 }
 
-/// Lets `day_count` days pass. Each day `nodes` visit the ledger and exchange their channels' messages.
+/// Lets `day_count` days pass. Each day `nodes` sync with the ledger and exchange their channels' messages.
 fn pass_days(world: &mut World, day_count: usize, nodes: &[usize]) {
     for _ in 0..day_count {
         world.advance_time(DAY);
-        nodes.iter().for_each(|node| world.visit_ledger(*node));
+        nodes.iter().for_each(|node| world.sync_ledger(*node));
         let result = world.run_until_stable(|packet| {
             packet.is_channel_message()
                 && [packet.sender, packet.receiver].iter().all(|node| nodes.contains(node))
@@ -186,7 +186,7 @@ fn ledger_brings_a_lost_claim_or_commit_back() {
         world.drop_packets();
         lose_disk(&mut world, BENEFICIARY);
         pass_days(&mut world, 30, &[RELAY, BENEFICIARY]);
-        world.visit_ledger(FUNDER);
+        world.sync_ledger(FUNDER);
         pass_days(&mut world, 18, &FUNDING_PATH);
         assert_eq!(FUNDING_PATH.map(|node| world.compute_gain(node)), [-4, 0, 4]);
         assert_eq!(world.get_status(0), Some(Status::Saved));
@@ -199,10 +199,10 @@ fn beneficiary_ends_a_lock_unasked_only_on_an_answer_31_days_after_the_expiry() 
     pass_days(&mut world, 31, &[RELAY, BENEFICIARY]);
     world.advance_time(DAY);
     // This answer gives the time, and was not asked for the condition.
-    world.send_one_visit(BENEFICIARY, true);
+    world.send_one_sync(BENEFICIARY, true);
     world.exchange(RELAY, BENEFICIARY);
     assert_eq!(list_totals(&world, RELAY), [0]);
-    world.send_one_visit(BENEFICIARY, true);
+    world.send_one_sync(BENEFICIARY, true);
     world.exchange(RELAY, BENEFICIARY);
     assert_eq!(list_totals(&world, RELAY), [0; 0]);
 }
@@ -316,7 +316,7 @@ fn cooperative_close_ends_although_its_initiator_loses_its_disk() {
     world.exchange(FUNDER, RELAY);
     world.wipe(RELAY);
     world.exchange(FUNDER, RELAY);
-    [RELAY, FUNDER, RELAY].into_iter().for_each(|node| world.visit_ledger(node));
+    [RELAY, FUNDER, RELAY].into_iter().for_each(|node| world.sync_ledger(node));
     assert!(matches!(world.get_channel(RELAY, FUNDER).phase, ChannelPhase::Closed { .. }));
     assert_eq!(world.assert_heals(), [0; 3]);
 }

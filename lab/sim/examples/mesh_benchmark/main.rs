@@ -249,9 +249,9 @@ fn print_costs(scenario: &Scenario, engine: &mut Engine<MeshDevice>, end_us: i64
             sum(|s| s.no_route_drop_count),
             sum(|s| s.queue_drop_count),
             sum(|s| s.hop_limit_drop_count),
-            sum(|s| s.replica_count),
-            sum(|s| s.replica_transfer_count),
-            sum(|s| s.replica_eviction_count),
+            sum(|s| s.bundle_count),
+            sum(|s| s.bundle_transfer_count),
+            sum(|s| s.bundle_eviction_count),
         );
     }
 }

@@ -25,7 +25,7 @@ const MAX_AMOUNT_CENTS: u64 = 2000;
 pub(super) const YEAR_US: u64 = 365 * 24 * 3600 * SECOND_US;
 /// The seeds in which the payee of a committed split payment closes channels and reboots.
 pub const INTERRUPTED_SEEDS: Range<u64> = 1_000_000_000..2_000_000_000;
-/// As [`INTERRUPTED_SEEDS`], but without other faults of a node, and no visit is answered after the cancellation.
+/// As [`INTERRUPTED_SEEDS`], but without other faults of a node, and no sync is answered after the cancellation.
 pub const UNANSWERED_SEEDS: Range<u64> = 2_000_000_000..3_000_000_000;
 /// The seeds in which a relay loses its disk before it is paid, and the nodes then stay apart for months.
 /// The even ones have no other fault of a node.
@@ -133,7 +133,7 @@ pub fn generate_case(seed: u64, settings: &[Setting]) -> Result<Case, SettingErr
         case.options.disruptions = Disruptions::default();
         generator.interrupt_split_payment(&mut case, contacts, &can_lose_disk);
     }
-    generator.draw_visit_faults(&mut case);
+    generator.draw_sync_faults(&mut case);
     Ok(case)
 }
 

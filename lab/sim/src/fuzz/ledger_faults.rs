@@ -53,12 +53,12 @@ fn list_split_commits(case: &Case) -> Vec<(u64, u32)> {
 }
 
 impl Generator {
-    /// Makes visits fail, if the ledger runs during the storm.
-    pub(super) fn draw_visit_faults(&mut self, case: &mut Case) {
+    /// Makes syncs fail, if the ledger runs during the storm.
+    pub(super) fn draw_sync_faults(&mut self, case: &mut Case) {
         if UNANSWERED_SEEDS.contains(&case.options.engine.seed) {
-            case.options.disruptions.visit_fault_rate = 1.0;
+            case.options.disruptions.sync_fault_rate = 1.0;
         } else if case.options.disruptions.ledger_return_us.is_some() {
-            case.options.disruptions.visit_fault_rate = self.choose_value(&[0.2, 0.6, 0.9, 0.9]);
+            case.options.disruptions.sync_fault_rate = self.choose_value(&[0.2, 0.6, 0.9, 0.9]);
         }
     }
 
@@ -109,7 +109,7 @@ impl Generator {
         for (position, (channel_index, ends)) in channels.into_iter().enumerate() {
             if position == 0 || self.random.random_bool(0.25) {
                 let time_us = cut_us + self.draw_scale(SECOND_US / 10..cancel_us - cut_us);
-                // An end that is not asked would learn of the close only at its next periodic visit.
+                // An end that is not asked would learn of the close only at its next periodic sync.
                 disruptions.forced_closes.extend(ends.map(|node| ForcedClose {
                     time_us,
                     channel_index,
@@ -118,8 +118,7 @@ impl Generator {
             }
         }
         disruptions.cancellations.push((cancel_us, Cancellation::Invoice { index }));
-        (disruptions.ledger_return_us, disruptions.visit_fault_start_us) =
-            (Some(cut_us), cancel_us);
+        (disruptions.ledger_return_us, disruptions.sync_fault_start_us) = (Some(cut_us), cancel_us);
         let is_wiped = can_lose_disk[payee as usize] && self.random.random_bool(0.8);
         let kind = match is_wiped {
             // An empty disk also loses the newest channel list, which shows the part as pending.

@@ -149,7 +149,9 @@ impl Town<'_> {
             }
             Task::Reserve(request) => self.start_reservation_request(request),
             Task::ForceClose(close) => self.start_forced_close(close),
-            Task::DeliverVisit(visit) => _ = self.apply_visit(self.engine.get_now_us(), &visit),
+            Task::DeliverSync(sync_request) => {
+                _ = self.apply_sync(self.engine.get_now_us(), &sync_request)
+            }
             Task::RecordContact { node_a, node_b } => {
                 self.push_record(Entry::Contact { node_a, node_b, end: None });
             }

@@ -13,7 +13,7 @@ use meshpay_scenario::{Channel, Fault, NodeId, SECOND_US};
 use super::tasks::Purpose;
 use super::{Phase, Town, TownError};
 
-/// The time between two rounds of ledger visits.
+/// The time between two rounds of ledger syncs.
 const ROUND_US: u64 = 2 * SECOND_US;
 
 /// After this many rounds, the channels that remain are closed unilaterally.
@@ -48,7 +48,7 @@ impl Town<'_> {
             if open_indices.is_empty() {
                 break;
             }
-            self.request_visits(&open_indices);
+            self.request_syncs(&open_indices);
         }
         forced_indices.extend(open_indices);
         if !forced_indices.is_empty() {
@@ -77,7 +77,7 @@ impl Town<'_> {
                     self.request_close(node, index, CloseMode::ForcedAtRisk);
                 }
             }
-            self.send_request(node, Request::VisitLedger, Purpose::Ignored);
+            self.send_request(node, Request::SyncLedger, Purpose::Ignored);
             self.run_for(ROUND_US)?;
         }
         Ok(())
@@ -96,13 +96,13 @@ impl Town<'_> {
         Ok(())
     }
 
-    /// Lets the ledger's clock pass the dispute window and the claim expiries. Both ends visit the
+    /// Lets the ledger's clock pass the dispute window and the claim expiries. Both ends sync the
     /// ledger before each step.
     fn pass_claim_expiries(&mut self, indices: &[usize]) -> Result<(), TownError> {
         let end_time = self.ledger.get_time() + DISPUTE_WINDOW + CLAIM_PERIOD + LEDGER_STEP;
         while self.ledger.get_time() < end_time {
             for _ in 0..=self.scenario.settings.max_hop_count {
-                self.request_visits(indices);
+                self.request_syncs(indices);
                 self.run_for(ROUND_US)?;
             }
             self.ledger.advance_time(self.ledger.get_time() + LEDGER_STEP);
@@ -128,12 +128,12 @@ impl Town<'_> {
         self.send_request(node, request, Purpose::Ignored);
     }
 
-    fn request_visits(&mut self, indices: &[usize]) {
+    fn request_syncs(&mut self, indices: &[usize]) {
         let channels = indices.iter().map(|&index| self.scenario.channels[index]);
         let nodes: BTreeSet<_> =
             channels.flat_map(|channel| [channel.node_a, channel.node_b]).collect();
         for node in nodes {
-            self.send_request(node, Request::VisitLedger, Purpose::Ignored);
+            self.send_request(node, Request::SyncLedger, Purpose::Ignored);
         }
     }
 

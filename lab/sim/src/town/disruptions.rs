@@ -65,10 +65,10 @@ pub struct Disruptions {
     pub cancellations: Vec<(u64, Cancellation)>,
     /// From when the ledger answers again, if that is before the close.
     pub ledger_return_us: Option<u64>,
-    /// The share of the visits in the storm that have a [`VisitFault`](super::VisitFault).
-    pub visit_fault_rate: f64,
+    /// The share of the syncs in the storm that have a [`SyncFault`](super::VisitFault).
+    pub sync_fault_rate: f64,
     /// From when they have.
-    pub visit_fault_start_us: u64,
+    pub sync_fault_start_us: u64,
     /// Whether the storm is followed by months of the ledger's time, in which the nodes reach only the
     /// ledger. `ledger_return_us` must be within the storm.
     pub has_absence: bool,
@@ -144,7 +144,7 @@ impl Town<'_> {
         }
     }
 
-    /// Returns whether the ledger's answer to a visit arrives at `time_us` before the close.
+    /// Returns whether the ledger's answer to a sync arrives at `time_us` before the close.
     pub(super) fn is_ledger_reachable(&self, time_us: i64) -> bool {
         let return_us = self.disruptions.ledger_return_us.map_or(i64::MAX, u64::cast_signed);
         !(0..return_us).contains(&time_us)

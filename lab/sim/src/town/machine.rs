@@ -8,7 +8,7 @@ use meshpay_emulator::model::LinkEventKind;
 use meshpay_history::NodeEvent;
 use meshpay_node::api::{ApiError, PayRequest, Request, Response, Statistics, WalletEvent};
 use meshpay_node::{Input, Node, NodeConfig, Output, RequestId};
-use meshpay_protocol::ledger::{ChannelList, Signed, Visit};
+use meshpay_protocol::ledger::{ChannelList, Signed, SyncRequest};
 use meshpay_protocol::{Identity, InvoiceId, Receipt, ReservationView};
 use meshpay_scenario::{Fault, FaultKind};
 use rand::rngs::Xoshiro256PlusPlus;
@@ -40,7 +40,7 @@ pub(super) enum Report {
     Received(Box<Receipt>),
     InvoiceChanged(InvoiceId),
     Reservation(Box<ReservationView>),
-    Visit(Box<Signed<Visit>>),
+    SyncRequest(Box<Signed<SyncRequest>>),
     Recording(Box<Recording>),
     StoreFailed(String),
 }
@@ -259,7 +259,7 @@ impl Machine {
             Output::Wallet(WalletEvent::Received(receipt)) => Report::Received(receipt),
             Output::Wallet(WalletEvent::Invoice(id)) => Report::InvoiceChanged(id),
             Output::Reply { id, result } => Report::Reply { id, result: Box::new(result) },
-            Output::Ledger(visit) => Report::Visit(visit),
+            Output::Ledger(sync_request) => Report::SyncRequest(sync_request),
             Output::History(event) => Report::History(Box::new(event)),
         };
         context.send_report(report);

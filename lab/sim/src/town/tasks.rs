@@ -1,7 +1,7 @@
 //! What the clients have scheduled, and what they wait for.
 
 use meshpay_protocol::InvoiceId;
-use meshpay_protocol::ledger::{Signed, Visit};
+use meshpay_protocol::ledger::{Signed, SyncRequest};
 use meshpay_scenario::NodeId;
 
 use super::{Cancellation, ForcedClose, ReservationRequest};
@@ -35,7 +35,7 @@ pub(super) enum Task {
     },
     ForceClose(ForcedClose),
     /// Gives the ledger a delayed request.
-    DeliverVisit(Box<Signed<Visit>>),
+    DeliverSync(Box<Signed<SyncRequest>>),
     Cancel(Cancellation),
     Reserve(ReservationRequest),
     RecordContact {

@@ -7,7 +7,7 @@ use meshpay_base::{Address, Instant, Now};
 use meshpay_protocol::{Amount, ChannelPhase, ChannelView, PaymentId, Store};
 
 use super::{
-    ECHO_TIMEOUT, EchoTarget, MIN_ECHO_TIMEOUT, ReleaseContext, Releaser, WaitingPayment,
+    ECHO_TIMEOUT, EchoTarget, FundsReclaimer, MIN_ECHO_TIMEOUT, ReleaseContext, WaitingPayment,
     compute_needed_range, is_first_hop, may_return_money, measure_funds,
 };
 
@@ -39,7 +39,7 @@ impl PeerCheck {
     }
 }
 
-impl Releaser {
+impl FundsReclaimer {
     pub(super) fn run_peer_checks(
         &mut self,
         context: &mut ReleaseContext,

@@ -5,7 +5,7 @@ use meshpay_base::{Instant, Now};
 use meshpay_protocol::{PaymentId, Store};
 
 use super::{
-    ChannelFilter, ECHO_TIMEOUT, MIN_ECHO_TIMEOUT, PeerCheck, ReleaseContext, Releaser,
+    ChannelFilter, ECHO_TIMEOUT, FundsReclaimer, MIN_ECHO_TIMEOUT, PeerCheck, ReleaseContext,
     WaitingPayment, has_locks, may_return_money, measure_funds, sum_live_balance,
 };
 
@@ -29,7 +29,7 @@ impl StallCheck {
     }
 }
 
-impl Releaser {
+impl FundsReclaimer {
     pub(super) fn run_stall_checks(
         &mut self,
         context: &mut ReleaseContext,

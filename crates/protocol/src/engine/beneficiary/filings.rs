@@ -132,7 +132,7 @@ impl Beneficiary {
         let due_count =
             self.reservations.iter().filter(|it| self.is_end_due(it, view.time)).count();
         if has_next_page || conditions.len() <= MAX_QUERY_COUNT && waiting_count < due_count {
-            scope.services.outbox.push(Effect::LedgerVisitNeeded);
+            scope.services.outbox.push(Effect::LedgerSyncNeeded);
         }
         Ok(())
     }

@@ -21,7 +21,7 @@ use crate::terms::{Receipt, Terms};
 enum Coverage {
     /// They do. The status is the most advanced of theirs.
     Covered(BeneficiaryStatus),
-    /// They do, if the claim reaches the ledger before a claim expiry that may precede the next visit.
+    /// They do, if the claim reaches the ledger before a claim expiry that may precede the next sync.
     Expiring,
     /// This node lacks a last hop's answer, a record or a claim.
     Undecided,
@@ -73,12 +73,12 @@ impl Beneficiary {
         let status = draws.iter().fold(reservation.status, |status, (it, _)| status.max(it.status));
         let is_caught_up = others.len() == offer.other_draws.len()
             && draws.iter().all(|(it, _)| it.is_caught_up(scope.channels));
-        let next_visit_time = scope.services.clock.get_signed_time() + OFF_LEDGER_MARGIN;
+        let next_sync_time = scope.services.clock.get_signed_time() + OFF_LEDGER_MARGIN;
         Ok(if !is_caught_up || sum > offer.amount && !ignores_total {
             Coverage::Undecided
         } else if sum < offer.amount && !ignores_total {
             Coverage::Refused(ReleaseCause::InvalidTerms)
-        } else if draws.iter().any(|(it, _)| it.condition.get_claim_expiry() <= next_visit_time) {
+        } else if draws.iter().any(|(it, _)| it.condition.get_claim_expiry() <= next_sync_time) {
             Coverage::Expiring
         } else {
             Coverage::Covered(status)
@@ -234,7 +234,7 @@ impl Beneficiary {
         let signature = Receipt::sign(&scope.services.identity, terms).signature;
         let claim = Arc::new(commit.to_claim(&reservation.condition, signature));
         if self.provisional_claims.insert(reservation.get_key(), claim).is_none() {
-            scope.services.outbox.push(Effect::LedgerVisitNeeded);
+            scope.services.outbox.push(Effect::LedgerSyncNeeded);
         }
     }
 

@@ -57,7 +57,7 @@ impl ChannelSet {
     pub(super) fn can_be_funded_again(&self, ledger_key: NodeKey, channel: &Channel) -> bool {
         let is_replacement = |other: &Channel| {
             !other.listing.status.is_void()
-                && other.replica.opening.generation >= channel.replica.opening.generation
+                && other.copy.opening.generation >= channel.copy.opening.generation
         };
         channel.listing.status.is_void()
             && channel.listing.certificate.signer == ledger_key
@@ -80,7 +80,7 @@ impl ChannelSet {
     pub fn iter_unresolved_locks(&self) -> impl Iterator<Item = &Arc<Lock>> {
         let void = self.iter_fundable(self.ledger_key).flat_map(|channel| {
             let committed = channel.own_state().locks.values().map(|entry| &entry.lock);
-            committed.chain(channel.replica.iter_pending_adds().map(|(_, lock)| lock))
+            committed.chain(channel.copy.iter_pending_adds().map(|(_, lock)| lock))
         });
         self.iter().flat_map(Channel::iter_unresolved_locks).chain(void)
     }
@@ -92,12 +92,11 @@ impl ChannelSet {
             let state = channel.own_state();
             let ordinary = state.locks.values().map(|it| LockFingerprint::from(&it.lock.condition));
             let funding = state.funding.iter().map(|(_, it)| (&it.lock.condition).into());
-            let pending =
-                channel.replica.get_pending_operations().iter().filter_map(|it| match it {
-                    Operation::Add(lock) => Some((&lock.condition).into()),
-                    Operation::AddFunding(lock) => Some((&lock.condition).into()),
-                    _ => None,
-                });
+            let pending = channel.copy.get_pending_operations().iter().filter_map(|it| match it {
+                Operation::Add(lock) => Some((&lock.condition).into()),
+                Operation::AddFunding(lock) => Some((&lock.condition).into()),
+                _ => None,
+            });
             ordinary.chain(funding).chain(pending).any(|it| it == fingerprint)
         })
     }
@@ -127,7 +126,7 @@ impl ChannelSet {
             })
         });
         let awaits_resume = newest.is_some_and(|it| {
-            it.accepts_locks() && first_undecided == Some(it.replica.opening.generation)
+            it.accepts_locks() && first_undecided == Some(it.copy.opening.generation)
         });
         if first_undecided.is_none() && is_newest_known || verdict == Some(true) {
             Absence::Proven
@@ -139,7 +138,7 @@ impl ChannelSet {
     }
 
     fn count_generations(&self, peer: Address) -> u32 {
-        self.get_newest(peer).map_or(0, |it| it.replica.opening.generation.saturating_add(1))
+        self.get_newest(peer).map_or(0, |it| it.copy.opening.generation.saturating_add(1))
     }
 
     /// Whether a lock waits to learn of a further channel with `peer`, or of a close (S9).
@@ -208,13 +207,13 @@ impl ChannelSet {
             let funding = channel.get_funding_set(channel.peer_side()).iter();
             let locks = (ordinary.map(|known| LockFingerprint::from(&known.lock.condition)))
                 .chain(funding.map(|(_, entry)| LockFingerprint::from(&entry.lock.condition)));
-            (channel.replica.opening.generation, locks.collect())
+            (channel.copy.opening.generation, locks.collect())
         });
         let unresolved = (channels.iter())
             .rfind(|it| !it.is_closed() || it.listing.status.is_void() || it.awaits_ledger());
         let summary = ChannelSummary {
             first_resolved_generation: unresolved
-                .map_or(0, |it| it.replica.opening.generation.saturating_add(1)),
+                .map_or(0, |it| it.copy.opening.generation.saturating_add(1)),
             nonce,
             is_restored,
             newest: channels.last().map(|channel| channel.listing.certificate.clone()),

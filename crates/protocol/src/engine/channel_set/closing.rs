@@ -1,4 +1,4 @@
-//! Starts closes, and decides after each ledger visit how far each has come (C5, L4, L8).
+//! Starts closes, and decides after each ledger sync how far each has come (C5, L4, L8).
 
 use std::collections::BTreeSet;
 
@@ -45,13 +45,13 @@ impl ChannelSet {
     /// are. Returns whether that is the first fence of this boot (L10).
     pub fn set_ledger_fence(&mut self, services: &Services, id: ChannelId, fences: Fences) -> bool {
         let Some(channel) = self.channels.get_mut(&id) else { return false };
-        channel.ledger_fence = fences[channel.replica.side];
+        channel.ledger_fence = fences[channel.copy.side];
         channel.ledger_fence == Some(services.boot_nonce)
             && std::mem::take(&mut channel.needs_fence)
     }
 
     /// Whether the ledger will honour a committed lock on channel `id`. If not, no refund can end the
-    /// lock either, so the next visit freezes the channel (L8).
+    /// lock either, so the next sync freezes the channel (L8).
     pub fn check_enforceable(&mut self, id: ChannelId) -> bool {
         let is_enforceable = self[id].can_enforce_locks();
         if !is_enforceable && !self[id].has_unenforceable_commit && !self[id].is_frozen() {
@@ -61,9 +61,9 @@ impl ChannelSet {
         is_enforceable
     }
 
-    /// Advances every close after a visit at `ledger_time`, and forces that of each channel with a lock
+    /// Advances every close after a sync at `ledger_time`, and forces that of each channel with a lock
     /// that nears its claim expiry, with a due commit in `filings`, or in `due_ids`. The caller stores the
-    /// consents before the next visit.
+    /// consents before the next sync.
     pub fn advance_closes(
         &mut self,
         services: &mut Services,
@@ -110,7 +110,7 @@ impl ChannelSet {
         id: ChannelId,
         ledger_time: Timestamp,
     ) {
-        let (channel, state) = (&self[id], &self[id].replica.state);
+        let (channel, state) = (&self[id], &self[id].copy.state);
         let is_waiting = state.sides.iter().all(|side| side.is_closing) && !state.is_final();
         if is_waiting && !channel.is_frozen() && !channel.has_peer_submitted() {
             self.touch(id).consent_since.get_or_insert(ledger_time);
@@ -140,7 +140,7 @@ impl ChannelSet {
 
     /// Sends each final state (C5) again. A peer that has had it paid out answers with a notice (L9).
     pub fn repeat_final_states(&mut self) {
-        let is_final = |it: &&Channel| it.replica.state.is_final() && !it.is_frozen();
+        let is_final = |it: &&Channel| it.copy.state.is_final() && !it.is_frozen();
         for id in Vec::from_iter(self.iter().filter(is_final).map(|it| it.id)) {
             self.touch(id).request_transmission(Transmission::Update);
         }

@@ -45,7 +45,7 @@ impl ChannelSet {
             return None;
         }
         let (version, is_pending) =
-            (channel.replica.state.version, channel.replica.record.pending_list.is_some());
+            (channel.copy.state.version, channel.copy.record.pending_list.is_some());
         if is_pending
             && update.last_list.is_none()
             && version.checked_add(1) == Some(update.version)
@@ -56,7 +56,7 @@ impl ChannelSet {
             channel.request_transmission(Transmission::Update);
             return None;
         }
-        let Ok(merge) = channel.replica.begin_merge(update) else {
+        let Ok(merge) = channel.copy.begin_merge(update) else {
             channel.request_transmission(Transmission::Comparison);
             services.reject_message();
             return None;
@@ -65,14 +65,14 @@ impl ChannelSet {
             is_pending && update.version == version && update.pending_list.is_some();
         // The operations that have waited join the peer's version, which leaves this end its list for
         // the next one (`journal/stop-and-wait.md`). A payer or funder must see its lock before a list drops it.
-        if channel.replica.has_unmerged_list()
+        if channel.copy.has_unmerged_list()
             && channel.is_queue_viable(context.now.monotonic)
             && !merge.resolves_own_lock(&channel.identity)
             && !context.admission.is_reachable(channel.peer_address)
         {
             self.propose_list(services, context, id);
         }
-        let merge = self.touch(id).replica.finish_merge(merge);
+        let merge = self.touch(id).copy.finish_merge(merge);
         self.answer_update(services, id, update);
         self.apply_merge(services, id, merge, false)
     }
@@ -88,7 +88,7 @@ impl ChannelSet {
         if let Some((pages, echo)) = handshake.pages.zip(handshake.echo)
             && self[id].session.is_current(nonce, echo)
         {
-            handshake.snapshot = self.touch(id).replica.take_paged_snapshot(pages);
+            handshake.snapshot = self.touch(id).copy.take_paged_snapshot(pages);
         }
         if let Some(snapshot) = &handshake.snapshot {
             self.check_mergeable(services, id, &snapshot.update, Some(snapshot)).then_some(())?;
@@ -100,18 +100,18 @@ impl ChannelSet {
             self.send_challenge(services, id, nonce, handshake.token);
             return None;
         }
-        channel.replica.incomplete_snapshot.take_if(|_| echo == Echo::Replaced);
+        channel.copy.incomplete_snapshot.take_if(|_| echo == Echo::Replaced);
         let (peer, was_resumed) = (channel.peer_address, channel.is_resumed);
         let is_challenge = handshake.snapshot.is_none();
         if handshake.needs_snapshot || is_challenge && (echo == Echo::Replaced || !was_resumed) {
             channel.request_transmission(Transmission::Snapshot);
-        } else if channel.replica.is_pending() {
+        } else if channel.copy.is_pending() {
             channel.request_transmission(Transmission::Update);
         }
         let mut change = None;
         if let Some(snapshot) = handshake.snapshot.filter(|_| !ignores_snapshot) {
             channel.requested_indices = snapshot.missing_indices;
-            let merge = match channel.replica.merge_snapshot(&snapshot) {
+            let merge = match channel.copy.merge_snapshot(&snapshot) {
                 Ok(SnapshotMerge::Complete(merge)) => merge,
                 Ok(SnapshotMerge::Incomplete { has_progress }) => {
                     channel.is_resumed = false;
@@ -215,16 +215,16 @@ impl ChannelSet {
         }
         let channel = self.touch(id);
         channel.is_dirty |= merge.is_changed;
-        if channel.replica.record.pending_list.is_none() {
+        if channel.copy.record.pending_list.is_none() {
             (channel.pending_since, channel.has_requested_list) = (None, false);
         }
         let has_new_fence = channel.needs_fence && channel.is_fenced(services.boot_nonce);
         channel.needs_fence &= !has_new_fence;
         let is_close_flag = |it: &Operation| *it == Operation::Close;
-        if channel.replica.state.is_final()
-            || channel.replica.record.evidence.list.iter().flatten().any(is_close_flag)
+        if channel.copy.state.is_final()
+            || channel.copy.record.evidence.list.iter().flatten().any(is_close_flag)
         {
-            services.outbox.push(Effect::LedgerVisitNeeded);
+            services.outbox.push(Effect::LedgerSyncNeeded);
         }
         let funding = &self.channels[&id].own_state().funding;
         let previous_time = self.exchange_times.get(&id).copied().unwrap_or_default();

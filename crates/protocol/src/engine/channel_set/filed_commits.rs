@@ -1,5 +1,5 @@
 //! Finds the channels whose peer may have lost a funding lock for which a commit is filed (V14). Without
-//! a resume only the close shows it that lock, and after that of L4 its next visit may be too late.
+//! a resume only the close shows it that lock, and after that of L4 its next sync may be too late.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -15,16 +15,16 @@ use crate::limits::{CLAIM_PERIOD, OFF_LEDGER_MARGIN};
 use crate::lock::ChannelId;
 use crate::route::RoutedLock;
 
-/// The conditions that one role asks for in one visit. Each has about 90 bytes.
+/// The conditions that one role asks for in one sync. Each has about 90 bytes.
 pub(in crate::engine) const MAX_QUERY_COUNT: usize = 1024;
 
 /// A pass that is interrupted for longer than this starts again at the oldest condition.
 const PASS_TIMEOUT: Duration = Duration::from_secs(60 * 60);
 
-/// The progress of a pass over more than [`MAX_QUERY_COUNT`] conditions, which takes several visits.
+/// The progress of a pass over more than [`MAX_QUERY_COUNT`] conditions, which takes several syncs.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(in crate::engine) struct QueryCursor {
-    /// The first condition of the next visit, during a pass.
+    /// The first condition of the next sync, during a pass.
     next: Option<(Timestamp, FundingCondition)>,
     /// The ledger's time at the last step of a pass. The next pass starts after it.
     time: Timestamp,
@@ -40,7 +40,7 @@ impl QueryCursor {
         BTreeSet::from_iter(keys.filter(|key| self.next <= Some(*key))).into_iter()
     }
 
-    /// The queries of the next visit: for all `conditions` if they fit, and else for one page of them.
+    /// The queries of the next sync: for all `conditions` if they fit, and else for one page of them.
     pub fn list_queries(&self, mut conditions: Vec<FundingCondition>) -> Vec<Action> {
         if conditions.len() > MAX_QUERY_COUNT {
             let page = self.iter_remaining(&conditions).take(MAX_QUERY_COUNT);
@@ -49,7 +49,7 @@ impl QueryCursor {
         conditions.into_iter().map(|condition| Action::QueryFilings { condition }).collect()
     }
 
-    /// Moves past the `conditions` that `filings` answer at `time`. Returns whether another visit is needed,
+    /// Moves past the `conditions` that `filings` answer at `time`. Returns whether another sync is needed,
     /// because the next one has been expired for `min_age`.
     pub fn advance(
         &mut self,
@@ -83,7 +83,7 @@ impl ChannelSet {
     ) -> impl Iterator<Item = (ChannelId, &FundingEntry)> {
         self.iter().filter(|channel| !channel.is_frozen()).flat_map(move |channel| {
             let exchange_time = self.exchange_times.get(&channel.id).copied().unwrap_or_default();
-            let entries = channel.get_funding_set(channel.replica.side).iter();
+            let entries = channel.get_funding_set(channel.copy.side).iter();
             entries.map(|(_, entry)| (channel.id, entry)).filter(move |(_, entry)| {
                 let expiry = entry.lock.condition.expiry;
                 !entry.is_ended
@@ -107,7 +107,7 @@ impl ChannelSet {
         self.commit_queries.list_queries(self.list_idle_conditions(time))
     }
 
-    /// Requests another visit if `filings` lack one of those locks for which a commit would be due at `time`.
+    /// Requests another sync if `filings` lack one of those locks for which a commit would be due at `time`.
     pub(super) fn advance_commit_queries(
         &mut self,
         services: &mut Services,
@@ -117,12 +117,12 @@ impl ChannelSet {
         let (conditions, min_age) =
             (self.list_idle_conditions(time), CLAIM_PERIOD - 2 * OFF_LEDGER_MARGIN);
         if self.commit_queries.advance(&conditions, filings, (time, min_age)) {
-            services.outbox.push(Effect::LedgerVisitNeeded);
+            services.outbox.push(Effect::LedgerSyncNeeded);
         }
     }
 
     /// The channels that must close at `time` for a commit in `filings`. Two margins before the claim
-    /// expiry leave room for a visit of this node and then one of its peer.
+    /// expiry leave room for a sync of this node and then one of its peer.
     pub(super) fn find_channels_with_due_commit(
         &self,
         time: Timestamp,

@@ -52,7 +52,7 @@ impl ChannelSet {
     /// Signs each touched channel once.
     pub fn flush(&mut self, services: &mut Services, context: Context<'_>) {
         if std::mem::take(&mut self.has_ledger_work) {
-            services.outbox.push(Effect::LedgerVisitNeeded);
+            services.outbox.push(Effect::LedgerSyncNeeded);
         }
         for id in std::mem::take(&mut self.touched) {
             self.propose_list(services, context, id);
@@ -61,7 +61,7 @@ impl ChannelSet {
         }
     }
 
-    /// Records what the flushed channel `id` waits for, so that no input visits an idle channel.
+    /// Records what the flushed channel `id` waits for, so that no input syncs an idle channel.
     fn schedule_channel(&mut self, now: Instant, id: ChannelId) {
         let channel = self.touch(id);
         let needs_slot = channel.can_propose() && !channel.queued_locks.is_empty();
@@ -105,7 +105,7 @@ impl ChannelSet {
         list.splice(0..0, droppable.iter().map(|index| Operation::Drop { index: *index }));
         let channel = self.touch(id);
         assert!(channel.can_propose(), "only a resumed end that is not frozen signs a list");
-        channel.replica.propose(list);
+        channel.copy.propose(list);
         channel.is_dirty = true;
         channel.pending_since = Some(now);
         channel.request_transmission(Transmission::Update);
@@ -129,7 +129,7 @@ impl ChannelSet {
         &'a self,
         channel: &'a Channel,
     ) -> impl Iterator<Item = (&'a Arc<Lock>, &'a Proof)> {
-        let outgoing = channel.iter_locks(channel.replica.side);
+        let outgoing = channel.iter_locks(channel.copy.side);
         let paid = outgoing.filter_map(|known| Some((known.lock, known.proof?)));
         paid.filter(|(lock, _)| self.is_proof_needed(channel, lock))
     }
@@ -149,7 +149,7 @@ impl ChannelSet {
         let channel = self.touch(id);
         let is_dirty = std::mem::take(&mut channel.is_dirty);
         if is_dirty {
-            channel.replica.sign(&services.identity);
+            channel.copy.sign(&services.identity);
         }
         let (peer, key) = (channel.peer_address, channel.peer().key);
         let mut message = channel.take_message(|| context.admission.is_reachable(peer));

@@ -48,7 +48,7 @@ impl ChannelSet {
         self.funding_index.iter_by_id(condition.id).filter_map(move |(location, offerer)| {
             let channel = &self[location.channel];
             let entry = channel.get_funding_set(offerer).get(location.index)?;
-            let is_outgoing = offerer == channel.replica.side;
+            let is_outgoing = offerer == channel.copy.side;
             let known = KnownFundingLock { location, is_outgoing, entry };
             (entry.lock.condition == *condition).then_some(known)
         })
@@ -75,7 +75,7 @@ impl ChannelSet {
         let channel = &self[id];
         let events = Side::BOTH.into_iter().flat_map(|offerer| {
             channel.get_funding_set(offerer).iter().map(move |(index, entry)| FundingEvent {
-                is_outgoing: offerer == channel.replica.side,
+                is_outgoing: offerer == channel.copy.side,
                 index,
                 entry: entry.clone(),
                 step: FundingStep::Recovered,
@@ -109,7 +109,7 @@ impl ChannelSet {
             }
             let locked: Amount = channel.iter_unresolved_locks().map(|it| it.amount).sum();
             if rest.0 < PAYMENT_HEADROOM_FACTOR * locked.0 && context.admission.is_partitioned()
-                || self.exceeds_limits(limits, channel, channel.replica.side, &lock, &uncommitted)
+                || self.exceeds_limits(limits, channel, channel.copy.side, &lock, &uncommitted)
                 || self.exceeds_source_share(limits, channel, source, &uncommitted)
             {
                 return Err(ReleaseCause::FundingLimit);
@@ -147,7 +147,7 @@ impl ChannelSet {
         lock: &FundingLock,
         uncommitted: &[&Arc<FundingLock>],
     ) -> bool {
-        let (side, funder) = (&channel.replica.state.sides[offerer], lock.condition.funder);
+        let (side, funder) = (&channel.copy.state.sides[offerer], lock.condition.funder);
         let funds = sum_funds(channel, offerer);
         let exceeds = |committed: Amount, only_funder: bool, percent: u8| {
             let added =
@@ -170,7 +170,7 @@ impl ChannelSet {
         source: ChannelId,
         uncommitted: &[&Arc<FundingLock>],
     ) -> bool {
-        let own_kind = channel.replica.opening.parties[channel.replica.side].kind;
+        let own_kind = channel.copy.opening.parties[channel.copy.side].kind;
         if (own_kind, self[source].peer().kind) != (NodeKind::Kiosk, NodeKind::Phone) {
             return false;
         }
@@ -180,7 +180,7 @@ impl ChannelSet {
         let locked: Amount =
             added.chain([self.funding_index.get_forwarded_amount(channel.id, source)]).sum();
         u128::from(locked.0) * 400
-            > 3 * u128::from(sum_funds(channel, channel.replica.side).0)
+            > 3 * u128::from(sum_funds(channel, channel.copy.side).0)
                 * u128::from(limits.max_channel_percent)
     }
 
@@ -234,7 +234,7 @@ impl ChannelSet {
                 (!is_confirmed).then_some((&entry.lock, claim))
             });
             // The incoming lock of such a claim may be missing from an old copy of its channel.
-            let outgoing = channel.get_funding_set(channel.replica.side).iter();
+            let outgoing = channel.get_funding_set(channel.copy.side).iter();
             let outgoing = outgoing.filter(|(_, entry)| self.is_claim_needed(channel, entry));
             incoming.chain(outgoing.filter_map(|(_, it)| Some((&it.lock, it.claim.as_ref()?))))
         })
@@ -263,7 +263,7 @@ impl ChannelSet {
         let channel = self.touch(id);
         // The countersignature is on its way, and until then this end has only one list for payments.
         if list.is_empty()
-            && channel.replica.is_pending()
+            && channel.copy.is_pending()
             && !admission.is_reachable(channel.peer_address)
         {
             return;
@@ -298,7 +298,7 @@ impl ChannelSet {
 
 /// The balance of `side`, and what its locks of both kinds hold.
 fn sum_funds(channel: &Channel, side: Side) -> Amount {
-    let state = &channel.replica.state.sides[side];
+    let state = &channel.copy.state.sides[side];
     let open = state.iter_open_locks().map(|(_, lock)| lock.amount);
     open.chain([state.balance, state.funding.sum_locked()]).sum()
 }

@@ -62,7 +62,7 @@ impl FundingIndex {
         set_member(&mut self.by_id, lock.condition.id, (location, offerer), is_present);
         let funder_key = (channel.id, offerer, lock.condition.funder);
         add_to_sum(&mut self.locked_cents, funder_key, entry.get_locked_amount().0, is_present);
-        if offerer == channel.replica.side {
+        if offerer == channel.copy.side {
             if let Some(source) = lock.get_reference(&channel.identity) {
                 add_to_sum(&mut self.forwarded_counts, (channel.id, source.channel), 1, is_present);
                 add_to_sum(

@@ -22,7 +22,7 @@ impl Engine {
         self.channels.funding_index.iter_by_reservation(id).find_map(|(location, offerer)| {
             let channel = &self.channels[location.channel];
             let entry = channel.get_funding_set(offerer).get(location.index)?;
-            (offerer == channel.replica.side && !entry.is_ended).then_some(location.channel)
+            (offerer == channel.copy.side && !entry.is_ended).then_some(location.channel)
         })
     }
 
@@ -33,7 +33,7 @@ impl Engine {
         let mut locks = Vec::from_iter(locks.filter_map(|(location, offerer)| {
             let channel = &self.channels[location.channel];
             let entry = channel.get_funding_set(offerer).get(location.index)?;
-            Some((entry, offerer == channel.replica.side, channel))
+            Some((entry, offerer == channel.copy.side, channel))
         }));
         // An open lock overrides the ended ones of routes that failed.
         locks.sort_by_key(|(entry, ..)| !entry.is_ended);

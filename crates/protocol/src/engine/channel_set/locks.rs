@@ -5,7 +5,7 @@ use std::sync::Arc;
 use meshpay_base::{Address, Instant, MAX_INTERACTIVE_TIMEOUT, NodeKind};
 
 use super::ChannelSet;
-use crate::channel::{Channel, LockAdvice, QueuedLock, Resolution, exceeds_share, has_slot};
+use crate::channel::{Channel, LockHints, QueuedLock, Resolution, exceeds_share, has_slot};
 use crate::engine::{Context, LockOffer};
 use crate::limits::MAX_QUEUED_LOCK_COUNT;
 use crate::lock::{ChannelId, Lock, LockReference, ReleaseCause};
@@ -28,18 +28,18 @@ impl ChannelSet {
         kind: NodeKind,
         peer: Address,
         lock: Arc<Lock>,
-        (mut advice, max_expiry): (LockAdvice, Instant),
+        (mut lock_hints, max_expiry): (LockHints, Instant),
     ) -> Result<(), ReleaseCause> {
         let channel = self.get_newest(peer).filter(|channel| channel.accepts_locks());
         let channel = channel.ok_or(ReleaseCause::UnknownPeer)?;
-        check_capacity(channel, kind, &lock, advice.rank)?;
+        check_capacity(channel, kind, &lock, lock_hints.rank)?;
         let is_own = lock.is_own(&channel.identity);
         if is_own {
             let own = channel.iter_unresolved_locks().filter(|it| it.is_own(&channel.identity));
-            advice.rank = u8::try_from(own.count()).unwrap_or(u8::MAX);
+            lock_hints.rank = u8::try_from(own.count()).unwrap_or(u8::MAX);
         }
         let now = context.now;
-        let time_left = advice.deadline - now.monotonic;
+        let time_left = lock_hints.deadline - now.monotonic;
         let wait = context.admission.admit(&LockOffer {
             peer,
             hash: lock.condition.hash,
@@ -53,9 +53,9 @@ impl ChannelSet {
         let slot_rank = match is_own {
             true if time_left > MAX_INTERACTIVE_TIMEOUT => CARRIED_LOCK_RANK,
             true => 0,
-            false => advice.rank,
+            false => lock_hints.rank,
         };
-        let queued = QueuedLock { lock, expires_at, advice, slot_rank, lacks_slot: false };
+        let queued = QueuedLock { lock, expires_at, lock_hints, slot_rank, lacks_slot: false };
         self.touch(channel.id).queued_locks.push(queued);
         Ok(())
     }

@@ -3,7 +3,7 @@
 
 use std::borrow::Cow;
 
-use crate::channel::{Channel, CloseIntent, ReplicaRecord};
+use crate::channel::{Channel, ChannelCopyRecord, CloseIntent};
 use crate::codec::{DecodeError, encode};
 use crate::engine::outbox::{Key, Outbox, scan_records};
 use crate::funding::{FundingEntry, FundingSet};
@@ -14,7 +14,7 @@ use crate::store::{Store, StoreError};
 /// Writes what has changed in `channel` since it was loaded or last stored.
 pub(super) fn store_channel(outbox: &mut Outbox, channel: &mut Channel) {
     for side in Side::BOTH {
-        let funding = &channel.replica.record.evidence.state.sides[side].funding;
+        let funding = &channel.copy.record.evidence.state.sides[side].funding;
         for change in channel.stored_funding[side].list_changes(funding) {
             let key = Key::FundingLock(channel.id, side, change.index.to_be_bytes());
             match change.new {
@@ -28,8 +28,8 @@ pub(super) fn store_channel(outbox: &mut Outbox, channel: &mut Channel) {
 }
 
 /// The record of `channel`, with its funding locks pruned to their root hashes.
-pub(crate) fn prune_record(channel: &Channel) -> Cow<'_, ReplicaRecord> {
-    let mut record = Cow::Borrowed(&channel.replica.record);
+pub(crate) fn prune_record(channel: &Channel) -> Cow<'_, ChannelCopyRecord> {
+    let mut record = Cow::Borrowed(&channel.copy.record);
     for side in Side::BOTH {
         let funding = record.evidence.state.sides[side].funding.to_pruned();
         if !funding.is_empty() {
@@ -44,9 +44,9 @@ pub(super) fn load_record(
     outbox: &Outbox,
     store: &dyn Store,
     id: ChannelId,
-) -> Result<Option<(ReplicaRecord, CloseIntent)>, StoreError> {
+) -> Result<Option<(ChannelCopyRecord, CloseIntent)>, StoreError> {
     let Some((mut record, intent)) =
-        outbox.get::<(ReplicaRecord, CloseIntent)>(store, Key::Channel(id))?
+        outbox.get::<(ChannelCopyRecord, CloseIntent)>(store, Key::Channel(id))?
     else {
         return Ok(None);
     };

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use meshpay_base::{Now, Timestamp};
 
 use super::ChannelSet;
-use crate::channel::{Channel, LockAdvice};
+use crate::channel::{Channel, LockHints};
 use crate::clock::{Clock, ClockReading, LockTiming};
 use crate::keys::NodeKey;
 use crate::lock::Lock;
@@ -13,16 +13,11 @@ use crate::message::{Handshake, Message};
 use crate::state::{BootNonce, Operation};
 use crate::terms::SecretHash;
 
-pub(crate) type AdviceByHash = BTreeMap<SecretHash, LockAdvice>;
+pub(crate) type HintsByHash = BTreeMap<SecretHash, LockHints>;
 
 /// The advice for `lock` in `known`. An earlier boot or a dishonest peer leaves none there.
-pub(crate) fn find_advice(
-    known: &AdviceByHash,
-    clock: &Clock,
-    now: Now,
-    lock: &Lock,
-) -> LockAdvice {
-    let estimate = || LockAdvice { deadline: clock.estimate_instant(now, lock.deadline), rank: 0 };
+pub(crate) fn find_hints(known: &HintsByHash, clock: &Clock, now: Now, lock: &Lock) -> LockHints {
+    let estimate = || LockHints { deadline: clock.estimate_instant(now, lock.deadline), rank: 0 };
     known.get(&lock.condition.hash).copied().unwrap_or_else(estimate)
 }
 
@@ -36,16 +31,16 @@ pub(super) fn write_times(channel: &mut Channel, clock: &Clock, now: Now, messag
         }
         _ => return,
     };
-    let known = &channel.signed_advice;
-    let advice = update.iter_added_locks().map(|lock| find_advice(known, clock, now, lock));
+    let known = &channel.signed_hints;
+    let lock_hints = update.iter_added_locks().map(|lock| find_hints(known, clock, now, lock));
     let (nonce, _) = channel.session.get_expected_echo().expect("an update has a session");
-    let timing = clock.make_timing(now.monotonic, (channel.peer_address, nonce), advice);
+    let timing = clock.make_timing(now.monotonic, (channel.peer_address, nonce), lock_hints);
     let hashes =
-        channel.replica.iter_unconfirmed_operations().filter_map(|operation| match operation {
+        channel.copy.iter_unconfirmed_operations().filter_map(|operation| match operation {
             Operation::Add(lock) => Some(lock.condition.hash),
             _ => None,
         });
-    channel.signed_advice = hashes.filter_map(|hash| Some((hash, *known.get(&hash)?))).collect();
+    channel.signed_hints = hashes.filter_map(|hash| Some((hash, *known.get(&hash)?))).collect();
     update.timing = timing;
 }
 
@@ -58,26 +53,26 @@ impl ChannelSet {
         now: Now,
         (sender, nonce): (NodeKey, BootNonce),
         times: MessageTimes,
-    ) -> AdviceByHash {
+    ) -> HintsByHash {
         let channel = self.get_newest(sender.to_address());
         let is_current = channel.is_some_and(|channel| {
             channel.peer().key == sender
                 && channel.session.get_expected_echo().is_some_and(|(boot, _)| boot == nonce)
         });
         if !is_current {
-            return AdviceByHash::new();
+            return HintsByHash::new();
         }
         let peer = (sender.to_address(), nonce);
         if let Some(reading) = times.reading {
             clock.handle_reading(now.monotonic, peer, reading);
         }
         let dates = times.locks.iter().map(|(_, date)| *date);
-        let Some(timing) = times.timing else { return AdviceByHash::new() };
+        let Some(timing) = times.timing else { return HintsByHash::new() };
         let deadlines = clock.handle_timing(now, peer, &timing, dates);
         let ranks = timing.ranks.into_iter().chain(std::iter::repeat(0));
-        let advice =
-            deadlines.into_iter().zip(ranks).map(|(deadline, rank)| LockAdvice { deadline, rank });
-        times.locks.into_iter().map(|(hash, _)| hash).zip(advice).collect()
+        let lock_hints =
+            deadlines.into_iter().zip(ranks).map(|(deadline, rank)| LockHints { deadline, rank });
+        times.locks.into_iter().map(|(hash, _)| hash).zip(lock_hints).collect()
     }
 }
 

@@ -7,7 +7,7 @@ use meshpay_base::Address;
 use super::{Funder, Phase, Reply, Reservation};
 use crate::amount::Amount;
 use crate::blinding::End;
-use crate::engine::completeness::Source;
+use crate::engine::history_verifier::Source;
 use crate::engine::payer::Payer;
 use crate::engine::{Defect, Effect, Scope, Services};
 use crate::funding::FundingClaim;

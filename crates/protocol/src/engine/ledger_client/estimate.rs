@@ -1,4 +1,4 @@
-//! Estimates the account from the channels and payouts that peers have reported since the last visit.
+//! Estimates the account from the channels and payouts that peers have reported since the last sync.
 
 use meshpay_base::Address;
 
@@ -11,7 +11,7 @@ use crate::engine::outbox::Key;
 use crate::lock::ChannelId;
 
 fn get_payout(channel: &Channel) -> Option<Amount> {
-    Some(channel.listing.status.get_payouts()?[channel.replica.side])
+    Some(channel.listing.status.get_payouts()?[channel.copy.side])
 }
 
 impl LedgerClient {
@@ -45,14 +45,14 @@ impl LedgerClient {
         let successors = self.superseded_payouts.keys().map(|id| (&channels[*id], 1));
         predecessors.chain(successors).filter_map(|(channel, offset)| {
             let peer = channel.peer_address;
-            let generation = channel.replica.opening.generation.checked_add_signed(offset)?;
+            let generation = channel.copy.opening.generation.checked_add_signed(offset)?;
             let is_missing =
-                channels.iter_with(peer).all(|it| it.replica.opening.generation != generation);
+                channels.iter_with(peer).all(|it| it.copy.opening.generation != generation);
             is_missing.then_some((peer, generation))
         })
     }
 
-    /// The payouts of unlisted channels that cannot have funded a known deposit. A deposit takes a visit,
+    /// The payouts of unlisted channels that cannot have funded a known deposit. A deposit takes a sync,
     /// so none follows the payout of a channel that this store has resumed since its last one, or the
     /// increase of a payout since then. The result is at least any one payout that no missing generation
     /// may follow, less the deposits of the other unlisted channels.
@@ -62,7 +62,7 @@ impl LedgerClient {
         // One account funds all channels, and only those with one peer have a known order.
         let may_precede_gap = |channel: &Channel| {
             missing.iter().any(|(peer, generation)| {
-                *peer != channel.peer_address || *generation > channel.replica.opening.generation
+                *peer != channel.peer_address || *generation > channel.copy.opening.generation
             })
         };
         let payouts = self.unlisted_deposits.keys().filter_map(|id| {
@@ -70,7 +70,7 @@ impl LedgerClient {
             let is_newest = channels.get_newest(channel.peer_address)?.id == *id
                 && !self.superseded_payouts.contains_key(id);
             let payout = get_payout(channel).filter(|_| is_newest)?;
-            if channel.replica.state.version > 0 {
+            if channel.copy.state.version > 0 {
                 return Some(payout);
             }
             let first = self.first_payouts.get(id).filter(|_| may_precede_gap(channel))?;

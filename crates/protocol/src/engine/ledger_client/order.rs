@@ -1,4 +1,4 @@
-//! Orders a node's visits and the ledger's answers, so that neither an old visit nor an old database
+//! Orders a node's syncs and the ledger's answers, so that neither an old sync nor an old database
 //! passes for a new one.
 
 mod reopenings;
@@ -16,7 +16,7 @@ use crate::engine::outbox::Key;
 use crate::engine::{Effect, Scope, Services};
 use crate::ledger::{
     AccountView, Action, ExpiredLocks, LedgerStatus, ListedChannel, LostEnd, Revision, Signed,
-    Visit,
+    SyncRequest,
 };
 use crate::limits::OFF_LEDGER_MARGIN;
 use crate::lock::ChannelId;
@@ -24,7 +24,7 @@ use crate::store::StoreError;
 
 /// The sequences per second of the ledger's time.
 const SEQUENCE_RATE: u64 = 1 << 16;
-/// The lost ends in one visit, which must stay far below the size limit of a request.
+/// The lost ends in one sync, which must stay far below the size limit of a request.
 const MAX_LOST_END_COUNT: usize = 4096;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -33,18 +33,18 @@ struct OrderRecord {
     revision: Option<Signed<Revision>>,
     /// The [`AccountView::expired_locks`] of the last view.
     expired_locks: Option<Signed<ExpiredLocks>>,
-    /// Those of earlier views that list a lock which the last one lacks. Every visit returns them.
+    /// Those of earlier views that list a lock which the last one lacks. Every sync returns them.
     lost_expiries: Vec<Signed<ExpiredLocks>>,
-    /// The [`AccountView::restore_time`] of the last view. Every visit confirms it.
+    /// The [`AccountView::restore_time`] of the last view. Every sync confirms it.
     restore_time: Option<Timestamp>,
-    /// The outgoing funding locks whose end the ledger has lost. Every visit returns them.
+    /// The outgoing funding locks whose end the ledger has lost. Every sync returns them.
     lost_ends: Vec<LostEnd>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub(super) struct VisitOrder {
+pub(super) struct SyncOrder {
     record: OrderRecord,
-    /// That of each channel when the running visit was signed. A peer can show a later one before the answer arrives.
+    /// That of each channel when the running sync was signed. A peer can show a later one before the answer arrives.
     progress: BTreeMap<ChannelId, Progress>,
     reopenings: Reopenings,
 }
@@ -70,10 +70,10 @@ impl From<&LedgerStatus> for Progress {
     }
 }
 
-impl VisitOrder {
+impl SyncOrder {
     pub fn load(scope: &Scope<'_>) -> Result<Self, StoreError> {
         Ok(Self {
-            record: scope.load(Key::VisitOrder)?.unwrap_or_default(),
+            record: scope.load(Key::SyncOrder)?.unwrap_or_default(),
             progress: BTreeMap::new(),
             reopenings: Reopenings::load(scope)?,
         })
@@ -84,34 +84,39 @@ impl VisitOrder {
         self.record.revision.is_some()
     }
 
-    /// Gives `visit` its sequence, the last revision and what its signer has lost, and signs it.
-    pub fn sign_visit(
+    /// Gives `sync_request` its sequence, the last revision and what its signer has lost, and signs it.
+    pub fn sign_sync_request(
         &mut self,
         services: &mut Services,
         channels: &ChannelSet,
-        mut visit: Visit,
-    ) -> Signed<Visit> {
-        if visit.actions.iter().any(Action::changes_proposal) {
-            // The time puts it after the visits of a lost store that are still under way.
+        mut sync_request: SyncRequest,
+    ) -> Signed<SyncRequest> {
+        if sync_request.actions.iter().any(Action::changes_proposal) {
+            // The time puts it after the syncs of a lost store that are still under way.
             let floor = services.clock.get_signed_time().0.saturating_mul(SEQUENCE_RATE);
             self.record.sequence = self.record.sequence.max(floor).saturating_add(1);
-            services.outbox.put(Key::VisitOrder, &self.record);
+            services.outbox.put(Key::SyncOrder, &self.record);
         }
         self.progress =
             channels.iter().map(|it| (it.id, Progress::from(&it.listing.status))).collect();
         let OrderRecord { sequence, revision, lost_expiries, restore_time, mut lost_ends, .. } =
             self.record.clone();
         let ledger_key = revision.as_ref().map(|it| it.signer);
-        visit.actions.extend(self.reopenings.list_actions(channels, ledger_key));
-        visit.actions.extend(lost_expiries.into_iter().map(Box::new).map(Action::RestoreExpiries));
+        sync_request.actions.extend(self.reopenings.list_actions(channels, ledger_key));
+        sync_request
+            .actions
+            .extend(lost_expiries.into_iter().map(Box::new).map(Action::RestoreExpiries));
         lost_ends.retain(|end| is_end_lost(channels, end));
         if restore_time.is_some() || !lost_ends.is_empty() {
-            visit.actions.push(Action::ConfirmRestore { restore_time, ends: lost_ends });
+            sync_request.actions.push(Action::ConfirmRestore { restore_time, ends: lost_ends });
         }
-        Signed::sign(&services.identity, Visit { sequence: Some(sequence), revision, ..visit })
+        Signed::sign(
+            &services.identity,
+            SyncRequest { sequence: Some(sequence), revision, ..sync_request },
+        )
     }
 
-    /// Fails if `signed` contradicts what its signer had confirmed before the visit, unless it admits a
+    /// Fails if `signed` contradicts what its signer had confirmed before the sync, unless it admits a
     /// loss of records. Returns the channels of which it has forgotten the opening, the close or a payout.
     pub fn accept_view(
         &mut self,
@@ -150,16 +155,16 @@ impl VisitOrder {
             restore_time: view.restore_time,
             lost_ends: self.list_lost_ends(scope.channels, view),
         };
-        // The visit held only the filings that are due within one margin of the previous one (L3).
+        // The sync held only the filings that are due within one margin of the previous one (L3).
         let may_lack_filings = !listed.is_empty()
             && scope.services.clock.get_signed_time() + OFF_LEDGER_MARGIN < view.time;
         let is_unconfirmed =
             view.restore_time.is_some_and(|it| Some(it) != self.record.restore_time);
         if !reverted.is_empty() || may_lack_filings || is_unconfirmed {
-            scope.services.outbox.push(Effect::LedgerVisitNeeded);
+            scope.services.outbox.push(Effect::LedgerSyncNeeded);
         }
         if record != self.record {
-            scope.services.outbox.put(Key::VisitOrder, &record);
+            scope.services.outbox.put(Key::SyncOrder, &record);
             self.record = record;
         }
         Ok(reverted.into_keys().collect())
@@ -171,7 +176,7 @@ impl VisitOrder {
         let earlier = self.record.lost_ends.iter().filter(|end| is_end_lost(channels, end));
         let mut ends = Vec::from_iter(earlier.cloned());
         for channel in channels.iter().filter(|it| view.restore_time.is_some() && it.is_closed()) {
-            let side = channel.replica.side;
+            let side = channel.copy.side;
             let known = channel.get_funding_set(side);
             let is_listed = |listing: &ListedChannel| {
                 listing.certificate == channel.listing.certificate

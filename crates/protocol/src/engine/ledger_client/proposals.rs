@@ -6,7 +6,7 @@ use super::LedgerClient;
 use crate::amount::Amount;
 use crate::channel::Channel;
 use crate::engine::channel_set::ChannelSet;
-use crate::engine::completeness::BootIndex;
+use crate::engine::history_verifier::BootIndex;
 use crate::engine::outbox::Key;
 use crate::engine::{Engine, RequestError, Services};
 use crate::keys::NodeKey;
@@ -41,7 +41,7 @@ pub(in crate::engine) fn make_opening(
     let opening = Opening::new(
         Party { key: services.identity.key(), kind: services.config.kind, deposit },
         Party { key: peer, kind: peer_kind, deposit: peer_deposit },
-        previous.map_or(0, |channel| channel.replica.opening.generation + 1),
+        previous.map_or(0, |channel| channel.copy.opening.generation + 1),
     );
     if let Some(channel) = channels.get(opening.to_channel_id()) {
         return Err(Refusal::ChannelIdTaken(channel.id));
@@ -65,7 +65,7 @@ fn compute_possible_gain(channel: &Channel) -> Amount {
 /// Whether either end may have paid or locked a part of its deposit. A copy that is not resumed may be old,
 /// and so is that of a peer which proposes despite a gain.
 fn may_hold_payment(channel: &Channel) -> bool {
-    let own_deposit = channel.replica.opening.parties[channel.replica.side].deposit;
+    let own_deposit = channel.copy.opening.parties[channel.copy.side].deposit;
     !channel.is_resumed
         || compute_possible_gain(channel) > Amount::ZERO
         || channel.own_state().balance < own_deposit
@@ -73,7 +73,7 @@ fn may_hold_payment(channel: &Channel) -> bool {
 
 impl Engine {
     /// Fails if proposing `opening` may forfeit a gain on a void channel. Any view can make a channel void,
-    /// so call it again after each one that precedes the proposal's visit.
+    /// so call it again after each one that precedes the proposal's sync.
     pub fn check_proposal(&self, store: &dyn Store, opening: &Opening) -> Result<(), RequestError> {
         let own_key = self.services.identity.key();
         opening.parties.iter().filter(|party| party.key != own_key).try_for_each(|peer| {
@@ -118,11 +118,11 @@ impl LedgerClient {
             return Ok(false);
         }
         let restored_boot = outbox.get::<BootIndex>(store, Key::RestoredBoot(self.copy_nonce))?;
-        let loss_boot = restored_boot.max(services.completeness.get_loss_boot());
+        let loss_boot = restored_boot.max(services.history_verifier.get_loss_boot());
         let (payout, _): (Amount, Amount) = outbox.get(store, Key::Payout(id))?.unwrap_or_default();
         Ok(outbox.get(store, Key::ResumedBoot(id))? < loss_boot
-            || payout > channel.replica.opening.parties[channel.replica.side].deposit
-            || channel.replica.state.version == 0
+            || payout > channel.copy.opening.parties[channel.copy.side].deposit
+            || channel.copy.state.version == 0
                 && outbox.get::<()>(store, Key::OpenedChannel(id))?.is_none())
     }
 

@@ -1,9 +1,9 @@
 //! Finishes a close when only one end of the channel reaches the ledger (L9).
 //!
 //! ```text
-//! A, frozen ------------- close notice --------------> B, whose visit fails
+//! A, frozen ------------- close notice --------------> B, whose sync fails
 //! A         <--- B's signed submission and consent --- B freezes too
-//! A visits the ledger with them
+//! A syncs with the ledger with them
 //! A         ----- the ledger's signed outcome -------> B resolves its locks by it
 //! A         <--- B's fence, settlements and releases -- B
 //! ```
@@ -22,21 +22,21 @@ use crate::keys::{NodeKey, Signature};
 use crate::ledger::{
     AccountView, Action, CloseActions, CloseResult, Consent, LedgerStatus, ListedChannel, Signed,
 };
-use crate::limits::MAX_VISIT_BYTES;
+use crate::limits::MAX_SYNC_REQUEST_BYTES;
 use crate::lock::ChannelId;
 use crate::message::Message;
 use crate::store::StoreError;
 
-/// The closes in which this node visits for its peer, or its peer for this node. A boot loses them, and
-/// the next failed visit starts them again.
+/// The closes in which this node syncs for its peer, or its peer for this node. A boot loses them, and
+/// the next failed sync starts them again.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(in crate::engine) struct CloseProxy {
     /// The channels whose peer acts for this node, with the hash of the actions last sent to it.
     sent: BTreeMap<ChannelId, Option<Digest>>,
     received: BTreeMap<ChannelId, ReceivedActions>,
-    /// Whether the last visit failed. The next one then omits oversized actions, so that they cannot keep
+    /// Whether the last sync failed. The next one then omits oversized actions, so that they cannot keep
     /// this node's own from crossing a slow uplink.
-    has_visit_failed: bool,
+    has_sync_failed: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -47,14 +47,14 @@ struct ReceivedActions {
 }
 
 fn is_oversized(signed: &Signed<CloseActions>) -> bool {
-    signed.body.encoded_actions.len() > MAX_VISIT_BYTES
+    signed.body.encoded_actions.len() > MAX_SYNC_REQUEST_BYTES
 }
 
 impl CloseProxy {
     /// Turns to the peer of each channel whose locks wait for the ledger. A peer that has sent a notice
     /// signs nothing more, so this end freezes the channel too. Returns whether a consent changed.
-    fn handle_visit_failure(&mut self, scope: &mut Scope<'_>) -> bool {
-        self.has_visit_failed = true;
+    fn handle_sync_failure(&mut self, scope: &mut Scope<'_>) -> bool {
+        self.has_sync_failed = true;
         let is_waiting = |it: &&Channel| {
             (it.has_close_notice || it.is_frozen()) && !it.is_closed()
                 || it.awaits_ledger()
@@ -92,7 +92,7 @@ impl CloseProxy {
         }
     }
 
-    /// Takes the actions of `sender` to the ledger. Together, all peers get the room of one visit, and
+    /// Takes the actions of `sender` to the ledger. Together, all peers get the room of one sync, and
     /// one at a time may send actions that exceed it by themselves.
     pub fn handle_actions(
         &mut self,
@@ -112,24 +112,24 @@ impl CloseProxy {
             !others.any(is_oversized)
         } else {
             let all = others.filter(|it| !is_oversized(it)).chain([&signed]);
-            all.map(|it| it.body.encoded_actions.len()).sum::<usize>() <= MAX_VISIT_BYTES
+            all.map(|it| it.body.encoded_actions.len()).sum::<usize>() <= MAX_SYNC_REQUEST_BYTES
         };
         if has_capacity {
             self.received.insert(id, ReceivedActions { signed, answer: None });
-            scope.services.outbox.push(Effect::LedgerVisitNeeded);
+            scope.services.outbox.push(Effect::LedgerSyncNeeded);
         }
     }
 
     pub fn iter_forwards(&self) -> impl Iterator<Item = Action> {
         let all = self.received.values().map(|it| &it.signed);
-        all.filter(|it| !self.has_visit_failed || !is_oversized(it))
+        all.filter(|it| !self.has_sync_failed || !is_oversized(it))
             .map(|it| Action::Forward(Box::new(it.clone())))
     }
 
     /// Passes the new results in `view` on, and acts for this node itself again.
     pub fn handle_view(&mut self, scope: &mut Scope<'_>, view: &AccountView) {
         self.sent.clear();
-        self.has_visit_failed = false;
+        self.has_sync_failed = false;
         for result in &view.close_results {
             let id = result.body.channel;
             let Some(received) = self.received.get_mut(&id) else { continue };
@@ -145,9 +145,9 @@ impl CloseProxy {
 }
 
 impl LedgerClient {
-    pub fn handle_visit_failure(&mut self, scope: &mut Scope<'_>) {
+    pub fn handle_sync_failure(&mut self, scope: &mut Scope<'_>) {
         scope.channels.repeat_final_states();
-        if self.proxy.handle_visit_failure(scope) {
+        if self.proxy.handle_sync_failure(scope) {
             self.store_channel_list(scope);
         }
     }
@@ -172,7 +172,7 @@ impl LedgerClient {
         let (peer, certificate) = (channel.peer_address, channel.listing.certificate.clone());
         let status = LedgerStatus::Closed(outcome);
         if status.is_newer_than(&channel.listing.status) {
-            self.credit_payout(channel.replica.side, &channel.listing.status, &status);
+            self.credit_payout(channel.copy.side, &channel.listing.status, &status);
             update_listing(scope, ListedChannel { certificate, status })?;
             self.store_channel_list(scope);
         }

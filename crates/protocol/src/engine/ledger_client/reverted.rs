@@ -26,12 +26,12 @@ struct RevertedClaims {
 
 /// The proofs and claims with which the outcome of `channel` has paid outgoing locks beyond its state.
 fn list_outgoing_filings(channel: &Channel) -> Vec<(u64, Action)> {
-    let side = channel.replica.side;
+    let side = channel.copy.side;
     let proofs = channel.iter_locks(side).filter_map(|known| {
         let (condition, proof) = (known.lock.condition, known.proof?.clone());
         Some((known.index, Action::FileProof { condition, proof }))
     });
-    let signed = &channel.replica.record.evidence.state.sides[side].funding;
+    let signed = &channel.copy.record.evidence.state.sides[side].funding;
     let claims = channel.get_funding_set(side).iter().filter_map(|(index, entry)| {
         let is_signed = signed.get(index).is_some_and(|it| it.get_total() >= entry.get_total());
         let claim = entry.claim.clone().filter(|_| !is_signed)?;
@@ -42,7 +42,7 @@ fn list_outgoing_filings(channel: &Channel) -> Vec<(u64, Action)> {
 
 /// Whether `filing` can still make the ledger pay the outgoing lock `index` of `channel`.
 fn is_filing_needed(channel: &Channel, index: u64, filing: &Action) -> bool {
-    let side = channel.replica.side;
+    let side = channel.copy.side;
     match filing {
         _ if !channel.is_closed() => true,
         Action::FileClaim { claim, .. } => (channel.get_funding_set(side).get_open(index))

@@ -18,7 +18,7 @@ use crate::route::RoutedLock;
 use crate::store::StoreError;
 use crate::terms::{Condition, Receipt};
 
-/// The most [`Action::FileSecrets`] of saved payments in one visit.
+/// The most [`Action::FileSecrets`] of saved payments in one sync.
 const MAX_FILING_COUNT: usize = 256;
 /// The most of committed payments, which are larger.
 const MAX_COMMITTED_FILING_COUNT: usize = 64;
@@ -49,7 +49,7 @@ fn iter_overdue_locks(
     locks.filter(move |(_, lock)| lock.deadline < time)
 }
 
-/// Whether filed secrets close the channel of `lock` at `time`. Two margins leave room for a visit of this
+/// Whether filed secrets close the channel of `lock` at `time`. Two margins leave room for a sync of this
 /// node and one of its peer.
 fn is_close_due(lock: &Lock, time: Timestamp) -> bool {
     lock.get_claim_expiry() <= time + 2 * OFF_LEDGER_MARGIN
@@ -130,7 +130,7 @@ impl SecretFilings {
         Ok((outgoing, keys))
     }
 
-    /// Uses the filings in `view`, and lists the next visit's filings and query anew.
+    /// Uses the filings in `view`, and lists the next sync's filings and query anew.
     pub(super) fn handle_view(
         &mut self,
         scope: &mut Scope<'_>,
@@ -159,7 +159,7 @@ impl SecretFilings {
             // A filing has gained its receipt, which this view's close has not seen.
             || !self.find_due_channels(scope.channels, view).iter().all(|id| scope.channels[*id].is_closing())
         {
-            scope.services.outbox.push(Effect::LedgerVisitNeeded);
+            scope.services.outbox.push(Effect::LedgerSyncNeeded);
         }
         self.query = SecretQuery { prefix_bit_count, prefixes: BTreeSet::new(), conditions };
         self.query.prefixes = keys.iter().map(|key| self.query.truncate_key(*key)).collect();

@@ -16,7 +16,7 @@ pub(super) fn record_opening(scope: &mut Scope<'_>, id: ChannelId) {
 pub(super) fn close_unused_channels(scope: &mut Scope<'_>) -> Result<(), StoreError> {
     let is_unused = |it: &&Channel| {
         it.close_intent == CloseIntent::None
-            && it.replica.state.version == 0
+            && it.copy.state.version == 0
             && it.has_peer_submitted()
             && !it.is_behind_ledger()
     };

@@ -8,7 +8,7 @@ use meshpay_base::{Address, Deadlines, Instant};
 
 use super::{IncomingRecord, PaymentKey};
 use crate::amount::Amount;
-use crate::engine::completeness::{BootIndex, HistoryScope, UnpaidWitness};
+use crate::engine::history_verifier::{BootIndex, HistoryScope, UnpaidWitness};
 use crate::engine::outbox::{Key, Outbox, scan_records};
 use crate::engine::{Context, Effect, Scope, Services};
 use crate::limits::{MAX_OPEN_INVOICE_COUNT, RETAINED_INVOICE_COUNT};
@@ -67,13 +67,13 @@ impl UnfinishedInvoice {
 
     /// Of this invoice, only `channel_count` decides the result.
     fn excludes_channel(&self, scope: &Scope<'_>, channel: ChannelId) -> bool {
-        let completeness = &scope.services.completeness;
+        let history_verifier = &scope.services.history_verifier;
         let channel_count = match self.channel_count {
-            0 => completeness.get_restored_channel_count(),
+            0 => history_verifier.get_restored_channel_count(),
             count => count,
         };
-        let is_known = |id| completeness.is_among_first(id, channel_count);
-        let is_awaited = |id| is_known(id) && !completeness.is_excluded_from_invoices(id);
+        let is_known = |id| history_verifier.is_among_first(id, channel_count);
+        let is_awaited = |id| is_known(id) && !history_verifier.is_excluded_from_invoices(id);
         !is_known(channel) && !scope.channels.find_exposing_channel(channel).is_some_and(is_awaited)
     }
 }
@@ -84,7 +84,7 @@ impl Invoices {
         for id in scan_records(scope.store, start, end, usize::MAX)? {
             match self.get(&scope.services.outbox, scope.to_context(), id)? {
                 Some((record, InvoiceStatus::Checking)) => {
-                    let previous_boot = scope.services.completeness.get_previous_boot();
+                    let previous_boot = scope.services.history_verifier.get_previous_boot();
                     let boot = scope.load(Key::InvoiceBoot(id))?.unwrap_or(previous_boot);
                     scope.services.outbox.put(Key::InvoiceBoot(id), &boot);
                     self.unfinished.insert(
@@ -103,7 +103,7 @@ impl Invoices {
 
     /// No stored index has the unknown invoices. Only a store that has lost history is searched.
     fn load_unknown(&mut self, scope: &Scope<'_>) -> Result<(), StoreError> {
-        let mut before = scope.services.completeness.get_loss_sequence().map(|_| u64::MAX);
+        let mut before = scope.services.history_verifier.get_loss_sequence().map(|_| u64::MAX);
         while before.is_some() {
             let page =
                 self.list(&scope.services.outbox, scope.to_context(), before, SCAN_PAGE_SIZE)?;
@@ -132,16 +132,16 @@ impl Invoices {
         let record = self.add_record(scope, id, amount, memo, lifetime);
         scope.services.outbox.put(Key::Invoice(id), &record);
         scope.services.outbox.put(Key::UnfinishedInvoice(id), &id);
-        let completeness = &scope.services.completeness;
-        let boot = completeness.get_current_boot();
-        let witness = completeness.confirm_unpaid(HistoryScope::Received(None), boot);
+        let history_verifier = &scope.services.history_verifier;
+        let boot = history_verifier.get_current_boot();
+        let witness = history_verifier.confirm_unpaid(HistoryScope::Received(None), boot);
         let invoice = UnfinishedInvoice {
             record: record.clone(),
             boot,
-            channel_count: completeness.get_channel_count(),
+            channel_count: history_verifier.get_channel_count(),
             witness: witness.ok(),
         };
-        if invoice.channel_count == 0 && completeness.get_restored_channel_count() > 0 {
+        if invoice.channel_count == 0 && history_verifier.get_restored_channel_count() > 0 {
             // It uses the channels that the node has yet to learn again.
             scope.services.outbox.put(Key::InvoiceBoot(id), &BootIndex::MIN);
         }
@@ -255,7 +255,7 @@ impl Invoices {
     /// invoice without the channel, and would deny its payment there unless an older peer exposes it (S10).
     /// It would also deny a payment on a superseded `channel` that no invoice waits for (V15).
     pub fn predates_channel(&self, scope: &Scope<'_>, terms: &Terms, channel: ChannelId) -> bool {
-        let is_excluded = scope.services.completeness.is_excluded_from_invoices(channel);
+        let is_excluded = scope.services.history_verifier.is_excluded_from_invoices(channel);
         terms.invoice_id.is_some_and(|id| is_excluded || self.excludes_channel(scope, id, channel))
     }
 
@@ -264,7 +264,7 @@ impl Invoices {
         let is_open = self.is_open(id, scope.now.monotonic);
         let channels = scope.channels.iter().filter(|it| is_open && it.accepts_locks());
         let excluded = channels.filter(|it| {
-            scope.services.completeness.is_excluded_from_invoices(it.id)
+            scope.services.history_verifier.is_excluded_from_invoices(it.id)
                 || self.excludes_channel(scope, id, it.id)
         });
         excluded.map(|channel| channel.peer_address).collect()
@@ -340,10 +340,12 @@ impl Invoices {
         if self.is_open(id, scope.now.monotonic) {
             return is_held.then_some(ReleaseCause::InvoiceTaken);
         }
-        let (completeness, sales) = (&scope.services.completeness, HistoryScope::Received(None));
-        let has_record_of_all = completeness.confirm_unpaid(sales, BootIndex::MIN).is_ok();
+        let (history_verifier, sales) =
+            (&scope.services.history_verifier, HistoryScope::Received(None));
+        let has_record_of_all = history_verifier.confirm_unpaid(sales, BootIndex::MIN).is_ok();
         let is_unverified = self.unfinished.get(&id).is_some_and(|invoice| {
-            invoice.witness.is_none() && completeness.confirm_unpaid(sales, invoice.boot).is_err()
+            invoice.witness.is_none()
+                && history_verifier.confirm_unpaid(sales, invoice.boot).is_err()
         });
         Some(match record.map(|record| record.state) {
             Some(InvoiceState::Cancelling) => ReleaseCause::InvoiceCancelled,
@@ -471,7 +473,8 @@ impl Invoices {
     /// It runs before every commit, so a loss of history is stored with the invoices it concerns.
     pub fn finish_changed(&mut self, services: &mut Services) {
         for boot in std::mem::take(&mut self.unverified_boots) {
-            let verdict = services.completeness.confirm_unpaid(HistoryScope::Received(None), boot);
+            let verdict =
+                services.history_verifier.confirm_unpaid(HistoryScope::Received(None), boot);
             if verdict == Err(HistoryState::Unverified) {
                 self.unverified_boots.insert(boot);
                 continue;
@@ -516,7 +519,8 @@ impl Invoices {
     fn remove(&mut self, services: &mut Services, id: InvoiceId) -> InvoiceRecord {
         let invoice = self.unfinished.remove(&id).expect("the invoice is unfinished");
         services.outbox.delete(Key::UnfinishedInvoice(id));
-        if invoice.boot < services.completeness.get_current_boot() || invoice.channel_count == 0 {
+        if invoice.boot < services.history_verifier.get_current_boot() || invoice.channel_count == 0
+        {
             services.outbox.delete(Key::InvoiceBoot(id));
         }
         invoice.record

@@ -4,7 +4,7 @@ use super::parts::SettledPart;
 use super::records::load_series_records;
 use super::{IncomingLock, IncomingRecord, Payee, PaymentKey, Phase, load_record, store_record};
 use crate::amount::Amount;
-use crate::engine::completeness::{BootIndex, HistoryScope};
+use crate::engine::history_verifier::{BootIndex, HistoryScope};
 use crate::engine::outbox::Key;
 use crate::engine::{Effect, Scope};
 use crate::lock::{ChannelId, LockReference};
@@ -136,7 +136,7 @@ impl Payee {
         }
         let purchases = HistoryScope::Sent(Some(key.0.to_address()));
         let is_refund = receipt.terms.invoice_id.is_none()
-            && scope.services.completeness.get_state(purchases, BootIndex::MIN)
+            && scope.services.history_verifier.get_state(purchases, BootIndex::MIN)
                 == HistoryState::Lost
             && secret
                 .is_some_and(|it| it.with_refund_tag(&scope.services.identity, &key.0) == Some(it));

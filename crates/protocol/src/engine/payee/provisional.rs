@@ -54,7 +54,7 @@ impl Payee {
             (reference, Proof { secret, receipt: receipt.signature })
         });
         self.provisional_proofs.insert(key, proofs.collect());
-        scope.services.outbox.push(Effect::LedgerVisitNeeded);
+        scope.services.outbox.push(Effect::LedgerSyncNeeded);
         Ok(())
     }
 

@@ -79,9 +79,8 @@ impl Payee {
         id: ChannelId,
     ) -> Result<(), StoreError> {
         let channel = &scope.channels[id];
-        let mut signed = channel.replica.skipped_locks.clone();
-        signed
-            .extend(channel.replica.record.evidence.state.sides[channel.peer_side()].locks.clone());
+        let mut signed = channel.copy.skipped_locks.clone();
+        signed.extend(channel.copy.record.evidence.state.sides[channel.peer_side()].locks.clone());
         let dropped =
             signed.iter().filter(|(index, _)| !channel.peer_state().locks.contains_key(index));
         let settled = dropped.filter_map(|(index, entry)| {

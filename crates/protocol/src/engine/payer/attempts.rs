@@ -6,7 +6,7 @@ use meshpay_base::Address;
 
 use super::{Attempt, Payer};
 use crate::amount::Amount;
-use crate::channel::LockAdvice;
+use crate::channel::LockHints;
 use crate::engine::{Defect, Effect, Scope};
 use crate::keys::{NodeKey, Signature};
 use crate::limits::{MAX_HOP_COUNT, MAX_PARALLEL_ATTEMPT_COUNT, MAX_PART_COUNT};
@@ -72,7 +72,7 @@ impl Payer {
         let max_count = if part.is_some() { MAX_PART_COUNT } else { MAX_PARALLEL_ATTEMPT_COUNT };
         let is_channel_usable =
             scope.channels.get_newest(first.key.to_address()).is_some_and(|channel| {
-                scope.services.completeness.is_among_first(channel.id, active.channel_count)
+                scope.services.history_verifier.is_among_first(channel.id, active.channel_count)
             });
         let (lock, hop_secrets) =
             Lock::new(&scope.services.identity, &terms, route, &details).unzip();
@@ -84,7 +84,7 @@ impl Payer {
             Some(lock) if is_channel_usable => scope.offer_lock(
                 first.key.to_address(),
                 Arc::new(lock),
-                LockAdvice { deadline, rank: 0 },
+                LockHints { deadline, rank: 0 },
             ),
             _ => Err(ReleaseCause::UnknownPeer),
         };

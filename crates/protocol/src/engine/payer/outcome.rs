@@ -243,7 +243,7 @@ impl Payer {
     ) -> Result<(), StoreError> {
         let channel = &scope.channels[id];
         let own = channel
-            .iter_locks(channel.replica.side)
+            .iter_locks(channel.copy.side)
             .filter(|known| known.lock.is_own(&channel.identity));
         let settled: Vec<_> =
             own.filter_map(|known| Some((known.lock.clone(), known.proof?.clone()))).collect();

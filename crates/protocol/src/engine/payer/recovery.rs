@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use super::Payer;
 use super::parts::load_parts;
 use crate::channel::Channel;
-use crate::engine::completeness::{BootIndex, Completeness, HistoryScope};
+use crate::engine::history_verifier::{BootIndex, HistoryScope, HistoryVerifier};
 use crate::engine::outbox::{Key, scan_records};
 use crate::engine::{Defect, Scope};
 use crate::failure::FailureReason;
@@ -71,9 +71,9 @@ impl InterruptedPayments {
     }
 
     /// Whether `channel` has resumed, closed or been confirmed with a copy of the peer that may be as old as the store.
-    fn may_hide_payment(&self, completeness: &Completeness, channel: &Channel) -> bool {
+    fn may_hide_payment(&self, history_verifier: &HistoryVerifier, channel: &Channel) -> bool {
         if !channel.is_resumed {
-            return completeness.has_final_ranks(channel.id)
+            return history_verifier.has_final_ranks(channel.id)
                 || channel.is_closed() && !self.ended_channels.contains(&channel.id);
         }
         let peer_boot = channel.session.get_expected_echo().map(|(nonce, _)| nonce);
@@ -97,12 +97,12 @@ impl Payer {
                 // With a lock, a newer store may have committed it without any further signature.
                 provenance.failure = (!locked.contains(&id)).then_some(FailureReason::Interrupted);
                 if scope.services.config.has_defect(Defect::FailAfterBoot) {
-                    let since = scope.services.completeness.get_current_boot();
+                    let since = scope.services.history_verifier.get_current_boot();
                     provenance = Provenance { since, failure: Some(FailureReason::Interrupted) };
                 }
             }
             if provenance.failure == Some(FailureReason::Interrupted)
-                && provenance.since != scope.services.completeness.get_current_boot()
+                && provenance.since != scope.services.history_verifier.get_current_boot()
             {
                 interrupted_ids.insert(id);
             }
@@ -123,7 +123,7 @@ impl Payer {
         provenance: Provenance,
     ) {
         self.active.get_mut(&id).expect("the payment is active").provenance = provenance;
-        if provenance.since != scope.services.completeness.get_current_boot() {
+        if provenance.since != scope.services.history_verifier.get_current_boot() {
             scope.services.outbox.put(Key::PaymentProvenance(id), &provenance);
         }
         self.failing.extend(provenance.failure.map(|_| id));
@@ -178,9 +178,12 @@ impl Payer {
     /// Leaves the [`InterruptedPayments`] to their payees once a channel may hide them. It must be in the
     /// commit that stores the peer's new fence or the channel's end, after which no boot could tell.
     fn revoke_unverifiable_failures(&mut self, scope: &mut Scope<'_>) {
-        let completeness = &scope.services.completeness;
+        let history_verifier = &scope.services.history_verifier;
         if self.interrupted.ids.is_empty()
-            || !scope.channels.iter().any(|it| self.interrupted.may_hide_payment(completeness, it))
+            || !scope
+                .channels
+                .iter()
+                .any(|it| self.interrupted.may_hide_payment(history_verifier, it))
         {
             return;
         }
@@ -198,19 +201,19 @@ impl Payer {
     }
 
     fn finish_failure(&mut self, scope: &mut Scope<'_>, id: PaymentId) {
-        let (active, completeness) = (&self.active[&id], &scope.services.completeness);
+        let (active, history_verifier) = (&self.active[&id], &scope.services.history_verifier);
         let Provenance { since, failure } = active.provenance;
         assert!(failure.is_some() || active.refusal.is_some(), "no stored attempt can be paid");
         let sent = HistoryScope::Sent(Some(active.payment.order.payee.to_address()));
         let verdict = match active.refusal {
             Some((payee_state, deadline)) => {
                 let has_waited = deadline <= scope.now.monotonic;
-                completeness.confirm_refused(sent, since, payee_state, has_waited)
+                history_verifier.confirm_refused(sent, since, payee_state, has_waited)
             }
             None if since == BootIndex::MIN || scope.may_be_refund(id, since) => {
-                completeness.confirm_unpaid_on_any_channel(sent, since)
+                history_verifier.confirm_unpaid_on_any_channel(sent, since)
             }
-            None => completeness.confirm_unpaid(sent, since),
+            None => history_verifier.confirm_unpaid(sent, since),
         };
         let status = match verdict {
             Ok(witness) => {
@@ -253,7 +256,7 @@ impl Payer {
     pub fn get_history_state(&self, scope: &Scope<'_>, id: PaymentId) -> HistoryState {
         let active = &self.active[&id];
         let sent = HistoryScope::Sent(Some(active.payment.order.payee.to_address()));
-        scope.services.completeness.get_state(sent, active.provenance.since)
+        scope.services.history_verifier.get_state(sent, active.provenance.since)
     }
 }
 
@@ -262,7 +265,7 @@ fn load_provenance(scope: &mut Scope<'_>, payment: &Payment) -> Result<Provenanc
     if let Some(provenance) = scope.load(Key::PaymentProvenance(id))? {
         return Ok(provenance);
     }
-    let since = scope.services.completeness.get_previous_boot();
+    let since = scope.services.history_verifier.get_previous_boot();
     if payment.status != PaymentStatus::Recovering {
         return Ok(Provenance { since, failure: None });
     }

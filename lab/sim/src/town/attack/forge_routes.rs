@@ -6,9 +6,8 @@ use std::time::Duration;
 
 use meshpay_base::{Instant, LinkId};
 use meshpay_mesh::interception::{
-    AgeReport, Binding, Boot, Control, Endpoint, KioskId, KioskRecord, LandmarkId, LinkMessage,
-    MAX_OFFER_COUNT, Offer, Received, ReplicationMessage, ShortId, UNSIGNED, encode_control,
-    hash_payload,
+    AgeReport, Binding, Boot, Control, DtnMessage, Endpoint, KioskId, KioskRecord, LandmarkId,
+    LinkMessage, MAX_OFFER_COUNT, Offer, Received, ShortId, UNSIGNED, encode_control, hash_payload,
 };
 use meshpay_mesh::{Priority, PurgeToken};
 
@@ -86,7 +85,7 @@ impl Behavior for RouteForger {
         let report =
             AgeReport { is_complete: false, nearest_kiosk: home, ages: ages.into_iter().collect() };
         device.broadcast_message(&LinkMessage::Advertisement(offers.collect()));
-        device.broadcast_message(&LinkMessage::Replication(ReplicationMessage::Ages(report)));
+        device.broadcast_message(&LinkMessage::Dtn(DtnMessage::Ages(report)));
         let payees = knowledge.payees.iter().map(|payee| payee.0.address);
         device.broadcast_message(&LinkMessage::Lost(payees.collect()));
         let update = Control::MapUpdate(self.forge_records(device));
@@ -123,10 +122,9 @@ impl Behavior for RouteForger {
                     send_control(device, peer, &Control::Departed(registration.binding));
                 }
             }
-            Received::Packet(packet) if packet.replica.is_some() => {
-                let purge =
-                    ReplicationMessage::Purge(vec![PurgeToken::from_payload(&packet.payload)]);
-                device.mesh.inject_message(link, &LinkMessage::Replication(purge));
+            Received::Packet(packet) if packet.bundle.is_some() => {
+                let purge = DtnMessage::Purge(vec![PurgeToken::from_payload(&packet.payload)]);
+                device.mesh.inject_message(link, &LinkMessage::Dtn(purge));
             }
             Received::Packet(packet) if !is_passed && !packet.is_control => {
                 if let (Some(destination), None) =

@@ -4,15 +4,15 @@ use std::time::Duration;
 
 use meshpay_base::{Address, LinkId};
 use meshpay_mesh::interception::{
-    Binding, Commitment, Endpoint, LinkMessage, Packet, Query, QueryId, Received, Registration,
-    ReplicaTag,
+    Binding, BundleTag, Commitment, Endpoint, LinkMessage, Packet, Query, QueryId, Received,
+    Registration,
 };
 use meshpay_mesh::{Priority, Spread};
 use rand::RngExt;
 
 use super::{Behavior, Device, Target};
 
-const REPLICA_LIFETIME: Duration = Duration::from_secs(600);
+const BUNDLE_LIFETIME: Duration = Duration::from_secs(600);
 
 pub(super) struct Impersonator {
     victim: Target,
@@ -54,7 +54,7 @@ impl Behavior for Impersonator {
     }
 }
 
-/// Says in a registration, a search and the source field of packets and replicas that
+/// Says in a registration, a search and the source field of packets and bundles that
 /// `victim` is at this device.
 pub(super) fn claim_location(device: &mut Device<'_>, victim: &Target) {
     let kiosk = device.mesh.get_own_endpoint().kiosk.unwrap_or(device.knowledge.own.address.into());
@@ -77,10 +77,10 @@ pub(super) fn claim_location(device: &mut Device<'_>, victim: &Target) {
         packet.destination = device.select_kiosk();
         device.mesh.route_forged_packet(device.now, packet.clone());
     }
-    // Each carrier of a replica records where its source is.
+    // Each carrier of a bundle records where its source is.
     packet.destination = Endpoint::new(Address(device.random.random()), None);
     packet.commitment = Some(Commitment(device.random.random()));
-    (packet.spread, packet.replica) = (Spread::Epidemic, Some(ReplicaTag::INITIAL));
-    packet.expires_at = device.now + REPLICA_LIFETIME;
+    (packet.spread, packet.bundle) = (Spread::Epidemic, Some(BundleTag::INITIAL));
+    packet.expires_at = device.now + BUNDLE_LIFETIME;
     device.broadcast_packet(&packet);
 }

@@ -1,12 +1,12 @@
 //! The fault `jam`: the device opens locks of both kinds toward the busiest payees and never
-//! finishes them, and floods the mesh with searches, and with packets and replicas that nobody
+//! finishes them, and floods the mesh with searches, and with packets and bundles that nobody
 //! will purge.
 
 use std::time::Duration;
 
 use meshpay_base::{Address, LinkId};
 use meshpay_mesh::interception::{
-    Commitment, Endpoint, LinkMessage, Packet, Query, QueryId, RateLabel, Received, ReplicaTag,
+    BundleTag, Commitment, Endpoint, LinkMessage, Packet, Query, QueryId, RateLabel, Received,
 };
 use meshpay_mesh::{Priority, Spread};
 use meshpay_node::api::{PayRequest, Request, Wait};
@@ -20,8 +20,8 @@ const LOCKS_PER_TICK: usize = 4;
 const PAYMENT_TIMEOUT: Duration = Duration::from_secs(600);
 /// After the small locks that take slots, large ones of both kinds take what funds are left.
 const FIRST_LARGE_TICK: usize = 60;
-/// The small replicas use a neighbor's quota, and the large ones its spare space.
-const REPLICA_SIZES_BYTES: [usize; 8] = [1, 1, 1, 1, 1, 1, 1000, 1000];
+/// The small bundles use a neighbor's quota, and the large ones its spare space.
+const BUNDLE_SIZES_BYTES: [usize; 8] = [1, 1, 1, 1, 1, 1, 1000, 1000];
 /// About the rate of a link of 250 kbit/s.
 const PACKETS_PER_TICK: usize = 24;
 const PACKET_BYTES: usize = 900;
@@ -97,11 +97,10 @@ impl Behavior for Jammer {
                 1.0 + count as f32 * PACKET_QUOTA_SHARE,
             );
         }
-        let replica =
-            Some(ReplicaTag { is_resolution: true, is_absent: true, ..ReplicaTag::INITIAL });
+        let bundle = Some(BundleTag { is_resolution: true, is_absent: true, ..BundleTag::INITIAL });
         for link in device.mesh.list_radio_links() {
-            for size_bytes in REPLICA_SIZES_BYTES {
-                let packet = Packet { replica, ..build_junk_packet(device, size_bytes) };
+            for size_bytes in BUNDLE_SIZES_BYTES {
+                let packet = Packet { bundle, ..build_junk_packet(device, size_bytes) };
                 device.mesh.inject_packet(device.now, link, packet);
             }
         }

@@ -10,7 +10,7 @@ use crate::keys::NodeKey;
 use crate::ledger::{
     AccountView, Action, ClosedChannel, LedgerStatus, Reopening, Signed, SkippedGenerations,
 };
-use crate::limits::MAX_VISIT_BYTES;
+use crate::limits::MAX_SYNC_REQUEST_BYTES;
 use crate::lock::ChannelId;
 use crate::store::StoreError;
 
@@ -68,7 +68,7 @@ impl Reopenings {
             }
         }
         for statement in &view.closed_channels {
-            if encode(statement).len() <= MAX_VISIT_BYTES {
+            if encode(statement).len() <= MAX_SYNC_REQUEST_BYTES {
                 let key = Key::ClosedChannel(statement.body.opening.to_channel_id());
                 scope.services.outbox.put(key, statement);
             }
@@ -89,7 +89,7 @@ impl Reopenings {
             }
             let closed = self.closed.get(&channel.id).filter(|statement| {
                 byte_count += encode(statement).len();
-                byte_count <= MAX_VISIT_BYTES
+                byte_count <= MAX_SYNC_REQUEST_BYTES
             });
             let (skipped, closed) = (self.skipped.get(&channel.id).cloned(), closed.cloned());
             actions.push(Action::Reopen(Box::new(Reopening { certificate, skipped, closed })));

@@ -13,7 +13,7 @@ use crate::state::{BootNonce, ChannelState, Side};
 use crate::store::StoreError;
 
 impl Scope<'_> {
-    /// Notes what channel `id` shows of the store, after its load, its resume or a ledger visit.
+    /// Notes what channel `id` shows of the store, after its load, its resume or a ledger sync.
     pub fn verify_store_by_channel(&mut self, id: ChannelId) -> Result<(), StoreError> {
         let (channel, source) = (&self.channels[id], Source::Channel(id));
         let ranks = channel.get_disputed_ranks();
@@ -21,19 +21,19 @@ impl Scope<'_> {
             self.services.record_history_loss(source);
         }
         let has_ended = channel.is_closed() && self.load::<()>(Key::EndedChannel(id))?.is_some();
-        let completeness = &mut self.services.completeness;
-        completeness.assign_position(id);
+        let history_verifier = &mut self.services.history_verifier;
+        history_verifier.assign_position(id);
         if channel.is_resumed {
-            completeness.has_answer = true;
-            self.services.outbox.put(Key::ResumedBoot(id), &completeness.get_current_boot());
+            history_verifier.has_answer = true;
+            self.services.outbox.put(Key::ResumedBoot(id), &history_verifier.get_current_boot());
             if channel.is_closed() && !has_ended {
                 self.services.outbox.put(Key::EndedChannel(id), &());
             }
         }
-        if channel.is_resumed || has_ended || completeness.confirmed_channels.contains(&id) {
-            completeness.verify_source(source);
+        if channel.is_resumed || has_ended || history_verifier.confirmed_channels.contains(&id) {
+            history_verifier.verify_source(source);
         } else {
-            completeness.expect_source(source);
+            history_verifier.expect_source(source);
         }
         let with_peer = self.channels.iter_with(channel.peer_address);
         let others = with_peer.filter(|it| it.id != id && !it.is_closed()).map(|it| it.id);
@@ -54,18 +54,18 @@ impl Scope<'_> {
             return Ok(());
         };
         let LedgerStatus::Closed(outcome) = &channel.listing.status else { return Ok(()) };
-        let completeness = &self.services.completeness;
+        let history_verifier = &self.services.history_verifier;
         if channel.listing.status.is_void()
             || channel.awaits_ledger()
-            || completeness.restored_boot.is_some()
-            || !completeness.record.losses.is_empty()
+            || history_verifier.restored_boot.is_some()
+            || !history_verifier.record.losses.is_empty()
             || self.load::<()>(Key::EndedChannel(id))?.is_none()
         {
             return Ok(());
         }
         let mut ranks = SubmittedRanks::default();
-        ranks[channel.replica.side] = Some(channel.replica.record.evidence.get_rank());
-        ranks[channel.peer_side()] = Some(channel.replica.get_signed_rank());
+        ranks[channel.copy.side] = Some(channel.copy.record.evidence.get_rank());
+        ranks[channel.peer_side()] = Some(channel.copy.get_signed_rank());
         let last_lock_index = iter_offered_indices(outcome, channel.peer_side()).max();
         let message =
             Message::FinalRanks(FinalRanks { channel: id, nonce, ranks, last_lock_index });
@@ -85,7 +85,7 @@ impl Scope<'_> {
                 && !channel.has_newer_signature(answer.ranks)
                 && answer.last_lock_index < Some(channel.own_state().next_lock_index)
         });
-        is_complete && self.services.completeness.confirmed_channels.insert(answer.channel)
+        is_complete && self.services.history_verifier.confirmed_channels.insert(answer.channel)
     }
 
     /// Excludes channel `id` from invoices if it is superseded or closing before this store has resumed it (V15).
@@ -95,20 +95,20 @@ impl Scope<'_> {
         let is_ending =
             self.channels.is_superseded(channel) || channel.is_closing() && !channel.is_closed();
         if let Some(boot) = self.load(key)? {
-            self.services.completeness.superseded_boots.insert(id, boot);
+            self.services.history_verifier.superseded_boots.insert(id, boot);
             // A boot forgets the close notice, so only a resume shows that the channel is in use again.
             if !is_ending && (channel.is_resumed || channel.is_closed()) {
                 self.services.outbox.delete(key);
             }
         } else if is_ending
             && !channel.is_resumed
-            && channel.replica.state.version == 0
+            && channel.copy.state.version == 0
             && self.load::<BootIndex>(Key::ResumedBoot(id))?.is_none()
         {
             // A boot that has deleted the record has kept the exclusion.
-            let current_boot = self.services.completeness.get_current_boot();
+            let current_boot = self.services.history_verifier.get_current_boot();
             let boot =
-                self.services.completeness.superseded_boots.entry(id).or_insert(current_boot);
+                self.services.history_verifier.superseded_boots.entry(id).or_insert(current_boot);
             self.services.outbox.put(key, boot);
         }
         Ok(())
@@ -121,7 +121,7 @@ impl Scope<'_> {
             .filter(|it| !it.is_closed() && (it.is_frozen() || it.is_refund_only()));
         for id in Vec::from_iter(frozen.map(|it| it.id)) {
             if self.load::<BootIndex>(Key::SupersededBoot(id))?.is_none() {
-                let boot = self.services.completeness.get_current_boot();
+                let boot = self.services.history_verifier.get_current_boot();
                 self.services.outbox.put(Key::SupersededBoot(id), &boot);
             }
         }
@@ -130,15 +130,15 @@ impl Scope<'_> {
 
     /// Lets the ledger's `view` answer for the channels that closed before they resumed.
     pub fn verify_store_by_ledger(&mut self, view: &AccountView) -> Result<(), StoreError> {
-        self.services.completeness.has_answer = true;
+        self.services.history_verifier.has_answer = true;
         for id in Vec::from_iter(self.channels.iter().filter(|it| it.is_closed()).map(|it| it.id)) {
             self.verify_store_by_close(id, view.submitted_ranks.get(&id).copied())?;
         }
-        let completeness = &mut self.services.completeness;
-        completeness.has_ledger_answer = true;
-        if completeness.restored_boot.take().is_some() {
-            self.channels.iter().for_each(|channel| completeness.assign_position(channel.id));
-            completeness.restored_channel_count = completeness.positions.len();
+        let history_verifier = &mut self.services.history_verifier;
+        history_verifier.has_ledger_answer = true;
+        if history_verifier.restored_boot.take().is_some() {
+            self.channels.iter().for_each(|channel| history_verifier.assign_position(channel.id));
+            history_verifier.restored_channel_count = history_verifier.positions.len();
         }
         Ok(())
     }
@@ -162,8 +162,8 @@ impl Scope<'_> {
             // A ledger of format 2 kept no ranks. Payments that cancel out leave no trace in the outcome,
             // so the state of a restored home must also be final.
             None => {
-                let is_restored = self.services.completeness.restored_boot.is_some();
-                (!is_restored || channel.replica.state.is_final())
+                let is_restored = self.services.history_verifier.restored_boot.is_some();
+                (!is_restored || channel.copy.state.is_final())
                     && has_deciding_state(channel)
                     && !has_unknown_offer(channel)
             }
@@ -172,7 +172,7 @@ impl Scope<'_> {
             self.services.record_history_loss(Source::Channel(id));
         }
         self.services.outbox.put(Key::EndedChannel(id), &());
-        self.services.completeness.verify_source(Source::Channel(id));
+        self.services.history_verifier.verify_source(Source::Channel(id));
         Ok(())
     }
 }
@@ -180,8 +180,8 @@ impl Scope<'_> {
 /// Whether the outcome holds a lock that this end declared (L7) and its stored copy never added.
 fn has_unknown_offer(channel: &Channel) -> bool {
     let LedgerStatus::Closed(outcome) = &channel.listing.status else { return false };
-    let (side, own) = (channel.replica.side, channel.own_state());
-    let signed_count = own.iter_adds(channel.replica.get_pending_operations()).count() as u64;
+    let (side, own) = (channel.copy.side, channel.own_state());
+    let signed_count = own.iter_adds(channel.copy.get_pending_operations()).count() as u64;
     iter_offered_indices(outcome, side).any(|index| index >= own.next_lock_index + signed_count)
 }
 
@@ -194,23 +194,20 @@ fn iter_offered_indices(outcome: &Outcome, side: Side) -> impl Iterator<Item = u
 /// Whether the outcome of `channel` follows from a state that its stored copy can have led to.
 fn has_deciding_state(channel: &Channel) -> bool {
     let LedgerStatus::Closed(outcome) = &channel.listing.status else { return false };
-    let (replica, evidence) = (&channel.replica, &channel.replica.record.evidence);
+    let (copy, evidence) = (&channel.copy, &channel.copy.record.evidence);
     // The submissions may lack either list of the last version, and the pending one.
     let [own_list, peer_list] =
-        [&replica.record.last_list, &evidence.list].map(|it| it.as_deref().unwrap_or(&[]));
+        [&copy.record.last_list, &evidence.list].map(|it| it.as_deref().unwrap_or(&[]));
     let states = [
         (&evidence.state, &[][..], &[][..]),
         (&evidence.state, own_list, &[]),
         (&evidence.state, &[], peer_list),
-        (&replica.state, &[], &[]),
-        (&replica.state, replica.get_pending_operations(), &[]),
+        (&copy.state, &[], &[]),
+        (&copy.state, copy.get_pending_operations(), &[]),
     ]
-    .map(|(state, own_list, peer_list)| state.advance(replica.side, own_list, peer_list));
-    let payout = i128::from(outcome.payouts[replica.side].0);
-    states
-        .iter()
-        .flatten()
-        .any(|state| compute_payout(state, outcome, replica.side) == Some(payout))
+    .map(|(state, own_list, peer_list)| state.advance(copy.side, own_list, peer_list));
+    let payout = i128::from(outcome.payouts[copy.side].0);
+    states.iter().flatten().any(|state| compute_payout(state, outcome, copy.side) == Some(payout))
 }
 
 /// The cents that `side` is paid from `state` with the decisions on locks in `outcome`. `None` if `outcome`

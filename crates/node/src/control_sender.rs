@@ -1,22 +1,22 @@
-//! Sends [`Advice`], and finds, requests and hands out the identity keys that it and onions need.
+//! Sends [`ControlMessage`], and finds, requests and hands out the identity keys that it and onions need.
 
 use meshpay_base::{Address, Instant};
 use meshpay_mesh::{Mesh, PathEstimate, Priority};
 use meshpay_protocol::NodeKey;
 use meshpay_routing::Router;
 
-use crate::advice::{Advice, Disclosure, KeyUse, OutgoingAdvice};
+use crate::control::{ControlMessage, Disclosure, KeyUse, OutgoingControlMessage};
 use crate::key_directory::{KeyDirectory, KeyWaiters, MAX_KEY_COUNT};
 use crate::layers::Layers;
-use crate::pathfinding::Step;
+use crate::pathfinding::RouterAction;
 
-pub(crate) struct AdviceSender {
+pub(crate) struct ControlSender {
     own_address: Address,
     keys: KeyDirectory,
-    key_waiters: KeyWaiters<Step>,
+    key_waiters: KeyWaiters<RouterAction>,
 }
 
-impl AdviceSender {
+impl ControlSender {
     pub fn new(own_address: Address, keys: KeyDirectory) -> Self {
         Self { own_address, keys, key_waiters: KeyWaiters::default() }
     }
@@ -30,7 +30,7 @@ impl AdviceSender {
     }
 
     /// Removes the steps whose wait for keys has ended, each with whether all of its keys are known.
-    pub fn take_due_steps(&mut self, layers: &Layers, now: Instant) -> Vec<(Step, bool)> {
+    pub fn take_due_steps(&mut self, layers: &Layers, now: Instant) -> Vec<(RouterAction, bool)> {
         let mut key_waiters = std::mem::take(&mut self.key_waiters);
         let due = key_waiters.take_due_tasks(now, |it| self.find_key(layers, it).is_some());
         self.key_waiters = key_waiters;
@@ -44,12 +44,17 @@ impl AdviceSender {
     }
 
     /// Sends `outgoing` once its receiver's key is known.
-    pub fn send_advice(&mut self, layers: &mut Layers, now: Instant, outgoing: OutgoingAdvice) {
+    pub fn send_control_message(
+        &mut self,
+        layers: &mut Layers,
+        now: Instant,
+        outgoing: OutgoingControlMessage,
+    ) {
         let packed = match (outgoing.disclosure, self.find_key(layers, outgoing.receiver)) {
             (Disclosure::Reply, _) => layers.transport.pack_reply(&outgoing),
             (_, Some(key)) => {
                 let is_peer = layers.engine.get_peer_key(outgoing.receiver).is_some();
-                layers.transport.pack_advice(
+                layers.transport.pack_control_message(
                     now,
                     &outgoing,
                     (&key, is_peer),
@@ -57,7 +62,12 @@ impl AdviceSender {
                 )
             }
             (_, None) => {
-                self.wait_for_keys(layers, now, vec![outgoing.receiver], Step::Send(outgoing));
+                self.wait_for_keys(
+                    layers,
+                    now,
+                    vec![outgoing.receiver],
+                    RouterAction::Send(outgoing),
+                );
                 return;
             }
         };
@@ -99,8 +109,12 @@ impl AdviceSender {
                 && self.keys.get_key(relay).or_else(|| layers.engine.get_peer_key(relay)).is_none()
         });
         for addresses in relays.chunks(MAX_KEY_COUNT) {
-            let request = Advice::KeyRequest(KeyUse::Table, addresses.to_vec());
-            self.send_advice(layers, now, KeyUse::Table.address_advice(source, request));
+            let request = ControlMessage::KeyRequest(KeyUse::Table, addresses.to_vec());
+            self.send_control_message(
+                layers,
+                now,
+                KeyUse::Table.address_control_message(source, request),
+            );
         }
     }
 
@@ -116,7 +130,11 @@ impl AdviceSender {
         if !keys.is_empty()
             && self.keys.admit_reply(now, keys.len(), key_use == KeyUse::CarriedRoute)
         {
-            self.send_advice(layers, now, key_use.address_advice(source, Advice::Keys(keys)));
+            self.send_control_message(
+                layers,
+                now,
+                key_use.address_control_message(source, ControlMessage::Keys(keys)),
+            );
         }
     }
 
@@ -127,8 +145,8 @@ impl AdviceSender {
         layers: &mut Layers,
         now: Instant,
         missing: Vec<Address>,
-        step: Step,
-    ) -> Option<Step> {
+        step: RouterAction,
+    ) -> Option<RouterAction> {
         let is_live = |mesh: &Mesh, address| {
             mesh.estimate_path(now, address, None) != PathEstimate::Unreachable
         };
@@ -136,8 +154,8 @@ impl AdviceSender {
         let addresses =
             Vec::from_iter(missing.iter().copied().filter(|it| !self.key_waiters.is_awaited(*it)));
         let priority = match &step {
-            Step::Probe(request) if !request.terms.is_interactive => Priority::Background,
-            Step::Send(outgoing) if outgoing.priority >= Priority::Background => {
+            RouterAction::Probe(request) if !request.terms.is_interactive => Priority::Background,
+            RouterAction::Send(outgoing) if outgoing.priority >= Priority::Background => {
                 Priority::Background
             }
             _ => Priority::Discovery,
@@ -148,20 +166,21 @@ impl AdviceSender {
         let may_relays_answer = missing.iter().all(|it| is_live(layers.mesh, *it));
         let may_arrive = may_relays_answer || payee.is_none_or(|payee| is_live(layers.mesh, payee));
         // A probe needs a live route, and a lock can be carried once the keys have been.
-        let asks_payee = (may_arrive || !matches!(step, Step::Probe(_)))
+        let asks_payee = (may_arrive || !matches!(step, RouterAction::Probe(_)))
             // Only a waiting customer needs the answers of both the relays and the payee.
             && (!may_relays_answer
-                || matches!(&step, Step::Probe(request) if request.terms.is_interactive)
+                || matches!(&step, RouterAction::Probe(request) if request.terms.is_interactive)
                 || payee.is_some_and(|payee| layers.mesh.get_neighbor_key(payee).is_some()));
         let requestable = layers.pathfinder.list_requestable_nodes(now, step.get_route());
         let is_useful = addresses.iter().any(|address| requestable.contains(address));
         if let Some(payee) = payee.filter(|_| is_useful && asks_payee) {
             let addresses = requestable.into_iter().take(MAX_KEY_COUNT).collect();
             let key_use = if may_arrive { KeyUse::LiveRoute } else { KeyUse::CarriedRoute };
-            self.send_advice(
+            self.send_control_message(
                 layers,
                 now,
-                key_use.address_advice(payee, Advice::KeyRequest(key_use, addresses)),
+                key_use
+                    .address_control_message(payee, ControlMessage::KeyRequest(key_use, addresses)),
             );
         }
         if may_arrive { self.key_waiters.insert_task(now, missing, step).err() } else { Some(step) }

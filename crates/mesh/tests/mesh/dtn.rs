@@ -42,8 +42,8 @@ fn list_payloads(network: &Network, node: usize) -> Vec<&[u8]> {
     network.iter_deliveries(node).map(|delivery| delivery.1).collect()
 }
 
-fn count_replicas(network: &Network, node: usize) -> u64 {
-    network.meshes[node].get_statistics().replica_count
+fn count_bundles(network: &Network, node: usize) -> u64 {
+    network.meshes[node].get_statistics().bundle_count
 }
 
 #[test]
@@ -86,7 +86,7 @@ fn only_an_epidemic_spreads_away_from_the_destination() {
         network.send(7, create_protected_message(4, b"directed", spread));
         network.run_for_ms(120_000);
         walk_past(&mut network, 7, &[1]);
-        assert_eq!(count_replicas(&network, 8), expected_count, "{spread:?}");
+        assert_eq!(count_bundles(&network, 8), expected_count, "{spread:?}");
     }
 }
 
@@ -105,7 +105,7 @@ fn a_packet_follows_the_locations_of_a_phone_that_has_walked_on() {
 }
 
 #[test]
-fn a_replica_takes_the_live_route_from_the_first_kiosk_that_has_one() {
+fn a_bundle_takes_the_live_route_from_the_first_kiosk_that_has_one() {
     let mut network = Network::new("KKKKKKPP");
     network.connect_path(&[0, 1, 2, 3, 4, 5, 6]);
     network.run_for_ms(10_000);
@@ -162,7 +162,7 @@ fn only_the_right_token_purges_a_packet() {
         assert_eq!(list_payloads(&network, 2), [b"purged"]);
         network.meshes[2].purge(network.now, token);
         walk_past(&mut network, 1, &[2, 3]);
-        assert_eq!(count_replicas(&network, 3), expected_count);
+        assert_eq!(count_bundles(&network, 3), expected_count);
         assert_eq!(list_payloads(&network, 2).len(), 1);
     }
 }
@@ -194,7 +194,7 @@ fn an_exhausted_budget_passes_on_what_ends_a_lock_first() {
     walk_past(&mut network, 1, &[0, 2]);
     walk_past(&mut network, 2, &[3]);
     assert!(network.find_delivery(3, &[0; 1000]).is_some());
-    assert!(count_replicas(&network, 2) <= 7, "{}", count_replicas(&network, 2));
+    assert!(count_bundles(&network, 2) <= 7, "{}", count_bundles(&network, 2));
 }
 
 #[test]
@@ -205,7 +205,7 @@ fn a_full_store_evicts_its_oldest_packets() {
         network.run_for_ms(200);
     }
     network.run_for_ms(10_000);
-    assert!(network.meshes[0].get_statistics().replica_eviction_count > 1000);
+    assert!(network.meshes[0].get_statistics().bundle_eviction_count > 1000);
     network.connect(0, 1);
     network.run_for_ms(60_000);
     let is_delivered =
@@ -215,7 +215,7 @@ fn a_full_store_evicts_its_oldest_packets() {
 }
 
 #[test]
-fn an_urgent_packet_crosses_a_long_chain_of_phones_where_replicas_are_common() {
+fn an_urgent_packet_crosses_a_long_chain_of_phones_where_bundles_are_common() {
     let measure_delay = |is_urgent| {
         let mut network = Network::new(&"P".repeat(41));
         network.connect_path(&Vec::from_iter(0..40));

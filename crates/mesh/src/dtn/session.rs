@@ -4,9 +4,9 @@ use std::collections::VecDeque;
 
 use meshpay_base::{Address, Instant, LinkId};
 
-use super::replica::ReplicaId;
+use super::bundle::BundleId;
 use crate::PurgeToken;
-use crate::wire::replication::ReplicationMessage;
+use crate::wire::dtn::DtnMessage;
 
 /// An inventory from which the neighbor needs nothing gets no answer, so old ones are dropped.
 const MAX_OPEN_INVENTORY_COUNT: usize = 8;
@@ -16,12 +16,12 @@ pub(crate) struct Session {
     pub link: LinkId,
     pub neighbor: Address,
     pub is_kiosk: bool,
-    /// This session's bit in [`Replica::offered_bits`](super::replica::Replica::offered_bits).
+    /// This session's bit in [`Bundle::offered_bits`](super::bundle::Bundle::offered_bits).
     pub bit: u64,
     /// Whether either end has sent its whole age table.
     pub has_ages: bool,
-    /// The replicas for the next inventory.
-    pub unlisted_ids: Vec<ReplicaId>,
+    /// The bundles for the next inventory.
+    pub unlisted_ids: Vec<BundleId>,
     /// Whether one of them must not wait for the batch.
     pub is_urgent: bool,
     /// Whether they have waited, so that some may have been purged.
@@ -30,9 +30,9 @@ pub(crate) struct Session {
     pub flushed_at: Option<Instant>,
     /// The tokens for the next purge.
     pub unsent_tokens: Vec<PurgeToken>,
-    /// The replicas that the neighbor has asked for, the most urgent last.
-    pub requested_ids: Vec<ReplicaId>,
-    open_inventories: VecDeque<(u16, Vec<ReplicaId>)>,
+    /// The bundles that the neighbor has asked for, the most urgent last.
+    pub requested_ids: Vec<BundleId>,
+    open_inventories: VecDeque<(u16, Vec<BundleId>)>,
 }
 
 impl Session {
@@ -55,7 +55,7 @@ impl Session {
     }
 
     /// Lists `unlisted_ids` in the inventory `sequence`.
-    pub fn build_inventory(&mut self, sequence: u16) -> ReplicationMessage {
+    pub fn build_inventory(&mut self, sequence: u16) -> DtnMessage {
         let mut ids = std::mem::take(&mut self.unlisted_ids);
         ids.sort_unstable();
         let digests = ids.iter().map(|id| (id.get_prefix().into(), id.compute_checksum(sequence)));
@@ -64,11 +64,11 @@ impl Session {
             self.open_inventories.pop_front();
         }
         self.open_inventories.push_back((sequence, ids));
-        ReplicationMessage::Inventory { sequence, digests }
+        DtnMessage::Inventory { sequence, digests }
     }
 
     /// The ids of the inventory `sequence`, which has been answered. No earlier one will be.
-    pub fn take_inventory(&mut self, sequence: u16) -> Option<Vec<ReplicaId>> {
+    pub fn take_inventory(&mut self, sequence: u16) -> Option<Vec<BundleId>> {
         let index = self.open_inventories.iter().position(|open| open.0 == sequence)?;
         self.open_inventories.drain(..=index).next_back().map(|open| open.1)
     }
@@ -80,7 +80,7 @@ pub(crate) fn set_bit(bits: &mut Vec<u8>, index: usize) {
 }
 
 /// The `ids` whose bits are set.
-pub(crate) fn select_ids(ids: &[ReplicaId], bits: &[u8]) -> impl Iterator<Item = ReplicaId> {
+pub(crate) fn select_ids(ids: &[BundleId], bits: &[u8]) -> impl Iterator<Item = BundleId> {
     let is_set =
         |index: usize| bits.get(index / 8).is_some_and(|byte| byte >> (index % 8) & 1 != 0);
     ids.iter().enumerate().filter(move |(index, _)| is_set(*index)).map(|(_, id)| *id)

@@ -1,33 +1,33 @@
-//! The replicas that a node holds, and those that it knows to be obsolete.
+//! The bundles that a node holds, and those that it knows to be obsolete.
 
 use std::collections::VecDeque;
 
 use hashbrown::HashTable;
 use meshpay_base::{Address, Instant};
 
+use super::bundle::{Bundle, BundleId, WakeCondition, get_prefix};
 use super::clock::Seconds;
-use super::replica::{Replica, ReplicaId, WakeCondition, get_prefix};
 use crate::PurgeToken;
-use crate::wire::replication::{Commitment, DeltaList, LandmarkId};
+use crate::wire::dtn::{Commitment, DeltaList, LandmarkId};
 
 const BASE_TOMBSTONE_COUNT: usize = 6144;
-/// A replica is evicted as if it had been inactive for this much longer per excess level. If it went
+/// A bundle is evicted as if it had been inactive for this much longer per excess level. If it went
 /// before those that stopped long ago, its neighbors would offer it again at once.
 const EXCESS_PENALTY_S: Seconds = 150;
 /// Honest ids rarely share a prefix. Beyond this many, a checksum no longer shows that one is known.
 const MAX_PREFIX_ID_COUNT: usize = 8;
 
-/// What a store knows of a replica.
+/// What a store knows of a bundle.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Record {
-    /// It is at this index of the replicas.
+    /// It is at this index of the bundles.
     Held(u32),
     /// It was delivered to this node, which has not given its token.
     Delivered(Commitment),
     Purged(PurgeToken),
 }
 
-/// What a scan needs in order to skip a replica. Most replicas have stopped spreading, and reading
+/// What a scan needs in order to skip a bundle. Most bundles have stopped spreading, and reading
 /// them all would be most of a scan's time.
 #[derive(Clone, Copy, Debug)]
 struct Trigger {
@@ -40,13 +40,13 @@ struct Trigger {
 
 #[derive(Debug)]
 pub(crate) struct Store {
-    replicas: Vec<Replica>,
-    /// One for each of `replicas`.
+    bundles: Vec<Bundle>,
+    /// One for each of `bundles`.
     triggers: Vec<Trigger>,
     /// Hashed by the id's prefix, which is all that an inventory or a purge gives.
-    records: HashTable<(ReplicaId, Record)>,
+    records: HashTable<(BundleId, Record)>,
     /// The ids of the records that are not `Held`, the oldest first.
-    tombstones: VecDeque<ReplicaId>,
+    tombstones: VecDeque<BundleId>,
     base_max_bytes: usize,
     max_bytes: usize,
     max_tombstone_count: usize,
@@ -56,9 +56,9 @@ pub(crate) struct Store {
 
 impl Store {
     pub fn new(max_bytes: usize) -> Self {
-        let (replicas, triggers, records, tombstones) = Default::default();
+        let (bundles, triggers, records, tombstones) = Default::default();
         Self {
-            replicas,
+            bundles,
             triggers,
             records,
             tombstones,
@@ -71,40 +71,40 @@ impl Store {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.replicas.is_empty()
+        self.bundles.is_empty()
     }
 
-    pub fn get_record(&self, id: ReplicaId) -> Option<Record> {
+    pub fn get_record(&self, id: BundleId) -> Option<Record> {
         self.records.find(hash_prefix(id.get_prefix()), |entry| entry.0 == id).map(|entry| entry.1)
     }
 
-    pub fn get_mut(&mut self, id: ReplicaId) -> Option<&mut Replica> {
+    pub fn get_mut(&mut self, id: BundleId) -> Option<&mut Bundle> {
         let Record::Held(index) = self.get_record(id)? else { return None };
-        Some(&mut self.replicas[index as usize])
+        Some(&mut self.bundles[index as usize])
     }
 
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Replica> {
-        self.replicas.iter_mut()
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Bundle> {
+        self.bundles.iter_mut()
     }
 
-    /// The replicas for `destination`. It reads few others.
+    /// The bundles for `destination`. It reads few others.
     pub fn iter_destination_mut(
         &mut self,
         destination: Address,
-    ) -> impl Iterator<Item = &mut Replica> {
+    ) -> impl Iterator<Item = &mut Bundle> {
         let matches =
-            self.triggers.iter().zip(&mut self.replicas).filter(move |(trigger, replica)| {
-                trigger.destination_byte == destination.0[0] && replica.destination == destination
+            self.triggers.iter().zip(&mut self.bundles).filter(move |(trigger, bundle)| {
+                trigger.destination_byte == destination.0[0] && bundle.destination == destination
             });
-        matches.map(|(_, replica)| replica)
+        matches.map(|(_, bundle)| bundle)
     }
 
-    /// The replica with `Record::Held(index)`.
-    pub fn get_held_mut(&mut self, index: u32) -> &mut Replica {
-        &mut self.replicas[index as usize]
+    /// The bundle with `Record::Held(index)`.
+    pub fn get_held_mut(&mut self, index: u32) -> &mut Bundle {
+        &mut self.bundles[index as usize]
     }
 
-    /// The prefix and the record of each replica that an inventory with `salt` lists in `digests`.
+    /// The prefix and the record of each bundle that an inventory with `salt` lists in `digests`.
     pub fn find_listed(&self, digests: &DeltaList, salt: u16) -> Vec<(u16, Option<Record>)> {
         let digests = digests.iter().map_while(|(key, sum)| Some((u16::try_from(key).ok()?, sum)));
         // The first pass hardly branches on what it reads, so its cache misses overlap.
@@ -112,7 +112,7 @@ impl Store {
             (prefix, checksum, self.records.iter_hash(hash_prefix(prefix)).next().copied())
         }));
         let records = candidates.into_iter().map(|(prefix, checksum, first)| {
-            let is_listed = |(id, _): &(ReplicaId, Record)| {
+            let is_listed = |(id, _): &(BundleId, Record)| {
                 id.get_prefix() == prefix && id.compute_checksum(salt) == checksum
             };
             let found = match first {
@@ -126,7 +126,7 @@ impl Store {
         records.collect()
     }
 
-    /// The indices of the replicas that may be for one of `neighbors`, or whose wake condition is
+    /// The indices of the bundles that may be for one of `neighbors`, or whose wake condition is
     /// met.
     pub fn list_awake(
         &self,
@@ -146,24 +146,24 @@ impl Store {
         awake.map(|(index, _)| index).collect()
     }
 
-    /// Excludes the replica at `index` from scans until `condition` is met.
+    /// Excludes the bundle at `index` from scans until `condition` is met.
     pub fn set_wake_condition(&mut self, index: u32, condition: WakeCondition) {
         let trigger = &mut self.triggers[index as usize];
         trigger.wake_age_s = i16::try_from(condition.max_age_s).unwrap_or(i16::MAX);
         trigger.adds_slack = condition.adds_slack;
     }
 
-    /// Includes the replica `id` in the next scan, and returns its index.
-    pub fn wake_replica(&mut self, id: ReplicaId) -> Option<u32> {
+    /// Includes the bundle `id` in the next scan, and returns its index.
+    pub fn wake_bundle(&mut self, id: BundleId) -> Option<u32> {
         let Record::Held(index) = self.get_record(id)? else { return None };
         self.set_wake_condition(index, WakeCondition::ALWAYS);
         Some(index)
     }
 
-    /// Includes every replica in the next scan, and clears `closed_bits` in its `offered_bits`.
+    /// Includes every bundle in the next scan, and clears `closed_bits` in its `offered_bits`.
     pub fn wake_all(&mut self, closed_bits: u64) {
         self.triggers.iter_mut().for_each(|trigger| trigger.wake_age_s = i16::MAX);
-        self.replicas.iter_mut().for_each(|replica| replica.offered_bits &= !closed_bits);
+        self.bundles.iter_mut().for_each(|bundle| bundle.offered_bits &= !closed_bits);
     }
 
     /// Multiplies the limits on bytes and on tombstones by `scale`.
@@ -172,28 +172,28 @@ impl Store {
         self.max_tombstone_count = (BASE_TOMBSTONE_COUNT as f32 * scale) as usize;
     }
 
-    /// Stores `replica`, whose id must have no record.
-    pub fn insert(&mut self, now: Instant, replica: Replica) {
-        self.byte_count += replica.get_size_bytes();
-        self.set_record(replica.id, Record::Held(self.replicas.len() as u32));
+    /// Stores `bundle`, whose id must have no record.
+    pub fn insert(&mut self, now: Instant, bundle: Bundle) {
+        self.byte_count += bundle.get_size_bytes();
+        self.set_record(bundle.id, Record::Held(self.bundles.len() as u32));
         self.triggers.push(Trigger {
-            target: replica.target.unwrap_or(LandmarkId(0)),
+            target: bundle.target.unwrap_or(LandmarkId(0)),
             wake_age_s: i16::MAX,
             adds_slack: false,
-            destination_byte: replica.destination.0[0],
+            destination_byte: bundle.destination.0[0],
         });
-        self.replicas.push(replica);
+        self.bundles.push(bundle);
         if self.byte_count > self.max_bytes {
             self.remove_expired(now);
             self.evict_inactive();
         }
     }
 
-    pub fn record_delivery(&mut self, id: ReplicaId, commitment: Commitment) {
+    pub fn record_delivery(&mut self, id: BundleId, commitment: Commitment) {
         self.insert_tombstone(id, Record::Delivered(commitment));
     }
 
-    /// Ends the replicas that `token` opens. Returns the union of their `offered_bits`, or `None` if
+    /// Ends the bundles that `token` opens. Returns the union of their `offered_bits`, or `None` if
     /// it ended nothing.
     pub fn purge(&mut self, token: PurgeToken) -> Option<u64> {
         let commitment = Commitment::from(token);
@@ -201,7 +201,7 @@ impl Store {
         loop {
             let found =
                 self.iter_prefix(get_prefix(commitment)).find(|(_, record)| match *record {
-                    Record::Held(index) => self.replicas[index as usize].is_purged_by(commitment),
+                    Record::Held(index) => self.bundles[index as usize].is_purged_by(commitment),
                     Record::Delivered(other) => other == commitment,
                     Record::Purged(_) => false,
                 });
@@ -215,25 +215,22 @@ impl Store {
     }
 
     pub fn remove_expired(&mut self, now: Instant) {
-        self.remove_matching(|replica| replica.expires_at <= now);
+        self.remove_matching(|bundle| bundle.expires_at <= now);
     }
 
     /// Frees an eighth of the store, so that a full store is not searched at every insertion. The
-    /// replicas that began here go last, and otherwise those that have not spread for longest go first.
+    /// bundles that began here go last, and otherwise those that have not spread for longest go first.
     fn evict_inactive(&mut self) {
-        let get_rank = |replica: &Replica| {
+        let get_rank = |bundle: &Bundle| {
             (
-                replica.is_origin && replica.excess_level == 0,
-                replica.active_at - EXCESS_PENALTY_S * Seconds::from(replica.excess_level),
-                replica.created_at,
-                replica.id,
+                bundle.is_origin && bundle.excess_level == 0,
+                bundle.active_at - EXCESS_PENALTY_S * Seconds::from(bundle.excess_level),
+                bundle.created_at,
+                bundle.id,
             )
         };
-        let mut ranked: Vec<_> = self
-            .replicas
-            .iter()
-            .map(|replica| (get_rank(replica), replica.get_size_bytes()))
-            .collect();
+        let mut ranked: Vec<_> =
+            self.bundles.iter().map(|bundle| (get_rank(bundle), bundle.get_size_bytes())).collect();
         ranked.sort_unstable();
         let mut excess_bytes = self.byte_count.saturating_sub(self.max_bytes * 7 / 8);
         let victims = ranked.iter().take_while(|(_, size_bytes)| {
@@ -243,32 +240,32 @@ impl Store {
         });
         let Some((last_index, &(last_rank, _))) = victims.enumerate().last() else { return };
         self.eviction_count += last_index as u64 + 1;
-        self.remove_matching(|replica| get_rank(replica) <= last_rank);
+        self.remove_matching(|bundle| get_rank(bundle) <= last_rank);
     }
 
-    fn remove_matching(&mut self, is_match: impl Fn(&Replica) -> bool) {
-        for index in (0..self.replicas.len()).rev() {
-            if is_match(&self.replicas[index]) {
+    fn remove_matching(&mut self, is_match: impl Fn(&Bundle) -> bool) {
+        for index in (0..self.bundles.len()).rev() {
+            if is_match(&self.bundles[index]) {
                 self.remove(index);
             }
         }
-        if self.replicas.capacity() > 4 * self.replicas.len() {
-            self.replicas.shrink_to(2 * self.replicas.len());
+        if self.bundles.capacity() > 4 * self.bundles.len() {
+            self.bundles.shrink_to(2 * self.bundles.len());
         }
     }
 
-    fn remove(&mut self, index: usize) -> Replica {
-        let replica = self.replicas.swap_remove(index);
+    fn remove(&mut self, index: usize) -> Bundle {
+        let bundle = self.bundles.swap_remove(index);
         self.triggers.swap_remove(index);
-        self.byte_count -= replica.get_size_bytes();
-        self.remove_record(replica.id);
-        if let Some(moved) = self.replicas.get(index) {
+        self.byte_count -= bundle.get_size_bytes();
+        self.remove_record(bundle.id);
+        if let Some(moved) = self.bundles.get(index) {
             self.set_record(moved.id, Record::Held(index as u32));
         }
-        replica
+        bundle
     }
 
-    fn insert_tombstone(&mut self, id: ReplicaId, record: Record) {
+    fn insert_tombstone(&mut self, id: BundleId, record: Record) {
         if self.set_record(id, record) {
             self.tombstones.push_back(id);
         }
@@ -280,7 +277,7 @@ impl Store {
     }
 
     /// Returns whether `id` had no record.
-    fn set_record(&mut self, id: ReplicaId, record: Record) -> bool {
+    fn set_record(&mut self, id: BundleId, record: Record) -> bool {
         let hash = hash_prefix(id.get_prefix());
         let old = self.records.find_mut(hash, |entry| entry.0 == id);
         let is_new = old.map(|entry| entry.1 = record).is_none();
@@ -291,7 +288,7 @@ impl Store {
         is_new
     }
 
-    fn remove_record(&mut self, id: ReplicaId) {
+    fn remove_record(&mut self, id: BundleId) {
         if let Ok(entry) =
             self.records.find_entry(hash_prefix(id.get_prefix()), |entry| entry.0 == id)
         {
@@ -299,7 +296,7 @@ impl Store {
         }
     }
 
-    fn iter_prefix(&self, prefix: u16) -> impl Iterator<Item = (ReplicaId, Record)> {
+    fn iter_prefix(&self, prefix: u16) -> impl Iterator<Item = (BundleId, Record)> {
         let records = self.records.iter_hash(hash_prefix(prefix)).copied();
         records.filter(move |(id, _)| id.get_prefix() == prefix)
     }
@@ -317,18 +314,18 @@ mod tests {
     use crate::wire::packet::{Endpoint, Packet};
 
     #[test]
-    fn excess_replica_outlasts_only_a_long_inactive_one() {
+    fn excess_bundle_outlasts_only_a_long_inactive_one() {
         for (inactive_time_s, expected_ids) in [(200, [0, 2]), (400, [1, 2])] {
             let mut store = Store::new(30_000);
             for (id, time_s) in [(0, 0), (1, inactive_time_s), (2, inactive_time_s)] {
                 let (now, address) = (Instant(time_s * 1_000_000), Address([1; 6]));
                 let (end, payload) = (Endpoint::new(address, None), vec![0; 10_000]);
                 let packet = Packet::new(Priority::Lock, end, end, Instant(u64::MAX), payload);
-                let mut replica = Replica::new(now, ReplicaId(id), address, packet);
-                replica.excess_level = if id == 1 { 2 } else { 0 };
-                store.insert(now, replica);
+                let mut bundle = Bundle::new(now, BundleId(id), address, packet);
+                bundle.excess_level = if id == 1 { 2 } else { 0 };
+                store.insert(now, bundle);
             }
-            let held_ids = (0..3).filter(|id| store.get_record(ReplicaId(*id)).is_some());
+            let held_ids = (0..3).filter(|id| store.get_record(BundleId(*id)).is_some());
             assert_eq!(Vec::from_iter(held_ids), expected_ids);
         }
     }

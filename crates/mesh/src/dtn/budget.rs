@@ -17,8 +17,8 @@ const BURST_TIME_S: u64 = 300;
 const BASE_REPORT_RATE: Rate = Rate::per_second(10, 1000);
 /// A node that reaches more kiosks sends no report without demand.
 const MAX_BASE_REPORT_KIOSK_COUNT: usize = 10;
-/// A cut of a connected town is usually brief, and ends before a replica would cross it. So after
-/// [`COVERAGE_TIME`] in one, a replica costs this many times its size. The same time without coverage
+/// A cut of a connected town is usually brief, and ends before a bundle would cross it. So after
+/// [`COVERAGE_TIME`] in one, a bundle costs this many times its size. The same time without coverage
 /// undoes that.
 const COVERED_COST_FACTOR: u32 = 32;
 const COVERAGE_TIME: Duration = Duration::from_secs(1200);
@@ -27,16 +27,16 @@ const DEMAND_TIME: Duration = Duration::from_secs(120);
 const STEADY_DEMAND_LEVEL: f32 = 10.0;
 const HEAVY_DEMAND_LEVEL: f32 = 40.0;
 
-/// Replicas have a fixed rate. Reports only save replicas, so they are paid for by those that arrive:
+/// Bundles have a fixed rate. Reports only save bundles, so they are paid for by those that arrive:
 /// where live routes deliver everything, nodes exchange almost none.
 #[derive(Debug)]
 pub(crate) struct Budget {
     configured_bytes_per_hour: Option<u64>,
     kind_factor: u64,
-    replica_rate: Rate,
-    replica_bucket: TokenBucket,
+    bundle_rate: Rate,
+    bundle_bucket: TokenBucket,
     base_report_bucket: TokenBucket,
-    /// What the replicas that arrived have paid for. It may be negative.
+    /// What the bundles that arrived have paid for. It may be negative.
     report_credit_bytes: i64,
     /// The time with live routes to most of the town less the time without, up to [`COVERAGE_TIME`].
     coverage: Duration,
@@ -48,8 +48,8 @@ impl Budget {
         let mut budget = Self {
             configured_bytes_per_hour: config.options.replica_bytes_per_hour,
             kind_factor: if config.kind == NodeKind::Kiosk { KIOSK_BUDGET_FACTOR } else { 1 },
-            replica_rate: BASE_REPORT_RATE,
-            replica_bucket: TokenBucket::default(),
+            bundle_rate: BASE_REPORT_RATE,
+            bundle_bucket: TokenBucket::default(),
             base_report_bucket: TokenBucket::default(),
             report_credit_bytes: 0,
             coverage: Duration::ZERO,
@@ -67,17 +67,17 @@ impl Budget {
         let default = FIXED_BYTES_PER_HOUR + (SCALED_BYTES_PER_HOUR * scale) as u64;
         let bytes_per_hour =
             self.configured_bytes_per_hour.unwrap_or(default).saturating_mul(self.kind_factor);
-        self.replica_rate = Rate {
+        self.bundle_rate = Rate {
             token_interval: Duration::from_micros((3_600_000_000 / bytes_per_hour.max(1)).max(1)),
             burst_token_count: u32::try_from(bytes_per_hour / (3600 / BURST_TIME_S))
                 .unwrap_or(u32::MAX),
         };
     }
 
-    /// The unspent share of the burst for replicas, from 0 to 1.
-    pub fn get_replica_share(&self, now: Instant) -> f32 {
-        let byte_count = self.replica_bucket.count_tokens(now, self.replica_rate);
-        byte_count as f32 / self.replica_rate.burst_token_count.max(1) as f32
+    /// The unspent share of the burst for bundles, from 0 to 1.
+    pub fn get_bundle_share(&self, now: Instant) -> f32 {
+        let byte_count = self.bundle_bucket.count_tokens(now, self.bundle_rate);
+        byte_count as f32 / self.bundle_rate.burst_token_count.max(1) as f32
     }
 
     /// Records whether the node has reached most of the town since the last call.
@@ -90,9 +90,9 @@ impl Budget {
         };
     }
 
-    pub fn spend_on_replica(&mut self, now: Instant, byte_count: usize) {
+    pub fn spend_on_bundle(&mut self, now: Instant, byte_count: usize) {
         let factor = (COVERED_COST_FACTOR * self.coverage).as_secs() / COVERAGE_TIME.as_secs();
-        self.replica_bucket.consume(now, self.replica_rate, byte_count * factor.max(1) as usize);
+        self.bundle_bucket.consume(now, self.bundle_rate, byte_count * factor.max(1) as usize);
     }
 
     /// Whether a node that reaches `kiosk_count` kiosks live may send a report.
@@ -120,7 +120,7 @@ impl Budget {
     }
 }
 
-/// A count of the recent replicas that no live route could deliver. It decays exponentially.
+/// A count of the recent bundles that no live route could deliver. It decays exponentially.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Demand {
     level: f32,
@@ -128,11 +128,11 @@ pub(crate) struct Demand {
 }
 
 impl Demand {
-    pub fn add_replica(&mut self, now: Instant) {
+    pub fn add_bundle(&mut self, now: Instant) {
         *self = Self { level: self.get_level(now) + 1.0, updated_at: now };
     }
 
-    /// Whether replicas have arrived lately.
+    /// Whether bundles have arrived lately.
     pub fn is_present(self, now: Instant) -> bool {
         self.level > 0.0 && now - self.updated_at < DEMAND_TIME
     }
@@ -147,7 +147,7 @@ impl Demand {
         self.get_level(now) >= HEAVY_DEMAND_LEVEL
     }
 
-    /// The decay is linear between two replicas, which keeps it the same on every platform.
+    /// The decay is linear between two bundles, which keeps it the same on every platform.
     fn get_level(self, now: Instant) -> f32 {
         self.level * (1.0 - (now - self.updated_at).div_duration_f32(DEMAND_TIME)).max(0.0)
     }

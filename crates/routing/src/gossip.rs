@@ -1,4 +1,4 @@
-//! Upkeep with channel peers.
+//! Gossip with channel peers.
 //!
 //! Over the internet, they push every change to each other. Over the radio, a node asks them only
 //! for what its neighbors cannot know.
@@ -37,7 +37,7 @@ struct Cursor {
     pushed_sketch_version: u16,
 }
 
-pub struct Upkeep {
+pub struct Gossip {
     peers: BTreeMap<Address, Cursor>,
     push_at: Option<Instant>,
     /// Whether the next push also goes over the radio, with only the shared channel.
@@ -46,7 +46,7 @@ pub struct Upkeep {
     pull_interval: Duration,
 }
 
-impl Upkeep {
+impl Gossip {
     pub fn new(shared: &mut Shared, now: Instant) -> Self {
         Self {
             peers: BTreeMap::new(),

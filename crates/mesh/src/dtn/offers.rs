@@ -6,16 +6,16 @@ use meshpay_base::Instant;
 
 use super::Replicator;
 use super::ages::AgeCache;
+use super::bundle::{Bundle, Holder};
 use super::clock::{Seconds, UNKNOWN_AGE_S, to_seconds};
 use super::quota::limit_budget_share;
-use super::replica::{Holder, Replica};
 use crate::Priority;
 
-/// How often a scan includes the replicas that no fresher age has woken.
+/// How often a scan includes the bundles that no fresher age has woken.
 const FULL_SCAN_INTERVAL: Duration = Duration::from_secs(120);
 /// A node whose ages of all kiosks exceed this is in a town that has none.
 const MAX_KIOSK_AGE_S: Seconds = 900;
-/// Where replicas are few, they cost little, and ages are rarely exchanged.
+/// Where bundles are few, they cost little, and ages are rarely exchanged.
 const QUIET_SLACK_FACTOR: Seconds = 3;
 /// A node with one neighbor has this many times more slack, and one with `n` a share of `1 / n²` of
 /// that. Its radio is idle, and the next carrier may be minutes away.
@@ -24,13 +24,13 @@ const SPARSE_SLACK_FACTOR: Seconds = 10;
 const MAX_SPREAD_PAYLOAD_BYTES: usize = 64 * 1024;
 
 impl Replicator {
-    /// Applies the rule to the new replicas, and with `is_scan` to all that may spread.
+    /// Applies the rule to the new bundles, and with `is_scan` to all that may spread.
     pub(super) fn select_offers(&mut self, now: Instant, is_scan: bool, is_congested: bool) {
         if !is_scan && self.new_ids.is_empty() {
             return;
         }
         let now_s = to_seconds(now);
-        let budget_share = self.budget.get_replica_share(now);
+        let budget_share = self.budget.get_bundle_share(now);
         let max_live_age_s = self.find_max_live_age_s(now_s);
         let holder = self.describe_holder(now, is_congested);
         let (mut all_bits, mut uplink_bit) = (0, 0);
@@ -46,7 +46,7 @@ impl Replicator {
             self.store.wake_all(std::mem::take(&mut self.closed_bits));
         }
         let mut ages = AgeCache::new(&self.ages, now_s);
-        let new_indices = self.new_ids.drain(..).filter_map(|id| self.store.wake_replica(id));
+        let new_indices = self.new_ids.drain(..).filter_map(|id| self.store.wake_bundle(id));
         let mut indices = Vec::from_iter(new_indices);
         if is_scan {
             let neighbors = self.sessions.iter().map(|session| session.neighbor);
@@ -58,50 +58,50 @@ impl Replicator {
             });
         }
         for index in indices {
-            let replica = self.store.get_held_mut(index);
-            if replica.expires_at <= now {
+            let bundle = self.store.get_held_mut(index);
+            if bundle.expires_at <= now {
                 continue;
             }
-            let age_s = replica.target.map_or(UNKNOWN_AGE_S, |target| ages.get_age_s(target));
-            let share = get_usable_share(replica, budget_share);
+            let age_s = bundle.target.map_or(UNKNOWN_AGE_S, |target| ages.get_age_s(target));
+            let share = get_usable_share(bundle, budget_share);
             let slack_s = (holder.slack_s as f32 * share) as Seconds;
             let is_live = age_s <= max_live_age_s;
             let is_urgent = !is_congested
-                && (replica.makes_progress(age_s)
-                    || replica.is_urgent(now_s)
-                    || replica.is_near(now_s));
-            let is_spreading = replica.apply_gradient(Holder { slack_s, ..holder }, age_s);
-            let previous_scan_at = std::mem::replace(&mut replica.scanned_at, now_s);
-            replica.is_at_kiosk &= self.attached_at <= previous_scan_at;
+                && (bundle.makes_progress(age_s)
+                    || bundle.is_urgent(now_s)
+                    || bundle.is_near(now_s));
+            let is_spreading = bundle.apply_gradient(Holder { slack_s, ..holder }, age_s);
+            let previous_scan_at = std::mem::replace(&mut bundle.scanned_at, now_s);
+            bundle.is_at_kiosk &= self.attached_at <= previous_scan_at;
             let mut bits = 0;
-            if self.may_relay && share > 0.0 && !replica.is_routed {
+            if self.may_relay && share > 0.0 && !bundle.is_routed {
                 // Without an age, a phone with a route to all kiosks leaves the packet to them.
                 if is_spreading && !(is_live && age_s == UNKNOWN_AGE_S) {
-                    (bits, replica.active_at) = (all_bits, now_s);
+                    (bits, bundle.active_at) = (all_bits, now_s);
                 }
                 if is_live
-                    && !(replica.is_absent && holder.is_covered)
-                    && !std::mem::replace(&mut replica.is_at_kiosk, true)
+                    && !(bundle.is_absent && holder.is_covered)
+                    && !std::mem::replace(&mut bundle.is_at_kiosk, true)
                 {
-                    replica.is_handed_up = true;
+                    bundle.is_handed_up = true;
                     bits |= uplink_bit;
                 }
             }
-            if replica.payload_byte_count as usize > MAX_SPREAD_PAYLOAD_BYTES {
+            if bundle.payload_byte_count as usize > MAX_SPREAD_PAYLOAD_BYTES {
                 bits = 0;
             }
             for session in &mut self.sessions {
-                let is_delivery = session.neighbor == replica.destination;
-                if session.bit & replica.offered_bits == 0
+                let is_delivery = session.neighbor == bundle.destination;
+                if session.bit & bundle.offered_bits == 0
                     && (is_delivery || session.bit & bits != 0)
                 {
-                    replica.offered_bits |= session.bit;
+                    bundle.offered_bits |= session.bit;
                     session.is_urgent |= is_delivery || is_urgent;
-                    session.unlisted_ids.push(replica.id);
+                    session.unlisted_ids.push(bundle.id);
                 }
             }
             let condition =
-                replica.compute_wake_condition(holder, to_seconds(self.full_scan_at.max(now)));
+                bundle.compute_wake_condition(holder, to_seconds(self.full_scan_at.max(now)));
             self.store.set_wake_condition(index, condition);
         }
     }
@@ -123,13 +123,13 @@ impl Replicator {
     }
 }
 
-/// The share of the slack that `replica` gets while `budget_share` of the budget is unspent. As the
-/// budget runs out, the slack shrinks, and then the replica stops: last of all one that ends a lock.
-fn get_usable_share(replica: &Replica, budget_share: f32) -> f32 {
-    let reserve = match replica.priority {
-        _ if replica.is_origin => return 1.0,
+/// The share of the slack that `bundle` gets while `budget_share` of the budget is unspent. As the
+/// budget runs out, the slack shrinks, and then the bundle stops: last of all one that ends a lock.
+fn get_usable_share(bundle: &Bundle, budget_share: f32) -> f32 {
+    let reserve = match bundle.priority {
+        _ if bundle.is_origin => return 1.0,
         Priority::Resolve => 0.0,
         _ => 0.1,
     };
-    (2.0 * (limit_budget_share(replica, budget_share) - reserve)).min(1.0)
+    (2.0 * (limit_budget_share(bundle, budget_share) - reserve)).min(1.0)
 }

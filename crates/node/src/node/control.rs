@@ -1,11 +1,11 @@
-//! Sends and handles [`Advice`].
+//! Sends and handles [`ControlMessage`].
 
 use meshpay_base::{Address, Instant, Now};
 use meshpay_mesh::Priority;
 use meshpay_protocol::{NodeKey, Store, StoreError};
 
 use super::Node;
-use crate::advice::{Advice, Disclosure, OutgoingAdvice};
+use crate::control::{ControlMessage, Disclosure, OutgoingControlMessage};
 use crate::layers::borrow_layers;
 use crate::pathfinding::MeshRadio;
 use crate::probes::{ProbeMessage, ProbeStep};
@@ -13,60 +13,66 @@ use crate::scope::borrow_scope;
 
 impl Node {
     /// Sends `outgoing` once its receiver's key is known.
-    pub(crate) fn send_advice(&mut self, now: Instant, outgoing: OutgoingAdvice) {
-        self.advice_sender.send_advice(&mut borrow_layers!(self), now, outgoing);
+    pub(crate) fn send_control_message(&mut self, now: Instant, outgoing: OutgoingControlMessage) {
+        self.control_sender.send_control_message(&mut borrow_layers!(self), now, outgoing);
     }
 
     pub(crate) fn learn_keys(&mut self, keys: impl IntoIterator<Item = NodeKey>) {
-        self.advice_sender.learn_keys(&self.pathfinder.router, keys);
+        self.control_sender.learn_keys(&self.pathfinder.router, keys);
     }
 
-    /// Handles `advice` from the authenticated `sender`. Returns whether it is valid.
-    pub(super) fn handle_advice(
+    /// Handles `control` from the authenticated `sender`. Returns whether it is valid.
+    pub(super) fn handle_control_message(
         &mut self,
         now: Now,
         store: &dyn Store,
         sender: NodeKey,
-        advice: Advice,
+        control: ControlMessage,
     ) -> Result<bool, StoreError> {
         let (instant, source) = (now.monotonic, sender.to_address());
         // A reply needs the sender's key.
         self.learn_keys([sender]);
-        match advice {
-            Advice::Routing(body, _) => return Ok(self.handle_routing(instant, source, &body)),
-            Advice::Probe(message) => self.handle_probe(instant, source, message),
-            Advice::Reservation(message) => {
+        match control {
+            ControlMessage::Routing(body, _) => {
+                return Ok(self.handle_routing(instant, source, &body));
+            }
+            ControlMessage::Probe(message) => self.handle_probe(instant, source, message),
+            ControlMessage::Reservation(message) => {
                 if let Some(payload) =
                     self.handle_reservation_message(now, store, source, message)?
                 {
                     self.handle_tunneled_payload(now, store, source, &payload)?;
                 }
             }
-            Advice::KeyRequest(key_use, addresses) => self.advice_sender.answer_key_request(
-                &mut borrow_layers!(self),
-                instant,
-                source,
-                key_use,
-                &addresses,
-            ),
-            Advice::Keys(keys) => self.learn_keys(keys),
-            Advice::PaidIdQuery(query) => {
+            ControlMessage::KeyRequest(key_use, addresses) => {
+                self.control_sender.answer_key_request(
+                    &mut borrow_layers!(self),
+                    instant,
+                    source,
+                    key_use,
+                    &addresses,
+                )
+            }
+            ControlMessage::Keys(keys) => self.learn_keys(keys),
+            ControlMessage::PaidIdQuery(query) => {
                 let scope = &mut borrow_scope!(self);
                 self.paid_id_queries.answer_query(scope, instant, store, (sender, query))?
             }
-            Advice::PaidIds(nonce, page) => self.paid_id_queries.record_reply(sender, nonce, page),
+            ControlMessage::PaidIds(nonce, page) => {
+                self.paid_id_queries.record_reply(sender, nonce, page)
+            }
         }
         Ok(true)
     }
 
-    /// Handles `advice` from a sender that only `alias` names. Returns whether it is valid.
-    pub(super) fn handle_anonymous_advice(
+    /// Handles `control` from a sender that only `alias` names. Returns whether it is valid.
+    pub(super) fn handle_anonymous_control_message(
         &mut self,
         now: Instant,
         alias: Address,
-        advice: Advice,
+        control: ControlMessage,
     ) -> bool {
-        let Advice::Routing(body, _) = advice else { return false };
+        let ControlMessage::Routing(body, _) = control else { return false };
         let radio = MeshRadio { mesh: &self.mesh, now };
         self.pathfinder.router.handle_anonymous_message(now, alias, &body, &radio).is_ok()
     }
@@ -74,11 +80,11 @@ impl Node {
     /// Handles the reply of `source` to an anonymous message. Returns whether it is valid.
     pub(super) fn handle_reply(&mut self, now: Instant, source: Address, payload: &[u8]) -> bool {
         match self.transport.unpack_reply(source, payload) {
-            Some(Advice::Routing(body, keys)) => {
+            Some(ControlMessage::Routing(body, keys)) => {
                 self.learn_keys(keys);
                 self.handle_routing(now, source, &body)
             }
-            Some(Advice::Keys(keys)) => {
+            Some(ControlMessage::Keys(keys)) => {
                 self.learn_keys(keys);
                 true
             }
@@ -119,9 +125,14 @@ impl Node {
             ProbeMessage::Probe(_, terms) if !terms.is_interactive => Priority::Background,
             _ => Priority::Discovery,
         };
-        self.send_advice(
+        self.send_control_message(
             now,
-            OutgoingAdvice::new(receiver, priority, disclosure, Advice::Probe(message)),
+            OutgoingControlMessage::new(
+                receiver,
+                priority,
+                disclosure,
+                ControlMessage::Probe(message),
+            ),
         );
     }
 }

@@ -5,16 +5,16 @@ use std::time::Duration;
 use meshpay_base::{Address, Instant};
 
 use super::Replicator;
+use super::bundle::{Bundle, PhoneLocation, compute_radius_s};
 use super::clock::{Seconds, UNKNOWN_AGE_S, to_seconds};
-use super::replica::{PhoneLocation, Replica, compute_radius_s};
 use crate::id::KioskId;
+use crate::wire::dtn::LandmarkId;
 use crate::wire::packet::Endpoint;
-use crate::wire::replication::LandmarkId;
 
 /// Below these, a flood of the component is cheap, or needed to leave it.
 const MIN_COVERING_KIOSKS: usize = 10;
 const MIN_COVERAGE_PERCENT: usize = 60;
-/// The same where few replicas arrive: a cut of the backbone there is usually brief.
+/// The same where few bundles arrive: a cut of the backbone there is usually brief.
 const MIN_QUIET_COVERAGE_PERCENT: usize = 20;
 const LOCATION_LIFETIME: Duration = Duration::from_secs(3600);
 
@@ -66,12 +66,12 @@ impl Replicator {
             && !self.is_probably_live(now, kiosk)
     }
 
-    /// Whether replicas that no live route could deliver have arrived lately.
+    /// Whether bundles that no live route could deliver have arrived lately.
     pub fn has_demand(&self) -> bool {
         self.update_at.is_some()
     }
 
-    /// Whether replicas arrive, and live routes lead to less than half of the known kiosks.
+    /// Whether bundles arrive, and live routes lead to less than half of the known kiosks.
     pub fn is_partitioned(&self, now: Instant) -> bool {
         self.demand.is_present(now)
             && !self.is_covered(now)
@@ -120,17 +120,17 @@ impl Replicator {
         self.ages.find_kiosk_age_s(now, kiosk_count)
     }
 
-    /// Points `replica`, which is for a phone, at the best target that this node knows.
-    pub(super) fn locate_destination(&mut self, now: Instant, replica: &mut Replica) {
-        let (phone, now_s) = (replica.destination, to_seconds(now));
+    /// Points `bundle`, which is for a phone, at the best target that this node knows.
+    pub(super) fn locate_destination(&mut self, now: Instant, bundle: &mut Bundle) {
+        let (phone, now_s) = (bundle.destination, to_seconds(now));
         if self.is_known_kiosk(now, phone.into()) {
-            return replica.follow_kiosk(now_s);
+            return bundle.follow_kiosk(now_s);
         }
         if self.ages.get_age_s(now_s, LandmarkId::from_phone(phone)) < UNKNOWN_AGE_S {
-            return replica.follow_hub(now_s);
+            return bundle.follow_hub(now_s);
         }
         if let Some(&location) = self.locations.get(now, &phone) {
-            replica.follow_location(now_s, location);
+            bundle.follow_location(now_s, location);
         }
     }
 

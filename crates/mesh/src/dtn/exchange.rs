@@ -1,4 +1,4 @@
-//! The exchange between two neighbors: ages, inventory, request, replicas, purges.
+//! The exchange between two neighbors: ages, inventory, request, bundles, purges.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -6,16 +6,16 @@ use std::time::Duration;
 use meshpay_base::{Address, Instant, LinkId};
 
 use super::ages::LINK_AGE_S;
+use super::bundle::PhoneLocation;
 use super::clock::{Seconds, UNKNOWN_AGE_S, to_seconds};
 use super::quota::limit_budget_share;
-use super::replica::PhoneLocation;
 use super::session::{Session, select_ids, set_bit};
 use super::{Record, Replicator};
 use crate::CONGESTED_QUEUE_DELAY;
 use crate::link::{Flow, LinkTable, Neighbor};
 use crate::timer::schedule_earliest;
 use crate::wire::control::LinkMessage;
-use crate::wire::replication::{AgeReport, DeltaList, LandmarkId, ReplicationMessage};
+use crate::wire::dtn::{AgeReport, DeltaList, DtnMessage, LandmarkId};
 
 /// Lets the inputs of one instant share a flush.
 pub(super) const URGENT_DELAY: Duration = Duration::from_millis(1);
@@ -77,17 +77,17 @@ impl Replicator {
         now: Instant,
         links: &mut LinkTable,
         link: LinkId,
-        message: ReplicationMessage,
+        message: DtnMessage,
     ) {
         match message {
-            ReplicationMessage::Ages(report) => self.handle_ages(now, links, link, &report),
-            ReplicationMessage::Inventory { sequence, digests } => {
+            DtnMessage::Ages(report) => self.handle_ages(now, links, link, &report),
+            DtnMessage::Inventory { sequence, digests } => {
                 self.answer_inventory(now, links, link, sequence, &digests)
             }
-            ReplicationMessage::Request { sequence, requested_bits, deferred_bits } => {
+            DtnMessage::Request { sequence, requested_bits, deferred_bits } => {
                 self.handle_request(now, link, sequence, &requested_bits, &deferred_bits)
             }
-            ReplicationMessage::Purge(tokens) => {
+            DtnMessage::Purge(tokens) => {
                 tokens.into_iter().for_each(|token| self.purge(now, token, Some(link)))
             }
         }
@@ -114,7 +114,7 @@ impl Replicator {
         }
     }
 
-    /// Queues requested replicas on `link` while it has room.
+    /// Queues requested bundles on `link` while it has room.
     pub fn send_requested(&mut self, now: Instant, links: &mut LinkTable, link: LinkId) {
         let Some(session) = self.sessions.iter_mut().find(|session| session.link == link) else {
             return;
@@ -126,23 +126,23 @@ impl Replicator {
                 self.store.get_mut(id).is_some_and(|it| it.excess_level > 0),
             )
         {
-            if let Some(replica) = session.requested_ids.pop().and_then(|id| self.store.get_mut(id))
+            if let Some(bundle) = session.requested_ids.pop().and_then(|id| self.store.get_mut(id))
             {
-                let is_exempt = replica.is_origin || replica.destination == session.neighbor;
+                let is_exempt = bundle.is_origin || bundle.destination == session.neighbor;
                 if !is_exempt
-                    && limit_budget_share(replica, self.budget.get_replica_share(now)) <= 0.0
+                    && limit_budget_share(bundle, self.budget.get_bundle_share(now)) <= 0.0
                 {
-                    replica.offered_bits &= !session.bit;
+                    bundle.offered_bits &= !session.bit;
                     continue;
                 }
-                replica.is_copied = true;
-                let mut packet = replica.copy_packet(to_seconds(now), false);
-                if let Some(tag) = &mut packet.replica
+                bundle.is_copied = true;
+                let mut packet = bundle.copy_packet(to_seconds(now), false);
+                if let Some(tag) = &mut packet.bundle
                     && Some(link) == self.attachment.uplink
                 {
-                    tag.is_at_kiosk &= !std::mem::take(&mut replica.is_handed_up);
+                    tag.is_at_kiosk &= !std::mem::take(&mut bundle.is_handed_up);
                 }
-                self.budget.spend_on_replica(now, packet.get_size_bytes());
+                self.budget.spend_on_bundle(now, packet.get_size_bytes());
                 self.transfer_count += 1;
                 links.send_packet(now, link, Flow::Stored, packet);
             }
@@ -206,7 +206,7 @@ impl Replicator {
             self.attachment.kiosk_count,
             FRAME_COST_BYTES + 3 * report.ages.len(),
         );
-        send_message(links, link, ReplicationMessage::Ages(report));
+        send_message(links, link, DtnMessage::Ages(report));
     }
 
     fn handle_ages(
@@ -272,11 +272,11 @@ impl Replicator {
             }
         }
         if !requested_bits.is_empty() || !deferred_bits.is_empty() {
-            let request = ReplicationMessage::Request { sequence, requested_bits, deferred_bits };
+            let request = DtnMessage::Request { sequence, requested_bits, deferred_bits };
             send_message(links, link, request);
         }
         if !tokens.is_empty() {
-            send_message(links, link, ReplicationMessage::Purge(tokens));
+            send_message(links, link, DtnMessage::Purge(tokens));
         }
     }
 
@@ -295,19 +295,19 @@ impl Replicator {
         session.requested_ids.extend(select_ids(&ids, requested_bits));
         // A contact may end at any time: first what it delivers, then what ends a lock, the newest first.
         session.requested_ids.sort_by_cached_key(|id| {
-            self.store.get_mut(*id).map(|replica| {
-                let is_delivery = replica.destination == session.neighbor;
+            self.store.get_mut(*id).map(|bundle| {
+                let is_delivery = bundle.destination == session.neighbor;
                 (
                     is_delivery,
-                    Reverse(replica.excess_level),
-                    Reverse(replica.priority),
-                    replica.created_at,
+                    Reverse(bundle.excess_level),
+                    Reverse(bundle.priority),
+                    bundle.created_at,
                 )
             })
         });
         for id in select_ids(&ids, deferred_bits) {
-            if let Some(replica) = self.store.get_mut(id) {
-                replica.offered_bits &= !session.bit;
+            if let Some(bundle) = self.store.get_mut(id) {
+                bundle.offered_bits &= !session.bit;
                 self.new_ids.push(id);
                 schedule_earliest(&mut self.flush_at, now + REQUEST_TIMEOUT);
             }
@@ -336,7 +336,7 @@ impl Replicator {
             (session.flushed_at, session.is_urgent) = (Some(now), false);
             if !session.unsent_tokens.is_empty() {
                 let tokens = std::mem::take(&mut session.unsent_tokens);
-                send_message(links, session.link, ReplicationMessage::Purge(tokens));
+                send_message(links, session.link, DtnMessage::Purge(tokens));
             }
             if std::mem::take(&mut session.has_waited) {
                 let is_held = |id| matches!(self.store.get_record(id), Some(Record::Held(_)));
@@ -350,6 +350,6 @@ impl Replicator {
     }
 }
 
-fn send_message(links: &mut LinkTable, link: LinkId, message: ReplicationMessage) {
-    links.send_message(link, &LinkMessage::Replication(message));
+fn send_message(links: &mut LinkTable, link: LinkId, message: DtnMessage) {
+    links.send_message(link, &LinkMessage::Dtn(message));
 }

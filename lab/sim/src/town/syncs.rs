@@ -1,7 +1,7 @@
-//! The nodes' visits to the ledger, and their faults.
+//! The nodes' syncs to the ledger, and their faults.
 
 use meshpay_node::Input;
-use meshpay_protocol::ledger::{AccountView, Signed, Visit};
+use meshpay_protocol::ledger::{AccountView, Signed, SyncRequest};
 use meshpay_scenario::{NodeId, SECOND_US};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -15,9 +15,9 @@ use crate::engine::get_wall_time;
 const LEDGER_ROUND_TRIP_US: i64 = 100_000;
 const MAX_REQUEST_DELAY_US: u64 = 60 * SECOND_US;
 
-/// Why a visit fails although the ledger runs.
+/// Why a sync fails although the ledger runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum VisitFault {
+pub enum SyncFault {
     /// The request does not arrive.
     LostRequest,
     /// The ledger applies the request, and its answer does not arrive.
@@ -26,51 +26,57 @@ pub enum VisitFault {
     DelayedRequest,
 }
 
-impl VisitFault {
+impl SyncFault {
     const ALL: [Self; 3] = [Self::LostRequest, Self::LostAnswer, Self::DelayedRequest];
 }
 
 impl Town<'_> {
-    pub(super) fn handle_visit(&mut self, time_us: i64, node: NodeId, visit: Box<Signed<Visit>>) {
+    pub(super) fn handle_sync_request(
+        &mut self,
+        time_us: i64,
+        node: NodeId,
+        sync_request: Box<Signed<SyncRequest>>,
+    ) {
         let answer_us = time_us + LEDGER_ROUND_TRIP_US;
         let result = if !self.is_ledger_reachable(answer_us) && self.phase != Phase::Close {
             Err("the internet is down".to_owned())
-        } else if let Some(fault) = self.draw_visit_fault(time_us) {
+        } else if let Some(fault) = self.draw_sync_fault(time_us) {
             match fault {
-                VisitFault::LostRequest => {}
-                VisitFault::LostAnswer => _ = self.apply_visit(time_us, &visit),
-                VisitFault::DelayedRequest => {
+                SyncFault::LostRequest => {}
+                SyncFault::LostAnswer => _ = self.apply_sync(time_us, &sync_request),
+                SyncFault::DelayedRequest => {
                     let delay_us =
                         draw_log_uniform(&mut self.random, SECOND_US / 10..MAX_REQUEST_DELAY_US);
-                    self.tasks.push(time_us + delay_us.cast_signed(), Task::DeliverVisit(visit));
+                    self.tasks
+                        .push(time_us + delay_us.cast_signed(), Task::DeliverSync(sync_request));
                 }
             }
             Err(format!("the visit has the fault {fault:?}"))
         } else {
-            self.apply_visit(time_us, &visit)
+            self.apply_sync(time_us, &sync_request)
         };
         let command = Command::Input(Box::new(Input::Ledger(result)));
         self.engine.schedule_command(answer_us, node, command);
     }
 
-    pub(super) fn apply_visit(
+    pub(super) fn apply_sync(
         &mut self,
         time_us: i64,
-        visit: &Signed<Visit>,
+        sync_request: &Signed<SyncRequest>,
     ) -> Result<Box<Signed<AccountView>>, String> {
-        let view = self.ledger.handle_visit(get_wall_time(time_us), visit);
+        let view = self.ledger.handle_sync_request(get_wall_time(time_us), sync_request);
         view.map(Box::new).map_err(|error| error.to_string())
     }
 
-    fn draw_visit_fault(&mut self, time_us: i64) -> Option<VisitFault> {
-        let rate = self.disruptions.visit_fault_rate;
+    fn draw_sync_fault(&mut self, time_us: i64) -> Option<SyncFault> {
+        let rate = self.disruptions.sync_fault_rate;
         let is_active = self.phase == Phase::Storm
-            && time_us >= self.disruptions.visit_fault_start_us.cast_signed();
+            && time_us >= self.disruptions.sync_fault_start_us.cast_signed();
         if !is_active || rate == 0.0 || !self.random.random_bool(rate) {
             return None;
         }
-        let fault = *VisitFault::ALL.choose(&mut self.random)?;
-        *self.visit_fault_counts.entry(fault).or_default() += 1;
+        let fault = *SyncFault::ALL.choose(&mut self.random)?;
+        *self.sync_fault_counts.entry(fault).or_default() += 1;
         Some(fault)
     }
 }

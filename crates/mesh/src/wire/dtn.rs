@@ -11,9 +11,9 @@ use crate::id::KioskId;
 
 /// A link message of the replication.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ReplicationMessage {
+pub enum DtnMessage {
     Ages(AgeReport),
-    /// Replicas that the sender would pass on: 16 bits of each id, and a checksum of the id that
+    /// Bundles that the sender would pass on: 16 bits of each id, and a checksum of the id that
     /// `sequence` salts.
     Inventory {
         sequence: u16,
@@ -26,7 +26,7 @@ pub enum ReplicationMessage {
         requested_bits: Vec<u8>,
         deferred_bits: Vec<u8>,
     },
-    /// Ends the replicas whose commitments these tokens open.
+    /// Ends the bundles whose commitments these tokens open.
     Purge(Vec<PurgeToken>),
 }
 
@@ -130,9 +130,9 @@ pub(crate) fn hash_parts(parts: &[&[u8]]) -> [u8; 8] {
     std::array::from_fn(|index| digest[index])
 }
 
-/// The state of a packet of which replicas exist.
+/// The state of a packet of which bundles exist.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ReplicaTag {
+pub struct BundleTag {
     /// Whether this copy follows a live route. Otherwise its receiver stores it.
     pub is_routed: bool,
     /// Whether the destination is a phone that is a landmark itself.
@@ -162,7 +162,7 @@ const HAS_SUPERSEDED: u8 = 0x10;
 const IS_RESOLUTION: u8 = 0x08;
 const IS_ABSENT: u8 = 0x04;
 
-impl ReplicaTag {
+impl BundleTag {
     /// The tag of a packet whose replication begins. Its kiosk is taken to be a few minutes old.
     pub const INITIAL: Self = Self {
         is_routed: false,

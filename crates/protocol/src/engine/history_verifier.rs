@@ -82,15 +82,15 @@ impl Source {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-struct CompletenessRecord {
+struct HistoryVerifierRecord {
     boot: BootIndex,
     /// The last boot that found records of each scope missing. They precede that boot's start.
     losses: BTreeMap<HistoryScope, BootIndex>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub(super) struct Completeness {
-    record: CompletenessRecord,
+pub(super) struct HistoryVerifier {
+    record: HistoryVerifierRecord,
     /// The sequence of the first history entry after the last loss that was found.
     loss_sequence: Option<u64>,
     /// The sources that have not answered in this boot.
@@ -117,21 +117,21 @@ pub(super) struct Completeness {
     restored_channel_count: usize,
 }
 
-impl Completeness {
+impl HistoryVerifier {
     /// Reads the record, and stores it with the index of this boot.
     pub fn load(
         store: &dyn Store,
         outbox: &mut Outbox,
         list: &ChannelList,
     ) -> Result<Self, StoreError> {
-        let stored_record = outbox.get(store, Key::Completeness)?;
+        let stored_record = outbox.get(store, Key::HistoryVerifier)?;
         let is_wiped = stored_record.is_none() && list.has_store && !list.channels.is_empty();
         let mut record = match stored_record {
             Some(record) => record,
             None => {
                 let (boot, loss) = (BootIndex::UNNUMBERED, outbox.get(store, Key::HistoryLoss)?);
                 let losses = loss.map(|()| (HistoryScope::All, boot)).into_iter().collect();
-                CompletenessRecord { boot, losses }
+                HistoryVerifierRecord { boot, losses }
             }
         };
         record.boot.0 += 1;
@@ -139,7 +139,7 @@ impl Completeness {
             record.losses.insert(HistoryScope::All, record.boot);
             outbox.put(Key::LossSequence, &0_u64);
         }
-        outbox.put(Key::Completeness, &record);
+        outbox.put(Key::HistoryVerifier, &record);
         let mut restored_boot = None;
         if list.is_restored {
             let key = Key::RestoredBoot(list.copy_nonce);
@@ -367,10 +367,10 @@ impl Completeness {
 impl Services {
     /// Stores that `source` has shown a payment or a signature which the store lacks.
     pub fn record_history_loss(&mut self, source: Source) {
-        let record = &mut self.completeness.record;
+        let record = &mut self.history_verifier.record;
         if record.losses.insert(source.get_scope(), record.boot) != Some(record.boot) {
-            self.outbox.put(Key::Completeness, record);
-            self.completeness.loss_sequence = Some(self.next_history_sequence);
+            self.outbox.put(Key::HistoryVerifier, record);
+            self.history_verifier.loss_sequence = Some(self.next_history_sequence);
             self.outbox.put(Key::LossSequence, &self.next_history_sequence);
         }
     }

@@ -6,7 +6,7 @@
 
 use super::clock::{Seconds, UNKNOWN_AGE_S};
 use crate::id::KioskId;
-use crate::wire::replication::{AgeCode, AgeReport, DeltaList, LandmarkId};
+use crate::wire::dtn::{AgeCode, AgeReport, DeltaList, LandmarkId};
 
 const MAX_LANDMARK_COUNT: usize = 1024;
 /// What crossing one link adds to an age.

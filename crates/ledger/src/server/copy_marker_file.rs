@@ -1,4 +1,4 @@
-//! `ledger.witness-NUMBER`: an empty file that tells the ledger's own directory from a copy.
+//! `ledger.copy_marker-NUMBER`: an empty file that tells the ledger's own directory from a copy.
 //!
 //! The database holds the hash of its metadata. It is renamed after each revision, so a restore has to
 //! create the old name again, even over the running directory.
@@ -14,13 +14,13 @@ use crate::directory::{hash_metadata, sync_parent_directory};
 
 const FILE_PREFIX: &str = "ledger.witness-";
 
-pub(super) struct WitnessFile {
+pub(super) struct CopyMarkerFile {
     path: PathBuf,
     digest: Digest,
 }
 
-impl WitnessFile {
-    /// Keeps the witness with the digest `expected` if its number is at most `revision_number`, as after
+impl CopyMarkerFile {
+    /// Keeps the copy marker with the digest `expected` if its number is at most `revision_number`, as after
     /// a crash before a rename. Otherwise it creates a new one. It removes all others.
     pub fn open(
         data_directory: &Path,

@@ -38,16 +38,16 @@ impl Services {
         if self.has_own_tag(id) {
             return Err(HistoryState::Lost);
         }
-        self.completeness.confirm_unpaid(HistoryScope::Received(None), BootIndex::MIN)
+        self.history_verifier.confirm_unpaid(HistoryScope::Received(None), BootIndex::MIN)
     }
 
     /// Notes that no earlier boot took the payment of `terms`, so that none can have refunded it. While
     /// the history is complete, that needs no record.
     pub fn record_new_sale(&mut self, terms: &Terms) {
         let scope = HistoryScope::Sent(Some(terms.payer.to_address()));
-        if self.completeness.confirm_unpaid(scope, BootIndex::MIN).is_err() {
+        if self.history_verifier.confirm_unpaid(scope, BootIndex::MIN).is_err() {
             let key = Key::FirstBoot(terms.payer, terms.payment_id);
-            self.outbox.put(key, &self.completeness.get_current_boot());
+            self.outbox.put(key, &self.history_verifier.get_current_boot());
         }
     }
 }
@@ -61,7 +61,7 @@ impl Scope<'_> {
     /// Whether an earlier boot `since` may date this node's payment `id` by its sale, and not by its
     /// first request. An unreadable record counts as one.
     pub fn may_be_refund(&self, id: PaymentId, since: BootIndex) -> bool {
-        since < self.services.completeness.get_current_boot()
+        since < self.services.history_verifier.get_current_boot()
             && !matches!(self.load_first_boot(self.services.identity.key(), id), Ok(BootIndex::MIN))
     }
 
@@ -78,6 +78,6 @@ impl Scope<'_> {
             self.services.outbox.put(Key::FirstBoot(sale.payee, id), &since);
         }
         let scope = HistoryScope::Sent(Some(sale.payer.to_address()));
-        Ok(self.services.completeness.get_state(scope, since))
+        Ok(self.services.history_verifier.get_state(scope, since))
     }
 }

@@ -30,7 +30,7 @@ use crate::state::{
 
 /// What an end stores. The committed state follows from it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct ReplicaRecord {
+pub(crate) struct ChannelCopyRecord {
     /// The newest state that the peer signed.
     pub evidence: SignedState,
     /// This end's list that was merged with `evidence.list`; present exactly when that is.
@@ -75,10 +75,10 @@ impl Merge {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct Replica {
+pub(crate) struct ChannelCopy {
     pub opening: Arc<Opening>,
     pub side: Side,
-    pub record: ReplicaRecord,
+    pub record: ChannelCopyRecord,
     pub state: ChannelState,
     pub state_hash: Digest,
     /// The funding locks received so far of a newer copy that this end must adopt.
@@ -90,7 +90,7 @@ pub(crate) struct Replica {
     opening_hash: Digest,
 }
 
-impl ReplicaRecord {
+impl ChannelCopyRecord {
     pub fn new(opening: &Opening) -> Self {
         let evidence = SignedState::new(opening);
         Self { evidence, last_list: None, pending_list: None, signature: None }
@@ -105,11 +105,11 @@ impl ReplicaRecord {
     }
 }
 
-impl Replica {
+impl ChannelCopy {
     pub fn new(
         opening: Arc<Opening>,
         side: Side,
-        record: ReplicaRecord,
+        record: ChannelCopyRecord,
     ) -> Result<Self, ListError> {
         let state = record.compute_state(side)?;
         let (opening_hash, state_hash) = (opening.to_digest(), state.to_digest());
@@ -128,7 +128,7 @@ impl Replica {
     }
 
     /// A replica of the same channel end whose committed state is `state`.
-    pub(super) fn with_state(&self, record: ReplicaRecord, state: ChannelState) -> Self {
+    pub(super) fn with_state(&self, record: ChannelCopyRecord, state: ChannelState) -> Self {
         let (opening, state_hash) = (self.opening.clone(), state.to_digest());
         Self {
             opening,
@@ -264,7 +264,7 @@ impl Replica {
 
     /// The redeems and ends of this end that the peer's signature of `version` confirms.
     fn list_countersigned(&self, version: u64) -> Vec<FundingEvent> {
-        let ReplicaRecord { evidence, last_list, pending_list, .. } = &self.record;
+        let ChannelCopyRecord { evidence, last_list, pending_list, .. } = &self.record;
         let lists = [(&evidence.state, last_list), (&self.state, pending_list)].into_iter();
         let events = lists.filter(|(base, _)| base.version < version).flat_map(|(base, list)| {
             iter_funding_events(base, self.side, self.side, list.as_deref().unwrap_or_default())

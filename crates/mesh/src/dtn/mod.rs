@@ -1,17 +1,17 @@
 //! Replication: delivery of the packets that have no live route. docs/replication.md describes it.
 //!
-//! Every node knows the age of its freshest report of each landmark. A replica records the lowest such
+//! Every node knows the age of its freshest report of each landmark. A bundle records the lowest such
 //! age that it has passed, and its holder offers it to all neighbors while its own age is not much
-//! higher. The destination ends the replicas with a token that only it and the source can compute.
+//! higher. The destination ends the bundles with a token that only it and the source can compute.
 
 mod ages;
 mod budget;
+mod bundle;
 mod clock;
 mod estimate;
 mod exchange;
 mod offers;
 mod quota;
-mod replica;
 mod session;
 mod store;
 
@@ -22,29 +22,29 @@ use meshpay_base::{Address, Instant, LinkId, NodeKind};
 
 use self::ages::{AgeTable, LINK_AGE_S};
 use self::budget::{Budget, Demand};
+pub(crate) use self::bundle::BundleId;
+use self::bundle::{Bundle, PhoneLocation};
 use self::clock::{Seconds, to_seconds};
 use self::quota::Quotas;
-pub(crate) use self::replica::ReplicaId;
-use self::replica::{PhoneLocation, Replica};
 use self::session::Session;
 use self::store::{Record, Store};
 use crate::expiring_map::ExpiringMap;
 use crate::id::KioskId;
 use crate::timer::{find_earliest, schedule_earliest};
+use crate::wire::dtn::{BundleTag, LandmarkId};
 use crate::wire::packet::Packet;
-use crate::wire::replication::{LandmarkId, ReplicaTag};
 use crate::{MeshConfig, Priority, PurgeToken};
 
 const PHONE_STORE_BYTES: usize = 1024 * 1024;
 const KIOSK_STORE_BYTES: usize = 2 * 1024 * 1024;
-/// In a town with more kiosks than this, the store and the default budget are larger. The replicas
+/// In a town with more kiosks than this, the store and the default budget are larger. The bundles
 /// that pass one node grow with the town's diameter.
 const BASE_KIOSK_COUNT: f32 = 16.0;
 const MAX_TOWN_SCALE: f32 = 2.0;
 const MAX_LOCATION_COUNT: usize = 1024;
 /// A phone with this many channel peers is a landmark.
 const MIN_HUB_PEER_COUNT: usize = 6;
-/// How long replicas wait to share an inventory, per neighbor. In a crowd, most neighbors get them
+/// How long bundles wait to share an inventory, per neighbor. In a crowd, most neighbors get them
 /// from others too.
 const BATCH_DELAY_PER_NEIGHBOR: Duration = Duration::from_millis(60);
 const MAX_BATCH_DELAY: Duration = Duration::from_secs(2);
@@ -57,12 +57,12 @@ pub(crate) struct Attachment {
     pub uplink: Option<LinkId>,
 }
 
-/// The replicas for which a live route may have appeared.
+/// The bundles for which a live route may have appeared.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Selection {
     /// One that has just arrived. `is_destination_local` if a host route leads to its destination.
     New {
-        id: ReplicaId,
+        id: BundleId,
         is_destination_local: bool,
     },
     Destination(Address),
@@ -75,7 +75,7 @@ pub(crate) struct Replicator {
     /// Present if this node is a landmark.
     landmark: Option<LandmarkId>,
     slack_s: Seconds,
-    /// Whether replicas go to other nodes than their destination.
+    /// Whether bundles go to other nodes than their destination.
     may_relay: bool,
     attachment: Attachment,
     /// Since when the node has reached a kiosk without a gap. `Seconds::MAX` while it reaches none.
@@ -88,14 +88,14 @@ pub(crate) struct Replicator {
     quotas: Quotas,
     /// The token of this node's latest replicated packet of each destination and topic.
     own_topics: ExpiringMap<(Address, u32), PurgeToken, 4096>,
-    /// When each prefix was first requested, so that two neighbors are not asked for one replica.
+    /// When each prefix was first requested, so that two neighbors are not asked for one bundle.
     requested_at: BTreeMap<u16, Instant>,
     inventory_sequence: u16,
-    /// The bits of closed sessions, which the next full scan clears in the replicas.
+    /// The bits of closed sessions, which the next full scan clears in the bundles.
     closed_bits: u64,
-    /// The replicas that arrived since the last flush.
-    new_ids: Vec<ReplicaId>,
-    /// When the rule is next applied to all replicas.
+    /// The bundles that arrived since the last flush.
+    new_ids: Vec<BundleId>,
+    /// When the rule is next applied to all bundles.
     scan_at: Option<Instant>,
     full_scan_at: Instant,
     flush_at: Option<Instant>,
@@ -171,33 +171,33 @@ impl Replicator {
     /// with a tag continues its replication here. `is_looked_up` if the kiosks do not know where
     /// its destination is.
     pub fn replicate(&mut self, now: Instant, packet: &mut Packet, is_looked_up: bool) {
-        let Some(id) = ReplicaId::from_packet(packet) else { return };
-        if let Some(replica) = self.store.get_mut(id) {
-            replica.is_routed = false;
-            replica.is_origin |= packet.is_local || replica.excess_level == 0;
+        let Some(id) = BundleId::from_packet(packet) else { return };
+        if let Some(bundle) = self.store.get_mut(id) {
+            bundle.is_routed = false;
+            bundle.is_origin |= packet.is_local || bundle.excess_level == 0;
             self.new_ids.push(id);
         } else if self.store.get_record(id).is_none() {
             let superseded = self.replace_own_topic(now, packet);
             if !packet.is_local {
-                self.quotas.label_replica(now, None, packet);
+                self.quotas.label_bundle(now, None, packet);
             }
             let mut copy = packet.clone();
-            copy.replica.get_or_insert(ReplicaTag { superseded, ..ReplicaTag::INITIAL });
+            copy.bundle.get_or_insert(BundleTag { superseded, ..BundleTag::INITIAL });
             self.insert(now, id, copy, !packet.is_relayed_excess());
         }
         let is_absent = is_looked_up && self.is_covered(now);
-        let tag = self.store.get_mut(id).map(|replica| {
-            replica.is_absent |= is_absent;
-            replica.build_tag(to_seconds(now), true)
+        let tag = self.store.get_mut(id).map(|bundle| {
+            bundle.is_absent |= is_absent;
+            bundle.build_tag(to_seconds(now), true)
         });
-        packet.replica = tag.or(packet.replica);
+        packet.bundle = tag.or(packet.bundle);
         schedule_earliest(&mut self.flush_at, now + exchange::URGENT_DELAY);
     }
 
     /// Stores `packet`, which a neighbor has passed on. Returns its id if it is new.
-    pub fn accept(&mut self, now: Instant, link: LinkId, mut packet: Packet) -> Option<ReplicaId> {
-        let id = ReplicaId::from_packet(&packet)?;
-        let tag = packet.replica?;
+    pub fn accept(&mut self, now: Instant, link: LinkId, mut packet: Packet) -> Option<BundleId> {
+        let id = BundleId::from_packet(&packet)?;
+        let tag = packet.bundle?;
         self.requested_at.remove(&id.get_prefix());
         if self.store.get_record(id).is_some() {
             return None;
@@ -208,14 +208,14 @@ impl Replicator {
         self.record_source(now, packet.source, tag.age_s);
         let sender = self.sessions.iter().find(|session| session.link == link);
         let sender_bit = sender.map_or(0, |session| session.bit);
-        self.quotas.label_replica(now, sender.map(|session| session.neighbor), &mut packet);
+        self.quotas.label_bundle(now, sender.map(|session| session.neighbor), &mut packet);
         self.insert(now, id, packet, false);
         let batch_delay = self.get_batch_delay();
-        let replica = self.store.get_mut(id)?;
-        replica.offered_bits = sender_bit;
-        let is_urgent = replica.is_urgent(to_seconds(now))
-            || replica.is_near(to_seconds(now))
-            || self.sessions.iter().any(|session| session.neighbor == replica.destination);
+        let bundle = self.store.get_mut(id)?;
+        bundle.offered_bits = sender_bit;
+        let is_urgent = bundle.is_urgent(to_seconds(now))
+            || bundle.is_near(to_seconds(now))
+            || self.sessions.iter().any(|session| session.neighbor == bundle.destination);
         let delay = if is_urgent { exchange::URGENT_DELAY } else { batch_delay / 20 };
         schedule_earliest(&mut self.flush_at, now + delay);
         Some(id)
@@ -223,7 +223,7 @@ impl Replicator {
 
     /// Records the delivery of the tagged `packet` to this node. Returns false for a duplicate.
     pub fn record_delivery(&mut self, packet: &Packet) -> bool {
-        let Some((id, commitment)) = ReplicaId::from_packet(packet).zip(packet.commitment) else {
+        let Some((id, commitment)) = BundleId::from_packet(packet).zip(packet.commitment) else {
             return true;
         };
         let is_new = self.store.get_record(id).is_none();
@@ -233,7 +233,7 @@ impl Replicator {
         is_new
     }
 
-    /// Ends the replicas that `token` opens, here and at the neighbors that hold them, apart from the
+    /// Ends the bundles that `token` opens, here and at the neighbors that hold them, apart from the
     /// one on `ingress`.
     pub fn purge(&mut self, now: Instant, token: PurgeToken, ingress: Option<LinkId>) {
         let Some(offered_bits) = self.store.purge(token) else { return };
@@ -255,15 +255,14 @@ impl Replicator {
         }
     }
 
-    /// Stops spreading the replica of `packet`, which has found a live route.
+    /// Stops spreading the bundle of `packet`, which has found a live route.
     pub fn mark_routed(&mut self, packet: &Packet) {
-        if let Some(replica) = ReplicaId::from_packet(packet).and_then(|id| self.store.get_mut(id))
-        {
-            replica.is_routed = true;
+        if let Some(bundle) = BundleId::from_packet(packet).and_then(|id| self.store.get_mut(id)) {
+            bundle.is_routed = true;
         }
     }
 
-    /// Copies for a kiosk's live routes of the replicas in `selection` for which `has_route`.
+    /// Copies for a kiosk's live routes of the bundles in `selection` for which `has_route`.
     pub fn take_routable(
         &mut self,
         now: Instant,
@@ -272,34 +271,34 @@ impl Replicator {
     ) -> Vec<Packet> {
         let now_s = to_seconds(now);
         let is_covered = self.is_covered(now);
-        let take = |replica: &mut Replica, is_destination_local: bool| {
+        let take = |bundle: &mut Bundle, is_destination_local: bool| {
             // The directory reports an absent phone's return, so no other copy needs to ask it.
-            let is_due = replica.may_route(now_s, is_destination_local)
-                && (is_destination_local || !(replica.is_absent && is_covered))
-                && replica.expires_at > now
-                && has_route(&replica.packet);
-            let mut copy = is_due.then(|| replica.take_routed_copy(now_s));
-            // In a connected town, most replicas are of packets that have arrived or were repeated.
-            let is_optional = is_covered && !is_destination_local && !replica.is_urgent(now_s);
+            let is_due = bundle.may_route(now_s, is_destination_local)
+                && (is_destination_local || !(bundle.is_absent && is_covered))
+                && bundle.expires_at > now
+                && has_route(&bundle.packet);
+            let mut copy = is_due.then(|| bundle.take_routed_copy(now_s));
+            // In a connected town, most bundles are of packets that have arrived or were repeated.
+            let is_optional = is_covered && !is_destination_local && !bundle.is_urgent(now_s);
             if let Some(copy) = copy.as_mut().filter(|_| is_optional) {
                 copy.priority = copy.priority.max(Priority::Background);
             }
-            replica.is_at_kiosk = true;
+            bundle.is_at_kiosk = true;
             copy
         };
         match selection {
             Selection::New { id, is_destination_local } => self
                 .store
                 .get_mut(id)
-                .and_then(|replica| take(replica, is_destination_local))
+                .and_then(|bundle| take(bundle, is_destination_local))
                 .into_iter()
                 .collect(),
             Selection::Destination(address) => {
-                let replicas = self.store.iter_destination_mut(address);
-                replicas.filter_map(|replica| take(replica, true)).collect()
+                let bundles = self.store.iter_destination_mut(address);
+                bundles.filter_map(|bundle| take(bundle, true)).collect()
             }
             Selection::All => {
-                self.store.iter_mut().filter_map(|replica| take(replica, false)).collect()
+                self.store.iter_mut().filter_map(|bundle| take(bundle, false)).collect()
             }
         }
     }
@@ -321,20 +320,20 @@ impl Replicator {
         previous.filter(|previous| *previous != token)
     }
 
-    fn insert(&mut self, now: Instant, id: ReplicaId, packet: Packet, is_origin: bool) {
+    fn insert(&mut self, now: Instant, id: BundleId, packet: Packet, is_origin: bool) {
         let Some(destination) = packet.destination.address else { return };
         let size_bytes = packet.get_size_bytes();
-        let mut replica = Replica::new(now, id, destination, packet);
-        replica.is_origin = is_origin;
-        replica.is_at_kiosk =
-            if is_origin { self.attachment.kiosk_count > 0 } else { replica.is_at_kiosk };
-        if replica.needs_location() {
-            self.locate_destination(now, &mut replica);
+        let mut bundle = Bundle::new(now, id, destination, packet);
+        bundle.is_origin = is_origin;
+        bundle.is_at_kiosk =
+            if is_origin { self.attachment.kiosk_count > 0 } else { bundle.is_at_kiosk };
+        if bundle.needs_location() {
+            self.locate_destination(now, &mut bundle);
         }
         // A hedge must not count as demand, or hedging would sustain itself. Nor must a flood in
         // a connected town.
-        if !replica.packet.is_urgent && (replica.excess_level == 0 || !self.is_covered(now)) {
-            self.demand.add_replica(now);
+        if !bundle.packet.is_urgent && (bundle.excess_level == 0 || !self.is_covered(now)) {
+            self.demand.add_bundle(now);
             // A district looks like the whole town until a report of the others arrives.
             if self.demand.is_steady(now) || !self.is_covered(now) {
                 self.budget.earn_report_credit(size_bytes);
@@ -343,7 +342,7 @@ impl Replicator {
         }
         self.budget.record_coverage(now, self.is_covered(now));
         self.stored_count += 1;
-        self.store.insert(now, replica);
+        self.store.insert(now, bundle);
         self.new_ids.push(id);
     }
 

@@ -4,17 +4,17 @@ use meshpay_base::{Address, Instant};
 
 use super::clock::{Seconds, UNKNOWN_AGE_S, to_seconds};
 use crate::id::{KioskId, hash_bytes};
+use crate::wire::dtn::{AgeCode, BundleTag, Commitment, LandmarkId, hash_parts};
 use crate::wire::packet::Packet;
-use crate::wire::replication::{AgeCode, Commitment, LandmarkId, ReplicaTag, hash_parts};
 use crate::{Priority, Spread};
 
-/// A phone may have walked from its last known kiosk: the area that gets replicas grows by one second
+/// A phone may have walked from its last known kiosk: the area that gets bundles grows by one second
 /// of age per this many seconds of the location's age.
 const LOCATION_AGE_PER_RADIUS: Seconds = 5;
 const MAX_RADIUS_S: Seconds = 100;
 /// A location near another kiosk must be this much later: a phone between two alternates.
 const MIN_LOCATION_GAIN_S: Seconds = 20;
-/// How long a node whose live routes cover the town spreads a replica that began at it, and how long
+/// How long a node whose live routes cover the town spreads a bundle that began at it, and how long
 /// it keeps any other.
 const COVERED_SPREAD_TIME_S: Seconds = 30;
 const COVERED_RETENTION_S: Seconds = 60;
@@ -22,14 +22,14 @@ const COVERED_RETENTION_S: Seconds = 60;
 /// without progress: the best age may have been a lucky one.
 const BEST_AGE_PER_SLACK: Seconds = 32;
 const IDLE_SLACK_PERCENT: i32 = 25;
-/// A replica stops spreading after this long without progress, plus its best age and radius up to the bonus.
+/// A bundle stops spreading after this long without progress, plus its best age and radius up to the bonus.
 const BASE_IDLE_TIME_S: Seconds = 120;
 const MAX_IDLE_BONUS_S: Seconds = 180;
 const MAX_UNTARGETED_TIME_S: Seconds = 120;
 const MAX_EPIDEMIC_IDLE_TIME_S: Seconds = 1800;
 
 const ROUTE_RETRY_DELAY_S: Seconds = 2;
-/// The slack of an urgent replica, which no budget shrinks.
+/// The slack of an urgent bundle, which no budget shrinks.
 const URGENT_SLACK_S: Seconds = 20;
 const MAX_URGENT_AGE_S: Seconds = 4;
 const MAX_NEAR_AGE_S: Seconds = 20;
@@ -37,9 +37,9 @@ const MAX_NEAR_AGE_S: Seconds = 20;
 /// Names a packet in all stores: 16 bits of its commitment, then 48 bits of a hash of its content.
 /// So a purge finds it, and an altered copy cannot pass for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct ReplicaId(pub u64);
+pub(crate) struct BundleId(pub u64);
 
-impl ReplicaId {
+impl BundleId {
     /// `None` if `packet` may not be carried.
     pub fn from_packet(packet: &Packet) -> Option<Self> {
         let commitment = packet.commitment?;
@@ -81,22 +81,22 @@ pub(crate) fn compute_radius_s(location_age_s: Seconds) -> Seconds {
     (location_age_s / LOCATION_AGE_PER_RADIUS).min(MAX_RADIUS_S)
 }
 
-/// What the rule needs to know of the node that holds a replica.
+/// What the rule needs to know of the node that holds a bundle.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Holder {
     pub now: Seconds,
-    /// How much older than a replica's best report the holder's may be.
+    /// How much older than a bundle's best report the holder's may be.
     pub slack_s: Seconds,
     /// Whether the holder's live routes lead to most kiosks. What they cannot deliver has a destination
     /// that is off or out of range, which a flood would not find either.
     pub is_covered: bool,
-    /// Whether the holder floods urgent replicas.
+    /// Whether the holder floods urgent bundles.
     pub is_hedging: bool,
-    /// Without a report of any kiosk, nothing shows progress, and a replica spreads until it expires.
+    /// Without a report of any kiosk, nothing shows progress, and a bundle spreads until it expires.
     pub has_kiosk_age: bool,
 }
 
-/// A replica cannot spread while the age of its target exceeds `max_age_s`, plus the holder's slack
+/// A bundle cannot spread while the age of its target exceeds `max_age_s`, plus the holder's slack
 /// if `adds_slack`.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct WakeCondition {
@@ -110,18 +110,18 @@ impl WakeCondition {
 
 /// The fields that every scan of the store reads come first, and the packet is boxed.
 #[derive(Debug)]
-pub(crate) struct Replica {
-    pub id: ReplicaId,
-    /// Bit `i` is set once the neighbor of session `i` was offered this replica.
+pub(crate) struct Bundle {
+    pub id: BundleId,
+    /// Bit `i` is set once the neighbor of session `i` was offered this bundle.
     pub offered_bits: u64,
     pub expires_at: Instant,
-    /// The landmark that the replica moves toward.
+    /// The landmark that the bundle moves toward.
     pub target: Option<LandmarkId>,
     best_age_s: Seconds,
     improved_at: Seconds,
     /// Present if `target` is a kiosk that the destination was near at that time.
     located_at: Option<Seconds>,
-    /// When the replica last could spread.
+    /// When the bundle last could spread.
     pub active_at: Seconds,
     pub created_at: Seconds,
     /// When the rule was last applied.
@@ -132,7 +132,7 @@ pub(crate) struct Replica {
     pub priority: Priority,
     spread: Spread,
     is_marked_urgent: bool,
-    /// Whether the replication began at this node, which keeps the replica longest.
+    /// Whether the replication began at this node, which keeps the bundle longest.
     pub is_origin: bool,
     /// How far the packet's label is beyond the quota.
     pub excess_level: u8,
@@ -140,11 +140,11 @@ pub(crate) struct Replica {
     pub is_copied: bool,
     /// Whether a copy has left on a live route, and is stored wherever that route ends.
     pub is_routed: bool,
-    /// See [`ReplicaTag::is_at_kiosk`].
+    /// See [`BundleTag::is_at_kiosk`].
     pub is_at_kiosk: bool,
-    /// See [`ReplicaTag::is_absent`].
+    /// See [`BundleTag::is_absent`].
     pub is_absent: bool,
-    /// Whether a phone has offered the replica to its uplink, because no kiosk had it.
+    /// Whether a phone has offered the bundle to its uplink, because no kiosk had it.
     pub is_handed_up: bool,
     /// How often this node has sent a copy on a live route, and when it may send the next.
     route_count: u8,
@@ -152,12 +152,12 @@ pub(crate) struct Replica {
     pub packet: Box<Packet>,
 }
 
-impl Replica {
-    /// A replica of `packet`, which continues the packet's tag if it has one.
-    pub fn new(now: Instant, id: ReplicaId, destination: Address, packet: Packet) -> Self {
+impl Bundle {
+    /// A bundle of `packet`, which continues the packet's tag if it has one.
+    pub fn new(now: Instant, id: BundleId, destination: Address, packet: Packet) -> Self {
         let now = to_seconds(now);
         let decode_age = |code: AgeCode| code.to_seconds().unwrap_or(UNKNOWN_AGE_S);
-        let tag = packet.replica.unwrap_or(ReplicaTag::INITIAL);
+        let tag = packet.bundle.unwrap_or(BundleTag::INITIAL);
         let is_for_phone = packet.destination.get_phone().is_some() && !tag.is_for_hub;
         Self {
             id,
@@ -178,7 +178,7 @@ impl Replica {
             stored_at: now,
             priority: match packet.priority {
                 _ if tag.is_resolution => Priority::Resolve,
-                Priority::Replica => Priority::RemoteLock,
+                Priority::Bundle => Priority::RemoteLock,
                 priority => priority,
             },
             spread: packet.spread,
@@ -236,7 +236,7 @@ impl Replica {
     }
 
     /// The age gradient. Given the age of the holder's report of the target, returns whether every
-    /// neighbor is to be offered the replica.
+    /// neighbor is to be offered the bundle.
     pub fn apply_gradient(&mut self, holder: Holder, age_s: Seconds) -> bool {
         let Holder { now, slack_s, is_covered, is_hedging, has_kiosk_age } = holder;
         if is_covered && (self.spread != Spread::Epidemic || self.excess_level > 0) {
@@ -262,7 +262,7 @@ impl Replica {
         !has_stopped && (self.is_origin || age_s <= self.compute_max_age_s(now, slack_s))
     }
 
-    /// When the replica may next spread, until the time `end`.
+    /// When the bundle may next spread, until the time `end`.
     pub fn compute_wake_condition(&self, holder: Holder, end: Seconds) -> WakeCondition {
         if holder.is_covered
             || !holder.has_kiosk_age
@@ -279,7 +279,7 @@ impl Replica {
         }
     }
 
-    /// The highest age of the target at which a holder with `slack_s` offers the replica.
+    /// The highest age of the target at which a holder with `slack_s` offers the bundle.
     fn compute_max_age_s(&self, now: Seconds, slack_s: Seconds) -> Seconds {
         let Some(factor) = self.get_spread_factor() else { return Seconds::MAX };
         let idle_time_s = (now - self.improved_at).min(self.get_max_idle_time_s(now));
@@ -301,7 +301,7 @@ impl Replica {
         self.located_at.map_or(0, |at| compute_radius_s(now - at))
     }
 
-    /// How long the replica spreads without progress.
+    /// How long the bundle spreads without progress.
     fn get_max_idle_time_s(&self, now: Seconds) -> Seconds {
         let Some(factor) = self.get_spread_factor() else { return MAX_EPIDEMIC_IDLE_TIME_S };
         // Without a target this is an epidemic, which soon reaches a node that has seen the phone.
@@ -313,23 +313,23 @@ impl Replica {
     }
 
     /// Whether a holder with `age_s` is the nearest so far. Most contacts last seconds, so such a
-    /// replica does not wait for a batch.
+    /// bundle does not wait for a batch.
     pub fn makes_progress(&self, age_s: Seconds) -> bool {
         age_s < self.best_age_s
     }
 
-    /// Whether a person still waits for the replica.
+    /// Whether a person still waits for the bundle.
     pub fn is_urgent(&self, now: Seconds) -> bool {
         self.is_marked_urgent && now - self.created_at <= MAX_URGENT_AGE_S
     }
 
-    /// Whether the replica is new and its target so near that batches would be most of its delay.
+    /// Whether the bundle is new and its target so near that batches would be most of its delay.
     pub fn is_near(&self, now: Seconds) -> bool {
         now - self.created_at <= MAX_URGENT_AGE_S && self.best_age_s <= MAX_NEAR_AGE_S
     }
 
     /// Whether a kiosk may send a copy on a live route. Of the kiosks that reach each other, only the
-    /// first to get the replica does so, and the one at which a route has failed.
+    /// first to get the bundle does so, and the one at which a route has failed.
     pub fn may_route(&self, now: Seconds, is_destination_local: bool) -> bool {
         let is_responsible = is_destination_local || self.is_origin || !self.is_at_kiosk;
         is_responsible && !self.is_routed && self.routable_at <= now
@@ -347,13 +347,13 @@ impl Replica {
     pub fn copy_packet(&self, now: Seconds, is_routed: bool) -> Packet {
         let mut packet = (*self.packet).clone();
         packet.restart();
-        packet.priority = if is_routed { self.priority } else { Priority::Replica };
-        packet.replica = Some(self.build_tag(now, is_routed));
+        packet.priority = if is_routed { self.priority } else { Priority::Bundle };
+        packet.bundle = Some(self.build_tag(now, is_routed));
         packet
     }
 
-    pub fn build_tag(&self, now: Seconds, is_routed: bool) -> ReplicaTag {
-        ReplicaTag {
+    pub fn build_tag(&self, now: Seconds, is_routed: bool) -> BundleTag {
+        BundleTag {
             is_routed,
             is_at_kiosk: self.is_at_kiosk,
             is_absent: self.is_absent,
@@ -363,11 +363,11 @@ impl Replica {
             best_age: AgeCode::from_seconds(self.best_age_s),
             idle_time: AgeCode::from_seconds(now - self.improved_at),
             location_age: AgeCode::from_seconds(self.located_at.map_or(0, |at| now - at)),
-            superseded: self.packet.replica.and_then(|tag| tag.superseded),
+            superseded: self.packet.bundle.and_then(|tag| tag.superseded),
         }
     }
 
-    /// Whether the token behind `commitment` ends this replica.
+    /// Whether the token behind `commitment` ends this bundle.
     pub fn is_purged_by(&self, commitment: Commitment) -> bool {
         self.packet.commitment == Some(commitment)
     }
@@ -386,7 +386,7 @@ mod tests {
 
     proptest! {
         #[test]
-        fn wake_condition_never_hides_a_replica_that_would_spread(
+        fn wake_condition_never_hides_a_bundle_that_would_spread(
             best_age_s in 0..600, idle_time_s in 0..400, delay_s in 0..=120, slack_s in 0..300,
             spread in prop::sample::select(vec![Spread::Narrow, Spread::Wide, Spread::Epidemic]),
         ) {
@@ -395,12 +395,12 @@ mod tests {
             let endpoint = Endpoint::new(address, Some(KioskId(7)));
             for age_s in (0..1500).step_by(7) {
                 let packet = Packet::new(Priority::Lock, endpoint, endpoint, Instant(u64::MAX), Vec::new());
-                let mut replica = Replica::new(Instant(0), ReplicaId(1), address, Packet { spread, ..packet });
-                replica.apply_gradient(create_holder(0, 0), best_age_s);
-                let condition = replica.compute_wake_condition(create_holder(idle_time_s, 0), end);
+                let mut bundle = Bundle::new(Instant(0), BundleId(1), address, Packet { spread, ..packet });
+                bundle.apply_gradient(create_holder(0, 0), best_age_s);
+                let condition = bundle.compute_wake_condition(create_holder(idle_time_s, 0), end);
                 let is_awake = age_s - slack_s * Seconds::from(condition.adds_slack) <= condition.max_age_s;
                 let holder = create_holder(idle_time_s + delay_s, slack_s);
-                prop_assert!(is_awake || !replica.apply_gradient(holder, age_s), "age_s is {age_s}");
+                prop_assert!(is_awake || !bundle.apply_gradient(holder, age_s), "age_s is {age_s}");
             }
         }
     }

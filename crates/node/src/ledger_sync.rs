@@ -1,9 +1,9 @@
-//! When the node visits the ledger, and which client requests each visit answers.
+//! When the node syncs with the ledger, and which client requests each sync answers.
 
 use std::time::Duration;
 
 use meshpay_base::{Instant, Now};
-use meshpay_protocol::ledger::{AccountView, Action, ProposalRefusal, Signed, VisitNonce};
+use meshpay_protocol::ledger::{AccountView, Action, ProposalRefusal, Signed, SyncNonce};
 use meshpay_protocol::state::Opening;
 use meshpay_protocol::{
     Amount, Engine, NodeKey, ProposalView, RequestError, Store, StoreError, ViewError,
@@ -13,9 +13,9 @@ use crate::api::ApiError;
 use crate::io::{Output, RequestId};
 use crate::scope::Scope;
 
-/// The least time between two visits that no client asked for.
+/// The least time between two syncs that no client asked for.
 const MIN_INTERVAL: Duration = Duration::from_millis(250);
-/// A node that waits for an update visits again after this fraction of its wait so far, but not before
+/// A node that waits for an update syncs again after this fraction of its wait so far, but not before
 /// [`MIN_POLL_INTERVAL`] or after its configured interval.
 const POLL_DIVISOR: u32 = 4;
 const MIN_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -23,7 +23,7 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_RETRY_INTERVAL: Duration = Duration::from_secs(15);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(600);
 
-/// What a client wants of a visit.
+/// What a client wants of a sync.
 #[derive(Debug)]
 pub(crate) enum LedgerRequest {
     Synchronize,
@@ -37,29 +37,29 @@ pub(crate) enum LedgerRequest {
 /// A request that the ledger has carried out, or why it has not.
 type RequestOutcome = (RequestId, Result<LedgerRequest, ApiError>);
 
-/// A request in a running visit, with the index of its action if it has one.
+/// A request in a running sync, with the index of its action if it has one.
 type RunningRequest = (RequestId, LedgerRequest, Option<u32>);
 
 #[derive(Debug)]
-pub(crate) struct Visits {
+pub(crate) struct LedgerSync {
     next_at: Instant,
     earliest_at: Instant,
-    /// When a client or the engine last asked for a visit.
+    /// When a client or the engine last asked for a sync.
     requested_at: Instant,
     failure_count: u32,
     waiting: Vec<(RequestId, LedgerRequest)>,
     /// The node's own answers to the proposals of the last view. The ledger ignores outdated ones.
     answers: Vec<Action>,
-    /// The indices of the channel peers' actions in the last visit.
+    /// The indices of the channel peers' actions in the last sync.
     forwarded_indices: Vec<u32>,
-    running: Option<(VisitNonce, Vec<RunningRequest>)>,
+    running: Option<(SyncNonce, Vec<RunningRequest>)>,
     /// Whether this boot's last view showed an account.
     has_account: Option<bool>,
     /// Why the ledger that answered last is not this wallet's.
     pub mismatch: Option<String>,
 }
 
-impl Visits {
+impl LedgerSync {
     pub fn new(now: Instant) -> Self {
         Self {
             next_at: now,
@@ -80,8 +80,8 @@ impl Visits {
         (self.next_at, self.requested_at) = (now, now);
     }
 
-    /// Brings the next visit forward.
-    pub fn request_visit(&mut self, now: Instant) {
+    /// Brings the next sync forward.
+    pub fn request_sync(&mut self, now: Instant) {
         self.next_at = self.next_at.min(now.max(self.earliest_at));
         self.requested_at = now;
     }
@@ -90,7 +90,7 @@ impl Visits {
         self.running.is_none().then_some(self.next_at)
     }
 
-    pub fn start_due_visit(&mut self, scope: &mut Scope, now: Instant) {
+    pub fn start_due_sync(&mut self, scope: &mut Scope, now: Instant) {
         if self.get_next_deadline().is_none_or(|deadline| now < deadline) {
             return;
         }
@@ -107,19 +107,19 @@ impl Visits {
             requests.push((id, request, action_index));
         }
         actions.extend(self.answers.iter().cloned());
-        let visit = scope.engine.prepare_visit(actions);
+        let sync_request = scope.engine.prepare_sync(actions);
         self.forwarded_indices = (0..)
-            .zip(&visit.body.actions)
+            .zip(&sync_request.body.actions)
             .filter_map(|(index, action)| matches!(action, Action::Forward(_)).then_some(index))
             .collect();
-        self.running = Some((visit.body.nonce, requests));
+        self.running = Some((sync_request.body.nonce, requests));
         self.earliest_at = now + MIN_INTERVAL;
         self.next_at = now + MAX_RETRY_INTERVAL;
-        scope.outputs.push_when_durable(scope.engine, Output::Ledger(Box::new(visit)));
+        scope.outputs.push_when_durable(scope.engine, Output::Ledger(Box::new(sync_request)));
     }
 
-    /// Applies the ledger's `answer`. Returns the outcome of each client request of the visit.
-    pub fn finish_visit(
+    /// Applies the ledger's `answer`. Returns the outcome of each client request of the sync.
+    pub fn finish_sync(
         &mut self,
         scope: &mut Scope,
         now: Now,
@@ -132,9 +132,9 @@ impl Visits {
             Err(error) => Err(error),
         };
         if view.is_err() {
-            scope.call_engine(now, store, |engine, context| engine.handle_visit_failure(context));
+            scope.call_engine(now, store, |engine, context| engine.handle_sync_failure(context));
         }
-        self.schedule_visit(scope, now.monotonic, view.as_ref().ok());
+        self.schedule_sync(scope, now.monotonic, view.as_ref().ok());
         let mut outcomes = Vec::new();
         for (id, request, action_index) in requests {
             let is_unsent = action_index.is_none() && needs_account(&request, scope.key);
@@ -167,7 +167,7 @@ impl Visits {
         scope: &mut Scope,
         now: Now,
         store: &dyn Store,
-        nonce: VisitNonce,
+        nonce: SyncNonce,
         signed: Signed<AccountView>,
     ) -> Result<Result<AccountView, ApiError>, StoreError> {
         let result = scope.call_engine(now, store, |engine, context| {
@@ -189,7 +189,7 @@ impl Visits {
         })
     }
 
-    fn schedule_visit(&mut self, scope: &mut Scope, now: Instant, view: Option<&AccountView>) {
+    fn schedule_sync(&mut self, scope: &mut Scope, now: Instant, view: Option<&AccountView>) {
         let Some(view) = view else {
             let interval = MIN_RETRY_INTERVAL.saturating_mul(1 << self.failure_count.min(8));
             self.failure_count += 1;
@@ -227,7 +227,7 @@ fn needs_account(request: &LedgerRequest, own_key: NodeKey) -> bool {
     }
 }
 
-/// What the next visit sends for a `request` that has waited for `view`.
+/// What the next sync sends for a `request` that has waited for `view`.
 fn check_account(request: LedgerRequest, view: &AccountView) -> Result<LedgerRequest, ApiError> {
     let request = match request {
         _ if view.balance.is_some() => return Ok(request),
@@ -243,7 +243,7 @@ fn check_account(request: LedgerRequest, view: &AccountView) -> Result<LedgerReq
     Ok(request)
 }
 
-/// Whether the visit that ended with `view` has carried out `request`.
+/// Whether the sync that ended with `view` has carried out `request`.
 fn check_request(
     request: &LedgerRequest,
     action_index: Option<u32>,

@@ -1,13 +1,13 @@
-//! Bounds what one neighbor's replicas can displace.
+//! Bounds what one neighbor's bundles can displace.
 //!
-//! A replica does not prove its source, so the quota is per neighbor. What exceeds it gets a higher
+//! A bundle does not prove its source, so the quota is per neighbor. What exceeds it gets a higher
 //! label, and is not refused: an honest carrier may bring a whole store at once.
 
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant};
 
-use super::replica::Replica;
+use super::bundle::Bundle;
 use crate::Spread;
 use crate::expiring_map::ExpiringMap;
 use crate::meter::{Meter, RateLabel};
@@ -18,9 +18,9 @@ const WINDOW: Duration = Duration::from_secs(120);
 const QUOTA_BYTES: f32 = 48.0 * 1024.0;
 /// Of all neighbors together, so that this node does not pass on a flood that has many carriers.
 const TOTAL_QUOTA_BYTES: f32 = 2.0 * QUOTA_BYTES;
-/// A replica costs about this much in a store and in inventories, whatever its payload.
+/// A bundle costs about this much in a store and in inventories, whatever its payload.
 const MIN_COST_BYTES: usize = 256;
-/// How far a replica spreads if it is narrow, wide, without a target, or an epidemic. Each of these
+/// How far a bundle spreads if it is narrow, wide, without a target, or an epidemic. Each of these
 /// classes has its own meters.
 const COPY_FACTORS: [usize; 4] = [1, 3, 4, 16];
 
@@ -31,9 +31,9 @@ pub(super) struct Quotas {
 }
 
 impl Quotas {
-    /// Counts the new replica `packet` against `neighbor`, and raises its label. Without a
+    /// Counts the new bundle `packet` against `neighbor`, and raises its label. Without a
     /// `neighbor`, it is a relayed packet that this node replicates.
-    pub fn label_replica(&mut self, now: Instant, neighbor: Option<Address>, packet: &mut Packet) {
+    pub fn label_bundle(&mut self, now: Instant, neighbor: Option<Address>, packet: &mut Packet) {
         let class = match packet.spread {
             Spread::Epidemic => 3,
             _ if packet.destination.kiosk.is_none() => 2,
@@ -50,10 +50,10 @@ impl Quotas {
     }
 }
 
-/// What `replica` may use of the unspent `budget_share`, scaled to at most 1. Each excess level
+/// What `bundle` may use of the unspent `budget_share`, scaled to at most 1. Each excess level
 /// leaves more of the budget to the lower ones.
-pub(super) fn limit_budget_share(replica: &Replica, budget_share: f32) -> f32 {
+pub(super) fn limit_budget_share(bundle: &Bundle, budget_share: f32) -> f32 {
     let usable_share =
-        1.0 - f32::from(replica.excess_level) / f32::from(RateLabel::MAX.get_excess_level());
+        1.0 - f32::from(bundle.excess_level) / f32::from(RateLabel::MAX.get_excess_level());
     if usable_share > 0.0 { 1.0 - (1.0 - budget_share) / usable_share } else { 0.0 }
 }

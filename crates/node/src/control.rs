@@ -11,7 +11,7 @@ use crate::probes::ProbeMessage;
 use crate::reservations::ReservationMessage;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Advice {
+pub(crate) enum ControlMessage {
     /// A router's message, with the keys of relays that it names.
     Routing(Vec<u8>, Vec<NodeKey>),
     Probe(ProbeMessage),
@@ -24,7 +24,7 @@ pub(crate) enum Advice {
     PaidIds(u64, PaidIdPage),
 }
 
-impl Advice {
+impl ControlMessage {
     pub fn is_well_formed(&self) -> bool {
         match self {
             Self::Routing(_, keys) | Self::Keys(keys) => keys.len() <= MAX_KEY_COUNT,
@@ -47,14 +47,23 @@ pub(crate) enum KeyUse {
 
 impl KeyUse {
     /// Addresses a request for keys, or its reply.
-    pub fn address_advice(self, receiver: Address, advice: Advice) -> OutgoingAdvice {
+    pub fn address_control_message(
+        self,
+        receiver: Address,
+        control: ControlMessage,
+    ) -> OutgoingControlMessage {
         let outgoing = match self {
             Self::Table => {
-                OutgoingAdvice::new(receiver, Priority::Upkeep, Disclosure::Public, advice)
+                OutgoingControlMessage::new(receiver, Priority::Upkeep, Disclosure::Public, control)
             }
-            _ => OutgoingAdvice::new(receiver, Priority::Discovery, Disclosure::Private, advice),
+            _ => OutgoingControlMessage::new(
+                receiver,
+                Priority::Discovery,
+                Disclosure::Private,
+                control,
+            ),
         };
-        OutgoingAdvice { is_carried: self == Self::CarriedRoute, ..outgoing }
+        OutgoingControlMessage { is_carried: self == Self::CarriedRoute, ..outgoing }
     }
 }
 
@@ -72,23 +81,23 @@ pub(crate) enum Disclosure {
 }
 
 #[derive(Debug)]
-pub(crate) struct OutgoingAdvice {
+pub(crate) struct OutgoingControlMessage {
     pub receiver: Address,
     pub locator: Option<Locator>,
     pub priority: Priority,
     pub disclosure: Disclosure,
     /// Whether nodes store and carry the message if it has no live route.
     pub is_carried: bool,
-    pub advice: Advice,
+    pub control: ControlMessage,
 }
 
-impl OutgoingAdvice {
+impl OutgoingControlMessage {
     pub fn new(
         receiver: Address,
         priority: Priority,
         disclosure: Disclosure,
-        advice: Advice,
+        control: ControlMessage,
     ) -> Self {
-        Self { receiver, locator: None, priority, disclosure, is_carried: false, advice }
+        Self { receiver, locator: None, priority, disclosure, is_carried: false, control }
     }
 }
