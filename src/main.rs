@@ -20,7 +20,7 @@ use clap::{Parser, Subcommand};
 use meshpay_runtime::model::{ErrorBody, ErrorCode};
 
 /// The system allocator takes a sixth of a simulation's time. Huge pages are off, since they would
-/// add 5 MiB to every node process (`journal/simulator-speed.md`).
+/// add 5 MiB to every node process (`journal/measurements/simulator-speed.md`).
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 

@@ -47,7 +47,7 @@ pub struct Args {
     /// Stop at the end of the storm. The on-time shares are the same, but no promise is checked
     /// and no final_channels.csv is written
     // It halves the time of a five-minute storm. It is off because the promises can be judged only
-    // after the drain; turn it on for parameter sweeps (`journal/simulator-speed.md`).
+    // after the drain; turn it on for parameter sweeps (`journal/measurements/simulator-speed.md`).
     #[arg(long, conflicts_with = "fuzz")]
     skip_drain: bool,
     /// Change a setting of every node, such as max_hop_count=4. Repeatable

@@ -1,5 +1,5 @@
 //! Transparent huge pages for a large simulation, whose time goes mostly to cache and TLB misses
-//! (`journal/simulator-speed.md`).
+//! (`journal/measurements/simulator-speed.md`).
 
 use std::os::unix::process::CommandExt;
 use std::process::Command;

@@ -124,7 +124,7 @@ pub async fn create_invoice(
     Some(record.invoices.len() - 1)
 }
 
-/// Pays as `docs/api.md` prescribes, and returns the order's index. The first API call disconnects
+/// Pays as `docs/reference/api.md` prescribes, and returns the order's index. The first API call disconnects
 /// after `timeout`.
 pub async fn pay_order(
     network: &Arc<Network>,

@@ -94,7 +94,7 @@ impl Node {
         self.home.get_directory().with_extension(extension)
     }
 
-    /// Saves what `docs/wallet.md` tells a user to keep.
+    /// Saves what `docs/guide/wallet.md` tells a user to keep.
     fn back_up_wallet(&self) {
         let phrase = run_command(&["phrase", "--home", self.get_home_text()]).unwrap();
         fs::write(self.get_backup_path("phrase"), phrase).unwrap();

@@ -250,7 +250,7 @@ fn image_without_a_channel_states_its_money_as_an_estimate() {
     assert_eq!(balance["is_owned_estimated"], true, "{} is not 7000", balance["owned_cents"]);
 }
 
-/// A known issue (`journal/unverified-balance-without-its-mark.md`).
+/// A known issue (`journal/bugs/unverified-balance-without-its-mark.md`).
 #[test]
 #[should_panic(expected = "an old figure is stated as certain")]
 fn image_that_lacks_a_second_channel_states_its_money_as_an_estimate() {
@@ -287,7 +287,7 @@ fn count_channels(node: &Node) -> usize {
     node.run_json(&["channel", "list"]).as_array().unwrap().len()
 }
 
-/// A known issue (`journal/image-lacks-a-neighbors-channel.md`).
+/// A known issue (`journal/bugs/image-lacks-a-neighbors-channel.md`).
 #[test]
 #[should_panic(expected = "the channel is still unknown")]
 fn image_that_no_peer_exposes_learns_its_later_channel_from_a_neighbor() {

@@ -1,4 +1,4 @@
-//! A vendor's sales beside a channel that only the ledger can end (`journal/invoice-beside-frozen-channel.md`).
+//! A vendor's sales beside a channel that only the ledger can end (`journal/bugs/invoice-beside-frozen-channel.md`).
 
 use crate::closes::{close_channel, find_channel, restore_from_phrase, wait_for_payout};
 use crate::network::{Network, get_text};
@@ -48,7 +48,7 @@ fn invoice_does_not_wait_for_a_channel_whose_consent_precedes_its_boot() {
     assert_eq!(find_channel(&network, VENDOR, 2)["phase"], "closing");
 }
 
-/// See `journal/refund-beside-frozen-channel.md`.
+/// See `journal/bugs/refund-beside-frozen-channel.md`.
 #[test]
 fn invoice_of_the_closing_boot_is_final_with_every_peer_in_contact() {
     let mut network = Network::start_line(3);
@@ -81,7 +81,7 @@ pub fn start_restored_beside_closed_channel() -> Network {
     network
 }
 
-/// See `journal/invoice-after-an-isolated-boot.md`.
+/// See `journal/bugs/invoice-after-an-isolated-boot.md`.
 #[test]
 fn invoice_is_final_after_a_boot_without_the_peer_of_a_closed_channel() {
     // In about 3 of 10 networks the vendor freezes the channel in time, so each attempt starts a new one.

@@ -137,7 +137,7 @@ fn kiosk_that_is_restored_without_its_list_or_the_ledger_keeps_its_kind() {
     assert_eq!(node.run_json(&["status"])["node"]["kind"], "kiosk", "the kiosk runs as a phone");
 }
 
-/// A known issue (`journal/foreign-files-in-a-home.md`). Whoever can open the directory can lock it.
+/// A known issue (`journal/bugs/foreign-files-in-a-home.md`). Whoever can open the directory can lock it.
 #[test]
 #[should_panic(expected = "other users can lock the home")]
 fn other_users_cannot_lock_a_home_that_holds_a_public_file() {

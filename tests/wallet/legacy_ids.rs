@@ -94,7 +94,7 @@ fn payee_lists_every_page_of_paid_ids_only_to_their_payer() {
     }
 }
 
-/// A known issue (`journal/forced-batch-of-version-2.md`).
+/// A known issue (`journal/bugs/forced-batch-of-version-2.md`).
 #[test]
 #[should_panic(expected = "the batch has paid twice")]
 fn forced_batch_finds_a_payment_of_version_2_under_another_spelling() {

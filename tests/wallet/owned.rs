@@ -142,7 +142,7 @@ fn restore_home_from_before_payout() -> Network {
     network
 }
 
-/// A known issue (`journal/owned-money-from-one-source.md`).
+/// A known issue (`journal/bugs/owned-money-from-one-source.md`).
 #[test]
 #[should_panic(expected = "the payout is counted")]
 fn old_home_counts_the_payout_of_a_close_that_it_has_not_seen() {

@@ -1,4 +1,4 @@
-//! What strangers learn of a payment (`docs/threat-model.md`).
+//! What strangers learn of a payment (`docs/internals/threat-model.md`).
 //!
 //! ```text
 //! radio:     payer - responder - relay - relay - relay - payee

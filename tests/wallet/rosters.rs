@@ -261,28 +261,28 @@ fn check_subtotal(cells: &str) {
     assert_eq!(supplies, [0; ROW_TEMPLATES.len()], "only some columns are checked");
 }
 
-/// A known issue (`journal/setup-rows-of-totals.md`).
+/// A known issue (`journal/bugs/setup-rows-of-totals.md`).
 #[test]
 #[should_panic(expected = "the subtotal was funded")]
 fn unlabeled_subtotal_of_one_group_gets_no_money() {
     check_subtotal("ana=10;ben=20;North=30;cy=40;dora=5");
 }
 
-/// A known issue (`journal/setup-rows-of-totals.md`).
+/// A known issue (`journal/bugs/setup-rows-of-totals.md`).
 #[test]
 #[should_panic(expected = "the subtotal was funded")]
 fn unlabeled_subtotal_above_its_group_gets_no_money() {
     check_subtotal("cy=40;dora=5;North=30;ana=10;ben=20");
 }
 
-/// A known issue (`journal/setup-rows-of-totals.md`).
+/// A known issue (`journal/bugs/setup-rows-of-totals.md`).
 #[test]
 #[should_panic(expected = "the subtotal was funded")]
 fn unlabeled_subtotal_of_equal_rows_gets_no_money() {
     check_subtotal("a=10;b=10;c=10;d=10;North=40;e=10;f=10");
 }
 
-/// A known issue (`journal/setup-rows-of-totals.md`).
+/// A known issue (`journal/bugs/setup-rows-of-totals.md`).
 #[test]
 #[should_panic(expected = "the subtotal was funded")]
 fn subtotal_that_equals_an_ordinary_row_gets_no_money() {

@@ -26,7 +26,7 @@ fn close_request_is_repeated_when_the_internet_link_of_the_first_hop_returns() {
     wait_until("the reservation has closed", || count_unfinished_reservations(payer) == 0);
 }
 
-/// A known issue (`journal/tunnel-after-a-stall.md`): the request is repeated only after minutes.
+/// A known issue (`journal/bugs/tunnel-after-a-stall.md`): the request is repeated only after minutes.
 #[test]
 #[should_panic(expected = "the close request is not repeated")]
 fn close_request_is_repeated_when_the_internet_link_of_a_later_hop_returns() {

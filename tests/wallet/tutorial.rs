@@ -1,4 +1,4 @@
-//! Runs the commands of `docs/tutorial.md`.
+//! Runs the commands of `docs/guide/tutorial.md`.
 
 use std::os::unix::process::CommandExt;
 use std::path::Path;
@@ -21,7 +21,8 @@ impl Drop for Shell {
 #[test]
 fn tutorial_runs_as_written() {
     let page =
-        std::fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/docs/tutorial.md")).unwrap();
+        std::fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/docs/guide/tutorial.md"))
+            .unwrap();
     let blocks = page.split("```sh\n").skip(1).map(|rest| rest.split_once("```").unwrap().0);
     let script =
         blocks.collect::<String>().replace("127.0.0.1", &draw_loopback_address().to_string());
@@ -53,7 +54,10 @@ fn tutorial_runs_as_written() {
 fn sample_configurations_pass_the_check_that_precedes_a_reload() {
     let directory = tempfile::tempdir().unwrap();
     let node = crate::network::Node::initialize(&directory.path().join("wallet"), &[]);
-    for page in [include_str!("../../docs/node.md"), include_str!("../../docs/deployment.md")] {
+    for page in [
+        include_str!("../../docs/reference/node.md"),
+        include_str!("../../docs/guide/deployment.md"),
+    ] {
         let sample = page.split("```toml").nth(1).unwrap().split("```").next().unwrap();
         std::fs::write(node.home.get_config_path(), sample).unwrap();
         node.run(&["node", "--check"]).expect_code(0);

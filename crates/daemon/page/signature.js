@@ -1,4 +1,4 @@
-// Signed requests (docs/api.md). Another process can take the node's port, so the page never sends
+// Signed requests (docs/reference/api.md). Another process can take the node's port, so the page never sends
 // the token, and stores it only as a key that no script can export.
 
 const DATABASE_NAME = "wallet";

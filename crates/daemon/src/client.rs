@@ -129,7 +129,7 @@ impl Client {
     }
 
     /// Reuses connections, which saves the node CPU time at thousands of calls a second
-    /// (`journal/node-throughput.md`). It is off by default, because a call just after the node has
+    /// (`journal/measurements/node-throughput.md`). It is off by default, because a call just after the node has
     /// stopped may then fail with an [ambiguous](ClientError::is_ambiguous) error.
     #[must_use]
     pub fn with_keep_alive(self) -> Self {

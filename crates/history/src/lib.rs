@@ -1,5 +1,5 @@
 //! The records of a run, which the simulator and the cluster produce and the checker and the
-//! report consume. `docs/results.md` describes `history.jsonl`.
+//! report consume. `docs/reference/results.md` describes `history.jsonl`.
 
 #[cfg(feature = "io")]
 mod io;

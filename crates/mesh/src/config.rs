@@ -53,7 +53,7 @@ pub struct MeshOptions {
     pub relay: bool,
     /// How much older than the freshest report that a bundle has passed a node's report may be, for the
     /// node to pass the bundle on. More slack is faster and costs radio time; 65535 ignores
-    /// the gradient (`journal/replication.md`).
+    /// the gradient (`journal/decisions/replication.md`).
     pub replica_slack_s: u16,
     /// What a phone spends on other nodes' bundles. A kiosk spends four times as much. By default
     /// 24 MB, and up to 28 MB in a large town.

@@ -1,5 +1,5 @@
 //! Moves opaque messages between nodes over short-lived radio links. It performs no I/O and knows
-//! nothing of money. docs/mesh.md describes the design, the wire format and the limits.
+//! nothing of money. docs/internals/mesh.md describes the design, the wire format and the limits.
 
 mod api;
 mod backbone;

@@ -9,7 +9,7 @@ use crate::wire::dtn::Commitment;
 const OVERDUE_PENALTY: i16 = 4;
 const MIN_CREDIT: i16 = -3 * OVERDUE_PENALTY;
 const MAX_CREDIT: i16 = 4 * OVERDUE_PENALTY;
-/// The suspicion for a packet whose copy arrived first (`journal/dropping-neighbors.md`).
+/// The suspicion for a packet whose copy arrived first (`journal/decisions/dropping-neighbors.md`).
 const LOSS_PENALTY: i16 = 32;
 /// What remains of that if the packet follows.
 const OVERTAKEN_PENALTY: i16 = 8;

@@ -5,7 +5,7 @@
 //! replays a recording would make both nodes send more than it does. Equal challenges have the same
 //! effect, so only the first within an interval is sent; the live boot's challenge is never equal to
 //! that of a replayed boot. Recordings of many boots still draw many different challenges, so those
-//! that a direct link shows to be old have a rate limit (`journal/fault-search.md`).
+//! that a direct link shows to be old have a rate limit (`journal/decisions/fault-search.md`).
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;

@@ -3,7 +3,7 @@
 //! Most locks are resolved within a second, and then a hop takes three messages instead of four.
 //! The offerer cannot sign its next list until the countersignature arrives, so only a channel that
 //! was idle delays it, and any further message from the peer ends the delay. To the protocol this is
-//! a slow network (`journal/delayed-countersignature.md`).
+//! a slow network (`journal/decisions/delayed-countersignature.md`).
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -61,7 +61,7 @@ impl MessageSender {
     }
 
     /// A receiver of carried messages that is due an echo request. The mesh reports the return of a live
-    /// path reliably only for channel peers (`journal/reservation-bursts.md`).
+    /// path reliably only for channel peers (`journal/measurements/reservation-bursts.md`).
     pub fn poll_echo_receiver(
         &mut self,
         engine: &Engine,

@@ -2,7 +2,7 @@
 //!
 //! The policy opens a reservation in preparation for an outage, after a purchase that was slow, and
 //! ahead of time at a vendor that advertises itself. It changes only the reservations that it has
-//! opened, and a purchase that fails changes none. `journal/reservation-policy.md` compares the
+//! opened, and a purchase that fails changes none. `journal/decisions/reservation-policy.md` compares the
 //! alternatives.
 
 mod advert;

@@ -12,7 +12,7 @@ use meshpay_protocol::Topic;
 const MIN_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_TIMEOUT: Duration = Duration::from_secs(120);
 /// The queueing delay that a first timeout allows for, as a multiple of the path's idle latency. An
-/// early repeat on a long path adds to the congestion that delayed it (`journal/radio-capacity.md`).
+/// early repeat on a long path adds to the congestion that delayed it (`journal/measurements/radio-capacity.md`).
 const QUEUEING_FACTOR: u32 = 16;
 const MAX_QUEUEING_DELAY: Duration = Duration::from_secs(8);
 /// The latency that is assumed toward a node of unknown position.

@@ -5,7 +5,7 @@
 //!
 //! The first transmission of an update has a compact envelope, which a receiver in another session
 //! cannot open. To the protocol that is one lost message: every repeat has a full envelope, and so
-//! draws a challenge (`journal/radio-capacity.md`).
+//! draws a challenge (`journal/measurements/radio-capacity.md`).
 //!
 //! On a live but unstable path, a large handshake or repeated update is sent in [fragments](crate::transfers).
 
@@ -642,7 +642,7 @@ mod tests {
         assert_eq!(ids.filter_map(find_topic).collect::<std::collections::BTreeSet<_>>().len(), 40);
     }
 
-    /// A known issue (`journal/unlimited-key-queries.md`).
+    /// A known issue (`journal/bugs/unlimited-key-queries.md`).
     #[test]
     #[should_panic(expected = "key queries exceed the limit")]
     fn key_queries_count_toward_the_limit_for_strangers() {

@@ -1,5 +1,5 @@
 //! The channel and payment rules of meshpay, free of I/O. Comments cite the rules of
-//! `docs/protocol.md` by their ids.
+//! `docs/internals/protocol.md` by their ids.
 
 mod amount;
 mod blinding;

@@ -2,7 +2,7 @@
 //!
 //! The construction is Sphinx with frames of variable length, as in Lightning's BOLT 4. It differs in
 //! two ways: a MAC has 4 bytes, and every hop sees the same one-time key of the sender, since the
-//! locks of one attempt share their hash anyway (`journal/onion.md`).
+//! locks of one attempt share their hash anyway (`journal/decisions/onion.md`).
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};

@@ -2,7 +2,7 @@
 //!
 //! Each node holds a bounded table of channels: paths to well-connected nodes, and alternatives
 //! between them. A payee's invoice or address names its inbound channels. The payer joins the two and locks
-//! at once; it queries other nodes only if they do not meet. See `docs/routing.md`.
+//! at once; it queries other nodes only if they do not meet. See `docs/internals/routing.md`.
 
 mod api;
 mod bridges;

@@ -1,7 +1,7 @@
 //! How soon a message from this node would reach each node of a graph.
 //!
 //! The mesh has ages of kiosks and hubs, and of few other phones. Nothing here assumes that the
-//! town is connected or that it is not (`journal/reachability-routing.md`).
+//! town is connected or that it is not (`journal/decisions/reachability-routing.md`).
 
 use meshpay_base::Address;
 

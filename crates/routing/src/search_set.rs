@@ -10,7 +10,7 @@ use crate::SearchId;
 use crate::search::{INTERACTIVE_DURATION, Search, SearchBudget};
 
 /// The congestion window: how many searches may wait for a reply at once. Interactive payments
-/// count toward it but never wait for it (`journal/source-control.md`).
+/// count toward it but never wait for it (`journal/decisions/source-control.md`).
 const MIN_WINDOW_SIZE: usize = 32;
 /// The edges that a search keeps from hints and answers: at least, while it runs, and at most.
 const OVERLAY_EDGE_COUNTS: [usize; 2] = [16, 52];

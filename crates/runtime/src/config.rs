@@ -1,4 +1,4 @@
-//! `config.toml`. `docs/node.md` describes every key.
+//! `config.toml`. `docs/reference/node.md` describes every key.
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZeroU32;
@@ -50,7 +50,7 @@ pub struct Config {
     pub history_log: Option<PathBuf>,
     /// What the node keeps of each payment that it relays.
     pub fees: FeePolicy,
-    /// The options of `docs/mesh.md`. `None` keeps the defaults out of the file, so that they
+    /// The options of `docs/internals/mesh.md`. `None` keeps the defaults out of the file, so that they
     /// follow the release.
     pub mesh: Option<MeshOptions>,
     /// What the node grants other nodes' reservations; `None` as for `mesh`.

@@ -2,7 +2,7 @@
 //!
 //! The copy marker is an empty file that is named after the list's channels. The list records its inode
 //! number and birth time, which no copy of the file has. A new channel replaces the copy marker before it
-//! is used, so no older list matches again (`journal/hidden-old-disks.md`).
+//! is used, so no older list matches again (`journal/decisions/hidden-old-disks.md`).
 
 use std::collections::BTreeSet;
 use std::fs;

@@ -234,7 +234,10 @@ impl Home {
     pub fn write_config(&self, config: &Config) -> Result<(), HomeError> {
         let path = self.get_config_path();
         let text = toml::to_string(config).map_err(HomeError::wrap_invalid(&path))?;
-        write_durably(&path, format!("# Reference: docs/node.md of meshpay.\n{text}").as_bytes())
+        write_durably(
+            &path,
+            format!("# Reference: docs/reference/node.md of meshpay.\n{text}").as_bytes(),
+        )
     }
 
     /// Returns the API address of the running node, if there is one and it is ready. After a crash it

@@ -2,7 +2,7 @@
 //! for every wallet operation. It installs no signal handler and serves no HTTP.
 //!
 //! [`EmbeddedNode`] runs a node on a thread of its own. [`NodeRuntime`] runs one in the caller's
-//! tokio runtime. Both give a [`Wallet`]. `docs/embedding.md` is the manual.
+//! tokio runtime. Both give a [`Wallet`]. `docs/guide/embedding.md` is the manual.
 
 #[cfg(feature = "uniffi")]
 mod bindings;

@@ -1,7 +1,7 @@
 //! The node's key-value store: one file with a write-ahead log, followed by a redb database.
 //!
 //! A commit appends its batch to the log, which costs one page and one sync. When the log is full, a
-//! checkpoint moves its records into redb (`journal/store-log.md`).
+//! checkpoint moves its records into redb (`journal/decisions/store-log.md`).
 
 mod log;
 mod migration;

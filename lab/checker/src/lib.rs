@@ -1,5 +1,5 @@
 //! Judges a history against the five promises. It shares no logic with the protocol: it rebuilds
-//! payments, locks and channels from the records alone. `docs/results.md` has the lock bound.
+//! payments, locks and channels from the records alone. `docs/reference/results.md` has the lock bound.
 //!
 //! Time is `O(n log n)` in the number of records, plus the square of the number of locks that
 //! share one hash. Memory is linear in the number of payments, locks and channel versions.

@@ -44,7 +44,7 @@ pub(crate) fn raise_file_limit() {
 
 /// Returns the niceness of one of `node_count` nodes. Together they weigh about as much with the
 /// scheduler as one thread of this process on each core, so that they cannot starve the emulator, the
-/// gateways and the clients (`journal/emulator-process.md`).
+/// gateways and the clients (`journal/decisions/emulator-process.md`).
 pub(crate) fn compute_node_niceness(kind: NodeKind, node_count: usize) -> i32 {
     let own_niceness = rustix::process::getpriority_process(None).unwrap_or(0);
     let halving_count = (node_count / *CORE_COUNT).max(1).ilog2().cast_signed();

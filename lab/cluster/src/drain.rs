@@ -20,7 +20,7 @@ use crate::control::{Activity, Progress, Request};
 pub const PROGRESS_INTERVAL_US: u64 = 10 * SECOND_US;
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// The drain starts at most 400 contacts a second. All 11,400 of a large town at once saturate 8 cores for
-/// longer than the checker allows for one exchange (`journal/cluster-runner.md`).
+/// longer than the checker allows for one exchange (`journal/decisions/cluster-runner.md`).
 const CONTACT_BATCH_PAIR_COUNT: usize = 40;
 const CONTACT_BATCH_INTERVAL: Duration = Duration::from_millis(100);
 /// While a machine is saturated, the next batch waits for up to this many intervals.

@@ -2,7 +2,7 @@
 //!
 //! A [`Cluster`] is the coordinator. It starts the ledger and the emulator, and assigns the nodes
 //! to one or more [`Worker`]s, which start them, apply their faults and act as their clients. On one
-//! machine the only worker runs inside the coordinator's process. `docs/planning.md` is the manual.
+//! machine the only worker runs inside the coordinator's process. `docs/guide/planning.md` is the manual.
 
 mod child;
 mod clock;

@@ -1,4 +1,4 @@
-//! The link model against the rules of `docs/scenarios.md`.
+//! The link model against the rules of `docs/reference/scenarios.md`.
 
 use meshpay_base::{LinkId, LinkKind, NodeKind};
 use meshpay_emulator::model::{Impairments, LinkEvent, LinkEventKind, LinkModel, SendError};

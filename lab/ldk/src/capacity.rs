@@ -18,7 +18,7 @@ const REQUIRED_SHARE: f64 = 0.9;
 /// Multiplies every balance, so that liquidity is not the limit.
 const FUNDING_SCALE: f64 = 100.0;
 /// No payment is offered while the mesh learns its first routes. That time would dominate a short
-/// run, and costs LDK more than meshpay (`journal/ldk-benchmark.md`).
+/// run, and costs LDK more than meshpay (`journal/measurements/ldk-benchmark.md`).
 const WARM_UP_S: u32 = 40;
 /// The search raises or lowers the rate by this factor. A run far above capacity is very slow.
 const STEP_FACTOR: f64 = std::f64::consts::SQRT_2;

@@ -1,5 +1,5 @@
 //! Turns the records of a run into its result files. A runner starts a [`Recorder`], pushes records
-//! and finishes it. `docs/results.md` describes the files and defines each figure.
+//! and finishes it. `docs/reference/results.md` describes the files and defines each figure.
 
 mod causes;
 mod connectivity;

@@ -1,7 +1,7 @@
 //! Scenarios: the nodes, channels, radio contacts, payments and faults of one run.
 //!
 //! Times are integer microseconds from the start of the storm, and amounts are integer cents.
-//! `docs/scenarios.md` describes the files.
+//! `docs/reference/scenarios.md` describes the files.
 
 mod bound;
 mod contacts;

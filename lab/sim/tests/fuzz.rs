@@ -80,7 +80,7 @@ fn promises_hold_if_a_split_payment_is_interrupted_at_its_last_accept() {
     assert!(cut_count > 0, "no payment was interrupted");
 }
 
-/// Each of these failed once (`journal/fault-search.md`).
+/// Each of these failed once (`journal/decisions/fault-search.md`).
 #[test]
 fn direct_exchanges_finish_in_time_on_links_full_of_replays() {
     for seed in [11_308, 41_996, 200_616, 201_185] {

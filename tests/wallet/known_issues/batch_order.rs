@@ -1,4 +1,4 @@
-//! Batches whose rows compete for a channel (`journal/dry-run-in-another-order.md`).
+//! Batches whose rows compete for a channel (`journal/bugs/dry-run-in-another-order.md`).
 
 use crate::batch_order::run_competing_rows;
 

@@ -1,4 +1,4 @@
-//! An outcome that only the ledger can show (`journal/closed-channel-shown-as-closing.md`).
+//! An outcome that only the ledger can show (`journal/bugs/closed-channel-shown-as-closing.md`).
 
 use std::fs;
 
@@ -23,7 +23,7 @@ fn wallet_restored_in_an_outage_shows_a_closed_channel_as_closed() {
     assert_eq!(get_phase(), "closed", "the channel is shown as closed");
 }
 
-/// `journal/lock-between-two-restored-lists.md`
+/// `journal/bugs/lock-between-two-restored-lists.md`
 #[test]
 #[should_panic(expected = "the lock is refunded without the ledger")]
 fn relay_refunds_a_lock_toward_a_reopened_channel_between_two_restored_lists() {

@@ -1,4 +1,4 @@
-//! Claims of which no copy reaches the ledger (`journal/vendor-loses-voucher.md`).
+//! Claims of which no copy reaches the ledger (`journal/bugs/vendor-loses-voucher.md`).
 
 use crate::filings::{
     AMOUNT_CENTS, PAYER, RELAY, VENDOR, get_account_gain, pass_intervals, start_with_lost_voucher,
@@ -15,7 +15,7 @@ fn voucher_is_paid_although_the_vendor_loses_it_and_the_payer_never_returns() {
     assert_eq!(gain, AMOUNT_CENTS, "the vendor has the saved payment");
 }
 
-/// See `journal/relay-loses-proof.md`.
+/// See `journal/bugs/relay-loses-proof.md`.
 #[test]
 #[should_panic(expected = "the relay has what it paid onward")]
 fn relay_that_lost_a_settlement_is_paid_although_the_next_node_stays_off_the_ledger() {

@@ -1,4 +1,4 @@
-//! `pay --first` after a reboot (`journal/first-id-after-reboot.md`).
+//! `pay --first` after a reboot (`journal/bugs/first-id-after-reboot.md`).
 
 use crate::network::{Network, PAYMENT_ID};
 use crate::process::{assert_contains, wait_until};

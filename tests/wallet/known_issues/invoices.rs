@@ -1,4 +1,4 @@
-//! An invoice that waits for an absent channel peer (`journal/invoice-and-absent-peer.md`).
+//! An invoice that waits for an absent channel peer (`journal/bugs/invoice-and-absent-peer.md`).
 
 use meshpay_protocol::limits::DISPUTE_WINDOW;
 
@@ -25,7 +25,7 @@ fn invoice_is_final_without_a_peer_that_left_before_its_boot() {
     assert_ne!(invoice["status"], "checking", "the invoice is final");
 }
 
-/// See `journal/rolled-back-disk-image.md`.
+/// See `journal/bugs/rolled-back-disk-image.md`.
 #[test]
 #[should_panic(expected = "the later channel has refused the invoice")]
 fn invoice_is_paid_over_a_later_channel_while_the_older_peer_is_away() {
@@ -39,7 +39,7 @@ fn invoice_is_paid_over_a_later_channel_while_the_older_peer_is_away() {
     assert_ne!(payment["status"], "failed", "the later channel has refused the invoice");
 }
 
-/// See `journal/refund-beside-frozen-channel.md`.
+/// See `journal/bugs/refund-beside-frozen-channel.md`.
 #[test]
 #[should_panic(expected = "the refund needs --force")]
 fn refund_is_paid_although_the_peer_of_a_closed_channel_has_lost_its_store() {

@@ -1,5 +1,5 @@
-//! Machines that boot with a stale time (`journal/saved-ledger-time.md`,
-//! `journal/unset-relays-refuse-correct-dates.md`).
+//! Machines that boot with a stale time (`journal/bugs/saved-ledger-time.md`,
+//! `journal/bugs/unset-relays-refuse-correct-dates.md`).
 
 use crate::ledger_clock::{DAY_S, UNSET_OFFSET_S, boot_line, boot_line_with_one_set_clock};
 use crate::ledger_downtime::answer_close_after_clock_step;

@@ -1,4 +1,4 @@
-//! What a ledger with an old database gets wrong (`journal/copied-ledger-directory.md`, `journal/lost-opening.md`).
+//! What a ledger with an old database gets wrong (`journal/bugs/copied-ledger-directory.md`, `journal/bugs/lost-opening.md`).
 
 use crate::old_ledger::{accept_old_database, restore_disk_image, withdraw_after_backup};
 use crate::void_proposals::propose_with_old_store;

@@ -1,4 +1,4 @@
-//! Estimates of an account that only the ledger knows (`journal/estimate-without-the-ledger.md`).
+//! Estimates of an account that only the ledger knows (`journal/bugs/estimate-without-the-ledger.md`).
 
 use std::fs;
 

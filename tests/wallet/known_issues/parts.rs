@@ -1,4 +1,4 @@
-//! Parts that wait for each other after their payee's restart (`journal/incomplete-sets.md`).
+//! Parts that wait for each other after their payee's restart (`journal/decisions/incomplete-sets.md`).
 
 use std::time::{Duration, Instant};
 

@@ -1,4 +1,4 @@
-//! The fee in a refusal for insufficient funds (`journal/refusal-with-another-fee.md`).
+//! The fee in a refusal for insufficient funds (`journal/bugs/refusal-with-another-fee.md`).
 
 use meshpay_protocol::FeePolicy;
 

@@ -1,4 +1,4 @@
-//! Known issues of the takings (`journal/refund-of-a-lost-purchase.md`).
+//! Known issues of the takings (`journal/bugs/refund-of-a-lost-purchase.md`).
 
 use std::fs;
 
@@ -27,7 +27,7 @@ fn unmarked_refund_of_a_lost_purchase_is_no_sale() {
     assert_eq!(takings["amount_cents"], 0, "a received refund counts as a sale");
 }
 
-/// The customer signs a receipt of a payment that the vendor never made (`journal/sale-labeled-as-a-refund.md`).
+/// The customer signs a receipt of a payment that the vendor never made (`journal/bugs/sale-labeled-as-a-refund.md`).
 #[test]
 #[should_panic(expected = "the sale counts as a refund")]
 fn refund_of_a_forged_receipt_is_a_sale() {

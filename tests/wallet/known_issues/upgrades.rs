@@ -1,4 +1,4 @@
-//! Facts that earlier releases did not store (`journal/version-1-loss.md`, `journal/unused-channel-close.md`).
+//! Facts that earlier releases did not store (`journal/bugs/version-1-loss.md`, `journal/bugs/unused-channel-close.md`).
 
 use crate::closes::{close_channel, find_channel};
 use crate::compatibility::{VERSION_1_LOST, unpack_town, wait_for_history_state};

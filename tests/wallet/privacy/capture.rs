@@ -1,6 +1,6 @@
 //! Records the datagrams between two nodes, and decrypts what a node's own key opens.
 //!
-//! It reads the frames as `docs/mesh.md` defines them, and looks for an envelope at every offset. So it
+//! It reads the frames as `docs/internals/mesh.md` defines them, and looks for an envelope at every offset. So it
 //! depends on no header's layout, and works on the formats of earlier releases too.
 
 use std::collections::{BTreeMap, BTreeSet};

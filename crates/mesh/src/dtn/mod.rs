@@ -1,4 +1,4 @@
-//! Replication: delivery of the packets that have no live route. docs/replication.md describes it.
+//! Replication: delivery of the packets that have no live route. docs/internals/dtn.md describes it.
 //!
 //! Every node knows the age of its freshest report of each landmark. A bundle records the lowest such
 //! age that it has passed, and its holder offers it to all neighbors while its own age is not much

@@ -1,7 +1,7 @@
 //! Cut-through forwarding: a relay sends the start of a lock on before its end has arrived.
 //!
 //! That is only a speculation. The complete packet is policed, routed and queued like any other, and
-//! then omits what the neighbor already has (`journal/cut-through.md`).
+//! then omits what the neighbor already has (`journal/decisions/cut-through.md`).
 
 use std::time::Duration;
 

@@ -1,5 +1,5 @@
 //! The wire format: a frame holds records, a record is a fragment of one stream's message, and a
-//! message is a link message or a packet. docs/mesh.md describes the layout.
+//! message is a link message or a packet. docs/internals/mesh.md describes the layout.
 
 pub(crate) mod control;
 pub(crate) mod dtn;

@@ -217,7 +217,7 @@ fn long_chain_of_phones_bridges_two_kiosks() {
     }
 }
 
-/// A known issue (`journal/host-route-after-a-stall.md`): a phone advertises at most three groups of kiosks.
+/// A known issue (`journal/bugs/host-route-after-a-stall.md`): a phone advertises at most three groups of kiosks.
 #[test]
 #[should_panic(expected = "one phone does not bridge 4 kiosks")]
 fn phone_bridges_four_kiosks() {

@@ -358,7 +358,7 @@ impl Channel {
     /// The message that this end owes its peer. The replica must be signed.
     ///
     /// The first reply after two lists crossed omits this end's list if `is_reachable`. Elsewhere
-    /// the reply may replace or overtake that list on its way (`journal/crossing-lists.md`).
+    /// the reply may replace or overtake that list on its way (`journal/decisions/crossing-lists.md`).
     pub fn take_message(&mut self, is_reachable: impl FnOnce() -> bool) -> Option<Message> {
         let has_crossed = std::mem::take(&mut self.has_crossed);
         let transmission = std::mem::replace(&mut self.transmission, Transmission::None);

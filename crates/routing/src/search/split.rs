@@ -1,4 +1,4 @@
-//! Splits a payment that no single route can carry, and quotes (`journal/split-payments.md`).
+//! Splits a payment that no single route can carry, and quotes (`journal/decisions/split-payments.md`).
 //!
 //! Tables round balances by up to a fifth, and the parts must add up exactly. So the payer first
 //! probes the routes that it means to use for their exact balances and fees.

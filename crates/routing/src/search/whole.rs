@@ -13,7 +13,7 @@ use super::schedule::MAX_INTERACTIVE_TIMEOUT;
 use super::step::{SearchContext, iter_hops};
 use crate::path;
 
-/// How long a search stays cautious after a report of congestion (`journal/source-control.md`), on a
+/// How long a search stays cautious after a report of congestion (`journal/decisions/source-control.md`), on a
 /// live and on a carried route. A payer whose probes are dropped gets no further report.
 const CONGESTION_LIFETIMES: [Duration; 2] = [Duration::from_secs(120), Duration::from_secs(30)];
 const CONGESTED_PROBE_INTERVAL: Duration = Duration::from_secs(20);

@@ -1,4 +1,4 @@
-//! A known issue (`journal/balances-in-tables.md`).
+//! A known issue (`journal/bugs/balances-in-tables.md`).
 
 use std::time::Duration;
 

@@ -59,7 +59,7 @@ pub(super) fn list_walk_models() -> Vec<Model> {
     let faults =
         [Network, Reboot, LostAnswer, DelayedSync(&[0, 1, 2]), OldChannelList(2), DiskLoss(&[2])];
     // No disk loss before the first close: the payee would withhold its consent (L8), and the other part
-    // wait for that channel (`journal/incomplete-sets.md`).
+    // wait for that channel (`journal/decisions/incomplete-sets.md`).
     let model = create_model("mixed-ledger-faults", 8, &faults[..faults.len() - 1])
         .with_preparation(commit_staggered_parts)
         .with_script(&[PassDeadline]);

@@ -254,7 +254,7 @@ fn peer_forwards_close_actions_that_exceed_one_sync() {
     assert!(is_consent_forwarded(MAX_SYNC_REQUEST_BYTES), "the actions were dropped");
 }
 
-/// A known issue (`journal/large-close-actions.md`).
+/// A known issue (`journal/bugs/large-close-actions.md`).
 #[test]
 #[should_panic(expected = "the mesh cannot carry the actions")]
 fn close_actions_for_2000_reservations_fit_into_a_message() {

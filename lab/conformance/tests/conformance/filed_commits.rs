@@ -144,7 +144,7 @@ fn channel_stays_open_without_a_commit_or_after_an_exchange_or_the_beneficiarys_
     }
 }
 
-/// A known issue (`journal/vendor-loses-voucher.md`).
+/// A known issue (`journal/bugs/vendor-loses-voucher.md`).
 #[test]
 #[should_panic(expected = "FailedButPaid")]
 fn lost_commit_is_paid_although_the_beneficiary_reboots_between_its_only_resume_and_the_filing() {

@@ -162,7 +162,7 @@ fn payee_files_the_proof_of_a_part_a_day_before_its_relay_would_close() {
     assert_eq!(world.get_channel(RELAY_2, PAYEE).phase, ChannelPhase::Open);
 }
 
-/// A known issue (`journal/early-close-for-an-intact-payee.md`).
+/// A known issue (`journal/bugs/early-close-for-an-intact-payee.md`).
 #[test]
 #[should_panic(expected = "the channel is open on day 31")]
 fn relay_keeps_its_channel_although_it_syncs_before_the_payee_files() {
@@ -230,7 +230,7 @@ fn wiped_payee_is_paid_whole_although_its_relay_has_two_exchanges_per_contact() 
     }
 }
 
-/// A known issue (`journal/close-for-secrets-in-a-short-contact.md`).
+/// A known issue (`journal/bugs/close-for-secrets-in-a-short-contact.md`).
 #[test]
 #[should_panic(expected = "the payee has the whole amount")]
 fn two_exchanges_per_contact_suffice_among_more_filings_than_one_answer_holds() {
@@ -239,7 +239,7 @@ fn two_exchanges_per_contact_suffice_among_more_filings_than_one_answer_holds() 
     assert_paid_whole_with_short_contacts(world, true);
 }
 
-/// A known issue (`journal/close-for-secrets-in-a-short-contact.md`).
+/// A known issue (`journal/bugs/close-for-secrets-in-a-short-contact.md`).
 #[test]
 #[should_panic(expected = "the channel is open on day 31")]
 fn relay_keeps_its_channel_among_more_proofs_than_one_answer_holds() {
@@ -349,7 +349,7 @@ fn has_condition_in_relay_query(world: &mut World, condition: &Condition) -> boo
     })
 }
 
-/// A known issue (`journal/part-of-a-payment-saved-late.md`).
+/// A known issue (`journal/bugs/part-of-a-payment-saved-late.md`).
 #[test]
 #[should_panic(expected = "the relay knows the condition of another part")]
 fn relay_of_a_committed_part_learns_no_condition_of_another_part() {

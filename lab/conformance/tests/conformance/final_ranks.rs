@@ -95,7 +95,7 @@ fn answer_to_an_earlier_boot_does_not_count() {
     assert_eq!(world.get_invoice_status(VENDOR, invoice), Some(InvoiceStatus::Checking));
 }
 
-/// A known issue (`journal/refund-beside-frozen-channel.md`).
+/// A known issue (`journal/bugs/refund-beside-frozen-channel.md`).
 #[test]
 #[should_panic(expected = "the invoice is final")]
 fn unpaid_invoice_is_final_although_the_closed_peer_has_lost_its_store() {
@@ -107,7 +107,7 @@ fn unpaid_invoice_is_final_although_the_closed_peer_has_lost_its_store() {
     assert!(!is_checking_after_contact(&mut world, invoice), "the invoice is final");
 }
 
-/// A known issue (`journal/refund-beside-frozen-channel.md`).
+/// A known issue (`journal/bugs/refund-beside-frozen-channel.md`).
 #[test]
 #[should_panic(expected = "the invoice is final")]
 fn unpaid_invoice_is_final_although_neither_end_has_seen_the_payout() {
@@ -142,7 +142,7 @@ fn unpaid_invoice_is_final_after_a_forced_close_of_an_idle_channel() {
     assert!(!is_checking_after_forced_close(|_| {}));
 }
 
-/// A known issue (`journal/refund-beside-frozen-channel.md`).
+/// A known issue (`journal/bugs/refund-beside-frozen-channel.md`).
 #[test]
 #[should_panic(expected = "the invoice is final")]
 fn unpaid_invoice_is_final_although_the_closed_channel_has_a_pending_lock() {
@@ -153,7 +153,7 @@ fn unpaid_invoice_is_final_although_the_closed_channel_has_a_pending_lock() {
     assert!(!is_checking, "the invoice is final");
 }
 
-/// A known issue (`journal/refund-beside-frozen-channel.md`).
+/// A known issue (`journal/bugs/refund-beside-frozen-channel.md`).
 #[test]
 #[should_panic(expected = "the invoice is final")]
 fn unpaid_invoice_is_final_although_a_signature_of_the_closed_peer_was_not_delivered() {

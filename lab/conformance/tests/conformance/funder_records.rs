@@ -123,7 +123,7 @@ fn receipt_is_returned_although_the_vendor_reboots_with_the_claim_of_its_last_ho
     assert_eq!(get_invoice_status(&world, invoice), "paid");
 }
 
-/// See `journal/receipt-of-a-closed-reservation.md`.
+/// See `journal/bugs/receipt-of-a-closed-reservation.md`.
 #[test]
 #[should_panic(expected = "the vendor shows the sale")]
 fn lost_receipt_is_returned_although_the_funder_has_closed_the_reservation() {

@@ -19,7 +19,7 @@ fn restore_without_first_relay(world: &mut World) {
     world.run_until_stable(|packet| !packet.involves(RELAY_1)).unwrap();
 }
 
-/// `journal/incomplete-sets.md`
+/// `journal/decisions/incomplete-sets.md`
 #[test]
 fn connected_part_waits_since_a_lost_copy_may_have_settled_or_released_the_other() {
     let mut settled = create_diamond();
@@ -42,7 +42,7 @@ fn connected_part_waits_since_a_lost_copy_may_have_settled_or_released_the_other
     assert_eq!([settled.assert_heals(), released.assert_heals()], [PAID, REFUNDED]);
 }
 
-/// `journal/invoice-and-absent-peer.md`
+/// `journal/bugs/invoice-and-absent-peer.md`
 #[test]
 fn invoice_waits_since_the_absent_peer_may_have_paid_a_lost_copy() {
     let mut paid = create_diamond();

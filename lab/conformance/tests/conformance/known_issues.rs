@@ -64,7 +64,7 @@ fn saved_payment_survives_lost_disks_at_both_ends_of_its_reservation() {
     assert_eq!(world.compute_gain(BENEFICIARY), 9, "the saved payment is reversed");
 }
 
-/// `journal/expired-after-both-ends-lose-a-voucher.md`
+/// `journal/bugs/expired-after-both-ends-lose-a-voucher.md`
 #[test]
 #[should_panic(expected = "the paid invoice has expired")]
 fn paid_invoice_does_not_expire_after_lost_disks_at_both_ends_of_its_reservation() {
@@ -113,7 +113,7 @@ fn interrupted_payment_with_a_lock_is_final_although_its_payee_stays_away() {
     assert_ne!(status, Some(Status::Recovering), "the payment is still recovering");
 }
 
-/// `journal/saved-then-failed.md`
+/// `journal/bugs/saved-then-failed.md`
 #[test]
 #[should_panic(expected = "the payment is still recovering")]
 fn interrupted_payment_without_a_lock_is_final_although_its_peer_has_restarted_too() {
@@ -208,7 +208,7 @@ fn relay_between_two_colluding_relays_earns_its_fee() {
     assert_eq!(world.compute_gain(honest), 1, "the honest relay has no fee");
 }
 
-/// `journal/owned-money-during-a-refill.md`
+/// `journal/bugs/owned-money-during-a-refill.md`
 #[test]
 #[should_panic(expected = "the intact wallet does not own its account")]
 fn wallet_owns_its_account_before_the_certificate_of_its_unanswered_proposal() {

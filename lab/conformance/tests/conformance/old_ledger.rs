@@ -495,7 +495,7 @@ fn release_survives_two_restores_one_second_apart() {
     assert_release_survives_two_restores(Duration::from_secs(1));
 }
 
-/// A known issue (`journal/two-restores-in-one-second.md`).
+/// A known issue (`journal/bugs/two-restores-in-one-second.md`).
 #[test]
 #[should_panic(expected = "the relay pays a lock whose release was lost twice")]
 fn release_survives_two_restores_in_the_same_second() {
@@ -534,7 +534,7 @@ fn funding_hops_agree_if_the_funder_saw_the_lost_end() {
     assert_funding_hops_agree_after_lost_end(&[RELAY, FUNDER]);
 }
 
-/// A known issue (`journal/restored-end-on-one-funding-hop.md`).
+/// A known issue (`journal/bugs/restored-end-on-one-funding-hop.md`).
 #[test]
 #[should_panic(expected = "the hops pay different totals: [-4, 2, 2]")]
 fn funding_hops_agree_if_only_the_relay_saw_the_lost_end() {

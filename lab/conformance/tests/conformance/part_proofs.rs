@@ -52,7 +52,7 @@ fn payer_keeps_no_proof_of_a_settled_part() {
     assert_eq!(record_counts[0] + 1, record_counts[1]);
 }
 
-/// A known issue (`journal/relay-loses-proof.md`).
+/// A known issue (`journal/bugs/relay-loses-proof.md`).
 #[test]
 #[should_panic(expected = "the relay is paid for its part")]
 fn part_is_paid_although_the_receipt_is_lost_and_the_payee_stays_off_the_ledger() {
@@ -93,7 +93,7 @@ fn saved_payment_is_paid_whole_although_its_wiped_payee_reaches_only_the_ledger(
     }
 }
 
-/// A known issue (`journal/part-without-its-secret.md`).
+/// A known issue (`journal/bugs/part-without-its-secret.md`).
 #[test]
 #[should_panic(expected = "the payee has the whole amount")]
 fn saved_payment_is_paid_whole_although_payer_and_payee_lose_the_secrets() {
@@ -134,7 +134,7 @@ fn payment_that_is_saved_late_is_paid_whole_although_its_payee_has_an_old_disk()
     assert_eq!(world.assert_heals(), PAID);
 }
 
-/// A known issue (`journal/part-of-a-payment-saved-late.md`).
+/// A known issue (`journal/bugs/part-of-a-payment-saved-late.md`).
 #[test]
 #[should_panic(expected = "the payee has the whole amount")]
 fn payment_whose_first_part_settles_late_is_paid_whole_although_its_payee_is_wiped() {
@@ -185,7 +185,7 @@ fn rebooted_payer_does_not_own_the_open_part_of_its_saved_payment() {
     check_owned_money_with_open_part(World::reboot);
 }
 
-/// A known issue (`journal/owned-money-counts-a-paid-lock.md`).
+/// A known issue (`journal/bugs/owned-money-counts-a-paid-lock.md`).
 #[test]
 #[should_panic(expected = "the paid lock is owned")]
 fn wiped_payer_does_not_own_the_open_part_of_its_saved_payment() {

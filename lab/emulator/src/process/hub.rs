@@ -17,7 +17,7 @@ use crate::time_queue::TimeQueue;
 /// The model's time at [`Instant`] 0 until the clock starts: before every contact.
 const UNSTARTED_US: i64 = i64::MIN / 2;
 /// The nodes get their pre-storm links one after another at this interval. Thousands of channels
-/// that resume at once stall a disk that their nodes share (`journal/cluster-runner.md`).
+/// that resume at once stall a disk that their nodes share (`journal/decisions/cluster-runner.md`).
 const JOIN_INTERVAL_US: u64 = 4_000;
 
 pub(super) struct Hub<'a> {

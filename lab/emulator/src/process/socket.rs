@@ -15,7 +15,7 @@ const THREAD_NICENESS: i32 = -20;
 /// A batch exceeds this only if its single datagram does.
 const BATCH_BYTES: usize = 16 << 10;
 /// The least time between two partial batches. Without it batches stay small, and each one costs a
-/// wake-up of its receiver (`journal/emulator-process.md`).
+/// wake-up of its receiver (`journal/decisions/emulator-process.md`).
 const BATCH_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Lets the calling thread preempt the nodes, of which thousands may be runnable at once. Without

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use clap::{Parser, value_parser};
 
-/// The defaults are the measured best for LDK. journal/ldk-benchmark.md has what each one gains.
+/// The defaults are the measured best for LDK. journal/measurements/ldk-benchmark.md has what each one gains.
 #[derive(Clone, Copy, Debug, Parser)]
 #[command(next_help_heading = "LDK tuning", about = None, long_about = None)]
 pub struct Tuning {

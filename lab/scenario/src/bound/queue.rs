@@ -9,7 +9,7 @@ use crate::NodeId;
 type Entry = (u64, NodeId);
 
 /// Yields the earliest entry first. Most entries are added in ascending order, because all ordinary
-/// links have one flight time, and those bypass the heap (`journal/omniscient-bound.md`).
+/// links have one flight time, and those bypass the heap (`journal/measurements/omniscient-bound.md`).
 #[derive(Default)]
 pub(super) struct ArrivalQueue {
     ascending: VecDeque<Entry>,

@@ -64,7 +64,7 @@ impl ChannelSet {
         channel.has_crossed =
             is_pending && update.version == version && update.pending_list.is_some();
         // The operations that have waited join the peer's version, which leaves this end its list for
-        // the next one (`journal/stop-and-wait.md`). A payer or funder must see its lock before a list drops it.
+        // the next one (`journal/decisions/stop-and-wait.md`). A payer or funder must see its lock before a list drops it.
         if channel.copy.has_unmerged_list()
             && channel.is_queue_viable(context.now.monotonic)
             && !merge.resolves_own_lock(&channel.identity)

@@ -15,7 +15,7 @@ use crate::store::StoreError;
 use crate::terms::{Proof, Receipt, Secret, SecretHash};
 
 /// Requests to close a payment of which no lock arrived. Each costs its sender nothing, and leaves a
-/// permanent record. A lower rate starves honest payers (`journal/independent-check.md`).
+/// permanent record. A lower rate starves honest payers (`journal/measurements/independent-check.md`).
 const UNKNOWN_CLOSURE_RATE: Rate = Rate::per_second(20, 1024);
 /// The number of such records from which on [`OVER_QUOTA_CLOSURE_RATE`] applies.
 const UNKNOWN_CLOSURE_QUOTA: u64 = 65_536;

@@ -324,7 +324,7 @@ fn beacons_of_one_host_starve_no_other_source() {
     assert!(try_connect(&mut table, 1, "127.0.0.2:9", 3), "a listed address gets no link");
 }
 
-/// A known issue (`journal/link-exhaustion.md`).
+/// A known issue (`journal/bugs/link-exhaustion.md`).
 #[test]
 #[should_panic(expected = "the unlisted neighbor gets no link")]
 fn host_with_many_addresses_leaves_a_link_to_an_unlisted_neighbor() {
@@ -335,7 +335,7 @@ fn host_with_many_addresses_leaves_a_link_to_an_unlisted_neighbor() {
     assert!(try_connect(&mut table, 0, "127.0.0.9:9", 0), "the unlisted neighbor gets no link");
 }
 
-/// A known issue (`journal/two-full-segments.md`).
+/// A known issue (`journal/bugs/two-full-segments.md`).
 #[test]
 #[should_panic(expected = "no link joins the segments")]
 fn two_segments_of_130_phones_get_a_link() {

@@ -15,7 +15,7 @@ use rand::RngExt;
 
 use super::{Behavior, Device};
 
-/// One of this many packets that need a proof is dropped (`journal/dishonest-devices.md`).
+/// One of this many packets that need a proof is dropped (`journal/decisions/dishonest-devices.md`).
 const DROP_PERIOD: u32 = 6;
 
 struct Neighbor {

@@ -1,0 +1,20 @@
+# A batch paid again under a mistyped name
+
+**Found by** a review of the documented limits.
+
+**Symptom.** A list that was paid as `Week 1` paid again as `Weak 1` two days later.
+
+**Cause.** The name identifies a batch, and the check for equal payments covers 24 hours.
+
+**Fix.** At any age, a new batch needs `--force` if an earlier one paid a recipient the same amount under a name that differs by one
+letter or one transposition. Digits and words of up to three letters do not count, since they number regular payouts.
+[Other identifiers](../decisions/batch-payments.md) and [a check without a time limit](age-without-wall-clock.md) were rejected as worse.
+
+**Test.** `agency::rerun_under_a_mistyped_name_pays_nothing_two_days_later`.
+
+**Cost.** A real new name that is so close, such as `Juli` after `Juni`, needs a number or `--force`.
+
+**No fix exists for every typo.** In one execution the user means `Week 1` and types `Week 2`; in another, the user means the
+next payout of the same list. The history, the time, the file and the arguments are equal, so the command answers both alike, and the second
+must pay. The same holds for any name that a regular payout may have. `--force` for both would only move the same ambiguity to that option.
+`agency::rerun_under_a_mistyped_number_pays_nothing_two_days_later` is expected to fail.

@@ -1,0 +1,19 @@
+# An ordinary close moved a committed lock to the ledger after 5 s (L9)
+
+**Found by** a tester of [the closes with one end offline](closes-with-one-end-offline.md), on real processes. That fix caused it; release 0.3 does not have it.
+
+**Symptom.** A payer committed and left. Its relay closed the channel with a payee that had no uplink, visited again 7 s later, and lost the ledger.
+The payer returned, and the payment stayed `committed` with every node in contact.
+
+**Cause.** The notice went out after 5 s, and made the payee freeze the channel. Its lock then needed the ledger.
+
+**Fix.** The notice waits until each open ordinary lock is 10 minutes past its deadline, by the ledger's time. That is the default grace period of a timeout of up to two minutes,
+after which a payee that has not restarted releases the lock (P11). Funding locks cause no wait.
+
+**Rejected.** The lock's own grace period, which only its payee can read. The longest one, a day, would hold up every close with a lock toward an absent node.
+
+**Cost.** With such a lock and one end off the ledger, the payout comes that much later. A lock that is still open then moves to the ledger, and needs it.
+
+**Tests.** `committed_lock_on_a_closing_channel_settles_after_the_ledger_fails` and `channel_with_an_overdue_lock_closes_with_one_end_at_the_ledger` in `tests/wallet`.
+
+The on-time shares of three towns are in [the cost of the fixes](../measurements/cost-of-the-fixes.md).
