@@ -2,10 +2,10 @@
 //! `cargo bench --bench wallet`. Prints a Markdown table.
 
 #[allow(dead_code, reason = "shared with the tests")]
-#[path = "../tests/wallet/network.rs"]
+#[path = "../tests/wallet/support/network.rs"]
 mod network;
 #[allow(dead_code, reason = "shared with the tests")]
-#[path = "../tests/wallet/process.rs"]
+#[path = "../tests/wallet/support/process.rs"]
 mod process;
 
 use std::num::NonZeroU32;

@@ -37,7 +37,7 @@ pub fn read_output(command: &mut Command) -> Result<Vec<u8>, String> {
 
 /// Compiles the library that makes a pause look like a suspend into `directory`.
 pub fn build_suspend_library(directory: &Path) -> PathBuf {
-    let (source, library) = ("tests/wallet/suspend.c", directory.join("suspend.so"));
+    let (source, library) = ("tests/wallet/api/suspend.c", directory.join("suspend.so"));
     read_output(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library)).unwrap();
     library
 }

@@ -1,6 +1,6 @@
 //! Batches whose rows compete for a channel (`journal/bugs/dry-run-in-another-order.md`).
 
-use crate::batch_order::run_competing_rows;
+use crate::cli::batch_order::run_competing_rows;
 
 #[test]
 #[should_panic(expected = "the dry run failed, and the batch was paid")]

@@ -4,11 +4,13 @@ use std::fs;
 
 use rustix::process::Signal;
 
-use crate::closes::find_channel;
-use crate::frozen_channels::{VENDOR, start_restored_beside_closed_channel};
-use crate::network::Network;
-use crate::process::wait_until;
-use crate::stuck_locks::{KIOSK, close_payee_channel, count_locks, sign_undelivered_lock};
+use crate::ledger::closes::find_channel;
+use crate::recovery::frozen_channels::{VENDOR, start_restored_beside_closed_channel};
+use crate::recovery::stuck_locks::{
+    KIOSK, close_payee_channel, count_locks, sign_undelivered_lock,
+};
+use crate::support::network::Network;
+use crate::support::process::wait_until;
 
 #[test]
 #[should_panic(expected = "the channel is shown as closed")]

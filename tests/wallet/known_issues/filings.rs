@@ -1,10 +1,10 @@
 //! Claims of which no copy reaches the ledger (`journal/bugs/vendor-loses-voucher.md`).
 
-use crate::filings::{
+use crate::recovery::filings::{
     AMOUNT_CENTS, PAYER, RELAY, VENDOR, get_account_gain, pass_intervals, start_with_lost_voucher,
     try_losing_settlement,
 };
-use crate::network::FEE_CENTS;
+use crate::support::network::FEE_CENTS;
 
 #[test]
 #[should_panic(expected = "the vendor has the saved payment")]

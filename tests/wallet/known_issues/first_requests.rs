@@ -1,7 +1,7 @@
 //! `pay --first` after a reboot (`journal/bugs/first-id-after-reboot.md`).
 
-use crate::network::{Network, PAYMENT_ID};
-use crate::process::{assert_contains, wait_until};
+use crate::support::network::{Network, PAYMENT_ID};
+use crate::support::process::{assert_contains, wait_until};
 
 #[test]
 #[should_panic(expected = "the first request is undecided")]

@@ -2,9 +2,9 @@
 
 use meshpay_protocol::limits::DISPUTE_WINDOW;
 
-use crate::frozen_channels::{restart_vendor, start_with_unseen_payout};
-use crate::network::{Network, get_text};
-use crate::outcomes::wipe_store;
+use crate::cli::outcomes::wipe_store;
+use crate::recovery::frozen_channels::{restart_vendor, start_with_unseen_payout};
+use crate::support::network::{Network, get_text};
 
 const VENDOR: usize = 1;
 

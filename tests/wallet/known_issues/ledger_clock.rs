@@ -1,9 +1,9 @@
 //! Machines that boot with a stale time (`journal/bugs/saved-ledger-time.md`,
 //! `journal/bugs/unset-relays-refuse-correct-dates.md`).
 
-use crate::ledger_clock::{DAY_S, UNSET_OFFSET_S, boot_line, boot_line_with_one_set_clock};
-use crate::ledger_downtime::answer_close_after_clock_step;
-use crate::network::Network;
+use crate::ledger::clock::{DAY_S, UNSET_OFFSET_S, boot_line, boot_line_with_one_set_clock};
+use crate::ledger::downtime::answer_close_after_clock_step;
+use crate::support::network::Network;
 
 fn assert_date_accepted(network: &Network, payer: usize, payee: usize) {
     let (_, invoice) = network.nodes[payee].create_invoice("1.00", "");

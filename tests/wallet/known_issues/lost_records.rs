@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::network::{Network, PAYMENT_ID};
+use crate::support::network::{Network, PAYMENT_ID};
 
 #[test]
 #[should_panic(expected = "a failed id has paid")]
@@ -17,7 +17,7 @@ fn failed_id_does_not_pay_on_a_backup_that_lacks_only_its_failure() {
     let request = serde_json::json!({
         "id": PAYMENT_ID, "target": address, "amount_cents": 100, "is_first": true, "wait": "none"
     });
-    crate::api::send_request(&network.nodes[0], "POST", "/v1/payments", &request.to_string());
+    crate::api::http::send_request(&network.nodes[0], "POST", "/v1/payments", &request.to_string());
     network.nodes[0].run(&["cancel", PAYMENT_ID]).expect_code(0);
     network.nodes[0].kill();
     fs::write(&path, backup).unwrap();

@@ -1,7 +1,7 @@
 //! What a ledger with an old database gets wrong (`journal/bugs/copied-ledger-directory.md`, `journal/bugs/lost-opening.md`).
 
-use crate::old_ledger::{accept_old_database, restore_disk_image, withdraw_after_backup};
-use crate::void_proposals::propose_with_old_store;
+use crate::ledger::old_ledger::{accept_old_database, restore_disk_image, withdraw_after_backup};
+use crate::ledger::void_proposals::propose_with_old_store;
 
 #[test]
 #[should_panic(expected = "the old ledger pays out money that was already withdrawn")]

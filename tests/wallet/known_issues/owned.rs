@@ -2,12 +2,12 @@
 
 use std::fs;
 
-use crate::closed_last_hop::cut_off_from_ledger;
-use crate::closes::{close_channel, restore_from_phrase, wait_for_payout};
-use crate::network::{DEPOSIT_CENTS, Network};
-use crate::owned::{get_owned_cents, wait_for_open_channel};
-use crate::restore_after_refill::{check_owned_cents, restore_after_refill};
-use crate::spent_payouts::{PAYER, restore_after_spending};
+use crate::cli::owned::{get_owned_cents, wait_for_open_channel};
+use crate::ledger::closed_last_hop::cut_off_from_ledger;
+use crate::ledger::closes::{close_channel, restore_from_phrase, wait_for_payout};
+use crate::recovery::restore_after_refill::{check_owned_cents, restore_after_refill};
+use crate::recovery::spent_payouts::{PAYER, restore_after_spending};
+use crate::support::network::{DEPOSIT_CENTS, Network};
 
 #[test]
 #[should_panic(expected = "the estimate includes the payout")]

@@ -1,7 +1,7 @@
 //! Known issues of the wallet page.
 
-use crate::browser::Browser;
-use crate::port_successor::{Successor, start_isolated_node};
+use crate::api::port_successor::{Successor, start_isolated_node};
+use crate::support::browser::Browser;
 
 #[tokio::test]
 #[ignore = "needs chromium and chromedriver"]

@@ -2,9 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-use crate::closes::find_channel;
-use crate::committed_payment::*;
-use crate::process::wait_until;
+use crate::ledger::closes::find_channel;
+use crate::support::committed_payment::*;
+use crate::support::process::wait_until;
 
 #[test]
 #[should_panic(expected = "the direct part has ended")]

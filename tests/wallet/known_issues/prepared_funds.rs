@@ -1,9 +1,9 @@
 //! Payments that need the money of prepared reservations.
 
-use crate::network::{DEPOSIT_CENTS, Network};
-use crate::prepared_funds::list_open_reservations;
-use crate::process::wait_until;
-use crate::reachable_funds::prepare_at;
+use crate::payments::prepared_funds::list_open_reservations;
+use crate::payments::reachable_funds::prepare_at;
+use crate::support::network::{DEPOSIT_CENTS, Network};
+use crate::support::process::wait_until;
 
 #[test]
 #[should_panic(expected = "the payment did not take the prepared money")]

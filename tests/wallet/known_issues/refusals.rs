@@ -2,7 +2,7 @@
 
 use meshpay_protocol::FeePolicy;
 
-use crate::network::Network;
+use crate::support::network::Network;
 
 #[test]
 #[should_panic(expected = "the refusal names the fee of another amount")]

@@ -7,13 +7,13 @@ use meshpay_runtime::model::derive_payment_ids;
 use rustix::process::Signal;
 use serde_json::json;
 
-use crate::api::send_request;
-use crate::closes::find_channel;
-use crate::deadlines::pause_node;
-use crate::disk_images::copy_as_image;
-use crate::lost_purchases::lose_purchase;
-use crate::network::{DEPOSIT_CENTS, Network, get_text};
-use crate::process::wait_until;
+use crate::api::deadlines::pause_node;
+use crate::api::http::send_request;
+use crate::ledger::closes::find_channel;
+use crate::recovery::disk_images::copy_as_image;
+use crate::recovery::lost_purchases::lose_purchase;
+use crate::support::network::{DEPOSIT_CENTS, Network, get_text};
+use crate::support::process::wait_until;
 
 /// The vendor pays with the refund's id and an unmarked secret, as release 0.3 did.
 #[test]

@@ -1,10 +1,10 @@
 //! Facts that earlier releases did not store (`journal/bugs/version-1-loss.md`, `journal/bugs/unused-channel-close.md`).
 
-use crate::closes::{close_channel, find_channel};
-use crate::compatibility::{VERSION_1_LOST, unpack_town, wait_for_history_state};
-use crate::network::Node;
+use crate::ledger::closes::{close_channel, find_channel};
+use crate::support::network::Node;
+use crate::upgrade::compatibility::{VERSION_1_LOST, unpack_town, wait_for_history_state};
 
-const VERSION_3_UNUSED: &[u8] = include_bytes!("../releases/version-3-unused.tar.gz");
+const VERSION_3_UNUSED: &[u8] = include_bytes!("../upgrade/releases/version-3-unused.tar.gz");
 
 #[test]
 #[should_panic(expected = "the node knows of its loss")]

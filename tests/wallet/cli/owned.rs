@@ -1,0 +1,262 @@
+//! "You own" where the channel list, the store and the ledger's last answer are of different ages.
+
+use std::fs;
+use std::process::Command;
+
+use crate::cli::funds::get_figures;
+use crate::ledger::closed_last_hop::cut_off_from_ledger;
+use crate::ledger::closes::{close_channel, find_channel, restore_from_phrase, wait_for_payout};
+use crate::payments::reservations::start_town_of;
+use crate::recovery::restores::run_with_input;
+use crate::support::network::{DEPOSIT_CENTS, Network, Node, get_text};
+use crate::support::process::{Exit, assert_contains, wait_until};
+
+pub fn get_owned_cents(node: &Node) -> i64 {
+    get_figures(node, ["owned_cents"])[0]
+}
+
+pub fn wait_for_open_channel(node: &Node) {
+    wait_until("a channel is open", || {
+        let channels = node.run_json(&["channel", "list"]);
+        channels.as_array().unwrap().iter().any(|channel| channel["phase"] == "open")
+    });
+}
+
+#[test]
+fn deposit_of_a_channel_that_the_peer_reports_counts_once() {
+    let mut network = Network::start(2, &[]);
+    network.start_ledger();
+    let [own, peer] = [0, 1].map(|index| network.nodes[index].get_address());
+    network.run_ledger_command(&["fund", &own, "50.00"]);
+    network.nodes[0].run_json(&["channel", "sync"]);
+    let path = network.nodes[0].home.get_directory().join("channels.bin");
+    let list = fs::read(&path).unwrap();
+    network.nodes[0].run_json(&["channel", "open", &peer, "30.00"]);
+    network.nodes[1].run_json(&["channel", "sync"]);
+    network.kill_ledger();
+    network.nodes[0].kill();
+    fs::write(&path, list).unwrap();
+    for _ in 0..2 {
+        network.nodes[0].start();
+        wait_for_open_channel(&network.nodes[0]);
+        assert_eq!(get_figures(&network.nodes[0], ["owned_cents", "account_cents"]), [5000, 2000]);
+        network.nodes[0].kill();
+    }
+}
+
+#[test]
+fn old_channel_list_counts_a_replaced_channel_once() {
+    let mut network = Network::start_line(2);
+    let path = network.nodes[0].home.get_directory().join("channels.bin");
+    let list = fs::read(&path).unwrap();
+    network.pay_invoice(0, 1, "5.00");
+    network.start_ledger();
+    close_channel(&network, [0, 1], &[]);
+    for ends in [[0, 1], [1, 0]] {
+        wait_for_payout(&network, ends);
+    }
+    network.nodes[0].run_json(&["channel", "open", &network.nodes[1].get_address(), "60.00"]);
+    for index in [1, 0] {
+        network.nodes[index].run_json(&["channel", "sync"]);
+    }
+    network.kill_ledger();
+    network.nodes[0].kill();
+    fs::write(&path, list).unwrap();
+    network.nodes[0].start();
+    wait_for_open_channel(&network.nodes[0]);
+    assert_eq!(get_owned_cents(&network.nodes[0]), DEPOSIT_CENTS - 500);
+}
+
+#[test]
+fn restored_wallet_owns_what_its_lost_copy_submitted() {
+    let mut network = Network::start_line(2);
+    network.pay_invoice(0, 1, "10.00");
+    network.wait_until_idle();
+    network.nodes[0].kill();
+    network.start_ledger();
+    close_channel(&network, [1, 0], &["--force"]);
+    wait_until("the close is filed", || find_channel(&network, 1, 0)["phase"] == "disputed");
+    restore_from_phrase(&mut network, 1);
+    network.nodes[1].run_json(&["channel", "sync"]);
+    assert_eq!(get_owned_cents(&network.nodes[1]), DEPOSIT_CENTS + 1000);
+}
+
+#[test]
+fn restore_refuses_the_list_of_another_wallet_without_channels() {
+    let mut network = Network::start(2, &[]);
+    network.start_ledger();
+    network.run_ledger_command(&["fund", &network.nodes[1].get_address(), "77.00"]);
+    network.nodes[1].run_json(&["channel", "sync"]);
+    let path = network.nodes[1].home.get_directory().join("channels.bin");
+    let node = &mut network.nodes[0];
+    let phrase = node.run(&["phrase"]).stdout;
+    node.kill();
+    fs::remove_dir_all(node.home.get_directory()).unwrap();
+    let arguments = ["restore", "--no-ledger", "--channel-list", path.to_str().unwrap()];
+    run_with_input(node, &arguments, &phrase).expect_error(1, "belongs to another wallet");
+}
+
+#[test]
+fn proposer_reads_the_first_message_of_a_channel_that_it_has_not_seen_open() {
+    let mut network = Network::start(2, &[]);
+    network.start_ledger();
+    let [own, peer] = [0, 1].map(|index| network.nodes[index].get_address());
+    network.run_ledger_command(&["fund", &own, "50.00"]);
+    network.nodes[1].kill();
+    network.nodes[0].run_json(&["channel", "open", &peer, "30.00"]);
+    network.nodes[0].kill();
+    network.nodes[0].edit_config(|config| config.ledger = None);
+    network.nodes.iter_mut().for_each(Node::start);
+    network.nodes[1].run_json(&["channel", "sync"]);
+    wait_for_open_channel(&network.nodes[0]);
+    let statistics = &network.nodes[0].run_json(&["status"])["node"]["statistics"];
+    assert_eq!(statistics["rejected_message_count"], 0);
+    assert_eq!(get_figures(&network.nodes[0], ["owned_cents", "proposed_cents"]), [5000, 0]);
+}
+
+/// Node 0 runs without the ledger on a home from before the payout and the refill of its channel.
+fn restore_home_from_before_payout() -> Network {
+    let mut network = Network::start_line(2);
+    let [home, copy] = ["0", "copy"].map(|name| network.directory.path().join(name));
+    network.nodes[0].kill();
+    Exit::run(Command::new("cp").arg("-a").args([&home, &copy])).expect_code(0);
+    network.nodes[0].start();
+    network.wait_until_idle();
+    network.start_ledger();
+    close_channel(&network, [0, 1], &[]);
+    for ends in [[0, 1], [1, 0]] {
+        wait_for_payout(&network, ends);
+    }
+    network.nodes[0].run_json(&["channel", "open", &network.nodes[1].get_address(), "60.00"]);
+    for index in [1, 0] {
+        network.nodes[index].run_json(&["channel", "sync"]);
+    }
+    wait_for_open_channel(&network.nodes[0]);
+    network.kill_ledger();
+    let node = &mut network.nodes[0];
+    node.kill();
+    fs::remove_dir_all(&home).unwrap();
+    fs::rename(&copy, &home).unwrap();
+    node.start();
+    wait_until("the peer has reported the new channel", || node.get_balance() == 6000);
+    network
+}
+
+/// A known issue (`journal/bugs/owned-money-from-one-source.md`).
+#[test]
+#[should_panic(expected = "the payout is counted")]
+fn old_home_counts_the_payout_of_a_close_that_it_has_not_seen() {
+    let network = restore_home_from_before_payout();
+    assert_eq!(get_owned_cents(&network.nodes[0]), DEPOSIT_CENTS, "the payout is counted");
+}
+
+#[test]
+fn old_home_that_has_missed_a_payout_states_its_money_as_an_estimate() {
+    let mut network = restore_home_from_before_payout();
+    let node = &network.nodes[0];
+    let owned_cents = get_owned_cents(node);
+    assert!((6000..=DEPOSIT_CENTS).contains(&owned_cents), "the estimate is {owned_cents} cents");
+    let is_estimated = |node: &Node| node.run_json(&["balance"])["is_owned_estimated"] == true;
+    assert!(is_estimated(node), "{} cents are stated as certain", get_owned_cents(node));
+    assert_contains(&node.run(&["balance"]).stdout, "(estimated");
+    network.sync_ledger_once(0);
+    network.nodes[0].kill();
+    network.nodes[0].start();
+    wait_until("a reboot needs no ledger visit", || !is_estimated(&network.nodes[0]));
+    assert_eq!(get_owned_cents(&network.nodes[0]), DEPOSIT_CENTS);
+}
+
+#[test]
+fn wallet_restored_from_its_phrase_owns_the_payout_that_its_peer_passes_on() {
+    let mut network = Network::start_line(2);
+    network.pay_invoice(0, 1, "10.00");
+    network.wait_until_idle();
+    cut_off_from_ledger(&network.nodes[0]);
+    restore_from_phrase(&mut network, 0);
+    wait_for_open_channel(&network.nodes[0]);
+    network.start_ledger();
+    close_channel(&network, [1, 0], &[]);
+    wait_until("the peer has passed the outcome on", || {
+        network.nodes.iter().for_each(|node| _ = node.run(&["channel", "sync"]));
+        find_channel(&network, 0, 1)["phase"] == "closed"
+    });
+    assert_eq!(get_owned_cents(&network.nodes[0]), DEPOSIT_CENTS - 1000);
+    network.nodes[0].kill();
+    network.nodes[0].start();
+    assert_eq!(get_owned_cents(&network.nodes[0]), DEPOSIT_CENTS - 1000);
+}
+
+fn wait_for_countersignatures(network: &Network) {
+    wait_until("every channel is open and has no pending state", || {
+        network.nodes.iter().all(|node| {
+            let channels = node.run_json(&["channel", "list"]);
+            let mut channels = channels.as_array().unwrap().iter();
+            channels.all(|it| it["phase"] == "open" && it["is_pending"] == false)
+        })
+    });
+}
+
+/// Node `index` loses the record of a voucher, and restarts while the reservation's other end is off.
+fn check_estimate_after_lost_voucher(index: usize, is_wiped: bool) {
+    let mut network = start_town_of(3);
+    network.nodes[0].run_json(&["reservation", "open", "Water", "10.00"]);
+    wait_for_countersignatures(&network);
+    let data = network.nodes[index].home.get_data_directory();
+    let copy = network.directory.path().join("copy");
+    network.nodes[index].kill();
+    Exit::run(Command::new("cp").arg("-a").args([&data, &copy])).expect_code(0);
+    network.nodes[index].start();
+    wait_for_countersignatures(&network);
+    network.nodes[1].kill();
+    network.pay_invoice(0, 2, "4.00");
+    let expected_cents = get_owned_cents(&network.nodes[index]);
+    [0, 2].into_iter().for_each(|end| network.nodes[end].kill());
+    fs::remove_dir_all(&data).unwrap();
+    if !is_wiped {
+        fs::rename(&copy, &data).unwrap();
+    }
+    [1, index].into_iter().for_each(|it| network.nodes[it].start());
+    wait_for_open_channel(&network.nodes[index]);
+    let is_estimated = |node: &Node| node.run_json(&["balance"])["is_owned_estimated"] == true;
+    assert!(is_estimated(&network.nodes[index]), "an old figure is stated as certain");
+    network.nodes[2 - index].start();
+    wait_until("the other end has shown its total", || !is_estimated(&network.nodes[index]));
+    assert_eq!(get_owned_cents(&network.nodes[index]), expected_cents);
+}
+
+#[test]
+fn payer_that_has_lost_a_voucher_states_its_money_as_an_estimate() {
+    for is_wiped in [false, true] {
+        check_estimate_after_lost_voucher(0, is_wiped);
+    }
+}
+
+#[test]
+fn vendor_that_has_lost_a_voucher_states_its_money_as_an_estimate() {
+    for is_wiped in [false, true] {
+        check_estimate_after_lost_voucher(2, is_wiped);
+    }
+}
+
+#[test]
+fn old_store_is_still_an_estimate_while_its_unresumed_channel_closes() {
+    let mut network = Network::start_line(2);
+    let data = network.nodes[0].home.get_data_directory();
+    let copy = network.directory.path().join("copy");
+    network.nodes[0].kill();
+    Exit::run(Command::new("cp").arg("-a").args([&data, &copy])).expect_code(0);
+    network.nodes[0].start();
+    network.wait_until_idle();
+    network.pay_invoice(0, 1, "30.00");
+    network.wait_until_idle();
+    network.nodes.iter_mut().for_each(|node| node.kill());
+    fs::remove_dir_all(&data).unwrap();
+    fs::rename(&copy, &data).unwrap();
+    network.start_ledger();
+    network.nodes[0].start();
+    let node = &network.nodes[0];
+    node.run_json(&["channel", "close", &get_text(&node.run_json(&["channel", "list"])[0]["id"])]);
+    assert_ne!(node.run_json(&["channel", "sync"])[0]["phase"], "resuming");
+    let balance = node.run_json(&["balance"]);
+    assert_eq!(balance["is_owned_estimated"], true, "{} is not 7000", balance["owned_cents"]);
+}

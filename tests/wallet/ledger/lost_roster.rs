@@ -1,0 +1,54 @@
+//! `ledger setup` repeats a roster that the ledger has lost, without the keys of its wallets.
+
+use std::fs;
+
+use meshpay_runtime::Home;
+
+use crate::ledger::old_ledger::{accept_old_database, back_up_ledger};
+use crate::support::network::{Network, Node};
+
+const ROSTER: &str = "market,kiosk,,,\nana,,10,market,50\n";
+
+#[test]
+fn lost_roster_is_repeated_after_its_homes_have_moved() {
+    let mut network = Network::start(0, &[]);
+    let directory = network.directory.path().to_owned();
+    let (path, homes) = (directory.join("roster.csv"), directory.join("homes"));
+    let run_setup = |network: &Network, rows: &str| {
+        fs::write(&path, format!("name,kind,funds,peer,deposit\n{rows}")).unwrap();
+        let [path, homes] = [&path, &homes].map(|it| it.to_str().unwrap());
+        network.try_ledger_command(&["setup", path, "--homes", homes, "--additional"])
+    };
+    let backup = back_up_ledger(&mut network, "old");
+    network.start_ledger();
+    run_setup(&network, ROSTER).expect_code(0);
+    run_setup(&network, "market,,,,\nben,,,market,7\n").expect_code(0);
+    for name in ["market", "ana"] {
+        fs::rename(homes.join(name), directory.join(name)).unwrap();
+    }
+    let mut ana = Node { home: Home::new(directory.join("ana")), process: None };
+    ana.edit_config(|config| config.udp_listen = "127.0.0.1:0".parse().ok());
+    ana.start();
+    let get_owned_cents = || {
+        ana.run_json(&["channel", "sync"]);
+        ana.run_json(&["balance"])["owned_cents"].clone()
+    };
+    accept_old_database(&mut network, &backup);
+    assert_eq!(get_owned_cents(), 0);
+    run_setup(&network, &ROSTER.replace("50", "60")).expect_error(1, "keys in both homes");
+    for _ in 0..2 {
+        run_setup(&network, ROSTER).expect_code(0);
+        assert_eq!(get_owned_cents(), 6000);
+        assert_eq!(network.run_ledger_command(&["audit"]).parse_json()["supply"], 6000);
+    }
+
+    network.kill_ledger();
+    fs::remove_dir_all(directory.join("ledger")).unwrap();
+    network.start_ledger();
+    run_setup(&network, ROSTER).expect_error(1, "no account at this ledger");
+    run_setup(&network, &ROSTER.replace("10", "")).expect_error(1, "keys in both homes");
+    let mut bytes = fs::read(homes.join("agreements.bin")).unwrap();
+    bytes[100] ^= 1;
+    fs::write(homes.join("agreements.bin"), bytes).unwrap();
+    run_setup(&network, ROSTER).expect_error(1, "agreements.bin");
+}

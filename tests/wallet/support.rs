@@ -1,0 +1,8 @@
+//! Processes, links, proxies and a browser, which the tests share.
+
+pub mod browser;
+pub mod committed_payment;
+pub mod ledger_proxy;
+pub mod link;
+pub mod network;
+pub mod process;

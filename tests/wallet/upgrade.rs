@@ -1,0 +1,6 @@
+//! Homes and ledgers of earlier releases.
+
+pub mod compatibility;
+pub mod legacy_ids;
+pub mod upgraded_close;
+pub mod upgraded_roster;
