@@ -9,15 +9,14 @@ pub mod codec;
 mod credential;
 mod engine;
 pub mod envelope;
-mod extended;
 mod failure;
 pub mod funding;
 mod keys;
 pub mod ledger;
+mod legacy;
 pub mod limits;
 mod lock;
 pub mod message;
-pub mod migration;
 pub mod onion;
 mod records;
 mod reservation;
@@ -53,7 +52,7 @@ pub use reservation::{
     ReservationId, ReservationKey, ReservationOrder, ReservationPhase, ReservationView,
 };
 pub use route::{ReleaseReason, Route, RoutedLock};
-pub use store::{Entry, MemoryStore, Store, StoreError, WriteBatch};
+pub use store::{Entry, MemoryStore, Store, StoreError, WriteBatch, migration};
 pub use terms::{
     Condition, InvoiceId, PaymentId, Proof, Receipt, Secret, SecretHash, Terms, TermsBlinding,
     hash_receipt,

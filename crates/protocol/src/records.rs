@@ -5,9 +5,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::amount::Amount;
 use crate::engine::UnpaidWitness;
-use crate::extended::Extended;
 pub use crate::failure::FailureReason;
 use crate::keys::NodeKey;
+use crate::legacy::extended::Extended;
 use crate::lock::ChannelId;
 use crate::reservation::ReservationId;
 use crate::terms::{InvoiceId, PaymentId, Receipt, Secret};

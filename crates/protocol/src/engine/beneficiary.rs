@@ -13,9 +13,8 @@ use meshpay_base::{Address, Instant, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::channel_set::{ChannelSet, KnownFundingLock, QueryCursor};
-use super::history_verifier::Source;
-use super::outbox::Key;
 use super::payee::{Payee, get_history_state};
+use super::recovery::history_verifier::Source;
 use super::reservation_table::{ReservationRecord, ReservationTable};
 use super::{Defect, Effect, Scope, Services, Topic};
 use crate::amount::Amount;
@@ -32,7 +31,7 @@ use crate::message::{
 };
 use crate::reservation::{ReservationId, ReservationKey, ReservationPhase, ReservationView};
 use crate::route::RoutedLock;
-use crate::store::StoreError;
+use crate::store::{Key, StoreError};
 use crate::terms::{Receipt, SecretHash};
 
 /// The refused vouchers in a row after which the beneficiary accepts no more, and asks for the close.

@@ -29,13 +29,12 @@ pub(super) use timing::{HintsByHash, MessageTimes, find_hints};
 
 use super::{Context, Defect, Effect, Services};
 use crate::channel::{Channel, ChannelCopy, ChannelCopyRecord, CloseIntent, Session, Transmission};
-use crate::engine::outbox::Key;
 use crate::keys::NodeKey;
 use crate::ledger::{Action, Consent, ListedChannel};
 use crate::lock::ChannelId;
 use crate::message::ChannelSummary;
 use crate::records::Activity;
-use crate::store::StoreError;
+use crate::store::{Key, StoreError};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct ChannelSet {

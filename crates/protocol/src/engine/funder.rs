@@ -15,9 +15,8 @@ use serde::{Deserialize, Serialize};
 use vouchers::{LiveOffer, VoucherRequest};
 
 use super::channel_set::ChannelSet;
-use super::history_verifier::Source;
-use super::outbox::Key;
 use super::payer::Payer;
+use super::recovery::history_verifier::Source;
 use super::reservation_table::{ReservationRecord, ReservationTable};
 use super::{Effect, Scope, Services};
 use crate::amount::Amount;
@@ -37,7 +36,7 @@ use crate::reservation::{
     ReservationId, ReservationKey, ReservationOrder, ReservationPhase, ReservationView,
 };
 use crate::route::{ReleaseReason, RoutedLock};
-use crate::store::StoreError;
+use crate::store::{Key, StoreError};
 use crate::terms::PaymentId;
 
 /// The upkeeps for which the first hop may lag before the beneficiary gets a reminder. The wait

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 
 use super::Engine;
 use super::channel_set::ChannelSet;
-use super::history_verifier::{BootIndex, HistoryScope};
 use super::payer::Payer;
+use super::recovery::history_verifier::{BootIndex, HistoryScope};
 use super::views::describe_channel;
 use crate::amount::Amount;
 use crate::channel::{Channel, CloseIntent, Resolution};

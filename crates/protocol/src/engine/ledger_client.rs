@@ -15,7 +15,6 @@ pub(super) use proposals::{make_opening, sign_opening};
 
 use super::channel_set::ChannelSet;
 use super::ledger_actions::SyncProgress;
-use super::outbox::Key;
 use super::reservation_table::prune_reservations;
 use super::roles::Roles;
 use super::{Effect, Scope, Services};
@@ -31,7 +30,7 @@ use crate::lock::ChannelId;
 use crate::records::Activity;
 use crate::route::RoutedLock;
 use crate::state::Side;
-use crate::store::StoreError;
+use crate::store::{Key, StoreError};
 
 /// Why the ledger's answer was not applied.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

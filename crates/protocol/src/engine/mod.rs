@@ -8,8 +8,6 @@ mod beneficiary;
 mod channel_set;
 mod config;
 mod funder;
-mod history_age;
-mod history_verifier;
 pub(crate) mod holdings;
 mod io;
 mod ledger_actions;
@@ -18,6 +16,7 @@ mod outbox;
 pub(crate) mod paid_ids;
 mod payee;
 mod payer;
+mod recovery;
 mod relay;
 mod replacement;
 mod requests;
@@ -32,15 +31,13 @@ pub use channel_set::funding_path::FundingHop;
 use channel_set::{ChannelSet, MessageTimes};
 pub use config::{Defect, EngineConfig, Experiments, FundingLimits};
 use funder::Funder;
-use history_verifier::HistoryVerifier;
-pub use history_verifier::{HistoryScope, UnpaidWitness};
 pub use io::{Admission, Context, Effect, LockOffer, Outgoing, RequestError, Topic};
 use ledger_client::LedgerClient;
 pub use ledger_client::ViewError;
 use meshpay_base::Instant;
-use outbox::scan_records;
-pub(crate) use outbox::{Key, RECORD_VERSION, read_record};
 pub(crate) use payee::IncomingRecord;
+use recovery::history_verifier::HistoryVerifier;
+pub use recovery::history_verifier::{HistoryScope, UnpaidWitness};
 use roles::Roles;
 use services::{Scope, Services};
 
@@ -50,7 +47,7 @@ use crate::ledger::ChannelList;
 use crate::message::Message;
 use crate::records::HistoryEntry;
 use crate::state::BootNonce;
-use crate::store::{Store, StoreError, WriteBatch};
+use crate::store::{Key, Store, StoreError, WriteBatch, scan_records};
 
 /// The protocol state of one boot of one node. After a [`StoreError`] it must be dropped.
 ///

@@ -27,7 +27,7 @@ use meshpay_base::{Deadlines, Instant, Timestamp};
 use self::parts::CommittedLock;
 use self::proofs::UnsettledProof;
 use self::recovery::{InterruptedPayments, Provenance};
-use super::outbox::{Key, Outbox};
+use super::outbox::Outbox;
 use super::{Defect, Effect, RequestError, Scope, Services, Topic};
 use crate::blinding::Blinding;
 use crate::keys::{Identity, NodeKey, SharedSecret};
@@ -37,7 +37,7 @@ use crate::message::{Message, PartSet};
 use crate::records::{
     Activity, FailureReason, HistoryState, IdUse, Order, Path, Payment, PaymentStatus,
 };
-use crate::store::{Store, StoreError};
+use crate::store::{Key, Store, StoreError};
 use crate::terms::{InvoiceId, PaymentId, Secret, SecretHash, Terms, TermsBlinding};
 use crate::view::Refusal;
 

@@ -4,14 +4,13 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use super::outbox::Key;
 use super::{Context, Effect, Engine, RequestError, Scope};
 use crate::amount::Amount;
 use crate::keys::NodeKey;
 use crate::records::{
     FailureReason, IdUse, InvoiceLinks, InvoiceRecord, InvoiceStatus, Order, Payment, PaymentStatus,
 };
-use crate::store::{Store, StoreError};
+use crate::store::{Key, Store, StoreError};
 use crate::terms::InvoiceId;
 use crate::view::Refusal;
 

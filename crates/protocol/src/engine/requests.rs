@@ -7,8 +7,7 @@ use meshpay_base::{Now, Timestamp};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::history_verifier::{BootIndex, HistoryScope, UnpaidWitness};
-use super::outbox::Key;
+use super::recovery::history_verifier::{BootIndex, HistoryScope, UnpaidWitness};
 use super::{Context, Engine, RequestError, Scope, ViewError, ledger_client};
 use crate::amount::{Amount, FeePolicy};
 use crate::keys::NodeKey;
@@ -20,7 +19,7 @@ use crate::records::{
 };
 use crate::reservation::{ReservationId, ReservationOrder, ReservationView};
 use crate::state::Opening;
-use crate::store::{Store, StoreError};
+use crate::store::{Key, Store, StoreError};
 use crate::terms::{InvoiceId, PaymentId};
 use crate::view::{ProposalView, Refusal};
 

@@ -9,11 +9,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::Scope;
-use super::outbox::{Key, scan_records};
 use crate::codec::Digest;
 use crate::funding::{FundingClaim, FundingCondition, get_claim_total};
 use crate::reservation::ReservationKey;
-use crate::store::StoreError;
+use crate::store::{Key, StoreError, scan_records};
 
 /// How often an end looks for virtual channels that have expired or need a reminder.
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(15 * 60);

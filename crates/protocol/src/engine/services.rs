@@ -7,8 +7,8 @@ use meshpay_base::{Address, Instant, Now};
 use serde::de::DeserializeOwned;
 
 use super::channel_set::ChannelSet;
-use super::history_verifier::HistoryVerifier;
-use super::outbox::{Key, Outbox};
+use super::outbox::Outbox;
+use super::recovery::history_verifier::HistoryVerifier;
 use super::{Admission, Context, Effect, EngineConfig, Outgoing, Topic};
 use crate::amount::Amount;
 use crate::channel::LockHints;
@@ -21,7 +21,7 @@ use crate::lock::{ChannelId, Lock, ReleaseCause};
 use crate::message::Message;
 use crate::records::{Activity, HistoryEntry};
 use crate::state::BootNonce;
-use crate::store::{Store, StoreError};
+use crate::store::{Key, Store, StoreError};
 use crate::terms::PaymentId;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

@@ -8,8 +8,8 @@ use super::FundingCondition;
 use crate::amount::Amount;
 use crate::blinding::End;
 use crate::codec::{Digest, hash};
-use crate::extended::Extended;
 use crate::keys::{Identity, Signature};
+use crate::legacy::extended::Extended;
 use crate::limits::MAX_DRAW_COUNT;
 use crate::terms::{Condition, Proof, Secret, SecretHash, Terms, TermsBlinding};
 

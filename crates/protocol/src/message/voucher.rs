@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use super::CompactReceipt;
 use crate::amount::Amount;
-use crate::extended::Extended;
 use crate::funding::{Draw, FundingClaim, FundingCondition, FundingId, OpenedCondition, Voucher};
 use crate::keys::{Identity, Signature};
+use crate::legacy::extended::Extended;
 use crate::lock::ReleaseCause;
 use crate::records::HistoryState;
 use crate::state::BootNonce;

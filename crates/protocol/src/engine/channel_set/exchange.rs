@@ -2,12 +2,12 @@
 
 use super::ChannelSet;
 use crate::channel::{Echo, FundingEvent, LockEvent, Merge, SnapshotMerge, Transmission};
-use crate::engine::outbox::Key;
 use crate::engine::{Context, Defect, Effect, Services};
 use crate::keys::NodeKey;
 use crate::lock::ChannelId;
 use crate::message::{Handshake, IssuedToken, Message, Token, Update};
 use crate::state::{BootNonce, Operation};
+use crate::store::Key;
 
 /// What a peer's message changed on one channel.
 pub(crate) struct ChannelChange {

@@ -5,11 +5,11 @@ use std::borrow::Cow;
 
 use crate::channel::{Channel, ChannelCopyRecord, CloseIntent};
 use crate::codec::{DecodeError, encode};
-use crate::engine::outbox::{Key, Outbox, scan_records};
+use crate::engine::outbox::Outbox;
 use crate::funding::{FundingEntry, FundingSet};
 use crate::lock::ChannelId;
 use crate::state::Side;
-use crate::store::{Store, StoreError};
+use crate::store::{Key, Store, StoreError, scan_records};
 
 /// Writes what has changed in `channel` since it was loaded or last stored.
 pub(super) fn store_channel(outbox: &mut Outbox, channel: &mut Channel) {

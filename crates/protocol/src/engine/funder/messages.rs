@@ -5,7 +5,6 @@ use std::sync::Arc;
 use super::{Funder, Phase, Reservation};
 use crate::amount::Amount;
 use crate::engine::channel_set::ChannelSet;
-use crate::engine::outbox::Key;
 use crate::engine::reservation_table::ReservationRecord;
 use crate::engine::{Defect, Engine, Scope, Services, Topic};
 use crate::funding::{FundingClaim, FundingClose};
@@ -18,7 +17,7 @@ use crate::message::{
 use crate::records::{Activity, Path, PaymentStatus};
 use crate::reservation::ReservationKey;
 use crate::state::BootNonce;
-use crate::store::StoreError;
+use crate::store::{Key, StoreError};
 use crate::terms::{Receipt, SecretHash, TermsBlinding};
 
 /// The history entries that the funder reads at a time, when it looks for receipts that a beneficiary has lost.

@@ -4,12 +4,11 @@ use meshpay_base::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use super::{Funder, Reservation};
-use crate::engine::outbox::Key;
 use crate::engine::reservation_table::ReservationRecord;
 use crate::engine::{Scope, Services, Topic};
 use crate::keys::NodeKey;
 use crate::message::{Message, ReturnedVoucher};
-use crate::store::StoreError;
+use crate::store::{Key, StoreError};
 use crate::terms::PaymentId;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -7,8 +7,8 @@ use crate::amount::Amount;
 use crate::channel::Channel;
 use crate::engine::Scope;
 use crate::engine::channel_set::ChannelSet;
-use crate::engine::outbox::Key;
 use crate::lock::ChannelId;
+use crate::store::Key;
 
 fn get_payout(channel: &Channel) -> Option<Amount> {
     Some(channel.listing.status.get_payouts()?[channel.copy.side])

@@ -12,7 +12,6 @@ use self::reopenings::Reopenings;
 use super::ViewError;
 use crate::amount::Amount;
 use crate::engine::channel_set::ChannelSet;
-use crate::engine::outbox::Key;
 use crate::engine::{Effect, Scope, Services};
 use crate::ledger::{
     AccountView, Action, ExpiredLocks, LedgerStatus, ListedChannel, LostEnd, Revision, Signed,
@@ -20,7 +19,7 @@ use crate::ledger::{
 };
 use crate::limits::OFF_LEDGER_MARGIN;
 use crate::lock::ChannelId;
-use crate::store::StoreError;
+use crate::store::{Key, StoreError};
 
 /// The sequences per second of the ledger's time.
 const SEQUENCE_RATE: u64 = 1 << 16;

@@ -6,14 +6,13 @@ use super::LedgerClient;
 use crate::amount::Amount;
 use crate::channel::Channel;
 use crate::engine::channel_set::ChannelSet;
-use crate::engine::history_verifier::BootIndex;
-use crate::engine::outbox::Key;
+use crate::engine::recovery::history_verifier::BootIndex;
 use crate::engine::{Engine, RequestError, Services};
 use crate::keys::NodeKey;
 use crate::ledger::{Action, Proposal, ProposalRefusal};
 use crate::limits::{MAX_AUTOMATIC_CHANNEL_COUNT, MAX_CHANNEL_COUNT};
 use crate::state::{Opening, Party};
-use crate::store::{Store, StoreError};
+use crate::store::{Key, Store, StoreError};
 use crate::view::{ProposalView, Refusal};
 
 /// The opening of the next channel with `peer`.

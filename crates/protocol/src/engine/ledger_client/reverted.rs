@@ -6,11 +6,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::channel::{Channel, Resolution};
 use crate::engine::Scope;
-use crate::engine::outbox::Key;
 use crate::funding::{FundingClaim, FundingCondition};
 use crate::ledger::{Action, Claim, LedgerStatus, LockOutcome};
 use crate::lock::{ChannelId, LockReference, ReleaseCause};
-use crate::store::StoreError;
+use crate::store::{Key, StoreError};
 
 /// What the lost outcomes of one channel showed of its locks.
 #[derive(Default, Serialize, Deserialize)]

@@ -2,9 +2,8 @@
 
 use crate::channel::{Channel, CloseIntent};
 use crate::engine::Scope;
-use crate::engine::outbox::Key;
 use crate::lock::ChannelId;
-use crate::store::StoreError;
+use crate::store::{Key, StoreError};
 
 /// Notes that channel `id` is new to a channel list that was not restored.
 pub(super) fn record_opening(scope: &mut Scope<'_>, id: ChannelId) {

@@ -7,11 +7,10 @@ use meshpay_base::{Address, Rate};
 use super::deferred::DeferredSecrets;
 use super::{IncomingLock, IncomingRecord, Payee, PaymentKey, Phase, load_record, store_record};
 use crate::channel::Channel;
-use crate::engine::outbox::Key;
 use crate::engine::{Defect, Scope};
 use crate::limits::{MAX_LOCATOR_BYTES, OFF_LEDGER_MARGIN};
 use crate::lock::{Lock, LockReference, ReleaseCause};
-use crate::store::StoreError;
+use crate::store::{Key, StoreError};
 use crate::terms::{Proof, Receipt, Secret, SecretHash};
 
 /// Requests to close a payment of which no lock arrived. Each costs its sender nothing, and leaves a

@@ -4,11 +4,10 @@ use meshpay_base::Address;
 use serde::{Deserialize, Serialize};
 
 use super::{Payee, PaymentKey};
-use crate::engine::outbox::Key;
 use crate::engine::{Defect, Scope};
 use crate::lock::{ChannelId, LockReference};
 use crate::message::PartSet;
-use crate::store::StoreError;
+use crate::store::{Key, StoreError};
 use crate::terms::Secret;
 
 /// The most secrets that one boot stores without a lock of their payment, since anyone can send those.

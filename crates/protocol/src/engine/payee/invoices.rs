@@ -8,13 +8,13 @@ use meshpay_base::{Address, Deadlines, Instant};
 
 use super::{IncomingRecord, PaymentKey};
 use crate::amount::Amount;
-use crate::engine::history_verifier::{BootIndex, HistoryScope, UnpaidWitness};
-use crate::engine::outbox::{Key, Outbox, scan_records};
+use crate::engine::outbox::Outbox;
+use crate::engine::recovery::history_verifier::{BootIndex, HistoryScope, UnpaidWitness};
 use crate::engine::{Context, Effect, Scope, Services};
 use crate::limits::{MAX_OPEN_INVOICE_COUNT, RETAINED_INVOICE_COUNT};
 use crate::lock::{ChannelId, LockReference, ReleaseCause};
 use crate::records::{HistoryState, InvoiceRecord, InvoiceState, InvoiceStatus};
-use crate::store::{Store, StoreError};
+use crate::store::{Key, Store, StoreError, scan_records};
 use crate::terms::{InvoiceId, SecretHash, Terms};
 use crate::view::Refusal;
 

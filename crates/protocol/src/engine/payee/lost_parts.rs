@@ -8,12 +8,11 @@ use serde::{Deserialize, Serialize};
 use super::parts::is_same_order;
 use super::{IncomingRecord, Payee, PaymentKey, Phase, load_record};
 use crate::amount::Amount;
-use crate::engine::outbox::Key;
 use crate::engine::{Scope, Services, Topic};
 use crate::keys::NodeKey;
 use crate::limits::{CLAIM_PERIOD, MAX_PART_COUNT};
 use crate::message::{CompactReceipt, Message};
-use crate::store::StoreError;
+use crate::store::{Key, StoreError};
 use crate::terms::{PaymentId, Terms};
 
 /// A split payment whose countersigned parts fall short, although no other part is being settled.

@@ -4,13 +4,12 @@ use super::parts::SettledPart;
 use super::records::load_series_records;
 use super::{IncomingLock, IncomingRecord, Payee, PaymentKey, Phase, load_record, store_record};
 use crate::amount::Amount;
-use crate::engine::history_verifier::{BootIndex, HistoryScope};
-use crate::engine::outbox::Key;
+use crate::engine::recovery::history_verifier::{BootIndex, HistoryScope};
 use crate::engine::{Effect, Scope};
 use crate::lock::{ChannelId, LockReference};
 use crate::message::{CompactReceipt, Message, ReceiptAttachment, hash_refusal};
 use crate::records::{Activity, HistoryState};
-use crate::store::StoreError;
+use crate::store::{Key, StoreError};
 use crate::terms::{Proof, Receipt, Secret, SecretHash, Terms};
 
 impl Payee {

@@ -8,11 +8,10 @@ use super::deferred::DeferredSecrets;
 use super::{IncomingLock, IncomingRecord, Payee, PaymentKey, Phase, load_record, store_record};
 use crate::amount::Amount;
 use crate::engine::Scope;
-use crate::engine::outbox::Key;
 use crate::limits::MAX_PART_COUNT;
 use crate::lock::{Lock, LockReference, ReleaseCause};
 use crate::message::PartSet;
-use crate::store::StoreError;
+use crate::store::{Key, StoreError};
 use crate::terms::{Proof, Receipt, Secret, Terms};
 
 /// A part for which the payee has signed a receipt.

@@ -5,13 +5,12 @@ use super::deferred::DeferredSecrets;
 use super::records::close_refunded_record;
 use super::{IncomingLock, IncomingRecord, Payee, PaymentKey, Phase, load_record, store_record};
 use crate::codec::{decode, encode};
-use crate::engine::outbox::Key;
 use crate::engine::{Effect, Scope};
 use crate::keys::NodeKey;
 use crate::ledger::Action;
 use crate::lock::LockReference;
 use crate::message::PartSet;
-use crate::store::StoreError;
+use crate::store::{Key, StoreError};
 use crate::terms::{PaymentId, Proof, Receipt, Secret};
 
 impl Payee {

@@ -4,10 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use super::PaymentKey;
 use super::parts::SettledPart;
-use crate::engine::outbox::Key;
 use crate::engine::{Defect, Scope};
 use crate::lock::LockReference;
-use crate::store::StoreError;
+use crate::store::{Key, StoreError};
 use crate::terms::{Proof, Receipt, SecretHash};
 
 /// Bounds the work for one retry, since a payer can give many payments one prefix.

@@ -2,14 +2,13 @@
 
 use super::{CommittedLock, Payer, index_by_invoice};
 use crate::channel::Channel;
-use crate::engine::outbox::Key;
 use crate::engine::{Defect, Scope};
 use crate::keys::{NodeKey, Signature};
 use crate::lock::{ChannelId, Lock};
 use crate::message::{CompactReceipt, Message, hash_refusal};
 use crate::records::{FailureReason, HistoryState, Order, Payment, PaymentStatus};
 use crate::route::RoutedLock;
-use crate::store::StoreError;
+use crate::store::{Key, StoreError};
 use crate::terms::{PaymentId, Proof, Receipt, Secret, SecretHash};
 
 impl Payer {

@@ -6,7 +6,6 @@ use serde::{Deserialize, Serialize};
 use super::attempts::report_failed_attempt;
 use super::{ActivePayment, Attempt, Payer};
 use crate::amount::Amount;
-use crate::engine::outbox::Key;
 use crate::engine::{Scope, Services};
 use crate::keys::NodeKey;
 use crate::limits::INCOMPLETE_SET_TIMEOUT;
@@ -14,7 +13,7 @@ use crate::lock::{Lock, ReleaseCause};
 use crate::message::{CompactReceipt, Message, PartSet};
 use crate::records::{Path, Payment, PaymentStatus};
 use crate::state::BootNonce;
-use crate::store::StoreError;
+use crate::store::{Key, StoreError};
 use crate::terms::{PaymentId, Secret, SecretHash, Terms};
 
 /// A lock whose secret the payer has given out.

@@ -8,13 +8,13 @@ use super::Payer;
 use super::parts::{CommittedLock, load_parts};
 use crate::channel::Channel;
 use crate::engine::ledger_actions::is_backup_filing_due;
-use crate::engine::outbox::{Key, Outbox};
+use crate::engine::outbox::Outbox;
 use crate::engine::{Scope, Services};
 use crate::keys::Signature;
 use crate::ledger::Action;
 use crate::limits::CLAIM_PERIOD;
 use crate::message::ReceiptAttachment;
-use crate::store::{Store, StoreError};
+use crate::store::{Key, Store, StoreError};
 use crate::terms::{PaymentId, Proof, Receipt, Secret, SecretHash};
 
 /// A receipt, and the secret of its lock.

@@ -18,15 +18,14 @@ use serde::{Deserialize, Serialize};
 use super::Payer;
 use super::parts::load_parts;
 use crate::channel::Channel;
-use crate::engine::history_verifier::{BootIndex, HistoryScope, HistoryVerifier};
-use crate::engine::outbox::{Key, scan_records};
+use crate::engine::recovery::history_verifier::{BootIndex, HistoryScope, HistoryVerifier};
 use crate::engine::{Defect, Scope};
 use crate::failure::FailureReason;
 use crate::lock::ChannelId;
 use crate::records::{HistoryState, Payment, PaymentStatus};
 use crate::route::RoutedLock;
 use crate::state::BootNonce;
-use crate::store::StoreError;
+use crate::store::{Key, StoreError, scan_records};
 use crate::terms::PaymentId;
 
 /// How long after its payee's refusal a payment waits for either history to be verified.

@@ -5,14 +5,13 @@ use std::collections::BTreeMap;
 use crate::codec::encode;
 use crate::engine::Scope;
 use crate::engine::channel_set::ChannelSet;
-use crate::engine::outbox::Key;
 use crate::keys::NodeKey;
 use crate::ledger::{
     AccountView, Action, ClosedChannel, LedgerStatus, Reopening, Signed, SkippedGenerations,
 };
 use crate::limits::MAX_SYNC_REQUEST_BYTES;
 use crate::lock::ChannelId;
-use crate::store::StoreError;
+use crate::store::{Key, StoreError};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Reopenings {

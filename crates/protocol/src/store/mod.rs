@@ -1,8 +1,14 @@
 //! The durable key-value store, as the I/O-free code sees it.
 
+mod keys;
+pub mod migration;
+mod records;
+
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
+pub(crate) use self::keys::Key;
+pub(crate) use self::records::{RECORD_VERSION, decode_record, read_record, scan_records};
 use crate::codec::DecodeError;
 use crate::ledger::ChannelList;
 

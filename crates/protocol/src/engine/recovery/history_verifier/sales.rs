@@ -2,11 +2,10 @@
 
 use super::{BootIndex, HistoryScope, UnpaidWitness};
 use crate::codec::hash;
-use crate::engine::outbox::Key;
 use crate::engine::{Scope, Services};
 use crate::keys::NodeKey;
 use crate::records::HistoryState;
-use crate::store::StoreError;
+use crate::store::{Key, StoreError};
 use crate::terms::{InvoiceId, PaymentId, Terms};
 
 /// The random bytes of an invoice id. A hash of them and the payee's key fills the other two.

@@ -5,9 +5,8 @@ use std::collections::BTreeSet;
 use super::make_entry;
 use crate::channel::{ChannelCopyRecord, CloseIntent};
 use crate::codec::{DecodeError, encode};
-use crate::engine::{Key, read_record};
 use crate::state::{Operation, Side};
-use crate::store::{Entry, Store, StoreError};
+use crate::store::{Entry, Key, Store, StoreError, read_record};
 use crate::{Activity, ChannelId, Engine, NodeKey, PaymentStatus, Route, SecretHash};
 
 const PAGE_ENTRY_COUNT: usize = 1024;

@@ -16,10 +16,9 @@ use serde::de::DeserializeOwned;
 
 pub use self::history_loss::find_history_loss;
 use crate::codec::{DecodeError, Digest, decode, decode_versioned, encode, encode_versioned};
-use crate::engine::{Key, RECORD_VERSION};
 use crate::ledger::ChannelList;
 use crate::state::BootNonce;
-use crate::store::{Entry, StoreError};
+use crate::store::{Entry, Key, RECORD_VERSION, StoreError};
 use crate::{Amount, ChannelId, InvoiceId, NodeKey, PaymentId, Secret, SecretHash, Signature};
 
 /// A value of format version 1.

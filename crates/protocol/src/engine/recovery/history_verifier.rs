@@ -12,14 +12,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use meshpay_base::Address;
 use serde::{Deserialize, Serialize};
 
-use super::Services;
-use super::outbox::{Key, Outbox};
 use crate::codec::{Digest, decode, encode};
+use crate::engine::Services;
+use crate::engine::outbox::Outbox;
 use crate::ledger::ChannelList;
 use crate::lock::ChannelId;
 use crate::records::HistoryState;
 use crate::reservation::ReservationKey;
-use crate::store::{Store, StoreError};
+use crate::store::{Key, Store, StoreError};
 
 /// Proof that no lost copy of the store made or took the payment that an answer denies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -27,7 +27,7 @@ pub struct UnpaidWitness(());
 
 /// Numbers the boots of one store. A copy of the store continues the count by itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(super) struct BootIndex(u64);
+pub(in crate::engine) struct BootIndex(u64);
 
 impl BootIndex {
     /// Precedes every boot: the start of a period of which nothing is known.
@@ -62,7 +62,7 @@ impl HistoryScope {
 
 /// Another party's record of this node's payments.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(super) enum Source {
+pub(in crate::engine) enum Source {
     /// The peer of a channel, or the ledger once it is closed.
     Channel(ChannelId),
     /// The beneficiary of a reservation that this node funds.
@@ -89,7 +89,7 @@ struct HistoryVerifierRecord {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub(super) struct HistoryVerifier {
+pub(in crate::engine) struct HistoryVerifier {
     record: HistoryVerifierRecord,
     /// The sequence of the first history entry after the last loss that was found.
     loss_sequence: Option<u64>,

@@ -2,7 +2,6 @@
 
 use super::{BootIndex, Source};
 use crate::channel::Channel;
-use crate::engine::outbox::Key;
 use crate::engine::{Defect, Scope};
 use crate::funding::FundingEntry;
 use crate::keys::NodeKey;
@@ -10,7 +9,7 @@ use crate::ledger::{AccountView, Claim, LedgerStatus, LockOutcome, Outcome, Subm
 use crate::lock::ChannelId;
 use crate::message::{FinalRanks, Message};
 use crate::state::{BootNonce, ChannelState, Side};
-use crate::store::StoreError;
+use crate::store::{Key, StoreError};
 
 impl Scope<'_> {
     /// Notes what channel `id` shows of the store, after its load, its resume or a ledger sync.

@@ -6,10 +6,9 @@ use meshpay_base::{Instant, Now, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::history_verifier::BootIndex;
-use super::outbox::{Key, scan_records};
-use super::{Engine, Services};
 use crate::clock::Anchor;
-use crate::store::{Store, StoreError};
+use crate::engine::{Engine, Services};
+use crate::store::{Key, Store, StoreError, scan_records};
 
 const PERIOD_DURATION: Duration = Duration::from_secs(300);
 /// A wall clock that is further behind the ledger's time does not confirm that time.
@@ -42,7 +41,7 @@ fn make_key(first_sequence: u64) -> Key {
 
 impl Services {
     /// Notes the running `time` in a view that arrives `now`.
-    pub(super) fn set_ledger_running_time(&mut self, now: Instant, time: Timestamp) {
+    pub(in crate::engine) fn set_ledger_running_time(&mut self, now: Instant, time: Timestamp) {
         if self.ledger_running_time.is_none_or(|anchor| anchor.time != time) {
             self.ledger_running_time = Some(Anchor { time, at: now });
             self.outbox.put(Key::LedgerRunningTime, &time);
@@ -50,7 +49,7 @@ impl Services {
     }
 
     /// Starts a period with the entry `first_sequence`, unless one of this boot covers `now`.
-    pub(super) fn start_history_period(&mut self, now: Now, first_sequence: u64) {
+    pub(in crate::engine) fn start_history_period(&mut self, now: Now, first_sequence: u64) {
         if self.history_period_end.is_some_and(|end| now.monotonic < end) {
             return;
         }

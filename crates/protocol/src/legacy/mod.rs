@@ -1,0 +1,3 @@
+//! Signed values of earlier formats. Their bytes cannot change, so no migration converts them.
+
+pub(crate) mod extended;
