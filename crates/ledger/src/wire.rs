@@ -13,7 +13,7 @@ use crate::error::RequestError;
 use crate::rules::Audit;
 
 /// The first byte of every request and response.
-pub const WIRE_VERSION: u8 = 4;
+pub const WIRE_VERSION: u8 = 5;
 
 define_bytes! {
     /// Names a deposit or an adjustment, so that a repeated one is applied once.
