@@ -10,7 +10,8 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use meshpay_base::Timestamp;
-use meshpay_ledger::{Client, Server, ServerConfig, key_file};
+use meshpay_ledger::Client;
+use meshpay_ledger_server::{Server, ServerConfig, key_file};
 use meshpay_protocol::Identity;
 use serde_json::json;
 
@@ -62,7 +63,7 @@ struct ServeArgs {
     accept_clock_jump: bool,
     /// Start on an old database and give up its missing changes; the ledger's error names the value
     #[arg(long, value_name = "NUMBER@TIME")]
-    accept_lost_revision: Option<meshpay_ledger::RevisionLoss>,
+    accept_lost_revision: Option<meshpay_ledger_server::RevisionLoss>,
     /// Accept a directory that was copied or restored before this Unix time; a withdrawal's or a node's error names it
     #[arg(long, value_name = "TIME")]
     accept_restore: Option<u64>,

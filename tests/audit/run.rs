@@ -191,7 +191,7 @@ async fn visit_ledger(network: &Network) {
 /// Ends the dispute window, in steps that keep every gap between two syncs below 30 days.
 async fn end_dispute_window(network: &Network) {
     let client = meshpay_ledger::Client::new(network.ledger_address);
-    let operator = meshpay_ledger::key_file::load(&network.ledger_directory).unwrap();
+    let operator = meshpay_ledger_server::key_file::load(&network.ledger_directory).unwrap();
     for _ in 0..2 {
         // The second sync answers what the first one showed.
         visit_ledger(network).await;

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
 use meshpay_base::{Instant, Now, Timestamp};
-pub use meshpay_ledger::system_clock::{get_boot_time, get_system_time};
+pub use meshpay_platform::system_clock::{get_boot_time, get_system_time};
 
 #[cfg_attr(any(target_os = "linux", target_os = "android"), path = "clock/timerfd.rs")]
 #[cfg_attr(not(any(target_os = "linux", target_os = "android")), path = "clock/portable.rs")]

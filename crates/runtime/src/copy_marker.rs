@@ -9,7 +9,7 @@ use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use meshpay_ledger::directory::hash_metadata;
+use meshpay_platform::directory::hash_metadata;
 use meshpay_protocol::NodeKey;
 use meshpay_protocol::codec::{Digest, hash};
 use meshpay_protocol::ledger::{ChannelList, LedgerStatus, Outcome};

@@ -6,8 +6,8 @@ use std::path::Path;
 use std::str::FromStr;
 use std::time::{Duration, Instant};
 
-use meshpay_ledger::directory;
-pub(crate) use meshpay_ledger::directory::{create_private_file, sync_parent_directory};
+use meshpay_platform::directory;
+pub(crate) use meshpay_platform::directory::{create_private_file, sync_parent_directory};
 use rustix::fs::{FlockOperation, flock};
 use rustix::io::Errno;
 

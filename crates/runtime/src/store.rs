@@ -13,7 +13,7 @@ use std::ops::Bound;
 use std::path::Path;
 use std::sync::{Arc, Mutex, RwLock};
 
-use meshpay_ledger::verified_backend::open_verified_database;
+use meshpay_platform::verified_backend::open_verified_database;
 use meshpay_protocol::{Entry, Store, StoreError, WriteBatch};
 use redb::backends::FileBackend;
 use redb::{

@@ -4,8 +4,8 @@ use std::fs::{File, TryLockError};
 use std::path::Path;
 
 use anyhow::{Context, ensure};
-use meshpay_ledger::directory::create_private_directory;
-use meshpay_ledger::key_file;
+use meshpay_ledger_server::key_file;
+use meshpay_platform::directory::create_private_directory;
 
 use crate::console::print_diagnostic;
 

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, bail, ensure};
 use meshpay_daemon::Client;
-use meshpay_ledger::directory::sync_parent_directory;
+use meshpay_platform::directory::sync_parent_directory;
 use meshpay_protocol::PaymentId;
 use meshpay_runtime::model::{Wait, format_amount};
 use serde::{Deserialize, Serialize};

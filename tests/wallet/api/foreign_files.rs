@@ -3,7 +3,7 @@
 use std::fs::{self, Permissions};
 use std::os::unix::fs::{PermissionsExt, chown};
 
-use meshpay_ledger::Server;
+use meshpay_ledger_server::Server;
 use meshpay_protocol::ledger::ChannelList;
 use meshpay_runtime::link::RadioDriver;
 use meshpay_runtime::{EmbeddedNode, Home, read_channel_list};

@@ -172,7 +172,7 @@ async fn full_kiosk_says_why_it_does_not_accept() {
         nodes: identities.into_iter().map(|it| (it, Phone)).collect(),
     };
     let operator =
-        meshpay_ledger::key_file::load(&network.directory.path().join("ledger")).unwrap();
+        meshpay_ledger_server::key_file::load(&network.directory.path().join("ledger")).unwrap();
     let client =
         meshpay_ledger::Client::new(network.nodes[1].home.read_config().unwrap().ledger.unwrap());
     town.provision_remotely(&client, &operator).await.unwrap();

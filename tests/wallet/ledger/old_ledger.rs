@@ -191,7 +191,7 @@ pub fn provision_channel(network: &Network, deposit_cents: u64) {
         nodes: network.nodes.iter().map(to_member).collect(),
         channels: vec![ChannelPlan { nodes: [0, 1], deposits: [deposit_cents, 0].map(Amount) }],
     };
-    let operator = meshpay_ledger::key_file::load(&get_path(network, "")).unwrap();
+    let operator = meshpay_ledger_server::key_file::load(&get_path(network, "")).unwrap();
     let address = network.nodes[0].home.read_config().unwrap().ledger.unwrap();
     let client = meshpay_ledger::Client::new(address);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();

@@ -145,7 +145,7 @@ fn closed_channels_do_not_stop_automatic_acceptance() {
         channels: plans.collect(),
         nodes: identities.into_iter().map(|it| (it, NodeKind::Phone)).collect(),
     };
-    let operator = meshpay_ledger::key_file::load(&network.directory.path().join("ledger"));
+    let operator = meshpay_ledger_server::key_file::load(&network.directory.path().join("ledger"));
     let client = meshpay_ledger::Client::new(proxy.address);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     runtime.block_on(town.provision_remotely(&client, &operator.unwrap())).unwrap();

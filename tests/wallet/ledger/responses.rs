@@ -91,7 +91,7 @@ fn forged_response_leaves_a_withdrawal_undecided() {
     let network = start_funded_network();
     let arguments = ["withdraw", &network.nodes[0].get_address(), "10.00"];
     for forge_response in [forge_rejection, forge_version, forge_signer] {
-        let operator = meshpay_ledger::key_file::load(&get_path(&network, "")).unwrap();
+        let operator = meshpay_ledger_server::key_file::load(&get_path(&network, "")).unwrap();
         let proxy = start_proxy(&network, move |it| forge_response(&operator, it));
         run_through_proxy(&network, proxy, &arguments).expect_error(4, "retry with --id");
     }

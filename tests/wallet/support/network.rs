@@ -7,7 +7,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use meshpay_base::Timestamp;
-use meshpay_ledger::key_file;
+use meshpay_ledger_server::key_file;
 use meshpay_protocol::FeePolicy;
 use meshpay_runtime::{Config, Home};
 use serde_json::Value;

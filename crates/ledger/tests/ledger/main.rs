@@ -1,4 +1,4 @@
-//! Tests of the ledger's rules and of its server.
+//! Tests of the ledger's rules.
 
 mod close;
 mod compatibility;
@@ -10,4 +10,3 @@ mod open;
 mod properties;
 mod quotas;
 mod reopen;
-mod server;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use meshpay_ledger::verified_backend::open_verified_database;
+use meshpay_platform::verified_backend::open_verified_database;
 use meshpay_protocol::migration::{find_history_loss, upgrade_record};
 use meshpay_protocol::{StoreError, WriteBatch};
 use redb::backends::InMemoryBackend;

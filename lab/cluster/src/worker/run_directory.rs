@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use meshpay_ledger::directory::sync_parent_directory;
+use meshpay_platform::directory::sync_parent_directory;
 
 use super::remove_path;
 

@@ -5,22 +5,33 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::time::Duration;
 
-use meshpay_base::Timestamp;
+use meshpay_base::{NodeKind, Timestamp};
 use meshpay_ledger::limits::MAX_REQUEST_BYTES;
-use meshpay_ledger::wire::{Response, WIRE_VERSION};
-use meshpay_ledger::{
-    Client, ClientError, Ledger, RequestError, Server, ServerConfig, ServerError, key_file,
-};
+use meshpay_ledger::provision::{ChannelPlan, Town};
+use meshpay_ledger::wire::{Deposit, DepositId, Response, WIRE_VERSION};
+use meshpay_ledger::{Client, ClientError, Ledger, RequestError};
+use meshpay_ledger_server::{Server, ServerConfig, ServerError, key_file};
 use meshpay_protocol::codec::{decode_versioned, encode, encode_versioned};
-use meshpay_protocol::ledger::LedgerStatus;
+use meshpay_protocol::ledger::{Action, LedgerStatus, Signed, Submission, SyncNonce, SyncRequest};
 use meshpay_protocol::state::SignedState;
 use meshpay_protocol::{Amount, Identity};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::oneshot;
 use tokio::task::{JoinHandle, JoinSet};
 
-use crate::fixture::*;
-use crate::open::build_ring;
+const FUNDING: u64 = 1000;
+
+fn create_identity(seed: u8) -> Identity {
+    Identity::from_seed(&[seed; 32])
+}
+
+fn build_deposit(id: u8, account: &Identity, cents: u64) -> Deposit {
+    Deposit { id: DepositId([id; 16]), account: account.key(), amount: Amount(cents) }
+}
+
+fn sign_sync_request(requester: &Identity, actions: Vec<Action>) -> Signed<SyncRequest> {
+    Signed::sign(requester, SyncRequest::new(SyncNonce(rand::random()), actions))
+}
 
 fn build_config(data_directory: &Path) -> ServerConfig {
     ServerConfig {
@@ -82,10 +93,16 @@ fn assert_rejected<T: std::fmt::Debug>(result: Result<T, ClientError>, expected:
 async fn answered_requests_and_the_time_survive_a_crash() {
     let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let server = RunningServer::start(build_config(directories[0].path())).await;
-    let town = build_ring(3);
+    let town = Town {
+        nodes: vec![(create_identity(1), NodeKind::Phone), (create_identity(2), NodeKind::Phone)],
+        channels: vec![ChannelPlan { nodes: [0, 1], deposits: [Amount(30), Amount(10)] }],
+    };
     let lists = town.provision_remotely(&server.client, &server.operator).await.unwrap();
     let (holder, opening) = (&town.nodes[0].0, town.build_opening(&town.channels[0]));
-    let action = build_submission(opening.to_channel_id(), SignedState::new(&opening));
+    let action = Action::Submit {
+        channel: opening.to_channel_id(),
+        submission: Box::new(Submission::new(SignedState::new(&opening))),
+    };
     let later = lists[0].ledger_time + Duration::from_secs(1_000_000);
     server.client.advance_clock(&server.operator, later).await.unwrap();
     let before =

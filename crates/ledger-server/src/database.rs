@@ -12,9 +12,9 @@ use redb::backends::FileBackend;
 use redb::{ReadableTable, TableDefinition};
 
 use super::ServerError;
-use crate::directory::{create_private_file, sync_parent_directory};
-use crate::verified_backend::open_verified_database;
-use crate::{Record, RecordKey};
+use meshpay_ledger::{Record, RecordKey};
+use meshpay_platform::directory::{create_private_file, sync_parent_directory};
+use meshpay_platform::verified_backend::open_verified_database;
 
 const FILE_NAME: &str = "ledger.redb";
 const RECORDS: TableDefinition<&[u8], &[u8]> = TableDefinition::new("records");
@@ -117,7 +117,7 @@ mod tests {
     use meshpay_protocol::{Amount, NodeKey};
 
     use super::*;
-    use crate::wire::{Adjustment, AdjustmentKind, DepositId};
+    use meshpay_ledger::wire::{Adjustment, AdjustmentKind, DepositId};
 
     const NOTE_BYTES: usize = 256;
 

@@ -10,7 +10,7 @@ use meshpay_protocol::codec::{Digest, decode_prefix, encode, hash};
 use meshpay_protocol::ledger::Revision;
 
 use super::ServerError;
-use crate::directory::sync_parent_directory;
+use meshpay_platform::directory::sync_parent_directory;
 
 const FILE_NAME: &str = "ledger.revision";
 const CHECKSUM_DOMAIN: &str = "revision-file";

@@ -9,8 +9,9 @@ use meshpay_protocol::Identity;
 use super::ServerError;
 use super::clock::read_system_time;
 use super::database::Database;
-use crate::directory::{create_private_directory, restrict_directory};
-use crate::{Ledger, key_file};
+use crate::key_file;
+use meshpay_ledger::Ledger;
+use meshpay_platform::directory::{create_private_directory, restrict_directory};
 
 /// Creates a ledger with the key of `seed` if `directory` has none. Returns whether it did.
 pub(super) fn create_if_missing(directory: &Path, seed: &[u8; 32]) -> Result<bool, ServerError> {

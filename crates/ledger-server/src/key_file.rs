@@ -6,7 +6,9 @@ use std::path::{Path, PathBuf};
 
 use meshpay_protocol::Identity;
 
-use crate::directory::{ACCESSIBLE_BY_OTHERS, create_private_file, sync_parent_directory};
+use meshpay_platform::directory::{
+    ACCESSIBLE_BY_OTHERS, create_private_file, sync_parent_directory,
+};
 
 /// The name of the key file in the data directory.
 pub const FILE_NAME: &str = "ledger.key";

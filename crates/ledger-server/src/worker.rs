@@ -16,10 +16,11 @@ use super::database::Database;
 use super::revision_file::RevisionFile;
 use super::scheduler::Scheduler;
 use super::{ServerConfig, ServerError};
-use crate::wire::{
+use crate::key_file;
+use meshpay_ledger::wire::{
     Command, CommandRequest, CommandResponse, Reply, Request, Response, WIRE_VERSION,
 };
-use crate::{Ledger, Record, RequestError, key_file};
+use meshpay_ledger::{Ledger, Record, RequestError};
 
 /// An idle ledger stores its time this often, so that a restart can tell downtime from idleness.
 const IDLE_COMMIT_INTERVAL: Duration = Duration::from_secs(60 * 60);

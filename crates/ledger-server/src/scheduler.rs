@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use super::worker::Job;
-use crate::limits::TRANSFER_BYTES;
+use meshpay_ledger::limits::TRANSFER_BYTES;
 
 #[derive(Default)]
 pub(super) struct Scheduler {
@@ -39,7 +39,6 @@ impl Scheduler {
         let waiting = self.classes.values_mut().filter(|class| !class.jobs.is_empty());
         let class = waiting.min_by_key(|class| class.virtual_time)?;
         self.virtual_time = class.virtual_time;
-        #[expect(clippy::disallowed_methods, reason = "no simulation runs the server")]
         let start = std::time::Instant::now();
         let result = handle_job(class.jobs.pop_front()?);
         let duration = start.elapsed();

@@ -8,8 +8,8 @@ use std::time::Duration;
 use meshpay_base::Timestamp;
 
 use super::ServerError;
-use crate::limits::MAX_CLOCK_JUMP;
-use crate::system_clock::{get_boot_time, get_system_time};
+use meshpay_ledger::limits::MAX_CLOCK_JUMP;
+use meshpay_platform::system_clock::{get_boot_time, get_system_time};
 
 /// A system clock that starts this far before the stored time counts as unset.
 const MIN_UNSET_LAG: Duration = Duration::from_secs(24 * 60 * 60);

@@ -5,6 +5,7 @@ mod connection;
 mod copy_marker_file;
 mod creation;
 mod database;
+pub mod key_file;
 mod revision_file;
 mod scheduler;
 mod worker;
@@ -22,9 +23,9 @@ use meshpay_protocol::{Identity, NodeKey};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::task::JoinSet;
 
+use self::key_file::KeyFileError;
 use self::worker::Worker;
-use crate::key_file::{self, KeyFileError};
-use crate::limits::{MAX_CONNECTION_COUNT, OVERLOAD_TRANSFER_TIMEOUT};
+use meshpay_ledger::limits::{MAX_CONNECTION_COUNT, OVERLOAD_TRANSFER_TIMEOUT};
 
 /// Every node of a town may connect at once when the internet returns.
 const LISTEN_BACKLOG: u32 = 4096;
@@ -41,7 +42,7 @@ pub struct ServerConfig {
     /// Whether the operator may advance the clock and make the ledger unreachable.
     pub has_test_controls: bool,
     /// Whether to start when the system clock is further ahead of the stored time than
-    /// [`MAX_CLOCK_JUMP`](crate::limits::MAX_CLOCK_JUMP).
+    /// [`MAX_CLOCK_JUMP`](meshpay_ledger::limits::MAX_CLOCK_JUMP).
     pub accepts_clock_jump: bool,
     /// The loss in the [`ServerError::OldDatabase`] despite which the ledger starts.
     pub accepted_lost_revision: Option<RevisionLoss>,
@@ -116,7 +117,7 @@ pub enum ServerError {
     FutureLoss { accepted: Timestamp, now: Timestamp },
     /// The stored amounts do not add up to the sum of all deposits.
     #[error("the stored money does not add up: {0:?}")]
-    Unbalanced(crate::Audit),
+    Unbalanced(meshpay_ledger::Audit),
     /// The system clock is far ahead of the stored time.
     #[error(
         "the system clock ({} s) is {} days after the stored time ({} s), and the ledger's time \

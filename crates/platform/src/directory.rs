@@ -8,7 +8,8 @@ use std::time::UNIX_EPOCH;
 
 use meshpay_protocol::codec::{Digest, hash};
 
-pub(crate) const ACCESSIBLE_BY_OTHERS: u32 = 0o077;
+/// The permission bits of the group and of other users.
+pub const ACCESSIBLE_BY_OTHERS: u32 = 0o077;
 
 /// Creates `path` and its missing ancestors with mode 700, and syncs the parent of each.
 pub fn create_private_directory(path: &Path) -> io::Result<()> {

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use meshpay_protocol::codec::Digest;
 
 use super::ServerError;
-use crate::directory::{hash_metadata, sync_parent_directory};
+use meshpay_platform::directory::{hash_metadata, sync_parent_directory};
 
 const FILE_PREFIX: &str = "ledger.witness-";
 

@@ -10,8 +10,8 @@ use tokio::sync::{Notify, Semaphore, SemaphorePermit, oneshot};
 use tokio::time::{sleep, timeout};
 
 use super::worker::{Job, encode_response};
-use crate::RequestError;
-use crate::limits::{
+use meshpay_ledger::RequestError;
+use meshpay_ledger::limits::{
     CHUNK_BYTES, MAX_BUFFERED_BYTES, MAX_REQUEST_BYTES, OVERLOAD_TRANSFER_TIMEOUT, TRANSFER_BYTES,
     TRANSFER_TIMEOUT,
 };

@@ -1,0 +1,5 @@
+//! The operating system services that nodes and the ledger server share.
+
+pub mod directory;
+pub mod system_clock;
+pub mod verified_backend;
