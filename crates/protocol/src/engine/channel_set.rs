@@ -4,11 +4,7 @@
 mod absence;
 mod closing;
 mod exchange;
-mod filed_commits;
 mod flush;
-mod funding;
-mod funding_index;
-pub(super) mod funding_path;
 mod locks;
 mod storage;
 mod timing;
@@ -18,15 +14,13 @@ use std::ops::Index;
 use std::sync::Arc;
 
 pub(super) use exchange::ChannelChange;
-pub(super) use filed_commits::{MAX_QUERY_COUNT, QueryCursor};
-pub(super) use funding::KnownFundingLock;
-use funding_index::FundingIndex;
 use meshpay_base::{Address, Deadlines, Timestamp};
 use meshpay_history::StateCause;
 pub(super) use storage::prune_record;
 use storage::{load_record, report_corruption, store_channel};
 pub(super) use timing::{HintsByHash, MessageTimes, find_hints};
 
+use super::virtual_channel::{FundingIndex, QueryCursor};
 use super::{Context, Defect, Effect, Services};
 use crate::channel::{Channel, ChannelCopy, ChannelCopyRecord, CloseIntent, Session, Transmission};
 use crate::keys::NodeKey;
@@ -47,11 +41,11 @@ pub(super) struct ChannelSet {
     /// The key of the node's ledger, which can fund only the void channels that it has certified.
     pub ledger_key: Option<NodeKey>,
     /// Whether the ledger listed the node's channels in this boot, so that none is missing.
-    is_complete: bool,
+    pub(super) is_complete: bool,
     /// The peers for which the ledger has said the same in this boot (L9).
     complete_peers: BTreeSet<Address>,
     /// The closed channels whose outcome the ledger has signed for this boot, through the peer (L9).
-    current_outcomes: BTreeSet<ChannelId>,
+    pub(super) current_outcomes: BTreeSet<ChannelId>,
     /// The nodes that were asked for a channel or a close that this node does not know (S9).
     queried_peers: BTreeSet<Address>,
     /// For a channel that is new in this boot, the one that was fenced for it, and the last version
@@ -59,13 +53,13 @@ pub(super) struct ChannelSet {
     fences_for_new: BTreeMap<ChannelId, (ChannelId, u64)>,
     /// The stored time of the first exchange after an expiry, on each channel with an open outgoing
     /// funding lock (V14).
-    exchange_times: BTreeMap<ChannelId, Timestamp>,
-    commit_queries: QueryCursor,
+    pub(super) exchange_times: BTreeMap<ChannelId, Timestamp>,
+    pub(super) commit_queries: QueryCursor,
     /// What peers have answered this boot.
     summaries: BTreeMap<Address, ChannelSummary>,
     /// Whether something was queued since the last flush that only the ledger can execute.
-    has_ledger_work: bool,
-    funding_index: FundingIndex,
+    pub(super) has_ledger_work: bool,
+    pub(super) funding_index: FundingIndex,
     /// The channels that hold an unresolved ordinary lock, or were touched since the last flush.
     busy: BTreeSet<ChannelId>,
     /// When the flush must look at the queues of a channel again.
@@ -242,7 +236,7 @@ impl ChannelSet {
     }
 
     /// The channel `id`, marked for the next flush.
-    fn touch(&mut self, id: ChannelId) -> &mut Channel {
+    pub(super) fn touch(&mut self, id: ChannelId) -> &mut Channel {
         self.touched.insert(id);
         self.busy.insert(id);
         self.channels.get_mut(&id).expect("channels are never removed")

@@ -15,8 +15,8 @@ pub(super) use proposals::{make_opening, sign_opening};
 
 use super::channel_set::ChannelSet;
 use super::ledger_actions::SyncProgress;
-use super::reservation_table::prune_reservations;
 use super::roles::Roles;
+use super::virtual_channel::prune_reservations;
 use super::{Effect, Scope, Services};
 use crate::amount::Amount;
 use crate::channel::Channel;

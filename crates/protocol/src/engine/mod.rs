@@ -4,10 +4,8 @@
 //! channel and returns one atomic batch, so whatever arrives during an fsync shares the next
 //! signature and the next fsync.
 
-mod beneficiary;
 mod channel_set;
 mod config;
-mod funder;
 pub(crate) mod holdings;
 mod io;
 mod ledger_actions;
@@ -20,17 +18,14 @@ mod recovery;
 mod relay;
 mod replacement;
 mod requests;
-mod reservation_table;
 mod roles;
 mod services;
 mod trace;
 mod views;
+mod virtual_channel;
 
-use beneficiary::Beneficiary;
-pub use channel_set::funding_path::FundingHop;
 use channel_set::{ChannelSet, MessageTimes};
 pub use config::{Defect, EngineConfig, Experiments, FundingLimits};
-use funder::Funder;
 pub use io::{Admission, Context, Effect, LockOffer, Outgoing, RequestError, Topic};
 use ledger_client::LedgerClient;
 pub use ledger_client::ViewError;
@@ -40,6 +35,8 @@ use recovery::history_verifier::HistoryVerifier;
 pub use recovery::history_verifier::{HistoryScope, UnpaidWitness};
 use roles::Roles;
 use services::{Scope, Services};
+pub use virtual_channel::FundingHop;
+use virtual_channel::{Beneficiary, Funder};
 
 use crate::clock::Clock;
 use crate::keys::{Identity, NodeKey};

@@ -12,8 +12,6 @@
 //! disk gets it back in the resume. After a boot, an incoming lock without a forward is released only
 //! once downstream has countersigned a fence, which voids any add that another disk still holds.
 
-mod funding;
-
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -140,7 +138,7 @@ impl Relay {
 
 /// Whether a lock on channel `source`, of which no channel with `peer` shows a forward, is open and
 /// can have none (P8).
-fn prove_absence(
+pub(super) fn prove_absence(
     scope: &mut Scope<'_>,
     source: ChannelId,
     peer: Address,
@@ -152,7 +150,7 @@ fn prove_absence(
 
 /// Checks the next `hop` of a lock that arrived on channel `source`, and its fee for the `forwarded`
 /// amount (P3).
-fn check_forward(
+pub(super) fn check_forward(
     scope: &Scope<'_>,
     source: ChannelId,
     hop: Hop,

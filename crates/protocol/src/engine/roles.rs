@@ -3,13 +3,12 @@
 
 use std::collections::BTreeSet;
 
-use super::beneficiary::Beneficiary;
 use super::channel_set::{ChannelChange, HintsByHash, find_hints};
-use super::funder::Funder;
 use super::payee::Payee;
 use super::payer::Payer;
 use super::recovery::history_verifier::Source;
 use super::relay::Relay;
+use super::virtual_channel::{Beneficiary, Funder};
 use super::{Effect, Scope};
 use crate::channel::{FundingEvent, FundingStep, LockEvent, LockStep, Resolution};
 use crate::lock::{ChannelId, Lock, LockReference, ReleaseCause};

@@ -54,7 +54,7 @@ impl ChannelSet {
 
     /// Whether `channel` is void, and the ledger with `ledger_key` can fund it again. A funded channel
     /// of the same or a later generation rules that out.
-    pub(super) fn can_be_funded_again(&self, ledger_key: NodeKey, channel: &Channel) -> bool {
+    pub fn can_be_funded_again(&self, ledger_key: NodeKey, channel: &Channel) -> bool {
         let is_replacement = |other: &Channel| {
             !other.listing.status.is_void()
                 && other.copy.opening.generation >= channel.copy.opening.generation

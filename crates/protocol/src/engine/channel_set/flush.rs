@@ -7,10 +7,10 @@ use std::time::Duration;
 use meshpay_base::Instant;
 use meshpay_history::StateCause;
 
-use super::funding::find_funding_queue_time;
 use super::timing::write_times;
 use super::{ChannelSet, store_channel};
 use crate::channel::{Channel, Transmission};
+use crate::engine::virtual_channel::find_funding_queue_time;
 use crate::engine::{Context, Defect, Effect, Outgoing, Services, Topic};
 use crate::funding::FundingLock;
 use crate::lock::{ChannelId, Lock, ReleaseCause};

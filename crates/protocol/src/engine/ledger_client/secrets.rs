@@ -6,8 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use meshpay_base::Timestamp;
 
 use crate::channel::Channel;
-use crate::engine::channel_set::{ChannelSet, MAX_QUERY_COUNT};
+use crate::engine::channel_set::ChannelSet;
 use crate::engine::roles::Roles;
+use crate::engine::virtual_channel::MAX_QUERY_COUNT;
 use crate::engine::{Effect, Scope, Services};
 use crate::keys::NodeKey;
 use crate::ledger::{AccountView, Action, EncryptedRequest, EncryptedSecrets, SecretQuery};

@@ -15,7 +15,7 @@ use crate::route::RoutedLock;
 use crate::state::Side;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub(super) struct FundingIndex {
+pub(in crate::engine) struct FundingIndex {
     /// The sets that the indices describe, if they are not empty.
     sets: BTreeMap<(ChannelId, Side), FundingSet>,
     /// Every entry, with its offerer.

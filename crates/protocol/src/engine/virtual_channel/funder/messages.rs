@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::{Funder, Phase, Reservation};
 use crate::amount::Amount;
 use crate::engine::channel_set::ChannelSet;
-use crate::engine::reservation_table::ReservationRecord;
+use crate::engine::virtual_channel::table::ReservationRecord;
 use crate::engine::{Defect, Engine, Scope, Services, Topic};
 use crate::funding::{FundingClaim, FundingClose};
 use crate::ledger::Action;

@@ -8,8 +8,8 @@ use meshpay_base::{Address, Instant};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::Scope;
 use crate::codec::Digest;
+use crate::engine::Scope;
 use crate::funding::{FundingClaim, FundingCondition, get_claim_total};
 use crate::reservation::ReservationKey;
 use crate::store::{Key, StoreError, scan_records};
@@ -149,7 +149,7 @@ fn get_key_bounds(peer: Address) -> [ReservationKey; 2] {
 
 /// Deletes finished records whose claim expiry has passed by the ledger's time. One whose lock a
 /// channel still shows stays, or the lock would be taken for a new one.
-pub(super) fn prune_reservations(scope: &mut Scope<'_>) -> Result<(), StoreError> {
+pub(in crate::engine) fn prune_reservations(scope: &mut Scope<'_>) -> Result<(), StoreError> {
     let make_key = |time_s: u64, key| Key::ReservationExpiry(time_s.to_be_bytes(), key);
     let [start, end] =
         [0, scope.services.clock.get_signed_time().0].map(|it| make_key(it, ReservationKey::MIN));

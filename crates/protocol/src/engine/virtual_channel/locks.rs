@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use meshpay_base::{Address, Instant, NodeKind};
 
-use super::ChannelSet;
 use crate::amount::Amount;
 use crate::channel::{Channel, FundingEvent, FundingStep, exceeds_share};
+use crate::engine::channel_set::ChannelSet;
 use crate::engine::{Admission, Context, Defect, FundingLimits, Services};
 use crate::funding::{FundingClaim, FundingCondition, FundingEntry, FundingLock};
 use crate::limits::{FUNDING_BATCH_SIZE, FUNDING_SLOT_COUNT};
@@ -26,7 +26,7 @@ const QUEUE_TIMEOUT: Duration = Duration::from_secs(4 * 60 * 60);
 const PAYMENT_HEADROOM_FACTOR: u64 = 5;
 
 /// When the oldest unsigned funding lock of `channel` was queued.
-pub(super) fn find_funding_queue_time(channel: &Channel) -> Option<Instant> {
+pub(in crate::engine) fn find_funding_queue_time(channel: &Channel) -> Option<Instant> {
     let (_, expires_at) = channel.funding_queue.locks.first()?;
     Some(Instant(expires_at.0 - QUEUE_TIMEOUT.as_micros() as u64))
 }
@@ -201,7 +201,7 @@ impl ChannelSet {
         condition: &FundingCondition,
         claim: Arc<FundingClaim>,
     ) {
-        if self.channels.contains_key(&location.channel) {
+        if self.get(location.channel).is_some() {
             self.touch(location.channel).queue_claim(location.index, condition, claim);
         }
     }
@@ -252,7 +252,7 @@ impl ChannelSet {
     }
 
     /// Completes the next `list` of channel `id` with its operations on funding locks.
-    pub(super) fn append_funding_operations(
+    pub(in crate::engine) fn append_funding_operations(
         &mut self,
         services: &Services,
         admission: &dyn Admission,

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use super::{Relay, check_forward, prove_absence};
 use crate::channel::{FundingEvent, FundingStep};
+use crate::engine::relay::{Relay, check_forward, prove_absence};
 use crate::engine::{Defect, Scope};
 use crate::funding::{FundingEntry, FundingLock};
 use crate::lock::{ChannelId, Hop, LockReference, ReleaseCause};
@@ -39,7 +39,7 @@ impl Relay {
 
     /// Redeems or ends the incoming lock at `location` as the next channel's state shows. It never
     /// forwards the lock (S4).
-    pub(super) fn reconcile_funding_lock(
+    pub(in crate::engine) fn reconcile_funding_lock(
         &mut self,
         scope: &mut Scope<'_>,
         location: LockReference,

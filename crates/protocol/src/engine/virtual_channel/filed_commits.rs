@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use meshpay_base::Timestamp;
 
-use super::ChannelSet;
 use crate::channel::Channel;
+use crate::engine::channel_set::ChannelSet;
 use crate::engine::{Effect, Services};
 use crate::funding::{FundingCondition, FundingEntry, FundingLock};
 use crate::ledger::{Action, FundingFilings};
@@ -108,7 +108,7 @@ impl ChannelSet {
     }
 
     /// Requests another sync if `filings` lack one of those locks for which a commit would be due at `time`.
-    pub(super) fn advance_commit_queries(
+    pub(in crate::engine) fn advance_commit_queries(
         &mut self,
         services: &mut Services,
         time: Timestamp,
@@ -123,7 +123,7 @@ impl ChannelSet {
 
     /// The channels that must close at `time` for a commit in `filings`. Two margins before the claim
     /// expiry leave room for a sync of this node and then one of its peer.
-    pub(super) fn find_channels_with_due_commit(
+    pub(in crate::engine) fn find_channels_with_due_commit(
         &self,
         time: Timestamp,
         filings: &[FundingFilings],

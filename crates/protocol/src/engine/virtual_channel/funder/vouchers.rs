@@ -7,7 +7,7 @@ use meshpay_base::Address;
 use super::{Funder, Phase, Reply, Reservation};
 use crate::amount::Amount;
 use crate::engine::payer::Payer;
-use crate::engine::reservation_table::ReservationRecord;
+use crate::engine::virtual_channel::table::ReservationRecord;
 use crate::engine::{Effect, Scope};
 use crate::failure::{FailureReason, Party};
 use crate::funding::Draw;

@@ -14,13 +14,13 @@ use messages::Reply;
 use serde::{Deserialize, Serialize};
 use vouchers::{LiveOffer, VoucherRequest};
 
-use super::channel_set::ChannelSet;
-use super::payer::Payer;
-use super::recovery::history_verifier::Source;
-use super::reservation_table::{ReservationRecord, ReservationTable};
-use super::{Effect, Scope, Services};
+use super::table::{ReservationRecord, ReservationTable};
 use crate::amount::Amount;
 use crate::blinding::End;
+use crate::engine::channel_set::ChannelSet;
+use crate::engine::payer::Payer;
+use crate::engine::recovery::history_verifier::Source;
+use crate::engine::{Effect, Scope, Services};
 use crate::funding::{
     FundingClaim, FundingCondition, FundingEntry, FundingId, FundingLock, OpenedCondition,
     get_claim_total,
@@ -45,7 +45,7 @@ const FIRST_REMINDER_UPKEEP_COUNT: u32 = 4;
 
 /// The virtual channels that this node funds.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub(super) struct Funder {
+pub(in crate::engine) struct Funder {
     reservations: ReservationTable<Reservation>,
     /// The vouchers that may still be committed, by the reservation that carries the offer. They are never stored (P2).
     offers: BTreeMap<ReservationKey, LiveOffer>,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::{Beneficiary, IncomingReservation};
 use crate::amount::Amount;
 use crate::engine::payee::{Payability, Payee};
-use crate::engine::reservation_table::ReservationRecord;
+use crate::engine::virtual_channel::table::ReservationRecord;
 use crate::engine::{Defect, Effect, Scope};
 use crate::funding::FundingClaim;
 use crate::limits::{MAX_DEADLINE_DISTANCE, MAX_PARALLEL_ATTEMPT_COUNT, OFF_LEDGER_MARGIN};

@@ -7,9 +7,9 @@ use meshpay_base::Timestamp;
 
 use super::{Beneficiary, IncomingReservation};
 use crate::amount::Amount;
-use crate::engine::channel_set::MAX_QUERY_COUNT;
 use crate::engine::payee::Payee;
-use crate::engine::reservation_table::ReservationRecord;
+use crate::engine::virtual_channel::MAX_QUERY_COUNT;
+use crate::engine::virtual_channel::table::ReservationRecord;
 use crate::engine::{Defect, Effect, Scope, Services};
 use crate::funding::{FundingClose, FundingCondition, get_claim_total};
 use crate::ledger::{AccountView, Action, FundingFilings};

@@ -6,7 +6,7 @@ use super::{Beneficiary, IncomingReservation};
 use crate::amount::Amount;
 use crate::blinding::End;
 use crate::engine::payee::{Payee, get_history_state};
-use crate::engine::reservation_table::ReservationRecord;
+use crate::engine::virtual_channel::table::ReservationRecord;
 use crate::engine::{Defect, Scope};
 use crate::funding::OpenedCondition;
 use crate::keys::NodeKey;

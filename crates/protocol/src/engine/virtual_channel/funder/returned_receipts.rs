@@ -4,7 +4,7 @@ use meshpay_base::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use super::{Funder, Reservation};
-use crate::engine::reservation_table::ReservationRecord;
+use crate::engine::virtual_channel::table::ReservationRecord;
 use crate::engine::{Scope, Services, Topic};
 use crate::keys::NodeKey;
 use crate::message::{Message, ReturnedVoucher};

@@ -12,13 +12,15 @@ use std::sync::Arc;
 use meshpay_base::{Address, Instant, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::channel_set::{ChannelSet, KnownFundingLock, QueryCursor};
-use super::payee::{Payee, get_history_state};
-use super::recovery::history_verifier::Source;
-use super::reservation_table::{ReservationRecord, ReservationTable};
-use super::{Defect, Effect, Scope, Services, Topic};
+use super::filed_commits::QueryCursor;
+use super::locks::KnownFundingLock;
+use super::table::{ReservationRecord, ReservationTable};
 use crate::amount::Amount;
 use crate::channel::FundingStep;
+use crate::engine::channel_set::ChannelSet;
+use crate::engine::payee::{Payee, get_history_state};
+use crate::engine::recovery::history_verifier::Source;
+use crate::engine::{Defect, Effect, Scope, Services, Topic};
 use crate::funding::{
     FundingClaim, FundingCondition, FundingEntry, OpenedCondition, get_claim_total,
 };
@@ -39,7 +41,7 @@ const MAX_REFUSED_COUNT: usize = 64;
 
 /// The virtual channels that pay this node.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub(super) struct Beneficiary {
+pub(in crate::engine) struct Beneficiary {
     reservations: ReservationTable<IncomingReservation>,
     /// The virtual channels whose funder has not answered in this boot, each with the total that the
     /// store held (V13).
