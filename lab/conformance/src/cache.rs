@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use dashmap::DashMap;
 
-/// A 64-bit hash that stands for `value`, as in the model checker's own synced set.
+/// A 64-bit hash that stands for `value`, as in the model checker's own visited set.
 pub(crate) fn compute_fingerprint(value: &impl Hash) -> u64 {
     let mut hasher = DefaultHasher::new();
     value.hash(&mut hasher);

@@ -120,12 +120,12 @@ impl Model {
         Search { model: self.clone(), initial, forged }
     }
 
-    /// Syncs every state, or stops at the first broken promise.
+    /// Visits every state, or stops at the first broken promise.
     pub fn check(&self, thread_count: usize) -> Report {
         Self::build_report(self.configure_checker(thread_count).spawn_bfs().join())
     }
 
-    /// Syncs the same states as [`check`](Self::check) in far less memory, since it keeps no frontier.
+    /// Visits the same states as [`check`](Self::check) in far less memory, since it keeps no frontier.
     /// Its counterexample may not be the shortest.
     pub fn check_depth_first(&self, thread_count: usize) -> Report {
         Self::build_report(self.configure_checker(thread_count).spawn_dfs().join())

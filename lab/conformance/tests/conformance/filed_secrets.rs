@@ -173,7 +173,7 @@ fn relay_keeps_its_channel_although_it_syncs_before_the_payee_files() {
     assert!(is_open, "the channel is open on day 31");
 }
 
-/// A known issue (`journal/syncs-name-the-ends-of-a-part.md`).
+/// A known issue (`journal/bugs/visits-name-the-ends-of-a-part.md`).
 #[test]
 #[should_panic(expected = "a submitted lock leads to the payer's filing")]
 fn ledger_cannot_match_a_filing_to_a_submitted_lock() {
@@ -323,7 +323,7 @@ fn relay_closes_for_filed_secrets_behind_1024_older_locks() {
     assert_eq!(world.get_channel(RELAY_2, 5).phase, ChannelPhase::Open);
 }
 
-/// A known issue (`journal/syncs-name-the-ends-of-a-part.md`).
+/// A known issue (`journal/bugs/visits-name-the-ends-of-a-part.md`).
 #[test]
 #[should_panic(expected = "the payee's visit names the lock on day 31")]
 fn payee_sync_does_not_name_a_lock_that_is_open_for_31_days() {

@@ -65,7 +65,7 @@ pub struct Disruptions {
     pub cancellations: Vec<(u64, Cancellation)>,
     /// From when the ledger answers again, if that is before the close.
     pub ledger_return_us: Option<u64>,
-    /// The share of the syncs in the storm that have a [`SyncFault`](super::VisitFault).
+    /// The share of the syncs in the storm that have a [`SyncFault`](super::SyncFault).
     pub sync_fault_rate: f64,
     /// From when they have.
     pub sync_fault_start_us: u64,

@@ -1,4 +1,4 @@
-//! The nodes' syncs to the ledger, and their faults.
+//! The nodes' syncs with the ledger, and their faults.
 
 use meshpay_node::Input;
 use meshpay_protocol::ledger::{AccountView, Signed, SyncRequest};

@@ -61,7 +61,7 @@ impl ChannelSet {
         }
     }
 
-    /// Records what the flushed channel `id` waits for, so that no input syncs an idle channel.
+    /// Records what the flushed channel `id` waits for, so that no input visits an idle channel.
     fn schedule_channel(&mut self, now: Instant, id: ChannelId) {
         let channel = self.touch(id);
         let needs_slot = channel.can_propose() && !channel.queued_locks.is_empty();

@@ -1,0 +1,306 @@
+//! The clock, the links and the faults.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use meshpay_base::{Instant, LinkId, LinkKind, Now, Timestamp};
+use meshpay_ledger::Ledger;
+use meshpay_node::api::{ApiError, Request, Response};
+use meshpay_node::{Input, Output, RequestId};
+use meshpay_protocol::WriteBatch;
+use meshpay_protocol::ledger::{Signed, SyncRequest};
+
+use crate::NodeIndex;
+use crate::device::{Device, Disk, DiskState};
+
+pub(crate) const START_TIME: Timestamp = Timestamp(1_800_000_000);
+const COMMIT_DURATION: Duration = Duration::from_millis(2);
+const LEDGER_ROUND_TRIP: Duration = Duration::from_millis(50);
+const MTU_BYTES: usize = 1200;
+/// Bounds every wait in virtual time, so that a defect fails a test instead of hanging it.
+const WAIT_TIMEOUT: Duration = Duration::from_secs(600);
+const WAIT_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// How a link carries frames, in both directions.
+#[derive(Clone, Copy, Debug)]
+pub struct LinkOptions {
+    pub kind: LinkKind,
+    pub delay: Duration,
+    /// Whether the link loses every frame, although its ends see it as up.
+    pub is_cut: bool,
+}
+
+impl Default for LinkOptions {
+    fn default() -> Self {
+        Self { kind: LinkKind::Radio, delay: Duration::from_millis(5), is_cut: false }
+    }
+}
+
+enum Event {
+    Input(Input),
+    Frame { sender: NodeIndex, bytes: Vec<u8> },
+    Commit(WriteBatch),
+    LedgerRequest(Box<Signed<SyncRequest>>),
+}
+
+/// Nodes, their links and a ledger. At a node, the id of a link is the index of its other end.
+pub struct TestNetwork {
+    pub ledger: Ledger,
+    devices: Vec<Device>,
+    /// By their ends in ascending order. A link is up while both ends run.
+    links: BTreeMap<[NodeIndex; 2], LinkOptions>,
+    time: Instant,
+    /// By time, and then by the order in which they were scheduled.
+    events: BTreeMap<(Instant, u64), (NodeIndex, Event)>,
+    replies: BTreeMap<RequestId, Result<Response, ApiError>>,
+    last_sequence: u64,
+}
+
+fn sort_ends(mut ends: [NodeIndex; 2]) -> [NodeIndex; 2] {
+    ends.sort();
+    ends
+}
+
+fn get_link_id(other_end: NodeIndex) -> LinkId {
+    LinkId(other_end as _)
+}
+
+impl TestNetwork {
+    pub(crate) fn new(devices: Vec<Device>, ledger: Ledger) -> Self {
+        let mut network = Self {
+            ledger,
+            devices,
+            links: BTreeMap::new(),
+            time: Instant(0),
+            events: BTreeMap::new(),
+            replies: BTreeMap::new(),
+            last_sequence: 0,
+        };
+        (0..network.count_nodes()).for_each(|node| network.restart_node(node, DiskState::Intact));
+        network
+    }
+
+    pub fn count_nodes(&self) -> usize {
+        self.devices.len()
+    }
+
+    pub fn get_now(&self) -> Now {
+        Now { monotonic: self.time, wall: START_TIME + (self.time - Instant(0)) }
+    }
+
+    /// Runs the nodes for `duration`. It costs no time while every node is off.
+    pub fn advance_time(&mut self, duration: Duration) {
+        let end = self.time + duration;
+        while self.run_next_event(end) {}
+        self.time = end;
+    }
+
+    /// Runs the nodes until `is_met`, and returns how long that took.
+    #[track_caller]
+    pub fn wait_until(
+        &mut self,
+        description: &str,
+        mut is_met: impl FnMut(&mut Self) -> bool,
+    ) -> Duration {
+        let start = self.time;
+        while !is_met(self) {
+            assert!(self.time - start < WAIT_TIMEOUT, "timed out waiting until {description}");
+            self.advance_time(WAIT_POLL_INTERVAL);
+        }
+        self.time - start
+    }
+
+    /// Gives `request` to a running node, without waiting for the reply.
+    #[track_caller]
+    pub fn start_request(&mut self, node: NodeIndex, request: Request) -> RequestId {
+        assert!(self.is_running(node), "node {node} is off");
+        let id = RequestId(self.draw_sequence());
+        self.give_input(node, Input::Request { id, request });
+        id
+    }
+
+    /// Runs the nodes until the request `id` has its reply.
+    #[track_caller]
+    pub fn wait_for_reply(&mut self, id: RequestId) -> Result<Response, ApiError> {
+        let end = self.time + WAIT_TIMEOUT;
+        loop {
+            if let Some(reply) = self.replies.remove(&id) {
+                return reply;
+            }
+            assert!(self.run_next_event(end), "timed out waiting for the reply to {id:?}");
+        }
+    }
+
+    #[track_caller]
+    pub fn send_request(
+        &mut self,
+        node: NodeIndex,
+        request: Request,
+    ) -> Result<Response, ApiError> {
+        let id = self.start_request(node, request);
+        self.wait_for_reply(id)
+    }
+
+    pub fn connect_nodes(&mut self, ends: [NodeIndex; 2]) {
+        self.set_link(ends, LinkOptions::default());
+    }
+
+    /// Creates the link between `ends`, or changes it without telling its ends.
+    pub fn set_link(&mut self, ends: [NodeIndex; 2], options: LinkOptions) {
+        if self.links.insert(sort_ends(ends), options).is_none() {
+            self.report_link(ends, Some(options.kind));
+        }
+    }
+
+    /// Makes the existing link between `ends` lose every frame, or carry them again.
+    #[track_caller]
+    pub fn set_link_cut(&mut self, ends: [NodeIndex; 2], is_cut: bool) {
+        self.links.get_mut(&sort_ends(ends)).expect("the link exists").is_cut = is_cut;
+    }
+
+    /// Ends the link between `ends`. Both notice at once, and the frames in flight are lost.
+    pub fn disconnect_nodes(&mut self, ends: [NodeIndex; 2]) {
+        if self.links.remove(&sort_ends(ends)).is_some() {
+            self.report_link(ends, None);
+        }
+    }
+
+    pub fn set_ledger_reachable(&mut self, node: NodeIndex, is_reachable: bool) {
+        self.devices[node].is_ledger_reachable = is_reachable;
+    }
+
+    /// Makes `node` drop the packets that it has acknowledged, as with a full queue.
+    pub fn set_overloaded(&mut self, node: NodeIndex, is_overloaded: bool) {
+        self.devices[node].is_overloaded = is_overloaded;
+    }
+
+    pub fn is_running(&self, node: NodeIndex) -> bool {
+        self.devices[node].node.is_some()
+    }
+
+    pub fn copy_disk(&self, node: NodeIndex) -> Box<Disk> {
+        Box::new(self.devices[node].disk.clone())
+    }
+
+    /// Cuts the power of `node`, which loses a commit in progress. Its neighbors notice at once.
+    pub fn stop_node(&mut self, node: NodeIndex) {
+        self.list_links(node).into_iter().for_each(|(ends, _)| self.report_link(ends, None));
+        self.devices[node].node = None;
+        self.events.retain(|_, (target, _)| *target != node);
+    }
+
+    /// Stops `node` if it runs, and boots it from `disk_state`.
+    pub fn restart_node(&mut self, node: NodeIndex, disk_state: DiskState) {
+        self.stop_node(node);
+        let now = self.get_now();
+        self.devices[node].boot(now, disk_state);
+        self.handle_outputs(node);
+        for (ends, options) in self.list_links(node) {
+            self.report_link(ends, Some(options.kind));
+        }
+    }
+
+    pub(crate) fn draw_sequence(&mut self) -> u64 {
+        self.last_sequence += 1;
+        self.last_sequence
+    }
+
+    fn list_links(&self, node: NodeIndex) -> Vec<([NodeIndex; 2], LinkOptions)> {
+        let links = self.links.iter().filter(|(ends, _)| ends.contains(&node));
+        links.map(|(ends, options)| (*ends, *options)).collect()
+    }
+
+    /// Tells both `ends` that their link is up with `kind`, or down, unless one of them is off.
+    fn report_link(&mut self, ends: [NodeIndex; 2], kind: Option<LinkKind>) {
+        if !ends.iter().all(|&node| self.is_running(node)) {
+            return;
+        }
+        self.events.retain(|_, (receiver, event)| match event {
+            Event::Frame { sender, .. } => sort_ends([*sender, *receiver]) != sort_ends(ends),
+            _ => true,
+        });
+        for [node, other_end] in [ends, [ends[1], ends[0]]] {
+            let link = get_link_id(other_end);
+            let input = match kind {
+                Some(kind) => Input::LinkUp { link, kind, mtu_bytes: MTU_BYTES },
+                None => Input::LinkDown { link },
+            };
+            self.schedule_event(Duration::ZERO, node, Event::Input(input));
+        }
+    }
+
+    fn schedule_event(&mut self, delay: Duration, node: NodeIndex, event: Event) {
+        let key = (self.time + delay, self.draw_sequence());
+        self.events.insert(key, (node, event));
+    }
+
+    /// Runs the earliest event or timer. Returns false if there is none up to `end`.
+    fn run_next_event(&mut self, end: Instant) -> bool {
+        let timers = self.devices.iter().enumerate().filter_map(|(index, device)| {
+            Some((device.node.as_ref()?.get_next_deadline()?, index))
+        });
+        let timer = timers.min().filter(|(time, _)| *time <= end);
+        let limit = timer.map_or(end, |(time, _)| time.max(self.time));
+        if let Some(entry) = self.events.first_entry().filter(|entry| entry.key().0 <= limit) {
+            let ((time, _), (node, event)) = entry.remove_entry();
+            self.time = time;
+            self.handle_event(node, event);
+        } else if let Some((_, node)) = timer {
+            self.time = limit;
+            self.give_input(node, Input::Timeout);
+        } else {
+            return false;
+        }
+        true
+    }
+
+    fn handle_event(&mut self, node: NodeIndex, event: Event) {
+        let input = match event {
+            Event::Input(input) => input,
+            Event::Frame { sender, bytes } => Input::Frame { link: get_link_id(sender), bytes },
+            Event::Commit(batch) => {
+                self.devices[node].apply_batch(&batch);
+                Input::Committed
+            }
+            Event::LedgerRequest(request) if self.devices[node].is_ledger_reachable => {
+                let view = self.ledger.handle_sync_request(self.get_now().wall, &request);
+                Input::Ledger(view.map(Box::new).map_err(|error| error.to_string()))
+            }
+            Event::LedgerRequest(_) => Input::Ledger(Err("the internet is down".to_owned())),
+        };
+        self.give_input(node, input);
+    }
+
+    fn give_input(&mut self, node: NodeIndex, input: Input) {
+        let now = self.get_now();
+        self.devices[node].handle_input(now, input);
+        self.handle_outputs(node);
+    }
+
+    fn handle_outputs(&mut self, node: NodeIndex) {
+        let now = self.get_now();
+        while let Some(output) = self.devices[node].poll_output(now) {
+            match output {
+                Output::Frame { link, bytes, .. } => self.transmit_frame(node, link, bytes),
+                Output::Commit(batch) => {
+                    self.schedule_event(COMMIT_DURATION, node, Event::Commit(batch));
+                }
+                Output::Ledger(request) => {
+                    self.schedule_event(LEDGER_ROUND_TRIP, node, Event::LedgerRequest(request));
+                }
+                Output::Reply { id, result } => _ = self.replies.insert(id, result),
+                Output::Wallet(_) | Output::History(_) => {}
+            }
+        }
+    }
+
+    fn transmit_frame(&mut self, sender: NodeIndex, link: LinkId, bytes: Vec<u8>) {
+        let receiver = link.0 as NodeIndex;
+        let options = self.links.get(&sort_ends([sender, receiver])).copied();
+        if let Some(options) = options.filter(|options| !options.is_cut) {
+            self.schedule_event(options.delay, receiver, Event::Frame { sender, bytes });
+        }
+        let drained = Input::LinkDrained { link, frame_count: 1 };
+        self.schedule_event(Duration::ZERO, sender, Event::Input(drained));
+    }
+}

@@ -1,0 +1,3 @@
+//! The behavior of whole nodes, on a virtual clock.
+
+mod retransmission;

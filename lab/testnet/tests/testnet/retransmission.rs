@@ -1,0 +1,58 @@
+//! Messages that must be repeated although no link reports their loss.
+
+use std::time::Duration;
+
+use meshpay_node::api::{Reachability, Request, Response};
+use meshpay_protocol::ReservationPhase;
+use meshpay_protocol::text::Target;
+use meshpay_testnet::{Setup, TestNetwork, expect_response};
+
+const FUNDER: usize = 0;
+const KIOSK: usize = 1;
+const VENDOR: usize = 2;
+
+fn list_phases(network: &mut TestNetwork) -> Vec<ReservationPhase> {
+    network.list_reservations(FUNDER).into_iter().map(|view| view.phase).collect()
+}
+
+#[test]
+fn close_request_that_is_lost_after_a_stalled_link_is_repeated_within_30_seconds() {
+    for cut_node in [FUNDER, VENDOR] {
+        let mut network = Setup::create_line(3).start();
+        let id = network.open_reservation(FUNDER, VENDOR, 100);
+        network.advance_time(Duration::from_secs(30));
+
+        network.set_link_cut([cut_node, KIOSK], true);
+        network.send_request(FUNDER, Request::CloseReservation { id }).unwrap();
+        network.advance_time(Duration::from_secs(3));
+        network.set_link_cut([cut_node, KIOSK], false);
+        network.set_overloaded(KIOSK, true);
+        network.advance_time(Duration::from_secs(4));
+        assert_eq!(list_phases(&mut network), [ReservationPhase::Closing]);
+
+        network.set_overloaded(KIOSK, false);
+        network.advance_time(Duration::from_secs(30));
+        assert_eq!(list_phases(&mut network), [], "cut_node is {cut_node}");
+    }
+}
+
+#[test]
+fn echo_request_of_a_quote_reaches_a_payee_in_a_new_network() {
+    let (payer, payee) = (1, 5);
+    let misses_payee = |&seed: &u64| {
+        let mut network = Setup { seed, ..Setup::create(6, &[[payer, 2], [2, payee]]) }.boot();
+        network.advance_time(Duration::from_secs(1));
+        let Ok(Target::Address(address)) = network.get_address(payee).parse() else {
+            panic!("expected an address")
+        };
+        !(0..4).any(|_| {
+            let (key, locator) = (address.key, address.locator.clone());
+            let request = Request::ProbePayee { key, locator, query: None, max_age: Duration::MAX };
+            let answers = expect_response!(network, payer, request, Response::Reachability);
+            network.advance_time(Duration::from_secs(1));
+            answers == [Reachability::Confirmed(None)]
+        })
+    };
+    let failed_seeds = Vec::from_iter((0..12).filter(misses_payee));
+    assert!(failed_seeds.is_empty(), "no echo reply with the seeds {failed_seeds:?}");
+}
