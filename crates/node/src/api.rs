@@ -1,5 +1,9 @@
 //! What a wallet asks of its node, and what it is told.
 
+pub(crate) mod fee_limit;
+pub(crate) mod io;
+pub(crate) mod output_queue;
+
 use std::time::Duration;
 
 use meshpay_base::{Address, NodeKind, Timestamp};
@@ -16,10 +20,10 @@ pub use meshpay_protocol::{
 pub use meshpay_routing::Quote;
 
 use crate::ReservationOptions;
-pub use crate::contacts::{InvoiceQuery, Reachability};
-pub use crate::fee_limit::get_fee_limit;
-pub use crate::funds::{Funds, PeerFunds};
-pub use crate::paid_ids::PaidIdQuery;
+pub use crate::api::fee_limit::get_fee_limit;
+pub use crate::payments::funds::{Funds, PeerFunds};
+pub use crate::peers::contacts::{InvoiceQuery, Reachability};
+pub use crate::peers::paid_ids::PaidIdQuery;
 
 /// The most entries that one [`Request::ListHistory`] or [`Request::ListInvoices`] returns.
 pub const MAX_HISTORY_PAGE_SIZE: usize = 10_000;

@@ -7,7 +7,7 @@ use meshpay_protocol::{Experiments, FeePolicy, FundingLimits};
 use meshpay_routing::RouterOptions;
 use serde::{Deserialize, Serialize};
 
-use crate::reservation_policy::ReservationOptions;
+use crate::reservations::policy::ReservationOptions;
 
 /// The settings of a node. Every field has a default.
 #[derive(Clone, Debug, Serialize, Deserialize)]

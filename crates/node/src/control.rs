@@ -5,9 +5,9 @@ use meshpay_mesh::{Locator, Priority};
 use meshpay_protocol::{NodeKey, PaidIdPage};
 use serde::{Deserialize, Serialize};
 
-use crate::key_directory::MAX_KEY_COUNT;
-use crate::paid_ids::PaidIdQuery;
-use crate::probes::ProbeMessage;
+use crate::payments::probes::ProbeMessage;
+use crate::peers::key_directory::MAX_KEY_COUNT;
+use crate::peers::paid_ids::PaidIdQuery;
 use crate::reservations::ReservationMessage;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

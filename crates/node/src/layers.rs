@@ -4,7 +4,7 @@ use meshpay_base::{Address, Instant};
 use meshpay_mesh::{Mesh, PathEstimate};
 use meshpay_protocol::Engine;
 
-use crate::pathfinding::Pathfinder;
+use crate::payments::pathfinding::Pathfinder;
 use crate::transport::Transport;
 
 /// All that a sender can reach during one call, besides its own state.

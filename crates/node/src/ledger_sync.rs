@@ -10,7 +10,7 @@ use meshpay_protocol::{
 };
 
 use crate::api::ApiError;
-use crate::io::{Output, RequestId};
+use crate::api::io::{Output, RequestId};
 use crate::scope::Scope;
 
 /// The least time between two syncs that no client asked for.

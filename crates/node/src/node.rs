@@ -3,6 +3,7 @@
 mod control;
 mod effects;
 mod messages;
+mod requests;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -18,28 +19,28 @@ use meshpay_protocol::{
 };
 use meshpay_routing::{Router, RouterConfig};
 
-use crate::admission::Policy;
+use crate::api::io::{Input, Output};
+use crate::api::output_queue::OutputQueue;
 use crate::api::{ApiError, Response, Statistics};
-use crate::channel_queries::ChannelQueries;
 use crate::config::NodeConfig;
-use crate::contacts::PeerProber;
-use crate::control_sender::ControlSender;
 use crate::fifo_map::FifoMap;
-use crate::io::{Input, Output};
-use crate::key_directory::KeyDirectory;
 use crate::ledger_sync::{LedgerRequest, LedgerSync};
-use crate::message_sender::MessageSender;
-use crate::output_queue::OutputQueue;
-use crate::own_address::AddressBuilder;
-use crate::paid_ids::PaidIdQueries;
-use crate::pathfinding::{MeshRadio, Pathfinder};
-use crate::probes::Probes;
-use crate::quotes::{FirstQuotes, MAX_BATCH_COUNT, QuoteBatch};
-use crate::reservation_policy::{FundsReclaimer, PolicyDriver, ReleaseContext, ReleaseEstimator};
+use crate::payments::pathfinding::{MeshRadio, Pathfinder};
+use crate::payments::probes::Probes;
+use crate::payments::quotes::{FirstQuotes, MAX_BATCH_COUNT, QuoteBatch};
+use crate::payments::waiters::Waiters;
+use crate::peers::admission::Policy;
+use crate::peers::channel_queries::ChannelQueries;
+use crate::peers::contacts::PeerProber;
+use crate::peers::control_sender::ControlSender;
+use crate::peers::key_directory::KeyDirectory;
+use crate::peers::own_address::AddressBuilder;
+use crate::peers::paid_ids::PaidIdQueries;
+use crate::reservations::policy::{FundsReclaimer, PolicyDriver, ReleaseContext, ReleaseEstimator};
 use crate::reservations::{ReservationMessage, Reservations};
 use crate::scope::borrow_scope;
 use crate::transport::Transport;
-use crate::waiters::Waiters;
+use crate::transport::message_sender::MessageSender;
 
 /// One boot of one node.
 ///

@@ -1,6 +1,7 @@
 //! Finds routes for reservations, and pays from a reservation before it looks for a route.
 
 mod message;
+pub(crate) mod policy;
 pub(crate) mod tunnel;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -16,9 +17,9 @@ use meshpay_protocol::{
 
 pub(crate) use self::message::ReservationMessage;
 use crate::api::WalletEvent;
-use crate::io::Output;
-use crate::pathfinding::{MeshRadio, RouteRequest, SearchSubject};
-use crate::reservation_policy::is_prepared_reservation;
+use crate::api::io::Output;
+use crate::payments::pathfinding::{MeshRadio, RouteRequest, SearchSubject};
+use crate::reservations::policy::is_prepared_reservation;
 use crate::scope::Scope;
 use crate::transport::encode_locator;
 

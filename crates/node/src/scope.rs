@@ -4,16 +4,16 @@ use meshpay_base::{Address, Instant, Now, Timestamp};
 use meshpay_mesh::{Locator, Mesh, Priority};
 use meshpay_protocol::{ChannelPhase, Context, Engine, NodeKey, PaymentId, ReleaseCause, Store};
 
-use crate::admission::Policy;
+use crate::api::output_queue::OutputQueue;
 use crate::config::NodeConfig;
 use crate::control::{ControlMessage, Disclosure, OutgoingControlMessage};
-use crate::control_sender::ControlSender;
 use crate::layers::{borrow_layers, has_internet_link};
-use crate::message_sender::MessageSender;
-use crate::output_queue::OutputQueue;
-use crate::pathfinding::{MeshRadio, Pathfinder, RouteRequest, SearchSubject};
+use crate::payments::pathfinding::{MeshRadio, Pathfinder, RouteRequest, SearchSubject};
+use crate::peers::admission::Policy;
+use crate::peers::control_sender::ControlSender;
 use crate::reservations::ReservationMessage;
 use crate::transport::Transport;
+use crate::transport::message_sender::MessageSender;
 
 /// All that a component can reach during one call, besides its own state and its arguments.
 pub(crate) struct Scope<'a> {

@@ -7,7 +7,16 @@
 //! cannot open. To the protocol that is one lost message: every repeat has a full envelope, and so
 //! draws a challenge (`journal/measurements/radio-capacity.md`).
 //!
-//! On a live but unstable path, a large handshake or repeated update is sent in [fragments](crate::transfers).
+//! On a live but unstable path, a large handshake or repeated update is sent in [fragments](crate::transport::transfers).
+
+pub(crate) mod challenge_limit;
+pub(crate) mod delayed_ack;
+pub(crate) mod duplicate_filter;
+pub(crate) mod message_sender;
+pub(crate) mod pseudonyms;
+pub(crate) mod retransmit;
+pub(crate) mod transfers;
+pub(crate) mod urgency;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -23,10 +32,10 @@ use meshpay_protocol::state::BootNonce;
 use meshpay_protocol::{Identity, Message, NodeKey, Outgoing, Signature, Topic};
 
 use crate::control::{ControlMessage, Disclosure, OutgoingControlMessage};
-use crate::duplicate_filter::DuplicateFilter;
 use crate::fifo_map::FifoMap;
-use crate::pseudonyms::{HiddenSource, Pseudonyms, seal_payload};
-use crate::transfers::{TransferKind, TransferMessage, TransferOutput, Transfers};
+use crate::transport::duplicate_filter::DuplicateFilter;
+use crate::transport::pseudonyms::{HiddenSource, Pseudonyms, seal_payload};
+use crate::transport::transfers::{TransferKind, TransferMessage, TransferOutput, Transfers};
 
 /// A [`Message::ChannelQuery`] to a node whose key is unknown, version 4: the sender's key and boot
 /// nonce follow.

@@ -7,8 +7,8 @@ use meshpay_protocol::{NodeKey, Store, StoreError};
 use super::Node;
 use crate::control::{ControlMessage, Disclosure, OutgoingControlMessage};
 use crate::layers::borrow_layers;
-use crate::pathfinding::MeshRadio;
-use crate::probes::{ProbeMessage, ProbeStep};
+use crate::payments::pathfinding::MeshRadio;
+use crate::payments::probes::{ProbeMessage, ProbeStep};
 use crate::scope::borrow_scope;
 
 impl Node {

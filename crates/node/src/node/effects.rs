@@ -6,12 +6,12 @@ use meshpay_protocol::{
 };
 
 use super::Node;
+use crate::api::io::Output;
 use crate::api::{Response, WalletEvent};
 use crate::control::ControlMessage;
-use crate::io::Output;
 use crate::layers::borrow_layers;
-use crate::pathfinding::{MeshRadio, RouteRequest, RouterAction, SearchSubject};
-use crate::reservation_policy::{ChannelFilter, may_lack_own_liquidity};
+use crate::payments::pathfinding::{MeshRadio, RouteRequest, RouterAction, SearchSubject};
+use crate::reservations::policy::{ChannelFilter, may_lack_own_liquidity};
 use crate::scope::borrow_scope;
 
 impl Node {

@@ -9,12 +9,12 @@ use meshpay_protocol::{Message, NodeKey, Outgoing, Store, StoreError};
 
 use super::Node;
 use crate::layers::borrow_layers;
-use crate::pseudonyms::HiddenSource;
-use crate::reservation_policy::EchoTarget;
+use crate::reservations::policy::EchoTarget;
 use crate::reservations::{ReservationMessage, tunnel};
-use crate::retransmit::Path;
 use crate::scope::borrow_scope;
-use crate::transfers::TransferKind;
+use crate::transport::pseudonyms::HiddenSource;
+use crate::transport::retransmit::Path;
+use crate::transport::transfers::TransferKind;
 use crate::transport::{Packed, Received, Revealed, is_channel_message};
 
 /// Who has authenticated a payload.

@@ -4,8 +4,8 @@ use meshpay_base::Address;
 use meshpay_protocol::{ReleaseCause, ReservationId};
 use serde::{Deserialize, Serialize};
 
-use crate::contacts::InvoiceQuery;
-use crate::reservation_policy::{Listing, MAX_LISTING_COUNT, SignedAdvert};
+use crate::peers::contacts::InvoiceQuery;
+use crate::reservations::policy::{Listing, MAX_LISTING_COUNT, SignedAdvert};
 
 /// Exceeds every message between the two ends of a reservation.
 const MAX_TUNNEL_PAYLOAD_BYTES: usize = 8192;

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use meshpay_protocol::Engine;
 
-use crate::io::Output;
+use crate::api::io::Output;
 
 #[derive(Default)]
 pub(crate) struct OutputQueue {

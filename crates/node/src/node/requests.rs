@@ -12,16 +12,16 @@ use meshpay_protocol::{
 };
 use meshpay_routing::QuoteOptions;
 
+use crate::api::fee_limit::get_fee_limit;
+use crate::api::io::{Output, RequestId};
 use crate::api::{
     ApiError, CloseMode, IdUse, InvoiceView, MAX_HISTORY_PAGE_SIZE, MAX_PAST_PURCHASE_COUNT,
     MIN_TIMEOUT, NodeInfo, PayRequest, Request, Response, Wait,
 };
-use crate::contacts::InvoiceQuery;
-use crate::fee_limit::get_fee_limit;
-use crate::io::{Output, RequestId};
 use crate::ledger_sync::LedgerRequest;
 use crate::node::Node;
-use crate::pathfinding::RouteRequest;
+use crate::payments::pathfinding::RouteRequest;
+use crate::peers::contacts::InvoiceQuery;
 use crate::scope::borrow_scope;
 use crate::transport::{decode_locator, encode_locator};
 

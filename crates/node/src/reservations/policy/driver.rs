@@ -19,11 +19,11 @@ use super::{
     ReservationPolicy, VendorDirectory,
 };
 use crate::api::Preparation;
-use crate::fee_limit::get_fee_limit;
+use crate::api::fee_limit::get_fee_limit;
 use crate::fifo_map::FifoMap;
-use crate::funds::is_usable;
 use crate::layers::has_internet_link;
-use crate::own_address::AddressBuilder;
+use crate::payments::funds::is_usable;
+use crate::peers::own_address::AddressBuilder;
 use crate::reservations::{ReservationMessage, Reservations};
 use crate::scope::Scope;
 

@@ -6,7 +6,7 @@ use meshpay_base::{Deadlines, Instant};
 use meshpay_protocol::{Payment, PaymentId, PaymentStatus};
 
 use crate::api::Wait;
-use crate::io::RequestId;
+use crate::api::io::RequestId;
 
 impl Wait {
     pub(crate) fn is_met_by(self, status: &PaymentStatus) -> bool {

@@ -6,7 +6,7 @@ use meshpay_protocol::text::{Contact, get_hint_capacity};
 use meshpay_protocol::{Amount, NodeKey};
 use meshpay_routing::Router;
 
-use crate::pathfinding::MeshRadio;
+use crate::payments::pathfinding::MeshRadio;
 use crate::transport::encode_locator;
 
 pub(crate) struct AddressBuilder<'a> {

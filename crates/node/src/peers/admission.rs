@@ -9,7 +9,7 @@ use meshpay_mesh::Mesh;
 use meshpay_protocol::{Admission, LockOffer, ReleaseCause};
 use meshpay_routing::{MAX_INTERACTIVE_TIMEOUT, PathEstimate, Radio};
 
-use crate::pathfinding::MeshRadio;
+use crate::payments::pathfinding::MeshRadio;
 
 /// How long a lock with a near deadline waits for its turn on the channel.
 const URGENT_QUEUE_TIMEOUT: Duration = Duration::from_secs(3);

@@ -14,8 +14,8 @@ use meshpay_routing::{
     Router, SearchId, SearchRequest, TrafficClass,
 };
 
+use crate::api::io::RequestId;
 use crate::control::{ControlMessage, Disclosure, OutgoingControlMessage};
-use crate::io::RequestId;
 
 /// The router's view of the mesh at one instant.
 pub(crate) struct MeshRadio<'a> {

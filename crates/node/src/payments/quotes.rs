@@ -7,13 +7,13 @@ use meshpay_base::{Address, Instant, Now};
 use meshpay_protocol::{Amount, ChannelPhase, FailureReason, NodeKey, Party, ReleaseCause};
 use meshpay_routing::{Quote, QuoteOptions};
 
-use crate::contacts::Reachability;
-use crate::funds::is_usable;
-use crate::io::RequestId;
+use crate::api::io::RequestId;
 use crate::node::Node;
-use crate::pathfinding::{MeshRadio, RouteRequest, SearchSubject};
-use crate::reservation_policy::{ChannelFilter, may_lack_own_liquidity};
+use crate::payments::funds::is_usable;
+use crate::payments::pathfinding::{MeshRadio, RouteRequest, SearchSubject};
+use crate::peers::contacts::Reachability;
 use crate::reservations::ReservationMessage;
+use crate::reservations::policy::{ChannelFilter, may_lack_own_liquidity};
 use crate::scope::borrow_scope;
 
 pub(crate) const MAX_BATCH_COUNT: usize = 32;

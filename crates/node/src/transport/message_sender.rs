@@ -6,12 +6,12 @@ use meshpay_base::{Address, Instant, NodeKind};
 use meshpay_mesh::Mesh;
 use meshpay_protocol::{Engine, LockOffer, Message, Outgoing, Topic};
 
-use crate::challenge_limit::ChallengeLimit;
-use crate::delayed_ack::DelayedAcks;
 use crate::layers::Layers;
-use crate::retransmit::{Path, Retransmitter};
+use crate::transport::challenge_limit::ChallengeLimit;
+use crate::transport::delayed_ack::DelayedAcks;
+use crate::transport::retransmit::{Path, Retransmitter};
+use crate::transport::urgency::Urgency;
 use crate::transport::{decode_locator, derive_mesh_topic};
-use crate::urgency::Urgency;
 
 /// For this long after a boot, no message of a resume or of a payment's recovery is replicated. When
 /// many nodes start at once, they have no routes yet, and those bundles would fill the radio for minutes.

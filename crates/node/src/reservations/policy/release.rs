@@ -20,11 +20,11 @@ use self::silent_peers::PeerCheck;
 use self::stalled_searches::StallCheck;
 use super::driver::{PolicyDriver, measure_funds};
 use super::{Action, Funds, ReservationPolicy};
-use crate::contacts::PeerProber;
-use crate::fee_limit::get_fee_limit;
-use crate::funds::is_usable;
+use crate::api::fee_limit::get_fee_limit;
 use crate::layers::has_internet_link;
-use crate::pathfinding::RouteRequest;
+use crate::payments::funds::is_usable;
+use crate::payments::pathfinding::RouteRequest;
+use crate::peers::contacts::PeerProber;
 use crate::reservations::{ReservationMessage, Reservations, tunnel};
 use crate::scope::Scope;
 

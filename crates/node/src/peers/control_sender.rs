@@ -6,9 +6,9 @@ use meshpay_protocol::NodeKey;
 use meshpay_routing::Router;
 
 use crate::control::{ControlMessage, Disclosure, KeyUse, OutgoingControlMessage};
-use crate::key_directory::{KeyDirectory, KeyWaiters, MAX_KEY_COUNT};
 use crate::layers::Layers;
-use crate::pathfinding::RouterAction;
+use crate::payments::pathfinding::RouterAction;
+use crate::peers::key_directory::{KeyDirectory, KeyWaiters, MAX_KEY_COUNT};
 
 pub(crate) struct ControlSender {
     own_address: Address,
