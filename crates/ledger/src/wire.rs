@@ -10,7 +10,7 @@ use meshpay_protocol::{Amount, ChannelId, Credential, Identity, NodeKey};
 use serde::{Deserialize, Serialize};
 
 use crate::error::RequestError;
-use crate::rules::Audit;
+use crate::state::Audit;
 
 /// The first byte of every request and response.
 pub const WIRE_VERSION: u8 = 5;

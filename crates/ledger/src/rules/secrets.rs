@@ -8,17 +8,17 @@ use meshpay_protocol::ledger::{
 };
 use meshpay_protocol::limits::CLAIM_PERIOD;
 
-use super::Ledger;
-use super::records::RecordKey;
 use crate::error::ActionError;
 use crate::limits::{
     MAX_ACTION_COUNT, MAX_LISTED_PROOF_TAG_COUNT, MAX_LISTED_SECRET_COUNT, MAX_SCANNED_PROOF_COUNT,
     MAX_SCANNED_SECRET_COUNT,
 };
+use crate::records::RecordKey;
+use crate::state::Ledger;
 
 impl Ledger {
     /// Stores the first valid filing of each key, and replaces it with the first that has a receipt.
-    pub(super) fn file_secrets(
+    pub(crate) fn file_secrets(
         &mut self,
         requester: NodeKey,
         request: &EncryptedRequest,
@@ -37,7 +37,7 @@ impl Ledger {
     }
 
     /// Answers the first [`Action::QuerySecrets`] in `actions`, if `requester` has an account.
-    pub(super) fn answer_secret_query(
+    pub(crate) fn answer_secret_query(
         &self,
         requester: &NodeKey,
         actions: &[Action],

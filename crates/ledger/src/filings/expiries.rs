@@ -10,16 +10,16 @@ use meshpay_protocol::ledger::{Claim, ExpiredLocks, Signed};
 use meshpay_protocol::limits::CLAIM_PERIOD;
 use meshpay_protocol::{Amount, Lock, NodeKey};
 
-use super::Ledger;
-use super::close::get_refund_time;
-use super::lost_releases::iter_ended_locks;
-use super::records::{RecordKey, Stage};
+use crate::disputes::close::get_refund_time;
 use crate::error::ActionError;
+use crate::records::{RecordKey, Stage};
+use crate::recovery::lost_releases::iter_ended_locks;
+use crate::state::Ledger;
 
 impl Ledger {
     /// Who gets the amount of `lock`, or `None` while it is pending. The result is the same on every hop,
     /// and never changes once it is present.
-    pub(super) fn find_claim(&self, lock: &Lock) -> Option<Claim> {
+    pub(crate) fn find_claim(&self, lock: &Lock) -> Option<Claim> {
         let (refund_time, loss_start) =
             self.apply_downtimes(get_refund_time(lock.get_claim_expiry()), CLAIM_PERIOD);
         let filing = self.filings.get(&lock.condition).filter(|it| it.time < refund_time);
@@ -38,7 +38,7 @@ impl Ledger {
     }
 
     /// The total that a statement has restored for `digest` before `refund_time`.
-    pub(super) fn find_restored_total(
+    pub(crate) fn find_restored_total(
         &self,
         digest: &Digest,
         refund_time: Timestamp,
@@ -48,7 +48,7 @@ impl Ledger {
     }
 
     /// Whether the claim expiry of `condition` may have taken effect in a lost period.
-    pub(super) fn is_expiry_in_lost_period(&self, condition: &FundingCondition) -> bool {
+    pub(crate) fn is_expiry_in_lost_period(&self, condition: &FundingCondition) -> bool {
         self.apply_downtimes(get_refund_time(condition.get_claim_expiry()), CLAIM_PERIOD)
             .1
             .is_some()
@@ -76,13 +76,13 @@ impl Ledger {
     }
 
     /// Whether a deferred claim of `condition` may yet pay.
-    pub(super) fn has_undecided_claim(&self, condition: &FundingCondition) -> bool {
+    pub(crate) fn has_undecided_claim(&self, condition: &FundingCondition) -> bool {
         self.find_deferred_claim(condition, condition.capacity).is_some()
             && self.find_claim_limit(condition).is_none()
     }
 
     /// The highest filed claim that pays the locks with `condition` (V9).
-    pub(super) fn find_payable_claim(
+    pub(crate) fn find_payable_claim(
         &self,
         condition: &FundingCondition,
     ) -> Option<&Arc<FundingClaim>> {
@@ -92,7 +92,7 @@ impl Ledger {
             .or(self.claims.get(condition))
     }
 
-    pub(super) fn sign_expired_locks(&self, account: &NodeKey) -> Option<Signed<ExpiredLocks>> {
+    pub(crate) fn sign_expired_locks(&self, account: &NodeKey) -> Option<Signed<ExpiredLocks>> {
         let mut elements = BTreeSet::new();
         for channel in self.iter_channels(account) {
             let Stage::Closed(outcome) = &channel.stage else { continue };
@@ -114,7 +114,7 @@ impl Ledger {
 
     /// Stores the expiries in `signed`. On every channel, it refunds their pending ordinary locks and pays
     /// the deferred claims that were in time.
-    pub(super) fn restore_expiries(
+    pub(crate) fn restore_expiries(
         &mut self,
         signed: &Signed<ExpiredLocks>,
     ) -> Result<(), ActionError> {

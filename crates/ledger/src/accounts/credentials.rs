@@ -4,8 +4,8 @@
 use meshpay_base::NodeKind;
 use meshpay_protocol::{Credential, NodeKey};
 
-use super::Ledger;
-use super::records::RecordKey;
+use crate::records::RecordKey;
+use crate::state::Ledger;
 
 impl Ledger {
     /// The credential of `key`, if the operator has made a deposit or opened a channel for it. Its
@@ -18,7 +18,7 @@ impl Ledger {
     }
 
     /// Enrolls a key of which no deposit is recorded.
-    pub(super) fn enroll_key(&mut self, key: NodeKey) {
+    pub(crate) fn enroll_key(&mut self, key: NodeKey) {
         if self.enrolled_keys.insert(key) {
             self.mark_changed(RecordKey::Enrollment(key));
         }

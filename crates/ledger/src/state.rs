@@ -1,23 +1,5 @@
 //! The rules of the ledger, free of I/O.
 
-mod accounts;
-mod close;
-mod credentials;
-mod dispute;
-mod downtime;
-mod expiries;
-mod forward;
-mod funding;
-mod lost_releases;
-mod open;
-mod quotas;
-mod records;
-mod reopen;
-mod replay;
-mod revisions;
-mod secrets;
-mod v1;
-
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -33,97 +15,97 @@ use meshpay_protocol::state::{Opening, Side, SignedState};
 use meshpay_protocol::{Amount, ChannelId, Condition, Identity, NodeKey, Signature};
 use serde::{Deserialize, Serialize};
 
-use self::funding::FundingLocation;
-use self::lost_releases::RestoreConfirmations;
-use self::quotas::Quotas;
-use self::records::{Account, Channel, Filing, Stage};
-pub use self::records::{Record, RecordKey};
-use self::replay::SyncPosition;
-use self::revisions::Revisions;
+use crate::accounts::replay::SyncPosition;
 use crate::error::{ActionError, RequestError};
+use crate::filings::funding::FundingLocation;
+use crate::filings::quotas::Quotas;
 use crate::limits::MAX_ACTION_COUNT;
+use crate::records::RecordKey;
+use crate::records::{Account, Channel, Filing, Stage};
+use crate::recovery::lost_releases::RestoreConfirmations;
+use crate::recovery::revisions::Revisions;
 use crate::wire::{Adjustment, AdjustmentKind, CommandNonce, Deposit, DepositId, Entry};
 
 /// Accounts, channels and filed proofs. Every method that takes `now` first advances the ledger's
 /// time to it, unless that time is already later.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Ledger {
-    identity: Identity,
-    time: Timestamp,
+    pub(crate) identity: Identity,
+    pub(crate) time: Timestamp,
     /// See [`AccountView::is_time_lower_bound`].
-    is_time_lower_bound: bool,
+    pub(crate) is_time_lower_bound: bool,
     /// The part of `time` that the ledger took from the system clock without measuring it.
-    step_total_s: u64,
+    pub(crate) step_total_s: u64,
     /// The sum of all deposits.
-    supply: Amount,
-    accounts: BTreeMap<NodeKey, Account>,
-    channels: BTreeMap<ChannelId, Channel>,
+    pub(crate) supply: Amount,
+    pub(crate) accounts: BTreeMap<NodeKey, Account>,
+    pub(crate) channels: BTreeMap<ChannelId, Channel>,
     /// What the parties of each closed channel submitted. A party compares its store with it.
-    submitted_ranks: BTreeMap<ChannelId, SubmittedRanks>,
+    pub(crate) submitted_ranks: BTreeMap<ChannelId, SubmittedRanks>,
     /// The boots whose releases count on each closed channel (L10).
-    fences: BTreeMap<ChannelId, Fences>,
+    pub(crate) fences: BTreeMap<ChannelId, Fences>,
     /// The newest state that each party has filed without a close (V9).
-    filed_states: BTreeMap<(ChannelId, Side), Box<SignedState>>,
-    filings: BTreeMap<Condition, Filing>,
+    pub(crate) filed_states: BTreeMap<(ChannelId, Side), Box<SignedState>>,
+    pub(crate) filings: BTreeMap<Condition, Filing>,
     /// The filed secrets by their key, with the time of the filing (M5).
-    filed_secrets: BTreeMap<NodeKey, (Timestamp, EncryptedSecrets)>,
+    pub(crate) filed_secrets: BTreeMap<NodeKey, (Timestamp, EncryptedSecrets)>,
     /// The highest claim of each condition that was filed by its claim expiry.
-    claims: BTreeMap<FundingCondition, Arc<FundingClaim>>,
+    pub(crate) claims: BTreeMap<FundingCondition, Arc<FundingClaim>>,
     /// The filed commit with the highest total of each condition (V14).
-    commits: BTreeMap<FundingCondition, VoucherCommit>,
+    pub(crate) commits: BTreeMap<FundingCondition, VoucherCommit>,
     /// The filed close request with the highest total of each condition (V14).
-    funding_closes: BTreeMap<FundingCondition, FundingClose>,
-    deposits: BTreeMap<DepositId, Deposit>,
-    adjustments: BTreeMap<DepositId, Adjustment>,
+    pub(crate) funding_closes: BTreeMap<FundingCondition, FundingClose>,
+    pub(crate) deposits: BTreeMap<DepositId, Deposit>,
+    pub(crate) adjustments: BTreeMap<DepositId, Adjustment>,
     /// The commands with an adjustment that was rejected.
-    rejected_commands: BTreeSet<CommandNonce>,
+    pub(crate) rejected_commands: BTreeSet<CommandNonce>,
     /// The sync with the highest sequence of each account.
-    last_syncs: BTreeMap<NodeKey, SyncPosition>,
+    pub(crate) last_syncs: BTreeMap<NodeKey, SyncPosition>,
     /// The same for recent keys without an account. It is not stored.
-    last_stranger_syncs: BTreeMap<NodeKey, SyncPosition>,
-    revisions: Revisions,
+    pub(crate) last_stranger_syncs: BTreeMap<NodeKey, SyncPosition>,
+    pub(crate) revisions: Revisions,
     /// The end of each long downtime, by its start.
-    downtimes: BTreeMap<Timestamp, Timestamp>,
+    pub(crate) downtimes: BTreeMap<Timestamp, Timestamp>,
     /// The starts of those `downtimes` in which a lost database may have served requests.
-    lost_periods: BTreeSet<Timestamp>,
+    pub(crate) lost_periods: BTreeSet<Timestamp>,
     /// When each element of an [`Action::RestoreExpiries`] first arrived, and its total.
-    restored_expiries: BTreeMap<Digest, (Timestamp, Amount)>,
+    pub(crate) restored_expiries: BTreeMap<Digest, (Timestamp, Amount)>,
     /// The claims that were filed after a lost period in which they may have expired, by their totals.
-    deferred_claims: BTreeMap<(FundingCondition, Amount), Arc<FundingClaim>>,
+    pub(crate) deferred_claims: BTreeMap<(FundingCondition, Amount), Arc<FundingClaim>>,
     /// The claim with which each funding lock had ended in lost records, by its digest in `restored_expiries`.
-    restored_ends: BTreeMap<Digest, Option<Arc<FundingClaim>>>,
+    pub(crate) restored_ends: BTreeMap<Digest, Option<Arc<FundingClaim>>>,
     /// It is not stored, since a node repeats its confirmation at every sync.
-    confirmations: RestoreConfirmations,
+    pub(crate) confirmations: RestoreConfirmations,
     /// Absent until [`start_run`](Self::start_run).
-    quotas: Option<Quotas>,
+    pub(crate) quotas: Option<Quotas>,
     /// The keys that get a credential.
-    enrolled_keys: BTreeSet<NodeKey>,
+    pub(crate) enrolled_keys: BTreeSet<NodeKey>,
     /// The statements, by account and index.
-    entries: BTreeMap<(NodeKey, u64), Entry>,
+    pub(crate) entries: BTreeMap<(NodeKey, u64), Entry>,
     /// Each proposer's signature of the opening that merges its proposal with its recipient's. It is
     /// not stored, since a node repeats it at every sync.
-    answers: BTreeMap<[NodeKey; 2], (Opening, Signature)>,
+    pub(crate) answers: BTreeMap<[NodeKey; 2], (Opening, Signature)>,
     /// Index: the sum of the corrections that credit an account.
-    credited: Amount,
+    pub(crate) credited: Amount,
     /// Index: the accounts' addresses. Routes name a peer by its address, so each has one key.
-    addresses: BTreeSet<Address>,
+    pub(crate) addresses: BTreeSet<Address>,
     /// Index: the proposers of each recipient.
-    proposers: BTreeMap<NodeKey, BTreeSet<NodeKey>>,
+    pub(crate) proposers: BTreeMap<NodeKey, BTreeSet<NodeKey>>,
     /// Index: the closed channels that had a pending lock with a condition that is not yet filed.
-    claimants: BTreeMap<Condition, BTreeSet<ChannelId>>,
+    pub(crate) claimants: BTreeMap<Condition, BTreeSet<ChannelId>>,
     /// Index: the open funding locks of closed channels.
-    funding_locks: BTreeMap<FundingCondition, BTreeSet<FundingLocation>>,
+    pub(crate) funding_locks: BTreeMap<FundingCondition, BTreeSet<FundingLocation>>,
     /// Index: the first time at which a dispute window has ended, before
     /// [`postpone_deadline`](Self::postpone_deadline).
-    timers: BTreeSet<(Timestamp, Timer)>,
+    pub(crate) timers: BTreeSet<(Timestamp, Timer)>,
     /// Index: the first time at which a claim has expired, before [`postpone_expiry`](Self::postpone_expiry).
-    claim_timers: BTreeSet<(Timestamp, Timer)>,
+    pub(crate) claim_timers: BTreeSet<(Timestamp, Timer)>,
     /// The records changed since [`take_changes`](Self::take_changes); absent if nothing is stored.
-    changes: Option<BTreeSet<RecordKey>>,
+    pub(crate) changes: Option<BTreeSet<RecordKey>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-enum Timer {
+pub(crate) enum Timer {
     /// The dispute window of a channel, or the claim expiry of one of its ordinary locks.
     Channel(ChannelId),
     FundingLock(FundingLocation),
@@ -380,12 +362,16 @@ impl Ledger {
             .collect()
     }
 
-    fn iter_channels(&self, account: &NodeKey) -> impl Iterator<Item = &Channel> {
+    pub(crate) fn iter_channels(&self, account: &NodeKey) -> impl Iterator<Item = &Channel> {
         let ids = self.accounts.get(account).into_iter().flat_map(|account| &account.channels);
         ids.map(|id| &self.channels[id])
     }
 
-    fn apply_action(&mut self, requester: NodeKey, action: &Action) -> Result<(), ActionError> {
+    pub(crate) fn apply_action(
+        &mut self,
+        requester: NodeKey,
+        action: &Action,
+    ) -> Result<(), ActionError> {
         match action {
             Action::Open { opening, signature } => self.agree(requester, opening, *signature),
             Action::Answer { opening, signature } => {
@@ -439,7 +425,7 @@ impl Ledger {
     }
 
     /// Whether the account of another key has the address of `key`.
-    fn is_address_taken(&self, key: &NodeKey) -> bool {
+    pub(crate) fn is_address_taken(&self, key: &NodeKey) -> bool {
         !self.accounts.contains_key(key) && self.addresses.contains(&key.to_address())
     }
 }

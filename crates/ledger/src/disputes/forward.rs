@@ -6,14 +6,14 @@ use meshpay_protocol::NodeKey;
 use meshpay_protocol::codec::decode;
 use meshpay_protocol::ledger::{Action, CloseActions, CloseResult, Signed};
 
-use super::Ledger;
-use super::records::Stage;
 use crate::error::ActionError;
 use crate::limits::MAX_ACTION_COUNT;
+use crate::records::Stage;
+use crate::state::Ledger;
 
 impl Ledger {
     /// Applies the actions in `signed` as their signer's, up to the first that fails.
-    pub(super) fn apply_forwarded(
+    pub(crate) fn apply_forwarded(
         &mut self,
         requester: NodeKey,
         signed: &Signed<CloseActions>,
@@ -39,7 +39,7 @@ impl Ledger {
     }
 
     /// The result of each closed channel of `requester` for which `actions` hold its peer's.
-    pub(super) fn list_close_results(
+    pub(crate) fn list_close_results(
         &self,
         requester: &NodeKey,
         actions: &[Action],

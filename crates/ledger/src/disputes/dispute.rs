@@ -13,7 +13,7 @@ use crate::error::ActionError;
 
 /// A close that is not paid out yet.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(super) struct Dispute {
+pub(crate) struct Dispute {
     /// The first time at which a submission is too late; absent until a party forces the close.
     pub ends_at: Option<Timestamp>,
     /// What each side submitted. The opposite side signed it.
@@ -101,7 +101,7 @@ impl Dispute {
 }
 
 /// Checks the signature, state and list of a submission. The caller checks its proofs and claims.
-pub(super) fn check_evidence(
+pub(crate) fn check_evidence(
     opening: &Opening,
     signer: Side,
     evidence: &SignedState,
@@ -141,7 +141,7 @@ fn is_within_limits(side: &SideState) -> bool {
 }
 
 /// The proofs of the settled locks in the state of `evidence` and of the settlements in its list.
-pub(super) fn iter_proofs(
+pub(crate) fn iter_proofs(
     signer: Side,
     evidence: &SignedState,
 ) -> impl Iterator<Item = (&Condition, &Proof)> {

@@ -11,13 +11,13 @@ use meshpay_protocol::limits::DISPUTE_WINDOW;
 use meshpay_protocol::state::{Opening, Side};
 use meshpay_protocol::{Amount, ChannelId, NodeKey};
 
-use super::close::get_refund_time;
-use super::funding::FundingLocation;
-use super::records::{RecordKey, Stage};
-use super::{Ledger, Timer};
+use crate::disputes::close::get_refund_time;
+use crate::filings::funding::FundingLocation;
+use crate::records::{RecordKey, Stage};
+use crate::state::{Ledger, Timer};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub(super) struct RestoreConfirmations {
+pub(crate) struct RestoreConfirmations {
     /// The restore time that each account has confirmed.
     by_account: BTreeMap<NodeKey, Timestamp>,
     /// The funding locks that end once their claim is paid. After a restart they wait for their claim expiry.
@@ -26,7 +26,7 @@ pub(super) struct RestoreConfirmations {
 
 /// The [`ExpiredLocks`] elements of the locks in `outcome` that can pay no more: those that `account` offered,
 /// and the ordinary ones that it received.
-pub(super) fn iter_ended_locks(
+pub(crate) fn iter_ended_locks(
     opening: &Opening,
     outcome: &Outcome,
     account: &NodeKey,
@@ -60,20 +60,20 @@ impl Ledger {
     }
 
     /// That time, until every node has had a dispute window to sync.
-    pub(super) fn get_restore_time(&self) -> Option<Timestamp> {
+    pub(crate) fn get_restore_time(&self) -> Option<Timestamp> {
         let time = self.get_last_restore_time()?;
         (self.time < self.postpone_deadline(time + DISPUTE_WINDOW)).then_some(time)
     }
 
     /// Adds the end of that window to the timers. An accepted copy falls back to the loss before it.
-    pub(super) fn index_restore(&mut self) {
+    pub(crate) fn index_restore(&mut self) {
         let times = [self.revisions.accepted_loss_time, self.revisions.copy_time];
         self.timers
             .extend(times.into_iter().flatten().map(|it| (it + DISPUTE_WINDOW, Timer::Restore)));
     }
 
     /// Whether `side` may yet show that a pending lock of channel `id` had ended.
-    pub(super) fn awaits_confirmation(&self, id: ChannelId, side: Side) -> bool {
+    pub(crate) fn awaits_confirmation(&self, id: ChannelId, side: Side) -> bool {
         self.get_restore_time().is_some_and(|restore_time| {
             let key = &self.channels[&id].get_opening().parties[side].key;
             self.confirmations.by_account.get(key) != Some(&restore_time)
@@ -87,7 +87,7 @@ impl Ledger {
     }
 
     /// As [`find_claim`](Self::find_claim), for the pending lock `entry` of channel `id`.
-    pub(super) fn find_channel_claim(&self, id: ChannelId, entry: &LockOutcome) -> Option<Claim> {
+    pub(crate) fn find_channel_claim(&self, id: ChannelId, entry: &LockOutcome) -> Option<Claim> {
         let is_restored = |digest: &Digest| {
             self.find_ended_total(digest, entry.lock.get_claim_expiry()).is_some()
         };
@@ -128,7 +128,7 @@ impl Ledger {
     }
 
     /// The entry with which the open funding lock `old` at `location` had ended in lost records.
-    pub(super) fn find_restored_end(
+    pub(crate) fn find_restored_end(
         &self,
         location: FundingLocation,
         old: &FundingEntry,
@@ -143,7 +143,7 @@ impl Ledger {
 
     /// Stores the `ends` that a restored statement covers, also for channels that have yet to close again.
     /// With the current `restore_time`, the other pending locks that `requester` offered may pay.
-    pub(super) fn confirm_restore(
+    pub(crate) fn confirm_restore(
         &mut self,
         requester: NodeKey,
         restore_time: Option<Timestamp>,
@@ -171,7 +171,7 @@ impl Ledger {
         }
     }
 
-    pub(super) fn decide_all_pending_locks(&mut self) {
+    pub(crate) fn decide_all_pending_locks(&mut self) {
         self.decide_pending_locks(self.channels.keys().copied().collect());
     }
 

@@ -4,10 +4,10 @@ use std::ops::Bound;
 
 use meshpay_protocol::{Amount, NodeKey};
 
-use super::Ledger;
-use super::records::{RecordKey, Stage};
 use crate::error::RequestError;
 use crate::limits::{MAX_NOTE_BYTES, PAGE_SIZE};
+use crate::records::{RecordKey, Stage};
+use crate::state::Ledger;
 use crate::wire::{AccountSummary, Adjustment, AdjustmentKind, Cause, Deposit, Entry, Statement};
 
 impl Ledger {
@@ -68,7 +68,7 @@ impl Ledger {
     }
 
     /// The sum of all adjustments of `kind`.
-    pub(super) fn sum_adjustments(&self, kind: AdjustmentKind) -> Amount {
+    pub(crate) fn sum_adjustments(&self, kind: AdjustmentKind) -> Amount {
         self.adjustments.values().filter(|it| it.kind == kind).map(|it| it.amount).sum()
     }
 
@@ -105,7 +105,7 @@ impl Ledger {
         })
     }
 
-    pub(super) fn increase_supply(&mut self, amount: Amount) -> Result<(), RequestError> {
+    pub(crate) fn increase_supply(&mut self, amount: Amount) -> Result<(), RequestError> {
         self.check_inflow(amount)?;
         self.supply.0 += amount.0;
         Ok(())
@@ -117,12 +117,12 @@ impl Ledger {
         inflow.map(drop).ok_or(RequestError::SupplyOverflow)
     }
 
-    pub(super) fn credit_account(&mut self, account: NodeKey, amount: Amount, cause: Cause) {
+    pub(crate) fn credit_account(&mut self, account: NodeKey, amount: Amount, cause: Cause) {
         self.change_balance(account, i128::from(amount.0), cause);
     }
 
     /// The caller has checked that the balance covers `amount`.
-    pub(super) fn debit_account(&mut self, account: NodeKey, amount: Amount, cause: Cause) {
+    pub(crate) fn debit_account(&mut self, account: NodeKey, amount: Amount, cause: Cause) {
         self.change_balance(account, -i128::from(amount.0), cause);
     }
 

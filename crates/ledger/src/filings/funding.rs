@@ -15,23 +15,23 @@ use meshpay_protocol::state::{Side, SignedState};
 use meshpay_protocol::{Amount, ChannelId, NodeKey};
 use rayon::prelude::*;
 
-use super::close::get_refund_time;
-use super::quotas::{Filer, FilingSubject};
-use super::records::{RecordKey, Stage};
-use super::{Ledger, Timer};
+use crate::disputes::close::get_refund_time;
 use crate::error::ActionError;
+use crate::filings::quotas::{Filer, FilingSubject};
 use crate::limits::MAX_ACTION_COUNT;
+use crate::records::{RecordKey, Stage};
+use crate::state::{Ledger, Timer};
 
 /// The fewest claims that are worth a thread.
 const MIN_PARALLEL_CLAIM_COUNT: usize = 64;
 
 /// A funding lock's channel, offerer and index.
-pub(super) type FundingLocation = (ChannelId, Side, u64);
+pub(crate) type FundingLocation = (ChannelId, Side, u64);
 
 type ClaimFiling<'a> = (&'a FundingCondition, &'a Arc<FundingClaim>);
 
 /// The claims in the state of `evidence`, and those that the list of `signer` redeems.
-pub(super) fn list_claims(signer: Side, evidence: &SignedState) -> Vec<ClaimFiling<'_>> {
+pub(crate) fn list_claims(signer: Side, evidence: &SignedState) -> Vec<ClaimFiling<'_>> {
     let entries = evidence.state.sides.iter().flat_map(|side| side.funding.iter());
     let redeemed = entries.filter_map(|(_, it)| Some((&it.lock.condition, it.claim.as_ref()?)));
     let incoming = &evidence.state.sides[signer.opposite()].funding;
@@ -43,7 +43,7 @@ pub(super) fn list_claims(signer: Side, evidence: &SignedState) -> Vec<ClaimFili
 }
 
 impl Ledger {
-    pub(super) fn file_claim(
+    pub(crate) fn file_claim(
         &mut self,
         requester: NodeKey,
         condition: &FundingCondition,
@@ -54,7 +54,7 @@ impl Ledger {
     }
 
     /// Files all `claims`, unless one may have expired or exceeds the quota of `requester`.
-    pub(super) fn file_all_claims(
+    pub(crate) fn file_all_claims(
         &mut self,
         requester: NodeKey,
         claims: &[(FundingCondition, Arc<FundingClaim>)],
@@ -82,7 +82,7 @@ impl Ledger {
         Ok(())
     }
 
-    pub(super) fn check_claims(&self, claims: &[ClaimFiling<'_>]) -> Result<(), ActionError> {
+    pub(crate) fn check_claims(&self, claims: &[ClaimFiling<'_>]) -> Result<(), ActionError> {
         let is_valid = |(condition, claim): &ClaimFiling<'_>| {
             self.claims.get(condition) == Some(claim) || condition.is_met_by(claim)
         };
@@ -92,13 +92,13 @@ impl Ledger {
         Ok(())
     }
 
-    pub(super) fn has_claim_expired(&self, condition: &FundingCondition) -> bool {
+    pub(crate) fn has_claim_expired(&self, condition: &FundingCondition) -> bool {
         self.time >= self.postpone_expiry(get_refund_time(condition.get_claim_expiry()))
     }
 
     /// Files the checked `claim`. After its expiry it has no effect, and if that may have passed in a lost
     /// period, it is deferred. Each total is then kept, so that a late claim displaces none that was in time.
-    pub(super) fn store_claim(
+    pub(crate) fn store_claim(
         &mut self,
         filer: impl Into<Filer>,
         condition: &FundingCondition,
@@ -131,14 +131,14 @@ impl Ledger {
         self.pay_funding_locks(condition);
     }
 
-    pub(super) fn pay_funding_locks(&mut self, condition: &FundingCondition) {
+    pub(crate) fn pay_funding_locks(&mut self, condition: &FundingCondition) {
         for location in self.funding_locks.get(condition).cloned().unwrap_or_default() {
             self.pay_funding_lock(location, false);
         }
     }
 
     /// Keeps `commit` for the beneficiary, unless a commit with as high a total is filed (V14).
-    pub(super) fn file_commit(
+    pub(crate) fn file_commit(
         &mut self,
         requester: NodeKey,
         condition: &OpenedCondition,
@@ -158,7 +158,7 @@ impl Ledger {
     }
 
     /// Keeps `close` for the beneficiary, unless a close with as high a total is filed (V14).
-    pub(super) fn file_close(
+    pub(crate) fn file_close(
         &mut self,
         requester: NodeKey,
         condition: &FundingCondition,
@@ -179,7 +179,7 @@ impl Ledger {
     }
 
     /// The answers to the queries among `actions`. A commit that a claim has reached is decided.
-    pub(super) fn answer_filing_queries(&self, actions: &[Action]) -> Vec<FundingFilings> {
+    pub(crate) fn answer_filing_queries(&self, actions: &[Action]) -> Vec<FundingFilings> {
         let answer_query = |action: &Action| {
             let Action::QueryFilings { condition } = *action else { return None };
             let claim = self.find_payable_claim(&condition);
@@ -193,7 +193,7 @@ impl Ledger {
 
     /// Ends a funding lock at the request of its receiver (V7, V8). While a deferred claim is undecided, it
     /// leaves the lock to its claim expiry.
-    pub(super) fn end_funding_lock(
+    pub(crate) fn end_funding_lock(
         &mut self,
         requester: NodeKey,
         id: ChannelId,
@@ -214,13 +214,13 @@ impl Ledger {
     }
 
     /// Pays the funding locks of the closed channel `id` what is filed, and ends the expired ones.
-    pub(super) fn decide_funding_locks(&mut self, id: ChannelId) {
+    pub(crate) fn decide_funding_locks(&mut self, id: ChannelId) {
         for (location, condition) in self.list_open_funding_locks(id) {
             self.pay_funding_lock(location, self.has_claim_expired(&condition));
         }
     }
 
-    pub(super) fn index_funding_locks(&mut self, id: ChannelId) {
+    pub(crate) fn index_funding_locks(&mut self, id: ChannelId) {
         for (location, condition) in self.list_open_funding_locks(id) {
             self.claim_timers.insert(make_timer(location, &condition));
             self.funding_locks.entry(condition).or_default().insert(location);
@@ -237,7 +237,7 @@ impl Ledger {
     }
 
     /// Pays the receiver what the highest filed claim adds, and with `is_ended` the offerer the rest.
-    pub(super) fn pay_funding_lock(&mut self, location: FundingLocation, is_ended: bool) {
+    pub(crate) fn pay_funding_lock(&mut self, location: FundingLocation, is_ended: bool) {
         let (id, offerer, index) = location;
         let Stage::Closed(outcome) = &self.channels[&id].stage else { return };
         let Some(old) = outcome.funding[offerer].get_open(index).cloned() else { return };

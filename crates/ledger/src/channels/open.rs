@@ -9,10 +9,10 @@ use meshpay_protocol::state::{Opening, Party, Side};
 use meshpay_protocol::{Amount, ChannelId, NodeKey, Signature};
 use rayon::prelude::*;
 
-use super::Ledger;
-use super::records::{Channel, Proposal, RecordKey, Stage};
 use crate::error::{ActionError, RequestError};
 use crate::limits::{MAX_AGREEMENT_COUNT, MAX_LISTED_PROPOSAL_COUNT, MAX_PROPOSAL_COUNT};
+use crate::records::{Channel, Proposal, RecordKey, Stage};
+use crate::state::Ledger;
 use crate::wire::{Cause, Provisioned};
 
 impl Ledger {
@@ -64,7 +64,7 @@ impl Ledger {
     }
 
     /// Records the requester's signature of `opening`, and opens the channel if it is the second.
-    pub(super) fn agree(
+    pub(crate) fn agree(
         &mut self,
         requester: NodeKey,
         opening: &Opening,
@@ -89,7 +89,7 @@ impl Ledger {
     }
 
     /// Opens the channel that the requester's peer proposes with `opening`. It never makes a proposal.
-    pub(super) fn accept_proposal(
+    pub(crate) fn accept_proposal(
         &mut self,
         requester: NodeKey,
         opening: &Opening,
@@ -104,7 +104,7 @@ impl Ledger {
 
     /// Opens the channel if the pair's proposals still give `opening`, and the peer has signed it. An
     /// answer that a withdrawal or a new proposal has overtaken does nothing.
-    pub(super) fn answer_proposal(
+    pub(crate) fn answer_proposal(
         &mut self,
         requester: NodeKey,
         opening: &Opening,
@@ -164,7 +164,7 @@ impl Ledger {
     }
 
     /// Moves the deposits of `certificate` from the accounts, which cover them, into its new channel.
-    pub(super) fn fund_channel(&mut self, certificate: Certificate) {
+    pub(crate) fn fund_channel(&mut self, certificate: Certificate) {
         let opening = &certificate.body.opening;
         for party in &opening.parties {
             self.debit_account(party.key, party.deposit, Cause::Opening(opening.to_channel_id()));
@@ -173,7 +173,7 @@ impl Ledger {
     }
 
     /// The proposals of `account`, and those to it that it has not declined, the unanswered ones first.
-    pub(super) fn list_proposals(&self, account: &NodeKey) -> Vec<protocol::Proposal> {
+    pub(crate) fn list_proposals(&self, account: &NodeKey) -> Vec<protocol::Proposal> {
         let own = self.accounts.get(account).into_iter().flat_map(|account| &account.proposals);
         let unanswered = self.iter_proposals_to(account).filter(|it| it.refusal.is_none());
         let refused = (self.iter_proposals_to(account))
@@ -199,7 +199,7 @@ impl Ledger {
     }
 
     /// Removes the proposal `id` of `requester`, if it is still there.
-    pub(super) fn withdraw_proposal(
+    pub(crate) fn withdraw_proposal(
         &mut self,
         requester: NodeKey,
         id: ChannelId,
@@ -213,7 +213,7 @@ impl Ledger {
     }
 
     /// Records why `requester` does not agree to the proposal `id`, if it is still there.
-    pub(super) fn refuse_proposal(
+    pub(crate) fn refuse_proposal(
         &mut self,
         requester: NodeKey,
         id: ChannelId,
@@ -240,7 +240,7 @@ impl Ledger {
     }
 
     /// Checks everything about a new channel except signatures and balances.
-    pub(super) fn check_opening(&self, opening: &Opening) -> Result<(), ActionError> {
+    pub(crate) fn check_opening(&self, opening: &Opening) -> Result<(), ActionError> {
         if !opening.is_valid() {
             return Err(ActionError::InvalidOpening);
         }
@@ -279,7 +279,7 @@ impl Ledger {
         Ok(())
     }
 
-    pub(super) fn check_deposit(&self, party: &Party) -> Result<(), ActionError> {
+    pub(crate) fn check_deposit(&self, party: &Party) -> Result<(), ActionError> {
         let (balance, deposit) = (self.get_balance(&party.key), party.deposit);
         if balance < deposit {
             return Err(ActionError::InsufficientBalance {
@@ -291,7 +291,7 @@ impl Ledger {
         Ok(())
     }
 
-    pub(super) fn insert_channel(&mut self, certificate: Certificate) {
+    pub(crate) fn insert_channel(&mut self, certificate: Certificate) {
         let id = certificate.body.opening.to_channel_id();
         let keys = certificate.body.opening.parties.map(|party| party.key);
         for side in Side::BOTH {
@@ -330,7 +330,7 @@ impl Ledger {
     }
 
     /// Removes every proposal. One in old records may have been withdrawn, declined or replaced since.
-    pub(super) fn remove_all_proposals(&mut self) {
+    pub(crate) fn remove_all_proposals(&mut self) {
         for (recipient, proposers) in self.proposers.clone() {
             proposers.into_iter().for_each(|proposer| self.remove_proposal(proposer, recipient));
         }

@@ -5,9 +5,9 @@ use meshpay_protocol::ledger::{Action, Signed, SyncNonce, SyncRequest};
 use meshpay_protocol::{Amount, NodeKey};
 use serde::{Deserialize, Serialize};
 
-use super::Ledger;
-use super::records::RecordKey;
 use crate::error::RequestError;
+use crate::records::RecordKey;
+use crate::state::Ledger;
 use crate::wire::{Adjustment, CommandNonce};
 
 const MAX_STRANGER_COUNT: usize = 65_536;
@@ -15,18 +15,18 @@ const MAX_STRANGER_COUNT: usize = 65_536;
 /// The first sync of a key with its highest sequence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SyncPosition {
-    pub(super) sequence: u64,
+    pub(crate) sequence: u64,
     nonce: SyncNonce,
 }
 
 impl Ledger {
-    pub(super) fn get_last_sync(&self, key: &NodeKey) -> Option<SyncPosition> {
+    pub(crate) fn get_last_sync(&self, key: &NodeKey) -> Option<SyncPosition> {
         self.last_syncs.get(key).or_else(|| self.last_stranger_syncs.get(key)).copied()
     }
 
     /// Records the sequence of `sync_request`, and returns whether an earlier request has reached it, or the
     /// requester does not know yet which of its channels a loss has made void.
-    pub(super) fn check_sync_order(
+    pub(crate) fn check_sync_order(
         &mut self,
         sync_request: &Signed<SyncRequest>,
     ) -> Result<bool, RequestError> {
@@ -53,7 +53,7 @@ impl Ledger {
         })
     }
 
-    pub(super) fn record_sync(&mut self, key: NodeKey, position: SyncPosition) {
+    pub(crate) fn record_sync(&mut self, key: NodeKey, position: SyncPosition) {
         if self.has_account(&key) {
             self.last_syncs.insert(key, position);
             self.mark_changed(RecordKey::LastSync(key));

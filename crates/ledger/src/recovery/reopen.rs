@@ -8,9 +8,9 @@ use meshpay_protocol::ledger::{
 };
 use meshpay_protocol::state::{Opening, Side};
 
-use super::Ledger;
-use super::records::{Channel, RecordKey, Stage};
 use crate::error::ActionError;
+use crate::records::{Channel, RecordKey, Stage};
+use crate::state::Ledger;
 use crate::wire::Cause;
 
 /// The statements of each kind in one view. Each costs a signature.
@@ -19,7 +19,7 @@ const MAX_STATEMENT_COUNT: usize = 256;
 impl Ledger {
     /// Opens the channel of `reopening` again after a loss of records. An opening that is not possible
     /// yet is no error: the requester repeats it at every sync, and a rejection would delay its other actions.
-    pub(super) fn reopen_channel(
+    pub(crate) fn reopen_channel(
         &mut self,
         requester: NodeKey,
         reopening: &Reopening,
@@ -103,7 +103,7 @@ impl Ledger {
     }
 
     /// A statement for each of the newest channels of `account` that does not follow its pair's previous one.
-    pub(super) fn sign_skipped_generations(
+    pub(crate) fn sign_skipped_generations(
         &self,
         account: &NodeKey,
     ) -> Vec<Signed<SkippedGenerations>> {
@@ -124,7 +124,7 @@ impl Ledger {
     }
 
     /// A statement for each closed channel of `requester` whose close is among `actions`.
-    pub(super) fn sign_closed_channels(
+    pub(crate) fn sign_closed_channels(
         &self,
         requester: &NodeKey,
         actions: &[Action],

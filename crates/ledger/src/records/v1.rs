@@ -11,7 +11,8 @@ use meshpay_protocol::migration::v1::{
 use meshpay_protocol::state::Operation;
 use meshpay_protocol::{Amount, ChannelId, NodeKey, Signature, freeze, keep_encoding};
 
-use super::{dispute, records};
+use crate::disputes::dispute;
+use crate::records;
 use crate::wire::{self, DepositId};
 
 keep_encoding!(DepositId);

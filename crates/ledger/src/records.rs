@@ -1,5 +1,7 @@
 //! What the ledger stores, and how it is rebuilt from that.
 
+mod v1;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -16,9 +18,9 @@ use meshpay_protocol::state::{Opening, Side, SignedState};
 use meshpay_protocol::{Amount, ChannelId, Condition, Identity, Lock, NodeKey, Proof, Signature};
 use serde::{Deserialize, Serialize};
 
-use super::Ledger;
-use super::dispute::Dispute;
-use super::replay::SyncPosition;
+use crate::accounts::replay::SyncPosition;
+use crate::disputes::dispute::Dispute;
+use crate::state::Ledger;
 use crate::wire::{Adjustment, AdjustmentKind, Cause, CommandNonce, Deposit, DepositId, Entry};
 
 const RECORD_VERSION: u8 = 4;
@@ -26,16 +28,16 @@ const RECORD_VERSION: u8 = 4;
 /// One key's money and channels.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Account {
-    pub(super) balance: Amount,
+    pub(crate) balance: Amount,
     /// Oldest first.
-    pub(super) channels: Vec<ChannelId>,
+    pub(crate) channels: Vec<ChannelId>,
     /// Oldest first, at most one per recipient.
-    pub(super) proposals: Vec<Proposal>,
+    pub(crate) proposals: Vec<Proposal>,
 }
 
 /// An opening that only the proposer has signed.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(super) struct Proposal {
+pub(crate) struct Proposal {
     pub recipient: NodeKey,
     pub opening: Opening,
     pub signature: Signature,
@@ -52,23 +54,23 @@ impl Proposal {
 /// One channel.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Channel {
-    pub(super) certificate: Certificate,
-    pub(super) stage: Stage,
+    pub(crate) certificate: Certificate,
+    pub(crate) stage: Stage,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(super) enum Stage {
+pub(crate) enum Stage {
     Open,
     Disputed(Box<Dispute>),
     Closed(Outcome),
 }
 
 impl Channel {
-    pub(super) fn get_opening(&self) -> &Opening {
+    pub(crate) fn get_opening(&self) -> &Opening {
         &self.certificate.body.opening
     }
 
-    pub(super) fn to_status(&self, ledger: &Ledger) -> LedgerStatus {
+    pub(crate) fn to_status(&self, ledger: &Ledger) -> LedgerStatus {
         match &self.stage {
             Stage::Open => LedgerStatus::Open,
             Stage::Disputed(dispute) => {
@@ -81,13 +83,13 @@ impl Channel {
     }
 
     /// What the pending locks of both kinds hold.
-    pub(super) fn sum_pending(&self) -> Amount {
+    pub(crate) fn sum_pending(&self) -> Amount {
         let Stage::Closed(outcome) = &self.stage else { return Amount::ZERO };
         let funding = outcome.funding.iter().map(|set| set.sum_locked());
         self.iter_pending_locks().map(|lock| lock.amount).chain(funding).sum()
     }
 
-    pub(super) fn iter_pending_locks(&self) -> impl Iterator<Item = &Arc<Lock>> {
+    pub(crate) fn iter_pending_locks(&self) -> impl Iterator<Item = &Arc<Lock>> {
         let locks = match &self.stage {
             Stage::Closed(outcome) => &outcome.locks[..],
             Stage::Open | Stage::Disputed(_) => &[],
@@ -99,8 +101,8 @@ impl Channel {
 /// The first valid proof of a condition.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Filing {
-    pub(super) proof: Proof,
-    pub(super) time: Timestamp,
+    pub(crate) proof: Proof,
+    pub(crate) time: Timestamp,
 }
 
 /// Names a [`Record`]. Its encoding is the key in the database, so new variants go last.
@@ -179,7 +181,7 @@ impl Record {
     /// migrated record by record, as each changes.
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         match bytes.first() {
-            Some(&migration::v1::VERSION) => migration::decode_v1::<super::v1::Record>(bytes),
+            Some(&migration::v1::VERSION) => migration::decode_v1::<v1::Record>(bytes),
             _ => decode_stored(RECORD_VERSION, bytes),
         }
     }
@@ -307,7 +309,7 @@ impl Ledger {
         }
     }
 
-    pub(super) fn mark_changed(&mut self, key: RecordKey) {
+    pub(crate) fn mark_changed(&mut self, key: RecordKey) {
         if let Some(changes) = &mut self.changes {
             changes.insert(key);
             changes.extend(self.revisions.count_change(self.time));
@@ -316,14 +318,14 @@ impl Ledger {
 
     /// As [`mark_changed`](Self::mark_changed), without a revision. Merely starting a copy then does not
     /// make the newest database count as old.
-    pub(super) fn mark_dirty(&mut self, key: RecordKey) {
+    pub(crate) fn mark_dirty(&mut self, key: RecordKey) {
         if let Some(changes) = &mut self.changes {
             changes.insert(key);
         }
     }
 
     /// The account of `key`, which is created if it does not exist.
-    pub(super) fn edit_account(&mut self, key: NodeKey) -> &mut Account {
+    pub(crate) fn edit_account(&mut self, key: NodeKey) -> &mut Account {
         self.mark_changed(RecordKey::Account(key));
         if !self.has_account(&key) {
             self.accounts.insert(key, Account::default());
@@ -335,7 +337,7 @@ impl Ledger {
         self.accounts.get_mut(&key).expect("the account exists")
     }
 
-    pub(super) fn edit_stage(&mut self, id: ChannelId) -> &mut Stage {
+    pub(crate) fn edit_stage(&mut self, id: ChannelId) -> &mut Stage {
         self.mark_changed(RecordKey::Channel(id));
         &mut self.channels.get_mut(&id).expect("the caller looked the channel up").stage
     }

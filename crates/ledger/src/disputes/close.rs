@@ -9,23 +9,23 @@ use meshpay_protocol::limits::MAX_PART_COUNT;
 use meshpay_protocol::state::{BootNonce, ChannelState, Operation, Side, SignedState};
 use meshpay_protocol::{Amount, ChannelId, Condition, LockReference, NodeKey, Proof};
 
-use super::dispute::{Dispute, check_evidence, iter_proofs};
-use super::funding::list_claims;
-use super::quotas::{Filer, FilingSubject};
-use super::records::{Channel, Filing, RecordKey, Stage};
-use super::{Ledger, Timer};
+use crate::disputes::dispute::{Dispute, check_evidence, iter_proofs};
 use crate::error::ActionError;
+use crate::filings::funding::list_claims;
+use crate::filings::quotas::{Filer, FilingSubject};
+use crate::records::{Channel, Filing, RecordKey, Stage};
+use crate::state::{Ledger, Timer};
 use crate::wire::Cause;
 
 /// The first time at which a filing is too late for `claim_expiry`.
-pub(super) fn get_refund_time(claim_expiry: Timestamp) -> Timestamp {
+pub(crate) fn get_refund_time(claim_expiry: Timestamp) -> Timestamp {
     claim_expiry + Duration::from_secs(1)
 }
 
 impl Ledger {
     /// Files the proofs and claims in `submission` and, unless the channel is closed, adds it to the
     /// dispute.
-    pub(super) fn submit(
+    pub(crate) fn submit(
         &mut self,
         requester: NodeKey,
         id: ChannelId,
@@ -51,7 +51,7 @@ impl Ledger {
     }
 
     /// Keeps `evidence` for the requester's later submissions, unless a newer state is filed (V9).
-    pub(super) fn file_state(
+    pub(crate) fn file_state(
         &mut self,
         requester: NodeKey,
         id: ChannelId,
@@ -92,7 +92,7 @@ impl Ledger {
         Ok(side)
     }
 
-    pub(super) fn check_proof(
+    pub(crate) fn check_proof(
         &self,
         condition: &Condition,
         proof: &Proof,
@@ -102,7 +102,7 @@ impl Ledger {
     }
 
     /// Records the first filing of a checked proof, and pays the pending locks that it meets.
-    pub(super) fn file_proof(
+    pub(crate) fn file_proof(
         &mut self,
         filer: impl Into<Filer>,
         condition: Condition,
@@ -122,7 +122,7 @@ impl Ledger {
 
     /// Replaces the requester's fence of the closed channel `id`, if it is `previous` (L10). A mismatch is
     /// no error: the answer shows the fence, and a requester that is still running names it next time.
-    pub(super) fn fence_channel(
+    pub(crate) fn fence_channel(
         &mut self,
         requester: NodeKey,
         id: ChannelId,
@@ -140,13 +140,13 @@ impl Ledger {
         Ok(())
     }
 
-    pub(super) fn get_fences(&self, id: ChannelId) -> Fences {
+    pub(crate) fn get_fences(&self, id: ChannelId) -> Fences {
         self.fences.get(&id).copied().unwrap_or_default()
     }
 
     /// Refunds a pending lock at the request of its receiver (P8), unless a boot other than `boot_nonce`
     /// has fenced the channel (L10).
-    pub(super) fn release_lock(
+    pub(crate) fn release_lock(
         &mut self,
         requester: NodeKey,
         id: ChannelId,
@@ -169,7 +169,7 @@ impl Ledger {
     }
 
     /// Files the `proof` of a lock that its receiver has not released.
-    pub(super) fn settle_lock(
+    pub(crate) fn settle_lock(
         &mut self,
         requester: NodeKey,
         id: ChannelId,
@@ -185,7 +185,7 @@ impl Ledger {
     }
 
     /// Files all `proofs`, unless one of their locks is refunded.
-    pub(super) fn settle_all_locks(
+    pub(crate) fn settle_all_locks(
         &mut self,
         requester: NodeKey,
         proofs: &[(LockReference, Proof)],
@@ -222,7 +222,7 @@ impl Ledger {
         found.ok_or(ActionError::UnknownLock(index))
     }
 
-    pub(super) fn handle_timer(&mut self, id: ChannelId) {
+    pub(crate) fn handle_timer(&mut self, id: ChannelId) {
         match &self.channels[&id].stage {
             Stage::Disputed(dispute) => self.end_dispute(id, &dispute.clone()),
             Stage::Open | Stage::Closed(_) => self.decide_claims(id),
@@ -230,7 +230,7 @@ impl Ledger {
     }
 
     /// Adds the dispute window or the pending locks of a channel to the indices.
-    pub(super) fn index_channel(&mut self, id: ChannelId) {
+    pub(crate) fn index_channel(&mut self, id: ChannelId) {
         let channel = &self.channels[&id];
         if let Stage::Disputed(dispute) = &channel.stage {
             self.timers.extend(dispute.ends_at.map(|time| (time, Timer::Channel(id))));
@@ -243,7 +243,7 @@ impl Ledger {
         self.index_funding_locks(id);
     }
 
-    pub(super) fn find_own_channel(
+    pub(crate) fn find_own_channel(
         &self,
         requester: &NodeKey,
         id: ChannelId,
@@ -326,7 +326,7 @@ impl Ledger {
     }
 
     /// Pays each pending lock whose proof was filed in time, and refunds each expired one.
-    pub(super) fn decide_claims(&mut self, id: ChannelId) {
+    pub(crate) fn decide_claims(&mut self, id: ChannelId) {
         let Stage::Closed(outcome) = &self.channels[&id].stage else { return };
         let pending = outcome.locks.iter().enumerate().filter(|(_, e)| e.claim == Claim::Pending);
         let decided: Vec<_> = pending
@@ -351,7 +351,7 @@ impl Ledger {
         self.pay_party(id, side, amount);
     }
 
-    pub(super) fn pay_party(&mut self, id: ChannelId, side: Side, amount: Amount) {
+    pub(crate) fn pay_party(&mut self, id: ChannelId, side: Side, amount: Amount) {
         let opening = self.channels[&id].get_opening();
         let (account, total) = (opening.parties[side].key, opening.sum_deposits());
         let payouts = &mut self.edit_outcome(id).payouts;
@@ -361,7 +361,7 @@ impl Ledger {
         self.credit_account(account, amount, Cause::Payout(id));
     }
 
-    pub(super) fn edit_outcome(&mut self, id: ChannelId) -> &mut Outcome {
+    pub(crate) fn edit_outcome(&mut self, id: ChannelId) -> &mut Outcome {
         match self.edit_stage(id) {
             Stage::Closed(outcome) => outcome,
             Stage::Open | Stage::Disputed(_) => unreachable!("only a closed channel pays"),

@@ -6,11 +6,11 @@ use meshpay_base::Timestamp;
 use meshpay_protocol::codec::Digest;
 use meshpay_protocol::ledger::Revision;
 
-use super::Ledger;
-use super::records::RecordKey;
+use crate::records::RecordKey;
+use crate::state::Ledger;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub(super) struct Revisions {
+pub(crate) struct Revisions {
     /// Absent until [`Ledger::start_run`].
     pub run_id: Option<u64>,
     /// The last revision of each run that changed a record.
@@ -64,7 +64,7 @@ impl Ledger {
     }
 
     /// Whether a view with `revision` is older than the last accepted loss.
-    pub(super) fn precedes_loss(&self, revision: &Revision) -> bool {
+    pub(crate) fn precedes_loss(&self, revision: &Revision) -> bool {
         // The loss time may be ahead of the clock, but the end of a lost period is not.
         let end = self.lost_periods.last().and_then(|start| self.downtimes.get(start)).copied();
         let loss_time = self.get_loss_time();
@@ -73,7 +73,7 @@ impl Ledger {
     }
 
     /// The time up to which the operator has accepted that changes are missing.
-    pub(super) fn get_loss_time(&self) -> Option<Timestamp> {
+    pub(crate) fn get_loss_time(&self) -> Option<Timestamp> {
         self.revisions.accepted_loss_time.max(self.revisions.declared_loss_time)
     }
 

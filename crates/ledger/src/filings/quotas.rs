@@ -8,16 +8,16 @@ use meshpay_protocol::limits::{MAX_FUNDING_LOCK_COUNT, MAX_LOCK_COUNT};
 use meshpay_protocol::state::{Opening, Operation, SignedState};
 use meshpay_protocol::{ChannelId, Condition, NodeKey};
 
-use super::Ledger;
-use super::records::Stage;
 use crate::error::ActionError;
 use crate::limits::{
     BASE_FILING_QUOTA, FILING_QUOTA_PER_LOCK, QUOTA_PERIOD, UNENROLLED_OPENING_QUOTA,
 };
+use crate::records::Stage;
+use crate::state::Ledger;
 
 /// The use of each quota in the current period. It is not stored, so a restart begins a new period.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub(super) struct Quotas {
+pub(crate) struct Quotas {
     period_index: u64,
     counts: BTreeMap<Quota, u64>,
 }
@@ -37,7 +37,7 @@ enum Quota {
 
 /// Who files a record.
 #[derive(Clone, Copy)]
-pub(super) struct Filer {
+pub(crate) struct Filer {
     pub account: NodeKey,
     /// The channel whose submitted state holds the proof or claim.
     pub evidence_channel: Option<ChannelId>,
@@ -51,7 +51,7 @@ impl From<NodeKey> for Filer {
 
 /// The condition that a filing is about.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum FilingSubject<'a> {
+pub(crate) enum FilingSubject<'a> {
     Lock(&'a Condition),
     FundingLock(&'a FundingCondition),
 }
@@ -82,7 +82,7 @@ impl FilingSubject<'_> {
 
 impl Ledger {
     /// Counts a new record about `subject` against a quota of `filer`, unless a pending lock waits for it.
-    pub(super) fn charge_filing(
+    pub(crate) fn charge_filing(
         &mut self,
         filer: impl Into<Filer>,
         subject: FilingSubject<'_>,
@@ -107,7 +107,7 @@ impl Ledger {
 
     /// Counts a new filing of secrets against a quota of `account`. The filing does not show its lock, so each
     /// disputed channel has its share again, and each closed one has one filing per pending lock.
-    pub(super) fn charge_secret_filing(&mut self, account: NodeKey) -> Result<(), ActionError> {
+    pub(crate) fn charge_secret_filing(&mut self, account: NodeKey) -> Result<(), ActionError> {
         let limit = self.compute_filing_quota(&account);
         let is_admitted = self.try_charge(Quota::Filings(account), limit)
             || Vec::from_iter(self.accounts[&account].channels.iter().copied()).into_iter().any(
@@ -125,7 +125,7 @@ impl Ledger {
     }
 
     /// Counts a new channel, unless the limit on the channels of an enrolled party bounds it. Other keys cost nothing.
-    pub(super) fn charge_opening(&mut self, opening: &Opening) -> Result<(), ActionError> {
+    pub(crate) fn charge_opening(&mut self, opening: &Opening) -> Result<(), ActionError> {
         let is_admitted =
             opening.parties.iter().any(|party| self.enrolled_keys.contains(&party.key))
                 || self.try_charge(Quota::UnenrolledOpenings, UNENROLLED_OPENING_QUOTA);

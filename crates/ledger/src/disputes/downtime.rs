@@ -5,9 +5,9 @@ use std::time::Duration;
 use meshpay_base::Timestamp;
 use meshpay_protocol::limits::{CLAIM_PERIOD, DISPUTE_WINDOW};
 
-use super::Ledger;
-use super::records::RecordKey;
 use crate::limits::MAX_CLOCK_JUMP;
+use crate::records::RecordKey;
+use crate::state::Ledger;
 
 /// Twice the interval at which an idle server resumes, so that only a step of its clock exceeds it.
 const MAX_IDLE_GAP: Duration = Duration::from_secs(2 * 60 * 60);
@@ -27,7 +27,7 @@ impl Ledger {
 
     /// As [`resume_at`](Self::resume_at), for records that may lack the requests since the ledger's time.
     /// The nodes get a whole dispute window to repeat them.
-    pub(super) fn resume_after_loss(&mut self, now: Timestamp) {
+    pub(crate) fn resume_after_loss(&mut self, now: Timestamp) {
         let start = self.time;
         self.downtimes.insert(start, now.max(start));
         self.lost_periods.insert(start);
@@ -39,20 +39,20 @@ impl Ledger {
     /// When `deadline`, the end of a dispute window, takes effect. Each downtime that began before it adds its
     /// length, up to a dispute window after its end; a lost period moves it to that limit. The result is
     /// monotonic in `deadline`, so timers keep their order.
-    pub(super) fn postpone_deadline(&self, deadline: Timestamp) -> Timestamp {
+    pub(crate) fn postpone_deadline(&self, deadline: Timestamp) -> Timestamp {
         self.apply_downtimes(deadline, DISPUTE_WINDOW).0
     }
 
     /// As [`postpone_deadline`](Self::postpone_deadline), for the end of a claim period. A downtime leaves it up
     /// to that period, since M5 and V14 need three syncs in sequence. It depends on no channel, so all hops of
     /// a payment expire together.
-    pub(super) fn postpone_expiry(&self, expiry: Timestamp) -> Timestamp {
+    pub(crate) fn postpone_expiry(&self, expiry: Timestamp) -> Timestamp {
         self.apply_downtimes(expiry, CLAIM_PERIOD).0
     }
 
     /// When `deadline`, the end of a `period`, takes effect, and the start of the first lost period in which
     /// it may already have taken effect.
-    pub(super) fn apply_downtimes(
+    pub(crate) fn apply_downtimes(
         &self,
         mut deadline: Timestamp,
         period: Duration,

@@ -1,0 +1,3 @@
+//! The opening of channels.
+
+pub(crate) mod open;
