@@ -131,6 +131,13 @@ impl Model {
         Self::build_report(self.configure_checker(thread_count).spawn_dfs().join())
     }
 
+    /// Like [`check_depth_first`](Self::check_depth_first) on one thread, but stops after about
+    /// `step_count` steps.
+    pub fn check_first_steps(&self, step_count: usize) -> Report {
+        let builder = self.configure_checker(1).target_state_count(step_count);
+        Self::build_report(builder.spawn_dfs().join())
+    }
+
     fn configure_checker(&self, thread_count: usize) -> stateright::CheckerBuilder<Search> {
         self.build_search().checker().threads(thread_count).finish_when(HasDiscoveries::AnyFailures)
     }

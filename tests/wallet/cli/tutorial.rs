@@ -28,7 +28,7 @@ fn tutorial_runs_as_written() {
         blocks.collect::<String>().replace("127.0.0.1", &draw_loopback_address().to_string());
     let directory = tempfile::tempdir().unwrap();
     let binary_directory = Path::new(env!("CARGO_BIN_EXE_meshpay")).parent().unwrap();
-    // `.ci/check-targets` puts a wrapper there, which runs the kiosk on another architecture.
+    // `.ci/platforms` puts a wrapper there, which runs the kiosk on another architecture.
     let wrapper_directory = std::env::var_os("MESHPAY_TUTORIAL_PATH");
     let binary_directory = wrapper_directory.as_ref().map_or(binary_directory, Path::new);
     let path = format!("{}:{}", binary_directory.display(), std::env::var("PATH").unwrap());

@@ -1,24 +1,8 @@
-//! The model checks with their small bounds, and the proof that they can fail.
+//! Random walks through the large models, and the proof that the model checks can fail.
 
 use meshpay_conformance::Violation;
 use meshpay_conformance::model::{Model, list_models, list_walk_models};
 use meshpay_protocol::Experiments;
-use rayon::prelude::*;
-
-const THREAD_COUNT: usize = 8;
-const PARALLEL_MODEL_COUNT: usize = 4;
-
-#[test]
-fn every_model_keeps_the_promises() {
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(PARALLEL_MODEL_COUNT).build().unwrap();
-    pool.install(|| {
-        list_models().into_par_iter().with_max_len(1).for_each(|model| {
-            let report = model.check_depth_first(THREAD_COUNT);
-            assert!(report.counterexample.is_none(), "{}: {report:#?}", model.name);
-            assert!(report.has_paid_execution, "no execution of {} pays", model.name);
-        })
-    });
-}
 
 #[test]
 fn random_executions_keep_the_promises() {

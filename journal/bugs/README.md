@@ -1,0 +1,345 @@
+# Bugs
+
+- [Repeats of disconnected clients filled the request table](abandoned-requests.md)
+- [A payer aborted its own saved payment (P5)](abort-of-a-saved-payment.md)
+- [An accepted revision covered a second restore](acceptance-covered-a-second-restore.md)
+- [An acceptance in a service file hid later losses](acceptance-in-a-service-file.md)
+- [Accepting a withdrawn proposal made a new one](acceptance-of-withdrawn-proposal.md)
+- [A home from a roster of 0.2 showed too little as an exact sum](account-of-an-old-roster.md)
+- [`address` failed at a paused node](address-at-a-paused-node.md)
+- [A held `payees.lock` stalled every commit](address-book-blocks-commits.md)
+- [A payout paid everyone twice after a clock reset](age-without-wall-clock.md)
+- [An import took `Ana.` and `Ana` for two nodes](ambiguous-trace-ids.md)
+- [The short audit recorded a pause that did not hold](audit-pause-ended-early.md)
+- [A prompt backup of 0.3 passed for an upgrade](backup-in-the-second-of-a-commit.md)
+- [Open: routing tables show a node's rounded balances](balances-in-tables.md)
+- [A batch passed its dry run and then failed a row, with one of two kiosks off](batch-beside-a-channel-out-of-reach.md)
+- [A compressed list skipped the check for stray addresses](batch-compressed-list.md)
+- [Two batch names that differed in a symbol were one batch](batch-name-symbols.md)
+- [A payout never ended at the limit of unfinished payments](batch-payment-limit.md)
+- [A long payout exceeded its own node's request rate](batch-request-rate.md)
+- [A wallet that had lost history could rerun no batch](batch-rerun-after-loss.md)
+- [A killed payout left a result file with paid rows as failed](batch-stale-result-file.md)
+- [A payout paid although its result file could not be written](batch-unwritable-result-file.md)
+- [A channel list from before the first boot rejected every peer](channel-list-from-init.md)
+- [The checker expected a second signature for a lock that was closed](checker-reopened-lock.md)
+- [A long downtime left too little time for three visits in sequence](claim-period-after-a-downtime.md)
+- [`prepare` reserved nothing after a close that the payee had not asked for](close-blocks-payee.md)
+- [A peer visits the ledger for the other end (L9)](close-by-proxy.md)
+- [A payment without a route closed a prepared reservation](close-for-a-payment-without-a-route.md)
+- [A relay's close for filed secrets needed four exchanges in one boot](close-for-secrets-in-a-short-contact.md)
+- [Closing 4,096 channels stalled a kiosk](close-of-many-channels.md)
+- [An upgrade during a close marked an intact history as lost](close-without-ranks.md)
+- [Open: a wallet restored in an outage shows a closed channel as closing](closed-channel-shown-as-closing.md)
+- [Closed channels stopped a kiosk from accepting new ones](closed-channels-stop-acceptance.md)
+- [A paused node paid late if its client had closed the connection](closed-connection-pays-late.md)
+- [Open invoices multiplied the cost of `channel close --all`](closes-beside-open-invoices.md)
+- [Five closes that needed both ends at the ledger](closes-with-one-end-offline.md)
+- [A stranger could add 20 permanent records a second](closure-records-quota.md)
+- [`cluster run` refused `max_hops` above 12](cluster-max-hops.md)
+- [Open: two relays take the fee of the one between them](colluding-relays.md)
+- [A commented-out row was due](commented-out-row.md)
+- [A filed commit behind 1,024 other expired locks was never read (V14)](commit-behind-many-locks.md)
+- [A payment stayed committed although its lock had ended on a closed channel](commit-on-an-unknown-closed-channel.md)
+- [A commit without an offer paid an invoice over an excluded channel](commit-without-an-offer.md)
+- [A refunded payment stayed `committed`](committed-after-refund.md)
+- [A second `stop` returned while the node still ran](concurrent-stop.md)
+- [A second tab missed a payment behind 50 history entries](confirmation-behind-many-entries.md)
+- [An old copy of the ledger's directory paid a withdrawal again](copied-ledger-directory.md)
+- [A correct clock was rejected two months after the last ledger visit](correct-clock-after-long-absence.md)
+- [A phone got no link on a network with 65 others](crowded-network.md)
+- [A bit that flipped in an open database became permanent](damage-after-open.md)
+- [A damaged key file was another wallet](damaged-key-file.md)
+- [A damaged last commit was dropped as a torn write](damaged-last-commit.md)
+- [A restored ledger paid out an old state that had been answered](deadline-in-a-lost-period.md)
+- [The offer of a failed payment took its invoice](deferred-offer.md)
+- [A usable reservation was never tried](deferred-voucher-alternatives.md)
+- ["You own" deducted deposits that the known balance never held](deposit-that-left-no-known-balance.md)
+- [A vendor acknowledged a returned receipt that it discarded (V15)](discarded-receipt-acknowledged.md)
+- [A disconnect dropped a complete request to pay](disconnected-request.md)
+- [A dispute window lasted only 23 days if it began while the ledger's time lagged](dispute-during-a-clock-lag.md)
+- [`sim` reported a broken promise on a slow disk](drain-with-a-slow-disk.md)
+- [A payee dropped a secret that had arrived in time (P12, L8)](dropped-secret.md)
+- [A dry run failed, and its batch was paid (partly fixed)](dry-run-in-another-order.md)
+- [A relay closed after 30 days although the payee had lost nothing](early-close-for-an-intact-payee.md)
+- [A wallet restored after two refills counted spent money](estimate-after-two-refills.md)
+- [A failed payment called a channel full that had room](estimate-reported-as-a-full-channel.md)
+- [The account of a restored or outdated wallet is only an estimate](estimate-without-the-ledger.md)
+- [A quote called an excluded channel full](excluded-channel-shown-as-full.md)
+- [A full disk under standard output turned an effect into exit code 1](exit-code-on-a-full-output.md)
+- [Open: a paid invoice expired after both ends of its reservation lost their disks](expired-after-both-ends-lose-a-voucher.md)
+- [An expired replacement hid the payment of its sale](expired-replacement-of-a-paid-sale.md)
+- [A failed payment id paid after a disk loss](failed-id-after-disk-loss.md)
+- [A failed handshake was final](failed-link-handshake.md)
+- [Three verdicts went by a wrong fee](fees-in-verdicts.md)
+- [Nobody filed a wiped relay's proof after a long downtime](filing-after-a-downtime.md)
+- [A short visit after a ledger downtime filed no proof](filing-after-a-long-gap.md)
+- [A payment on a void channel was `failed`, and then paid](final-answers-from-a-void-channel.md)
+- [A closed channel's old peer made a saved payment answer `failed`](final-ranks-fail-a-saved-payment.md)
+- [`pay --first` stays undecided after a plain reboot (open)](first-id-after-reboot.md)
+- [`pay --first` denied a saved payment, and paid after its timeout](first-id-wrong-answers.md)
+- [Offers were ignored long after an uplink had stopped flapping](flapping-uplink.md)
+- [`refund` advised `--force` where that fails too](force-hint-without-the-payer.md)
+- [A forced batch or refund repeated a payment of release 0.2](forced-batch-of-version-2.md)
+- [The library restored another wallet's channel list](foreign-channel-list-in-the-library.md)
+- [`init` wrote the key into another user's file](foreign-files-in-a-home.md)
+- [A close that the ledger had lost was never repeated](forgotten-close.md)
+- [Open: a payment whose payer and payee have both lost their disks](forgotten-payment.md)
+- [A forked worker kept a stopped wallet's directory locked](forked-worker-lock.md)
+- [A kiosk took a former neighbor kiosk for a phone that had left](former-neighbor-kiosk.md)
+- [A downtime of the ledger freezes money beyond the promised 90 days](freeze-after-a-downtime.md)
+- [A funder's record never finished without the vendor (V7)](funder-record-without-vendor.md)
+- [A future time in `--accept-lost-revision` was clamped](future-loss-time.md)
+- [The ends of a void channel could open no other](generation-after-void-channel.md)
+- [The history log lacked a reservation](history-log-after-a-kill.md)
+- [`history_log` stopped a start that `--check` had passed](history-log-at-start.md)
+- [A later roster locked a kiosk out of its home](home-of-a-service-user.md)
+- [A short stall cut a phone off until its next registration](host-route-after-a-stall.md)
+- [A disk image never learned a later channel in an outage](image-lacks-a-neighbors-channel.md)
+- [A test of internet links could see a radio link](internet-link-test-race.md)
+- [An interrupted quote said "do not pay again"](interrupted-quote.md)
+- [A test's HTTP read could end early](interrupted-read-in-tests.md)
+- [An invoice waited for a closed channel after a boot without its peer](invoice-after-an-isolated-boot.md)
+- [An invoice from before a refill passed every quote and failed every payment](invoice-after-refill.md)
+- [A restored vendor's first invoice was refused](invoice-after-restore.md)
+- [An invoice stayed `checking` without one channel peer (V15)](invoice-and-absent-peer.md)
+- [A frozen channel kept later invoices `checking` (V15)](invoice-beside-frozen-channel.md)
+- [The list of invoices ended early](invoice-paging.md)
+- [An invoice waited for a funder that cannot have paid it](invoice-waited-for-a-later-reservation.md)
+- [An invoice waited for a channel that had closed before the restore](invoice-waited-for-a-superseded-channel.md)
+- [A request for keys showed the payee an earlier relay](key-request-route.md)
+- [A channel list of over 64 MiB was written, and then refused](large-channel-list.md)
+- [A peer did not forward a large close](large-close-actions.md)
+- [A large resume started again at each contact](large-resume.md)
+- [`pay --all --timeout 2` answered after 3 s](late-answer-of-pay-all.md)
+- [The documented repeat of a saved payment answered `expired`](late-repeat-of-a-saved-payment.md)
+- [A payee forgot a late secret at a reboot (P12, L5)](late-secret-and-reboot.md)
+- [Some requests started after their timeout at a paused node](late-start-after-a-pause.md)
+- [`ledger_unreachable` followed a proposal that the ledger had stored](ledger-answer-lost.md)
+- [A ledger that started before its clock was set stayed behind](ledger-clock-set-after-start.md)
+- [Setting the ledger's clock let a payout be paid twice](ledger-clock-step-ages-a-payment.md)
+- [`ledger withdraw` exited with 1 and took effect](ledger-command-exit-codes.md)
+- [A ledger that had been down ended disputes at its start](ledger-downtime.md)
+- [A saved payment whose part the ledger refunded (L10, P12)](ledger-fence.md)
+- [One bit in the ledger's header dropped its last commit](ledger-header-bit.md)
+- [Idle connections made the ledger unreachable](ledger-idle-connections.md)
+- [One cent bought unbounded memory and disk at the ledger](ledger-quotas.md)
+- [Large visits starved the ledger's other requests](ledger-request-backlog.md)
+- [One unsigned request took 1.5 GiB at the ledger](ledger-request-memory.md)
+- [A large visit never crossed a slow uplink](ledger-slow-uplink.md)
+- [One socket could take all links of a node](link-exhaustion.md)
+- [A lock waits for the ledger between two restored channel lists](lock-between-two-restored-lists.md)
+- [Locks of absent nodes took every slot of a channel](lock-slots-of-absent-nodes.md)
+- [A rebooted relay froze locks until it reached the ledger](lock-toward-closed-channel.md)
+- [A longer latency was taken for a queue](longer-link-latency.md)
+- [Tests that had been loosened](loosened-tests.md)
+- [Takings omitted lost sales without a warning](loss-warning-clock.md)
+- [A loss that no revision showed could not be accepted](loss-without-a-revision.md)
+- [Open: a saved payment is reversed when no copy of it arrives](losses-without-a-surviving-copy.md)
+- [A restored ledger paid a lock that had expired](lost-expiry.md)
+- [A running node did not repeat a filing that the ledger had lost](lost-filing.md)
+- [A lost kiosk record was never repaired](lost-kiosk-record.md)
+- [A channel that the ledger had lost stayed void](lost-opening.md)
+- [A split sale was missing after a disk loss between its parts (M4)](lost-part-record.md)
+- [A receipt returned to a restored vendor only once (V15)](lost-returned-receipt.md)
+- [A lost roster could not be repeated after its homes had moved](lost-roster.md)
+- [The model checks outgrew the tests' memory and time](memory-of-the-model-checks.md)
+- [A batch paid again under a mistyped name](mistyped-batch-name.md)
+- [A mistyped receipt had the wrong exit code](mistyped-receipt-exit-code.md)
+- [A mistyped invoice id let a sale be paid twice](mistyped-replacement.md)
+- [An ordinary close moved a committed lock to the ledger after 5 s (L9)](notice-after-the-grace-period.md)
+- [A payable invoice failed as `invalid_invoice` beside a reservation](offer-on-an-excluded-channel.md)
+- [A ledger on an old database paid the same money out again](old-ledger-database.md)
+- [Paying an older replacement cancelled the newer one's payment](older-replacement-cancels-payment.md)
+- ["Reserved" rose after a payment from a reservation](opening-counted-as-reserved.md)
+- [A later lost channel took the deposit of an earlier one](order-of-reopenings.md)
+- [A late answer of the ledger reopened a closed channel (L9)](overtaken-ledger-answer.md)
+- [A purchase failed on a channel that the payer's own reservation filled](own-reservation-fills-the-last-hop.md)
+- ["You own" omitted a lost voucher, and was not marked as estimated](owned-money-after-a-lost-voucher.md)
+- ["You own" counts a paid lock after a disk loss](owned-money-counts-a-paid-lock.md)
+- ["You own" omits the account during a refill](owned-money-during-a-refill.md)
+- ["You own" was up to twice the truth, or zero](owned-money-from-one-source.md)
+- [The page paid a saved name's former address](page-paid-a-former-address.md)
+- [A reload hid a reservation that was opening](page-reservation-reload.md)
+- [A confirmation on the page ignored what happened after it loaded](page-stale-confirmation.md)
+- [The page took `unknown` for a final status](page-stopped-at-unknown.md)
+- [A paid refund was reported as failed after a disk loss](paid-retry-reported-failed.md)
+- [A forced batch reported a paid row as `failed`](paid-row-reported-failed.md)
+- [A new part waited for a recovered one (M1)](part-after-a-reboot.md)
+- [A part was refunded because its payer was saved too late to file the secrets](part-of-a-payment-saved-late.md)
+- [A payee refused the second part of a saved payment (M2, L5)](part-within-the-margin.md)
+- [A payee held a part's lock, secret and receipt, and let its claim expire (P12)](part-without-a-fence.md)
+- [A part of a saved payment was refunded although every node visited the ledger](part-without-its-secret.md)
+- [`channel close --all` closed channels and exited with 1](partial-close-exit-code.md)
+- [A pasted recovery phrase reached the shell](pasted-phrase-reached-the-shell.md)
+- [A paused node paid a request after its timeout](paused-node-pays-late.md)
+- [`pay --all` failed while one of two relays was off](pay-all-beside-a-stopped-relay.md)
+- [`pay --all` left money without saying so](pay-all-left-money-silently.md)
+- [A disk image called its history with a payee complete](payee-history-of-a-disk-image.md)
+- [A payment stayed committed if its payee returned within the margin (L5)](payee-returns-within-the-margin.md)
+- [A payment that needed prepared money failed right after a channel peer stopped](payment-right-after-a-channel-peer-stops.md)
+- ["You own" of a restored wallet lacked the payout before a refill](payout-before-a-refill.md)
+- [A restored wallet's estimate counted a payout that it spent with another peer](payout-spent-with-another-peer.md)
+- [An open plan kept a saved name's former address](plan-kept-a-former-address.md)
+- [A preparation silently omitted a named vendor](plan-omits-named-vendor.md)
+- [An embedded node could not start again on its own port](port-held-by-a-child-process.md)
+- [`prepare` waits in vain beside a channel without a route (open)](preparation-beside-a-channel-without-a-route.md)
+- [A preparation added nothing beside a small reservation that was opening](preparation-beside-a-small-opening-reservation.md)
+- [A restored relay released a paid lock on a channel that returned as closed](proof-for-a-channel-that-returns-closed.md)
+- [A saved payment was refunded after a restore of the ledger and a relay](proof-lost-by-ledger-and-relay.md)
+- [A proposal in the first visit after a restore forfeited a gain](proposal-in-the-first-visit.md)
+- [A wiped payee's proposal forfeited a void channel](proposal-of-a-wiped-payee.md)
+- [A channel that its proposer learned from the peer took 25 s to open](proposal-peer-key.md)
+- [An upgraded payee could propose in its first visit after a restore](proposal-without-a-revision.md)
+- [A rejected proposal opened a channel after a restart of the ledger](proposal-without-an-account.md)
+- [The Python example printed a traceback](python-example-traceback.md)
+- [A Python program that exited without `stop` could abort](python-exit-without-stop.md)
+- [The ledger's quotas could drop a filing that a relay needed](quota-dropped-needed-filings.md)
+- [A dry run counted rows twice](quote-counted-twice.md)
+- [A quote counted a reservation whose second relay was off](quote-ignores-later-relay.md)
+- [A quote missed its payee in the first seconds of a network](quote-in-a-new-network.md)
+- [A quote priced a channel that its invoice could not use](quote-of-an-excluded-channel.md)
+- [A quote failed right after a channel peer stopped, and its payment succeeded](quote-right-after-a-channel-peer-stops.md)
+- [A payment cost ten times its quoted fee](quoted-fee-limit.md)
+- [A quote and its payment disagreed on the reservations to close](quotes-and-released-reservations.md)
+- [One read error on a 0.1 store was reported as corruption](read-error-before-migration.md)
+- [A reboot closed a busy channel between two relays (V14)](reboot-closed-a-busy-channel.md)
+- [A payee released the lock of a payment that it showed as paid (V15)](receipt-before-its-lock.md)
+- [A test's set-up raced a receipt](receipt-before-the-cut.md)
+- [A restored vendor's paid invoice stays unknown after the reservation's close](receipt-of-a-closed-reservation.md)
+- [New records had the format version of 0.3](record-version-4.md)
+- [One refund after many equal sales stalled the node](refund-after-many-equal-sales.md)
+- [`refund` returned a sale that was already paid back](refund-after-repayment.md)
+- [A refund that was recorded before its sale was never linked](refund-before-its-sale.md)
+- [A restored vendor refunded a sale of release 0.2 again](refund-before-verification.md)
+- [A refund waited for a payout that the vendor had not seen](refund-beside-frozen-channel.md)
+- [A refund repeated a repayment that was still running](refund-during-repayment.md)
+- [A refund to an absent payer blocked the page's other payments](refund-holds-the-spending-lock.md)
+- [A refund was counted as a sale after 32 failed attempts](refund-link-after-failures.md)
+- [The refund of a lost purchase counted as a sale](refund-of-a-lost-purchase.md)
+- [The refund of a refund counted as a sale](refund-of-refund.md)
+- [A refund waited for its payer after an older loss of history](refund-waited-after-an-older-loss.md)
+- [A stopped relay hid the payee's refusal of an invoice](refusal-beside-a-stopped-relay.md)
+- [A refusal advised `--force` and omitted the equal payment](refusal-hid-equal-payment.md)
+- [A refusal names the fee of another amount](refusal-with-another-fee.md)
+- [One rejected action kept a kiosk from accepting channels](rejection-blocks-proposals.md)
+- [A relay that lost its store was never paid](relay-loses-proof.md)
+- [A relay refunded a lock whose next channel was void, and paid it later](relay-refunded-a-void-lock.md)
+- [A quoted payment failed beside a channel without a route](release-after-a-search-without-time.md)
+- [A payment after a reboot closed a reservation that it did not need](release-during-a-resume.md)
+- [A lock paid although its receiver had released it before a restore](release-lost-by-a-restore.md)
+- [A reload of the page was reported as a restart](reload-reported-as-restart.md)
+- [A repeat was refused, or cancelled another payment of its sale](repeat-of-replacement.md)
+- [A repeated request used up a later quote](repeat-used-up-quote.md)
+- [A repeated close paid a lock that the lost close had refunded](repeated-close-changed-a-decision.md)
+- [A repeated close paid a relay nothing for a reservation](repeated-close-lost-a-claim.md)
+- [A repeated quote limited the fee of the next purchase](repeated-invoice-quote.md)
+- [A repeated preparation reported money that was not reserved](repeated-preparation.md)
+- [A new channel forfeited a void one](replaced-void-channel.md)
+- [The replacement of a void channel stayed void after a second restore](replacement-after-a-second-restore.md)
+- [A replayed query read the current accounts](replayed-ledger-query.md)
+- [A replayed visit opened a withdrawn channel](replayed-ledger-requests.md)
+- [A batch's rerun was refused as a duplicate of its own payment](rerun-refused-for-its-own-payment.md)
+- [A reservation failed after four relays had changed their fee](reservation-and-changed-fees.md)
+- [A payment closed a reservation that it did not need, permanently](reservation-closed-for-a-fee-margin.md)
+- [A reservation on a closed last hop waited for the vendor's own ledger visit](reservation-on-a-closed-last-hop.md)
+- [A reservation stayed open while its last hop closed](reservation-on-closing-last-hop.md)
+- [A failed payment closed prepared reservations for good](reservation-restoration.md)
+- [A test took an automatic reservation for a stuck lock](reservation-taken-for-a-stuck-lock.md)
+- [The Channels tab counted spent money as reserved](reserved-amount-of-a-channel.md)
+- [A restored wallet had no ledger address](restore-without-ledger.md)
+- [A restored end of a funding lock applies to one hop](restored-end-on-one-funding-hop.md)
+- [A kiosk that was restored from its phrase ran as a phone](restored-kiosk-kind.md)
+- [A restored backup of 0.3 passed for an upgrade](restored-ledger-of-an-earlier-release.md)
+- [Proposals in a backup opened after a restore](restored-proposals.md)
+- [A restored release refunded the last hop while the first hop paid](restored-release-refunds-one-hop.md)
+- [A payee refused every retry after its late proofs had expired (S11, L5)](retry-after-late-proofs.md)
+- [A payment used up its attempts after a relay became free](retry-behind-a-free-relay.md)
+- [A funder returned only the receipts in its last 256 history entries (V15)](returned-receipt-search.md)
+- [A settled lock came back, and nobody had its secret (P5, P6)](reverted-settlement.md)
+- [A rolled-back disk image denied payments](rolled-back-disk-image.md)
+- [Two routes had no method in the bindings](routes-missing-in-bindings.md)
+- [`sim` and `cluster run` disagreed beyond a node's limits](runner-limits.md)
+- [`sell_before_resume` showed `paid` with no money (V3)](sale-before-the-resume.md)
+- [A customer could make its payment count as a refund](sale-labeled-as-a-refund.md)
+- [A ledger with a saved clock stopped payments between correct clocks](saved-ledger-time.md)
+- [A saved payment later answered `failed` (S6)](saved-then-failed.md)
+- [A second channel without a route kept a payment from prepared money](second-channel-without-a-route.md)
+- [The second search of a quote could exceed the quote's time](second-search-without-a-limit.md)
+- [A relay with over 1,024 older locks overlooked a part's filed secrets](secrets-behind-older-locks.md)
+- [A repeated `ledger setup` made a restored wallet deny a payment](setup-clears-restored-mark.md)
+- [Concurrent runs of `ledger setup` lost addresses](setup-concurrent-runs.md)
+- [A later roster erased the time, balance and credential of its homes](setup-erases-time-and-balance.md)
+- [A roster passed its dry run and was half applied](setup-half-applied-roster.md)
+- [`ledger setup` kept a trial ledger's channel in a home](setup-home-of-other-ledger.md)
+- [`addresses.csv` turned a kiosk's address into a phone's](setup-kiosk-address.md)
+- [Renaming a vendor in a roster created its channel again](setup-renamed-vendor.md)
+- [Rows of totals in a roster got money](setup-rows-of-totals.md)
+- [One wallet under two names passed the roster's checks](setup-two-names-for-one-wallet.md)
+- [A short payment of prepared money failed after a reboot with a kiosk off](short-payment-after-a-reboot.md)
+- [The wait for a resume outlasted a short timeout](short-timeout-during-a-resume.md)
+- [`pay --all --timeout 2` was refused although its quote passed](short-timeout-of-pay-all.md)
+- [SIGHUP killed a starting node](sighup-during-start.md)
+- [The checker dated a lock after the disk loss that erased it](signed-lock-in-no-state.md)
+- [A payee settled a lock that it had released, at its relay's cost (L10)](signed-release.md)
+- [Upgraded commands blamed the Bearer header](signed-request-to-an-old-node.md)
+- [A split does not take prepared money beside a route that carries a part (open)](split-beside-a-partial-route.md)
+- [A split row of a batch never took back prepared money](split-row-without-release.md)
+- [A node's own answers to proposals overruled its user](stale-answers-to-proposals.md)
+- [Takings were wrong after a boot on a replaced store](stale-history-index.md)
+- [A ledger with an unset clock stopped payments between correct clocks](stale-ledger-time.md)
+- [Three misleading notices on the Pay tab](stale-notices-of-the-pay-tab.md)
+- [A payer paid a distant relay's old fee](stale-relay-fee.md)
+- [A phone with six channels became unpayable in a quiet mesh](stale-report-of-a-hub.md)
+- [A node stalled with thousands of payments to one absent payee](stall-with-an-absent-payee.md)
+- [A node that started on a full disk was invisible](start-on-full-disk.md)
+- [`status` denied a payment that the wallet had received](status-of-received-payment.md)
+- [A labeled subtotal of one row got money](subtotal-of-one-row.md)
+- [Two restored ends resumed a channel that was paid out](superseded-channel-resumed.md)
+- [`channel sync` reported another action's rejection](sync-and-unrelated-rejection.md)
+- [The till omitted the sales of a fast clock](takings-after-a-fast-clock.md)
+- [`GET /v1/takings` rounded its span up to a quarter of an hour](takings-of-an-unaligned-span.md)
+- [Two tests failed when a node stalled](tests-and-stalled-nodes.md)
+- [The till hid an undecided sale whose new code was cancelled](till-hides-undecided-sale.md)
+- [The till omitted old undecided sales](till-omits-old-sales.md)
+- [The till omitted unknown sales](till-omitted-unknown-sales.md)
+- [The till's entries closed before Refund could be tapped](till-refund-closes.md)
+- [A lock timed out although its secret had arrived (P11, L8)](timeout-with-a-secret.md)
+- [Clients sent the token to whoever had the node's port](token-at-port-successor.md)
+- [Requests without the token stalled the node](tokenless-request-flood.md)
+- [A reservation's message was not repeated when its internet link returned](tunnel-after-a-stall.md)
+- [A year of two digits was misread](two-digit-year.md)
+- [Two full segments of one network got no link](two-full-segments.md)
+- [Open: two live processes with one key](two-processes-with-one-key.md)
+- [Two restores in the same second lose a release](two-restores-in-one-second.md)
+- [A paused node closed a connection without reading its request](unanswered-request-after-a-pause.md)
+- [A busy vendor without a credential failed payments](uncertified-vendor-quota.md)
+- [A saved ledger clock and an unset payer let a payout be paid twice](unconfirmed-ledger-time-ages-a-payment.md)
+- [The checker missed a lock that only a loaded state showed](uncovered-relay-lock.md)
+- [An `unknown` payment held a fresh invoice](unknown-payment-holds-invoice.md)
+- [Requests for a node's key do not count toward its limit for strangers](unlimited-key-queries.md)
+- [The quote of `pay --all` probed no route through a phone](unprobed-quote-of-all-funds.md)
+- [The reservation policy counted money that no payment could reach](unreachable-money-in-the-policy.md)
+- [`?is_repeat=true` was ignored, and paid](unread-request-fields.md)
+- [Relays with unset clocks refused correct dates](unset-relays-refuse-correct-dates.md)
+- [A repeated response confirmed a rejected withdrawal](unsigned-ledger-responses.md)
+- [Saving a payee answered `unavailable` after it took effect](unsynced-payee.md)
+- [An authenticated link read an untagged frame when its sequence number wrapped](untagged-frame-at-wrap.md)
+- [The close of a channel whose ends never met was not paid](unused-channel-close.md)
+- [An old "You own" was not marked as estimated](unverified-balance-without-its-mark.md)
+- [Usage errors ignored `--json`](usage-errors-as-json.md)
+- [A vendor that lost its store refunded a saved voucher, and showed it as paid](vendor-loses-voucher.md)
+- [One header bit dropped the last commit of a version 1 store at its upgrade](version-1-header-bit.md)
+- [A home that lost its store under 0.1 called its history complete](version-1-loss.md)
+- [A damaged transaction id dropped the last commit of a version 1 store](version-1-transaction-id.md)
+- [A visit that was delivered twice counted as not sent](visit-delivered-twice.md)
+- [Ledger visits named the payer and the payee of an open part](visits-name-the-ends-of-a-part.md)
+- [A void channel stayed void when the ledger funded it again](void-channel-funded-again.md)
+- [A relay dropped the proof for a void incoming channel](void-incoming-channel.md)
+- [A voucher on two reservations was paid on only one](voucher-on-ended-reservation.md)
+- [A batch closed the reservation that was to pay one of its rows](voucher-row-after-release.md)
+- [A new channel forfeited unredeemed vouchers](vouchers-on-a-void-channel.md)
+- [A withdrawal succeeded while a changed proposal remained](withdrawal-of-replaced-proposal.md)
+- [`cluster worker` deleted real wallets](worker-deletes-real-homes.md)
+- [A worker that was killed while its nodes started ended the run](worker-killed-before-start.md)
+- [A node ran in a home that anyone could write](writable-home.md)

@@ -1,0 +1,75 @@
+# Decisions
+
+- [A vendor that never returns](absent-beneficiary.md)
+- [Authenticating the mesh](authenticated-mesh.md)
+- [Paying a spreadsheet without paying twice](batch-payments.md)
+- [A payment follows its quote](binding-quotes.md)
+- [Lock only on a live path, or store and carry locks](carried-locks.md)
+- [What a carried route costs](carried-route-costs.md)
+- [One signature per channel message](channel-messages.md)
+- [What the checker may excuse](checker-excuses.md)
+- [Checking payments that have no lock](checking-vouchers.md)
+- [Payments without agreeing clocks (P3, L5)](clock-independence.md)
+- [Where the clients and the faults run](cluster-runner.md)
+- [Congestion control in the mesh](congestion-control.md)
+- [A close pays when both ends consent (L8)](consent-to-close.md)
+- [The last hop countersigns before the receipt (P10)](countersignature-before-receipt.md)
+- [Replies after crossing lists](crossing-lists.md)
+- [Custody: how many copies, and how they find a phone](custody.md)
+- [A counter lock on slow and lossy links](cut-through.md)
+- [A party declares its own locks when it closes (L7)](declared-locks.md)
+- [Delaying the countersignature of a new lock](delayed-countersignature.md)
+- [Channel updates over direct contacts only](direct-contact-only.md)
+- [The discovery storm](discovery-storm.md)
+- [Finding neighbors on an IP network](discovery.md)
+- [Dishonest devices that know the defences](dishonest-devices.md)
+- [Taps that land on the next screen](double-taps.md)
+- [Routing around a neighbor that acknowledges and drops](dropping-neighbors.md)
+- [A runtime under the daemon](embedding.md)
+- [One link model, gateway threads and reliable sessions](emulator-process.md)
+- [One cause per failure, and advertised fees](failure-causes.md)
+- [The fault search](fault-search.md)
+- [What a new user ran into](first-use.md)
+- [Funding locks at a close (V9)](funding-locks-at-the-ledger.md)
+- [Funding locks in the channel state](funding-locks.md)
+- [Hedged attempts, or one at a time](hedged-attempts.md)
+- [Why the checks missed hidden old disks](hidden-old-disks.md)
+- [Parts that wait for other parts (M1, M2, P5)](incomplete-sets.md)
+- [Floods of packets, replicas and locks](jamming.md)
+- [Routes between kiosks](kiosk-routing.md)
+- [How the ledger decides a close](ledger-disputes.md)
+- [The link layer](link-layer.md)
+- [Checking the lock bound without false alarms](lock-bound-check.md)
+- [Why no check saw the lost proofs and claims](long-absences.md)
+- [A node that has lost history says so (S10, P13)](lost-history.md)
+- [Presets in which phones are the vendors](market-presets.md)
+- [Migration from format version 1](migration.md)
+- [Model checks that run the real code](model-checks.md)
+- [No clock refunds a lock](no-clock-refunds.md)
+- [One balance, and one verdict](one-balance.md)
+- [A compact onion, and one-time keys](onion.md)
+- [The payee times out, and nobody else (P11, P12)](payee-timeout.md)
+- [Finding phones, and knowing when they are gone](phone-location.md)
+- [Preparing for an outage](preparation.md)
+- [Messages that name neither end](private-messages.md)
+- [Probe before locking, or lock at once](probe-before-lock.md)
+- [Quotes that the payment contradicted](quote-verdicts.md)
+- [Routes without a connected backbone](reachability-routing.md)
+- [Resumes after a reboot](reboot-storms.md)
+- [A recovered accept asks for no commit](recovered-accepts.md)
+- [Replication along an age gradient](replication.md)
+- [Where the wallet reserves money](reservation-policy.md)
+- [Finding channel paths without a global map](route-discovery.md)
+- [Links that share a radio](shared-radio.md)
+- [How a payer slows down](source-control.md)
+- [Split payments (M1 to M3)](split-payments.md)
+- [Reading tables that spreadsheets saved](spreadsheet-input.md)
+- [Stop-and-wait channels across a partition](stop-and-wait.md)
+- [A log in front of redb](store-log.md)
+- [One strict reader for rosters and payout lists](strict-money-tables.md)
+- [The node's timers, port and connections](suspend-and-connections.md)
+- [The town generator](town-generator.md)
+- [Checking virtual channels on the real code](virtual-channel-checks.md)
+- [One receipt, one total, several reservations](voucher-binding.md)
+- [The messages of a virtual channel](voucher-messages.md)
+- [Vouchers after a boot](vouchers-after-a-boot.md)

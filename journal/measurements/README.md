@@ -1,0 +1,15 @@
+# Measurements
+
+- [What the fixes after 0.3 cost in three towns](cost-of-the-fixes.md)
+- [The record of the final build](final-record.md)
+- [The first working commit is a97a1bb](first-working-commit.md)
+- [The independent check](independent-check.md)
+- [Making the comparison with LDK fair](ldk-benchmark.md)
+- [Payments per second through one relay](node-throughput.md)
+- [Computing the bound](omniscient-bound.md)
+- [What else fills the links in a burst](overload-traffic.md)
+- [One payer with a thousand payments](payer-bursts.md)
+- [Radio bytes per payment, and the town's capacity](radio-capacity.md)
+- [Measurements of release 0.3.0](release-measurements.md)
+- [1,000 reservations at once](reservation-bursts.md)
+- [The simulator's speed](simulator-speed.md)
