@@ -18,23 +18,59 @@ pub fn parse_amount(text: &str) -> Result<u64, String> {
 }
 
 /// Parses a spreadsheet's cell into cents. A bare number is in whole units, because spreadsheets
-/// drop the decimals of `25.00`. The symbol of a currency is ignored, and that of a subunit refused.
+/// drop the decimals of `25.00`. A currency's symbol or code is ignored, and a subunit's refused.
 pub fn parse_spreadsheet_amount(text: &str) -> Result<u64, String> {
-    let digits = convert_units_to_cents(&normalize_number(text.trim_matches(is_currency_symbol)));
+    let (currency, number) = split_currency(text);
+    let number = normalize_number(number);
+    if !currency.is_empty() && number.starts_with(['.', ',']) {
+        return Err(format!(
+            "the mark could belong to {currency}, or start the decimals; write {} or 0{number}",
+            number[1..].trim()
+        ));
+    }
+    let digits = convert_units_to_cents(&number);
     parse_cents(digits, "expected whole units with at most two decimals, such as 1250 or 12.50")
 }
 
+/// Splits `text` into the currency before or after its number, which may be empty, and the rest.
+pub fn split_currency(text: &str) -> (&str, &str) {
+    let is_label = |character: char| character.is_alphabetic() || is_currency_symbol(character);
+    let text = text.trim();
+    let (prefix, after_prefix) =
+        text.split_at(text.len() - text.trim_start_matches(is_label).len());
+    let (before_suffix, suffix) = text.split_at(text.trim_end_matches(is_label).len());
+    let candidates = [(prefix, after_prefix), (suffix, before_suffix)];
+    candidates.into_iter().find(|(label, _)| is_currency(label)).unwrap_or(("", text))
+}
+
+/// Whether `text` is an ISO 4217 code in upper case, or a symbol such as `€` or `US$`.
+pub fn is_currency(text: &str) -> bool {
+    let mut symbols = text.trim_start_matches(|it: char| it.is_ascii_uppercase()).chars();
+    let is_symbol = match (symbols.next(), symbols.next()) {
+        // `K€` and `M€` are multiples, so only the dollar sign takes a country's letters.
+        (Some(symbol), None) => {
+            symbol == '$' && !["K$", "M$"].contains(&text)
+                || is_currency_symbol(symbol) && text.len() == symbol.len_utf8()
+        }
+        _ => false,
+    };
+    is_symbol || iso_currency::Currency::from_code(text).is_some()
+}
+
 /// Whether `character` names a currency's main unit, unlike the signs of cent, mill and penny.
-pub fn is_currency_symbol(character: char) -> bool {
+fn is_currency_symbol(character: char) -> bool {
     character.general_category() == GeneralCategory::CurrencySymbol && !"¢￠₥₰".contains(character)
 }
 
-/// Whether `left,right` starts with one number, in which the comma marks decimals or thousands.
+/// Whether `left,right` may be one amount, in which the comma marks decimals or thousands. Words or
+/// signs may follow it, but no other number, as in a date.
 pub fn is_split_number(left: &str, right: &str) -> bool {
-    let mut words = right.trim_start().split(|it: char| !it.is_numeric() && it != '.');
-    let right = words.next().unwrap_or_default().trim_end_matches('.');
-    let joined = format!("{},{right}", left.trim());
-    right.starts_with(char::is_numeric)
+    let right = right.trim_start();
+    let rest = right.trim_start_matches(|it: char| it.is_numeric() || it == '.');
+    let digits = right[..right.len() - rest.len()].trim_end_matches('.');
+    let joined = format!("{},{digits}", left.trim());
+    digits.starts_with(char::is_numeric)
+        && !rest.contains(char::is_numeric)
         && [&joined, &format!("{joined}.")].iter().any(|it| parse_spreadsheet_amount(it).is_ok())
 }
 
@@ -119,6 +155,17 @@ mod tests {
             for text in texts {
                 assert_eq!(parse_amount(text), Ok(expected_cents), "{text:?}");
             }
+        }
+    }
+
+    #[test]
+    fn currency_beside_a_spreadsheet_amount_does_not_change_it() {
+        for text in ["$12.50", "12,50 €", "KES 12.50", "12.50USD", "US$ 12.5", "₹12.50"] {
+            assert_eq!(parse_spreadsheet_amount(text), Ok(1250), "{text:?}");
+        }
+        let ambiguous = ["₹.50", "₨.5", "$ .50", "€,50", "KES.50", "Rs.50", "5K€", "5 M$", "$5€"];
+        for text in ambiguous {
+            assert!(parse_spreadsheet_amount(text).is_err(), "{text:?}");
         }
     }
 

@@ -1,14 +1,18 @@
 //! The strict reader of the tables that move money: rosters and payout lists. It refuses whatever
 //! has a second plausible reading.
 
-use std::collections::BTreeSet;
+mod currencies;
+mod survey;
+
 use std::path::Path;
 
 use anyhow::ensure;
 use meshpay_protocol::Amount;
 use meshpay_table::{Row, Table, quote_text, read_text};
 
-use crate::amount::{is_currency_symbol, is_split_number, parse_spreadsheet_amount};
+use self::currencies::Currencies;
+use self::survey::{ColumnKind, Survey, is_integer};
+use crate::amount::{is_split_number, parse_spreadsheet_amount};
 
 /// The columns of one kind of table.
 pub struct Columns<const N: usize> {
@@ -42,35 +46,33 @@ pub fn parse_money_table<const N: usize>(
     let optional = [columns.optional, columns.labels].concat();
     let known = [columns.required, &optional].concat();
     let table = Table::from_columns(path, text, &known)?;
-    let (names, mut cell_counts) = (table.header.list_names(), BTreeSet::new());
-    table.read_rows(columns.required, &optional, |row| {
-        cell_counts.insert(row?.list_raw_cells()?.len());
-        Ok(())
-    })?;
-    ensure!(!cell_counts.is_empty(), "{} has no row below the header", path.display());
+    let survey = Survey::read(&table, columns.required, &optional)?;
+    ensure!(survey.row_count > 0, "{} has no row below the header", path.display());
     let is_absent = |name: &&str| table.header.find_column(&[name]).is_none();
     let layout = Layout {
-        names,
+        names: table.header.list_names(),
         known: &known,
         absent: columns.optional.iter().copied().filter(is_absent).collect(),
         amounts: &columns.amounts,
         delimiter: table.get_delimiter(),
-        has_short_row: cell_counts.first() < Some(&names.len()),
+        survey: &survey,
     };
     table.read_titles(|title| layout.check_title(title.iter()))?;
-    let mut currencies = BTreeSet::new();
+    let mut currencies = Currencies::default();
     Ok(table.read_rows(columns.required, &optional, |row| {
         let (row, mut amounts) = (row?, [Amount::ZERO; N]);
-        layout.check_row(&row.list_raw_cells()?)?;
+        let cells = row.list_raw_cells()?;
+        layout.check_row(&cells)?;
         for (column, amount) in columns.amounts.into_iter().zip(&mut amounts) {
             let text = row.get_text(column);
-            currencies.extend(text.chars().filter(|it| is_currency_symbol(*it)));
             let cents = match text {
                 "" => Ok(0),
-                _ if currencies.len() > 1 => Err(format!("the file mixes {currencies:?}")),
-                _ => parse_spreadsheet_amount(text),
+                _ => currencies.check_amount(text).and_then(|()| parse_spreadsheet_amount(text)),
             };
             amount.0 = cents.map_err(|cause| format!("{column} is {text:.20?}: {cause}"))?;
+        }
+        if amounts != [Amount::ZERO; N] {
+            currencies.check_row(&survey, &cells)?;
         }
         handle_row(row, amounts)
     })?)
@@ -84,8 +86,7 @@ struct Layout<'a> {
     absent: Vec<&'a str>,
     amounts: &'a [&'a str],
     delimiter: char,
-    /// If so, a row's length does not show whether a comma has split one of its cells.
-    has_short_row: bool,
+    survey: &'a Survey,
 }
 
 impl Layout<'_> {
@@ -113,6 +114,9 @@ impl Layout<'_> {
                  that cell in quotation marks",
                 quote_text(cell)
             ));
+        }
+        if cells.first().is_some_and(|cell| cell.trim_start().starts_with("```")) {
+            return Err("the row is a Markdown code fence; delete it".into());
         }
         for (index, (name, cell)) in self.names.iter().zip(cells).enumerate() {
             let is_unknown = !self.known.contains(&name.as_str());
@@ -145,13 +149,21 @@ impl Layout<'_> {
         if self.delimiter != ',' || !self.is_amount_column(index) || !is_split_number(left, right) {
             return false;
         }
-        // Neighboring amounts are common. They are read as two if nothing else suggests a split.
-        let is_regular_pair = self.is_amount_column(index + 1)
-            && !self.has_short_row
-            && cells.len() == self.names.len()
-            && !right.contains('.')
-            && (right == "0" || !right.starts_with('0'));
-        !is_regular_pair
+        if self.survey.has_short_row || cells.len() != self.names.len() {
+            return true;
+        }
+        // In a file of full rows, a split needs a row that also omits its last cell. Numbers that
+        // suit the next column are read as its own.
+        let is_regular = if self.is_amount_column(index + 1) {
+            !right.contains('.') && (right == "0" || !right.starts_with('0'))
+        } else {
+            // After a split, the count would be one cell further right.
+            let is_shifted = cells.get(index + 2).is_some_and(|cell| is_integer(cell.trim()));
+            let digit_count = right.trim().len();
+            self.survey.kinds[index + 1] == ColumnKind::Count
+                && (digit_count == 1 || digit_count == 2 && !is_shifted)
+        };
+        !is_regular
     }
 }
 
@@ -187,6 +199,37 @@ mod tests {
     }
 
     #[test]
+    fn whole_amount_before_a_date_or_a_count_is_read() {
+        for (column, first, second) in [
+            ("date", "09/01/2027", "10/01/2027"),
+            ("date", "9.1.2027", "9 Jan 2027"),
+            ("household size", "4", "12"),
+            ("children", "0", ""),
+            ("currency", "KES", "kes"),
+            ("first name", "Bob", "Ron"),
+        ] {
+            let text = format!("b,a,{column}\n,15,{first}\n,20,{second}\n");
+            assert_eq!(read_cents(&text), Ok(vec![[1500, 0], [2000, 0]]), "{text}");
+        }
+    }
+
+    #[test]
+    fn two_currencies_are_refused() {
+        for text in [
+            "b,a,currency\n,2.00,USD\n,26.00,KES\n",
+            "b,a,Currency code\n,2.00,dollars\n,26.00,Ksh\n",
+            "b,a,currency\n,2.00,\n,26.00,KES\n",
+            "unit,a,b\nusd,2.00,\nkes,26.00,\n",
+            ",a,b\n$,2.00,\n€,26.00,\n",
+            "a\nUSD 2.00\nKES 26.00\n",
+            "a\nUS$2.00\nR$26.00\n",
+        ] {
+            let message = read_cents(text).expect_err(text);
+            assert!(message.contains("line 3") && message.contains("mixes the"), "{message}");
+        }
+    }
+
+    #[test]
     fn malformed_or_ambiguous_file_is_refused_with_its_cause() {
         for (text, expected) in [
             ("a,name\n12,50\n", "line 2: a could be 12 or 12,50"),
@@ -199,6 +242,13 @@ mod tests {
             ("a,b\n1,250.00\n", "could be 1 or 1,250.00"),
             ("a,b\n12,50,\n", "could be 12 or 12,50"),
             ("a,b\n7\n12,50\n", "line 3: a could be 12 or 12,50"),
+            ("b,a,size\n,12,50\n,13,75\n", "could be 12 or 12,50"),
+            ("b,a,size\n,15,4\n,1,250\n", "could be 1 or 1,250"),
+            ("b,a,size,note\n,15,4,new\n,12,50,4\n", "could be 12 or 12,50"),
+            ("b,a,date,note\n,15,9/1/27,new\n,12,50,9/1/27\n", "could be 12 or 12,50"),
+            ("b,a,note\n,12,5\n", "could be 12 or 12,5"),
+            ("a\n₹.50\n", "write 50 or 0.50"),
+            ("```csv\na\n1\n```\n", "line 4: the row is a Markdown code fence"),
             ("a,name\n12,50,Ana\n", "3 cells"),
             ("a\n25¢\n", "expected whole units"),
             ("a\n$1\n€1\n", "line 3: a is \"€1\": the file mixes"),

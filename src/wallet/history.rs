@@ -124,6 +124,23 @@ fn describe_entry(entry: &HistoryEntry, payees: &Payees) -> [String; 6] {
     ]
 }
 
+/// The header of the export: the fields of [`Row`].
+const COLUMN_NAMES: [&str; 13] = [
+    "sequence",
+    "time",
+    "kind",
+    "change_cents",
+    "balance_cents",
+    "amount_cents",
+    "fee_cents",
+    "counterparty",
+    "id",
+    "memo",
+    "failure_reason",
+    "receipt",
+    "refund_of",
+];
+
 #[derive(Default, Serialize)]
 struct Row {
     sequence: Option<u64>,
@@ -168,6 +185,13 @@ struct Statement {
 }
 
 impl Statement {
+    /// Writes the header, so that an export without rows has it too.
+    fn start() -> io::Result<Self> {
+        let mut writer = csv::WriterBuilder::new().has_headers(false).from_writer(io::stdout());
+        writer.write_record(COLUMN_NAMES)?;
+        Ok(Self { writer, balance_cents: 0 })
+    }
+
     fn write_row(&mut self, row: Row) -> io::Result<()> {
         self.balance_cents += row.change_cents;
         let result = self.writer.serialize(Row { balance_cents: self.balance_cents, ..row });
@@ -231,8 +255,7 @@ async fn read_snapshot(client: &Client) -> Result<(Info, u64), ClientError> {
 /// entries in that span are written.
 async fn export_csv(client: &Client, times: Option<Range<u64>>) -> anyhow::Result<()> {
     let (info, entry_count) = read_snapshot(client).await?;
-    let mut statement =
-        Statement { writer: csv::Writer::from_writer(io::stdout()), balance_cents: 0 };
+    let mut statement = Statement::start()?;
     for start in (0..entry_count).step_by(PAGE_SIZE) {
         let end = entry_count.min(start + PAGE_SIZE as u64);
         let page = client.list_history(Some(end), (end - start) as usize).await?;

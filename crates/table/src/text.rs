@@ -15,6 +15,9 @@ const MAX_FILE_BYTES: u64 = 4 << 30;
 const MAX_EXPANSION_RATIO: u64 = 100;
 const ALWAYS_ALLOWED_BYTES: u64 = 32 << 20;
 
+/// The first bytes of an `.xlsx` or `.ods` file.
+const ZIP_SIGNATURE: &[u8] = b"PK\x03\x04";
+
 /// The most characters of a cell that an error message repeats.
 const MAX_QUOTED_CHARACTER_COUNT: usize = 60;
 
@@ -51,6 +54,12 @@ pub fn read_text(path: &Path) -> Result<String, Error> {
         return Err(create_size_error());
     }
     let mut text = String::from_utf8(bytes).map_err(|error| {
+        if error.as_bytes().starts_with(ZIP_SIGNATURE) {
+            return Error::from_file(
+                path,
+                "a workbook or ZIP archive; save the sheet as CSV UTF-8",
+            );
+        }
         let valid_bytes = &error.as_bytes()[..error.utf8_error().valid_up_to()];
         Error::from_line(path, count_lines(valid_bytes), "invalid UTF-8; save the file as UTF-8")
     })?;

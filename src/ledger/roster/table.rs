@@ -47,7 +47,7 @@ pub fn read_roster(path: &Path, wallet_names: &[String]) -> anyhow::Result<Roste
     read_money_table(path, &COLUMNS, |row, amounts @ [funds, deposits @ ..]| {
         let name = row.get_text("name");
         check_name(name)?;
-        let index = *indices.entry(fold_name(name)).or_insert_with(|| {
+        let index = *indices.entry(fold_name(&derive_directory_name(name))).or_insert_with(|| {
             roster.members.push(Member {
                 name: name.into(),
                 kind: None,
@@ -83,7 +83,7 @@ pub fn read_roster(path: &Path, wallet_names: &[String]) -> anyhow::Result<Roste
             roster.members[index].name
         );
         let peer_index = *indices
-            .get(&fold_name(&peer))
+            .get(&fold_name(&derive_directory_name(&peer)))
             .with_context(|| format!("{subject}: no row has that name"))?;
         ensure!(peer_index != index, "{subject}: a wallet cannot be its own peer");
         ensure!(
@@ -129,16 +129,25 @@ impl Roster {
     }
 }
 
-/// The name becomes that of a directory.
+/// Returns the name of the home of the wallet `name`. Slashes are percent-encoded.
+pub fn derive_directory_name(name: &str) -> String {
+    name.replace('/', "%2F").replace('\\', "%5C")
+}
+
 fn check_name(name: &str) -> Result<(), String> {
-    let is_valid = (1..=MAX_NAME_BYTES).contains(&name.len())
-        && !name.starts_with('.')
-        && !fold_name(name).starts_with(super::register::FILE_NAME)
-        && !fold_name(name).starts_with(super::agreements::FILE_NAME)
-        && !name.contains(|it: char| it.is_control() || it == '/' || it == '\\');
-    is_valid.then_some(()).ok_or_else(|| {
-        format!("name is {name:.40?}; expected 1 to {MAX_NAME_BYTES} bytes, with no slash and no leading dot, other than addresses.csv and agreements.bin")
-    })
+    let reserved_names = [super::register::FILE_NAME, super::agreements::FILE_NAME];
+    let cause = if name.contains(char::is_control) {
+        "it has a line break or another control character; write it on one line".into()
+    } else if !(1..=MAX_NAME_BYTES).contains(&derive_directory_name(name).len()) {
+        format!("expected 1 to {MAX_NAME_BYTES} bytes")
+    } else if name.starts_with('.') {
+        "a leading dot would hide its home; remove the dot".into()
+    } else if reserved_names.iter().any(|reserved| fold_name(name).starts_with(reserved)) {
+        "a file in --homes has that name".into()
+    } else {
+        return Ok(());
+    };
+    Err(format!("name is {name:.40?}: {cause}"))
 }
 
 impl Member {

@@ -12,7 +12,7 @@ use meshpay_runtime::{Home, Seed, read_channel_list};
 use rayon::prelude::*;
 
 use super::register::Register;
-use super::table::Member;
+use super::table::{Member, derive_directory_name};
 use crate::names::fold_name;
 
 pub struct Wallet {
@@ -37,8 +37,9 @@ pub fn find_wallets(
         }
     }
     let find = |member: &Member| {
-        let exact = homes.join(&member.name);
-        let similar = directories.get(&fold_name(&member.name)).filter(|_| !exact.exists());
+        let directory_name = derive_directory_name(&member.name);
+        let exact = homes.join(&directory_name);
+        let similar = directories.get(&fold_name(&directory_name)).filter(|_| !exact.exists());
         find_wallet(member, Home::new(similar.unwrap_or(&exact)), register)
     };
     let wallets: Vec<Wallet> = members.par_iter().map(find).collect::<Result<_, _>>()?;

@@ -128,6 +128,8 @@ fn invalid_list_names_the_cause_and_pays_nobody() {
         ("address,amount,name\n{0},12,50\n", "line 2: amount could be 12 or 12,50"),
         ("address,amount,name\n{0},1,250.00\n", "line 2: amount could be 1 or 1,250.00"),
         ("address,amount\n{0},25¢\n", "line 2: amount is \"25¢\""),
+        ("address,amount\n{0},₹.50\n", "write 50 or 0.50"),
+        ("address,amount,currency\n{0},2,USD\n{2},26,KES\n", "mixes the currencies"),
         ("address,sum\n{0},1\n", "has no column amount"),
         ("address,amount\n", "no row below the header"),
         (
@@ -138,6 +140,8 @@ fn invalid_list_names_the_cause_and_pays_nobody() {
         agency.write_list(template);
         agency.run("Week 1", &[]).expect_error(1, expected_message);
     }
+    fs::write(&agency.path, b"PK\x03\x04\x14\x00\xff").unwrap();
+    agency.run("Week 1", &[]).expect_error(1, "save the sheet as CSV");
     agency.write_list(LIST);
     agency.run("Week 1", &["--out", agency.path.to_str().unwrap()]).expect_error(1, "is the input");
     agency.expect_received([0, 0]);

@@ -77,3 +77,12 @@ fn takings_warn_of_a_loss_that_was_found_under_a_wrong_clock() {
     let takings = network.nodes[1].run_json(&["takings", "--since", &day]);
     assert_contains(&takings["warnings"].to_string(), "lost history");
 }
+
+#[test]
+fn export_of_a_period_without_entries_has_its_header() {
+    let network = Network::start_line(2);
+    let arguments = ["history", "--csv", "--since=2020-01-01", "--until=2020-01-31"];
+    let empty = network.nodes[0].run(&arguments).expect_code(0).stdout;
+    let full = network.nodes[0].run(&arguments[..2]).expect_code(0).stdout;
+    assert!(empty.starts_with("sequence,time,") && full.starts_with(&empty), "{empty:?}");
+}

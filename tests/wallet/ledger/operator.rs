@@ -99,7 +99,8 @@ fn operator_sets_up_a_town_and_settles_it() {
 fn invalid_roster_creates_nothing() {
     let network = Network::load(tempfile::tempdir().unwrap(), "127.0.0.1:0".into(), 0);
     for (rows, expected) in [
-        ("../ana,1,,", "no slash"),
+        ("../ana,1,,", "a leading dot"),
+        ("\"Ana\nReyes\",1,,", "a line break"),
         ("ana,1,,\nAna,2,,", "two wallets need two names"),
         ("ana,1.234.5,,", "funds is"),
         ("ana,1,,5", "no peer"),

@@ -191,6 +191,18 @@ fn address_of_a_kiosk_keeps_its_kind() {
     operator.expect_refusal(&format!("shop,phone,{address},25,,,\n"), "that of a Kiosk");
 }
 
+#[test]
+fn name_with_a_slash_gets_one_home_inside_the_directory() {
+    let operator = Operator::start();
+    let rows = "Arun S/O Velu,,,10,HH/014,5,\nHH/014,,,15,,,\nHH-014,,,1,,,\n";
+    for _ in 0..2 {
+        operator.run_setup(rows, &[]).expect_code(0);
+        assert_eq!(operator.get_supply(), 3100);
+    }
+    let address = operator.get_node("HH%2F014").get_address();
+    assert_contains(&operator.read_addresses(), &format!("\nHH/014,{address}"));
+}
+
 /// Returns one row per `NAME=AMOUNT` of `cells`, with `template` after the name.
 fn format_rows(cells: &str, template: &str) -> String {
     let rows = cells.split(';').map(|cell| {
