@@ -6,7 +6,6 @@ mod grants;
 mod lock;
 mod register;
 mod table;
-mod totals;
 mod wallets;
 
 use std::net::{Ipv4Addr, SocketAddr};
@@ -34,6 +33,7 @@ use self::table::{Roster, read_roster};
 use self::wallets::{Wallet, find_wallets};
 use super::exit_code::Unconfirmed;
 use super::{DEFAULT_ADDRESS, OperatorArgs};
+use crate::amount::parse_amount;
 use crate::console::{print_diagnostic, print_line};
 
 /// The requests in flight. The ledger commits those that wait together.
@@ -54,16 +54,20 @@ pub struct SetupArgs {
     /// Confirm that the new names are not those of an earlier roster that this one omits
     #[arg(long)]
     additional: bool,
-    /// Confirm that a row which looks like a total or a note is a wallet; repeatable
-    #[arg(long = "wallet", value_name = "NAME")]
-    wallet_names: Vec<String>,
-    /// Make every check, and print the totals
+    /// The money that the roster should give: all funds and deposits, also those of rows that an
+    /// earlier run has applied. Take it from the budget, so that a row of subtotals cannot pass
+    #[arg(long, value_name = "AMOUNT", value_parser = parse_amount)]
+    total: Option<u64>,
+    /// Make every check, and print the totals. This needs no --total
     #[arg(long)]
     dry_run: bool,
 }
 
 pub async fn set_up_town(args: SetupArgs) -> anyhow::Result<ExitCode> {
-    let roster = read_roster(&args.roster, &args.wallet_names)?;
+    let roster = read_roster(&args.roster)?;
+    if args.total.is_some() || !args.dry_run {
+        check_total(&roster, args.total.map(Amount)).context("nothing was changed")?;
+    }
     let (_key_lock, homes_lock) = if args.dry_run {
         (None, None)
     } else {
@@ -161,13 +165,30 @@ async fn fund_accounts(
     deposits.buffer_unordered(REQUEST_CONCURRENCY).try_collect().await
 }
 
-fn describe_roster(Roster { members, channels }: &Roster, new_count: usize) -> String {
-    let in_accounts: Amount = members.iter().map(|member| member.funds).sum();
-    let in_channels: Amount = channels.iter().flat_map(|channel| channel.deposits).sum();
+/// No rule tells a subtotal from a wallet with the same amount, so the operator states the sum.
+fn check_total(roster: &Roster, total: Option<Amount>) -> anyhow::Result<()> {
+    let (funds, deposits) = (roster.sum_funds(), roster.sum_deposits());
+    let sum = funds.saturating_add(deposits);
+    ensure!(
+        total.is_some() || sum == Amount::ZERO,
+        "pass --total AMOUNT, the sum of the funds and deposits that the roster should give. Take \
+         it from your budget: it shows whether the file holds a row of totals or a wrong amount"
+    );
+    let total = total.unwrap_or(Amount::ZERO);
+    ensure!(
+        total == sum,
+        "--total is {total}, but the roster gives {sum}: {funds} in funds and {deposits} in \
+         deposits. Look for rows of totals or subtotals, and for wrong or missing amounts"
+    );
+    Ok(())
+}
+
+fn describe_roster(roster: &Roster, new_count: usize) -> String {
+    let (in_accounts, in_channels) = (roster.sum_funds(), roster.sum_deposits());
     format!(
         "The roster has {} wallets, {new_count} of them new, with {in_accounts} in accounts and {in_channels} in {} channels.",
-        members.len(),
-        channels.len()
+        roster.members.len(),
+        roster.channels.len()
     )
 }
 

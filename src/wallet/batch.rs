@@ -6,6 +6,7 @@
 mod forecast;
 mod name;
 mod recipients;
+mod repeats;
 mod results;
 mod status;
 
@@ -42,13 +43,17 @@ pub struct BatchArgs {
     /// once, however often it is run and whatever changes in the file
     #[arg(long, value_name = "NAME")]
     batch: BatchName,
+    /// The newest batch that paid these recipients the same amounts. It confirms that they get the
+    /// money once more, and that --batch is not that name mistyped
+    #[arg(long, value_name = "NAME")]
+    after: Vec<BatchName>,
     /// Check the file and the funds and show what would be paid, without paying
     #[arg(long)]
     dry_run: bool,
     /// The result file [default: FILE's name with .BATCH.result.csv]
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
-    /// Pay although the wallet cannot rule out that these recipients have been paid
+    /// Pay although the wallet may have lost its record of whom the batch has paid
     #[arg(long)]
     force: bool,
     /// Payments at one time
@@ -63,16 +68,15 @@ pub(super) async fn pay_batch(context: &Context, args: BatchArgs) -> anyhow::Res
     let client = args.limits.create_client(context)?;
     let histories = verify_histories(&client, &recipients).await?;
     let info = client.get_info().await?;
-    let (mut statuses, doubt) = find_statuses(&client, &args.batch, &recipients).await?;
+    let (mut statuses, repeats) = find_statuses(&client, &args.batch, &recipients).await?;
+    let doubt = repeats.describe_refusal(&args.after);
     if !args.force {
-        // `--force` overrides both causes, so the refusal names both.
         check_due_rows(&statuses, &histories).map_err(|error| match &doubt {
             Some(cause) => anyhow::anyhow!("{cause}.\nFor a second reason too, {error}"),
             None => error,
         })?;
     }
     let summary = Summary::count(&recipients, &statuses);
-    let doubt = doubt.filter(|_| !args.force && summary.get_due_cents() > 0);
     let print_plan = |failures: &Failures| {
         results::print_plan(context, &recipients, &statuses, &summary, failures)
     };

@@ -89,19 +89,15 @@ pub async fn wait_for_verification<T>(
     }
 }
 
-/// Calls `sync_request` for every entry that is not proven older than `max_age_s`, newest first.
-pub async fn sync_entries(
+/// Calls `handle_entry` for every entry of the history, newest first.
+pub async fn for_each_entry(
     client: &Client,
-    max_age_s: Option<u64>,
-    mut sync_request: impl FnMut(HistoryEntry),
+    mut handle_entry: impl FnMut(HistoryEntry),
 ) -> Result<(), ClientError> {
     let mut before = None;
     loop {
-        let page = match max_age_s {
-            Some(max_age_s) => client.list_recent_history(before, PAGE_SIZE, max_age_s).await?,
-            None => client.list_history(before, PAGE_SIZE).await?,
-        };
-        page.entries.into_iter().for_each(&mut sync_request);
+        let page = client.list_history(before, PAGE_SIZE).await?;
+        page.entries.into_iter().for_each(&mut handle_entry);
         before = page.next_before;
         if before.is_none() {
             return Ok(());

@@ -309,17 +309,6 @@ impl Client {
         self.get(&format!("/v1/history?{}{times}", format_page_query(before, limit))).await
     }
 
-    /// Like [`list_history`](Self::list_history), without the entries that are proven older than `max_age_s`.
-    pub async fn list_recent_history(
-        &self,
-        before: Option<u64>,
-        limit: usize,
-        max_age_s: u64,
-    ) -> Result<HistoryPage, ClientError> {
-        self.get(&format!("/v1/history?{}&max_age_s={max_age_s}", format_page_query(before, limit)))
-            .await
-    }
-
     /// Returns the history's sent and received payments with `id`.
     pub async fn find_history_entries(&self, id: PaymentId) -> Result<HistoryPage, ClientError> {
         self.get(&format!("/v1/history?id={id}")).await

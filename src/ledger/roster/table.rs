@@ -9,12 +9,10 @@ use meshpay_ledger::provision::ChannelPlan;
 use meshpay_protocol::text::Contact;
 use meshpay_protocol::{Amount, NodeKey};
 
-use super::totals::{RosterRow, find_computed_rows};
 use crate::money_table::{Columns, read_money_table};
 use crate::names::fold_name;
 
 const MAX_NAME_BYTES: usize = 100;
-const MAX_REPORTED_ROW_COUNT: usize = 10;
 const COLUMNS: Columns<3> = Columns {
     required: &["name"],
     optional: &["kind", "address", "funds", "peer", "deposit", "peer_deposit"],
@@ -40,11 +38,10 @@ pub struct Roster {
 }
 
 /// Reads `path`. Any invalid row is an error. A name may have several rows, one per channel.
-/// The rows of `wallet_names` are never taken for totals.
-pub fn read_roster(path: &Path, wallet_names: &[String]) -> anyhow::Result<Roster> {
+pub fn read_roster(path: &Path) -> anyhow::Result<Roster> {
     let (mut roster, mut indices) = (Roster::default(), HashMap::new());
-    let (mut keys, mut channels, mut rows) = (HashSet::new(), Vec::new(), Vec::new());
-    read_money_table(path, &COLUMNS, |row, amounts @ [funds, deposits @ ..]| {
+    let (mut keys, mut channels) = (HashSet::new(), Vec::new());
+    read_money_table(path, &COLUMNS, |row, [funds, deposits @ ..]| {
         let name = row.get_text("name");
         check_name(name)?;
         let index = *indices.entry(fold_name(&derive_directory_name(name))).or_insert_with(|| {
@@ -58,13 +55,6 @@ pub fn read_roster(path: &Path, wallet_names: &[String]) -> anyhow::Result<Roste
         });
         let member = &mut roster.members[index];
         member.add_row(row.get_text("kind"), row.get_text("address"), funds, &mut keys)?;
-        rows.push(RosterRow {
-            member_index: index,
-            name: fold_name(name),
-            kind: member.kind,
-            peer: fold_name(row.get_text("peer")),
-            amounts,
-        });
         match (row.get_text("peer"), deposits[0].checked_add(deposits[1])) {
             ("", Some(Amount::ZERO)) => {}
             ("", _) => return Err("the row has a deposit and no peer".into()),
@@ -97,35 +87,16 @@ pub fn read_roster(path: &Path, wallet_names: &[String]) -> anyhow::Result<Roste
         );
         roster.channels.push(ChannelPlan { nodes: [index, peer_index], deposits });
     }
-    let names = roster.find_summary_names(&rows, wallet_names);
-    ensure!(
-        names.is_empty(),
-        "{}: each row of {names:?} looks like a sum or a note; remove it, or pass --wallet NAME if \
-         it is a wallet",
-        path.display()
-    );
     Ok(roster)
 }
 
 impl Roster {
-    /// Returns the first names of the rows that look computed, or that have only a name in a roster that
-    /// gives money. A member with an address, or that is another row's peer, is a wallet.
-    fn find_summary_names(&self, rows: &[RosterRow], wallet_names: &[String]) -> Vec<&str> {
-        let ends: HashSet<usize> = self.channels.iter().flat_map(|it| it.nodes).collect();
-        let is_bare = |row: &RosterRow| {
-            self.members[row.member_index].kind.is_none() && !ends.contains(&row.member_index)
-        };
-        let gives_money = rows.iter().any(|row| row.amounts != [Amount::ZERO; 3]);
-        let notes = rows.iter().filter(|row| {
-            gives_money && is_bare(row) && self.members[row.member_index].funds == Amount::ZERO
-        });
-        let computed = find_computed_rows(rows, is_bare).into_iter().map(|index| &rows[index]);
-        let mut skipped: HashSet<String> = wallet_names.iter().map(|it| fold_name(it)).collect();
-        skipped.extend(rows.iter().map(|row| row.peer.clone()).filter(|peer| !peer.is_empty()));
-        let members = (computed.chain(notes).filter(|row| skipped.insert(row.name.clone())))
-            .map(|row| &self.members[row.member_index])
-            .filter(|member| member.key.is_none());
-        members.take(MAX_REPORTED_ROW_COUNT).map(|member| member.name.as_str()).collect()
+    pub fn sum_funds(&self) -> Amount {
+        self.members.iter().map(|member| member.funds).sum()
+    }
+
+    pub fn sum_deposits(&self) -> Amount {
+        self.channels.iter().flat_map(|channel| channel.deposits).sum()
     }
 }
 

@@ -12,8 +12,6 @@ use crate::names::fold_name;
 
 /// These change a name's meaning, but not its payment ids.
 const IGNORED_SYMBOLS: &str = "$%+<=>^|~";
-/// A shorter word often numbers a batch, as in "Zone B", "Phase II" or "May".
-const MIN_MISTYPED_WORD_LENGTH: usize = 4;
 
 /// One spelling of a name. Letter case, spacing, punctuation and the encoding of accents do not
 /// distinguish two names.
@@ -25,7 +23,7 @@ impl FromStr for BatchName {
 
     fn from_str(text: &str) -> Result<Self, String> {
         let name = Self(text.trim().to_owned());
-        let is_valid = !name.to_canonical().to_slug().is_empty() && name.0.len() <= MAX_MEMO_BYTES;
+        let is_valid = !name.to_canonical_slug().is_empty() && name.0.len() <= MAX_MEMO_BYTES;
         is_valid
             .then_some(name)
             .ok_or(format!("expected a letter or a digit, and at most {MAX_MEMO_BYTES} bytes"))
@@ -48,6 +46,11 @@ impl BatchName {
         words.filter(|word| !word.is_empty()).collect::<Vec<_>>().join("-").to_lowercase()
     }
 
+    /// Returns the slug that all spellings of this name share.
+    pub fn to_canonical_slug(&self) -> String {
+        self.to_canonical().to_slug()
+    }
+
     fn to_canonical(&self) -> Self {
         let is_punctuation =
             |it: char| it.general_category_group() == GeneralCategoryGroup::Punctuation;
@@ -62,7 +65,7 @@ impl BatchName {
         let memos = BTreeSet::from_iter(memos).into_iter().map(|memo| Self(memo.clone()));
         let others = memos
             .chain([self.clone()])
-            .filter(|name| name.to_slug() != slug && name.to_canonical().to_slug() == slug);
+            .filter(|name| name.to_slug() != slug && name.to_canonical_slug() == slug);
         [canonical].into_iter().chain(others).collect()
     }
 
@@ -71,20 +74,9 @@ impl BatchName {
         let name = Self(memo.to_owned());
         let canonical = name.to_canonical();
         let derives_id = |name: &Self| name.derive_ids(payee, 0)[0].to_retry(0) == id.to_retry(0);
-        (canonical.to_slug() == self.to_canonical().to_slug()
+        (canonical.to_slug() == self.to_canonical_slug()
             && (derives_id(&canonical) || derives_id(&name)))
         .then_some(name)
-    }
-
-    /// Whether the names have the same digits, and differ by one letter or transposition in a long word.
-    pub fn may_be_typo_of(&self, other: &Self) -> bool {
-        let [own, other] = [self, other].map(|name| name.to_canonical().to_slug());
-        let is_long = |word: &str| word.chars().count() >= MIN_MISTYPED_WORD_LENGTH;
-        let [own_digits, other_digits] = [&own, &other].map(|it| it.matches(char::is_numeric));
-        strsim::osa_distance(&own, &other) == 1
-            && own_digits.eq(other_digits)
-            && (own.split('-').zip(other.split('-')).find(|(first, second)| first != second))
-                .is_some_and(|(first, second)| is_long(first) || is_long(second))
     }
 
     /// Whether the names differ in a symbol, or in the punctuation within a number.
@@ -140,25 +132,6 @@ mod tests {
         ] {
             let [first_name, second_name] = [first, second].map(|it| BatchName(it.into()));
             assert_eq!(first_name.differs_in_symbols(&second_name), is_different, "{first}");
-        }
-    }
-
-    #[test]
-    fn numbered_batches_are_no_typos() {
-        for (first, second, is_typo) in [
-            ("Week 1", "weak 1!", true),
-            ("Week 1", "Week1", true),
-            ("January water", "Janaury water", true),
-            ("January", "Janury", true),
-            ("Week 1", "WEEK 1", false),
-            ("Week1", "Week2", false),
-            ("Zone A", "Zone B", false),
-            ("Phase II", "Phase III", false),
-            ("Mar 2027", "May 2027", false),
-            ("June", "July", false),
-        ] {
-            let [first_name, second_name] = [first, second].map(|it| BatchName(it.into()));
-            assert_eq!(first_name.may_be_typo_of(&second_name), is_typo, "{second}");
         }
     }
 

@@ -7,12 +7,13 @@ use anyhow::ensure;
 use meshpay_daemon::{Client, ClientError};
 use meshpay_protocol::{NodeKey, PaymentId};
 use meshpay_runtime::model::{
-    Failure, HistoryEntry, HistoryKind, HistoryQuery, HistoryState, Payment, PaymentStatus,
+    Failure, HistoryEntry, HistoryKind, HistoryState, Payment, PaymentStatus,
 };
 
 use super::name::BatchName;
 use super::recipients::Recipient;
-use crate::wallet::history::{sync_entries, wait_for_verification};
+use super::repeats::{EarlierPayment, Repeats};
+use crate::wallet::history::{for_each_entry, wait_for_verification};
 
 /// Where one recipient of a batch stands.
 #[derive(Clone)]
@@ -69,7 +70,7 @@ async fn collect_entries(
     names: &mut Vec<(NodeKey, BatchName)>,
 ) -> Result<HashMap<NodeKey, Vec<HistoryEntry>>, ClientError> {
     let mut entries: HashMap<_, _> = recipients.iter().map(|it| (it.key, Vec::new())).collect();
-    sync_entries(client, None, |entry| {
+    for_each_entry(client, |entry| {
         let (Some(key), Some(id)) = (entry.counterparty_key, parse_payment_id(&entry)) else {
             return;
         };
@@ -154,28 +155,15 @@ fn find_status(
     }
 }
 
-/// Returns the status of each recipient, and why those that are due may have been paid after all.
+/// Returns the status of each recipient, and the equal payments to those that are due.
 pub async fn find_statuses(
     client: &Client,
     batch: &BatchName,
     recipients: &[Recipient],
-) -> anyhow::Result<(Vec<Status>, Option<String>)> {
+) -> anyhow::Result<(Vec<Status>, Repeats)> {
     // Read first, so that a payment that ends meanwhile is in the history.
     let payments = client.list_active_payments().await?;
     let active_payments = payments.iter().map(|it| (it.id, it.amount_cents)).collect();
-    // Read before the statuses, which then show every payment of a concurrent run that is in here.
-    let mut other_memos: HashMap<_, _> = payments
-        .iter()
-        // The batch's own payment may fail before the statuses are read, and is then no duplicate.
-        .filter(|it| batch.match_payment(it.payee_key, it.id, &it.memo).is_none())
-        .map(|it| ((Some(it.payee_key), it.amount_cents), it.memo.clone()))
-        .collect();
-    sync_entries(client, Some(HistoryQuery::RECENT_PAYMENT_S), |entry| {
-        if entry.kind == HistoryKind::Sent {
-            other_memos.entry((entry.counterparty_key, entry.amount_cents)).or_insert(entry.memo);
-        }
-    })
-    .await?;
     let mut names = Vec::from_iter(payments.iter().filter_map(|payment| {
         let name = batch.match_payment(payment.payee_key, payment.id, &payment.memo)?;
         Some((payment.payee_key, name))
@@ -196,46 +184,29 @@ pub async fn find_statuses(
     };
     let statuses = Vec::from_iter(recipients.iter().map(find_furthest_status));
     let due = recipients.iter().zip(&statuses).filter(|(_, it)| matches!(it, Status::Due { .. }));
-    let memos: Vec<_> = due
-        .clone()
-        .filter_map(|(it, _)| other_memos.get(&(Some(it.key), it.amount_cents)))
-        .collect();
-    let doubt = memos.first().map(|memo| {
-        format!(
-            "{} of the recipients got the same amount in the last 24 hours, outside this batch \
-             (memo {memo:?}); an older payment counts too until the ledger or the uptime proves its \
-             age. To continue an earlier batch, pass its name as --batch; to pay them \
-             again, add --force",
-            memos.len()
-        )
+    let due_cents = due.map(|(recipient, _)| (recipient.key, recipient.amount_cents)).collect();
+    let finished = entries.values().flatten().filter_map(|entry| {
+        Some(EarlierPayment {
+            id: parse_payment_id(entry)?,
+            payee: entry.counterparty_key?,
+            amount_cents: entry.amount_cents,
+            memo: &entry.memo,
+            sequence: entry.sequence,
+            has_failed: entry.kind == HistoryKind::Failed,
+        })
     });
-    let doubt = doubt.or_else(|| {
-        // A batch that has paid has been confirmed as new.
-        let name = due
-            .filter(|_| names.is_empty())
-            .find_map(|(it, _)| find_similar_batch(batch, it, &entries[&it.key]))?;
-        Some(format!(
-            "--batch {:?} may be a typo of the earlier batch {:?}, which paid a recipient the same \
-             amount. To continue that batch, pass its name; for a new one, add a number or --force",
-            batch.to_string(),
-            name.to_string()
-        ))
+    let running = payments.iter().map(|payment| EarlierPayment {
+        id: payment.id,
+        payee: payment.payee_key,
+        amount_cents: payment.amount_cents,
+        memo: &payment.memo,
+        sequence: u64::MAX,
+        has_failed: false,
     });
-    Ok((statuses, doubt))
-}
-
-/// Returns a batch among `entries` that paid `recipient` its amount, if `batch` may be a typo of its name.
-fn find_similar_batch(
-    batch: &BatchName,
-    recipient: &Recipient,
-    entries: &[HistoryEntry],
-) -> Option<BatchName> {
-    let mut equal_entries = (entries.iter())
-        .filter(|it| (it.kind, it.amount_cents) == (HistoryKind::Sent, recipient.amount_cents));
-    equal_entries.find_map(|entry| {
-        let name = entry.memo.parse().ok().filter(|name| batch.may_be_typo_of(name))?;
-        name.match_payment(recipient.key, parse_payment_id(entry)?, &entry.memo)
-    })
+    // The batch's own running payment may fail before the history is read, and is then no duplicate.
+    let others = (finished.chain(running))
+        .filter(|payment| batch.match_payment(payment.payee, payment.id, payment.memo).is_none());
+    Ok((statuses, Repeats::find(&due_cents, others)))
 }
 
 /// Returns for each recipient whether the node has a record of every payment to it.

@@ -88,8 +88,16 @@ impl Town {
             roster += &format!("{pair};{0};{0}\n", DEPOSIT_CENTS / 100);
         }
         fs::write(get_path("roster.csv"), roster).unwrap();
-        town.run_ledger_command(&["setup", &get_path("roster.csv"), "--homes", &get_path("")])
-            .unwrap();
+        let total =
+            format!("--total={}c", 2 * DEPOSIT_CENTS * if has_direct_channel { 3 } else { 2 });
+        town.run_ledger_command(&[
+            "setup",
+            &get_path("roster.csv"),
+            "--homes",
+            &get_path(""),
+            &total,
+        ])
+        .unwrap();
         for (node, name) in NAMES.into_iter().enumerate() {
             let [own, first, second] =
                 [0, 1, 2].map(|it| format!("'{ip}:{}'", 7500 + (node + it) % 3));

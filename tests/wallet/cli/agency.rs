@@ -89,8 +89,8 @@ fn rerun_retries_only_what_failed_whatever_changes_in_the_file() {
         ["receipt", "verify", &agency.read_column("receipt")[0], "--payee", &agency.addresses[1]];
     agency.network.nodes[0].run(&arguments).expect_code(0);
 
-    agency.run("Weak 1", &[]).expect_error(1, "got the same amount in the last 24 hours");
-    agency.run("Week 2", &["--force"]).expect_code(0);
+    agency.run("Weak 1", &[]).expect_error(1, "pass --after \"week-1\"");
+    agency.run("Week 2", &["--after", "Week 1"]).expect_code(0);
     agency.expect_received([2100, 2500]);
 }
 
@@ -216,35 +216,6 @@ fn restarted_wallet_pays_the_payee_of_a_reservation_once_that_has_answered() {
 }
 
 #[test]
-fn rerun_under_a_mistyped_name_pays_nothing_two_days_later() {
-    let agency = rerun_two_days_later("Weak 1");
-    agency.run("Weak 1", &[]).expect_error(1, "a typo of the earlier batch \"Week 1\"");
-    agency.run("Weak 1", &["--force"]).expect_code(0);
-    agency.expect_received([2000, 2500]);
-}
-
-/// A known issue: after 24 hours, a name with another number is another batch.
-#[test]
-#[should_panic(expected = "the batch has paid twice")]
-fn rerun_under_a_mistyped_number_pays_nothing_two_days_later() {
-    rerun_two_days_later("Week 2");
-}
-
-/// A known issue: after 24 hours, a name with several typos is another batch.
-#[test]
-#[should_panic(expected = "the batch has paid twice")]
-fn rerun_under_a_name_with_two_typos_pays_nothing_two_days_later() {
-    rerun_two_days_later("Waak 1");
-}
-
-/// A known issue: after 24 hours, a name with another short word is another batch.
-#[test]
-#[should_panic(expected = "the batch has paid twice")]
-fn rerun_under_a_mistyped_short_word_pays_nothing_two_days_later() {
-    rerun_batch_two_days_later("Jan water", "Jam water");
-}
-
-#[test]
 fn list_is_read_from_a_named_pipe() {
     let agency = Agency::start();
     Exit::run(Command::new("mkfifo").arg(&agency.path)).expect_code(0);
@@ -254,24 +225,39 @@ fn list_is_read_from_a_named_pipe() {
     agency.expect_received([1000, 1250]);
 }
 
-fn rerun_two_days_later(name: &str) -> Agency {
-    rerun_batch_two_days_later("Week 1", name)
-}
-
-fn rerun_batch_two_days_later(first_name: &str, name: &str) -> Agency {
+#[test]
+fn rerun_under_a_mistyped_name_pays_nothing_two_days_later() {
     let mut agency = Agency::start();
     agency.write_list(LIST);
     agency.network.start_ledger();
     agency.network.nodes[1].run_json(&["channel", "sync"]);
-    agency.run(first_name, &[]).expect_code(0);
+    agency.run("Jan water 1", &[]).expect_code(0);
     // Within one boot, only the uptime proves an entry's age.
     agency.network.nodes[1].kill();
     agency.network.nodes[1].start();
     agency.expect_received([1000, 1250]);
     agency.network.advance_ledger_clock(std::time::Duration::from_hours(48));
     agency.network.nodes[1].run_json(&["channel", "sync"]);
-    agency.run(name, &[]);
-    let received_cents = agency.network.get_idle_balances()[0] - DEPOSIT_CENTS;
-    assert!(received_cents <= 1000, "the batch has paid twice");
-    agency
+    for name in ["Jan watr 1", "Jan water 2", "Jan wotar 1", "Jam water 1"] {
+        agency.run(name, &[]).expect_error(1, "pass --after \"Jan water 1\"");
+    }
+    agency.expect_received([1000, 1250]);
+
+    let options = ["--after", "Jan water 1", "--force"];
+    for _ in 0..2 {
+        agency.run("Jan water 2", &options[..2]).expect_code(0);
+    }
+    agency.run("Jan water 3", &options).expect_error(1, "pass --after \"Jan water 2\"");
+    agency.expect_received([2000, 2500]);
+}
+
+#[test]
+fn row_that_was_paid_by_hand_is_paid_again_only_after_that_payment() {
+    let agency = Agency::start();
+    agency.write_list(LIST);
+    let payment = agency.network.nodes[1].run_json(&["pay", &agency.addresses[0], "10.00"]);
+    let id = get_text(&payment["id"]);
+    agency.run("Week 1", &[]).expect_error(1, &format!("from the single payment {id}"));
+    agency.run("Week 1", &["--after", &id]).expect_code(0);
+    agency.expect_received([2000, 1250]);
 }

@@ -156,26 +156,29 @@ fn refund_after_an_equal_payment_needs_force() {
     vendor.run_json(&["refund", &third, "--force"]);
 }
 
+/// Counts the payments of `node` that are not proven older than a day, which a refund may duplicate.
+pub fn count_recent_payments(node: &Node) -> usize {
+    let body = send_request(node, "GET", "/v1/history?max_age_s=86400", "").body;
+    let page: serde_json::Value = serde_json::from_str(&body).unwrap();
+    page["entries"].as_array().unwrap().iter().filter(|entry| entry["kind"] == "sent").count()
+}
+
 #[test]
-fn only_ledger_time_ends_the_repeat_check_of_a_batch_after_a_restart() {
+fn only_ledger_time_proves_the_age_of_a_payment_after_a_restart() {
     const DAY_S: u64 = 86_400;
     let mut network = Network::start_line(2);
-    let path = network.directory.path().join("list.csv");
-    fs::write(&path, format!("address,amount\n{},3\n", network.nodes[1].get_address())).unwrap();
-    let run_batch =
-        |node: &Node, name| node.run(&["pay-all", path.to_str().unwrap(), "--batch", name]);
-    run_batch(&network.nodes[0], "January").expect_code(0);
+    network.pay_invoice(0, 1, "3.00");
     for offset_s in [60 - jiff::Timestamp::now().as_second(), 2 * DAY_S as i64] {
         network.nodes[0].kill();
         network.nodes[0].home.write_clock_offset(offset_s).unwrap();
         network.nodes[0].start();
         network.wait_until_idle();
-        run_batch(&network.nodes[0], "Janury").expect_error(1, "in the last 24 hours");
+        assert_eq!(count_recent_payments(&network.nodes[0]), 1);
     }
     network.start_ledger();
     network.advance_ledger_clock(Duration::from_secs(2 * DAY_S));
     network.nodes[0].run_json(&["channel", "sync"]);
-    run_batch(&network.nodes[0], "February").expect_code(0);
+    assert_eq!(count_recent_payments(&network.nodes[0]), 0);
 }
 
 #[test]

@@ -1,11 +1,10 @@
 //! A ledger whose machine boots with a clock that is behind.
 
-use std::fs;
 use std::time::Duration;
 
 use crate::api::runtime::build_clock_shim;
+use crate::cli::repeats::count_recent_payments;
 use crate::support::network::{Network, Node};
-use crate::support::process::Exit;
 
 pub const DAY_S: i64 = 86_400;
 /// The offset of a clock that was never set.
@@ -28,20 +27,19 @@ fn restart_nodes(network: &mut Network, offset_s: i64) {
     network.wait_until_idle();
 }
 
-/// Pays a batch with the given clock offsets, corrects all clocks to an offset of two days, and returns
-/// the result of the same batch under another name.
-fn repeat_batch_after_correction(ledger_offset_s: i64, node_offset_s: i64) -> Exit {
+/// Pays with the given clock offsets, corrects all clocks to an offset of two days, and expects the
+/// payment to count as recent still.
+fn expect_recent_payment_after_correction(ledger_offset_s: i64, node_offset_s: i64) {
     let mut network = Network::start_line(2);
-    let path = network.directory.path().join("list.csv");
-    fs::write(&path, format!("address,amount\n{},3\n", network.nodes[1].get_address())).unwrap();
-    let mut run_batch = |name, ledger_offset_s, node_offset_s| {
-        restart_ledger(&mut network, ledger_offset_s);
-        restart_nodes(&mut network, node_offset_s);
+    let restart = |network: &mut Network, ledger_offset_s, node_offset_s| {
+        restart_ledger(network, ledger_offset_s);
+        restart_nodes(network, node_offset_s);
         network.nodes[0].run_json(&["channel", "sync"]);
-        network.nodes[0].run(&["pay-all", path.to_str().unwrap(), "--batch", name])
     };
-    run_batch("January", ledger_offset_s, node_offset_s).expect_code(0);
-    run_batch("Water", 2 * DAY_S, 2 * DAY_S)
+    restart(&mut network, ledger_offset_s, node_offset_s);
+    network.pay_invoice(0, 1, "3.00");
+    restart(&mut network, 2 * DAY_S, 2 * DAY_S);
+    assert_eq!(count_recent_payments(&network.nodes[0]), 1);
 }
 
 /// Boots a line of nodes with the clock offsets `offsets_s`. Only those in `requester_indices`
@@ -99,47 +97,41 @@ fn relay_forwards_after_a_sync_with_a_ledger_with_a_saved_clock() {
 
 #[test]
 fn correcting_a_saved_ledger_clock_does_not_end_the_repeat_check_of_an_unset_payer() {
-    repeat_batch_after_correction(0, UNSET_OFFSET_S).expect_error(1, "in the last 24 hours");
+    expect_recent_payment_after_correction(0, UNSET_OFFSET_S);
 }
 
 #[test]
 fn correcting_two_saved_clocks_does_not_end_the_repeat_check() {
-    repeat_batch_after_correction(0, 0).expect_error(1, "in the last 24 hours");
+    expect_recent_payment_after_correction(0, 0);
 }
 
 #[test]
 fn running_time_of_the_ledger_adds_up_across_restarts() {
     let mut network = Network::start_line(2);
-    let path = network.directory.path().join("list.csv");
-    fs::write(&path, format!("address,amount\n{},3\n", network.nodes[1].get_address())).unwrap();
-    let run_batch =
-        |node: &Node, name| node.run(&["pay-all", path.to_str().unwrap(), "--batch", name]);
     restart_ledger(&mut network, 0);
     restart_nodes(&mut network, 0);
     network.nodes[0].run_json(&["channel", "sync"]);
-    run_batch(&network.nodes[0], "January").expect_code(0);
+    network.pay_invoice(0, 1, "3.00");
     // The ledger runs for 13 hours after each downtime, and the payer then boots without it.
-    let [first, second] = [2 * DAY_S, 4 * DAY_S].map(|offset_s| {
+    let recent_counts = [2 * DAY_S, 4 * DAY_S].map(|offset_s| {
         restart_ledger(&mut network, offset_s);
         network.advance_ledger_clock(Duration::from_hours(13));
         network.nodes[0].run_json(&["channel", "sync"]);
         network.kill_ledger();
         restart_nodes(&mut network, offset_s + DAY_S);
-        run_batch(&network.nodes[0], "Water")
+        count_recent_payments(&network.nodes[0])
     });
-    first.expect_error(1, "in the last 24 hours");
-    second.expect_code(0);
+    assert_eq!(recent_counts, [1, 0]);
 }
 
 #[test]
 fn setting_the_ledger_clock_does_not_end_the_repeat_check() {
-    repeat_batch_after_correction(UNSET_OFFSET_S, UNSET_OFFSET_S)
-        .expect_error(1, "in the last 24 hours");
+    expect_recent_payment_after_correction(UNSET_OFFSET_S, UNSET_OFFSET_S);
 }
 
 #[test]
 fn correcting_a_saved_ledger_clock_does_not_end_the_repeat_check() {
-    repeat_batch_after_correction(0, 2 * DAY_S).expect_error(1, "in the last 24 hours");
+    expect_recent_payment_after_correction(0, 2 * DAY_S);
 }
 
 #[test]

@@ -15,9 +15,18 @@ fn lost_roster_is_repeated_after_its_homes_have_moved() {
     let directory = network.directory.path().to_owned();
     let (path, homes) = (directory.join("roster.csv"), directory.join("homes"));
     let run_setup = |network: &Network, rows: &str| {
-        fs::write(&path, format!("name,kind,funds,peer,deposit\n{rows}")).unwrap();
+        let roster = format!("name,kind,funds,peer,deposit\n{rows}");
+        fs::write(&path, &roster).unwrap();
+        let total_option = crate::support::network::format_total_option(&roster);
         let [path, homes] = [&path, &homes].map(|it| it.to_str().unwrap());
-        network.try_ledger_command(&["setup", path, "--homes", homes, "--additional"])
+        network.try_ledger_command(&[
+            "setup",
+            path,
+            "--homes",
+            homes,
+            "--additional",
+            &total_option,
+        ])
     };
     let backup = back_up_ledger(&mut network, "old");
     network.start_ledger();

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::fs;
 
-use crate::support::network::{Network, Node, draw_loopback_address};
+use crate::support::network::{Network, Node, draw_loopback_address, format_total_option};
 use crate::support::process::{Exit, assert_contains, wait_until};
 
 fn parse_csv(exit: &Exit) -> Vec<HashMap<String, String>> {
@@ -15,7 +15,8 @@ fn run_setup(network: &Network, roster: &str, options: &[&str]) -> Exit {
     let (homes, path) = (network.directory.path(), network.directory.path().join("roster.csv"));
     fs::write(&path, roster).unwrap();
     let arguments = ["setup", path.to_str().unwrap(), "--homes", homes.to_str().unwrap()];
-    network.try_ledger_command(&[&arguments, options].concat())
+    let total_option = format_total_option(roster);
+    network.try_ledger_command(&[&arguments[..], &[&total_option], options].concat())
 }
 
 #[test]
@@ -107,9 +108,6 @@ fn invalid_roster_creates_nothing() {
         ("ana,1,ben,5", "no row has that name"),
         ("ana,1,ana,5", "its own peer"),
         ("ana,1,ben,5\nben,,ana,5", "listed twice"),
-        ("ana,1,,\nGrand Total:,1,,", "looks like a sum"),
-        ("ana,1,,\nben,2,,\n合計,3,,", "looks like a sum"),
-        ("ana,1,,\nExported on Monday", "or a note"),
         ("ana,12,50,", "funds could be 12 or 12,50"),
     ] {
         run_setup(&network, &format!("name,funds,peer,deposit\n{rows}\n"), &[])

@@ -8,9 +8,10 @@ use meshpay_protocol::ledger::ChannelList;
 use meshpay_runtime::{Home, read_channel_list};
 
 use crate::cli::owned::{get_owned_cents, wait_for_open_channel};
-use crate::support::network::{Network, Node, draw_loopback_address};
+use crate::support::network::{Network, Node, draw_loopback_address, format_total_option};
 use crate::support::process::{Exit, assert_contains};
 
+const HEADER: &str = "name,kind,address,funds,peer,deposit,peer_deposit\n";
 const TOWN: &str = "market,kiosk,,,,,\nana,,,10,market,50,\nben,,,,market,,200\n";
 
 struct Operator {
@@ -52,10 +53,15 @@ impl Operator {
         self.network.run_ledger_command(&["audit"]).parse_json()["supply"].as_u64().unwrap()
     }
 
+    /// Passes the sum of `rows` as `--total`.
     fn run_setup(&self, rows: &str, options: &[&str]) -> Exit {
+        let total_option = format_total_option(&format!("{HEADER}{rows}"));
+        self.run_setup_without_total(rows, &[&[total_option.as_str()], options].concat())
+    }
+
+    fn run_setup_without_total(&self, rows: &str, options: &[&str]) -> Exit {
         let (file, homes) = (tempfile::NamedTempFile::new().unwrap(), self.get_path("homes"));
-        fs::write(&file, format!("name,kind,address,funds,peer,deposit,peer_deposit\n{rows}"))
-            .unwrap();
+        fs::write(&file, format!("{HEADER}{rows}")).unwrap();
         let arguments =
             ["setup", file.path().to_str().unwrap(), "--homes", homes.to_str().unwrap()];
         self.network.try_ledger_command(&[&arguments, options].concat())
@@ -215,26 +221,25 @@ fn format_rows(cells: &str, template: &str) -> String {
 const ROW_TEMPLATES: [&str; 3] = [",,{},,,", "phone,,{},,,", ",,,market,{},"];
 
 #[test]
-fn computed_rows_are_refused() {
+fn total_or_subtotal_gets_no_money() {
     let operator = Operator::start();
-    for cells in [
-        "ana=10;ben=20;Total=30",
-        "ana=10;Grand total:=10",
-        "ana=10;Subtotal north=10;ben=3;cy=8;dora=12",
-        "ana=10;ben=20;cy=40;Everyone=70",
-        "ana=10;ben=20;Zwischensumme Nord=30;cy=40;dora=5",
-        "ana=10;ben=20;北区小计=30;cy=40;dora=5;南区小计=45",
-        "North Result=30;ana=10;ben=20;South Result=45;cy=40;dora=5",
-        "ana=10;ben=20;North=30;cy=40;dora=5;South=45;eva=7;East=7;All=82",
-        "ana=10;ben=10;cy=20;North=40;dora=5;eva=5;South=10",
+    for (cells, total) in [
+        ("ana=10;ben=20;Total=30", "30.00"),
+        ("ana=10;ben=20;北区小计=30;cy=40;dora=5;南区小计=45", "75.00"),
+        ("ana=10;ben=20;North=30;cy=40;dora=5", "75.00"),
+        ("cy=40;dora=5;North=30;ana=10;ben=20", "75.00"),
+        ("a=10;b=10;c=10;d=10;North=40;e=10;f=10", "60.00"),
+        ("a=10;b=10;c=10;North=30;e=10;f=10", "50.00"),
     ] {
-        for template in ROW_TEMPLATES {
-            operator.expect_refusal(&format_rows(cells, template), "looks like a sum");
+        for rows in ROW_TEMPLATES.map(|template| format_rows(cells, template)) {
+            for options in [&["--total", total, "--dry-run"][..], &["--total", total]] {
+                let exit = operator.run_setup_without_total(&rows, options);
+                exit.expect_error(1, &format!("--total is {total}, but the roster gives"));
+            }
+            operator.run_setup_without_total(&rows, &[]).expect_error(1, "pass --total AMOUNT");
         }
     }
-    let rows = format_rows("ana=10;ben=20;cy=40;dora=70", ROW_TEMPLATES[0]);
-    operator.run_setup(&rows, &["--wallet", "Dora"]).expect_code(0);
-    assert_eq!(operator.get_supply(), 14_000);
+    assert_eq!((operator.get_supply(), operator.get_path("homes").exists()), (0, false));
 }
 
 #[test]
@@ -247,6 +252,7 @@ fn ordinary_amounts_and_names_are_accepted() {
         "a=10;b=20;c=30;d=10;e=20;f=30",
         "a=10;b=10;c=10;d=30;e=10;f=10",
         "a=50;b=25;c=50;d=75;e=125;f=50;g=25;h=25;i=75;j=50",
+        "ana=10;ben=20;cy=40;dora=70",
         "Suma Rao=10;Sumit=10;Tota=10",
     ] {
         for template in ROW_TEMPLATES {
@@ -260,45 +266,6 @@ fn ordinary_amounts_and_names_are_accepted() {
     ] {
         operator.run_setup(rows, &["--dry-run"]).expect_code(0);
     }
-}
-
-/// Expects no money for `cells` with any of [`ROW_TEMPLATES`]. A partial fix changes the failure's message.
-fn check_subtotal(cells: &str) {
-    let supplies = ROW_TEMPLATES.map(|template| {
-        let operator = Operator::start();
-        operator.run_setup(&format_rows(cells, template), &[]);
-        operator.get_supply()
-    });
-    assert!(supplies.contains(&0), "the subtotal was funded");
-    assert_eq!(supplies, [0; ROW_TEMPLATES.len()], "only some columns are checked");
-}
-
-/// A known issue (`journal/bugs/setup-rows-of-totals.md`).
-#[test]
-#[should_panic(expected = "the subtotal was funded")]
-fn unlabeled_subtotal_of_one_group_gets_no_money() {
-    check_subtotal("ana=10;ben=20;North=30;cy=40;dora=5");
-}
-
-/// A known issue (`journal/bugs/setup-rows-of-totals.md`).
-#[test]
-#[should_panic(expected = "the subtotal was funded")]
-fn unlabeled_subtotal_above_its_group_gets_no_money() {
-    check_subtotal("cy=40;dora=5;North=30;ana=10;ben=20");
-}
-
-/// A known issue (`journal/bugs/setup-rows-of-totals.md`).
-#[test]
-#[should_panic(expected = "the subtotal was funded")]
-fn unlabeled_subtotal_of_equal_rows_gets_no_money() {
-    check_subtotal("a=10;b=10;c=10;d=10;North=40;e=10;f=10");
-}
-
-/// A known issue (`journal/bugs/setup-rows-of-totals.md`).
-#[test]
-#[should_panic(expected = "the subtotal was funded")]
-fn subtotal_that_equals_an_ordinary_row_gets_no_money() {
-    check_subtotal("a=10;b=10;c=10;North=30;e=10;f=10");
 }
 
 #[test]

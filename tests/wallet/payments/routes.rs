@@ -12,7 +12,9 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::api::http::send_request;
-use crate::support::network::{FEE_CENTS, Network, Node, PAYMENT_ID, draw_loopback_address};
+use crate::support::network::{
+    FEE_CENTS, Network, Node, PAYMENT_ID, draw_loopback_address, format_total_option,
+};
 use crate::support::process::{assert_contains, wait_until};
 
 /// Both ends of a channel, and the cents of each. A name that starts with `kiosk` is a kiosk.
@@ -57,9 +59,10 @@ impl RosterTown {
             writeln!(roster, "{first},{kind},{second},{deposit},{peer_deposit}").unwrap();
         }
         let [path, homes] = ["town.csv", "homes"].map(|name| network.directory.path().join(name));
-        fs::write(&path, roster).unwrap();
+        fs::write(&path, &roster).unwrap();
+        let total_option = format_total_option(&roster);
         let [path_text, homes_text] = [&path, &homes].map(|path| path.to_str().unwrap());
-        network.run_ledger_command(&["setup", path_text, "--homes", homes_text]);
+        network.run_ledger_command(&["setup", path_text, "--homes", homes_text, &total_option]);
         network.kill_ledger();
         let mut reader = csv::Reader::from_path(homes.join("addresses.csv")).unwrap();
         let rows = reader.deserialize::<BTreeMap<String, String>>().map(Result::unwrap);

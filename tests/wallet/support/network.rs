@@ -311,3 +311,15 @@ pub fn decode_qr_code(
     assert_eq!(grids.len(), 1);
     grids[0].decode().unwrap().1
 }
+
+/// Returns the `--total` option for a roster whose cells have no quotes: the sum of its columns of
+/// amounts. A malformed amount counts as zero.
+pub fn format_total_option(roster: &str) -> String {
+    let delimiter = if roster.contains(';') { ';' } else { ',' };
+    let mut rows = roster.lines().map(|line| line.split(delimiter));
+    let header = Vec::from_iter(rows.next().unwrap().map(str::to_lowercase));
+    let cells = rows.flat_map(|cells| header.iter().zip(cells));
+    let amounts = cells.filter(|(name, _)| *name == "funds" || name.ends_with("deposit"));
+    let total: f64 = amounts.filter_map(|(_, it)| it.replace(',', ".").parse::<f64>().ok()).sum();
+    format!("--total={:.2}", total.abs())
+}

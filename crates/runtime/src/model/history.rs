@@ -39,7 +39,7 @@ pub struct HistoryQuery {
 impl HistoryQuery {
     /// The largest `limit`. One page is read without interruption, so it delays frames.
     pub const MAX_LIMIT: usize = 1000;
-    /// The `max_age_s` of an equal payment that a refund or a row of a batch may duplicate.
+    /// The `max_age_s` of an equal payment that a refund may duplicate.
     pub const RECENT_PAYMENT_S: u64 = 86_400;
 }
 

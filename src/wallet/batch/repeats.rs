@@ -1,0 +1,144 @@
+//! Tells a new round of payments from a rerun under a mistyped name.
+//!
+//! Both have the same file, so a new round names its predecessor with `--after`. A mistyped rerun
+//! still names the round before, which is no longer the newest.
+
+use std::collections::HashMap;
+
+use meshpay_protocol::{NodeKey, PaymentId};
+
+use super::name::BatchName;
+
+/// A payment of this wallet to a recipient of the file, outside the batch that runs.
+pub struct EarlierPayment<'a> {
+    pub id: PaymentId,
+    pub payee: NodeKey,
+    pub amount_cents: u64,
+    pub memo: &'a str,
+    /// Its position in the history. A running payment follows all entries.
+    pub sequence: u64,
+    pub has_failed: bool,
+}
+
+impl EarlierPayment<'_> {
+    /// Returns what `--after` calls the payment: the name of its batch, or else its id.
+    fn get_origin(&self) -> BatchName {
+        let name = self.memo.parse::<BatchName>().ok();
+        let name = name.and_then(|name| name.match_payment(self.payee, self.id, self.memo));
+        name.unwrap_or_else(|| self.id.to_string().parse().expect("an id has letters or digits"))
+    }
+}
+
+/// The newest equal payment to each due row, and the start of each batch.
+pub struct Repeats {
+    /// The sequence and the origin of each, newest first.
+    payments: Vec<(u64, BatchName)>,
+    /// The first sequence of each origin, by its canonical slug.
+    starts: HashMap<String, u64>,
+}
+
+impl Repeats {
+    /// `due_cents` has the amount of each row that the run would pay.
+    pub fn find<'a>(
+        due_cents: &HashMap<NodeKey, u64>,
+        earlier_payments: impl Iterator<Item = EarlierPayment<'a>>,
+    ) -> Self {
+        let (mut newest, mut starts) = (HashMap::new(), HashMap::new());
+        for payment in earlier_payments {
+            let origin = payment.get_origin();
+            let start = starts.entry(origin.to_canonical_slug()).or_insert(payment.sequence);
+            *start = payment.sequence.min(*start);
+            if !payment.has_failed
+                && due_cents.get(&payment.payee) == Some(&payment.amount_cents)
+                && newest.get(&payment.payee).is_none_or(|(other, _)| *other < payment.sequence)
+            {
+                newest.insert(payment.payee, (payment.sequence, origin));
+            }
+        }
+        let mut payments = Vec::from_iter(newest.into_values());
+        payments.sort_by_key(|(sequence, _)| std::cmp::Reverse(*sequence));
+        Self { payments, starts }
+    }
+
+    /// Returns the origins of the equal payments that `predecessors` do not account for, newest
+    /// first. A predecessor accounts for its own payments, and for all that precede its first.
+    fn list_unconfirmed(&self, predecessors: &[BatchName]) -> Vec<&BatchName> {
+        let slugs = Vec::from_iter(predecessors.iter().map(BatchName::to_canonical_slug));
+        let start = slugs.iter().filter_map(|slug| self.starts.get(slug)).max();
+        let later = self.payments.iter().filter(|(sequence, _)| Some(sequence) >= start);
+        later
+            .map(|(_, origin)| origin)
+            .filter(|it| !slugs.contains(&it.to_canonical_slug()))
+            .collect()
+    }
+
+    /// Returns why the run must not start, unless `predecessors` account for every equal payment.
+    pub fn describe_refusal(&self, predecessors: &[BatchName]) -> Option<String> {
+        let unconfirmed = self.list_unconfirmed(predecessors);
+        let newest = unconfirmed.first()?.to_string();
+        let mut required = Vec::new();
+        while let Some(&origin) = self.list_unconfirmed(&required).first() {
+            required.push(origin.clone());
+        }
+        let options =
+            String::from_iter(required.iter().map(|it| format!(" --after {:?}", it.to_string())));
+        let (source, first_remedy) = match newest.parse::<PaymentId>() {
+            Ok(_) => (
+                format!("the single payment {newest}"),
+                "If that settled the row, remove it".into(),
+            ),
+            Err(_) => (
+                format!("the batch {newest:?}"),
+                format!("To continue that batch, pass --batch {newest:?}"),
+            ),
+        };
+        Some(format!(
+            "{} of the recipients already got the same amount, last from {source}. {first_remedy}. \
+             To pay them once more, pass{options}",
+            unconfirmed.len()
+        ))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// `history` has the batch and the recipient of each payment, oldest first. Recipients 1 and 2 are due.
+    fn describe_refusal(history: &[(&str, u8)], predecessors: &[&str]) -> Option<String> {
+        let payments = history.iter().zip(0..).map(|(&(memo, recipient), sequence)| {
+            let payee = NodeKey([recipient; 32]);
+            let name = memo.to_lowercase().parse::<BatchName>().unwrap();
+            let id = name.derive_ids(payee, 0)[0];
+            EarlierPayment { id, payee, amount_cents: 5, memo, sequence, has_failed: false }
+        });
+        let due_cents = HashMap::from([1, 2].map(|recipient| (NodeKey([recipient; 32]), 5)));
+        let predecessors = Vec::from_iter(predecessors.iter().map(|it| it.parse().unwrap()));
+        Repeats::find(&due_cents, payments).describe_refusal(&predecessors)
+    }
+
+    #[test]
+    fn newest_batch_accounts_for_the_older_ones() {
+        let history = [("Week 1", 1), ("Week 1", 2), ("Week 2", 1)];
+        assert_eq!(describe_refusal(&history, &["week-2"]), None);
+        for predecessors in [&[][..], &["Week 1"], &["Week 9"]] {
+            let refusal = describe_refusal(&history, predecessors).unwrap();
+            assert!(refusal.ends_with("pass --after \"Week 2\""), "{refusal}");
+        }
+    }
+
+    #[test]
+    fn interleaved_batches_must_both_be_named() {
+        let history = [("Week 1", 1), ("Week 2", 1), ("Week 2", 2), ("Week 1", 2)];
+        assert_eq!(describe_refusal(&history, &["Week 1", "Week 2"]), None);
+        for predecessor in ["Week 1", "Week 2"] {
+            let refusal = describe_refusal(&history, &[predecessor]).unwrap();
+            assert!(refusal.ends_with("--after \"Week 1\" --after \"Week 2\""), "{refusal}");
+        }
+    }
+
+    #[test]
+    fn payments_to_other_recipients_need_no_predecessor() {
+        assert_eq!(describe_refusal(&[("Week 1", 3)], &[]), None);
+    }
+}
