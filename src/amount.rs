@@ -29,6 +29,19 @@ pub fn parse_spreadsheet_amount(text: &str) -> Result<u64, String> {
         ));
     }
     let digits = convert_units_to_cents(&number);
+    if digits.is_none()
+        && let Some(mark) = number.chars().find(|it| ['.', ','].contains(it))
+        && let Some(whole) = convert_units_to_cents(&format!("{}.", number.replace(mark, " ")))
+    {
+        // Only a mark that is repeated cannot be the decimal one.
+        return match number.matches(mark).count() {
+            1 => Err(format!(
+                "the mark could start decimals or thousands; write {} or at most two decimals",
+                number.replace(mark, "")
+            )),
+            _ => parse_cents(Some(whole), "expected digits between the marks"),
+        };
+    }
     parse_cents(digits, "expected whole units with at most two decimals, such as 1250 or 12.50")
 }
 
@@ -163,6 +176,8 @@ mod tests {
         for text in ["$12.50", "12,50 €", "KES 12.50", "12.50USD", "US$ 12.5", "₹12.50"] {
             assert_eq!(parse_spreadsheet_amount(text), Ok(1250), "{text:?}");
         }
+        assert_eq!(parse_spreadsheet_amount("1,250,000"), Ok(125_000_000));
+        assert!(parse_spreadsheet_amount("2.000").unwrap_err().contains("write 2000 or"));
         let ambiguous = ["₹.50", "₨.5", "$ .50", "€,50", "KES.50", "Rs.50", "5K€", "5 M$", "$5€"];
         for text in ambiguous {
             assert!(parse_spreadsheet_amount(text).is_err(), "{text:?}");

@@ -33,7 +33,9 @@ fn forced_batch_finds_a_payment_with_an_id_of_version_2_after_a_disk_loss() {
     erase_history(&mut network);
     let run_batch = |payer: &Node, name, amount, timeout| {
         std::fs::write(&path, format!("address,amount\n{address},{amount}\n")).unwrap();
-        payer.run(&["pay-all", path.to_str().unwrap(), "--batch", name, "--force", timeout])
+        // Several of these batches pay the same amount.
+        let options = ["--force", "--after=Lucia’s aid", "--after=retried", timeout];
+        payer.run(&[&["pay-all", path.to_str().unwrap(), "--batch", name], &options[..]].concat())
     };
     for (name, amount) in [("Lucia’s aid", 2), ("retried", 2), ("changed", 3), ("new", 1)] {
         run_batch(&network.nodes[0], name, amount, "--timeout=30").expect_code(0);
