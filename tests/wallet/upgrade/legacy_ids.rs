@@ -34,7 +34,7 @@ fn forced_batch_finds_a_payment_with_an_id_of_version_2_after_a_disk_loss() {
     let run_batch = |payer: &Node, name, amount, timeout| {
         std::fs::write(&path, format!("address,amount\n{address},{amount}\n")).unwrap();
         // Several of these batches pay the same amount.
-        let options = ["--force", "--after=Lucia’s aid", "--after=retried", timeout];
+        let options = ["--force", "--after=Lucia’s aid", timeout];
         payer.run(&[&["pay-all", path.to_str().unwrap(), "--batch", name], &options[..]].concat())
     };
     for (name, amount) in [("Lucia’s aid", 2), ("retried", 2), ("changed", 3), ("new", 1)] {
@@ -54,7 +54,7 @@ fn forced_batch_finds_a_payment_with_an_id_of_version_2_after_a_disk_loss() {
         (active_payments, payer.list_history_kinds(), payer.get_balance())
     };
     let records = get_records();
-    run_batch(payer, "unanswered", 2, "--timeout=1").expect_code(4);
+    run_batch(payer, "unanswered", 4, "--timeout=1").expect_code(4);
     assert_eq!(get_records(), records);
 }
 
