@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use meshpay_base::Timestamp;
+use meshpay_ledger::LedgerTime;
 
 use super::ServerError;
 use meshpay_ledger::limits::MAX_CLOCK_JUMP;
@@ -55,10 +56,6 @@ impl Clock {
         })
     }
 
-    pub fn get_step_total_s(&self) -> u64 {
-        self.step_total_s
-    }
-
     /// Repeats the start once an unset system clock is set. Fails if the system clock is more than
     /// [`MAX_CLOCK_JUMP`] ahead: only the operator can tell which of the two is wrong.
     pub fn check_system_clock(&mut self) -> Result<(), ServerError> {
@@ -71,8 +68,14 @@ impl Clock {
     }
 
     /// Whether the true time may be far after the last reading.
-    pub fn is_lower_bound(&self) -> bool {
+    fn is_lower_bound(&self) -> bool {
         self.is_system_clock_unset || get_system_time().saturating_sub(self.time) > MAX_EXACT_LAG
+    }
+
+    /// Reads the time of a log entry.
+    pub fn read_ledger_time(&mut self) -> LedgerTime {
+        let now = self.read_time();
+        LedgerTime { now, step_total_s: self.step_total_s, is_lower_bound: self.is_lower_bound() }
     }
 
     pub fn read_time(&mut self) -> Timestamp {

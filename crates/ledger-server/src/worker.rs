@@ -20,7 +20,10 @@ use crate::key_file;
 use meshpay_ledger::wire::{
     Command, CommandRequest, CommandResponse, Reply, Request, Response, WIRE_VERSION,
 };
-use meshpay_ledger::{Ledger, Record, RequestError};
+use meshpay_ledger::{
+    LedgerState, LedgerTime, LogEntry, Operation, OperationResult, Record, RequestError,
+    VerifiedRequest,
+};
 
 /// An idle ledger stores its time this often, so that a restart can tell downtime from idleness.
 const IDLE_COMMIT_INTERVAL: Duration = Duration::from_secs(60 * 60);
@@ -45,7 +48,7 @@ pub(super) fn encode_response(response: &Response) -> Vec<u8> {
 
 pub(super) struct Worker {
     identity: Identity,
-    ledger: Ledger,
+    ledger: LedgerState,
     database: Database,
     revision_file: RevisionFile,
     copy_marker_file: CopyMarkerFile,
@@ -71,14 +74,20 @@ impl Worker {
             }
         }
         let is_new = records.is_empty();
-        let mut ledger = Ledger::restore(identity.clone(), records);
+        let mut ledger = LedgerState::load(identity.key(), records);
         let audit = ledger.audit();
         if !audit.is_balanced() {
             return Err(ServerError::Unbalanced(audit));
         }
         let (stored_time, accepts_jump) = (ledger.get_time(), is_new || config.accepts_clock_jump);
         let mut clock = Clock::start(stored_time, ledger.get_step_total_s(), accepts_jump)?;
-        ledger.start_run(rand::random());
+        let time = LedgerTime {
+            now: stored_time,
+            step_total_s: ledger.get_step_total_s(),
+            is_lower_bound: false,
+        };
+        let entry = LogEntry { time, operation: Operation::StartRun { run_id: rand::random() } };
+        ledger.apply_entry(&entry, &identity).expect("StartRun cannot fail");
         let revision_file = RevisionFile::open(&config.data_directory)?;
         let lost = revision_file.get_revision().filter(|it| ledger.lacks_revision(it));
         let (now, accepted_loss) = (clock.read_time(), config.accepted_lost_revision);
@@ -114,7 +123,8 @@ impl Worker {
         }
         config.accepted_restore_time.inspect(|time| ledger.accept_restore(now, *time));
         if ledger.get_time() > stored_time {
-            ledger.set_step_total_s(clock.get_step_total_s());
+            let entry = LogEntry { time: clock.read_ledger_time(), operation: Operation::Tick };
+            ledger.apply_entry(&entry, &identity).expect("Tick cannot fail");
         }
         let changes = ledger.take_changes();
         if changes.len() > 1 {
@@ -154,9 +164,7 @@ impl Worker {
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),
             }
             self.clock.check_system_clock()?;
-            self.ledger.resume_at(self.clock.read_time());
-            self.ledger.set_step_total_s(self.clock.get_step_total_s());
-            self.ledger.mark_time_as_lower_bound(self.clock.is_lower_bound());
+            self.apply_operation(Operation::Tick).expect("Tick cannot fail");
             let (mut responses, mut byte_count, mut duration) = (Vec::new(), 0, Duration::ZERO);
             while byte_count <= MAX_BATCH_BYTES && duration < MAX_BATCH_DURATION {
                 queue.try_iter().for_each(|job| scheduler.add_job(job));
@@ -227,14 +235,17 @@ impl Worker {
         match request {
             Request::SyncRequest(_) if !self.is_reachable => Err(RequestError::Unreachable),
             Request::SyncRequest(sync_request) => {
-                let view = self.ledger.handle_sync_request(self.clock.read_time(), sync_request)?;
-                if view.body.balance.is_none() {
+                let operation = Operation::Sync(VerifiedRequest::verify(sync_request)?);
+                let OperationResult::View(view) = self.apply_operation(operation)? else {
+                    unreachable!("a sync results in a view")
+                };
+                if !view.has_account() {
                     if self.requesters.len() == MAX_SYNCOR_COUNT {
                         self.requesters.pop_first();
                     }
                     self.requesters.insert(sync_request.signer);
                 }
-                Ok(Reply::View(Box::new(view)))
+                Ok(Reply::View(Box::new(view.sign(&self.identity))))
             }
             Request::Command(command) => self.handle_command(command),
         }
@@ -255,36 +266,28 @@ impl Worker {
 
     fn apply_command(&mut self, request: &CommandRequest) -> Response {
         match &request.command {
-            Command::Deposit(deposit) => self.ledger.deposit(*deposit).map(Reply::Balance),
-            Command::Provision(agreements) => {
-                self.ledger.provision(self.clock.read_time(), agreements).map(Reply::Provisioned)
-            }
-            Command::CheckKey(key) => {
-                Ok(Reply::IsKnown(self.ledger.has_account(key) || self.requesters.contains(key)))
-            }
-            Command::Adjust(adjustment) => {
-                self.ledger.apply_adjustment_command(adjustment, request.nonce).map(Reply::Balance)
-            }
-            Command::ListAccounts(after) => Ok(Reply::Accounts(self.ledger.list_accounts(*after))),
-            Command::GetStatement(account, start_index) => {
-                self.ledger.get_statement(*account, *start_index).map(Reply::Statement)
-            }
-            Command::GetChannelList(account) => {
-                Ok(Reply::ChannelList(Box::new(self.ledger.build_channel_list(*account))))
-            }
-            Command::Audit => Ok(Reply::Audit(self.ledger.audit())),
-            Command::AdvanceClock(_) | Command::SetReachable(_) if !self.has_test_controls => {
-                Err(RequestError::TestControlsDisabled)
-            }
-            Command::AdvanceClock(time) => {
+            Command::CheckKey(key) if self.requesters.contains(key) => Ok(Reply::IsKnown(true)),
+            Command::AdvanceClock(time) if self.has_test_controls => {
                 self.clock.skip_to(*time);
-                self.ledger.advance_time(*time);
+                self.apply_operation(Operation::AdvanceTime)?;
                 Ok(Reply::Time(self.ledger.get_time()))
             }
-            Command::SetReachable(is_reachable) => {
+            Command::SetReachable(is_reachable) if self.has_test_controls => {
                 self.is_reachable = *is_reachable;
                 Ok(Reply::Time(self.ledger.get_time()))
             }
+            _ => match self.apply_operation(Operation::Command(request))? {
+                OperationResult::Reply(reply) => Ok(reply),
+                result => unreachable!("a command results in a reply, not {result:?}"),
+            },
         }
+    }
+
+    fn apply_operation(
+        &mut self,
+        operation: Operation<'_>,
+    ) -> Result<OperationResult, RequestError> {
+        let entry = LogEntry { time: self.clock.read_ledger_time(), operation };
+        self.ledger.apply_entry(&entry, &self.identity)
     }
 }

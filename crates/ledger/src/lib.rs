@@ -1,6 +1,7 @@
 //! The ledger: it holds accounts, and opens and closes channels.
 //!
-//! [`Ledger`] is the I/O-free rule set. `meshpay-ledger-server` serves it, [`Client`]
+//! [`LedgerState`] is the I/O-free state machine. `meshpay-ledger-server` serves it, and [`Ledger`] runs it
+//! in a simulation. [`Client`]
 //! calls a server, and [`provision`] opens the channels of a whole town.
 
 mod accounts;
@@ -10,15 +11,22 @@ mod disputes;
 mod error;
 mod filings;
 pub mod limits;
+mod local;
+mod operation;
 pub mod provision;
 mod records;
 mod recovery;
 #[path = "rules/secrets.rs"]
 mod secrets;
 mod state;
+mod view;
 pub mod wire;
 
 pub use client::{Client, ClientError};
 pub use error::{ActionError, RequestError};
+pub use local::Ledger;
+pub use operation::{LedgerTime, LogEntry, Operation, OperationResult, VerifiedRequest};
 pub use records::{Record, RecordKey};
-pub use state::{Audit, Ledger};
+pub use state::LedgerState;
+pub use view::UnsignedView;
+pub use wire::Audit;

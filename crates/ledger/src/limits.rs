@@ -37,6 +37,8 @@ pub const TRANSFER_TIMEOUT: Duration = Duration::from_secs(20);
 pub const OVERLOAD_TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
 /// How far the system clock may be ahead of the stored time when the server starts.
 pub const MAX_CLOCK_JUMP: Duration = Duration::from_secs(7 * 24 * 60 * 60);
+/// The longest gap between two entries that is no downtime. It is twice the interval of an idle server's ticks.
+pub const MAX_IDLE_GAP: Duration = Duration::from_secs(2 * 60 * 60);
 /// Accounts, or entries of a statement, in one response.
 pub const PAGE_SIZE: usize = 4096;
 /// Bytes of UTF-8 in the note of a withdrawal or a correction.

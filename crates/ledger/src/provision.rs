@@ -30,20 +30,6 @@ pub fn derive_identities(run_seed: u64, node_count: u32) -> Vec<Identity> {
     indices.map(|index| Identity::from_seed(&derive_node_seed(run_seed, index))).collect()
 }
 
-impl Ledger {
-    /// The channel list with which a new node of `account` needs no sync.
-    pub fn build_channel_list(&self, account: NodeKey) -> ChannelList {
-        ChannelList {
-            ledger_key: Some(self.key()),
-            ledger_time: self.get_time(),
-            account_balance: self.get_balance(&account),
-            channels: self.list_channels(&account),
-            credential: self.issue_credential(account),
-            ..ChannelList::default()
-        }
-    }
-}
-
 /// One channel of a [`Town`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ChannelPlan {

@@ -15,12 +15,12 @@ use meshpay_protocol::ledger::{
 use meshpay_protocol::message::VoucherCommit;
 use meshpay_protocol::migration;
 use meshpay_protocol::state::{Opening, Side, SignedState};
-use meshpay_protocol::{Amount, ChannelId, Condition, Identity, Lock, NodeKey, Proof, Signature};
+use meshpay_protocol::{Amount, ChannelId, Condition, Lock, NodeKey, Proof, Signature};
 use serde::{Deserialize, Serialize};
 
 use crate::accounts::replay::SyncPosition;
 use crate::disputes::dispute::Dispute;
-use crate::state::Ledger;
+use crate::state::LedgerState;
 use crate::wire::{Adjustment, AdjustmentKind, Cause, CommandNonce, Deposit, DepositId, Entry};
 
 const RECORD_VERSION: u8 = 4;
@@ -70,7 +70,7 @@ impl Channel {
         &self.certificate.body.opening
     }
 
-    pub(crate) fn to_status(&self, ledger: &Ledger) -> LedgerStatus {
+    pub(crate) fn to_status(&self, ledger: &LedgerState) -> LedgerStatus {
         match &self.stage {
             Stage::Open => LedgerStatus::Open,
             Stage::Disputed(dispute) => {
@@ -138,7 +138,7 @@ pub enum RecordKey {
     RestoredEnd(Digest),
 }
 
-/// One stored part of a [`Ledger`]. Records are replaced and never deleted.
+/// One stored part of a [`LedgerState`]. Records are replaced and never deleted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Record {
     Header { key: NodeKey, time: Timestamp, supply: Amount },
@@ -187,17 +187,26 @@ impl Record {
     }
 }
 
-impl Ledger {
-    /// Rebuilds a ledger from the newest record of every key, and tracks changes from then on.
-    pub fn restore(identity: Identity, records: impl IntoIterator<Item = Record>) -> Self {
-        let mut ledger = Self::new(identity);
+impl LedgerState {
+    /// Rebuilds the ledger with `key` from the newest record of every [`RecordKey`], and tracks changes from then on.
+    pub fn load(key: NodeKey, records: impl IntoIterator<Item = Record>) -> Self {
+        let mut ledger = Self::new(key);
         ledger.changes = Some(BTreeSet::new());
+        ledger.apply_changes(records);
+        ledger
+    }
+
+    /// Inserts or replaces `records`, which another replica's [`take_changes`](Self::take_changes) returned, in time
+    /// proportional to their size. This state must have no changes of its own that the other one lacks.
+    pub fn apply_changes(&mut self, records: impl IntoIterator<Item = Record>) {
+        let ledger = self;
         for record in records {
             match record {
                 Record::Header { time, supply, .. } => {
                     (ledger.time, ledger.supply) = (time, supply);
                 }
                 Record::Account(key, account) => {
+                    ledger.unindex_proposals(&key);
                     for proposal in &account.proposals {
                         ledger.proposers.entry(proposal.recipient).or_default().insert(key);
                     }
@@ -205,6 +214,7 @@ impl Ledger {
                     ledger.accounts.insert(key, account);
                 }
                 Record::Channel(id, channel) => {
+                    ledger.unindex_channel(id);
                     ledger.channels.insert(id, *channel);
                     ledger.index_channel(id);
                 }
@@ -239,7 +249,13 @@ impl Ledger {
                     drop(ledger.commits.insert(condition, *commit))
                 }
                 Record::FundingClose(key, close) => _ = ledger.funding_closes.insert(key, close),
-                Record::Adjustment(it) => drop(ledger.adjustments.insert(it.id, it)),
+                Record::Adjustment(it) => {
+                    if it.kind == AdjustmentKind::Credit && !ledger.adjustments.contains_key(&it.id)
+                    {
+                        ledger.credited.0 += it.amount.0;
+                    }
+                    ledger.adjustments.insert(it.id, it);
+                }
                 Record::Entry(key, index, entry) => {
                     // Format version 2 has no enrollments.
                     if matches!(entry.cause, Cause::Provision(_)) {
@@ -250,11 +266,9 @@ impl Ledger {
             }
         }
         ledger.index_restore();
-        ledger.credited = ledger.sum_adjustments(AdjustmentKind::Credit);
-        ledger
     }
 
-    /// The header, and the records that changed since the last call or [`restore`](Self::restore).
+    /// The header, and the records that changed since the last call or [`load`](Self::load).
     pub fn take_changes(&mut self) -> Vec<(RecordKey, Record)> {
         let changes = self.changes.as_mut().map(std::mem::take).unwrap_or_default();
         let keys = std::iter::once(RecordKey::Header).chain(changes);

@@ -1,4 +1,4 @@
-//! The rules of the ledger, free of I/O.
+//! The ledger's state and its timers.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -7,32 +7,29 @@ use meshpay_base::{Address, Timestamp};
 use meshpay_protocol::codec::Digest;
 use meshpay_protocol::funding::{FundingClaim, FundingClose, FundingCondition};
 use meshpay_protocol::ledger::{
-    AccountView, Action, EncryptedSecrets, Fences, LedgerStatus, ListedChannel, Rejection, Signed,
-    SubmittedRanks, SyncRequest,
+    EncryptedSecrets, Fences, LedgerStatus, ListedChannel, SubmittedRanks,
 };
 use meshpay_protocol::message::VoucherCommit;
 use meshpay_protocol::state::{Opening, Side, SignedState};
-use meshpay_protocol::{Amount, ChannelId, Condition, Identity, NodeKey, Signature};
-use serde::{Deserialize, Serialize};
+use meshpay_protocol::{Amount, ChannelId, Condition, NodeKey, Signature};
 
 use crate::accounts::replay::SyncPosition;
-use crate::error::{ActionError, RequestError};
 use crate::filings::funding::FundingLocation;
 use crate::filings::quotas::Quotas;
-use crate::limits::MAX_ACTION_COUNT;
 use crate::records::RecordKey;
-use crate::records::{Account, Channel, Filing, Stage};
+use crate::records::{Account, Channel, Filing};
 use crate::recovery::lost_releases::RestoreConfirmations;
 use crate::recovery::revisions::Revisions;
-use crate::wire::{Adjustment, AdjustmentKind, CommandNonce, Deposit, DepositId, Entry};
+use crate::wire::{Adjustment, CommandNonce, Deposit, DepositId, Entry};
 
-/// Accounts, channels and filed proofs. Every method that takes `now` first advances the ledger's
-/// time to it, unless that time is already later.
+/// Accounts, channels and filed proofs. Only [`apply_entry`](Self::apply_entry) changes them.
+///
+/// Each field is stored, is an index of stored fields, or says why a restart or a new leader may lose it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Ledger {
-    pub(crate) identity: Identity,
+pub struct LedgerState {
+    pub(crate) key: NodeKey,
     pub(crate) time: Timestamp,
-    /// See [`AccountView::is_time_lower_bound`].
+    /// Whether the true time may be far after `time`. Every entry sets it.
     pub(crate) is_time_lower_bound: bool,
     /// The part of `time` that the ledger took from the system clock without measuring it.
     pub(crate) step_total_s: u64,
@@ -61,7 +58,8 @@ pub struct Ledger {
     pub(crate) rejected_commands: BTreeSet<CommandNonce>,
     /// The sync with the highest sequence of each account.
     pub(crate) last_syncs: BTreeMap<NodeKey, SyncPosition>,
-    /// The same for recent keys without an account. It is not stored.
+    /// The same for recent keys with neither an account nor a proposal to them. It is not stored, since
+    /// such a key has no proposal to act on.
     pub(crate) last_stranger_syncs: BTreeMap<NodeKey, SyncPosition>,
     pub(crate) revisions: Revisions,
     /// The end of each long downtime, by its start.
@@ -76,8 +74,8 @@ pub struct Ledger {
     pub(crate) restored_ends: BTreeMap<Digest, Option<Arc<FundingClaim>>>,
     /// It is not stored, since a node repeats its confirmation at every sync.
     pub(crate) confirmations: RestoreConfirmations,
-    /// Absent until [`start_run`](Self::start_run).
-    pub(crate) quotas: Option<Quotas>,
+    /// It is not stored: a loss only admits one more period's records.
+    pub(crate) quotas: Quotas,
     /// The keys that get a credential.
     pub(crate) enrolled_keys: BTreeSet<NodeKey>,
     /// The statements, by account and index.
@@ -113,44 +111,11 @@ pub(crate) enum Timer {
     Restore,
 }
 
-/// Where all the money is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Audit {
-    pub time: Timestamp,
-    /// The sum of all deposits.
-    pub supply: Amount,
-    pub in_accounts: Amount,
-    /// In channels that are open or disputed.
-    pub in_channels: Amount,
-    /// In pending locks of closed channels.
-    pub in_pending_locks: Amount,
-    /// The sum of all withdrawals.
-    pub withdrawn: Amount,
-    /// The sum of the corrections that added money.
-    pub credited: Amount,
-    /// The sum of the corrections that removed money.
-    pub debited: Amount,
-}
-
-impl Audit {
-    /// Whether the money that is there and the money that left add up to the money that entered.
-    pub fn is_balanced(&self) -> bool {
-        let sum = |parts: &[Amount]| parts.iter().map(|part| u128::from(part.0)).sum::<u128>();
-        sum(&[
-            self.in_accounts,
-            self.in_channels,
-            self.in_pending_locks,
-            self.withdrawn,
-            self.debited,
-        ]) == sum(&[self.supply, self.credited])
-    }
-}
-
-impl Ledger {
-    /// An empty ledger that signs with `identity`.
-    pub fn new(identity: Identity) -> Self {
+impl LedgerState {
+    /// An empty ledger that signs with `key`. It tracks no changes, and keeps no account statements.
+    pub fn new(key: NodeKey) -> Self {
         Self {
-            identity,
+            key,
             time: Timestamp::default(),
             is_time_lower_bound: false,
             step_total_s: 0,
@@ -178,7 +143,7 @@ impl Ledger {
             deferred_claims: BTreeMap::new(),
             restored_ends: BTreeMap::new(),
             confirmations: RestoreConfirmations::default(),
-            quotas: None,
+            quotas: Quotas::default(),
             enrolled_keys: BTreeSet::new(),
             entries: BTreeMap::new(),
             credited: Amount::ZERO,
@@ -192,14 +157,9 @@ impl Ledger {
         }
     }
 
-    /// Starts to serve the public: from now on changes get revisions of the unique `run_id`, and quotas apply.
-    pub fn start_run(&mut self, run_id: u64) {
-        (self.revisions.run_id, self.quotas) = (Some(run_id), Some(Quotas::default()));
-    }
-
     /// The key that signs certificates and account views.
     pub fn key(&self) -> NodeKey {
-        self.identity.key()
+        self.key
     }
 
     /// The latest time that the ledger was given.
@@ -207,24 +167,9 @@ impl Ledger {
         self.time
     }
 
-    /// Sets [`AccountView::is_time_lower_bound`] for the following views, and for the next
-    /// [`resume_at`](Self::resume_at).
-    pub fn mark_time_as_lower_bound(&mut self, is_lower_bound: bool) {
-        if std::mem::replace(&mut self.is_time_lower_bound, is_lower_bound) != is_lower_bound {
-            self.mark_dirty(RecordKey::TimeLowerBound);
-        }
-    }
-
-    /// The sum of the clock's steps, which [`AccountView::running_time`] omits.
+    /// The sum of the clock's steps, which a view's running time omits.
     pub fn get_step_total_s(&self) -> u64 {
         self.step_total_s
-    }
-
-    /// Sets that sum. It must be stored together with the time after the last step.
-    pub fn set_step_total_s(&mut self, step_total_s: u64) {
-        if std::mem::replace(&mut self.step_total_s, step_total_s) != step_total_s {
-            self.mark_dirty(RecordKey::StepTotal);
-        }
     }
 
     /// The next time at which a dispute window may end or a claim may expire.
@@ -255,7 +200,7 @@ impl Ledger {
     }
 
     /// Ends the dispute windows and expires the claims that are due at `now`.
-    pub fn advance_time(&mut self, now: Timestamp) {
+    pub(crate) fn advance_time(&mut self, now: Timestamp) {
         self.time = self.time.max(now);
         while let Some((time, entry)) = self.find_first_timer()
             && time <= self.time
@@ -269,86 +214,6 @@ impl Ledger {
                 Timer::FundingLock(location) => self.pay_funding_lock(location, true),
                 Timer::Restore => self.decide_all_pending_locks(),
             }
-        }
-    }
-
-    /// Applies the actions of `sync_request` in order, and returns the account as it is after them.
-    pub fn handle_sync_request(
-        &mut self,
-        now: Timestamp,
-        sync_request: &Signed<SyncRequest>,
-    ) -> Result<Signed<AccountView>, RequestError> {
-        if !sync_request.verify() {
-            return Err(RequestError::InvalidSignature);
-        }
-        self.advance_time(now);
-        let is_outdated = self.check_sync_order(sync_request)?;
-        let (mut filed, mut rejections) = (Vec::new(), Vec::new());
-        for (action_index, action) in
-            (0..).zip(&sync_request.body.actions).take(MAX_ACTION_COUNT + 1)
-        {
-            let result = if action_index as usize == MAX_ACTION_COUNT {
-                Err(ActionError::TooManyActions)
-            } else if is_outdated && action.changes_proposal() {
-                Err(ActionError::OutdatedSync)
-            } else {
-                self.apply_action(sync_request.signer, action)
-            };
-            match result {
-                Ok(()) => filed.extend(action.to_filing_digest()),
-                Err(error) => {
-                    rejections.push(Rejection { action_index, message: error.to_string() })
-                }
-            }
-        }
-        let mut channels = self.list_channels(&sync_request.signer);
-        prune_funding(&mut channels, &sync_request.body.known_funding);
-        let ids = self.accounts.get(&sync_request.signer).into_iter().flat_map(|it| &it.channels);
-        let fences = ids.clone().filter_map(|id| Some((*id, *self.fences.get(id)?)));
-        let ranks = ids.filter_map(|id| Some((*id, *self.submitted_ranks.get(id)?)));
-        let view = AccountView {
-            account: sync_request.signer,
-            nonce: sync_request.body.nonce,
-            time: self.time,
-            balance: self.accounts.get(&sync_request.signer).map(|account| account.balance),
-            credential: self.issue_credential(sync_request.signer),
-            channels,
-            submitted_ranks: ranks.collect(),
-            fences: fences.collect(),
-            close_results: self
-                .list_close_results(&sync_request.signer, &sync_request.body.actions),
-            proposals: self.list_proposals(&sync_request.signer),
-            filed,
-            funding_filings: self.answer_filing_queries(&sync_request.body.actions),
-            secrets: self.answer_secret_query(&sync_request.signer, &sync_request.body.actions),
-            rejections,
-            sequence: self.get_last_sync(&sync_request.signer).map_or(0, |it| it.sequence),
-            revision: self.get_revision().map(|revision| Signed::sign(&self.identity, revision)),
-            loss_time: self.get_loss_time(),
-            is_time_lower_bound: self.is_time_lower_bound,
-            running_time: Timestamp(self.time.0.saturating_sub(self.step_total_s)),
-            expired_locks: self.sign_expired_locks(&sync_request.signer),
-            skipped_generations: self.sign_skipped_generations(&sync_request.signer),
-            closed_channels: self
-                .sign_closed_channels(&sync_request.signer, &sync_request.body.actions),
-            restore_time: self.get_restore_time(),
-        };
-        Ok(Signed::sign(&self.identity, view))
-    }
-
-    /// Sums all money. It takes time linear in the size of the ledger.
-    pub fn audit(&self) -> Audit {
-        let is_closed = |channel: &&Channel| matches!(channel.stage, Stage::Closed(_));
-        let funded = self.channels.values().filter(|channel| !is_closed(channel));
-        Audit {
-            time: self.time,
-            supply: self.supply,
-            in_accounts: self.accounts.values().map(|account| account.balance).sum(),
-            in_channels: funded.map(|channel| channel.get_opening().sum_deposits()).sum(),
-            in_pending_locks: self.channels.values().map(Channel::sum_pending).sum(),
-            withdrawn: self.sum_adjustments(AdjustmentKind::Withdrawal),
-            credited: self.credited,
-            debited: self.sum_adjustments(AdjustmentKind::Debit),
         }
     }
 
@@ -367,78 +232,19 @@ impl Ledger {
         ids.map(|id| &self.channels[id])
     }
 
-    pub(crate) fn apply_action(
-        &mut self,
-        requester: NodeKey,
-        action: &Action,
-    ) -> Result<(), ActionError> {
-        match action {
-            Action::Open { opening, signature } => self.agree(requester, opening, *signature),
-            Action::Answer { opening, signature } => {
-                self.answer_proposal(requester, opening, *signature)
-            }
-            Action::Accept { opening, signature } => {
-                self.accept_proposal(requester, opening, *signature)
-            }
-            Action::Refuse { channel, refusal } => {
-                self.refuse_proposal(requester, *channel, *refusal)
-            }
-            Action::Reopen(reopening) => self.reopen_channel(requester, reopening),
-            _ if !self.accounts.contains_key(&requester) => Err(ActionError::UnknownAccount),
-            Action::Withdraw { channel } => self.withdraw_proposal(requester, *channel),
-            Action::Submit { channel, submission } => self.submit(requester, *channel, submission),
-            Action::FileClose { condition, close } => self.file_close(requester, condition, close),
-            Action::FileClaim { condition, claim } => self.file_claim(requester, condition, claim),
-            Action::FileCommit { condition, commit } => {
-                self.file_commit(requester, condition, commit)
-            }
-            Action::FileState { channel, evidence, .. } => {
-                self.file_state(requester, *channel, evidence)
-            }
-            Action::QueryFilings { .. } | Action::QuerySecrets(_) => Ok(()),
-            Action::End { channel, index, claim } => {
-                self.end_funding_lock(requester, *channel, *index, claim.as_ref())
-            }
-            Action::FileProof { condition, proof } => {
-                self.check_proof(condition, proof)?;
-                self.file_proof(requester, *condition, proof)
-            }
-            Action::Settle { channel, index, proof } => {
-                self.settle_lock(requester, *channel, *index, proof)
-            }
-            Action::SettleAll { proofs } => self.settle_all_locks(requester, proofs),
-            Action::FileAllClaims { claims } => self.file_all_claims(requester, claims),
-            Action::ConfirmRestore { restore_time, ends } => {
-                self.confirm_restore(requester, *restore_time, ends);
-                Ok(())
-            }
-            Action::RestoreExpiries(signed) => self.restore_expiries(signed),
-            Action::FileSecrets(request) => self.file_secrets(requester, request),
-            Action::Forward(signed) => self.apply_forwarded(requester, signed),
-            Action::Release { channel, index, boot_nonce } => {
-                self.release_lock(requester, *channel, *index, *boot_nonce)
-            }
-            Action::Fence { channel, previous, boot_nonce } => {
-                self.fence_channel(requester, *channel, *previous, *boot_nonce)
-            }
-        }
-    }
-
     /// Whether the account of another key has the address of `key`.
     pub(crate) fn is_address_taken(&self, key: &NodeKey) -> bool {
         !self.accounts.contains_key(key) && self.addresses.contains(&key.to_address())
     }
 }
 
-/// Prunes each funding set in `channels` whose root hash is one of `known`.
-fn prune_funding(channels: &mut [ListedChannel], known: &[Digest]) {
-    let known = BTreeSet::from_iter(known);
-    for channel in channels {
-        let LedgerStatus::Closed(outcome) = &mut channel.status else { continue };
-        for set in &mut outcome.funding {
-            if set.get_digest().is_some_and(|digest| known.contains(&digest)) {
-                *set = set.to_pruned();
-            }
-        }
+/// Removes `value` from the set of `key`, and that set if it is then empty.
+pub(crate) fn remove_from_index<K: Ord, V: Ord>(
+    index: &mut BTreeMap<K, BTreeSet<V>>,
+    key: &K,
+    value: &V,
+) {
+    if index.get_mut(key).is_some_and(|values| values.remove(value) && values.is_empty()) {
+        index.remove(key);
     }
 }

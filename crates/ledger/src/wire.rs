@@ -10,7 +10,6 @@ use meshpay_protocol::{Amount, ChannelId, Credential, Identity, NodeKey};
 use serde::{Deserialize, Serialize};
 
 use crate::error::RequestError;
-use crate::state::Audit;
 
 /// The first byte of every request and response.
 pub const WIRE_VERSION: u8 = 5;
@@ -53,6 +52,39 @@ pub enum AdjustmentKind {
     Credit,
     /// A correction that removes the amount.
     Debit,
+}
+
+/// Where all the money is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Audit {
+    pub time: Timestamp,
+    /// The sum of all deposits.
+    pub supply: Amount,
+    pub in_accounts: Amount,
+    /// In channels that are open or disputed.
+    pub in_channels: Amount,
+    /// In pending locks of closed channels.
+    pub in_pending_locks: Amount,
+    /// The sum of all withdrawals.
+    pub withdrawn: Amount,
+    /// The sum of the corrections that added money.
+    pub credited: Amount,
+    /// The sum of the corrections that removed money.
+    pub debited: Amount,
+}
+
+impl Audit {
+    /// Whether the money that is there and the money that left add up to the money that entered.
+    pub fn is_balanced(&self) -> bool {
+        let sum = |parts: &[Amount]| parts.iter().map(|part| u128::from(part.0)).sum::<u128>();
+        sum(&[
+            self.in_accounts,
+            self.in_channels,
+            self.in_pending_locks,
+            self.withdrawn,
+            self.debited,
+        ]) == sum(&[self.supply, self.credited])
+    }
 }
 
 /// One line of the list of accounts.

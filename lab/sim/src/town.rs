@@ -220,7 +220,9 @@ impl<'a> Town<'a> {
     ) -> Result<Self, TownError> {
         let seed = options.engine.seed;
         let layout = runner::build_town(scenario, seed);
-        let mut ledger = Ledger::new(Identity::from_seed(&provision::derive_ledger_seed(seed)));
+        let mut ledger =
+            Ledger::restore(Identity::from_seed(&provision::derive_ledger_seed(seed)), []);
+        ledger.start_run(seed);
         let opening_us = -(scenario.settings.pre_storm_us + SECOND_US).cast_signed();
         let channel_lists = layout.provision(&mut ledger, get_wall_time(opening_us))?;
         let openings = layout.channels.iter().map(|plan| layout.build_opening(plan)).collect();

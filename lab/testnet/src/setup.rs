@@ -70,7 +70,8 @@ impl Setup {
         let kinds = self.configs.iter().map(|config| config.kind);
         let town =
             Town { nodes: identities.into_iter().zip(kinds).collect(), channels: self.channels };
-        let mut ledger = Ledger::new(Identity::from_seed(&derive_ledger_seed(self.seed)));
+        let mut ledger = Ledger::restore(Identity::from_seed(&derive_ledger_seed(self.seed)), []);
+        ledger.start_run(self.seed);
         let lists = town.provision(&mut ledger, START_TIME).expect("the channels are valid");
         let parts = town.nodes.into_iter().zip(self.configs).zip(lists);
         let devices = parts.map(|(((identity, _), config), channel_list)| Device {

@@ -2,7 +2,6 @@
 //! `journal/bugs/unset-relays-refuse-correct-dates.md`).
 
 use crate::ledger::clock::{DAY_S, UNSET_OFFSET_S, boot_line, boot_line_with_one_set_clock};
-use crate::ledger::downtime::answer_close_after_clock_step;
 use crate::support::network::Network;
 
 fn assert_date_accepted(network: &Network, payer: usize, payee: usize) {
@@ -35,10 +34,4 @@ fn unset_node_accepts_a_correct_date_after_50_days() {
 #[should_panic(expected = "the payer's date is refused")]
 fn unset_relay_forwards_after_a_sync_with_a_ledger_with_a_saved_clock() {
     assert_date_accepted(&boot_line(&[20 * DAY_S, UNSET_OFFSET_S, 20 * DAY_S], 0, &[1]), 0, 2);
-}
-
-#[test]
-#[should_panic(expected = "the dispute window ended after 24 days")]
-fn correction_of_a_stopped_ledger_clock_shortens_no_dispute_window() {
-    answer_close_after_clock_step(0, false);
 }

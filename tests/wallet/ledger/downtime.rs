@@ -47,7 +47,7 @@ fn close_with_an_old_state_is_answered_after_a_downtime_longer_than_its_window()
 
 /// The ledger's system clock starts `start_day` days from now, and is set to day 6 after a close with an old state.
 /// The ledger then restarts, after a request if `has_request`. The payee answers 25 days later.
-pub fn answer_close_after_clock_step(start_day: i64, has_request: bool) {
+fn answer_close_after_clock_step(start_day: i64, has_request: bool) {
     let mut network = Network::start_line(2);
     network.pay_invoice(0, 1, "10.00");
     network.wait_until_idle();
@@ -88,6 +88,11 @@ pub fn answer_close_after_clock_step(start_day: i64, has_request: bool) {
 #[test]
 fn correction_of_a_saved_clock_shortens_no_dispute_window() {
     answer_close_after_clock_step(0, true);
+}
+
+#[test]
+fn correction_of_a_stopped_ledger_clock_shortens_no_dispute_window() {
+    answer_close_after_clock_step(0, false);
 }
 
 #[test]

@@ -6,14 +6,16 @@ use meshpay_protocol::{Amount, NodeKey};
 
 use crate::error::RequestError;
 use crate::limits::{MAX_NOTE_BYTES, PAGE_SIZE};
-use crate::records::{RecordKey, Stage};
-use crate::state::Ledger;
-use crate::wire::{AccountSummary, Adjustment, AdjustmentKind, Cause, Deposit, Entry, Statement};
+use crate::records::{Channel, RecordKey, Stage};
+use crate::state::LedgerState;
+use crate::wire::{
+    AccountSummary, Adjustment, AdjustmentKind, Audit, Cause, Deposit, Entry, Statement,
+};
 
-impl Ledger {
+impl LedgerState {
     /// Credits an account once per deposit id, and returns its balance. The caller authenticates
     /// the operator.
-    pub fn deposit(&mut self, deposit: Deposit) -> Result<Amount, RequestError> {
+    pub(crate) fn apply_deposit(&mut self, deposit: Deposit) -> Result<Amount, RequestError> {
         check_amount(deposit.amount)?;
         if !deposit.account.is_valid() || self.is_address_taken(&deposit.account) {
             return Err(RequestError::InvalidAccount);
@@ -34,7 +36,10 @@ impl Ledger {
 
     /// Applies a withdrawal or a correction once per id, and returns the account's balance. The caller
     /// authenticates the operator.
-    pub fn adjust(&mut self, adjustment: &Adjustment) -> Result<Amount, RequestError> {
+    pub(crate) fn apply_adjustment(
+        &mut self,
+        adjustment: &Adjustment,
+    ) -> Result<Amount, RequestError> {
         let Adjustment { id, account, amount, kind, ref note } = *adjustment;
         check_amount(amount)?;
         if note.len() > MAX_NOTE_BYTES {
@@ -65,6 +70,22 @@ impl Ledger {
         self.adjustments.insert(id, adjustment.clone());
         self.mark_changed(RecordKey::Adjustment(id));
         Ok(self.get_balance(&account))
+    }
+
+    /// Sums all money. It takes time linear in the size of the ledger.
+    pub fn audit(&self) -> Audit {
+        let is_closed = |channel: &&Channel| matches!(channel.stage, Stage::Closed(_));
+        let funded = self.channels.values().filter(|channel| !is_closed(channel));
+        Audit {
+            time: self.time,
+            supply: self.supply,
+            in_accounts: self.accounts.values().map(|account| account.balance).sum(),
+            in_channels: funded.map(|channel| channel.get_opening().sum_deposits()).sum(),
+            in_pending_locks: self.channels.values().map(Channel::sum_pending).sum(),
+            withdrawn: self.sum_adjustments(AdjustmentKind::Withdrawal),
+            credited: self.credited,
+            debited: self.sum_adjustments(AdjustmentKind::Debit),
+        }
     }
 
     /// The sum of all adjustments of `kind`.

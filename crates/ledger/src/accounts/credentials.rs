@@ -2,19 +2,24 @@
 //! channels to any number of new keys.
 
 use meshpay_base::NodeKind;
-use meshpay_protocol::{Credential, NodeKey};
+use meshpay_protocol::{Credential, Identity, NodeKey};
 
 use crate::records::RecordKey;
-use crate::state::Ledger;
+use crate::state::LedgerState;
 
-impl Ledger {
-    /// The credential of `key`, if the operator has made a deposit or opened a channel for it. Its
-    /// kind is that of its newest channel, and without a channel it is a phone.
-    pub fn issue_credential(&self, key: NodeKey) -> Option<Credential> {
+impl LedgerState {
+    /// The kind in the credential of `key`, if the operator has made a deposit or opened a channel for it:
+    /// that of its newest channel, and without a channel a phone.
+    pub(crate) fn find_credential_kind(&self, key: NodeKey) -> Option<NodeKind> {
         let parties = self.iter_channels(&key).flat_map(|it| it.get_opening().parties);
         let kind =
             parties.filter(|party| party.key == key).last().map_or(NodeKind::Phone, |it| it.kind);
-        self.enrolled_keys.contains(&key).then(|| Credential::issue(&self.identity, key, kind))
+        self.enrolled_keys.contains(&key).then_some(kind)
+    }
+
+    /// Signs the credential of `key` with the ledger's `identity`, if `key` gets one.
+    pub(crate) fn issue_credential(&self, key: NodeKey, identity: &Identity) -> Option<Credential> {
+        self.find_credential_kind(key).map(|kind| Credential::issue(identity, key, kind))
     }
 
     /// Enrolls a key of which no deposit is recorded.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::RequestError;
 use crate::records::RecordKey;
-use crate::state::Ledger;
+use crate::state::LedgerState;
 use crate::wire::{Adjustment, CommandNonce};
 
 const MAX_STRANGER_COUNT: usize = 65_536;
@@ -19,7 +19,7 @@ pub struct SyncPosition {
     nonce: SyncNonce,
 }
 
-impl Ledger {
+impl LedgerState {
     pub(crate) fn get_last_sync(&self, key: &NodeKey) -> Option<SyncPosition> {
         self.last_syncs.get(key).or_else(|| self.last_stranger_syncs.get(key)).copied()
     }
@@ -54,7 +54,11 @@ impl Ledger {
     }
 
     pub(crate) fn record_sync(&mut self, key: NodeKey, position: SyncPosition) {
-        if self.has_account(&key) {
+        if self.has_account(&key)
+            || self.proposers.contains_key(&key)
+            || self.last_syncs.contains_key(&key)
+        {
+            self.last_stranger_syncs.remove(&key);
             self.last_syncs.insert(key, position);
             self.mark_changed(RecordKey::LastSync(key));
         } else {
@@ -65,8 +69,8 @@ impl Ledger {
         }
     }
 
-    /// As [`adjust`](Self::adjust), for the command with `nonce`. Once rejected, that command stays so.
-    pub fn apply_adjustment_command(
+    /// As [`Self::apply_adjustment`], for the command with `nonce`. Once rejected, that command stays so.
+    pub(crate) fn apply_adjustment_command(
         &mut self,
         adjustment: &Adjustment,
         nonce: CommandNonce,
@@ -74,7 +78,7 @@ impl Ledger {
         if self.rejected_commands.contains(&nonce) {
             return Err(RequestError::Repeated);
         }
-        self.adjust(adjustment).inspect_err(|_| {
+        self.apply_adjustment(adjustment).inspect_err(|_| {
             self.rejected_commands.insert(nonce);
             self.mark_changed(RecordKey::RejectedCommand(nonce));
         })

@@ -2,32 +2,31 @@
 
 use std::collections::BTreeSet;
 
-use meshpay_base::Timestamp;
 use meshpay_protocol::ledger::{self as protocol, Agreement, Certificate, ProposalRefusal, Signed};
 use meshpay_protocol::limits::MAX_CHANNEL_COUNT;
 use meshpay_protocol::state::{Opening, Party, Side};
-use meshpay_protocol::{Amount, ChannelId, NodeKey, Signature};
+use meshpay_protocol::{Amount, ChannelId, Identity, NodeKey, Signature};
 use rayon::prelude::*;
 
 use crate::error::{ActionError, RequestError};
 use crate::limits::{MAX_AGREEMENT_COUNT, MAX_LISTED_PROPOSAL_COUNT, MAX_PROPOSAL_COUNT};
 use crate::records::{Channel, Proposal, RecordKey, Stage};
-use crate::state::Ledger;
+use crate::state::{LedgerState, remove_from_index};
 use crate::wire::{Cause, Provisioned};
 
-impl Ledger {
+impl LedgerState {
     /// Funds both deposits of each agreement with new money and opens its channel, unless it
     /// exists. The caller authenticates the operator. Signatures are processed in parallel.
-    pub fn provision(
+    pub(crate) fn provision_channels(
         &mut self,
-        now: Timestamp,
         agreements: &[Agreement],
+        identity: &Identity,
     ) -> Result<Provisioned, RequestError> {
         if agreements.len() > MAX_AGREEMENT_COUNT {
             return Err(RequestError::TooManyAgreements);
         }
-        self.advance_time(now);
-        let results: Vec<_> = agreements.par_iter().map(|each| self.certify(each)).collect();
+        let results: Vec<_> =
+            agreements.par_iter().map(|each| certify_agreement(each, identity)).collect();
         let mut certificates = Vec::with_capacity(results.len());
         for (index, result) in results.into_iter().enumerate() {
             let reject = |cause| RequestError::AgreementRejected { index, cause };
@@ -48,19 +47,9 @@ impl Ledger {
         }
         let parties = agreements.iter().flat_map(|agreement| agreement.opening.parties);
         let credentials = (BTreeSet::from_iter(parties.map(|party| party.key)).into_par_iter())
-            .filter_map(|key| Some((key, self.issue_credential(key)?)))
+            .filter_map(|key| Some((key, self.issue_credential(key, identity)?)))
             .collect();
         Ok(Provisioned { time: self.time, certificates, credentials })
-    }
-
-    fn certify(&self, agreement: &Agreement) -> Result<Certificate, ActionError> {
-        let digest = agreement.opening.to_digest();
-        for (party, signature) in agreement.opening.parties.iter().zip(&agreement.signatures) {
-            if !party.key.verify(&digest, signature) {
-                return Err(ActionError::InvalidSignature);
-            }
-        }
-        Ok(Certificate::sign_provisioned(&self.identity, agreement.clone()))
     }
 
     /// Records the requester's signature of `opening`, and opens the channel if it is the second.
@@ -69,6 +58,7 @@ impl Ledger {
         requester: NodeKey,
         opening: &Opening,
         signature: Signature,
+        identity: &Identity,
     ) -> Result<(), ActionError> {
         let side = opening.find_side(&requester).ok_or(ActionError::NotParty)?;
         if self.has_channel(opening) {
@@ -85,7 +75,7 @@ impl Ledger {
         };
         let mut signatures = [proposal.signature; 2];
         signatures[side] = signature;
-        self.open_channel(opening, signatures)
+        self.open_channel(opening, signatures, identity)
     }
 
     /// Opens the channel that the requester's peer proposes with `opening`. It never makes a proposal.
@@ -94,12 +84,13 @@ impl Ledger {
         requester: NodeKey,
         opening: &Opening,
         signature: Signature,
+        identity: &Identity,
     ) -> Result<(), ActionError> {
         let is_proposed = self.iter_proposals_to(&requester).any(|it| it.opening == *opening);
         if !is_proposed && !self.has_channel(opening) {
             return Err(ActionError::UnknownProposal(opening.to_channel_id()));
         }
-        self.agree(requester, opening, signature)
+        self.agree(requester, opening, signature, identity)
     }
 
     /// Opens the channel if the pair's proposals still give `opening`, and the peer has signed it. An
@@ -109,6 +100,7 @@ impl Ledger {
         requester: NodeKey,
         opening: &Opening,
         signature: Signature,
+        identity: &Identity,
     ) -> Result<(), ActionError> {
         let side = opening.find_side(&requester).ok_or(ActionError::NotParty)?;
         let peer = opening.parties[side.opposite()].key;
@@ -132,7 +124,7 @@ impl Ledger {
                 return Ok(());
             }
         };
-        self.open_channel(opening, signatures)
+        self.open_channel(opening, signatures, identity)
     }
 
     fn check_signed_opening(
@@ -155,11 +147,12 @@ impl Ledger {
         &mut self,
         opening: &Opening,
         signatures: [Signature; 2],
+        identity: &Identity,
     ) -> Result<(), ActionError> {
         opening.parties.iter().try_for_each(|party| self.check_deposit(party))?;
         self.charge_opening(opening)?;
         let agreement = Agreement { opening: opening.clone(), signatures };
-        self.fund_channel(Signed::sign(&self.identity, agreement));
+        self.fund_channel(Signed::sign(identity, agreement));
         Ok(())
     }
 
@@ -336,6 +329,13 @@ impl Ledger {
         }
     }
 
+    /// Removes the proposals of `proposer` from the index, before a record replaces its account.
+    pub(crate) fn unindex_proposals(&mut self, proposer: &NodeKey) {
+        for proposal in self.accounts.get(proposer).into_iter().flat_map(|it| &it.proposals) {
+            remove_from_index(&mut self.proposers, &proposal.recipient, proposer);
+        }
+    }
+
     fn remove_proposal(&mut self, proposer: NodeKey, recipient: NodeKey) {
         let Some(proposers) = self.proposers.get_mut(&recipient) else { return };
         proposers.remove(&proposer);
@@ -345,4 +345,17 @@ impl Ledger {
         }
         self.edit_account(proposer).proposals.retain(|proposal| proposal.recipient != recipient);
     }
+}
+
+fn certify_agreement(
+    agreement: &Agreement,
+    identity: &Identity,
+) -> Result<Certificate, ActionError> {
+    let digest = agreement.opening.to_digest();
+    for (party, signature) in agreement.opening.parties.iter().zip(&agreement.signatures) {
+        if !party.key.verify(&digest, signature) {
+            return Err(ActionError::InvalidSignature);
+        }
+    }
+    Ok(Certificate::sign_provisioned(identity, agreement.clone()))
 }

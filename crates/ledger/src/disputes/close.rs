@@ -1,8 +1,5 @@
 //! Closes, filed proofs and the claims on pending locks (C5, L1).
 
-use std::time::Duration;
-
-use meshpay_base::Timestamp;
 use meshpay_protocol::funding::FundingEntry;
 use meshpay_protocol::ledger::{Claim, Fences, LockOutcome, OfferedLocks, Outcome, Submission};
 use meshpay_protocol::limits::MAX_PART_COUNT;
@@ -10,19 +7,15 @@ use meshpay_protocol::state::{BootNonce, ChannelState, Operation, Side, SignedSt
 use meshpay_protocol::{Amount, ChannelId, Condition, LockReference, NodeKey, Proof};
 
 use crate::disputes::dispute::{Dispute, check_evidence, iter_proofs};
+use crate::disputes::downtime::get_refund_time;
 use crate::error::ActionError;
 use crate::filings::funding::list_claims;
 use crate::filings::quotas::{Filer, FilingSubject};
 use crate::records::{Channel, Filing, RecordKey, Stage};
-use crate::state::{Ledger, Timer};
+use crate::state::{LedgerState, Timer, remove_from_index};
 use crate::wire::Cause;
 
-/// The first time at which a filing is too late for `claim_expiry`.
-pub(crate) fn get_refund_time(claim_expiry: Timestamp) -> Timestamp {
-    claim_expiry + Duration::from_secs(1)
-}
-
-impl Ledger {
+impl LedgerState {
     /// Files the proofs and claims in `submission` and, unless the channel is closed, adds it to the
     /// dispute.
     pub(crate) fn submit(
@@ -241,6 +234,24 @@ impl Ledger {
             self.claimants.entry(lock.condition).or_default().insert(id);
         }
         self.index_funding_locks(id);
+    }
+
+    /// Undoes [`index_channel`](Self::index_channel), before a record or a statement replaces the channel.
+    pub(crate) fn unindex_channel(&mut self, id: ChannelId) {
+        let Some(channel) = self.channels.get(&id) else { return };
+        if let Stage::Disputed(dispute) = &channel.stage
+            && let Some(time) = dispute.ends_at
+        {
+            self.timers.remove(&(time, Timer::Channel(id)));
+        }
+        for lock in channel.iter_pending_locks() {
+            self.claim_timers
+                .remove(&(get_refund_time(lock.get_claim_expiry()), Timer::Channel(id)));
+            remove_from_index(&mut self.claimants, &lock.condition, &id);
+        }
+        for (location, condition) in self.list_open_funding_locks(id) {
+            self.unindex_funding_lock(location, &condition);
+        }
     }
 
     pub(crate) fn find_own_channel(

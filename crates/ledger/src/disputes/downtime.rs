@@ -1,31 +1,30 @@
-//! A long downtime or a restore of the ledger postpones the dispute windows and claim expiries that were running (L2).
+//! A downtime or a restore of the ledger postpones the dispute windows and claim expiries that were running (L2).
 
 use std::time::Duration;
 
 use meshpay_base::Timestamp;
 use meshpay_protocol::limits::{CLAIM_PERIOD, DISPUTE_WINDOW};
 
-use crate::limits::MAX_CLOCK_JUMP;
+use crate::limits::MAX_IDLE_GAP;
 use crate::records::RecordKey;
-use crate::state::Ledger;
+use crate::state::LedgerState;
 
-/// Twice the interval at which an idle server resumes, so that only a step of its clock exceeds it.
-const MAX_IDLE_GAP: Duration = Duration::from_secs(2 * 60 * 60);
+/// The first time at which a filing is too late for `claim_expiry`.
+pub(crate) fn get_refund_time(claim_expiry: Timestamp) -> Timestamp {
+    claim_expiry + Duration::from_secs(1)
+}
 
-impl Ledger {
-    /// As [`advance_time`](Self::advance_time), for a caller that has served no request since the
-    /// ledger's time. A gap above [`MAX_CLOCK_JUMP`] is recorded as a downtime. So is a step from a time that
-    /// was a lower bound: the windows that began at such a time have not had the stepped days.
-    pub fn resume_at(&mut self, now: Timestamp) {
-        let max_gap = if self.is_time_lower_bound { MAX_IDLE_GAP } else { MAX_CLOCK_JUMP };
-        if now - self.time > max_gap && !self.channels.is_empty() {
+impl LedgerState {
+    /// Records the gap until `now` as a downtime if it exceeds [`MAX_IDLE_GAP`]. A step of the clock counts too:
+    /// the windows that began before it have not had the stepped time.
+    pub(crate) fn record_downtime(&mut self, now: Timestamp) {
+        if now - self.time > MAX_IDLE_GAP && !self.channels.is_empty() {
             self.downtimes.insert(self.time, now);
-            self.mark_changed(RecordKey::Downtime(self.time));
+            self.mark_dirty(RecordKey::Downtime(self.time));
         }
-        self.advance_time(now);
     }
 
-    /// As [`resume_at`](Self::resume_at), for records that may lack the requests since the ledger's time.
+    /// As [`Self::record_downtime`], for records that may lack the requests since the ledger's time.
     /// The nodes get a whole dispute window to repeat them.
     pub(crate) fn resume_after_loss(&mut self, now: Timestamp) {
         let start = self.time;

@@ -2,21 +2,22 @@
 
 use std::collections::BTreeMap;
 
-use meshpay_protocol::NodeKey;
 use meshpay_protocol::codec::decode;
 use meshpay_protocol::ledger::{Action, CloseActions, CloseResult, Signed};
+use meshpay_protocol::{Identity, NodeKey};
 
 use crate::error::ActionError;
 use crate::limits::MAX_ACTION_COUNT;
 use crate::records::Stage;
-use crate::state::Ledger;
+use crate::state::LedgerState;
 
-impl Ledger {
+impl LedgerState {
     /// Applies the actions in `signed` as their signer's, up to the first that fails.
     pub(crate) fn apply_forwarded(
         &mut self,
         requester: NodeKey,
         signed: &Signed<CloseActions>,
+        identity: &Identity,
     ) -> Result<(), ActionError> {
         let id = signed.body.channel;
         let (channel, side) = self.find_own_channel(&requester, id)?;
@@ -35,7 +36,7 @@ impl Ledger {
                 && signed.verify()
         });
         let actions = actions.ok_or(ActionError::InvalidForward(id))?;
-        actions.iter().try_for_each(|action| self.apply_action(signed.signer, action))
+        actions.iter().try_for_each(|action| self.apply_action(signed.signer, action, identity))
     }
 
     /// The result of each closed channel of `requester` for which `actions` hold its peer's.
@@ -43,7 +44,7 @@ impl Ledger {
         &self,
         requester: &NodeKey,
         actions: &[Action],
-    ) -> Vec<Signed<CloseResult>> {
+    ) -> Vec<CloseResult> {
         let nonces = BTreeMap::from_iter(actions.iter().filter_map(|action| match action {
             Action::Forward(signed) => Some((signed.body.channel, signed.body.boot_nonce)),
             _ => None,
@@ -67,6 +68,6 @@ impl Ledger {
                 fences,
             })
         });
-        results.map(|result| Signed::sign(&self.identity, result)).collect()
+        results.collect()
     }
 }

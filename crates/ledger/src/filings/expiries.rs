@@ -10,13 +10,13 @@ use meshpay_protocol::ledger::{Claim, ExpiredLocks, Signed};
 use meshpay_protocol::limits::CLAIM_PERIOD;
 use meshpay_protocol::{Amount, Lock, NodeKey};
 
-use crate::disputes::close::get_refund_time;
+use crate::disputes::downtime::get_refund_time;
 use crate::error::ActionError;
 use crate::records::{RecordKey, Stage};
 use crate::recovery::lost_releases::iter_ended_locks;
-use crate::state::Ledger;
+use crate::state::LedgerState;
 
-impl Ledger {
+impl LedgerState {
     /// Who gets the amount of `lock`, or `None` while it is pending. The result is the same on every hop,
     /// and never changes once it is present.
     pub(crate) fn find_claim(&self, lock: &Lock) -> Option<Claim> {
@@ -92,7 +92,11 @@ impl Ledger {
             .or(self.claims.get(condition))
     }
 
-    pub(crate) fn sign_expired_locks(&self, account: &NodeKey) -> Option<Signed<ExpiredLocks>> {
+    pub(crate) fn sign_expired_locks(
+        &self,
+        account: &NodeKey,
+        identity: &meshpay_protocol::Identity,
+    ) -> Option<Signed<ExpiredLocks>> {
         let mut elements = BTreeSet::new();
         for channel in self.iter_channels(account) {
             let Stage::Closed(outcome) = &channel.stage else { continue };
@@ -109,7 +113,7 @@ impl Ledger {
                 elements.insert((ExpiredLocks::hash_funding_condition(condition), total));
             }
         }
-        (!elements.is_empty()).then(|| Signed::sign(&self.identity, ExpiredLocks(elements)))
+        (!elements.is_empty()).then(|| Signed::sign(identity, ExpiredLocks(elements)))
     }
 
     /// Stores the expiries in `signed`. On every channel, it refunds their pending ordinary locks and pays

@@ -15,12 +15,12 @@ use meshpay_protocol::state::{Side, SignedState};
 use meshpay_protocol::{Amount, ChannelId, NodeKey};
 use rayon::prelude::*;
 
-use crate::disputes::close::get_refund_time;
+use crate::disputes::downtime::get_refund_time;
 use crate::error::ActionError;
 use crate::filings::quotas::{Filer, FilingSubject};
 use crate::limits::MAX_ACTION_COUNT;
 use crate::records::{RecordKey, Stage};
-use crate::state::{Ledger, Timer};
+use crate::state::{LedgerState, Timer, remove_from_index};
 
 /// The fewest claims that are worth a thread.
 const MIN_PARALLEL_CLAIM_COUNT: usize = 64;
@@ -42,7 +42,7 @@ pub(crate) fn list_claims(signer: Side, evidence: &SignedState) -> Vec<ClaimFili
     redeemed.chain(redeeming).collect()
 }
 
-impl Ledger {
+impl LedgerState {
     pub(crate) fn file_claim(
         &mut self,
         requester: NodeKey,
@@ -227,7 +227,10 @@ impl Ledger {
         }
     }
 
-    fn list_open_funding_locks(&self, id: ChannelId) -> Vec<(FundingLocation, FundingCondition)> {
+    pub(crate) fn list_open_funding_locks(
+        &self,
+        id: ChannelId,
+    ) -> Vec<(FundingLocation, FundingCondition)> {
         let Stage::Closed(outcome) = &self.channels[&id].stage else { return Vec::new() };
         let locks = Side::BOTH.into_iter().flat_map(|offerer| {
             let open = outcome.funding[offerer].iter().filter(|(_, entry)| !entry.is_ended);
@@ -267,12 +270,18 @@ impl Ledger {
         self.edit_outcome(id).funding[offerer].insert(index, new);
         self.pay_party(id, offerer.opposite(), payout);
         self.pay_party(id, offerer, refund);
-        if is_ended && let Some(locations) = self.funding_locks.get_mut(&condition) {
-            self.claim_timers.remove(&make_timer(location, &condition));
-            if locations.remove(&location) && locations.is_empty() {
-                self.funding_locks.remove(&condition);
-            }
+        if is_ended {
+            self.unindex_funding_lock(location, &condition);
         }
+    }
+
+    pub(crate) fn unindex_funding_lock(
+        &mut self,
+        location: FundingLocation,
+        condition: &FundingCondition,
+    ) {
+        self.claim_timers.remove(&make_timer(location, condition));
+        remove_from_index(&mut self.funding_locks, condition, &location);
     }
 }
 

@@ -13,7 +13,7 @@ use crate::limits::{
     BASE_FILING_QUOTA, FILING_QUOTA_PER_LOCK, QUOTA_PERIOD, UNENROLLED_OPENING_QUOTA,
 };
 use crate::records::Stage;
-use crate::state::Ledger;
+use crate::state::LedgerState;
 
 /// The use of each quota in the current period. It is not stored, so a restart begins a new period.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -80,7 +80,7 @@ impl FilingSubject<'_> {
     }
 }
 
-impl Ledger {
+impl LedgerState {
     /// Counts a new record about `subject` against a quota of `filer`, unless a pending lock waits for it.
     pub(crate) fn charge_filing(
         &mut self,
@@ -133,7 +133,7 @@ impl Ledger {
     }
 
     fn try_charge(&mut self, quota: Quota, limit: u64) -> bool {
-        let Some(quotas) = &mut self.quotas else { return true };
+        let quotas = &mut self.quotas;
         let period_index = self.time.0 / QUOTA_PERIOD.as_secs();
         if quotas.period_index != period_index {
             *quotas = Quotas { period_index, counts: BTreeMap::new() };

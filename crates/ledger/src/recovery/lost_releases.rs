@@ -11,10 +11,10 @@ use meshpay_protocol::limits::DISPUTE_WINDOW;
 use meshpay_protocol::state::{Opening, Side};
 use meshpay_protocol::{Amount, ChannelId, NodeKey};
 
-use crate::disputes::close::get_refund_time;
+use crate::disputes::downtime::get_refund_time;
 use crate::filings::funding::FundingLocation;
 use crate::records::{RecordKey, Stage};
-use crate::state::{Ledger, Timer};
+use crate::state::{LedgerState, Timer};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct RestoreConfirmations {
@@ -53,7 +53,7 @@ fn hash_received_lock(id: ChannelId, entry: &LockOutcome) -> Digest {
     )
 }
 
-impl Ledger {
+impl LedgerState {
     /// The time of the last loss of a revision, or of a copy that the operator has not accepted yet.
     fn get_last_restore_time(&self) -> Option<Timestamp> {
         self.revisions.accepted_loss_time.max(self.revisions.copy_time)

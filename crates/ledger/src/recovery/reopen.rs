@@ -10,13 +10,13 @@ use meshpay_protocol::state::{Opening, Side};
 
 use crate::error::ActionError;
 use crate::records::{Channel, RecordKey, Stage};
-use crate::state::Ledger;
+use crate::state::LedgerState;
 use crate::wire::Cause;
 
 /// The statements of each kind in one view. Each costs a signature.
 const MAX_STATEMENT_COUNT: usize = 256;
 
-impl Ledger {
+impl LedgerState {
     /// Opens the channel of `reopening` again after a loss of records. An opening that is not possible
     /// yet is no error: the requester repeats it at every sync, and a rejection would delay its other actions.
     pub(crate) fn reopen_channel(
@@ -106,6 +106,7 @@ impl Ledger {
     pub(crate) fn sign_skipped_generations(
         &self,
         account: &NodeKey,
+        identity: &meshpay_protocol::Identity,
     ) -> Vec<Signed<SkippedGenerations>> {
         if self.get_loss_time().is_none() {
             return Vec::new();
@@ -120,7 +121,7 @@ impl Ledger {
             }
         }
         let newest = statements.into_iter().rev().take(MAX_STATEMENT_COUNT);
-        newest.map(|statement| Signed::sign(&self.identity, statement)).collect()
+        newest.map(|statement| Signed::sign(identity, statement)).collect()
     }
 
     /// A statement for each closed channel of `requester` whose close is among `actions`.
@@ -128,6 +129,7 @@ impl Ledger {
         &self,
         requester: &NodeKey,
         actions: &[Action],
+        identity: &meshpay_protocol::Identity,
     ) -> Vec<Signed<ClosedChannel>> {
         let ids = BTreeSet::from_iter(actions.iter().filter_map(|action| match action {
             Action::Submit { channel, .. } => Some(*channel),
@@ -143,7 +145,7 @@ impl Ledger {
             .filter(|(opening, ..)| self.is_funded_from_accounts(opening))
             .map(|(opening, outcome, submitted_ranks)| {
                 let (opening, outcome) = (opening.clone(), outcome.clone());
-                Signed::sign(&self.identity, ClosedChannel { opening, outcome, submitted_ranks })
+                Signed::sign(identity, ClosedChannel { opening, outcome, submitted_ranks })
             })
             .collect()
     }

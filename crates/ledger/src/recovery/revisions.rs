@@ -7,11 +7,11 @@ use meshpay_protocol::codec::Digest;
 use meshpay_protocol::ledger::Revision;
 
 use crate::records::RecordKey;
-use crate::state::Ledger;
+use crate::state::LedgerState;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Revisions {
-    /// Absent until [`Ledger::start_run`].
+    /// Absent until [`Operation::StartRun`](crate::Operation::StartRun).
     pub run_id: Option<u64>,
     /// The last revision of each run that changed a record.
     pub by_run: BTreeMap<u64, Revision>,
@@ -20,7 +20,7 @@ pub(crate) struct Revisions {
     pub accepted_loss_time: Option<Timestamp>,
     /// The same for a loss that no revision shows. A missing revision still stops the ledger.
     pub declared_loss_time: Option<Timestamp>,
-    /// See [`Ledger::get_copy_marker`].
+    /// See [`LedgerState::get_copy_marker`].
     pub copy_marker: Option<Digest>,
     /// When the ledger last started on a copy. It pays no withdrawal until the operator accepts that.
     pub copy_time: Option<Timestamp>,
@@ -46,7 +46,7 @@ impl Revisions {
     }
 }
 
-impl Ledger {
+impl LedgerState {
     /// The revision of the last change.
     pub fn get_revision(&self) -> Option<Revision> {
         self.revisions.latest

@@ -14,16 +14,17 @@ use crate::limits::{
     MAX_SCANNED_SECRET_COUNT,
 };
 use crate::records::RecordKey;
-use crate::state::Ledger;
+use crate::state::LedgerState;
 
-impl Ledger {
+impl LedgerState {
     /// Stores the first valid filing of each key, and replaces it with the first that has a receipt.
     pub(crate) fn file_secrets(
         &mut self,
         requester: NodeKey,
         request: &EncryptedRequest,
+        identity: &meshpay_protocol::Identity,
     ) -> Result<(), ActionError> {
-        let secrets = request.decrypt(&self.identity, &requester).filter(EncryptedSecrets::verify);
+        let secrets = request.decrypt(identity, &requester).filter(EncryptedSecrets::verify);
         let secrets = secrets.ok_or(ActionError::InvalidProof)?;
         let stored = self.filed_secrets.get(&secrets.key).map(|(_, it)| it.has_receipt());
         if stored < Some(secrets.has_receipt()) {
@@ -41,12 +42,13 @@ impl Ledger {
         &self,
         requester: &NodeKey,
         actions: &[Action],
+        identity: &meshpay_protocol::Identity,
     ) -> SecretAnswer {
         let request = actions.iter().take(MAX_ACTION_COUNT).find_map(|action| match action {
             Action::QuerySecrets(request) if self.has_account(requester) => Some(request),
             _ => None,
         });
-        let Some(query) = request.and_then(|it| it.decrypt(&self.identity, requester)) else {
+        let Some(query) = request.and_then(|it| it.decrypt(identity, requester)) else {
             return SecretAnswer::default();
         };
         let filings = self.list_matching_secrets(&query);

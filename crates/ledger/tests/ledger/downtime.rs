@@ -18,9 +18,14 @@ fn pass_downtime(fixture: &mut Fixture, [start_day, end_day]: [u32; 2]) {
 }
 
 #[test]
-fn dispute_window_excludes_each_downtime_above_seven_days() {
-    for (downtimes, end_day) in [(&[[1, 8]][..], 30), (&[[1, 61]], 90), (&[[1, 61], [80, 90]], 100)]
-    {
+fn dispute_window_excludes_each_downtime() {
+    for (downtimes, end_day) in [
+        (&[[1, 1]][..], 30),
+        (&[[1, 2]], 31),
+        (&[[1, 8]], 37),
+        (&[[1, 61]], 90),
+        (&[[1, 61], [80, 90]], 100),
+    ] {
         let (mut fixture, ends_at) = (Fixture::open(), START + end_day * DAY);
         fixture.submit(A, &fixture.build_state(&[]), None);
         downtimes.iter().for_each(|days| pass_downtime(&mut fixture, *days));
@@ -32,6 +37,17 @@ fn dispute_window_excludes_each_downtime_above_seven_days() {
         assert!(matches!(status, LedgerStatus::Disputed(it) if it.ends_at == Some(ends_at)));
         fixture.set_time(ends_at);
         fixture.assert_payouts([DEPOSIT; 2]);
+    }
+}
+
+#[test]
+fn gap_is_a_downtime_only_above_two_hours() {
+    for (gap_s, delay_s) in [(7200, 0), (7201, 7201)] {
+        let mut fixture = Fixture::open();
+        fixture.submit(A, &fixture.build_state(&[]), None);
+        fixture.ledger.resume_at(START + Duration::from_secs(gap_s));
+        let expected = START + 30 * DAY + Duration::from_secs(delay_s);
+        assert_eq!(fixture.ledger.get_next_deadline(), Some(expected));
     }
 }
 

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meshpay_base::Timestamp;
-use meshpay_ledger::Ledger;
 use meshpay_ledger::wire::{Request, Response, WIRE_VERSION};
+use meshpay_ledger::{Ledger, LedgerState};
 use meshpay_protocol::codec::{decode_versioned, encode_versioned};
 use meshpay_protocol::ledger::{Action, LedgerStatus};
 use meshpay_protocol::state::{BootNonce, ChannelState, Operation, Side};
@@ -94,7 +94,8 @@ fn apply_step(fixture: &mut Fixture, states: &mut Vec<ChannelState>, step: Step)
 proptest! {
     #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..ProptestConfig::default() })]
 
-    /// The second ledger is rebuilt from its stored records after every step.
+    /// The second ledger is rebuilt from its stored records after every step, and a follower
+    /// that applies only the changes must equal it.
     #[test]
     fn money_is_conserved_and_a_restart_changes_nothing(
         steps in prop::collection::vec(generate_step(), 1..30),
@@ -102,12 +103,16 @@ proptest! {
         let mut fixtures = [Fixture::open(), Fixture::open()];
         let mut states = [0, 1].map(|_| vec![fixtures[0].build_state(&[])]);
         let mut stored = BTreeMap::new();
+        let mut follower = LedgerState::load(create_identity(0).key(), []);
         for step in steps {
             for (fixture, states) in fixtures.iter_mut().zip(&mut states) {
                 apply_step(fixture, states, step.clone());
             }
-            stored.extend(fixtures[1].ledger.take_changes());
+            let changes = fixtures[1].ledger.take_changes();
+            follower.apply_changes(changes.iter().map(|(_, record)| record.clone()));
+            stored.extend(changes);
             fixtures[1].ledger = Ledger::restore(create_identity(0), stored.values().cloned());
+            prop_assert_eq!(&follower, &*fixtures[1].ledger);
             prop_assert_eq!(fixtures[0].sync(Side::A, vec![]), fixtures[1].sync(Side::A, vec![]));
         }
         for fixture in &mut fixtures {

@@ -63,7 +63,9 @@ fn assert_refund_after_claim_period(downtime_day_count: u32) {
         if (30..30 + downtime_day_count).contains(&day) {
             continue;
         }
-        world.resume_ledger();
+        if downtime_day_count > 0 && day == 30 + downtime_day_count {
+            world.resume_ledger();
+        }
         [RELAY_2, RELAY_1, PAYER].into_iter().for_each(|node| world.sync_ledger(node));
         world.run_until_stable(|packet| !packet.involves(PAYEE)).unwrap();
         if day == 89 {

@@ -1,0 +1,125 @@
+//! A ledger inside its caller's process, for simulations, models and tests.
+
+use std::ops::{Deref, DerefMut};
+
+use meshpay_base::Timestamp;
+use meshpay_protocol::ledger::{AccountView, Agreement, Signed, SyncRequest};
+use meshpay_protocol::{Amount, Credential, Identity, NodeKey};
+
+use crate::error::RequestError;
+use crate::operation::{LedgerTime, LogEntry, Operation, OperationResult, VerifiedRequest};
+use crate::records::{Record, RecordKey};
+use crate::state::LedgerState;
+use crate::wire::{Command, CommandNonce, CommandRequest, Deposit, Provisioned, Reply, Response};
+
+/// A [`LedgerState`] with its signing key, on a virtual clock. A method that takes `now` first runs the
+/// ledger until that time, without a downtime.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Ledger {
+    state: LedgerState,
+    identity: Identity,
+}
+
+impl Deref for Ledger {
+    type Target = LedgerState;
+
+    fn deref(&self) -> &LedgerState {
+        &self.state
+    }
+}
+
+impl DerefMut for Ledger {
+    fn deref_mut(&mut self) -> &mut LedgerState {
+        &mut self.state
+    }
+}
+
+impl Ledger {
+    /// Creates an empty ledger that signs with `identity`. See [`LedgerState::new`].
+    pub fn new(identity: Identity) -> Self {
+        Self { state: LedgerState::new(identity.key()), identity }
+    }
+
+    /// Rebuilds a ledger from `records`. See [`LedgerState::load`].
+    pub fn restore(identity: Identity, records: impl IntoIterator<Item = Record>) -> Self {
+        Self { state: LedgerState::load(identity.key(), records), identity }
+    }
+
+    /// See [`LedgerState::take_changes`].
+    pub fn take_changes(&mut self) -> Vec<(RecordKey, Record)> {
+        self.state.take_changes()
+    }
+
+    /// Applies an entry with `operation` at the exact time `now`. A long gap is a downtime.
+    pub fn apply_operation(
+        &mut self,
+        now: Timestamp,
+        operation: Operation<'_>,
+    ) -> Result<OperationResult, RequestError> {
+        let time = LedgerTime { now, step_total_s: self.get_step_total_s(), is_lower_bound: false };
+        self.state.apply_entry(&LogEntry { time, operation }, &self.identity)
+    }
+
+    /// Signs the credential of `key`, if the operator has funded it.
+    pub fn issue_credential(&self, key: NodeKey) -> Option<Credential> {
+        self.state.issue_credential(key, &self.identity)
+    }
+
+    /// Runs the ledger until `now`.
+    pub fn advance_time(&mut self, now: Timestamp) {
+        self.apply_operation(now, Operation::AdvanceTime).expect("AdvanceTime cannot fail");
+    }
+
+    /// Restarts the ledger at `now`, after it has served no request since its last entry.
+    pub fn resume_at(&mut self, now: Timestamp) {
+        self.apply_operation(now, Operation::Tick).expect("Tick cannot fail");
+    }
+
+    /// Applies [`Operation::StartRun`].
+    pub fn start_run(&mut self, run_id: u64) {
+        let operation = Operation::StartRun { run_id };
+        self.apply_operation(self.get_time(), operation).expect("StartRun cannot fail");
+    }
+
+    /// Verifies and applies `request`, and returns the signed view.
+    pub fn handle_sync_request(
+        &mut self,
+        now: Timestamp,
+        request: &Signed<SyncRequest>,
+    ) -> Result<Signed<AccountView>, RequestError> {
+        let operation = Operation::Sync(VerifiedRequest::verify(request)?);
+        self.advance_time(now);
+        match self.apply_operation(now, operation)? {
+            OperationResult::View(view) => Ok(view.sign(&self.identity)),
+            result => unreachable!("a sync results in a view, not {result:?}"),
+        }
+    }
+
+    /// Applies `command` at the ledger's time, with a nonce that no rejected command has.
+    pub fn apply_command(&mut self, command: Command) -> Response {
+        let nonce = CommandNonce((self.rejected_commands.len() as u128).to_le_bytes());
+        let request = CommandRequest { command, nonce };
+        match self.apply_operation(self.get_time(), Operation::Command(&request))? {
+            OperationResult::Reply(reply) => Ok(reply),
+            result => unreachable!("a command results in a reply, not {result:?}"),
+        }
+    }
+
+    /// Applies [`Command::Deposit`], and returns the account's balance.
+    pub fn deposit(&mut self, deposit: Deposit) -> Result<Amount, RequestError> {
+        self.apply_command(Command::Deposit(deposit)).map(|_| self.get_balance(&deposit.account))
+    }
+
+    /// Applies [`Command::Provision`].
+    pub fn provision(
+        &mut self,
+        now: Timestamp,
+        agreements: &[Agreement],
+    ) -> Result<Provisioned, RequestError> {
+        self.advance_time(now);
+        match self.apply_command(Command::Provision(agreements.to_vec()))? {
+            Reply::Provisioned(provisioned) => Ok(provisioned),
+            reply => unreachable!("Command::Provision has the reply {reply:?}"),
+        }
+    }
+}

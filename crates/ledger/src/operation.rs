@@ -1,0 +1,215 @@
+//! The entries of the ledger's log, and the one function that applies them.
+
+use meshpay_base::Timestamp;
+use meshpay_protocol::ledger::{Action, Rejection, Signed, SyncRequest};
+use meshpay_protocol::{Identity, NodeKey};
+
+use crate::error::{ActionError, RequestError};
+use crate::limits::MAX_ACTION_COUNT;
+use crate::records::RecordKey;
+use crate::state::LedgerState;
+use crate::view::UnsignedView;
+use crate::wire::{Command, CommandRequest, Reply, Response};
+
+/// One input of [`LedgerState::apply_entry`].
+#[derive(Clone, Copy, Debug)]
+pub struct LogEntry<'a> {
+    pub time: LedgerTime,
+    pub operation: Operation<'a>,
+}
+
+/// One reading of the caller's clock.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LedgerTime {
+    /// The state ignores a value before its own time.
+    pub now: Timestamp,
+    /// The part of `now` that the clock took from the system clock without measuring it.
+    pub step_total_s: u64,
+    /// Whether the true time may be far after `now`.
+    pub is_lower_bound: bool,
+}
+
+/// What a [`LogEntry`] does after it has set the time. Except for [`AdvanceTime`](Self::AdvanceTime), a gap
+/// above [`MAX_IDLE_GAP`](crate::limits::MAX_IDLE_GAP) since the previous entry is a downtime.
+#[derive(Clone, Copy, Debug)]
+pub enum Operation<'a> {
+    /// Does nothing more. An idle server applies it at least hourly.
+    Tick,
+    /// States that the ledger has served requests since the previous entry. It is for virtual clocks.
+    AdvanceTime,
+    /// Gives the following changes revisions with `run_id`, which is random. It starts each process or term.
+    StartRun { run_id: u64 },
+    /// Applies an account holder's actions in order, and results in a view of the account.
+    Sync(VerifiedRequest<'a>),
+    /// Applies a command or answers a query. The caller has authenticated the operator.
+    Command(&'a CommandRequest),
+}
+
+/// A sync request with a valid signature.
+#[derive(Clone, Copy, Debug)]
+pub struct VerifiedRequest<'a>(&'a Signed<SyncRequest>);
+
+impl<'a> VerifiedRequest<'a> {
+    /// Checks the signature of `request`. This needs no state, so any thread can do it.
+    pub fn verify(request: &'a Signed<SyncRequest>) -> Result<Self, RequestError> {
+        if request.verify() { Ok(Self(request)) } else { Err(RequestError::InvalidSignature) }
+    }
+}
+
+/// What an [`Operation`] returns.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum OperationResult {
+    Done,
+    /// For [`Operation::Sync`].
+    View(Box<UnsignedView>),
+    /// For [`Operation::Command`].
+    Reply(Reply),
+}
+
+impl LedgerState {
+    /// Applies `entry`. Equal sequences of entries produce equal states and results. `identity` is the
+    /// ledger's, and signs the certificates that the state stores.
+    pub fn apply_entry(
+        &mut self,
+        entry: &LogEntry<'_>,
+        identity: &Identity,
+    ) -> Result<OperationResult, RequestError> {
+        assert_eq!(identity.key(), self.key, "identity has the ledger's key");
+        if let Operation::StartRun { run_id } = entry.operation {
+            self.revisions.run_id = Some(run_id);
+        }
+        if !matches!(entry.operation, Operation::AdvanceTime) {
+            self.record_downtime(entry.time.now);
+        }
+        self.set_time(entry.time);
+        match entry.operation {
+            Operation::Tick | Operation::AdvanceTime | Operation::StartRun { .. } => {}
+            Operation::Sync(VerifiedRequest(request)) => {
+                let view = self.apply_sync(request, identity)?;
+                return Ok(OperationResult::View(Box::new(view)));
+            }
+            Operation::Command(request) => {
+                return self.apply_command(request, identity).map(OperationResult::Reply);
+            }
+        }
+        Ok(OperationResult::Done)
+    }
+
+    fn set_time(&mut self, time: LedgerTime) {
+        self.is_time_lower_bound = time.is_lower_bound;
+        if std::mem::replace(&mut self.step_total_s, time.step_total_s) != time.step_total_s {
+            self.mark_dirty(RecordKey::StepTotal);
+        }
+        self.advance_time(time.now);
+    }
+
+    fn apply_sync(
+        &mut self,
+        request: &Signed<SyncRequest>,
+        identity: &Identity,
+    ) -> Result<UnsignedView, RequestError> {
+        let is_outdated = self.check_sync_order(request)?;
+        let (mut filed, mut rejections) = (Vec::new(), Vec::new());
+        for (action_index, action) in (0..).zip(&request.body.actions).take(MAX_ACTION_COUNT + 1) {
+            let result = if action_index as usize == MAX_ACTION_COUNT {
+                Err(ActionError::TooManyActions)
+            } else if is_outdated && action.changes_proposal() {
+                Err(ActionError::OutdatedSync)
+            } else {
+                self.apply_action(request.signer, action, identity)
+            };
+            match result {
+                Ok(()) => filed.extend(action.to_filing_digest()),
+                Err(error) => {
+                    rejections.push(Rejection { action_index, message: error.to_string() })
+                }
+            }
+        }
+        Ok(self.build_view(request, filed, rejections, identity))
+    }
+
+    fn apply_command(&mut self, request: &CommandRequest, identity: &Identity) -> Response {
+        match &request.command {
+            Command::Deposit(deposit) => self.apply_deposit(*deposit).map(Reply::Balance),
+            Command::Provision(agreements) => {
+                self.provision_channels(agreements, identity).map(Reply::Provisioned)
+            }
+            Command::Adjust(adjustment) => {
+                self.apply_adjustment_command(adjustment, request.nonce).map(Reply::Balance)
+            }
+            Command::CheckKey(key) => Ok(Reply::IsKnown(self.has_account(key))),
+            Command::ListAccounts(after) => Ok(Reply::Accounts(self.list_accounts(*after))),
+            Command::GetStatement(account, start_index) => {
+                self.get_statement(*account, *start_index).map(Reply::Statement)
+            }
+            Command::GetChannelList(account) => {
+                Ok(Reply::ChannelList(Box::new(self.build_channel_list(*account, identity))))
+            }
+            Command::Audit => Ok(Reply::Audit(self.audit())),
+            // A server with test controls handles these itself.
+            Command::AdvanceClock(_) | Command::SetReachable(_) => {
+                Err(RequestError::TestControlsDisabled)
+            }
+        }
+    }
+
+    pub(crate) fn apply_action(
+        &mut self,
+        requester: NodeKey,
+        action: &Action,
+        identity: &Identity,
+    ) -> Result<(), ActionError> {
+        match action {
+            Action::Open { opening, signature } => {
+                self.agree(requester, opening, *signature, identity)
+            }
+            Action::Answer { opening, signature } => {
+                self.answer_proposal(requester, opening, *signature, identity)
+            }
+            Action::Accept { opening, signature } => {
+                self.accept_proposal(requester, opening, *signature, identity)
+            }
+            Action::Refuse { channel, refusal } => {
+                self.refuse_proposal(requester, *channel, *refusal)
+            }
+            Action::Reopen(reopening) => self.reopen_channel(requester, reopening),
+            _ if !self.accounts.contains_key(&requester) => Err(ActionError::UnknownAccount),
+            Action::Withdraw { channel } => self.withdraw_proposal(requester, *channel),
+            Action::Submit { channel, submission } => self.submit(requester, *channel, submission),
+            Action::FileClose { condition, close } => self.file_close(requester, condition, close),
+            Action::FileClaim { condition, claim } => self.file_claim(requester, condition, claim),
+            Action::FileCommit { condition, commit } => {
+                self.file_commit(requester, condition, commit)
+            }
+            Action::FileState { channel, evidence, .. } => {
+                self.file_state(requester, *channel, evidence)
+            }
+            Action::QueryFilings { .. } | Action::QuerySecrets(_) => Ok(()),
+            Action::End { channel, index, claim } => {
+                self.end_funding_lock(requester, *channel, *index, claim.as_ref())
+            }
+            Action::FileProof { condition, proof } => {
+                self.check_proof(condition, proof)?;
+                self.file_proof(requester, *condition, proof)
+            }
+            Action::Settle { channel, index, proof } => {
+                self.settle_lock(requester, *channel, *index, proof)
+            }
+            Action::SettleAll { proofs } => self.settle_all_locks(requester, proofs),
+            Action::FileAllClaims { claims } => self.file_all_claims(requester, claims),
+            Action::ConfirmRestore { restore_time, ends } => {
+                self.confirm_restore(requester, *restore_time, ends);
+                Ok(())
+            }
+            Action::RestoreExpiries(signed) => self.restore_expiries(signed),
+            Action::FileSecrets(request) => self.file_secrets(requester, request, identity),
+            Action::Forward(signed) => self.apply_forwarded(requester, signed, identity),
+            Action::Release { channel, index, boot_nonce } => {
+                self.release_lock(requester, *channel, *index, *boot_nonce)
+            }
+            Action::Fence { channel, previous, boot_nonce } => {
+                self.fence_channel(requester, *channel, *previous, *boot_nonce)
+            }
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! What the ledger tells an account holder. The state builds it, and the caller signs it.
+
+use std::collections::BTreeSet;
+
+use meshpay_base::{NodeKind, Timestamp};
+use meshpay_protocol::codec::Digest;
+use meshpay_protocol::ledger::{
+    AccountView, ChannelList, CloseResult, LedgerStatus, ListedChannel, Rejection, Revision,
+    Signed, SyncRequest,
+};
+use meshpay_protocol::{Credential, Identity, NodeKey};
+
+use crate::state::LedgerState;
+
+/// An [`AccountView`] before its signatures.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct UnsignedView {
+    /// Its fields with a signature of their own are empty.
+    view: AccountView,
+    credential_kind: Option<NodeKind>,
+    revision: Option<Revision>,
+    close_results: Vec<CloseResult>,
+}
+
+impl UnsignedView {
+    /// Whether the ledger has an account for the requester.
+    pub fn has_account(&self) -> bool {
+        self.view.balance.is_some()
+    }
+
+    /// Signs the view and its parts with the ledger's `identity`. This needs no state, so any thread can do it.
+    pub fn sign(self, identity: &Identity) -> Signed<AccountView> {
+        let Self { mut view, credential_kind, revision, close_results } = self;
+        view.credential =
+            credential_kind.map(|kind| Credential::issue(identity, view.account, kind));
+        view.revision = revision.map(|revision| Signed::sign(identity, revision));
+        view.close_results =
+            close_results.into_iter().map(|it| Signed::sign(identity, it)).collect();
+        Signed::sign(identity, view)
+    }
+}
+
+impl LedgerState {
+    /// Builds the answer to `request`, whose actions have resulted in `filed` and `rejections`.
+    pub(crate) fn build_view(
+        &self,
+        request: &Signed<SyncRequest>,
+        filed: Vec<Digest>,
+        rejections: Vec<Rejection>,
+        identity: &Identity,
+    ) -> UnsignedView {
+        let mut channels = self.list_channels(&request.signer);
+        prune_funding(&mut channels, &request.body.known_funding);
+        let ids = self.accounts.get(&request.signer).into_iter().flat_map(|it| &it.channels);
+        let fences = ids.clone().filter_map(|id| Some((*id, *self.fences.get(id)?)));
+        let ranks = ids.filter_map(|id| Some((*id, *self.submitted_ranks.get(id)?)));
+        let view = AccountView {
+            account: request.signer,
+            nonce: request.body.nonce,
+            time: self.time,
+            balance: self.accounts.get(&request.signer).map(|account| account.balance),
+            credential: None,
+            channels,
+            submitted_ranks: ranks.collect(),
+            fences: fences.collect(),
+            close_results: Vec::new(),
+            proposals: self.list_proposals(&request.signer),
+            filed,
+            funding_filings: self.answer_filing_queries(&request.body.actions),
+            secrets: self.answer_secret_query(&request.signer, &request.body.actions, identity),
+            rejections,
+            sequence: self.get_last_sync(&request.signer).map_or(0, |it| it.sequence),
+            revision: None,
+            loss_time: self.get_loss_time(),
+            is_time_lower_bound: self.is_time_lower_bound,
+            running_time: Timestamp(self.time.0.saturating_sub(self.step_total_s)),
+            expired_locks: self.sign_expired_locks(&request.signer, identity),
+            skipped_generations: self.sign_skipped_generations(&request.signer, identity),
+            closed_channels: self.sign_closed_channels(
+                &request.signer,
+                &request.body.actions,
+                identity,
+            ),
+            restore_time: self.get_restore_time(),
+        };
+        UnsignedView {
+            view,
+            credential_kind: self.find_credential_kind(request.signer),
+            revision: self.get_revision(),
+            close_results: self.list_close_results(&request.signer, &request.body.actions),
+        }
+    }
+
+    /// Builds the channel list with which a new node of `account` needs no sync.
+    pub(crate) fn build_channel_list(&self, account: NodeKey, identity: &Identity) -> ChannelList {
+        ChannelList {
+            ledger_key: Some(self.key),
+            ledger_time: self.time,
+            account_balance: self.get_balance(&account),
+            channels: self.list_channels(&account),
+            credential: self.issue_credential(account, identity),
+            ..ChannelList::default()
+        }
+    }
+}
+
+/// Prunes each funding set in `channels` whose root hash is one of `known`.
+fn prune_funding(channels: &mut [ListedChannel], known: &[Digest]) {
+    let known = BTreeSet::from_iter(known);
+    for channel in channels {
+        let LedgerStatus::Closed(outcome) = &mut channel.status else { continue };
+        for set in &mut outcome.funding {
+            if set.get_digest().is_some_and(|digest| known.contains(&digest)) {
+                *set = set.to_pruned();
+            }
+        }
+    }
+}
