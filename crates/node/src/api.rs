@@ -1,8 +1,10 @@
 //! What a wallet asks of its node, and what it is told.
 
 pub(crate) mod fee_limit;
+mod funds;
 pub(crate) mod io;
 pub(crate) mod output_queue;
+mod rejection;
 
 use std::time::Duration;
 
@@ -19,10 +21,12 @@ pub use meshpay_protocol::{
 };
 pub use meshpay_routing::Quote;
 
+pub use self::funds::{Funds, PeerFunds};
+pub use self::rejection::{Rejection, RejectionCounts};
 use crate::ReservationOptions;
 pub use crate::api::fee_limit::get_fee_limit;
-pub use crate::payments::funds::{Funds, PeerFunds};
-pub use crate::peers::contacts::{InvoiceQuery, Reachability};
+pub use crate::peers::contacts::Reachability;
+pub use crate::peers::echo::InvoiceQuery;
 pub use crate::peers::paid_ids::PaidIdQuery;
 
 /// The most entries that one [`Request::ListHistory`] or [`Request::ListInvoices`] returns.
@@ -324,6 +328,8 @@ pub struct Statistics {
     pub payment_message_bytes: u64,
     /// Messages that did not decrypt, decode or verify, or exceeded a rate limit.
     pub rejected_message_count: u64,
+    /// All dropped messages, by reason.
+    pub rejection_counts: RejectionCounts,
     pub commit_count: u64,
 }
 

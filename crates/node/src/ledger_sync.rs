@@ -2,16 +2,17 @@
 
 use std::time::Duration;
 
-use meshpay_base::{Instant, Now};
-use meshpay_protocol::ledger::{AccountView, Action, ProposalRefusal, Signed, SyncNonce};
+use meshpay_base::Instant;
+use meshpay_protocol::ledger::{
+    AccountView, Action, ProposalRefusal, Signed, SyncNonce, SyncRequest,
+};
 use meshpay_protocol::state::Opening;
 use meshpay_protocol::{
-    Amount, Engine, NodeKey, ProposalView, RequestError, Store, StoreError, ViewError,
+    Amount, Context, Engine, NodeKey, ProposalView, RequestError, StoreError, ViewError,
 };
 
 use crate::api::ApiError;
-use crate::api::io::{Output, RequestId};
-use crate::scope::Scope;
+use crate::api::io::{RequestId, SyncError};
 
 /// The least time between two syncs that no client asked for.
 const MIN_INTERVAL: Duration = Duration::from_millis(250);
@@ -42,6 +43,9 @@ type RunningRequest = (RequestId, LedgerRequest, Option<u32>);
 
 #[derive(Debug)]
 pub(crate) struct LedgerSync {
+    own_key: NodeKey,
+    /// The time between two syncs while the ledger answers.
+    interval: Duration,
     next_at: Instant,
     earliest_at: Instant,
     /// When a client or the engine last asked for a sync.
@@ -60,8 +64,10 @@ pub(crate) struct LedgerSync {
 }
 
 impl LedgerSync {
-    pub fn new(now: Instant) -> Self {
+    pub fn new(now: Instant, own_key: NodeKey, interval: Duration) -> Self {
         Self {
+            own_key,
+            interval,
             next_at: now,
             earliest_at: now,
             requested_at: now,
@@ -90,24 +96,28 @@ impl LedgerSync {
         self.running.is_none().then_some(self.next_at)
     }
 
-    pub fn start_due_sync(&mut self, scope: &mut Scope, now: Instant) {
+    /// Returns the request for the ledger, if a sync is due.
+    pub fn start_due_sync(
+        &mut self,
+        engine: &mut Engine,
+        now: Instant,
+    ) -> Option<Box<Signed<SyncRequest>>> {
         if self.get_next_deadline().is_none_or(|deadline| now < deadline) {
-            return;
+            return None;
         }
         let (mut requests, mut actions) = (Vec::new(), Vec::new());
         let has_account = self.has_account.unwrap_or_else(|| {
-            scope.engine.get_certification().1.is_some()
-                || scope.engine.iter_channels().next().is_some()
+            engine.get_certification().1.is_some() || engine.iter_channels().next().is_some()
         });
         for (id, request) in std::mem::take(&mut self.waiting) {
-            let is_sendable = has_account || !needs_account(&request, scope.key);
-            let action = make_action(scope.engine, &request).filter(|_| is_sendable);
+            let is_sendable = has_account || !needs_account(&request, self.own_key);
+            let action = make_action(engine, &request).filter(|_| is_sendable);
             let action_index = action.is_some().then_some(actions.len() as u32);
             actions.extend(action);
             requests.push((id, request, action_index));
         }
         actions.extend(self.answers.iter().cloned());
-        let sync_request = scope.engine.prepare_sync(actions);
+        let sync_request = engine.prepare_sync(actions);
         self.forwarded_indices = (0..)
             .zip(&sync_request.body.actions)
             .filter_map(|(index, action)| matches!(action, Action::Forward(_)).then_some(index))
@@ -115,32 +125,31 @@ impl LedgerSync {
         self.running = Some((sync_request.body.nonce, requests));
         self.earliest_at = now + MIN_INTERVAL;
         self.next_at = now + MAX_RETRY_INTERVAL;
-        scope.outputs.push_when_durable(scope.engine, Output::Ledger(Box::new(sync_request)));
+        Some(Box::new(sync_request))
     }
 
     /// Applies the ledger's `answer`. Returns the outcome of each client request of the sync.
     pub fn finish_sync(
         &mut self,
-        scope: &mut Scope,
-        now: Now,
-        store: &dyn Store,
-        answer: Result<Box<Signed<AccountView>>, ApiError>,
+        engine: &mut Engine,
+        context: Context<'_>,
+        answer: Result<Box<Signed<AccountView>>, SyncError>,
     ) -> Result<Vec<RequestOutcome>, StoreError> {
         let Some((nonce, requests)) = self.running.take() else { return Ok(Vec::new()) };
         let view = match answer {
-            Ok(signed) => self.apply_view(scope, now, store, nonce, *signed)?,
-            Err(error) => Err(error),
+            Ok(signed) => self.apply_view(engine, context, nonce, *signed)?,
+            Err(error) => Err(error.into()),
         };
         if view.is_err() {
-            scope.call_engine(now, store, |engine, context| engine.handle_sync_failure(context));
+            engine.handle_sync_failure(context);
         }
-        self.schedule_sync(scope, now.monotonic, view.as_ref().ok());
+        self.schedule_sync(engine, context.now.monotonic, view.as_ref().ok());
         let mut outcomes = Vec::new();
         for (id, request, action_index) in requests {
-            let is_unsent = action_index.is_none() && needs_account(&request, scope.key);
+            let is_unsent = action_index.is_none() && needs_account(&request, self.own_key);
             match &view {
                 Ok(view) if is_unsent => match check_account(request, view) {
-                    Ok(request) => self.add_request(now.monotonic, id, request),
+                    Ok(request) => self.add_request(context.now.monotonic, id, request),
                     Err(error) => outcomes.push((id, Err(error))),
                 },
                 _ => outcomes
@@ -150,7 +159,7 @@ impl LedgerSync {
         // The view may have made a channel void since a waiting proposal was checked.
         for (id, request) in std::mem::take(&mut self.waiting) {
             let result = match &request {
-                LedgerRequest::Open(opening) => scope.engine.check_proposal(store, opening),
+                LedgerRequest::Open(opening) => engine.check_proposal(context.store, opening),
                 _ => Ok(()),
             };
             match result {
@@ -164,19 +173,16 @@ impl LedgerSync {
 
     fn apply_view(
         &mut self,
-        scope: &mut Scope,
-        now: Now,
-        store: &dyn Store,
+        engine: &mut Engine,
+        context: Context<'_>,
         nonce: SyncNonce,
         signed: Signed<AccountView>,
     ) -> Result<Result<AccountView, ApiError>, StoreError> {
-        let result = scope.call_engine(now, store, |engine, context| {
-            engine.handle_account_view(context, nonce, &signed)
-        });
+        let result = engine.handle_account_view(context, nonce, &signed);
         Ok(match result {
             Ok(()) => {
                 self.has_account = Some(signed.body.balance.is_some());
-                self.mismatch = scope.engine.is_restored().then(|| {
+                self.mismatch = engine.is_restored().then(|| {
                     format!("ledger {} has no account for this restored wallet", signed.signer)
                 });
                 Ok(signed.body)
@@ -189,7 +195,7 @@ impl LedgerSync {
         })
     }
 
-    fn schedule_sync(&mut self, scope: &mut Scope, now: Instant, view: Option<&AccountView>) {
+    fn schedule_sync(&mut self, engine: &mut Engine, now: Instant, view: Option<&AccountView>) {
         let Some(view) = view else {
             let interval = MIN_RETRY_INTERVAL.saturating_mul(1 << self.failure_count.min(8));
             self.failure_count += 1;
@@ -197,17 +203,17 @@ impl LedgerSync {
             return;
         };
         self.failure_count = 0;
-        let mut interval = Duration::from_secs(scope.config.ledger_interval_s);
+        let mut interval = self.interval;
         let has_own_rejection =
             view.rejections.iter().any(|it| !self.forwarded_indices.contains(&it.action_index));
         if has_own_rejection {
             // Repeating a rejected action at once would only be rejected again.
             self.earliest_at = now + MIN_RETRY_INTERVAL;
         }
-        let sent = std::mem::replace(&mut self.answers, scope.engine.answer_proposals());
+        let sent = std::mem::replace(&mut self.answers, engine.answer_proposals());
         if self.answers.iter().any(|answer| !sent.contains(answer)) {
             interval = Duration::ZERO;
-        } else if !has_own_rejection && scope.engine.is_awaiting_ledger() {
+        } else if !has_own_rejection && engine.is_awaiting_ledger() {
             let poll_interval = (now - self.requested_at) / POLL_DIVISOR;
             interval = interval.min(poll_interval.max(MIN_POLL_INTERVAL));
         }

@@ -1,46 +1,49 @@
 //! The state machine that joins the protocol engine, the router and the mesh.
 
-mod control;
 mod effects;
+mod funds;
 mod messages;
+mod quotes;
 mod requests;
+mod routes;
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use meshpay_base::{Instant, LinkId, Now};
+use meshpay_base::{Instant, Now};
 use meshpay_mesh::{Mesh, MeshConfig};
 use meshpay_protocol::codec::hash;
 use meshpay_protocol::ledger::{AccountView, ChannelList, Signed};
 use meshpay_protocol::limits::MAX_HOP_COUNT;
 use meshpay_protocol::{
-    ChannelId, ChannelPhase, Context, Engine, EngineConfig, Identity, NodeKey, ProposalView, Store,
-    StoreError,
+    ChannelId, ChannelPhase, Context, Engine, EngineConfig, Identity, NodeKey, PaymentId,
+    ProposalView, Store, StoreError,
 };
 use meshpay_routing::{Router, RouterConfig};
 
-use crate::api::io::{Input, Output};
+use self::quotes::{FirstQuotes, MAX_BATCH_COUNT, QuoteBatch};
+use crate::api::io::{Input, Output, SyncError};
 use crate::api::output_queue::OutputQueue;
-use crate::api::{ApiError, Response, Statistics};
+use crate::api::{Rejection, RejectionCounts, Response, Statistics};
 use crate::config::NodeConfig;
+use crate::context::NodeContext;
 use crate::fifo_map::FifoMap;
 use crate::ledger_sync::{LedgerRequest, LedgerSync};
-use crate::payments::pathfinding::{MeshRadio, Pathfinder};
-use crate::payments::probes::Probes;
-use crate::payments::quotes::{FirstQuotes, MAX_BATCH_COUNT, QuoteBatch};
+use crate::pathfinding::probes::Probes;
+use crate::pathfinding::{Pathfinder, RouteRequest, RouterAction};
+use crate::payments::reclaimer::{EchoTarget, FundsReclaimer, ReleaseContext, ReleaseEstimator};
 use crate::payments::waiters::Waiters;
-use crate::peers::admission::Policy;
+use crate::peers::PeerView;
 use crate::peers::channel_queries::ChannelQueries;
 use crate::peers::contacts::PeerProber;
 use crate::peers::control_sender::ControlSender;
+use crate::peers::echo::EchoRequest;
 use crate::peers::key_directory::KeyDirectory;
 use crate::peers::own_address::AddressBuilder;
 use crate::peers::paid_ids::PaidIdQueries;
-use crate::reservations::policy::{FundsReclaimer, PolicyDriver, ReleaseContext, ReleaseEstimator};
-use crate::reservations::{ReservationMessage, Reservations};
-use crate::scope::borrow_scope;
+use crate::reservations::Reservations;
+use crate::reservations::policy::PolicyDriver;
 use crate::transport::Transport;
-use crate::transport::message_sender::MessageSender;
 
 /// One boot of one node.
 ///
@@ -49,33 +52,34 @@ use crate::transport::message_sender::MessageSender;
 /// poll share one signature per channel and one commit. After a [`StoreError`] the node must be
 /// dropped.
 pub struct Node {
-    pub(crate) config: NodeConfig,
-    pub(crate) key: NodeKey,
+    config: NodeConfig,
+    key: NodeKey,
     pub(crate) engine: Engine,
-    pub(crate) mesh: Mesh,
-    pub(crate) pathfinder: Pathfinder,
-    pub(crate) transport: Transport,
-    pub(crate) waiters: Waiters,
-    pub(crate) ledger_sync: LedgerSync,
-    pub(crate) contacts: PeerProber,
-    pub(crate) paid_id_queries: PaidIdQueries,
-    pub(crate) quote_batches: FifoMap<u64, QuoteBatch, MAX_BATCH_COUNT>,
-    pub(crate) first_quotes: FirstQuotes,
-    pub(crate) reservations: Reservations,
-    pub(crate) channel_queries: ChannelQueries,
-    pub(crate) policy_driver: PolicyDriver,
+
+    pathfinder: Pathfinder,
+    transport: Transport,
+    waiters: Waiters,
+    ledger_sync: LedgerSync,
+    contacts: PeerProber,
+    paid_id_queries: PaidIdQueries,
+    quote_batches: FifoMap<u64, QuoteBatch, MAX_BATCH_COUNT>,
+    first_quotes: FirstQuotes,
+    reservations: Reservations,
+    channel_queries: ChannelQueries,
+    policy_driver: PolicyDriver,
     reclaimer: FundsReclaimer,
-    pub(crate) control_sender: ControlSender,
+    control_sender: ControlSender<RouterAction>,
     probes: Probes,
-    pub(crate) message_sender: MessageSender,
-    links: BTreeSet<LinkId>,
-    pub(crate) outputs: OutputQueue,
+    /// The searches of the payments that a voucher is expected to pay.
+    deferred_searches: BTreeMap<PaymentId, RouteRequest>,
+    outputs: OutputQueue,
     /// Whether an input arrived since the components last exchanged their outputs.
     needs_exchange: bool,
     /// The next deadline of everything but the mesh. Most inputs are frames to relay, which leave
     /// it as it is.
     payment_deadline: Option<Instant>,
-    counters: Statistics,
+    rejection_counts: RejectionCounts,
+    commit_count: u64,
 }
 
 impl Node {
@@ -117,7 +121,8 @@ impl Node {
             record_history: config.record_history,
             experiments: config.experiments.clone(),
         };
-        let admission = &Policy::new(&mesh, now.monotonic);
+        let contacts = PeerProber::default();
+        let admission = &PeerView::from_mesh(now.monotonic, &mesh, &contacts);
         let context = Context { now, store, admission };
         let engine = Engine::boot(
             context,
@@ -136,6 +141,8 @@ impl Node {
             policy_driver: PolicyDriver::load(
                 config.reservations,
                 identity.clone(),
+                kind,
+                config.funding.max_channel_percent,
                 &engine,
                 store,
                 now.monotonic,
@@ -143,32 +150,38 @@ impl Node {
             reclaimer: FundsReclaimer::default(),
             control_sender: ControlSender::new(address, keys),
             probes: Probes::new(identity.clone(), derive_seed("probes")),
-            transport: Transport::new(identity, engine.boot_nonce()),
+            transport: Transport::new(
+                now.monotonic,
+                mesh,
+                identity,
+                &engine,
+                Duration::from_millis(config.ack_delay_ms),
+            ),
             engine,
-            mesh,
             pathfinder: Pathfinder::new(router),
             waiters: Waiters::default(),
-            contacts: PeerProber::default(),
+            contacts,
             paid_id_queries: PaidIdQueries::default(),
             quote_batches: FifoMap::default(),
             first_quotes: FirstQuotes::default(),
-            ledger_sync: LedgerSync::new(now.monotonic),
+            ledger_sync: LedgerSync::new(
+                now.monotonic,
+                key,
+                Duration::from_secs(config.ledger_interval_s),
+            ),
             reservations: Reservations::default(),
             channel_queries: ChannelQueries::default(),
-            message_sender: MessageSender::new(
-                now.monotonic,
-                Duration::from_millis(config.ack_delay_ms),
-            ),
-            links: BTreeSet::new(),
+            deferred_searches: BTreeMap::new(),
             outputs: OutputQueue::default(),
             needs_exchange: true,
             payment_deadline: Some(now.monotonic),
-            counters: Statistics::default(),
+            rejection_counts: RejectionCounts::default(),
+            commit_count: 0,
             config,
         };
         // The engine reports its channels after the first commit, and a request may precede that.
         for peer in Vec::from_iter(node.engine.iter_channels().map(|it| it.peer.to_address())) {
-            borrow_scope!(node).announce_channel(now.monotonic, peer);
+            node.announce_channel(now.monotonic, peer);
         }
         Ok(node)
     }
@@ -183,16 +196,12 @@ impl Node {
         let instant = now.monotonic;
         match input {
             Input::LinkUp { link, kind, mtu_bytes } => {
-                self.links.insert(link);
-                self.mesh.handle_link_up(instant, link, kind, mtu_bytes);
+                self.transport.handle_link_up(instant, link, kind, mtu_bytes)
             }
-            Input::LinkDown { link } => {
-                self.links.remove(&link);
-                self.mesh.handle_link_down(instant, link);
-            }
-            Input::Frame { link, bytes } => self.mesh.handle_frame(instant, link, &bytes),
+            Input::LinkDown { link } => self.transport.handle_link_down(instant, link),
+            Input::Frame { link, bytes } => self.transport.handle_frame(instant, link, &bytes),
             Input::LinkDrained { link, frame_count } => {
-                self.mesh.handle_link_drained(instant, link, frame_count)
+                self.transport.handle_link_drained(instant, link, frame_count)
             }
             Input::Timeout => self.handle_timeout(now, store)?,
             Input::Request { id, request } => {
@@ -214,12 +223,7 @@ impl Node {
                 self.needs_exchange = true;
                 self.engine.finish_commit();
             }
-            Input::Ledger(answer) => {
-                self.finish_sync(now, store, answer.map_err(ApiError::LedgerUnreachable))?;
-            }
-            Input::LedgerUnconfirmed(cause) => {
-                self.finish_sync(now, store, Err(ApiError::LedgerUnconfirmed(cause)))?;
-            }
+            Input::Ledger(answer) => self.finish_sync(now, store, answer)?,
         }
         Ok(())
     }
@@ -228,16 +232,18 @@ impl Node {
         &mut self,
         now: Now,
         store: &dyn Store,
-        answer: Result<Box<Signed<AccountView>>, ApiError>,
+        answer: Result<Box<Signed<AccountView>>, SyncError>,
     ) -> Result<(), StoreError> {
         self.needs_exchange = true;
+        let context = NodeContext::new(now, store, &self.transport, &self.contacts);
         let outcomes =
-            self.ledger_sync.finish_sync(&mut borrow_scope!(self), now, store, answer)?;
+            self.ledger_sync.finish_sync(&mut self.engine, context.as_engine_context(), answer)?;
+        self.transport.expedite_lock_offers(&mut self.engine, now.monotonic, false);
         for (id, outcome) in outcomes {
             let result = outcome.map(|it| self.make_ledger_response(now, store, it));
             self.emit_when_durable(Output::Reply { id, result });
         }
-        self.mesh.set_certification(now.monotonic, self.engine.get_certification());
+        self.transport.update_certification(&self.engine, now.monotonic);
         Ok(())
     }
 
@@ -248,48 +254,48 @@ impl Node {
         store: &dyn Store,
     ) -> Result<Option<Output>, StoreError> {
         loop {
-            while let Some(event) = self.mesh.poll_event() {
+            while let Some(event) = self.transport.poll_event(&mut self.engine, now.monotonic) {
                 self.needs_exchange = true;
-                self.handle_mesh_event(now, store, event)?;
+                self.handle_transport_event(now, store, event)?;
             }
             if !std::mem::take(&mut self.needs_exchange) {
                 break;
             }
             self.exchange_outputs(now, store);
-            self.payment_deadline = self.compute_payment_deadline();
+            self.payment_deadline = self.compute_payment_deadline(now.monotonic);
         }
         Ok(self.outputs.pop().or_else(|| {
             let meshpay_mesh::Frame { link, bytes, payment_byte_count } =
-                self.mesh.poll_frame(now.monotonic)?;
+                self.transport.poll_frame(now.monotonic)?;
             Some(Output::Frame { link, bytes, payment_byte_count })
         }))
     }
 
     /// When to give [`Input::Timeout`].
     pub fn get_next_deadline(&self) -> Option<Instant> {
-        self.payment_deadline.into_iter().chain(self.mesh.get_next_deadline()).min()
+        self.payment_deadline.into_iter().chain(self.transport.get_mesh_deadline()).min()
     }
 
     /// The mesh, for the test doubles of dishonest devices.
     #[cfg(feature = "interception")]
     pub fn get_mesh_mut(&mut self) -> &mut Mesh {
-        &mut self.mesh
+        self.transport.get_mesh_mut()
     }
 
     /// Gauges and counters, without waiting for a commit.
     pub fn get_statistics(&self) -> Statistics {
+        let invalid_count = self.rejection_counts.sum_invalid()
+            - self.rejection_counts.get_count(Rejection::ProtocolViolation);
         let mut statistics = Statistics {
-            link_count: self.links.len(),
             active_payment_count: self.engine.iter_active_payments().len(),
             known_channel_count: self.pathfinder.router.get_known_channel_count(),
-            resolve_wait_frame_count: self.mesh.get_statistics().max_resolve_wait_frame_count,
-            mesh_state_bytes: self.mesh.get_state_size_bytes(),
             routing_state_bytes: self.pathfinder.router.get_state_size_bytes()
-                + self.control_sender.get_directory_size_bytes(),
+                + self.control_sender.get_directory().get_size_bytes(),
             max_channel_bytes: self.engine.get_max_channel_bytes(),
-            rejected_message_count: self.counters.rejected_message_count
-                + self.engine.rejected_message_count(),
-            ..self.counters
+            rejected_message_count: invalid_count + self.engine.rejected_message_count(),
+            rejection_counts: self.rejection_counts,
+            commit_count: self.commit_count,
+            ..self.transport.get_statistics()
         };
         for channel in self.engine.iter_channels() {
             let is_busy = channel.phase == ChannelPhase::Resuming
@@ -304,15 +310,15 @@ impl Node {
         statistics
     }
 
-    fn compute_payment_deadline(&self) -> Option<Instant> {
+    fn compute_payment_deadline(&self, now: Instant) -> Option<Instant> {
         let deadlines = [
             self.engine.get_next_deadline(),
             self.pathfinder.router.get_next_deadline(),
             self.control_sender.get_next_deadline(),
-            self.message_sender.get_next_deadline(),
+            self.transport.get_retransmit_deadline(),
             self.waiters.get_next_deadline(),
             self.ledger_sync.get_next_deadline(),
-            self.channel_queries.get_next_deadline(&self.engine, &self.mesh),
+            self.channel_queries.get_next_deadline(&self.engine, self.get_peer_view(now)),
             self.reclaimer.get_next_deadline(),
             self.first_quotes.values().filter_map(|quote| quote.check_at).min(),
             self.reservations.get_next_deadline(),
@@ -321,42 +327,64 @@ impl Node {
         deadlines.into_iter().flatten().min()
     }
 
-    pub(crate) fn call_engine<T>(
+    fn call_engine<T>(
         &mut self,
         now: Now,
         store: &dyn Store,
         call: impl FnOnce(&mut Engine, Context<'_>) -> T,
     ) -> T {
-        borrow_scope!(self).call_engine(now, store, call)
+        let context = NodeContext::new(now, store, &self.transport, &self.contacts);
+        let result = call(&mut self.engine, context.as_engine_context());
+        self.transport.expedite_lock_offers(&mut self.engine, now.monotonic, false);
+        result
     }
 
-    fn call_reclaimer(&mut self, call: impl FnOnce(&mut FundsReclaimer, &mut ReleaseContext)) {
+    fn call_reclaimer(
+        &mut self,
+        now: Now,
+        store: &dyn Store,
+        call: impl FnOnce(&mut FundsReclaimer, &mut ReleaseContext),
+    ) {
         let mut context = ReleaseContext {
-            scope: &mut borrow_scope!(self),
+            engine: &mut self.engine,
+            pathfinder: &mut self.pathfinder,
             driver: &mut self.policy_driver,
             reservations: &mut self.reservations,
-            contacts: &self.contacts,
+            node: NodeContext::new(now, store, &self.transport, &self.contacts),
         };
         call(&mut self.reclaimer, &mut context);
-    }
-
-    pub(crate) fn get_release_estimator(&self) -> ReleaseEstimator<'_> {
-        ReleaseEstimator {
-            own_address: self.key.to_address(),
-            engine: &self.engine,
-            mesh: &self.mesh,
-            policy: &self.policy_driver.policy,
-            reservations: &self.reservations,
-            contacts: &self.contacts,
+        self.run_reservation_actions(now.monotonic);
+        for target in self.reclaimer.take_echo_targets() {
+            match target {
+                EchoTarget::Payee(peer) => self
+                    .send_control_message(now.monotonic, EchoRequest(None).address_to(peer, None)),
+                EchoTarget::Path(id) => {
+                    self.transport.send_path_echo(&self.engine, now.monotonic, id)
+                }
+            }
         }
     }
 
-    pub(crate) fn get_address_builder(&self) -> AddressBuilder<'_> {
-        let (mesh, router) = (&self.mesh, &self.pathfinder.router);
-        AddressBuilder { key: self.key, kind: self.config.kind, mesh, router }
+    fn get_peer_view(&self, now: Instant) -> PeerView<'_> {
+        PeerView::new(now, &self.transport, &self.contacts)
     }
 
-    pub(crate) fn find_proposal(&self, id: ChannelId) -> Option<ProposalView> {
+    fn get_release_estimator(&self, now: Now) -> ReleaseEstimator<'_> {
+        ReleaseEstimator {
+            own_address: self.key.to_address(),
+            engine: &self.engine,
+            peers: self.get_peer_view(now.monotonic),
+            policy: &self.policy_driver.policy,
+            reservations: &self.reservations,
+        }
+    }
+
+    fn get_address_builder(&self, now: Now) -> AddressBuilder<'_> {
+        let (peers, router) = (self.get_peer_view(now.monotonic), &self.pathfinder.router);
+        AddressBuilder { key: self.key, kind: self.config.kind, peers, router }
+    }
+
+    fn find_proposal(&self, id: ChannelId) -> Option<ProposalView> {
         self.engine.iter_proposals().find(|proposal| proposal.id == id)
     }
 
@@ -378,7 +406,7 @@ impl Node {
     }
 
     /// Emits `output` once everything that it can reveal is durable.
-    pub(crate) fn emit_when_durable(&mut self, output: Output) {
+    fn emit_when_durable(&mut self, output: Output) {
         self.outputs.push_when_durable(&mut self.engine, output);
     }
 
@@ -386,36 +414,33 @@ impl Node {
         let instant = now.monotonic;
         let is_due =
             |deadline: Option<Instant>| deadline.is_some_and(|deadline| deadline <= instant);
-        if is_due(self.mesh.get_next_deadline()) {
-            self.mesh.handle_timeout(instant);
+        if is_due(self.transport.get_mesh_deadline()) {
+            self.transport.handle_mesh_timeout(instant);
         }
         if !is_due(self.payment_deadline) {
             return Ok(());
         }
         self.needs_exchange = true;
         if is_due(self.pathfinder.router.get_next_deadline()) {
-            self.pathfinder
-                .router
-                .handle_timeout(instant, &MeshRadio { mesh: &self.mesh, now: instant });
+            let peers = PeerView::new(instant, &self.transport, &self.contacts);
+            self.pathfinder.router.handle_timeout(instant, &peers);
             self.run_pathfinder(now, store);
         }
         self.run_quote_peer_checks(now);
-        self.policy_driver.handle_timeout(
-            &mut borrow_scope!(self),
+        let context = NodeContext::new(now, store, &self.transport, &self.contacts);
+        let (peers, router) = (context.peers, &self.pathfinder.router);
+        let own_address = AddressBuilder { key: self.key, kind: self.config.kind, peers, router };
+        let listings = self.policy_driver.handle_timeout(
+            &mut self.engine,
             &mut self.reservations,
-            now,
-            store,
+            context,
+            &own_address,
         );
+        self.run_reservation_actions(instant);
+        self.send_control_messages(instant, listings);
         self.call_engine(now, store, |engine, context| engine.handle_timeout(context));
-        while let Some(outgoing) = self.message_sender.delayed_acks.poll_expired(instant) {
-            self.send_message(instant, &outgoing);
-        }
-        self.message_sender.retransmit_expired(&mut self.engine, instant);
-        while let Some(receiver) =
-            self.message_sender.poll_echo_receiver(&self.engine, &self.mesh, instant)
-        {
-            let request = ReservationMessage::EchoRequest(None);
-            borrow_scope!(self).send_reservation_message(instant, receiver, &request);
+        for receiver in self.transport.handle_retransmit_timeout(&mut self.engine, instant) {
+            self.send_control_message(instant, EchoRequest(None).address_to(receiver, None));
         }
         while let Some((id, payment_id)) = self.waiters.poll_expired(instant) {
             let payment = self.engine.get_payment(store, payment_id)?.map(Box::new);

@@ -1,27 +1,22 @@
-//! Finds routes for reservations, and pays from a reservation before it looks for a route.
+//! Opens and closes reservations, and finds their routes.
 
-mod message;
 pub(crate) mod policy;
-pub(crate) mod tunnel;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use meshpay_base::{Address, Instant, Now};
+use meshpay_base::{Address, Instant};
 use meshpay_protocol::limits::{MAX_EXPIRY_DISTANCE, MAX_HOP_COUNT, MAX_RESERVATION_COUNT};
 use meshpay_protocol::text::Contact;
 use meshpay_protocol::{
-    Amount, Engine, FailureReason, Party, PaymentId, Refusal, ReleaseCause, ReservationId,
-    ReservationOrder, ReservationPhase, ReservationView, RouteHop, Store,
+    Amount, Engine, FailureReason, Party, Refusal, ReleaseCause, ReservationId, ReservationOrder,
+    ReservationPhase, ReservationView, RouteHop,
 };
 
-pub(crate) use self::message::ReservationMessage;
-use crate::api::WalletEvent;
-use crate::api::io::Output;
-use crate::payments::pathfinding::{MeshRadio, RouteRequest, SearchSubject};
-use crate::reservations::policy::is_prepared_reservation;
-use crate::scope::Scope;
-use crate::transport::encode_locator;
+use self::policy::is_prepared_reservation;
+use crate::context::NodeContext;
+use crate::pathfinding::RouteRequest;
+use crate::peers::PeerView;
 
 /// The failed reservations that a node still lists, so that a client can learn why.
 const MAX_FAILED_COUNT: usize = 32;
@@ -34,6 +29,40 @@ const MAX_FUNDING_LOCK_COUNT: usize = 4;
 /// given the time for that, and asked again at short intervals while the peers fill its table.
 const ONLINE_ROUTER_TIMEOUT: Duration = Duration::from_secs(2 * 3600);
 const ONLINE_RETRY_INTERVAL: Duration = Duration::from_secs(2);
+
+/// What [`Reservations`] asks of the node.
+#[derive(Debug)]
+pub(crate) enum ReservationAction {
+    StartSearch(ReservationId, RouteRequest),
+    /// Ends the search of `id`. `route` is the one that succeeded.
+    FinishSearch {
+        id: ReservationId,
+        route: Option<Vec<Address>>,
+    },
+    /// The node before `route[hop_index]` has released a funding lock of `id`.
+    ReportFailedRoute {
+        id: ReservationId,
+        route: Vec<Address>,
+        hop_index: usize,
+        cause: ReleaseCause,
+    },
+    /// Has the router reconsider the routes that it took for unreachable.
+    RefreshSearches,
+    /// Tells the clients of a new phase.
+    Announce(Box<ReservationView>),
+}
+
+/// The parameters of a new reservation.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ReservationRequest<'a> {
+    pub id: ReservationId,
+    pub beneficiary: &'a Contact,
+    pub capacity: Amount,
+    /// The most that the relays get for the whole `capacity`.
+    pub max_fee: Amount,
+    /// How long new routes are tried. A funding lock that is under way then may still arrive.
+    pub timeout: Duration,
+}
 
 /// A reservation whose search is running.
 #[derive(Debug)]
@@ -56,8 +85,7 @@ struct ReservationSearch {
 pub(crate) struct Reservations {
     searches: BTreeMap<ReservationId, ReservationSearch>,
     failed: VecDeque<ReservationView>,
-    /// The searches of the payments that a voucher is expected to pay.
-    deferred_searches: BTreeMap<PaymentId, RouteRequest>,
+    actions: VecDeque<ReservationAction>,
     online_retry_at: Option<Instant>,
     /// Whether the internet was up at the last start or retry of a search.
     was_online: bool,
@@ -66,6 +94,10 @@ pub(crate) struct Reservations {
 impl Reservations {
     pub fn get_next_deadline(&self) -> Option<Instant> {
         self.online_retry_at
+    }
+
+    pub fn poll_action(&mut self) -> Option<ReservationAction> {
+        self.actions.pop_front()
     }
 
     /// The reservations that this node funds, or looks for a route for.
@@ -81,23 +113,16 @@ impl Reservations {
         self.searches.entry(id).and_modify(|search| search.lacked_key = true);
     }
 
-    /// Forgets the deferred search of the payment `id`, which is no longer pending.
-    pub fn cancel_deferred_search(&mut self, id: PaymentId) {
-        self.deferred_searches.remove(&id);
-    }
-
-    /// Starts to reserve `capacity` at `beneficiary`, for at most `max_fee` in all. New routes are
-    /// tried for `timeout`, one at a time; a funding lock that is under way then may still arrive.
+    /// Starts the search of `request`, which tries one route at a time.
     pub fn open_reservation(
         &mut self,
-        scope: &mut Scope,
-        now: Now,
-        id: ReservationId,
-        beneficiary: &Contact,
-        (capacity, max_fee): (Amount, Amount),
-        timeout: Duration,
+        engine: &Engine,
+        context: NodeContext,
+        request: ReservationRequest,
     ) -> Result<ReservationView, Refusal> {
-        if self.list_outgoing(scope.engine).len() >= MAX_RESERVATION_COUNT {
+        let ReservationRequest { id, beneficiary, capacity, max_fee, timeout } = request;
+        let now = context.now;
+        if self.list_outgoing(engine).len() >= MAX_RESERVATION_COUNT {
             let limit = MAX_RESERVATION_COUNT;
             return Err(Refusal::LimitReached { subject: "reservations", limit });
         }
@@ -105,7 +130,7 @@ impl Reservations {
             id,
             beneficiary: beneficiary.key,
             beneficiary_locator: beneficiary.locator.clone(),
-            funder_locator: encode_locator(scope.mesh.get_locator()),
+            funder_locator: context.peers.get_own_locator(),
             capacity,
             lifetime: MAX_EXPIRY_DISTANCE,
         };
@@ -123,7 +148,7 @@ impl Reservations {
         };
         let mut deadline = now.monotonic + timeout;
         // A preparation may come just before the internet links, as after a boot.
-        let is_online = scope.is_online(now.monotonic);
+        let is_online = context.peers.is_online(engine);
         let online_deadline = (is_online || is_prepared_reservation(id)).then_some(deadline);
         self.was_online = is_online;
         if online_deadline.is_some() {
@@ -138,8 +163,7 @@ impl Reservations {
             deadline,
             is_invoice: false,
         };
-        let radio = MeshRadio { mesh: scope.mesh, now: now.monotonic };
-        scope.pathfinder.start_search(&radio, SearchSubject::Reservation(view.id), &request);
+        self.actions.push_back(ReservationAction::StartSearch(id, request.clone()));
         let search = ReservationSearch {
             order,
             view: view.clone(),
@@ -161,55 +185,53 @@ impl Reservations {
     }
 
     /// Continues or ends the searches that are meant for the internet.
-    pub fn retry_online_searches(&mut self, scope: &mut Scope, now: Instant) {
+    pub fn retry_online_searches(&mut self, engine: &Engine, peers: PeerView) {
+        let now = peers.now;
         if self.online_retry_at.take_if(|retry_at| *retry_at <= now).is_none() {
             return;
         }
-        let is_online = scope.is_online(now);
+        let is_online = peers.is_online(engine);
         let has_failed = std::mem::replace(&mut self.was_online, is_online) && !is_online;
         let searches = self.searches.iter();
         let deadlines = searches.filter_map(|(id, search)| Some((*id, search.online_deadline?)));
         for (id, deadline) in Vec::from_iter(deadlines) {
             if !has_failed && now < deadline {
                 self.online_retry_at = Some(now + ONLINE_RETRY_INTERVAL);
-                self.retry_dropped_routes(scope, now, id);
+                self.retry_dropped_routes(engine, id);
             } else {
-                self.abandon_reservation(scope, now, id, FailureReason::Timeout);
+                self.abandon_reservation(engine, id, FailureReason::Timeout);
             }
         }
-        scope.pathfinder.router.handle_reachability_changed(now);
+        self.actions.push_back(ReservationAction::RefreshSearches);
     }
 
     /// Starts the search of `id` anew if it lacked a key and has found no other route. Over the
     /// internet, keys follow the routing table within seconds.
-    fn retry_dropped_routes(&mut self, scope: &mut Scope, now: Instant, id: ReservationId) {
+    fn retry_dropped_routes(&mut self, engine: &Engine, id: ReservationId) {
         if let Some(search) = self.searches.get_mut(&id).filter(|it| it.lacked_key)
-            && scope.engine.iter_reservations().all(|view| view.id != id)
+            && engine.iter_reservations().all(|view| view.id != id)
         {
             search.lacked_key = false;
-            let (radio, subject) =
-                (MeshRadio { mesh: scope.mesh, now }, SearchSubject::Reservation(id));
-            scope.pathfinder.finish_search(now, subject, None);
-            scope.pathfinder.start_search(&radio, subject, &search.request);
+            self.actions.push_back(ReservationAction::FinishSearch { id, route: None });
+            self.actions.push_back(ReservationAction::StartSearch(id, search.request.clone()));
         }
     }
 
     /// Closes the reservation `id` at either end. Returns its view, or `None` if there is none.
     pub fn close_reservation(
         &mut self,
-        scope: &mut Scope,
-        now: Now,
-        store: &dyn Store,
+        engine: &mut Engine,
+        context: NodeContext,
         id: ReservationId,
     ) -> Option<ReservationView> {
         let find = |reservations: &Self, engine: &Engine| {
             reservations.list_all(engine).into_iter().find(|view| view.id == id)
         };
-        let before = find(self, scope.engine)?;
-        self.finish_reservation_search(scope, now.monotonic, id, None);
-        scope.call_engine(now, store, |engine, context| engine.close_reservation(context, id));
+        let before = find(self, engine)?;
+        self.finish_reservation_search(id, None);
+        engine.close_reservation(context.as_engine_context(), id);
         let phase = ReservationPhase::Closed;
-        find(self, scope.engine).or(Some(ReservationView { phase, locked: Amount::ZERO, ..before }))
+        find(self, engine).or(Some(ReservationView { phase, locked: Amount::ZERO, ..before }))
     }
 
     /// The reservations of both roles, and the latest that failed.
@@ -224,9 +246,8 @@ impl Reservations {
     /// `is_affordable`.
     pub fn start_funding_lock(
         &mut self,
-        scope: &mut Scope,
-        now: Now,
-        store: &dyn Store,
+        engine: &mut Engine,
+        context: NodeContext,
         id: ReservationId,
         route: &[RouteHop],
         is_affordable: bool,
@@ -235,48 +256,43 @@ impl Reservations {
             return;
         };
         if !is_affordable {
-            return self.abandon_reservation(scope, now.monotonic, id, FailureReason::Cancelled);
+            return self.abandon_reservation(engine, id, FailureReason::Cancelled);
         }
-        let result = scope.call_engine(now, store, |engine, context| {
-            engine.start_reservation(context, &order, route)
-        });
+        let result = engine.start_reservation(context.as_engine_context(), &order, route);
         if let Err(cause) = result {
-            let nodes = Vec::from_iter(route.iter().map(|hop| hop.key.to_address()));
-            scope.report_failed_route(
-                now.monotonic,
-                SearchSubject::Reservation(id),
-                (&nodes, 0),
+            let route = route.iter().map(|hop| hop.key.to_address()).collect();
+            self.actions.push_back(ReservationAction::ReportFailedRoute {
+                id,
+                route,
+                hop_index: 0,
                 cause,
-            );
+            });
         }
     }
 
     /// Ends the search of the reservation `id`, which has failed unless a funding lock is under way.
     pub fn abandon_reservation(
         &mut self,
-        scope: &mut Scope,
-        now: Instant,
+        engine: &Engine,
         id: ReservationId,
         reason: FailureReason,
     ) {
-        let view = self.finish_reservation_search(scope, now, id, None);
-        if let Some(view) = view.filter(|_| scope.engine.iter_reservations().all(|it| it.id != id))
-        {
-            self.fail_reservation(scope, view, reason);
+        let view = self.finish_reservation_search(id, None);
+        if let Some(view) = view.filter(|_| engine.iter_reservations().all(|it| it.id != id)) {
+            self.fail_reservation(view, reason);
         }
     }
 
     /// Acts on the release of the funding lock of `view`, before the beneficiary accepted it.
     pub fn handle_failed_funding(
         &mut self,
-        scope: &mut Scope,
-        now: Instant,
+        engine: &Engine,
         view: ReservationView,
         hop_index: usize,
         cause: ReleaseCause,
     ) {
         let (Some(path), Some(search)) = (&view.path, self.searches.get_mut(&view.id)) else {
-            return self.fail_reservation(scope, view, FailureReason::Timeout);
+            return self.fail_reservation(view, FailureReason::Timeout);
         };
         if matches!(cause, ReleaseCause::Fee(_)) && search.remaining_fee_retry_count > 0 {
             search.remaining_fee_retry_count -= 1;
@@ -284,12 +300,13 @@ impl Reservations {
             search.remaining_lock_count -= 1;
         }
         let is_last = search.remaining_lock_count == 0;
-        scope.report_failed_route(
-            now,
-            SearchSubject::Reservation(view.id),
-            (&path.nodes, hop_index),
+        let (id, route) = (view.id, path.nodes.clone());
+        self.actions.push_back(ReservationAction::ReportFailedRoute {
+            id,
+            route,
+            hop_index,
             cause,
-        );
+        });
         if is_last {
             let [sender, receiver] = [hop_index, hop_index + 1].map(|position| match position {
                 0 => Party::Payer,
@@ -297,84 +314,33 @@ impl Reservations {
                 _ => Party::Relay(path.nodes[position - 1]),
             });
             let reason = FailureReason::HopFailed { sender, receiver, cause };
-            self.abandon_reservation(scope, now, view.id, reason);
+            self.abandon_reservation(engine, view.id, reason);
         }
     }
 
     /// Tells the clients of the new phase in `view`.
-    pub fn announce_reservation(
-        &mut self,
-        scope: &mut Scope,
-        now: Now,
-        view: Box<ReservationView>,
-    ) {
+    pub fn announce_reservation(&mut self, view: Box<ReservationView>) {
         if let Some(path) = &view.path {
-            let route = (view.phase == ReservationPhase::Open).then_some(&path.nodes[..]);
-            self.finish_reservation_search(scope, now.monotonic, view.id, route);
+            let route = (view.phase == ReservationPhase::Open).then(|| path.nodes.clone());
+            self.finish_reservation_search(view.id, route);
         }
-        scope.outputs.push(Output::Wallet(WalletEvent::Reservation(view)));
+        self.actions.push_back(ReservationAction::Announce(view));
     }
 
     fn finish_reservation_search(
         &mut self,
-        scope: &mut Scope,
-        now: Instant,
         id: ReservationId,
-        route: Option<&[Address]>,
+        route: Option<Vec<Address>>,
     ) -> Option<ReservationView> {
-        scope.pathfinder.finish_search(now, SearchSubject::Reservation(id), route);
+        self.actions.push_back(ReservationAction::FinishSearch { id, route });
         self.searches.remove(&id).map(|search| search.view)
     }
 
-    fn fail_reservation(
-        &mut self,
-        scope: &mut Scope,
-        view: ReservationView,
-        reason: FailureReason,
-    ) {
+    fn fail_reservation(&mut self, view: ReservationView, reason: FailureReason) {
         let view = ReservationView { phase: ReservationPhase::Failed(reason), ..view };
         self.failed.retain(|other| other.id != view.id);
         self.failed.push_front(view.clone());
         self.failed.truncate(MAX_FAILED_COUNT);
-        scope.outputs.push(Output::Wallet(WalletEvent::Reservation(Box::new(view))));
-    }
-
-    /// Pays the new payment `id` with a voucher if a reservation covers it, and returns whether one
-    /// does. Keeps `request` for [`Self::handle_failed_voucher`].
-    pub fn request_voucher(
-        &mut self,
-        scope: &mut Scope,
-        now: Now,
-        store: &dyn Store,
-        id: PaymentId,
-        request: RouteRequest,
-    ) -> bool {
-        let max_fee = request.max_fee;
-        let has_voucher = scope.call_engine(now, store, |engine, context| {
-            engine.request_voucher(context, id, max_fee)
-        });
-        self.deferred_searches.insert(id, request);
-        has_voucher
-    }
-
-    /// Returns the search of the payment `id`, unless the payee's `cause` holds for any route.
-    pub fn handle_failed_voucher(
-        &mut self,
-        scope: &mut Scope,
-        now: Now,
-        store: &dyn Store,
-        id: PaymentId,
-        cause: Option<ReleaseCause>,
-    ) -> Option<RouteRequest> {
-        let request = self.deferred_searches.remove(&id)?;
-        match cause.and_then(FailureReason::from_payee_cause) {
-            Some(reason) => {
-                scope.call_engine(now, store, |engine, context| {
-                    engine.fail_payment(context, id, reason)
-                });
-                None
-            }
-            None => Some(request),
-        }
+        self.actions.push_back(ReservationAction::Announce(Box::new(view)));
     }
 }

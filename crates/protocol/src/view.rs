@@ -30,6 +30,13 @@ pub struct ChannelView {
     pub funding: FundingView,
 }
 
+impl ChannelView {
+    /// Whether the channel takes new locks, now or after its resume.
+    pub fn is_usable(&self) -> bool {
+        matches!(self.phase, ChannelPhase::Open | ChannelPhase::Resuming)
+    }
+}
+
 /// The open funding locks of a channel, with those in this end's pending list. What they hold is in
 /// neither balance.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

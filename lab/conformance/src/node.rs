@@ -198,6 +198,7 @@ impl Node {
                 engine.handle_account_view(context, view.body.nonce, &view).unwrap()
             }
         }
+        self.engine.take_lock_offers();
         self.run_commits(now);
         let effects: Vec<_> = std::iter::from_fn(|| self.engine.poll_effect()).collect();
         self.topics.extend(effects.iter().filter_map(|effect| match effect {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use meshpay_base::{Instant, LinkId, LinkKind, Now, Timestamp};
 use meshpay_ledger::Ledger;
 use meshpay_node::api::{ApiError, Request, Response};
-use meshpay_node::{Input, Output, RequestId};
+use meshpay_node::{Input, Output, RequestId, SyncError};
 use meshpay_protocol::WriteBatch;
 use meshpay_protocol::ledger::{Signed, SyncRequest};
 
@@ -264,9 +264,13 @@ impl TestNetwork {
             }
             Event::LedgerRequest(request) if self.devices[node].is_ledger_reachable => {
                 let view = self.ledger.handle_sync_request(self.get_now().wall, &request);
-                Input::Ledger(view.map(Box::new).map_err(|error| error.to_string()))
+                Input::Ledger(
+                    view.map(Box::new).map_err(|error| SyncError::NotApplied(error.to_string())),
+                )
             }
-            Event::LedgerRequest(_) => Input::Ledger(Err("the internet is down".to_owned())),
+            Event::LedgerRequest(_) => {
+                Input::Ledger(Err(SyncError::NotApplied("the internet is down".to_owned())))
+            }
         };
         self.give_input(node, input);
     }

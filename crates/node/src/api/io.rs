@@ -38,11 +38,32 @@ pub enum Input {
     Committed,
     /// The answer to the last [`Output::Ledger`], or why there is none. The driver always gives
     /// one, within its own timeout.
-    Ledger(Result<Box<Signed<AccountView>>, String>),
-    /// In place of [`Input::Ledger`], why a sync that the ledger may have applied has no answer.
-    LedgerUnconfirmed(String),
+    Ledger(Result<Box<Signed<AccountView>>, SyncError>),
     /// The driver will drop the node after the commits that follow.
     Stop,
+}
+
+/// Why a ledger sync has no answer.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SyncError {
+    /// The driver has no address of a ledger.
+    #[error("config.toml sets no `ledger` address")]
+    NotConfigured,
+    /// The ledger has not applied the request. The text describes the cause to the user.
+    #[error("{0}")]
+    NotApplied(String),
+    /// The ledger may have applied the request. The text describes the cause to the user.
+    #[error("{0}")]
+    Unconfirmed(String),
+}
+
+impl From<SyncError> for ApiError {
+    fn from(error: SyncError) -> Self {
+        match error {
+            SyncError::Unconfirmed(cause) => Self::LedgerUnconfirmed(cause),
+            error => Self::LedgerUnreachable(error.to_string()),
+        }
+    }
 }
 
 /// Something that the driver must do.

@@ -1,174 +1,43 @@
-//! Carries out the engine's effects and the router's steps.
+//! Carries out the engine's effects .
 
 use meshpay_base::{Instant, Now};
 use meshpay_protocol::{
-    Effect, FailureReason, Payment, PaymentId, PaymentStatus, ReleaseCause, RouteHop, Store,
+    Effect, FailureReason, Payment, PaymentId, PaymentStatus, ReleaseCause, Store,
 };
 
 use super::Node;
 use crate::api::io::Output;
 use crate::api::{Response, WalletEvent};
-use crate::control::ControlMessage;
-use crate::layers::borrow_layers;
-use crate::payments::pathfinding::{MeshRadio, RouteRequest, RouterAction, SearchSubject};
-use crate::reservations::policy::{ChannelFilter, may_lack_own_liquidity};
-use crate::scope::borrow_scope;
+use crate::pathfinding::{RouteRequest, SearchSubject};
+use crate::payments::reclaimer::{ChannelFilter, may_lack_own_liquidity};
+use crate::peers::PeerView;
 
 impl Node {
     /// Passes outputs between the components, and starts a commit. It sets `needs_exchange` again
     /// if an effect may have caused more work.
     pub(super) fn exchange_outputs(&mut self, now: Now, store: &dyn Store) {
         self.handle_effects(now, store);
-        self.call_reclaimer(|reclaimer, context| {
+        self.call_reclaimer(now, store, |reclaimer, context| {
             reclaimer.resume_waiting_payments(context, now, store)
         });
         self.run_pathfinder(now, store);
-        self.ledger_sync.start_due_sync(&mut borrow_scope!(self), now.monotonic);
-        self.channel_queries.send_due_queries(&mut self.engine, &self.mesh, now.monotonic);
+        if let Some(request) = self.ledger_sync.start_due_sync(&mut self.engine, now.monotonic) {
+            self.emit_when_durable(Output::Ledger(request));
+        }
+        let peers = PeerView::new(now.monotonic, &self.transport, &self.contacts);
+        self.channel_queries.send_due_queries(&mut self.engine, peers);
         if let Some(batch) =
             self.call_engine(now, store, |engine, context| engine.begin_commit(context))
         {
-            self.counters.commit_count += 1;
+            self.commit_count += 1;
             self.outputs.push(Output::Commit(batch));
         }
         self.needs_exchange = self.handle_effects(now, store);
     }
 
-    pub(super) fn run_pathfinder(&mut self, now: Now, store: &dyn Store) {
-        let due = self.control_sender.take_due_steps(&borrow_layers!(self), now.monotonic);
-        for (step, has_keys) in due {
-            if has_keys {
-                self.execute_router_action(now, store, step)
-            } else {
-                self.abandon_step(now.monotonic, step)
-            }
-        }
-        while let Some(step) = self.pathfinder.poll_step(now.monotonic) {
-            self.execute_router_action(now, store, step);
-        }
-    }
-
-    /// Tells the router that the first node of `step` whose key is unknown cannot be reached.
-    pub(super) fn abandon_step(&mut self, now: Instant, step: RouterAction) {
-        let nodes = Vec::from_iter(step.get_route().iter().map(|hop| hop.node));
-        let index = nodes
-            .iter()
-            .position(|node| self.control_sender.find_key(&borrow_layers!(self), *node).is_none())
-            .unwrap_or(0);
-        let cause = ReleaseCause::Unreachable;
-        match step {
-            RouterAction::Attempt(subject, _) => {
-                if let SearchSubject::Reservation(id) = subject {
-                    self.reservations.record_missing_key(id);
-                }
-                borrow_scope!(self).report_failed_route(now, subject, (&nodes, index), cause)
-            }
-            RouterAction::Part(id, _, amount) => {
-                let radio = MeshRadio { mesh: &self.mesh, now };
-                self.pathfinder.handle_part_failed(&radio, id, (&nodes, amount), (index, cause));
-            }
-            _ => {}
-        }
-    }
-
-    fn execute_router_action(&mut self, now: Now, store: &dyn Store, step: RouterAction) {
-        let (mut route, mut missing) = (Vec::new(), Vec::new());
-        for hop in step.get_route() {
-            match self.control_sender.find_key(&borrow_layers!(self), hop.node) {
-                Some(key) => route.push(RouteHop { key, fee: hop.fee }),
-                None => missing.push(hop.node),
-            }
-        }
-        if !missing.is_empty() {
-            if let Some(step) = self.control_sender.wait_for_keys(
-                &mut borrow_layers!(self),
-                now.monotonic,
-                missing,
-                step,
-            ) {
-                self.abandon_step(now.monotonic, step);
-            }
-            return;
-        }
-        if let RouterAction::Attempt(SearchSubject::Payment(id), ..) | RouterAction::Part(id, ..) =
-            step
-        {
-            let payment = self.engine.get_payment(store, id).ok().flatten();
-            self.message_sender.urgency.is_paying_invoice =
-                payment.is_some_and(|it| it.order.invoice_id.is_some());
-        }
-        match step {
-            RouterAction::Attempt(SearchSubject::Reservation(id), _) => {
-                let is_affordable = self.policy_driver.is_reservation_affordable(
-                    &self.engine,
-                    &self.reservations,
-                    now,
-                    id,
-                );
-                self.policy_driver.observe_route(&mut self.engine, id, &route);
-                let scope = &mut borrow_scope!(self);
-                self.reservations.start_funding_lock(scope, now, store, id, &route, is_affordable)
-            }
-            RouterAction::GiveUp(SearchSubject::Reservation(id), reason) => self
-                .reservations
-                .abandon_reservation(&mut borrow_scope!(self), now.monotonic, id, reason),
-            RouterAction::Attempt(SearchSubject::Payment(id), _) => {
-                self.call_engine(now, store, |engine, context| {
-                    engine.start_attempt(context, id, &route)
-                })
-            }
-            RouterAction::GiveUp(SearchSubject::Payment(id), reason) => {
-                self.handle_failed_search(now, store, id, reason)
-            }
-            RouterAction::Part(id, _, amount) => self.call_engine(now, store, |engine, context| {
-                engine.start_part(context, id, &route, amount)
-            }),
-            RouterAction::Quote(id, quote) => {
-                self.first_quotes.remove(&id);
-                self.outputs.push(Output::Reply { id, result: Ok(Response::Quote(Ok(quote))) })
-            }
-            RouterAction::GiveUp(subject @ SearchSubject::Quote(id), reason) => {
-                self.pathfinder.finish_search(now.monotonic, subject, None);
-                if !self.retry_quote(now, id, reason) {
-                    self.outputs
-                        .push(Output::Reply { id, result: Ok(Response::Quote(Err(reason))) })
-                }
-            }
-            RouterAction::Attempt(SearchSubject::Quote(..), _) => {
-                unreachable!("a quote locks nothing")
-            }
-            RouterAction::StoreTable(table) => {
-                self.control_sender.store_table(&mut borrow_layers!(self), &table)
-            }
-            RouterAction::ExpediteResume { peer, is_urgent } => self
-                .message_sender
-                .expedite_resume(&mut self.engine, now.monotonic, peer, is_urgent),
-            RouterAction::AnnounceLocation => self.mesh.announce_location(now.monotonic),
-            RouterAction::Probe(request) => {
-                if let Some(step) = self.probes.start_probe(request, &route) {
-                    self.take_probe_step(now.monotonic, step);
-                }
-            }
-            RouterAction::Send(outgoing) => self.send_control_message(now.monotonic, outgoing),
-            RouterAction::Answer(mut outgoing, relays) => {
-                if let ControlMessage::Routing(_, keys) = &mut outgoing.control {
-                    *keys = self.control_sender.list_public_keys(&borrow_layers!(self), &relays);
-                }
-                self.send_control_message(now.monotonic, outgoing)
-            }
-            RouterAction::LearnRelays(source, relays) => self.control_sender.request_table_keys(
-                &mut borrow_layers!(self),
-                now.monotonic,
-                source,
-                relays,
-            ),
-        }
-        self.message_sender.urgency.is_paying_invoice = false;
-    }
-
     /// Fails the payment `id`, unless the balance that it counted on is taken or has no route, and
     /// reservations can replace that. The new search starts without the parts of the failed one.
-    fn handle_failed_search(
+    pub(super) fn handle_failed_search(
         &mut self,
         now: Now,
         store: &dyn Store,
@@ -183,7 +52,7 @@ impl Node {
             && let Some(request) = self.reclaimer.take_search_request(id)
             && let Ok(Some(payment)) = self.engine.get_payment(store, id)
             && let missing = request.amount.saturating_sub(self.engine.sum_locked_funds(&payment))
-            && let estimator = self.get_release_estimator()
+            && let estimator = self.get_release_estimator(now)
             && let is_due = (lacks_funds || estimator.is_release_due(now, &request, missing))
             && let is_short =
                 (is_due && !estimator.predict_release(now, missing, request.max_fee).is_empty())
@@ -196,7 +65,7 @@ impl Node {
             let filter = if is_short { ChannelFilter::All } else { ChannelFilter::FirstHops };
             self.pathfinder.finish_search(now.monotonic, SearchSubject::Payment(id), None);
             self.call_engine(now, store, |engine, context| engine.abort_parts(context, id));
-            return self.call_reclaimer(|reclaimer, context| {
+            return self.call_reclaimer(now, store, |reclaimer, context| {
                 reclaimer.start_funded_search(context, now, store, id, request, filter)
             });
         }
@@ -210,56 +79,46 @@ impl Node {
             has_effect = true;
             match effect {
                 Effect::Send(outgoing) => {
-                    if let Some(outgoing) =
-                        self.message_sender.delayed_acks.filter_outgoing(instant, outgoing)
-                    {
-                        self.send_message(instant, &outgoing);
-                    }
+                    self.transport.send_message(&self.engine, instant, outgoing)
                 }
                 Effect::Payment(payment) => self.announce_payment(instant, payment),
                 Effect::AttemptFailed { id, part: Some(amount), route, hop_index, cause } => {
                     self.policy_driver.policy.handle_failed_attempt(id, cause);
                     // The new plan needs the refunded balance, whose own effect comes later.
-                    borrow_scope!(self).announce_channel(instant, route[0]);
-                    let (radio, part) =
-                        (MeshRadio { mesh: &self.mesh, now: instant }, (&route[..], amount));
-                    self.pathfinder.handle_part_failed(&radio, id, part, (hop_index, cause));
+                    self.announce_channel(instant, route[0]);
+                    let peers = PeerView::new(instant, &self.transport, &self.contacts);
+                    self.pathfinder.handle_part_failed(
+                        &peers,
+                        id,
+                        (&route, amount),
+                        (hop_index, cause),
+                    );
                 }
                 Effect::AttemptFailed { id, part: None, route, hop_index, cause } => {
                     self.policy_driver.policy.handle_failed_attempt(id, cause);
                     let subject = SearchSubject::Payment(id);
-                    borrow_scope!(self).report_failed_route(
-                        instant,
-                        subject,
-                        (&route, hop_index),
-                        cause,
-                    )
+                    self.report_failed_route(instant, subject, &route, hop_index, cause)
                 }
                 Effect::VoucherFailed { id, cause } => {
                     self.handle_failed_voucher(now, store, id, cause)
                 }
                 Effect::Reservation(view) => {
-                    let scope = &mut borrow_scope!(self);
                     self.policy_driver.observe_reservation(instant, &view);
-                    self.reservations.announce_reservation(scope, now, view)
+                    self.reservations.announce_reservation(view);
+                    self.run_reservation_actions(instant);
                 }
                 Effect::CloseRequested(payee) => {
                     self.policy_driver.observe_close_request(&mut self.engine, now, payee)
                 }
                 Effect::FundingFailed { view, hop_index, cause } => {
-                    self.reservations.handle_failed_funding(
-                        &mut borrow_scope!(self),
-                        instant,
-                        *view,
-                        hop_index,
-                        cause,
-                    )
+                    self.reservations.handle_failed_funding(&self.engine, *view, hop_index, cause);
+                    self.run_reservation_actions(instant);
                 }
                 Effect::Received(receipt) => {
                     self.outputs.push(Output::Wallet(WalletEvent::Received(receipt)))
                 }
                 Effect::Invoice(id) => self.outputs.push(Output::Wallet(WalletEvent::Invoice(id))),
-                Effect::ChannelChanged(peer) => borrow_scope!(self).announce_channel(instant, peer),
+                Effect::ChannelChanged(peer) => self.announce_channel(instant, peer),
                 Effect::PeerResumed(peer) => {
                     self.pathfinder.router.handle_peer_restarted(instant, peer)
                 }
@@ -277,7 +136,7 @@ impl Node {
         self.reclaimer.handle_payment_status(&payment);
         self.policy_driver.schedule_restorations();
         if payment.status != PaymentStatus::Pending {
-            self.reservations.cancel_deferred_search(payment.order.id);
+            self.deferred_searches.remove(&payment.order.id);
         }
         self.outputs.push(Output::Wallet(WalletEvent::Payment(payment.clone())));
         for id in self.waiters.take_satisfied(&payment) {
@@ -293,7 +152,11 @@ impl Node {
         id: PaymentId,
         request: RouteRequest,
     ) {
-        if !self.reservations.request_voucher(&mut borrow_scope!(self), now, store, id, request) {
+        let max_fee = request.max_fee;
+        self.deferred_searches.insert(id, request);
+        if !self
+            .call_engine(now, store, |engine, context| engine.request_voucher(context, id, max_fee))
+        {
             self.handle_failed_voucher(now, store, id, None);
         }
     }
@@ -305,10 +168,13 @@ impl Node {
         id: PaymentId,
         cause: Option<ReleaseCause>,
     ) {
-        let scope = &mut borrow_scope!(self);
-        if let Some(request) = self.reservations.handle_failed_voucher(scope, now, store, id, cause)
-        {
-            self.call_reclaimer(|reclaimer, context| {
+        let Some(request) = self.deferred_searches.remove(&id) else { return };
+        if let Some(reason) = cause.and_then(FailureReason::from_payee_cause) {
+            self.call_engine(now, store, |engine, context| {
+                engine.fail_payment(context, id, reason)
+            });
+        } else {
+            self.call_reclaimer(now, store, |reclaimer, context| {
                 reclaimer.start_funded_search(context, now, store, id, request, ChannelFilter::All)
             });
         }

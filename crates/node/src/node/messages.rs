@@ -1,320 +1,202 @@
-//! Passes messages between the mesh and the engine or the router.
-
-use std::borrow::Cow;
+//! Passes each incoming message to its component, and sends control messages.
 
 use meshpay_base::{Address, Instant, Now};
-use meshpay_mesh::{Arrival, PathEstimate, Priority};
-use meshpay_protocol::envelope::ANONYMOUS_KIND;
-use meshpay_protocol::{Message, NodeKey, Outgoing, Store, StoreError};
+use meshpay_protocol::{NodeKey, Store, StoreError};
 
 use super::Node;
-use crate::layers::borrow_layers;
-use crate::reservations::policy::EchoTarget;
-use crate::reservations::{ReservationMessage, tunnel};
-use crate::scope::borrow_scope;
-use crate::transport::pseudonyms::HiddenSource;
-use crate::transport::retransmit::Path;
-use crate::transport::transfers::TransferKind;
-use crate::transport::{Packed, Received, Revealed, is_channel_message};
+use crate::api::Rejection;
+use crate::context::NodeContext;
+use crate::pathfinding::RoutingMessage;
+use crate::pathfinding::probes::{ProbeMessage, ProbeStep};
+use crate::payments::reclaimer::EchoTarget;
+use crate::peers::PeerView;
+use crate::peers::control_sender::{KeyReply, KeySources};
+use crate::peers::echo::{EchoReply, EchoRequest};
+use crate::peers::own_address::AddressBuilder;
+use crate::peers::paid_ids::{PaidIdQuery, PaidIdReply};
+use crate::reservations::policy::VendorList;
+use crate::transport::Priority;
+use crate::transport::control::{
+    ControlKind, ControlMessage, Disclosure, ExtendedKind, OutgoingControlMessage,
+};
+use crate::transport::inbound::{Content, TransportEvent};
 
-/// Who has authenticated a payload.
-#[derive(Clone, Copy)]
-enum Sender {
-    OfMessage(NodeKey),
-    OfControlMessage(NodeKey),
-    Unproven,
+/// Why a message had no effect.
+enum MessageError {
+    Rejected(Rejection),
+    Store(StoreError),
+}
+
+impl From<Rejection> for MessageError {
+    fn from(reason: Rejection) -> Self {
+        Self::Rejected(reason)
+    }
+}
+
+impl From<StoreError> for MessageError {
+    fn from(error: StoreError) -> Self {
+        Self::Store(error)
+    }
 }
 
 impl Node {
-    pub(super) fn handle_mesh_event(
+    pub(super) fn handle_transport_event(
         &mut self,
         now: Now,
         store: &dyn Store,
-        event: meshpay_mesh::Event,
+        event: TransportEvent,
     ) -> Result<(), StoreError> {
-        let instant = now.monotonic;
-        if let meshpay_mesh::Event::Reachable(peer)
-        | meshpay_mesh::Event::Undeliverable { destination: peer } = event
-            && self.engine.get_peer_key(peer).is_some()
-        {
-            self.transport.transfers.record_path_change(instant, peer);
-        }
         match event {
-            meshpay_mesh::Event::Delivered {
-                source,
-                payload,
-                is_detoured,
-                is_replicated,
-                arrival,
-            } => {
-                let (mut source, mut arrival, mut envelope) =
-                    (source, arrival, Cow::from(&payload));
-                if payload.starts_with(&[ANONYMOUS_KIND]) {
-                    let Some((hidden, inner)) =
-                        self.reveal_sender(instant, source, &payload, Some(arrival))
-                    else {
-                        return Ok(());
-                    };
-                    arrival = arrival.resolve_alias(hidden.locator, hidden.initial_hop_count);
-                    (source, envelope) = (hidden.address, inner.into());
-                }
-                let sender = self.handle_payload(
-                    now,
-                    store,
-                    source,
-                    &envelope,
-                    (arrival.priority, is_detoured),
-                )?;
-                if !is_replicated && matches!(sender, Sender::OfMessage(_)) {
-                    self.message_sender.retransmitter.handle_live_message(instant, source);
-                }
-                let derive_token = |key| self.transport.derive_purge_token(&key, &payload);
-                match sender {
-                    Sender::OfControlMessage(key) if !is_replicated => {
-                        self.mesh.confirm_delivery(instant, arrival, key.to_address(), None);
-                        if let Some(token) = derive_token(key) {
-                            self.mesh.prove_delivery(instant, arrival, token);
-                        }
-                    }
-                    Sender::OfControlMessage(key) | Sender::OfMessage(key) => {
-                        self.mesh.confirm_delivery(instant, arrival, source, derive_token(key))
-                    }
-                    // A channel peer's message has arrived even if it belongs to another session.
-                    Sender::Unproven => {
-                        if let Some(token) = self.engine.get_peer_key(source).and_then(derive_token)
-                        {
-                            self.mesh.prove_delivery(instant, arrival, token);
-                        }
-                    }
-                }
-            }
-            meshpay_mesh::Event::Replied { source, payload } => {
-                let is_valid = self.handle_reply(instant, source, &payload);
-                self.counters.rejected_message_count += u64::from(!is_valid);
-            }
-            meshpay_mesh::Event::Reachable(address) => {
-                self.pathfinder.router.handle_reachability_changed(instant);
-                if let PathEstimate::Live { hop_count, .. } =
-                    self.mesh.estimate_path(instant, address, None)
+            TransportEvent::Received { source, content, delivery } => {
+                match content
+                    .map_err(MessageError::from)
+                    .and_then(|it| self.handle_content(now, store, it))
                 {
-                    let is_neighbor = hop_count <= 1;
-                    if is_neighbor {
-                        self.policy_driver.send_advert(&mut borrow_scope!(self), now, address);
+                    Ok(()) => {}
+                    Err(MessageError::Rejected(reason)) => {
+                        self.rejection_counts.record_rejection(source, reason)
                     }
-                    self.message_sender.retransmitter.handle_reachable(
-                        instant,
-                        address,
-                        is_neighbor,
-                    );
+                    Err(MessageError::Store(error)) => return Err(error),
                 }
-                // At once, since the mesh's next failure to deliver would put a timer off again.
-                for end in tunnel::list_remote_ends(&borrow_scope!(self), instant, address) {
-                    for topic in self.message_sender.retransmitter.iter_reservation_topics(end) {
-                        self.engine.retransmit(topic);
-                    }
+                if let Some(delivery) = delivery {
+                    self.transport.confirm_delivery(&self.engine, now.monotonic, delivery);
                 }
             }
-            meshpay_mesh::Event::Undeliverable { destination } => {
-                let path = Path::estimate(&self.mesh, instant, destination, None);
-                self.message_sender.retransmitter.handle_undeliverable(instant, destination, path)
+            TransportEvent::PathChanged { peer, is_reachable: true } => {
+                self.handle_reachable(now, store, peer)
             }
+            TransportEvent::PathChanged { is_reachable: false, .. } => {}
         }
         Ok(())
     }
 
-    /// The sender and the envelope in a `payload` from `alias`. One without a sender is handled here.
-    fn reveal_sender(
+    /// Sends `outgoing` once its receiver's key is known.
+    pub(super) fn send_control_message(&mut self, now: Instant, outgoing: OutgoingControlMessage) {
+        let sources = KeySources { engine: &self.engine, routing: &self.pathfinder };
+        self.control_sender.send_control_message(&mut self.transport, sources, now, outgoing);
+    }
+
+    pub(super) fn send_control_messages(
         &mut self,
         now: Instant,
-        alias: Address,
-        payload: &[u8],
-        arrival: Option<Arrival>,
-    ) -> Option<(HiddenSource, Vec<u8>)> {
-        let is_valid = match self.transport.reveal_sender(alias, payload) {
-            Some(Revealed::Envelope(source, envelope)) => return Some((source, envelope)),
-            Some(Revealed::Anonymous(control, token)) => {
-                if let Some((arrival, token)) = arrival.zip(token) {
-                    self.mesh.prove_delivery(now, arrival, token);
-                }
-                self.handle_anonymous_control_message(now, alias, control)
-            }
-            None => false,
-        };
-        self.counters.rejected_message_count += u64::from(!is_valid);
-        None
+        messages: Vec<OutgoingControlMessage>,
+    ) {
+        messages.into_iter().for_each(|outgoing| self.send_control_message(now, outgoing));
     }
 
-    /// Handles a `payload` that the channel peer `peer` has passed on from the other end of a reservation.
-    pub(super) fn handle_tunneled_payload(
-        &mut self,
-        now: Now,
-        store: &dyn Store,
-        peer: Address,
-        payload: &[u8],
-    ) -> Result<(), StoreError> {
-        if let Some((source, envelope)) = self.reveal_sender(now.monotonic, peer, payload, None) {
-            self.handle_payload(
-                now,
-                store,
-                source.address,
-                &envelope,
-                (Priority::RemoteLock, false),
-            )?;
+    pub(super) fn learn_keys(&mut self, keys: impl IntoIterator<Item = NodeKey>) {
+        self.control_sender.learn_keys(&self.pathfinder, keys);
+    }
+
+    fn handle_reachable(&mut self, now: Now, store: &dyn Store, peer: Address) {
+        self.pathfinder.router.handle_reachability_changed(now.monotonic);
+        let context = NodeContext::new(now, store, &self.transport, &self.contacts);
+        if context.peers.is_adjacent(peer) {
+            let (peers, router) = (context.peers, &self.pathfinder.router);
+            let own_address =
+                AddressBuilder { key: self.key, kind: self.config.kind, peers, router };
+            let adverts =
+                self.policy_driver.handle_new_neighbor(&self.engine, context, &own_address, peer);
+            self.send_control_messages(now.monotonic, adverts);
         }
-        Ok(())
     }
 
-    fn handle_payload(
+    fn handle_content(
         &mut self,
         now: Now,
         store: &dyn Store,
-        source: Address,
-        payload: &[u8],
-        (priority, is_detoured): (Priority, bool),
-    ) -> Result<Sender, StoreError> {
+        content: Content,
+    ) -> Result<(), MessageError> {
         let instant = now.monotonic;
-        let peer_key = self.engine.get_peer_key(source);
-        let session = self.engine.get_peer_session(source);
-        let known_key = peer_key.or_else(|| self.engine.find_reservation_peer_key(source));
-        // The other party of a proposal may have opened the channel since the last ledger sync.
-        let known_key = known_key.or_else(|| {
-            self.engine
-                .iter_proposals()
-                .map(|it| it.peer.key)
-                .find(|key| key.to_address() == source)
-        });
-        let received = self.transport.unpack(instant, source, known_key, session, payload);
-        let is_urgent = priority < Priority::RemoteLock;
-        let is_handshake = matches!(
-            received,
-            Some(
-                Received::Protocol { message: Message::Handshake(_), .. }
-                    | Received::Transfer { kind: TransferKind::Handshake, .. }
-            )
-        );
-        if peer_key.is_some() && is_handshake && is_urgent {
-            self.message_sender.urgency.promote_resume(source);
-        } else if peer_key.is_some() && !is_handshake && session.is_none() {
-            // The peer may not know of this boot, and its compact envelopes draw no challenge.
-            self.message_sender.expedite_resume(&mut self.engine, instant, source, is_urgent);
-        }
-        let sender = match &received {
-            Some(Received::Protocol { message: Message::ChannelQuery, .. }) => Sender::Unproven,
-            Some(Received::Protocol { sender, .. } | Received::Transfer { sender, .. }) => {
-                Sender::OfMessage(*sender)
-            }
-            Some(Received::ControlMessage { sender, .. }) => Sender::OfControlMessage(*sender),
-            _ => Sender::Unproven,
-        };
-        let is_valid = match received {
-            Some(Received::Protocol { message, .. })
-                if is_detoured
-                    && !self
-                        .message_sender
-                        .challenge_limit
-                        .admit_detoured(instant, &message, session) =>
-            {
-                false
-            }
-            Some(Received::Protocol { sender, boot_nonce, message }) => {
-                if peer_key == Some(sender) {
-                    self.transport.record_urgency(instant, source, &message);
-                    self.message_sender.handle_received(instant, source, &message);
-                }
-                self.contacts.record_contact(&self.engine, now.monotonic, sender.to_address());
+        match content {
+            Content::Protocol { sender, boot_nonce, message } => {
+                self.contacts.record_contact(&self.engine, instant, sender.to_address());
+                let rejected_count = self.engine.rejected_message_count();
                 self.call_engine(now, store, |engine, context| {
                     engine.handle_message(context, sender, boot_nonce, message)
                 })?;
-                true
-            }
-            Some(Received::ControlMessage { sender, control }) => {
-                self.handle_control_message(now, store, sender, control)?
-            }
-            Some(Received::Transfer { sender, kind, replies }) => {
-                for reply in &replies {
-                    if let Some(packed) =
-                        self.transport.pack_transfer_reply(&sender, kind, reply, priority)
-                    {
-                        self.counters.payment_message_bytes += packed.0.payload.len() as u64;
-                        packed.send(instant, &mut self.mesh);
-                    }
+                if self.engine.rejected_message_count() > rejected_count {
+                    return Err(Rejection::ProtocolViolation.into());
                 }
-                true
             }
-            Some(Received::KeyQuery) => {
-                self.transport.pack_own_key(source).send(instant, &mut self.mesh);
-                true
+            Content::Control { sender, control } => {
+                self.handle_control_message(now, store, sender, &control)?
             }
-            Some(Received::Duplicate) => true,
-            None => false,
-        };
-        self.counters.rejected_message_count += u64::from(!is_valid);
-        Ok(sender)
-    }
-
-    pub(super) fn send_message(&mut self, now: Instant, outgoing: &Outgoing) {
-        let packed = self.message_sender.pack_message(&mut borrow_layers!(self), now, outgoing);
-        let Some((message, retry_count)) = packed else { return };
-        let (is_tunneled, packed) = match outgoing.receiver_key {
-            Some(key) if !is_channel_message(&outgoing.message) => (
-                tunnel::send_message(
-                    &mut borrow_scope!(self),
-                    now,
-                    (&outgoing.message, &key),
-                    &message,
-                ),
-                self.transport.hide_sender(now, message, &key, self.mesh.get_locator()),
-            ),
-            _ => (false, Some(Packed(message, None))),
-        };
-        let Some(packed) = packed else { return };
-        self.counters.payment_message_count += 1;
-        self.counters.payment_message_bytes += packed.0.payload.len() as u64;
-        if !is_tunneled || retry_count > 0 {
-            packed.send(now, &mut self.mesh);
+            Content::Anonymous { alias, control } => {
+                let RoutingMessage { payload, .. } = control.decode_body()?;
+                let peers = PeerView::new(instant, &self.transport, &self.contacts);
+                let result = self
+                    .pathfinder
+                    .router
+                    .handle_anonymous_message(instant, alias, &payload, &peers);
+                result.or(Err(Rejection::Malformed))?;
+            }
+            Content::Reply { sender, control } => {
+                let RoutingMessage { payload, keys } = control.decode_body()?;
+                self.learn_keys(keys);
+                self.handle_routing_message(instant, sender, &payload)?;
+            }
+            Content::Key(key) => self.learn_keys([key]),
+            Content::PathEcho(id) => {
+                self.contacts.record_path_answer(id);
+                self.reclaimer.handle_echo_reply(EchoTarget::Path(id));
+            }
+            Content::None => {}
         }
+        Ok(())
     }
 
-    /// Handles `message` from `source`. Returns the protocol message that it has brought.
-    pub(super) fn handle_reservation_message(
+    /// Handles `control` from the authenticated `sender`.
+    fn handle_control_message(
         &mut self,
         now: Now,
         store: &dyn Store,
-        source: Address,
-        message: ReservationMessage,
-    ) -> Result<Option<Vec<u8>>, StoreError> {
-        let instant = now.monotonic;
-        let scope = &mut borrow_scope!(self);
-        match message {
-            ReservationMessage::Advert(advert) => self.policy_driver.handle_advert(
-                scope,
-                &mut self.reservations,
-                now,
-                store,
-                source,
-                advert,
-            ),
-            ReservationMessage::Vendors(listings) => {
-                self.policy_driver.handle_listings(scope, now, source, listings)
+        sender: NodeKey,
+        control: &ControlMessage,
+    ) -> Result<(), MessageError> {
+        let (instant, source) = (now.monotonic, sender.to_address());
+        // A reply needs the sender's key.
+        self.learn_keys([sender]);
+        match control.kind {
+            ControlKind::Routing => {
+                let RoutingMessage { payload, .. } = control.decode_body()?;
+                self.handle_routing_message(instant, source, &payload)?;
             }
-            ReservationMessage::Tunnel(packet) => {
-                let Some(packet) = tunnel::forward_packet(scope, instant, source, packet) else {
-                    return Ok(None);
-                };
-                if !packet.payload.is_empty() {
-                    return Ok(Some(packet.payload));
-                } else if packet.is_for_beneficiary {
-                    tunnel::start_packet(scope, instant, packet.id, false, Vec::new());
-                } else {
-                    self.contacts.record_path_answer(packet.id);
-                    self.reclaimer.handle_echo_reply(EchoTarget::Path(packet.id));
+            ControlKind::Probe => self.handle_probe(instant, source, control.decode_body()?)?,
+            ControlKind::Extended(ExtendedKind::Advert) => {
+                let advert = control.decode_body()?;
+                self.call_reservations(now, store, |engine, reservations, driver, context| {
+                    driver.handle_advert(engine, reservations, context, source, advert)
+                });
+            }
+            ControlKind::Extended(ExtendedKind::Vendors) => {
+                let VendorList(listings) = control.decode_body()?;
+                let context = NodeContext::new(now, store, &self.transport, &self.contacts);
+                self.policy_driver.handle_listings(&self.engine, context, source, listings);
+            }
+            ControlKind::Extended(ExtendedKind::Tunnel) => {
+                let content = self.transport.handle_tunnel_packet(
+                    &mut self.engine,
+                    instant,
+                    source,
+                    control,
+                )?;
+                self.handle_content(now, store, content)?;
+            }
+            ControlKind::Extended(ExtendedKind::EchoRequest) => {
+                let EchoRequest(query) = control.decode_body()?;
+                if !self.contacts.admit_echo_request(instant) {
+                    return Err(Rejection::RequestRateLimit.into());
                 }
+                let reply = self.call_engine(now, store, |engine, context| {
+                    EchoReply::build_reply(engine, context, query)
+                })?;
+                self.send_control_message(instant, reply.address_to(source));
             }
-            ReservationMessage::EchoRequest(query) => {
-                self.contacts.answer_echo_request(scope, now, store, (source, query))?
-            }
-            ReservationMessage::EchoReply { voucher_waits, query, refusal, excluded_peers } => {
-                self.contacts.record_contact(scope.engine, instant, source);
+            ControlKind::Extended(ExtendedKind::EchoReply) => {
+                let EchoReply { voucher_waits, query, refusal, excluded_peers } =
+                    control.decode_body()?;
+                self.contacts.record_contact(&self.engine, instant, source);
                 self.contacts.record_answer(
                     instant,
                     (source, query),
@@ -322,9 +204,83 @@ impl Node {
                     (refusal, excluded_peers),
                 );
                 self.reclaimer.handle_echo_reply(EchoTarget::Payee(source));
-                self.message_sender.retransmitter.handle_live_message(instant, source);
+                self.transport.handle_live_answer(instant, source);
+            }
+            ControlKind::KeyRequest => {
+                let sources = KeySources { engine: &self.engine, routing: &self.pathfinder };
+                self.control_sender.answer_key_request(
+                    &mut self.transport,
+                    sources,
+                    instant,
+                    source,
+                    control.decode_body()?,
+                )?;
+            }
+            ControlKind::Keys => self.learn_keys(control.decode_body::<KeyReply>()?.0),
+            ControlKind::PaidIdQuery => {
+                let query: PaidIdQuery = control.decode_body()?;
+                self.paid_id_queries.admit_query(instant)?;
+                let page = self.engine.list_paid_ids(store, sender, query.before)?;
+                let reply = PaidIdReply { nonce: query.nonce, page };
+                self.send_control_message(instant, query.address_body(sender, &reply));
+            }
+            ControlKind::PaidIds => {
+                self.paid_id_queries.record_reply(sender, control.decode_body()?)
             }
         }
-        Ok(None)
+        Ok(())
+    }
+
+    fn handle_routing_message(
+        &mut self,
+        now: Instant,
+        source: Address,
+        payload: &[u8],
+    ) -> Result<(), Rejection> {
+        let peers = PeerView::new(now, &self.transport, &self.contacts);
+        self.pathfinder
+            .router
+            .handle_message(now, source, payload, &peers)
+            .or(Err(Rejection::Malformed))
+    }
+
+    fn handle_probe(
+        &mut self,
+        now: Instant,
+        source: Address,
+        message: ProbeMessage,
+    ) -> Result<(), Rejection> {
+        let router = &mut self.pathfinder.router;
+        if matches!(message, ProbeMessage::Probe(..)) && !router.admit_probe(now, source) {
+            return Err(Rejection::RequestRateLimit);
+        }
+        let peers = PeerView::new(now, &self.transport, &self.contacts);
+        let check_hop = |next, terms| router.check_probe(next, terms, &peers);
+        if let Some(step) = self.probes.handle_message(source, message, check_hop) {
+            self.execute_probe_step(now, step);
+        }
+        Ok(())
+    }
+
+    pub(super) fn execute_probe_step(&mut self, now: Instant, step: ProbeStep) {
+        let (receiver, disclosure, message) = match step {
+            ProbeStep::SendToPeer(peer, message) => (peer, Disclosure::Public, message),
+            ProbeStep::SendToPayer(payer, message) => {
+                self.learn_keys([payer]);
+                (payer.to_address(), Disclosure::Private, message)
+            }
+            ProbeStep::Finish(result) => {
+                let peers = PeerView::new(now, &self.transport, &self.contacts);
+                return self.pathfinder.router.handle_probe_result(now, &result, &peers);
+            }
+        };
+        let priority = match message {
+            ProbeMessage::Probe(_, terms) if !terms.is_interactive => Priority::Background,
+            _ => Priority::Discovery,
+        };
+        self.send_control_message(
+            now,
+            OutgoingControlMessage::new(receiver, priority, disclosure, &message),
+        );
     }
 }

@@ -12,18 +12,20 @@ use meshpay_protocol::{
 };
 use meshpay_routing::QuoteOptions;
 
+use super::Node;
 use crate::api::fee_limit::get_fee_limit;
 use crate::api::io::{Output, RequestId};
 use crate::api::{
-    ApiError, CloseMode, IdUse, InvoiceView, MAX_HISTORY_PAGE_SIZE, MAX_PAST_PURCHASE_COUNT,
-    MIN_TIMEOUT, NodeInfo, PayRequest, Request, Response, Wait,
+    ApiError, CloseMode, IdUse, InvoiceQuery, InvoiceView, MAX_HISTORY_PAGE_SIZE,
+    MAX_PAST_PURCHASE_COUNT, MIN_TIMEOUT, NodeInfo, PayRequest, Reachability, Request, Response,
+    Wait,
 };
 use crate::ledger_sync::LedgerRequest;
-use crate::node::Node;
-use crate::payments::pathfinding::RouteRequest;
-use crate::peers::contacts::InvoiceQuery;
-use crate::scope::borrow_scope;
-use crate::transport::{decode_locator, encode_locator};
+use crate::pathfinding::{RouteRequest, SearchSubject};
+use crate::peers::PeerView;
+use crate::reservations::ReservationRequest;
+use crate::transport::Locator;
+use crate::transport::envelope::decode_locator;
 
 /// The most by which a payer decides ahead of its deadline, so that the answer is durable by then.
 const MAX_DECISION_MARGIN: Duration = Duration::from_millis(750);
@@ -85,7 +87,7 @@ impl Node {
                         engine.create_invoice(context, amount, memo, lifetime)
                     })
                     .map_err(convert_request_error)?;
-                self.policy_driver.observe_sale(&borrow_scope!(self), now, amount);
+                self.policy_driver.observe_sale(&self.engine, now, amount);
                 return self.describe_invoice(now, store, record.id);
             }
             Request::ReplaceInvoice { id, amount, memo, lifetime } => {
@@ -127,36 +129,24 @@ impl Node {
                     (batch_id, timeout),
                 );
             }
-            Request::ProbePeers { peers, query, max_age } => Response::Reachability(
-                peers
-                    .into_iter()
-                    .map(|peer| {
-                        self.contacts.probe_peer(
-                            &mut borrow_scope!(self),
-                            now.monotonic,
-                            (peer, query),
-                            None,
-                            max_age,
-                        )
-                    })
-                    .collect(),
-            ),
+            Request::ProbePeers { peers, query, max_age } => {
+                let probe_peer = |peer| self.probe_peer(now.monotonic, peer, query, None, max_age);
+                Response::Reachability(peers.into_iter().map(probe_peer).collect())
+            }
             Request::ProbePayee { key, locator, query, max_age } => {
                 // A key query would depend on the resolvers, which may not know the payee yet.
                 self.learn_keys([key]);
-                Response::Reachability(vec![self.contacts.probe_peer(
-                    &mut borrow_scope!(self),
+                let (payee, locator) = (key.to_address(), decode_locator(&locator));
+                Response::Reachability(vec![self.probe_peer(
                     now.monotonic,
-                    (key.to_address(), query),
-                    decode_locator(&locator),
+                    payee,
+                    query,
+                    locator,
                     max_age,
                 )])
             }
             Request::ProbeReservations { max_age } => {
-                let ids = self.get_release_estimator().list_echo_paths(now);
-                let scope = &mut borrow_scope!(self);
-                let probe_path = |id| self.contacts.probe_path(scope, now.monotonic, id, max_age);
-                Response::Reachability(ids.into_iter().map(probe_path).collect())
+                Response::Reachability(self.probe_release_paths(now, max_age))
             }
             Request::CancelPayment { id } => {
                 self.call_engine(now, store, |engine, context| {
@@ -188,13 +178,13 @@ impl Node {
                 Response::HistoryState(result.err().unwrap_or(HistoryState::Complete))
             }
             Request::PollPaidIds { payee, query, is_due } => {
-                let (scope, now) = (&mut borrow_scope!(self), now.monotonic);
-                Response::PaidIds(self.paid_id_queries.poll_reply(
-                    scope,
-                    now,
-                    (payee, query),
-                    is_due,
-                ))
+                let page = self.paid_id_queries.take_reply(payee, query.nonce);
+                if page.is_none() && is_due {
+                    self.learn_keys([payee]);
+                    let outgoing = self.paid_id_queries.start_query(payee, query);
+                    self.send_control_message(now.monotonic, outgoing);
+                }
+                Response::PaidIds(page)
             }
             Request::RegisterRefund { sale, id } => Response::HistoryState(
                 self.call_engine(now, store, |engine, context| {
@@ -223,7 +213,7 @@ impl Node {
                     self.engine.make_opening((peer.key, peer.kind), deposit, peer_deposit)?;
                 self.engine.check_proposal(store, &opening).map_err(convert_request_error)?;
                 // The channel may open although the ledger's answer is lost.
-                self.transport.remember_key(peer.key.to_address(), peer.key);
+                self.transport.remember_key(peer.key);
                 self.ledger_sync.add_request(
                     now.monotonic,
                     request_id,
@@ -262,50 +252,44 @@ impl Node {
             Request::OpenReservation { target, amount, max_fee, timeout } => {
                 let payee = self.parse_payee(&target, amount)?;
                 check_timeout(timeout)?;
-                let amounts = (amount, get_fee_limit(amount, max_fee));
-                let id = self.engine.draw_reservation_id();
-                let view = self.reservations.open_reservation(
-                    &mut borrow_scope!(self),
-                    now,
+                let (id, max_fee) =
+                    (self.engine.draw_reservation_id(), get_fee_limit(amount, max_fee));
+                let request = ReservationRequest {
                     id,
-                    &payee,
-                    amounts,
+                    beneficiary: &payee,
+                    capacity: amount,
+                    max_fee,
                     timeout,
-                )?;
-                self.policy_driver.set_payee_declined(
-                    &mut borrow_scope!(self),
-                    &mut self.reservations,
-                    now,
-                    store,
-                    payee.key,
-                    false,
-                );
+                };
+                let view =
+                    self.call_reservations(now, store, |engine, reservations, driver, context| {
+                        let view = reservations.open_reservation(engine, context, request)?;
+                        driver.set_payee_declined(engine, reservations, context, payee.key, false);
+                        Ok::<_, Refusal>(view)
+                    })?;
                 Response::Reservation(Box::new(view))
             }
             Request::CloseReservation { id } => {
                 let view =
-                    self.reservations.close_reservation(&mut borrow_scope!(self), now, store, id);
-                let view = view.ok_or(ApiError::UnknownReservation(id))?;
-                if view.is_outgoing {
-                    self.policy_driver.set_payee_declined(
-                        &mut borrow_scope!(self),
-                        &mut self.reservations,
-                        now,
-                        store,
-                        view.peer,
-                        true,
-                    );
-                }
-                Response::Reservation(Box::new(view))
+                    self.call_reservations(now, store, |engine, reservations, driver, context| {
+                        let view = reservations.close_reservation(engine, context, id)?;
+                        if view.is_outgoing {
+                            driver.set_payee_declined(
+                                engine,
+                                reservations,
+                                context,
+                                view.peer,
+                                true,
+                            );
+                        }
+                        Some(view)
+                    });
+                Response::Reservation(Box::new(view.ok_or(ApiError::UnknownReservation(id))?))
             }
             Request::SetAutomaticReservations { is_enabled } => {
-                self.policy_driver.set_automatic_reservations(
-                    &mut borrow_scope!(self),
-                    &mut self.reservations,
-                    now,
-                    store,
-                    is_enabled,
-                );
+                self.call_reservations(now, store, |engine, reservations, driver, context| {
+                    driver.set_automatic_reservations(engine, reservations, context, is_enabled)
+                });
                 Response::Info(Box::new(self.get_info(now, store)))
             }
             Request::Prepare { purchases, is_dry_run } => {
@@ -316,14 +300,16 @@ impl Node {
                 let purchases = (purchases.iter())
                     .map(|it| Ok((self.parse_payee(&it.payee, it.amount)?, it.amount)))
                     .collect::<Result<Vec<_>, ApiError>>()?;
-                let preparation = self.policy_driver.prepare_for_outage(
-                    &mut borrow_scope!(self),
-                    &mut self.reservations,
-                    now,
-                    store,
-                    &purchases,
-                    is_dry_run,
-                );
+                let preparation =
+                    self.call_reservations(now, store, |engine, reservations, driver, context| {
+                        driver.prepare_for_outage(
+                            engine,
+                            reservations,
+                            context,
+                            &purchases,
+                            is_dry_run,
+                        )
+                    });
                 Response::Preparation(Box::new(preparation.map_err(Failure::Store)?))
             }
             Request::ListReservations => {
@@ -345,6 +331,22 @@ impl Node {
             .add_own_funding(self.engine.get_channel(id))
             .next()
             .map(|channel| Response::Channel(Box::new(channel)))
+    }
+
+    fn probe_peer(
+        &mut self,
+        now: Instant,
+        peer: meshpay_base::Address,
+        query: Option<InvoiceQuery>,
+        locator: Option<Locator>,
+        max_age: Duration,
+    ) -> Reachability {
+        let (reachability, request) =
+            self.contacts.probe_peer(&self.transport, now, (peer, query), locator, max_age);
+        if let Some(request) = request {
+            self.send_control_message(now, request);
+        }
+        reachability
     }
 
     /// The payee of the invoice or address `target`, if that may be paid `amount`.
@@ -374,7 +376,7 @@ impl Node {
         let timeout = timeout - MAX_DECISION_MARGIN.min(timeout / 8);
         let (id, amount, deadline) = (order.id, order.amount, now.monotonic + timeout);
         let is_invoice = order.invoice_id.is_some();
-        self.engine.set_locator(encode_locator(self.mesh.get_locator()));
+        self.engine.set_locator(self.get_peer_view(now.monotonic).get_own_locator());
         let original = request.target.parse::<Invoice>().ok().and_then(|invoice| invoice.original);
         let started = self.call_engine(now, store, |engine, context| {
             engine.admit_invoice_payment(context, &order, original, request.id_use)?;
@@ -382,11 +384,10 @@ impl Node {
         });
         let needs_attempts = started.map_err(convert_request_error)?;
         if needs_attempts {
-            let (address, max_fee) =
-                (payee.key.to_address(), get_fee_limit(amount, request.max_fee));
-            self.transport.remember_key(address, payee.key);
+            let max_fee = get_fee_limit(amount, request.max_fee);
+            self.transport.remember_key(payee.key);
             self.policy_driver.observe_payment(
-                &borrow_scope!(self),
+                &self.engine,
                 now,
                 id,
                 &payee,
@@ -401,7 +402,8 @@ impl Node {
                 is_invoice,
             };
             if request.skips_reservations {
-                borrow_scope!(self).start_payment_search(now.monotonic, id, &search);
+                let peers = PeerView::new(now.monotonic, &self.transport, &self.contacts);
+                self.pathfinder.start_search(&peers, SearchSubject::Payment(id), &search);
             } else {
                 self.start_attempts(now, store, id, search);
             }
@@ -478,7 +480,7 @@ impl Node {
         check_amount(amount)?;
         check_memo(memo)?;
         check_timeout(lifetime)?;
-        self.mesh.announce_location(now.monotonic);
+        self.transport.announce_location(now.monotonic);
         Ok(())
     }
 
@@ -537,13 +539,10 @@ impl Node {
         let links = self.engine.get_invoice_links(store, record.id).map_err(Failure::Store)?;
         let text = (status == InvoiceStatus::Open).then(|| {
             let InvoiceRecord { id, amount, expires_at, memo, .. } = record.clone();
-            let (payee, original) = (self.get_address_builder().make_contact(), links.original);
+            let (payee, original) = (self.get_address_builder(now).make_contact(), links.original);
             let mut invoice = Invoice { payee, id, amount, expires_at, memo, original };
-            invoice.payee.hints = self.get_address_builder().get_hints(
-                now.monotonic,
-                invoice.get_hint_capacity(),
-                Some(amount),
-            );
+            invoice.payee.hints =
+                self.get_address_builder(now).get_hints(invoice.get_hint_capacity(), Some(amount));
             invoice.to_string()
         });
         let sale_ids = match links.original {
@@ -554,7 +553,7 @@ impl Node {
     }
 
     pub(crate) fn get_info(&self, now: Now, store: &dyn Store) -> NodeInfo {
-        let contact = self.get_address_builder().make_address(now.monotonic);
+        let contact = self.get_address_builder(now).make_address();
         NodeInfo {
             key: self.key,
             address: self.key.to_address(),

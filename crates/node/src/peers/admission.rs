@@ -1,15 +1,14 @@
 //! Which locks a node offers. No clock may refund a signed lock, so a lock is signed only where it
 //! is likely to arrive in time; until then it can be released at once.
 
-use std::cell::RefCell;
 use std::time::Duration;
 
-use meshpay_base::{Address, Instant};
-use meshpay_mesh::Mesh;
+use meshpay_base::Address;
+
 use meshpay_protocol::{Admission, LockOffer, ReleaseCause};
 use meshpay_routing::{MAX_INTERACTIVE_TIMEOUT, PathEstimate, Radio};
 
-use crate::payments::pathfinding::MeshRadio;
+use super::PeerView;
 
 /// How long a lock with a near deadline waits for its turn on the channel.
 const URGENT_QUEUE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -23,21 +22,7 @@ const FAST_DELIVERY_FACTOR: f32 = 0.3;
 const FUNDING_DELAY_UNIT: Duration = Duration::from_secs(20);
 const MAX_FUNDING_DELAY: Duration = Duration::from_secs(1800);
 
-/// Judges locks by what the mesh knows now.
-pub(crate) struct Policy<'a> {
-    mesh: &'a Mesh,
-    now: Instant,
-    /// The locks that were judged, for which the node hastens their channels' exchanges.
-    pub offers: RefCell<Vec<LockOffer>>,
-}
-
-impl<'a> Policy<'a> {
-    pub fn new(mesh: &'a Mesh, now: Instant) -> Self {
-        Self { mesh, now, offers: RefCell::default() }
-    }
-}
-
-impl Admission for Policy<'_> {
+impl Admission for PeerView<'_> {
     fn is_reachable(&self, peer: Address) -> bool {
         matches!(
             self.mesh.estimate_path(self.now, peer, None),
@@ -61,9 +46,7 @@ impl Admission for Policy<'_> {
     }
 
     fn admit(&self, offer: &LockOffer) -> Result<Duration, ReleaseCause> {
-        self.offers.borrow_mut().push(*offer);
-        let radio = MeshRadio { mesh: self.mesh, now: self.now };
-        let delay = match radio.estimate_path(offer.peer) {
+        let delay = match self.estimate_path(offer.peer) {
             // The router has judged the whole route, and may know better from a probe.
             _ if offer.is_own => Duration::ZERO,
             PathEstimate::Carried { delay } => delay,

@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant};
-use meshpay_mesh::Mesh;
+
 use meshpay_protocol::Engine;
+
+use super::PeerView;
 
 const INTERVAL: Duration = Duration::from_secs(1);
 /// The queries to one neighbor per contact. A node without a channel does not answer.
@@ -19,17 +21,18 @@ pub(crate) struct ChannelQueries {
 }
 
 impl ChannelQueries {
-    pub fn get_next_deadline(&self, engine: &Engine, mesh: &Mesh) -> Option<Instant> {
-        let is_needed = engine.may_lack_channel() && mesh.iter_neighbors().next().is_some();
+    pub fn get_next_deadline(&self, engine: &Engine, peers: PeerView) -> Option<Instant> {
+        let is_needed = engine.may_lack_channel() && peers.has_neighbor();
         is_needed.then_some(self.next_at)
     }
 
-    pub fn send_due_queries(&mut self, engine: &mut Engine, mesh: &Mesh, now: Instant) {
-        if self.get_next_deadline(engine, mesh).is_none_or(|deadline| now < deadline) {
+    pub fn send_due_queries(&mut self, engine: &mut Engine, peers: PeerView) {
+        let now = peers.now;
+        if self.get_next_deadline(engine, peers).is_none_or(|deadline| now < deadline) {
             return;
         }
         let old_counts = std::mem::take(&mut self.query_counts);
-        for (neighbor, _) in mesh.iter_neighbors() {
+        for neighbor in peers.iter_neighbors() {
             let mut count = old_counts.get(&neighbor).copied().unwrap_or(0);
             if count < MAX_QUERY_COUNT && engine.get_peer_session(neighbor).is_none() {
                 engine.query_channel(neighbor);

@@ -4,17 +4,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use meshpay_base::{Address, Instant, Now, Rate, TokenBucket};
+use meshpay_base::{Address, Instant, Rate, TokenBucket};
 use meshpay_mesh::{Locator, Mesh, PathEstimate};
-use meshpay_protocol::{
-    Amount, Engine, FailureReason, InvoiceId, ReleaseCause, ReservationId, ReservationView, Store,
-    StoreError,
-};
-use serde::{Deserialize, Serialize};
+use meshpay_protocol::{Engine, FailureReason, ReleaseCause, ReservationId, ReservationView};
 
-use crate::layers::has_internet_link;
-use crate::reservations::{ReservationMessage, tunnel};
-use crate::scope::Scope;
+use super::echo::{EchoRequest, InvoiceQuery};
+use crate::transport::control::OutgoingControlMessage;
+use crate::transport::{Transport, has_internet_link};
 
 /// How long the result of a round of echo requests overrides the mesh's estimate.
 const RESULT_LIFETIME: Duration = Duration::from_secs(30);
@@ -23,15 +19,6 @@ const REACH_TIMEOUT: Duration = Duration::from_secs(2);
 /// When the requests of one round are due, from its start.
 const REQUEST_OFFSETS_MS: [u64; 4] = [0, 800, 2000, 4000];
 const ECHO_REPLY_RATE: Rate = Rate::per_second(20, 100);
-
-/// Asks the receiver of an echo request whether its invoice takes a new payment.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct InvoiceQuery {
-    pub id: InvoiceId,
-    pub amount: Amount,
-    /// Differs between quotes, so that none takes the reply to an earlier one.
-    pub nonce: u32,
-}
 
 type RoundKey = (Address, Option<InvoiceQuery>);
 
@@ -110,29 +97,9 @@ pub(crate) struct PeerProber {
 }
 
 impl PeerProber {
-    pub fn answer_echo_request(
-        &mut self,
-        scope: &mut Scope,
-        now: Now,
-        store: &dyn Store,
-        (source, query): RoundKey,
-    ) -> Result<(), StoreError> {
-        if self.echo_bucket.try_consume(now.monotonic, ECHO_REPLY_RATE, 1) {
-            let refusal = scope.call_engine(now, store, |engine, context| {
-                query.map_or(Ok(None), |it| engine.check_invoice(context, it.id, it.amount))
-            })?;
-            let mut voucher_waits = scope.engine.list_voucher_waits();
-            voucher_waits.truncate(ReservationMessage::MAX_VOUCHER_WAIT_COUNT);
-            let mut excluded_peers = scope.call_engine(now, store, |engine, context| {
-                let payable = query.filter(|_| refusal.is_none());
-                payable.map_or_else(Vec::new, |it| engine.list_excluded_peers(context, it.id))
-            });
-            excluded_peers.truncate(ReservationMessage::MAX_EXCLUDED_PEER_COUNT);
-            let reply =
-                ReservationMessage::EchoReply { voucher_waits, query, refusal, excluded_peers };
-            scope.send_reservation_message(now.monotonic, source, &reply);
-        }
-        Ok(())
+    /// Whether the rate limit allows another echo reply.
+    pub fn admit_echo_request(&mut self, now: Instant) -> bool {
+        self.echo_bucket.try_consume(now, ECHO_REPLY_RATE, 1)
     }
 
     /// Records the echo reply of `peer` to `query`. It also answers the round without a query.
@@ -183,7 +150,8 @@ impl PeerProber {
     /// Like [`Self::probe_peer`], for an echo through every relay of the reservation `id`.
     pub fn probe_path(
         &mut self,
-        scope: &mut Scope,
+        transport: &mut Transport,
+        engine: &Engine,
         now: Instant,
         id: ReservationId,
         max_age: Duration,
@@ -191,7 +159,7 @@ impl PeerProber {
         self.prune_rounds(now);
         let round = self.path_rounds.entry(id).or_insert(Round::new(now, false));
         if round.poll_request(now, max_age.min(RESULT_LIFETIME)) {
-            tunnel::start_packet(scope, now, id, true, Vec::new());
+            transport.send_path_echo(engine, now, id);
         }
         match round.unanswered_since {
             None => Reachability::Confirmed(None),
@@ -267,38 +235,35 @@ impl PeerProber {
     /// Sends `peer` an echo request if one is due. There is no timer: the client's polls drive a round.
     pub fn probe_peer(
         &mut self,
-        scope: &mut Scope,
+        transport: &Transport,
         now: Instant,
         (peer, query): RoundKey,
         locator: Option<Locator>,
         max_age: Duration,
-    ) -> Reachability {
-        if scope.mesh.iter_neighbors().next().is_none() && !has_internet_link(scope.mesh, now, peer)
-        {
+    ) -> (Reachability, Option<OutgoingControlMessage>) {
+        let mesh = transport.get_mesh();
+        if mesh.iter_neighbors().next().is_none() && !has_internet_link(mesh, now, peer) {
             self.rounds.remove(&(peer, None));
-            return Reachability::Absent;
+            return (Reachability::Absent, None);
         }
-        let (is_direct, max_age) =
-            (has_direct_link(scope.mesh, now, peer), max_age.min(RESULT_LIFETIME));
+        let (is_direct, max_age) = (has_direct_link(mesh, now, peer), max_age.min(RESULT_LIFETIME));
         let mut poll_request = |query| self.poll_request(now, ((peer, query), is_direct), max_age);
         // One request serves both rounds.
         let is_query_due = query.is_some() && poll_request(query);
-        if poll_request(None) || is_query_due {
-            scope.send_located_message(now, peer, locator, &ReservationMessage::EchoRequest(query));
-        }
+        let request = (poll_request(None) || is_query_due)
+            .then(|| EchoRequest(query).address_to(peer, locator));
         let round = &self.rounds[&(peer, query)];
-        match round.unanswered_since {
+        let reachability = match round.unanswered_since {
             None if round.refusal.is_none() && !round.excluded_peers.is_empty() => {
                 Reachability::Restricted
             }
             None => Reachability::Confirmed(round.refusal),
-            Some(since)
-                if now - since < REACH_TIMEOUT && self.is_in_reach(scope.mesh, now, peer) =>
-            {
+            Some(since) if now - since < REACH_TIMEOUT && self.is_in_reach(mesh, now, peer) => {
                 Reachability::Expected
             }
             Some(_) => Reachability::Absent,
-        }
+        };
+        (reachability, request)
     }
 }
 

@@ -2,13 +2,12 @@
 
 use meshpay_base::{Instant, Rate, TokenBucket};
 use meshpay_mesh::Priority;
-use meshpay_protocol::{NodeKey, PaidIdPage, PaymentId, Store, StoreError};
+use meshpay_protocol::{NodeKey, PaidIdPage, PaymentId};
 use serde::{Deserialize, Serialize};
 
-use crate::control::{ControlMessage, Disclosure, OutgoingControlMessage};
+use crate::api::Rejection;
 use crate::fifo_map::FifoMap;
-use crate::layers::borrow_layers;
-use crate::scope::Scope;
+use crate::transport::control::{ControlBody, ControlKind, Disclosure, OutgoingControlMessage};
 
 const MAX_OPEN_QUERY_COUNT: usize = 1024;
 const REPLY_RATE: Rate = Rate::per_second(20, 100);
@@ -23,6 +22,42 @@ pub struct PaidIdQuery {
     pub is_carried: bool,
 }
 
+impl ControlBody for PaidIdQuery {
+    const KIND: ControlKind = ControlKind::PaidIdQuery;
+}
+
+impl PaidIdQuery {
+    /// Addresses `body`, which is this query or its reply, to `receiver`.
+    pub(crate) fn address_body(
+        &self,
+        receiver: NodeKey,
+        body: &impl ControlBody,
+    ) -> OutgoingControlMessage {
+        let outgoing = OutgoingControlMessage::new(
+            receiver.to_address(),
+            Priority::Discovery,
+            Disclosure::Private,
+            body,
+        );
+        OutgoingControlMessage { is_carried: self.is_carried, ..outgoing }
+    }
+}
+
+/// Answers the [`PaidIdQuery`] with `nonce`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct PaidIdReply {
+    pub nonce: u64,
+    pub page: PaidIdPage,
+}
+
+impl ControlBody for PaidIdReply {
+    const KIND: ControlKind = ControlKind::PaidIds;
+
+    fn is_well_formed(&self) -> bool {
+        self.page.ids.len() <= PaidIdPage::MAX_RECORD_COUNT
+    }
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct PaidIdQueries {
     /// The reply to each open query, by its payee and nonce.
@@ -31,64 +66,26 @@ pub(crate) struct PaidIdQueries {
 }
 
 impl PaidIdQueries {
-    /// Removes and returns the reply to `query`. Without one, sends `query` if `is_due`.
-    pub fn poll_reply(
-        &mut self,
-        scope: &mut Scope,
-        now: Instant,
-        (payee, query): (NodeKey, PaidIdQuery),
-        is_due: bool,
-    ) -> Option<PaidIdPage> {
-        let key = (payee, query.nonce);
-        if let Some(Some(_)) = self.replies.get(&key) {
-            return self.replies.remove(&key).flatten();
-        }
-        if is_due {
-            self.replies.insert(key, None);
-            send_control_message(scope, now, (payee, query), ControlMessage::PaidIdQuery(query));
-        }
-        None
+    pub fn take_reply(&mut self, payee: NodeKey, nonce: u64) -> Option<PaidIdPage> {
+        self.replies.get(&(payee, nonce))?.as_ref()?;
+        self.replies.remove(&(payee, nonce)).flatten()
     }
 
-    pub fn answer_query(
-        &mut self,
-        scope: &mut Scope,
-        now: Instant,
-        store: &dyn Store,
-        (payer, query): (NodeKey, PaidIdQuery),
-    ) -> Result<(), StoreError> {
-        if self.reply_bucket.try_consume(now, REPLY_RATE, 1) {
-            let page = scope.engine.list_paid_ids(store, payer, query.before)?;
-            send_control_message(
-                scope,
-                now,
-                (payer, query),
-                ControlMessage::PaidIds(query.nonce, page),
-            );
-        }
-        Ok(())
+    pub fn start_query(&mut self, payee: NodeKey, query: PaidIdQuery) -> OutgoingControlMessage {
+        self.replies.insert((payee, query.nonce), None);
+        query.address_body(payee, &query)
     }
 
-    pub fn record_reply(&mut self, payee: NodeKey, nonce: u64, page: PaidIdPage) {
+    pub fn admit_query(&mut self, now: Instant) -> Result<(), Rejection> {
+        self.reply_bucket
+            .try_consume(now, REPLY_RATE, 1)
+            .then_some(())
+            .ok_or(Rejection::RequestRateLimit)
+    }
+
+    pub fn record_reply(&mut self, payee: NodeKey, PaidIdReply { nonce, page }: PaidIdReply) {
         if self.replies.get(&(payee, nonce)).is_some() {
             self.replies.insert((payee, nonce), Some(page));
         }
     }
-}
-
-fn send_control_message(
-    scope: &mut Scope,
-    now: Instant,
-    (receiver, PaidIdQuery { is_carried, .. }): (NodeKey, PaidIdQuery),
-    control: ControlMessage,
-) {
-    scope.control_sender.learn_keys(&scope.pathfinder.router, [receiver]);
-    let outgoing = OutgoingControlMessage::new(
-        receiver.to_address(),
-        Priority::Discovery,
-        Disclosure::Private,
-        control,
-    );
-    let outgoing = OutgoingControlMessage { is_carried, ..outgoing };
-    scope.control_sender.send_control_message(&mut borrow_layers!(scope), now, outgoing);
 }

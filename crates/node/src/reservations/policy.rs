@@ -12,7 +12,7 @@ mod funds;
 mod history;
 mod preparation;
 mod record;
-mod release;
+
 mod restoration;
 #[cfg(test)]
 mod tests;
@@ -28,20 +28,16 @@ use meshpay_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::advert::{Advert, SignedAdvert};
+pub(crate) use self::advert::Advert;
 use self::directory::VendorDirectory;
-pub(crate) use self::directory::{Listing, MAX_LISTING_COUNT};
-pub(crate) use self::driver::PolicyDriver;
+pub(crate) use self::directory::{Listing, VendorList};
+pub(crate) use self::driver::{PolicyDriver, measure_funds};
 pub use self::funds::is_automatic_reservation;
-pub(crate) use self::funds::is_prepared_reservation;
-use self::funds::{Funds, Origin, get_remainder, get_unspent, take_percent};
+pub(crate) use self::funds::{Funds, is_prepared_reservation};
+use self::funds::{Origin, get_remainder, get_unspent, take_percent};
 use self::history::PurchaseHistory;
 use self::preparation::FollowUp;
 use self::record::PolicyRecord;
-pub(crate) use self::release::{
-    ChannelFilter, EchoTarget, FundsReclaimer, ReleaseContext, ReleaseEstimator,
-    may_lack_own_liquidity,
-};
 
 /// A purchase that takes this long is slow.
 const SLOW_PURCHASE_TIME: Duration = Duration::from_secs(3);
@@ -341,7 +337,7 @@ impl ReservationPolicy {
     /// Returns the reservations whose money raises `live_balance` to `needed`, of those for which
     /// `is_releasable`, the closing ones first. If they all would not even raise it to `min_needed`,
     /// the channels out of reach count too. If that is still too little, it returns none.
-    fn plan_release(
+    pub fn plan_release(
         &self,
         funds: &Funds,
         live_balance: Amount,
@@ -368,6 +364,11 @@ impl ReservationPolicy {
             (expected >= min_needed).then_some(ids)
         };
         select_ids(live_balance).or_else(|| select_ids(funds.balance)).unwrap_or_default()
+    }
+
+    /// Returns the fee of each relay of the reservation `id`, if that has several relays.
+    pub fn get_relay_fees(&self, id: ReservationId) -> &[Amount] {
+        self.record.release.relay_fees.get(&id).map_or(&[], Vec::as_slice)
     }
 
     /// Opens a reservation at `payee`, unless those there hold enough or the budget has no room.

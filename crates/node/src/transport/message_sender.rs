@@ -6,12 +6,11 @@ use meshpay_base::{Address, Instant, NodeKind};
 use meshpay_mesh::Mesh;
 use meshpay_protocol::{Engine, LockOffer, Message, Outgoing, Topic};
 
-use crate::layers::Layers;
 use crate::transport::challenge_limit::ChallengeLimit;
 use crate::transport::delayed_ack::DelayedAcks;
+use crate::transport::envelope::{Envelopes, decode_locator, derive_mesh_topic};
 use crate::transport::retransmit::{Path, Retransmitter};
 use crate::transport::urgency::Urgency;
-use crate::transport::{decode_locator, derive_mesh_topic};
 
 /// For this long after a boot, no message of a resume or of a payment's recovery is replicated. When
 /// many nodes start at once, they have no routes yet, and those bundles would fill the radio for minutes.
@@ -73,15 +72,21 @@ impl MessageSender {
     }
 
     /// Hastens the resume or the deferred list for which the lock of `offer` must wait.
-    pub fn expedite_exchange(&mut self, layers: &mut Layers, now: Instant, offer: LockOffer) {
-        let is_urgent = self.urgency.handle_offer(offer.hash);
+    pub fn expedite_exchange(
+        &mut self,
+        engine: &mut Engine,
+        now: Instant,
+        offer: LockOffer,
+        is_urgent: bool,
+    ) {
+        let is_urgent = self.urgency.handle_offer(offer.hash, is_urgent);
         if !offer.is_resumed {
-            self.expedite_resume(layers.engine, now, offer.peer, is_urgent);
+            self.expedite_resume(engine, now, offer.peer, is_urgent);
         } else if is_urgent
             && !offer.pending_duration.is_zero()
             && let Some(topic) = self.urgency.promote_exchange(offer.peer)
         {
-            layers.engine.retransmit(topic);
+            engine.retransmit(topic);
         }
     }
 
@@ -103,7 +108,9 @@ impl MessageSender {
     /// `None` if it is not to be sent now.
     pub fn pack_message(
         &mut self,
-        layers: &mut Layers,
+        engine: &Engine,
+        mesh: &Mesh,
+        envelopes: &mut Envelopes,
         now: Instant,
         outgoing: &Outgoing,
     ) -> Option<(meshpay_mesh::Message, u32)> {
@@ -117,7 +124,7 @@ impl MessageSender {
         ) && now - self.booted_at < STARTUP_TIME;
         if let (Message::Handshake(handshake), Some(topic)) = (&outgoing.message, outgoing.topic)
             && handshake.token.is_none()
-            && is_idle_phone(layers.engine, receiver)
+            && is_idle_phone(engine, receiver)
             && self.retransmitter.defer_resume(now, topic, receiver)
         {
             return None;
@@ -126,30 +133,30 @@ impl MessageSender {
             let path = if is_live_only {
                 Path::LiveOnly
             } else {
-                Path::estimate(layers.mesh, now, receiver, decode_locator(&outgoing.locator))
+                Path::estimate(mesh, now, receiver, decode_locator(&outgoing.locator))
             };
             self.retransmitter.handle_send(now, topic, receiver, path)
         });
         if let (Some(Topic::Payment(_) | Topic::Accept(_) | Topic::ReceiptQuery(..)), Some(key)) =
             (outgoing.topic, outgoing.receiver_key)
         {
-            layers.transport.remember_key(receiver, key);
+            envelopes.remember_key(receiver, key);
         }
-        layers.transport.record_urgency(now, receiver, &outgoing.message);
+        envelopes.record_urgency(now, receiver, &outgoing.message);
         let (mut priority, marked) = self.urgency.classify_message(outgoing);
         if matches!(outgoing.message, Message::Handshake(_))
-            && !is_backbone_channel(layers, receiver)
-            && (is_live_only || !layers.mesh.is_probably_carried(now, receiver))
+            && !is_backbone_channel(engine, mesh, receiver)
+            && (is_live_only || !mesh.is_probably_carried(now, receiver))
         {
             priority = self.urgency.classify_handshake(outgoing);
         }
-        let has_live_path = || is_live_only || !layers.mesh.is_probably_carried(now, receiver);
+        let has_live_path = || is_live_only || !mesh.is_probably_carried(now, receiver);
         let mut message =
-            layers.transport.pack(now, &marked, priority, retry_count, spread, has_live_path)?;
+            envelopes.pack(now, &marked, priority, retry_count, spread, has_live_path)?;
         message.carry.take_if(|_| is_live_only);
         // The resume of an earlier channel must not replace that of the newest one in a queue.
         if let Message::Handshake(handshake) = &outgoing.message
-            && layers.engine.get_channel_with(receiver).is_some_and(|it| it.id != handshake.channel)
+            && engine.get_channel_with(receiver).is_some_and(|it| it.id != handshake.channel)
         {
             message.topic = Some(derive_mesh_topic(&handshake.channel.0));
         }
@@ -158,9 +165,9 @@ impl MessageSender {
 }
 
 /// Whether this node and its channel peer `peer` are both kiosks.
-fn is_backbone_channel(layers: &Layers, peer: Address) -> bool {
-    layers.mesh.get_kiosk_hop_count() == Some(0)
-        && layers.engine.get_channel_with(peer).is_some_and(|it| it.peer_kind == NodeKind::Kiosk)
+fn is_backbone_channel(engine: &Engine, mesh: &Mesh, peer: Address) -> bool {
+    mesh.get_kiosk_hop_count() == Some(0)
+        && engine.get_channel_with(peer).is_some_and(|it| it.peer_kind == NodeKind::Kiosk)
 }
 
 /// Whether `peer` is a phone whose channel has no lock and no pending list.

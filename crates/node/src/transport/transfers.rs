@@ -14,7 +14,7 @@ use meshpay_protocol::state::BootNonce;
 use serde::{Deserialize, Serialize};
 
 use crate::fifo_map::FifoMap;
-use crate::transport::PAYMENT_MESSAGE_LIFETIME;
+use crate::transport::envelope::PAYMENT_MESSAGE_LIFETIME;
 
 const FRAGMENT_BYTES: usize = 4096;
 /// The fragments of one request, which fit into the queue of any link.

@@ -32,8 +32,6 @@ enum Exchange {
 pub(crate) struct Urgency {
     urgent_hashes: FifoMap<SecretHash, (), 1024>,
     exchanges: FifoMap<Address, Exchange, 1024>,
-    /// Whether the engine is starting an attempt of an invoice's payment, whose lock is urgent.
-    pub is_paying_invoice: bool,
 }
 
 impl Urgency {
@@ -51,9 +49,9 @@ impl Urgency {
         }
     }
 
-    /// Notes that the lock with `hash` is queued, and returns whether it is urgent.
-    pub fn handle_offer(&mut self, hash: SecretHash) -> bool {
-        if self.is_paying_invoice {
+    /// Notes that the lock with `hash` is queued. Returns whether it `is_urgent`, or was received as urgent.
+    pub fn handle_offer(&mut self, hash: SecretHash, is_urgent: bool) -> bool {
+        if is_urgent {
             self.urgent_hashes.insert(hash, ());
         }
         self.urgent_hashes.get(&hash).is_some()
@@ -183,13 +181,16 @@ mod tests {
     #[test]
     fn relay_learns_which_lock_of_a_list_is_urgent() {
         let (mut payer, mut relay) = (Urgency::default(), Urgency::default());
-        payer.is_paying_invoice = true;
-        assert!(payer.handle_offer(COUNTER_HASH));
+
+        assert!(payer.handle_offer(COUNTER_HASH, true));
         assert_eq!(
             send_locks(&mut payer, &mut relay, &[REMOTE_HASH, COUNTER_HASH]),
             Priority::Lock
         );
-        assert_eq!([REMOTE_HASH, COUNTER_HASH].map(|hash| relay.handle_offer(hash)), [false, true]);
+        assert_eq!(
+            [REMOTE_HASH, COUNTER_HASH].map(|hash| relay.handle_offer(hash, false)),
+            [false, true]
+        );
     }
 
     #[test]

@@ -38,6 +38,8 @@ pub(super) struct ChannelSet {
     /// The channels that the next flush looks at. A channel whose queued locks wait for a slot stays
     /// in it, since an update of another channel can free one (C4).
     touched: BTreeSet<ChannelId>,
+    /// See [`Engine::take_lock_offers`](super::Engine::take_lock_offers).
+    pub lock_offers: Vec<super::LockOffer>,
     /// The key of the node's ledger, which can fund only the void channels that it has certified.
     pub ledger_key: Option<NodeKey>,
     /// Whether the ledger listed the node's channels in this boot, so that none is missing.

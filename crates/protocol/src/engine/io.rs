@@ -42,7 +42,7 @@ pub trait Admission {
 }
 
 /// A lock that this node could offer, and the condition of its channel.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct LockOffer {
     pub peer: Address,
     pub hash: crate::terms::SecretHash,

@@ -279,6 +279,7 @@ impl Engine {
     /// Signs what changed and returns the batch to make durable. Returns `None` while an earlier
     /// commit is in progress, or if nothing needs to be written. Call it after every input.
     pub fn begin_commit(&mut self, context: Context<'_>) -> Option<WriteBatch> {
+        self.channels.lock_offers.clear();
         if self.services.outbox.is_committing() {
             return None;
         }
@@ -308,6 +309,12 @@ impl Engine {
     /// Reports that the batch of [`begin_commit`](Self::begin_commit) is durable.
     pub fn finish_commit(&mut self) {
         self.services.outbox.finish_commit();
+    }
+
+    /// Takes the offers that [`Admission::admit`] has judged since the last call of this method or of
+    /// [`begin_commit`](Self::begin_commit). Each waits for an exchange on its channel.
+    pub fn take_lock_offers(&mut self) -> Vec<LockOffer> {
+        std::mem::take(&mut self.channels.lock_offers)
     }
 
     /// The next effect whose writes are durable.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use meshpay_node::api::{Request, WalletEvent};
-use meshpay_node::{Input, Node, Output, RequestId};
+use meshpay_node::{Input, Node, Output, RequestId, SyncError};
 use meshpay_protocol::ledger::{Signed, SyncRequest};
 use meshpay_protocol::{PaymentStatus, WriteBatch};
 use tokio::task::{JoinError, JoinSet};
@@ -250,7 +250,7 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
         let (ledger, identity) = (self.runtime.config.ledger, self.runtime.identity.clone());
         self.tasks.spawn(async move {
             let Some(address) = ledger else {
-                return Ok(Input::Ledger(Err("config.toml sets no `ledger` address".into())));
+                return Ok(Input::Ledger(Err(SyncError::NotConfigured)));
             };
             let cause =
                 match meshpay_ledger::Client::new(address).sync(&identity, *sync_request).await {
@@ -262,9 +262,9 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
             }
             tracing::debug!(%cause, "ledger visit failed");
             Ok(if cause.is_ambiguous() {
-                Input::LedgerUnconfirmed(cause.to_string())
+                Input::Ledger(Err(SyncError::Unconfirmed(cause.to_string())))
             } else {
-                Input::Ledger(Err(cause.to_string()))
+                Input::Ledger(Err(SyncError::NotApplied(cause.to_string())))
             })
         });
     }

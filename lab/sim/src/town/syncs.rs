@@ -55,7 +55,9 @@ impl Town<'_> {
         } else {
             self.apply_sync(time_us, &sync_request)
         };
-        let command = Command::Input(Box::new(Input::Ledger(result)));
+        let command = Command::Input(Box::new(Input::Ledger(
+            result.map_err(meshpay_node::SyncError::NotApplied),
+        )));
         self.engine.schedule_command(answer_us, node, command);
     }
 

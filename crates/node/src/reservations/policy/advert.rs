@@ -13,6 +13,10 @@ use super::PurchaseHistory;
 use super::funds::take_percent;
 use crate::api::ReceivingRoom;
 use crate::fifo_map::FifoMap;
+use crate::transport::Priority;
+use crate::transport::control::{
+    ControlBody, ControlKind, Disclosure, ExtendedKind, OutgoingControlMessage,
+};
 
 /// A node with fewer sales in about a day, and fewer reservations, is no vendor.
 const MIN_CUSTOMER_COUNT: u32 = 10;
@@ -64,7 +68,15 @@ impl SignedAdvert {
         Self { signature: identity.sign(&hash("advert", &advert)), advert }
     }
 
-    pub fn is_valid(&self) -> bool {
+    pub fn address_to(&self, neighbor: Address) -> OutgoingControlMessage {
+        OutgoingControlMessage::new(neighbor, Priority::Upkeep, Disclosure::Public, self)
+    }
+}
+
+impl ControlBody for SignedAdvert {
+    const KIND: ControlKind = ControlKind::Extended(ExtendedKind::Advert);
+
+    fn is_well_formed(&self) -> bool {
         self.advert.is_well_formed()
             && self.advert.vendor.key.verify(&hash("advert", &self.advert), &self.signature)
     }

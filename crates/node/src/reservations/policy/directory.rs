@@ -12,6 +12,10 @@ use meshpay_protocol::limits::MAX_HOP_COUNT;
 use serde::{Deserialize, Serialize};
 
 use super::Advert;
+use crate::transport::Priority;
+use crate::transport::control::{
+    ControlBody, ControlKind, Disclosure, ExtendedKind, OutgoingControlMessage,
+};
 
 pub(crate) const MAX_LISTING_COUNT: usize = 24;
 /// How long changes wait to share a message.
@@ -38,6 +42,24 @@ impl Listing {
 
     fn is_current(&self, time: Timestamp) -> bool {
         self.issued_at.0.abs_diff(time.0) < LISTING_LIFETIME.as_secs()
+    }
+}
+
+/// The listings that a node sends to a channel peer over the internet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct VendorList(pub Vec<Listing>);
+
+impl VendorList {
+    pub fn address_to(&self, peer: Address) -> OutgoingControlMessage {
+        OutgoingControlMessage::new(peer, Priority::Discovery, Disclosure::Public, self)
+    }
+}
+
+impl ControlBody for VendorList {
+    const KIND: ControlKind = ControlKind::Extended(ExtendedKind::Vendors);
+
+    fn is_well_formed(&self) -> bool {
+        self.0.len() <= MAX_LISTING_COUNT && self.0.iter().all(|it| it.advert.is_well_formed())
     }
 }
 

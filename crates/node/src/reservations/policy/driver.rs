@@ -3,29 +3,31 @@
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant, NodeKind, Now, Timestamp};
-use meshpay_mesh::Mesh;
+
 use meshpay_protocol::limits::MAX_RESERVATION_COUNT;
 use meshpay_protocol::text::Contact;
 use meshpay_protocol::{
-    Activity, Amount, ChannelView, Engine, Identity, NodeKey, PaymentId, Refusal, ReservationId,
-    ReservationPhase, ReservationView, RouteHop, Store, StoreError,
+    Activity, Admission, Amount, ChannelView, Engine, Identity, NodeKey, PaymentId, Refusal,
+    ReservationId, ReservationPhase, ReservationView, RouteHop, Store, StoreError,
 };
+
+use meshpay_routing::Radio;
 
 use super::advert::{AdvertRelay, Advertiser, Inbound, SignedAdvert};
 use super::funds::take_percent;
 use super::record::PolicyRecord;
 use super::{
     Action, Advert, Coverage, Funds, Listing, Origin, PurchaseHistory, ReservationOptions,
-    ReservationPolicy, VendorDirectory,
+    ReservationPolicy, VendorDirectory, VendorList,
 };
 use crate::api::Preparation;
 use crate::api::fee_limit::get_fee_limit;
+use crate::context::NodeContext;
 use crate::fifo_map::FifoMap;
-use crate::layers::has_internet_link;
-use crate::payments::funds::is_usable;
+use crate::peers::PeerView;
 use crate::peers::own_address::AddressBuilder;
-use crate::reservations::{ReservationMessage, Reservations};
-use crate::scope::Scope;
+use crate::reservations::{ReservationRequest, Reservations};
+use crate::transport::control::OutgoingControlMessage;
 
 /// How long a reservation looks for routes: over the radio, and in a preparation.
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(2 * 3600);
@@ -44,6 +46,9 @@ const CLOSE_BACKOFF: Duration = Duration::from_secs(86_400);
 pub(crate) struct PolicyDriver {
     pub policy: ReservationPolicy,
     identity: Identity,
+    kind: NodeKind,
+    /// The share of a channel that funding locks may hold.
+    max_channel_percent: u8,
     advertiser: Advertiser,
     advert_relay: AdvertRelay,
     directory: VendorDirectory,
@@ -58,6 +63,8 @@ impl PolicyDriver {
     pub fn load(
         options: ReservationOptions,
         identity: Identity,
+        kind: NodeKind,
+        max_channel_percent: u8,
         engine: &Engine,
         store: &dyn Store,
         now: Instant,
@@ -65,6 +72,8 @@ impl PolicyDriver {
         Ok(Self {
             policy: ReservationPolicy::new(options, PolicyRecord::load(engine, store)?, now),
             identity,
+            kind,
+            max_channel_percent,
             advertiser: Advertiser::default(),
             advert_relay: AdvertRelay::default(),
             directory: VendorDirectory::default(),
@@ -97,61 +106,66 @@ impl PolicyDriver {
 
     fn restore_reservations(
         &mut self,
-        scope: &mut Scope,
+        engine: &mut Engine,
         reservations: &mut Reservations,
-        now: Now,
-        store: &dyn Store,
+        context: NodeContext,
     ) {
         self.are_restorations_due = false;
-        let funds = measure_funds(scope.engine, reservations, now);
+        let funds = measure_funds(engine, reservations, context.now);
         let statuses = (self.policy.record.release.restorations.iter())
-            .map(|it| Some(scope.engine.get_payment(store, it.payment_id).ok()??.status))
+            .map(|it| Some(engine.get_payment(context.store, it.payment_id).ok()??.status))
             .collect();
         let history = self.policy.record.history.clone();
         let open = |payee: &Contact, capacity, origin| {
-            let id =
-                Self::start_search(&history, scope, reservations, now, payee, capacity, origin)
-                    .ok()?;
+            let id = Self::start_search(
+                &history,
+                engine,
+                reservations,
+                context,
+                payee,
+                capacity,
+                origin,
+            )
+            .ok()?;
             self.restored_ids.insert(id, ());
             Some(id)
         };
-        if self.policy.advance_restorations(now.monotonic, &funds, statuses, open) {
-            self.store_policy_record(scope.engine);
+        if self.policy.advance_restorations(context.now.monotonic, &funds, statuses, open) {
+            self.store_policy_record(engine);
         }
     }
 
     /// Plans the reservations for an outage, and opens them unless `is_dry_run`.
     pub fn prepare_for_outage(
         &mut self,
-        scope: &mut Scope,
+        engine: &mut Engine,
         reservations: &mut Reservations,
-        now: Now,
-        store: &dyn Store,
+        context: NodeContext,
         purchases: &[(Contact, Amount)],
         is_dry_run: bool,
     ) -> Result<Preparation, StoreError> {
         let (funds, mut policy) =
-            (measure_funds(scope.engine, reservations, now), self.policy.clone());
-        let (directory, payees) = (&self.directory, list_old_payees(store)?);
+            (measure_funds(engine, reservations, context.now), self.policy.clone());
+        let (directory, payees) = (&self.directory, list_old_payees(context.store)?);
         let mut plan =
-            policy.plan_preparation(now.monotonic, &funds, directory, (purchases, payees));
-        let inbound = measure_inbound(scope.engine, scope.config.funding.max_channel_percent);
+            policy.plan_preparation(context.now.monotonic, &funds, directory, (purchases, payees));
+        let inbound = measure_inbound(engine, self.max_channel_percent);
         let room = inbound.describe_room(funds.time, &policy.record.history);
         if !is_dry_run {
             self.policy = policy;
             let entries = plan.reservations.iter_mut();
             for (payee, planned) in entries.filter(|it| it.1.amount.0 > 0 && it.1.id.is_none()) {
                 let result = self.open_automatic(
-                    scope,
+                    engine,
                     reservations,
-                    now,
+                    context,
                     payee,
                     planned.amount,
                     Origin::Prepared,
                 );
                 planned.id = result.inspect_err(|_| planned.amount = Amount::ZERO).ok();
             }
-            self.store_policy_record(scope.engine);
+            self.store_policy_record(engine);
         }
         let reservations = plan
             .reservations
@@ -170,51 +184,53 @@ impl PolicyDriver {
     /// Sets the user's switch. Turning it off also ends the reservations that are not open yet.
     pub fn set_automatic_reservations(
         &mut self,
-        scope: &mut Scope,
+        engine: &mut Engine,
         reservations: &mut Reservations,
-        now: Now,
-        store: &dyn Store,
+        context: NodeContext,
         is_enabled: bool,
     ) {
         self.policy.record.is_enabled = Some(is_enabled);
         if !is_enabled {
             self.policy.cancel_restoration_retries(|_| true);
-            self.cancel_opening(scope, reservations, now, store, |_| true);
+            self.cancel_opening(engine, reservations, context, |_| true);
         }
-        self.store_policy_record(scope.engine);
+        self.store_policy_record(engine);
     }
 
     /// Notes that the user has closed a reservation at `payee`, or with not `is_declined` opened one.
     pub fn set_payee_declined(
         &mut self,
-        scope: &mut Scope,
+        engine: &mut Engine,
         reservations: &mut Reservations,
-        now: Now,
-        store: &dyn Store,
+        context: NodeContext,
         payee: NodeKey,
         is_declined: bool,
     ) {
         self.policy.cancel_restoration_retries(|key| key == payee);
         let record = &mut self.policy.record;
         if is_declined {
-            record.block_payee(payee.to_address(), scope.engine.get_time(now), Timestamp(u64::MAX));
-            self.cancel_opening(scope, reservations, now, store, |view| view.peer == payee);
+            record.block_payee(
+                payee.to_address(),
+                engine.get_time(context.now),
+                Timestamp(u64::MAX),
+            );
+            self.cancel_opening(engine, reservations, context, |view| view.peer == payee);
         } else {
             record.unblock_payee(payee.to_address());
         }
-        self.store_policy_record(scope.engine);
+        self.store_policy_record(engine);
     }
 
     /// Tells the policy of a new payment, which is a purchase if it has an `invoice_amount`.
     pub fn observe_payment(
         &mut self,
-        scope: &Scope,
+        engine: &Engine,
         now: Now,
         id: PaymentId,
         payee: &Contact,
         invoice_amount: Option<Amount>,
     ) {
-        let times = scope.get_times(now);
+        let times = (now.monotonic, engine.get_time(now));
         self.policy.handle_payment_start(times, id, payee, invoice_amount);
         self.schedule_record_write(now.monotonic);
     }
@@ -252,111 +268,112 @@ impl PolicyDriver {
     }
 
     /// Tells the policy of a new invoice.
-    pub fn observe_sale(&mut self, scope: &Scope, now: Now, amount: Amount) {
-        self.policy.record.history.record_sale(scope.engine.get_time(now), amount);
+    pub fn observe_sale(&mut self, engine: &Engine, now: Now, amount: Amount) {
+        self.policy.record.history.record_sale(engine.get_time(now), amount);
         self.schedule_record_write(now.monotonic);
     }
 
-    /// Tells the new `neighbor` of this vendor and of those just met, or over the internet of all known ones.
-    pub fn send_advert(&mut self, scope: &mut Scope, now: Now, neighbor: Address) {
-        if has_internet_link(scope.mesh, now.monotonic, neighbor) {
-            return self.directory.add_peer(now.monotonic, neighbor);
+    /// Returns the adverts of this vendor and of those just met, for the new `neighbor`. Over the
+    /// internet, it schedules the listings of all known vendors instead.
+    pub fn handle_new_neighbor(
+        &mut self,
+        engine: &Engine,
+        context: NodeContext,
+        own_address: &AddressBuilder,
+        neighbor: Address,
+    ) -> Vec<OutgoingControlMessage> {
+        let times @ (instant, time) = context.get_times(engine);
+        if context.peers.has_internet_link(neighbor) {
+            self.directory.add_peer(instant, neighbor);
+            return Vec::new();
         }
-        for signed in self.advert_relay.take_copies(now.monotonic) {
-            scope.send_reservation_message(
-                now.monotonic,
-                neighbor,
-                &ReservationMessage::Advert(signed),
-            );
-        }
-        let (times, engine) = (scope.get_times(now), &*scope.engine);
-        let get_inbound = || measure_inbound(engine, scope.config.funding.max_channel_percent);
-        let is_partitioned = scope.mesh.is_partitioned(now.monotonic);
-        let Self { policy, advertiser, .. } = self;
-        if policy.options.advertise
+        let mut adverts = Vec::from_iter(self.advert_relay.take_copies(instant));
+        let get_inbound = || measure_inbound(engine, self.max_channel_percent);
+        if self.policy.options.advertise
             && engine.find_reservation_peer_key(neighbor).is_none()
-            && let Some(has_room) = advertiser.admit_advert(
+            && let Some(has_room) = self.advertiser.admit_advert(
                 times,
-                &policy.record.history,
-                (neighbor, is_partitioned),
+                &self.policy.record.history,
+                (neighbor, context.peers.is_partitioned()),
                 get_inbound,
             )
         {
-            let advert = self.make_advert(scope, now, has_room);
-            let message = ReservationMessage::Advert(SignedAdvert::new(advert, &self.identity));
-            scope.send_reservation_message(now.monotonic, neighbor, &message);
+            adverts.push(SignedAdvert::new(
+                self.make_advert(own_address, time, has_room),
+                &self.identity,
+            ));
         }
+        adverts.iter().map(|signed| signed.address_to(neighbor)).collect()
     }
 
     /// Handles the `signed` advert that `source` has sent.
     pub fn handle_advert(
         &mut self,
-        scope: &mut Scope,
+        engine: &mut Engine,
         reservations: &mut Reservations,
-        now: Now,
-        store: &dyn Store,
+        context: NodeContext,
         source: Address,
         signed: SignedAdvert,
     ) {
-        let (instant, time) = scope.get_times(now);
-        if scope.config.kind == NodeKind::Phone
-            && signed.advert.vendor.key != scope.key
-            && scope.mesh.iter_neighbors().any(|(address, _)| address == source)
+        let (instant, time) = context.get_times(engine);
+        if self.kind == NodeKind::Phone
+            && signed.advert.vendor.key != self.identity.key()
+            && context.peers.iter_neighbors().any(|address| address == source)
         {
             self.advert_relay.insert_advert(instant, source, &signed);
-            let get_funds = || measure_funds(scope.engine, reservations, now);
-            let coverage = estimate_coverage(scope.mesh, instant);
+            let get_funds = || measure_funds(engine, reservations, context.now);
+            let coverage = estimate_coverage(context.peers);
             let actions = self.policy.handle_advert(time, coverage, signed.advert, get_funds);
-            self.apply_actions(scope, reservations, now, store, actions);
+            self.apply_actions(engine, reservations, context, actions);
         }
     }
 
     /// Handles the vendor `listings` that `source` has sent.
     pub fn handle_listings(
         &mut self,
-        scope: &Scope,
-        now: Now,
+        engine: &Engine,
+        context: NodeContext,
         source: Address,
         listings: Vec<Listing>,
     ) {
-        let times @ (instant, _) = scope.get_times(now);
-        if scope.engine.get_peer_key(source).is_some()
-            && has_internet_link(scope.mesh, instant, source)
-        {
-            self.directory.merge(times, listings);
+        if engine.get_peer_key(source).is_some() && context.peers.has_internet_link(source) {
+            self.directory.merge(context.get_times(engine), listings);
         }
     }
 
+    /// Runs the due timers. Returns the listings to send.
     pub fn handle_timeout(
         &mut self,
-        scope: &mut Scope,
+        engine: &mut Engine,
         reservations: &mut Reservations,
-        now: Now,
-        store: &dyn Store,
-    ) {
-        let (instant, time) = scope.get_times(now);
+        context: NodeContext,
+        own_address: &AddressBuilder,
+    ) -> Vec<OutgoingControlMessage> {
+        let (instant, time) = context.get_times(engine);
         let is_due = |deadline: Option<Instant>| deadline.is_some_and(|due_at| due_at <= instant);
-        reservations.retry_online_searches(scope, instant);
+        reservations.retry_online_searches(engine, context.peers);
         if is_due(self.get_restoration_deadline()) {
-            self.restore_reservations(scope, reservations, now, store);
+            self.restore_reservations(engine, reservations, context);
         }
         while is_due(self.policy.get_next_deadline()) {
-            let get_funds = || measure_funds(scope.engine, reservations, now);
-            let coverage = estimate_coverage(scope.mesh, instant);
+            let get_funds = || measure_funds(engine, reservations, context.now);
+            let coverage = estimate_coverage(context.peers);
             let actions = self.policy.handle_timeout((instant, time), coverage, get_funds);
-            self.apply_actions(scope, reservations, now, store, actions);
+            self.apply_actions(engine, reservations, context, actions);
         }
         if is_due(self.policy.get_follow_up_deadline()) {
-            self.continue_preparation(scope, reservations, now, store);
+            self.continue_preparation(engine, reservations, context);
         }
-        if is_due(self.directory.get_next_deadline()) {
-            self.flush_directory(scope, now);
-        }
+        let listings = match is_due(self.directory.get_next_deadline()) {
+            true => self.flush_directory(engine, context, own_address),
+            false => Vec::new(),
+        };
         if is_due(self.store_at) {
             // Sales may have made this node a vendor.
             self.directory.schedule_flush(instant);
-            self.store_policy_record(scope.engine);
+            self.store_policy_record(engine);
         }
+        listings
     }
 
     /// Whether the wallet can still afford the reservation `id`, for which a route has been found.
@@ -375,81 +392,100 @@ impl PolicyDriver {
     /// A preparation continues only while the internet is up.
     fn continue_preparation(
         &mut self,
-        scope: &mut Scope,
+        engine: &mut Engine,
         reservations: &mut Reservations,
-        now: Now,
-        store: &dyn Store,
+        context: NodeContext,
     ) {
-        if !scope.is_online(now.monotonic) {
+        if !context.peers.is_online(engine) {
             return self.policy.end_preparation();
         }
-        let jitter = f32::from(scope.engine.draw_reservation_id().0[0]) / 256.0;
-        let funds = measure_funds(scope.engine, reservations, now);
+        let jitter = f32::from(engine.draw_reservation_id().0[0]) / 256.0;
+        let funds = measure_funds(engine, reservations, context.now);
         let Self { policy, directory, .. } = self;
-        let action = policy.continue_preparation(now.monotonic, &funds, directory, jitter);
-        self.apply_actions(scope, reservations, now, store, action);
+        let action = policy.continue_preparation(context.now.monotonic, &funds, directory, jitter);
+        self.apply_actions(engine, reservations, context, action);
     }
 
-    fn make_advert(&self, scope: &Scope, now: Now, has_room: bool) -> Advert {
-        let sales = self.policy.record.history.get_sales(scope.engine.get_time(now));
-        let (mesh, router) = (&*scope.mesh, &scope.pathfinder.router);
-        let builder = AddressBuilder { key: scope.key, kind: scope.config.kind, mesh, router };
-        Advert { vendor: builder.make_address(now.monotonic), typical_amount: sales.1, has_room }
+    fn make_advert(&self, own_address: &AddressBuilder, time: Timestamp, has_room: bool) -> Advert {
+        let typical_amount = self.policy.record.history.get_sales(time).1;
+        Advert { vendor: own_address.make_address(), typical_amount, has_room }
     }
 
-    /// Lists this node if it is a vendor, and sends the directory's changes to the channel peers.
-    fn flush_directory(&mut self, scope: &mut Scope, now: Now) {
-        let (instant, time) = scope.get_times(now);
-        let (mut directory, policy) = (std::mem::take(&mut self.directory), &self.policy);
-        let inbound = measure_inbound(scope.engine, scope.config.funding.max_channel_percent);
-        if let Some(customer_count) = inbound.count_customers(time, &policy.record.history)
-            && policy.options.advertise
+    /// Lists this node if it is a vendor. Returns the directory's changes for the channel peers.
+    fn flush_directory(
+        &mut self,
+        engine: &Engine,
+        context: NodeContext,
+        own_address: &AddressBuilder,
+    ) -> Vec<OutgoingControlMessage> {
+        let (instant, time) = context.get_times(engine);
+        let inbound = measure_inbound(engine, self.max_channel_percent);
+        if let Some(customer_count) = inbound.count_customers(time, &self.policy.record.history)
+            && self.policy.options.advertise
         {
-            let advert = self.make_advert(scope, now, inbound.has_room_for_strangers());
-            let listing = Listing { advert, customer_count, issued_at: time, hop_count: 0 };
-            directory.publish(listing);
+            let advert = self.make_advert(own_address, time, inbound.has_room_for_strangers());
+            self.directory.publish(Listing {
+                advert,
+                customer_count,
+                issued_at: time,
+                hop_count: 0,
+            });
         }
-        for (peer, listings) in
-            directory.flush(instant, |it| has_internet_link(scope.mesh, instant, it))
-        {
-            scope.send_reservation_message(instant, peer, &ReservationMessage::Vendors(listings));
+        let updates = self.directory.flush(instant, |peer| context.peers.has_internet_link(peer));
+        updates.into_iter().map(|(peer, listings)| VendorList(listings).address_to(peer)).collect()
+    }
+
+    /// Closes the automatic reservations among `ids` for the payment `payment_id`. They are opened again
+    /// if that payment leaves their money.
+    pub fn reclaim_reservations(
+        &mut self,
+        engine: &mut Engine,
+        reservations: &mut Reservations,
+        context: NodeContext,
+        payment_id: PaymentId,
+        mut ids: Vec<ReservationId>,
+    ) {
+        let funds = measure_funds(engine, reservations, context.now);
+        ids.retain(|id| funds.iter_automatic().any(|view| view.id == *id));
+        for view in funds.reservations.iter().filter(|view| ids.contains(&view.id)) {
+            self.policy.add_restoration(payment_id, view);
         }
-        self.directory = directory;
+        self.store_policy_record(engine);
+        self.apply_actions(engine, reservations, context, ids.into_iter().map(Action::Close));
     }
 
     fn cancel_opening(
         &mut self,
-        scope: &mut Scope,
+        engine: &mut Engine,
         reservations: &mut Reservations,
-        now: Now,
-        store: &dyn Store,
+        context: NodeContext,
         is_match: impl Fn(&ReservationView) -> bool,
     ) {
-        let funds = measure_funds(scope.engine, reservations, now);
+        let funds = measure_funds(engine, reservations, context.now);
         let opening = funds.iter_automatic().filter(|it| it.phase == ReservationPhase::Opening);
         let actions = opening.filter(|view| is_match(view)).map(|view| Action::Close(view.id));
-        self.apply_actions(scope, reservations, now, store, actions);
+        self.apply_actions(engine, reservations, context, actions);
     }
 
     /// Opens a newly planned reservation, which replaces the restorations at `payee`.
     fn open_automatic(
         &mut self,
-        scope: &mut Scope,
+        engine: &mut Engine,
         reservations: &mut Reservations,
-        now: Now,
+        context: NodeContext,
         payee: &Contact,
         capacity: Amount,
         origin: Origin,
     ) -> Result<ReservationId, Refusal> {
         let restorations = &mut self.policy.record.release.restorations;
         if restorations.extract_if(.., |it| it.payee.key == payee.key).count() > 0 {
-            self.store_policy_record(scope.engine);
+            self.store_policy_record(engine);
         }
         Self::start_search(
             &self.policy.record.history,
-            scope,
+            engine,
             reservations,
-            now,
+            context,
             payee,
             capacity,
             origin,
@@ -458,55 +494,49 @@ impl PolicyDriver {
 
     fn start_search(
         history: &PurchaseHistory,
-        scope: &mut Scope,
+        engine: &mut Engine,
         reservations: &mut Reservations,
-        now: Now,
+        context: NodeContext,
         payee: &Contact,
         capacity: Amount,
         origin: Origin,
     ) -> Result<ReservationId, Refusal> {
-        let id = origin.tag_id(scope.engine.draw_reservation_id());
+        let id = origin.tag_id(engine.draw_reservation_id());
         let timeout = match origin {
             Origin::Learned => SEARCH_TIMEOUT,
             Origin::Prepared => PREPARATION_TIMEOUT,
         };
-        reservations.open_reservation(
-            scope,
-            now,
-            id,
-            payee,
-            (capacity, get_fee_limit(capacity, None)),
-            timeout,
-        )?;
+        let max_fee = get_fee_limit(capacity, None);
+        let request = ReservationRequest { id, beneficiary: payee, capacity, max_fee, timeout };
+        reservations.open_reservation(engine, context, request)?;
         // In a partition a retry is expensive, and most meet the same full channel.
-        if scope.mesh.is_partitioned(now.monotonic) && !history.has_paid(payee.key.to_address()) {
+        if context.peers.is_partitioned() && !history.has_paid(payee.key.to_address()) {
             reservations.disable_retries(id);
         }
         Ok(id)
     }
 
-    pub(super) fn apply_actions(
+    fn apply_actions(
         &mut self,
-        scope: &mut Scope,
+        engine: &mut Engine,
         reservations: &mut Reservations,
-        now: Now,
-        store: &dyn Store,
+        context: NodeContext,
         actions: impl IntoIterator<Item = Action>,
     ) {
         for action in actions {
             match action {
-                Action::Open { origin: Origin::Learned, .. }
-                    if scope.mesh.is_congested(now.monotonic) => {}
+                Action::Open { origin: Origin::Learned, .. } if context.peers.is_congested() => {}
                 // At the limit on reservations, the payee's purchases take a route.
                 Action::Open { payee, capacity, origin } => {
-                    self.open_automatic(scope, reservations, now, &payee, capacity, origin).ok();
+                    self.open_automatic(engine, reservations, context, &payee, capacity, origin)
+                        .ok();
                 }
                 Action::Close(id) => {
-                    reservations.close_reservation(scope, now, store, id);
+                    reservations.close_reservation(engine, context, id);
                 }
             }
         }
-        self.schedule_record_write(now.monotonic);
+        self.schedule_record_write(context.now.monotonic);
     }
 
     fn schedule_record_write(&mut self, now: Instant) {
@@ -515,15 +545,15 @@ impl PolicyDriver {
         }
     }
 
-    pub(super) fn store_policy_record(&mut self, engine: &mut Engine) {
+    fn store_policy_record(&mut self, engine: &mut Engine) {
         let Self { policy, store_at, .. } = self;
         (policy.record.history.is_changed, *store_at) = (false, None);
         policy.record.store_record(engine);
     }
 }
 
-pub(super) fn measure_funds(engine: &Engine, reservations: &Reservations, now: Now) -> Funds {
-    let channels = Vec::from_iter(engine.iter_channels().filter(is_usable));
+pub(crate) fn measure_funds(engine: &Engine, reservations: &Reservations, now: Now) -> Funds {
+    let channels = Vec::from_iter(engine.iter_channels().filter(ChannelView::is_usable));
     // The ledger pays what a closing or closed channel holds into the account.
     let mut reservations = reservations.list_outgoing(engine);
     reservations.retain(|view| {
@@ -540,7 +570,7 @@ pub(super) fn measure_funds(engine: &Engine, reservations: &Reservations, now: N
 
 /// `max_percent` is the share of a channel that funding locks may hold.
 fn measure_inbound(engine: &Engine, max_percent: u8) -> Inbound {
-    let channels = Vec::from_iter(engine.iter_channels().filter(is_usable));
+    let channels = Vec::from_iter(engine.iter_channels().filter(ChannelView::is_usable));
     let compute_free = |channel: &ChannelView| {
         let reserved = channel.funding.incoming_amount;
         let total = [channel.peer_balance, reserved].into_iter().sum();
@@ -567,10 +597,10 @@ fn list_old_payees(store: &dyn Store) -> Result<Vec<Contact>, StoreError> {
     Ok(payees.collect())
 }
 
-fn estimate_coverage(mesh: &Mesh, now: Instant) -> Coverage {
-    if mesh.is_partitioned(now) {
+fn estimate_coverage(peers: PeerView) -> Coverage {
+    if peers.is_partitioned() {
         Coverage::Partitioned
-    } else if mesh.get_reachable_kiosk_count() >= MIN_CONNECTED_KIOSK_COUNT {
+    } else if peers.get_reachable_kiosk_count() >= MIN_CONNECTED_KIOSK_COUNT {
         Coverage::Connected
     } else {
         Coverage::Unknown

@@ -4,8 +4,10 @@ use meshpay_base::{Address, NodeKind};
 use meshpay_protocol::Identity;
 use meshpay_protocol::codec::{decode, encode};
 
+use super::advert::SignedAdvert;
 use super::advert::{AdvertRelay, Advertiser, Inbound};
 use super::*;
+use crate::transport::control::ControlBody;
 
 const START: Timestamp = Timestamp(1_800_000_000);
 const HOUR: Duration = Duration::from_secs(3600);
@@ -506,11 +508,11 @@ fn in_a_partitioned_town_a_first_purchase_brings_a_reservation_only_at_an_advert
 fn only_an_invitation_from_its_vendor_is_passed_on_to_six_neighbors() {
     let identity = meshpay_protocol::Identity::from_seed(&[77; 32]);
     let mut advert = create_listing((1, 0, true)).advert;
-    assert!(!SignedAdvert::new(advert.clone(), &identity).is_valid());
+    assert!(!SignedAdvert::new(advert.clone(), &identity).is_well_formed());
     advert.vendor.key = identity.key();
     let count_copies = |source, has_room, delay| {
         let signed = SignedAdvert::new(Advert { has_room, ..advert.clone() }, &identity);
-        assert!(signed.is_valid());
+        assert!(signed.is_well_formed());
         let mut relay = AdvertRelay::default();
         (0..2).for_each(|_| relay.insert_advert(Instant(0), source, &signed));
         (0..20).map(|_| relay.take_copies(Instant(0) + delay).count()).sum::<usize>()

@@ -40,7 +40,7 @@ impl ChannelSet {
         }
         let now = context.now;
         let time_left = lock_hints.deadline - now.monotonic;
-        let wait = context.admission.admit(&LockOffer {
+        let offer = LockOffer {
             peer,
             hash: lock.condition.hash,
             amount: lock.amount,
@@ -48,7 +48,10 @@ impl ChannelSet {
             time_left,
             is_resumed: channel.is_resumed,
             pending_duration: now.monotonic - channel.pending_since.unwrap_or(now.monotonic),
-        })?;
+        };
+        let id = channel.id;
+        self.lock_offers.push(offer);
+        let wait = context.admission.admit(&offer)?;
         let expires_at = max_expiry.min(now.monotonic + wait);
         let slot_rank = match is_own {
             true if time_left > MAX_INTERACTIVE_TIMEOUT => CARRIED_LOCK_RANK,
@@ -56,7 +59,7 @@ impl ChannelSet {
             false => lock_hints.rank,
         };
         let queued = QueuedLock { lock, expires_at, lock_hints, slot_rank, lacks_slot: false };
-        self.touch(channel.id).queued_locks.push(queued);
+        self.touch(id).queued_locks.push(queued);
         Ok(())
     }
 

@@ -15,6 +15,7 @@ use meshpay_routing::{ProbeRequest, ProbeResult, ProbeTerms, RelayReport};
 use serde::{Deserialize, Serialize};
 
 use crate::fifo_map::FifoMap;
+use crate::transport::control::{ControlBody, ControlKind};
 
 /// The probes of which a payer, and a relay, await the result.
 const OPEN_PROBE_COUNT: usize = 1024;
@@ -36,6 +37,10 @@ pub(crate) enum ProbeMessage {
     Reports(ProbeId, Vec<u8>),
     /// From the payee to the payer.
     Arrival(ProbeId),
+}
+
+impl ControlBody for ProbeMessage {
+    const KIND: ControlKind = ControlKind::Probe;
 }
 
 /// What the node must do for a [`ProbeMessage`].

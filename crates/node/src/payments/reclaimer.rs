@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant, Now};
-use meshpay_mesh::Mesh;
+
 use meshpay_protocol::{
     Amount, ChannelPhase, ChannelView, Engine, FailureReason, NodeKey, Party, Payment, PaymentId,
     PaymentStatus, ReleaseCause, ReservationId, ReservationPhase, ReservationView, Store,
@@ -18,15 +18,12 @@ use meshpay_protocol::{
 
 use self::silent_peers::PeerCheck;
 use self::stalled_searches::StallCheck;
-use super::driver::{PolicyDriver, measure_funds};
-use super::{Action, Funds, ReservationPolicy};
 use crate::api::fee_limit::get_fee_limit;
-use crate::layers::has_internet_link;
-use crate::payments::funds::is_usable;
-use crate::payments::pathfinding::RouteRequest;
-use crate::peers::contacts::PeerProber;
-use crate::reservations::{ReservationMessage, Reservations, tunnel};
-use crate::scope::Scope;
+use crate::context::NodeContext;
+use crate::pathfinding::{Pathfinder, RouteRequest, SearchSubject};
+use crate::peers::PeerView;
+use crate::reservations::Reservations;
+use crate::reservations::policy::{Funds, PolicyDriver, ReservationPolicy, measure_funds};
 
 /// How long a payment waits for the echoes, and how long other payments use them too.
 const ECHO_TIMEOUT: Duration = Duration::from_secs(4);
@@ -96,12 +93,13 @@ impl WaitingPayment {
     }
 }
 
-/// All that the [`FundsReclaimer`] can reach during one call, besides its own state.
-pub(crate) struct ReleaseContext<'a, 'scope> {
-    pub scope: &'a mut Scope<'scope>,
+/// The components through which the [`FundsReclaimer`] closes reservations and starts searches.
+pub(crate) struct ReleaseContext<'a> {
+    pub engine: &'a mut Engine,
+    pub pathfinder: &'a mut Pathfinder,
     pub driver: &'a mut PolicyDriver,
     pub reservations: &'a mut Reservations,
-    pub contacts: &'a PeerProber,
+    pub node: NodeContext<'a>,
 }
 
 #[derive(Debug, Default)]
@@ -110,6 +108,7 @@ pub(crate) struct FundsReclaimer {
     /// The searches that it has started, each with its request until that is taken for a retry.
     searches: BTreeMap<PaymentId, Option<RouteRequest>>,
     echoes: BTreeMap<EchoTarget, Echo>,
+    due_echoes: Vec<EchoTarget>,
     peer_checks: BTreeMap<PaymentId, PeerCheck>,
     stall_checks: BTreeMap<PaymentId, StallCheck>,
     /// The payments for which a [`StallCheck`] has taken money back, each with its latest retry time.
@@ -149,13 +148,13 @@ impl FundsReclaimer {
         }
     }
 
-    /// Returns whether `target` needs a new echo request.
-    fn start_echo(&mut self, now: Instant, target: EchoTarget) -> bool {
+    /// Requests an echo of `target`, unless one is recent.
+    fn start_echo(&mut self, now: Instant, target: EchoTarget) {
         let is_due = self.echoes.get(&target).is_none_or(|it| it.sent_at + ECHO_TIMEOUT <= now);
         if is_due {
             self.echoes.insert(target, Echo { sent_at: now, is_answered: false });
+            self.due_echoes.push(target);
         }
-        is_due
     }
 
     /// Whether both `payee` and the path of the reservation `id` have answered.
@@ -175,8 +174,12 @@ impl FundsReclaimer {
         request: RouteRequest,
         filter: ChannelFilter,
     ) {
-        if context.scope.engine.iter_reservations().next().is_none() {
-            return context.scope.start_payment_search(now.monotonic, id, &request);
+        if context.engine.iter_reservations().next().is_none() {
+            return context.pathfinder.start_search(
+                &context.node.peers,
+                SearchSubject::Payment(id),
+                &request,
+            );
         }
         self.peer_checks.remove(&id);
         self.stall_checks.remove(&id);
@@ -198,17 +201,17 @@ impl FundsReclaimer {
         now: Now,
         store: &dyn Store,
     ) {
-        self.run_peer_checks(context, now, store);
+        self.run_peer_checks(context, now);
         self.run_stall_checks(context, now, store);
         if self.waiting_payments.is_empty() {
             return;
         }
         let (mut funds, mut earlier_amount) =
-            (measure_funds(context.scope.engine, context.reservations, now), Amount::ZERO);
+            (measure_funds(context.engine, context.reservations, now), Amount::ZERO);
         for (id, mut payment) in std::mem::take(&mut self.waiting_payments) {
             let amount = [earlier_amount, payment.request.amount].into_iter().sum();
             let has_time = now.monotonic < payment.get_wait_end();
-            if has_time && self.has_aborted_parts(context.scope.engine, store, id) {
+            if has_time && self.has_aborted_parts(context.engine, store, id) {
                 payment.echo_deadline = Some(
                     payment
                         .compute_step_deadline(now.monotonic)
@@ -225,14 +228,12 @@ impl FundsReclaimer {
                 if !ids.is_empty() {
                     payment.closed =
                         Some((ids.clone(), payment.compute_step_deadline(now.monotonic)));
-                    self.release_reservations(context, now, store, id, &funds, ids);
-                    funds = measure_funds(context.scope.engine, context.reservations, now);
+                    Self::release_reservations(context, id, ids);
+                    funds = measure_funds(context.engine, context.reservations, now);
                 }
             }
             let is_covered = amount
-                <= funds.sum_expected_balance(|view| {
-                    may_return_money(context.scope.mesh, context.contacts, now.monotonic, view)
-                });
+                <= funds.sum_expected_balance(|view| may_return_money(context.node.peers, view));
             if is_covered || payment.echo_deadline.is_some() {
                 earlier_amount = amount;
             }
@@ -245,14 +246,18 @@ impl FundsReclaimer {
                 continue;
             }
             // The router hears of a new balance only after its commit.
-            for channel in context.scope.engine.iter_channels().filter(is_usable) {
-                context.scope.pathfinder.update_channel(
+            for channel in context.engine.iter_channels().filter(ChannelView::is_usable) {
+                context.pathfinder.update_channel(
                     now.monotonic,
                     channel.peer.to_address(),
                     &channel,
                 );
             }
-            context.scope.start_payment_search(now.monotonic, id, &payment.request);
+            context.pathfinder.start_search(
+                &context.node.peers,
+                SearchSubject::Payment(id),
+                &payment.request,
+            );
             if has_time && funds.channel_balances.len() > 1 {
                 self.peer_checks.insert(id, PeerCheck::new(now.monotonic, &payment));
                 self.stall_checks.insert(id, StallCheck::new(now.monotonic, &payment));
@@ -278,72 +283,50 @@ impl FundsReclaimer {
         echo_deadline: Instant,
     ) -> Option<Vec<ReservationId>> {
         let needed = compute_needed_range(amount, request.max_fee);
-        let ReleaseContext { scope, driver, contacts, .. } = context;
-        let policy = &driver.policy;
-        let live_balance =
-            sum_live_balance(scope.engine, scope.mesh, contacts, now, funds, *filter);
-        let best_ids = policy.plan_release(funds, live_balance, needed, |view| {
-            may_return_money(scope.mesh, contacts, now, view)
-        });
+        let (policy, peers) = (&context.driver.policy, context.node.peers);
+        let live_balance = sum_live_balance(context.engine, peers, funds, *filter);
+        let best_ids =
+            policy.plan_release(funds, live_balance, needed, |view| may_return_money(peers, view));
         let ids = policy.plan_release(funds, live_balance, needed, |view| {
             self.has_answers(request.payee.to_address(), view.id)
         });
-        let resuming = scope.engine.iter_channels().filter(|it| it.phase == ChannelPhase::Resuming);
+        let resuming =
+            context.engine.iter_channels().filter(|it| it.phase == ChannelPhase::Resuming);
         let awaits_resume =
             resuming.map(|it| it.own_balance).chain([live_balance]).sum::<Amount>() >= needed.1;
         if best_ids.is_empty() || ids == best_ids && !awaits_resume || echo_deadline <= now {
             return Some(ids);
         }
-        self.send_echo_requests(context, now, funds, request.payee.to_address());
+        self.send_echo_requests(peers, funds, request.payee.to_address());
         None
     }
 
-    fn send_node_echo_request(&mut self, scope: &mut Scope, now: Instant, node: Address) {
-        if self.start_echo(now, EchoTarget::Payee(node)) {
-            scope.send_reservation_message(now, node, &ReservationMessage::EchoRequest(None));
-        }
-    }
-
-    /// Sends the due echo requests to `payee` and along the paths of the reclaimable reservations.
-    fn send_echo_requests(
-        &mut self,
-        ReleaseContext { scope, contacts, .. }: &mut ReleaseContext,
-        now: Instant,
-        funds: &Funds,
-        payee: Address,
-    ) {
-        self.send_node_echo_request(scope, now, payee);
-        for view in funds.iter_reclaimable() {
-            if may_return_money(scope.mesh, contacts, now, view)
-                && self.start_echo(now, EchoTarget::Path(view.id))
-            {
-                tunnel::start_packet(scope, now, view.id, true, Vec::new());
-            }
+    /// Requests the due echoes of `payee` and along the paths of the reclaimable reservations.
+    fn send_echo_requests(&mut self, peers: PeerView, funds: &Funds, payee: Address) {
+        self.start_echo(peers.now, EchoTarget::Payee(payee));
+        for view in funds.iter_reclaimable().filter(|view| may_return_money(peers, view)) {
+            self.start_echo(peers.now, EchoTarget::Path(view.id));
         }
     }
 
     /// Closes the reservations `ids` for the payment `payment_id`, unless they are closing already.
     fn release_reservations(
-        &mut self,
         context: &mut ReleaseContext,
-        now: Now,
-        store: &dyn Store,
         payment_id: PaymentId,
-        funds: &Funds,
-        mut ids: Vec<ReservationId>,
+        ids: Vec<ReservationId>,
     ) {
-        ids.retain(|id| funds.iter_automatic().any(|view| view.id == *id));
-        for view in funds.reservations.iter().filter(|view| ids.contains(&view.id)) {
-            context.driver.policy.add_restoration(payment_id, view);
-        }
-        context.driver.store_policy_record(context.scope.engine);
-        context.driver.apply_actions(
-            context.scope,
+        context.driver.reclaim_reservations(
+            context.engine,
             context.reservations,
-            now,
-            store,
-            ids.into_iter().map(Action::Close),
+            context.node,
+            payment_id,
+            ids,
         );
+    }
+
+    /// Takes the echo requests that the node must send.
+    pub fn take_echo_targets(&mut self) -> Vec<EchoTarget> {
+        std::mem::take(&mut self.due_echoes)
     }
 }
 
@@ -351,25 +334,21 @@ impl FundsReclaimer {
 pub(crate) struct ReleaseEstimator<'a> {
     pub own_address: Address,
     pub engine: &'a Engine,
-    pub mesh: &'a Mesh,
+    pub peers: PeerView<'a>,
     pub policy: &'a ReservationPolicy,
     pub reservations: &'a Reservations,
-    pub contacts: &'a PeerProber,
 }
 
 impl ReleaseEstimator<'_> {
     /// The reservations along whose paths a payment that needs money would send echo requests.
     pub fn list_echo_paths(&self, now: Now) -> Vec<ReservationId> {
         let funds = measure_funds(self.engine, self.reservations, now);
-        let views = funds
-            .iter_reclaimable()
-            .filter(|view| may_return_money(self.mesh, self.contacts, now.monotonic, view));
+        let views = funds.iter_reclaimable().filter(|view| may_return_money(self.peers, view));
         views.map(|view| view.id).collect()
     }
 
-    fn is_releasable(&self, now: Instant, view: &ReservationView) -> bool {
-        may_return_money(self.mesh, self.contacts, now, view)
-            && !self.contacts.is_path_unresponsive(now, view.id)
+    fn is_releasable(&self, view: &ReservationView) -> bool {
+        may_return_money(self.peers, view) && !self.peers.is_path_unresponsive(view.id)
     }
 
     /// Whether the channels in reach hold less than `missing`, and `request` has time for a release.
@@ -380,7 +359,7 @@ impl ReleaseEstimator<'_> {
 
     pub fn sum_balances(&self, now: Now, filter: ChannelFilter) -> Amount {
         let funds = measure_funds(self.engine, self.reservations, now);
-        sum_live_balance(self.engine, self.mesh, self.contacts, now.monotonic, &funds, filter)
+        sum_live_balance(self.engine, self.peers, &funds, filter)
     }
 
     /// What `request` would take back for `amount` with [`ChannelFilter::FirstHops`], if that differs
@@ -415,9 +394,8 @@ impl ReleaseEstimator<'_> {
         filter: ChannelFilter,
     ) -> BTreeMap<[Address; 2], Amount> {
         let funds = measure_funds(self.engine, self.reservations, now);
-        let live_balance =
-            sum_live_balance(self.engine, self.mesh, self.contacts, now.monotonic, &funds, filter);
-        self.predict_release_above(now, &funds, live_balance, compute_needed_range(amount, max_fee))
+        let live_balance = sum_live_balance(self.engine, self.peers, &funds, filter);
+        self.predict_release_above(&funds, live_balance, compute_needed_range(amount, max_fee))
     }
 
     /// What a payment of `amount` would take back if it counted only the channels of `heard_peers`.
@@ -431,33 +409,30 @@ impl ReleaseEstimator<'_> {
         let channels = heard_peers.iter().filter_map(|peer| self.engine.get_channel_with(*peer));
         funds.balance = channels.map(|channel| channel.own_balance).sum();
         let needed = compute_needed_range(amount, max_fee);
-        self.predict_release_above(now, &funds, funds.balance, needed)
+        self.predict_release_above(&funds, funds.balance, needed)
     }
 
     /// The money on each hop of the reservations that raise `live_balance` to `needed`.
     fn predict_release_above(
         &self,
-        now: Now,
         funds: &Funds,
         live_balance: Amount,
         needed: (Amount, Amount),
     ) -> BTreeMap<[Address; 2], Amount> {
-        let ids = self.policy.plan_release(funds, live_balance, needed, |view| {
-            self.is_releasable(now.monotonic, view)
-        });
+        let ids =
+            self.policy.plan_release(funds, live_balance, needed, |view| self.is_releasable(view));
         let mut released = BTreeMap::new();
         for view in &funds.reservations {
-            let is_returning =
-                view.phase == ReservationPhase::Closing && self.is_releasable(now.monotonic, view);
+            let is_returning = view.phase == ReservationPhase::Closing && self.is_releasable(view);
             if let Some(path) =
                 view.path.as_ref().filter(|_| is_returning || ids.contains(&view.id))
             {
                 let senders = std::iter::once(self.own_address).chain(path.nodes.clone());
-                let relay_fees = self.policy.record.release.relay_fees.get(&view.id);
+                let relay_fees = self.policy.get_relay_fees(view.id);
                 for (index, (sender, receiver)) in senders.zip(&path.nodes).enumerate() {
                     let amount = view.compute_unspent_with_fee(match index {
                         0 => path.fee,
-                        _ => relay_fees.into_iter().flatten().skip(index).copied().sum(),
+                        _ => relay_fees.iter().skip(index).copied().sum(),
                     });
                     released.entry([sender, *receiver]).or_insert(Amount::ZERO).0 += amount.0;
                 }
@@ -469,7 +444,7 @@ impl ReleaseEstimator<'_> {
     /// The payee of each reservation that a payment can close now, and what that would return.
     pub fn list_releasable_funds(&self, now: Now) -> Vec<(NodeKey, Amount)> {
         let funds = measure_funds(self.engine, self.reservations, now);
-        let views = funds.iter_automatic().filter(|it| self.is_releasable(now.monotonic, it));
+        let views = funds.iter_automatic().filter(|it| self.is_releasable(it));
         views.map(|view| (view.peer, view.compute_unspent())).collect()
     }
 
@@ -496,15 +471,13 @@ fn is_first_hop(channel: &ChannelView, view: &ReservationView) -> bool {
 /// The balance of the open channels that pass `filter`, and whose peers have a live path.
 fn sum_live_balance(
     engine: &Engine,
-    mesh: &Mesh,
-    contacts: &PeerProber,
-    now: Instant,
+    peers: PeerView,
     funds: &Funds,
     filter: ChannelFilter,
 ) -> Amount {
     let channels = engine.iter_channels().filter(|channel| {
         channel.phase == ChannelPhase::Open
-            && contacts.has_live_path(mesh, now, channel.peer.to_address())
+            && peers.has_live_path(channel.peer.to_address())
             && (filter == ChannelFilter::All
                 || funds.iter_reclaimable().any(|view| is_first_hop(channel, view)))
     });
@@ -512,15 +485,9 @@ fn sum_live_balance(
 }
 
 /// Whether `view` has a funding lock, and its first hop and its payee may be in reach.
-fn may_return_money(
-    mesh: &Mesh,
-    contacts: &PeerProber,
-    now: Instant,
-    view: &ReservationView,
-) -> bool {
+fn may_return_money(peers: PeerView, view: &ReservationView) -> bool {
     view.path.as_ref().is_some_and(|path| {
-        let may_be_live = |node| contacts.is_in_reach(mesh, now, node);
-        has_internet_link(mesh, now, path.nodes[0])
-            || may_be_live(path.nodes[0]) && may_be_live(view.peer.to_address())
+        peers.has_internet_link(path.nodes[0])
+            || peers.is_in_reach(path.nodes[0]) && peers.is_in_reach(view.peer.to_address())
     })
 }

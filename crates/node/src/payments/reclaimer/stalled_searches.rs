@@ -58,25 +58,23 @@ impl FundsReclaimer {
         check: &mut StallCheck,
     ) -> Option<Instant> {
         let PeerCheck { payee, needed, started_at, step_interval, .. } = check.search;
-        let (instant, engine, mesh) = (now.monotonic, &*context.scope.engine, &*context.scope.mesh);
-        let (policy, contacts) = (&context.driver.policy, context.contacts);
+        let (instant, engine) = (now.monotonic, &*context.engine);
+        let (policy, peers) = (&context.driver.policy, context.node.peers);
         let next_at = instant + step_interval.max((instant - started_at) / 4);
         let echo_deadline = check.echo_deadline.take();
         let funds = measure_funds(engine, context.reservations, now);
-        let balance =
-            sum_live_balance(engine, mesh, contacts, instant, &funds, ChannelFilter::FirstHops);
-        let best_ids = policy.plan_release(&funds, balance, needed, |view| {
-            may_return_money(mesh, contacts, instant, view)
-        });
+        let balance = sum_live_balance(engine, peers, &funds, ChannelFilter::FirstHops);
+        let best_ids =
+            policy.plan_release(&funds, balance, needed, |view| may_return_money(peers, view));
         // A close returns money to a channel of the payee only if its path includes the payee.
-        let is_useless = context.scope.pathfinder.lacks_inbound(id)
+        let is_useless = context.pathfinder.lacks_inbound(id)
             && !(funds.reservations.iter().filter(|view| best_ids.contains(&view.id)))
                 .any(|view| view.path.as_ref().is_some_and(|path| path.nodes.contains(&payee)));
         if best_ids.is_empty() || is_useless || has_locks(engine, store, id) {
             return Some(next_at);
         }
         let Some(echo_deadline) = echo_deadline else {
-            self.send_echo_requests(context, instant, &funds, payee);
+            self.send_echo_requests(peers, &funds, payee);
             check.echo_deadline = Some(instant + ECHO_TIMEOUT.min((check.deadline - instant) / 2));
             return Some(instant + MIN_ECHO_TIMEOUT);
         };
@@ -89,7 +87,7 @@ impl FundsReclaimer {
             return None;
         }
         self.late_releases.insert(id, check.deadline);
-        self.release_reservations(context, now, store, id, &funds, ids);
+        Self::release_reservations(context, id, ids);
         Some(next_at)
     }
 

@@ -1,80 +1,40 @@
 //! Connects the router, which chooses each payment's attempts, with the engine, which makes them.
 
+pub(crate) mod probes;
+
 use std::collections::{BTreeMap, BTreeSet};
 
-use meshpay_base::{Address, Instant, NodeKind};
-use meshpay_mesh::{Locator, Mesh, Priority};
+use meshpay_base::{Address, Instant};
 use meshpay_protocol::limits::MAX_PARALLEL_ATTEMPT_COUNT;
 use meshpay_protocol::{
     Amount, ChannelPhase, ChannelView, FailureReason, Hop, NodeKey, Payment, PaymentId,
     PaymentStatus, ReleaseCause, ReservationId,
 };
 use meshpay_routing::{
-    ChannelInfo, MessageKind, Output, PathEstimate, ProbeRequest, Quote, QuoteOptions, Radio,
-    Router, SearchId, SearchRequest, TrafficClass,
+    ChannelInfo, MessageKind, Output, ProbeRequest, Quote, QuoteOptions, Router, SearchId,
+    SearchRequest, TrafficClass,
 };
+use serde::{Deserialize, Serialize};
 
 use crate::api::io::RequestId;
-use crate::control::{ControlMessage, Disclosure, OutgoingControlMessage};
+use crate::peers::PeerView;
+use crate::peers::control_sender::{KeyNeed, RoutingKeys};
+use crate::peers::key_directory::MAX_KEY_COUNT;
+use crate::transport::control::{ControlBody, ControlKind, Disclosure, OutgoingControlMessage};
+use crate::transport::{Locator, Priority};
 
-/// The router's view of the mesh at one instant.
-pub(crate) struct MeshRadio<'a> {
-    pub mesh: &'a Mesh,
-    pub now: Instant,
+/// A router's message, with the keys of relays that it names.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RoutingMessage {
+    pub payload: Vec<u8>,
+    pub keys: Vec<NodeKey>,
 }
 
-impl MeshRadio<'_> {
-    fn convert_estimate(
-        &self,
-        destination: Address,
-        estimate: meshpay_mesh::PathEstimate,
-    ) -> PathEstimate {
-        let carried = || {
-            let delay = self.mesh.estimate_carry_delay(self.now, destination, None)?;
-            Some(PathEstimate::Carried { delay })
-        };
-        match estimate {
-            meshpay_mesh::PathEstimate::Live { hop_count: 0, .. } => PathEstimate::Internet,
-            meshpay_mesh::PathEstimate::Live { latency, hop_count } => PathEstimate::Live {
-                latency,
-                hop_count: u8::try_from(hop_count).unwrap_or(u8::MAX),
-            },
-            meshpay_mesh::PathEstimate::Unknown => PathEstimate::Unknown,
-            meshpay_mesh::PathEstimate::Unreachable => {
-                carried().unwrap_or(PathEstimate::Unreachable)
-            }
-        }
-    }
-}
+impl ControlBody for RoutingMessage {
+    const KIND: ControlKind = ControlKind::Routing;
 
-impl Radio for MeshRadio<'_> {
-    fn estimate_path(&self, destination: Address) -> PathEstimate {
-        self.convert_estimate(destination, self.mesh.estimate_path(self.now, destination, None))
-    }
-
-    fn estimate_paths(&self, destinations: &[Address]) -> Vec<PathEstimate> {
-        let estimates = destinations.iter().zip(self.mesh.estimate_paths(self.now, destinations));
-        estimates.map(|(&destination, it)| self.convert_estimate(destination, it)).collect()
-    }
-
-    fn is_congested(&self) -> bool {
-        self.mesh.is_congested(self.now)
-    }
-
-    fn get_contact_age(&self, destination: Address) -> Option<std::time::Duration> {
-        self.mesh.get_contact_age(self.now, destination)
-    }
-
-    fn filter_nearby_kiosks(&self, kiosks: &mut dyn Iterator<Item = Address>) -> Vec<Address> {
-        let nearby = self.mesh.list_nearby_kiosks();
-        kiosks
-            .filter(|&kiosk| nearby.contains(&Locator::from_kiosk(kiosk)))
-            .take(nearby.len())
-            .collect()
-    }
-
-    fn get_neighbors(&self) -> Vec<(Address, NodeKind)> {
-        self.mesh.iter_neighbors().collect()
+    fn is_well_formed(&self) -> bool {
+        self.keys.len() <= MAX_KEY_COUNT
     }
 }
 
@@ -87,7 +47,7 @@ pub(crate) enum SearchSubject {
 }
 
 /// The parameters of a search.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct RouteRequest {
     pub payee: NodeKey,
     pub hints: Vec<u8>,
@@ -105,8 +65,13 @@ pub(crate) enum RouterAction {
     GiveUp(SearchSubject, FailureReason),
     Probe(ProbeRequest),
     Send(OutgoingControlMessage),
-    /// With the relays whose keys go with it.
-    Answer(OutgoingControlMessage, Vec<Address>),
+    /// Sends `payload` to the anonymous source of a query, with the keys of `relays`.
+    Answer {
+        alias: Address,
+        priority: Priority,
+        payload: Vec<u8>,
+        relays: Vec<Address>,
+    },
     /// The table has these relays from this node.
     LearnRelays(Address, Vec<Address>),
     /// A search may need the channel with `peer`.
@@ -126,6 +91,12 @@ impl RouterAction {
             Self::Probe(request) => &request.route,
             _ => &[],
         }
+    }
+}
+
+impl From<OutgoingControlMessage> for RouterAction {
+    fn from(outgoing: OutgoingControlMessage) -> Self {
+        Self::Send(outgoing)
     }
 }
 
@@ -153,15 +124,31 @@ impl Pathfinder {
         }
     }
 
-    /// The key of `payee`, if a search for it is running.
-    pub fn find_payee_key(&self, payee: Address) -> Option<NodeKey> {
-        let mut keys = self.payee_keys.range((payee, SearchId(0))..=(payee, SearchId(u64::MAX)));
-        keys.next().map(|(_, (key, _))| *key)
+    /// Describes whom to ask for the keys of the nodes of `action` that are `missing`.
+    pub fn describe_key_need(
+        &self,
+        now: Instant,
+        action: &RouterAction,
+        missing: Vec<Address>,
+    ) -> KeyNeed {
+        let probe_terms = match action {
+            RouterAction::Probe(request) => Some(request.terms),
+            _ => None,
+        };
+        let is_background = probe_terms.is_some_and(|terms| !terms.is_interactive);
+        KeyNeed {
+            missing,
+            priority: if is_background { Priority::Background } else { Priority::Discovery },
+            payee: action.get_route().last().map(|hop| hop.node),
+            requestable: self.list_requestable_nodes(now, action.get_route()),
+            needs_live_route: probe_terms.is_some(),
+            is_interactive: probe_terms.is_some_and(|terms| terms.is_interactive),
+        }
     }
 
     /// The nodes whose keys the payee of `route` may be asked for: all that its hints name, and the
     /// last relay. A selection or order that depends on the other hops would reveal them.
-    pub fn list_requestable_nodes(&self, now: Instant, route: &[Hop]) -> BTreeSet<Address> {
+    fn list_requestable_nodes(&self, now: Instant, route: &[Hop]) -> BTreeSet<Address> {
         let [.., last_relay, payee] = route else { return BTreeSet::new() };
         let searches =
             self.payee_keys.range((payee.node, SearchId(0))..=(payee.node, SearchId(u64::MAX)));
@@ -188,17 +175,17 @@ impl Pathfinder {
 
     pub fn start_search(
         &mut self,
-        radio: &MeshRadio<'_>,
+        peers: &PeerView<'_>,
         subject: SearchSubject,
         request: &RouteRequest,
     ) {
-        self.start_search_with(radio, subject, request, QuoteOptions::default());
+        self.start_search_with(peers, subject, request, QuoteOptions::default());
     }
 
     /// As [`Self::start_search`], with the `options` of a quote.
     pub fn start_search_with(
         &mut self,
-        radio: &MeshRadio<'_>,
+        peers: &PeerView<'_>,
         subject: SearchSubject,
         request: &RouteRequest,
         options: QuoteOptions,
@@ -224,9 +211,9 @@ impl Pathfinder {
         let search_id = SearchId(self.search_count);
         match subject {
             SearchSubject::Quote(_) => {
-                self.router.start_quote(radio.now, search_id, request, options, radio)
+                self.router.start_quote(peers.now, search_id, request, options, peers)
             }
-            _ => self.router.start_search(radio.now, search_id, request, radio),
+            _ => self.router.start_search(peers.now, search_id, request, peers),
         }
         self.search_ids.insert(subject, (search_id, payee));
         self.payee_keys.insert((payee, search_id), (payee_key, hints));
@@ -236,12 +223,12 @@ impl Pathfinder {
     /// Makes the running quote `id` count the money that is `released` on each hop.
     pub fn raise_quote_release(
         &mut self,
-        radio: &MeshRadio<'_>,
+        peers: &PeerView<'_>,
         id: RequestId,
         released: &BTreeMap<[Address; 2], Amount>,
     ) {
         if let Some(&(search_id, _)) = self.search_ids.get(&SearchSubject::Quote(id)) {
-            self.router.raise_quote_release(radio.now, search_id, released, radio);
+            self.router.raise_quote_release(peers.now, search_id, released, peers);
         }
     }
 
@@ -278,26 +265,26 @@ impl Pathfinder {
     /// Tells the router of a released attempt.
     pub fn handle_attempt_failed(
         &mut self,
-        radio: &MeshRadio<'_>,
+        peers: &PeerView<'_>,
         subject: SearchSubject,
         (route, hop_index): (&[Address], usize),
         cause: ReleaseCause,
     ) {
         if let Some(&(search_id, _)) = self.search_ids.get(&subject) {
-            self.router.handle_attempt_failed(radio.now, search_id, route, hop_index, cause, radio);
+            self.router.handle_attempt_failed(peers.now, search_id, route, hop_index, cause, peers);
         }
     }
 
     /// Tells the router of a released part, with its route and amount.
     pub fn handle_part_failed(
         &mut self,
-        radio: &MeshRadio<'_>,
+        peers: &PeerView<'_>,
         id: PaymentId,
         part: (&[Address], Amount),
         failure: (usize, ReleaseCause),
     ) {
         if let Some(&(search_id, _)) = self.search_ids.get(&SearchSubject::Payment(id)) {
-            self.router.handle_part_failed(radio.now, search_id, part, failure, radio);
+            self.router.handle_part_failed(peers.now, search_id, part, failure, peers);
         }
     }
 
@@ -339,20 +326,18 @@ impl Pathfinder {
                         TrafficClass::Background => Priority::Background,
                         TrafficClass::Gossip => Priority::Upkeep,
                     };
-                    let control = ControlMessage::Routing(payload, Vec::new());
-                    let address_control_message = |disclosure| OutgoingControlMessage {
-                        locator: is_to_kiosk.then(|| Locator::from_kiosk(destination)),
-                        ..OutgoingControlMessage::new(destination, priority, disclosure, control)
+                    let create_send = |disclosure, payload| {
+                        let body = RoutingMessage { payload, keys: Vec::new() };
+                        RouterAction::Send(OutgoingControlMessage {
+                            locator: is_to_kiosk.then(|| Locator::from_kiosk(destination)),
+                            ..OutgoingControlMessage::new(destination, priority, disclosure, &body)
+                        })
                     };
                     Some(match kind {
-                        MessageKind::Table => {
-                            RouterAction::Send(address_control_message(Disclosure::Public))
-                        }
-                        MessageKind::Query => {
-                            RouterAction::Send(address_control_message(Disclosure::Anonymous))
-                        }
+                        MessageKind::Table => create_send(Disclosure::Public, payload),
+                        MessageKind::Query => create_send(Disclosure::Anonymous, payload),
                         MessageKind::Answer(relays) => {
-                            RouterAction::Answer(address_control_message(Disclosure::Reply), relays)
+                            RouterAction::Answer { alias: destination, priority, payload, relays }
                         }
                     })
                 }
@@ -361,5 +346,16 @@ impl Pathfinder {
                 return step;
             }
         }
+    }
+}
+
+impl RoutingKeys for Pathfinder {
+    fn is_in_table(&self, address: Address) -> bool {
+        self.router.has_node(address)
+    }
+
+    fn find_payee_key(&self, payee: Address) -> Option<NodeKey> {
+        let mut keys = self.payee_keys.range((payee, SearchId(0))..=(payee, SearchId(u64::MAX)));
+        keys.next().map(|(_, (key, _))| *key)
     }
 }

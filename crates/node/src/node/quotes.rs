@@ -7,14 +7,13 @@ use meshpay_base::{Address, Instant, Now};
 use meshpay_protocol::{Amount, ChannelPhase, FailureReason, NodeKey, Party, ReleaseCause};
 use meshpay_routing::{Quote, QuoteOptions};
 
+use super::Node;
 use crate::api::io::RequestId;
-use crate::node::Node;
-use crate::payments::funds::is_usable;
-use crate::payments::pathfinding::{MeshRadio, RouteRequest, SearchSubject};
+use crate::pathfinding::{RouteRequest, SearchSubject};
+use crate::payments::reclaimer::{ChannelFilter, may_lack_own_liquidity};
+use crate::peers::PeerView;
 use crate::peers::contacts::Reachability;
-use crate::reservations::ReservationMessage;
-use crate::reservations::policy::{ChannelFilter, may_lack_own_liquidity};
-use crate::scope::borrow_scope;
+use crate::peers::echo::EchoRequest;
 
 pub(crate) const MAX_BATCH_COUNT: usize = 32;
 /// How old the echo of a reservation's path may be at the start of a quote.
@@ -76,9 +75,10 @@ impl Node {
                     relay_balance: None,
                 }));
             }
-            let estimator = self.get_release_estimator();
+            let estimator = self.get_release_estimator(now);
             // A batch that exceeds the funds still closes reservations for the payments that fit.
-            let balances = self.engine.iter_channels().filter(is_usable).map(|it| it.own_balance);
+            let balances =
+                self.engine.iter_channels().filter(|it| it.is_usable()).map(|it| it.own_balance);
             let funds = balances.chain([estimator.sum_releasable_funds(now)]).sum();
             batch.routed = batch.routed.saturating_add(amount).min(funds);
             options.released = estimator.predict_release(now, batch.routed.max(amount), max_fee);
@@ -87,7 +87,7 @@ impl Node {
             needed = amount.saturating_sub(own_hops.map(|(_, released)| *released).sum());
         }
         // The router also prices routes that are carried, which is not what can be paid now.
-        if self.mesh.iter_neighbors().next().is_some()
+        if self.get_peer_view(now.monotonic).has_neighbor()
             && let Some(peer) = self.find_missing_peer(now.monotonic, needed)
         {
             let receiver =
@@ -110,8 +110,8 @@ impl Node {
             };
             self.first_quotes.insert(id, quote);
         }
-        let radio = MeshRadio { mesh: &self.mesh, now: now.monotonic };
-        self.pathfinder.start_search_with(&radio, SearchSubject::Quote(id), request, options);
+        let peers = PeerView::new(now.monotonic, &self.transport, &self.contacts);
+        self.pathfinder.start_search_with(&peers, SearchSubject::Quote(id), request, options);
         None
     }
 
@@ -130,9 +130,9 @@ impl Node {
                 || may_lack_own_liquidity(reason, request.payee, &released))
             && !self.probe_release_paths(now, Duration::MAX).contains(&Reachability::Expected)
         {
-            let radio = MeshRadio { mesh: &self.mesh, now: now.monotonic };
+            let peers = PeerView::new(now.monotonic, &self.transport, &self.contacts);
             let options = QuoteOptions { is_max: false, released, batch_id, excluded_peers };
-            self.pathfinder.start_search_with(&radio, SearchSubject::Quote(id), &request, options);
+            self.pathfinder.start_search_with(&peers, SearchSubject::Quote(id), &request, options);
             return true;
         }
         false
@@ -149,13 +149,12 @@ impl Node {
             let channels = self.engine.iter_channels().filter(|it| it.phase == ChannelPhase::Open);
             let (heard, silent): (Vec<_>, Vec<_>) =
                 channels.map(|channel| channel.peer.to_address()).partition(|peer| {
-                    let silence = self.contacts.get_silence(instant, *peer);
-                    silence.is_some_and(|silence| silence < instant - quote.started_at)
+                    self.get_peer_view(instant).is_heard_since(*peer, quote.started_at)
                 });
             quote.check_at = None;
             let may_release = !silent.is_empty()
                 && heard.len() + silent.len() > 1
-                && !self.get_release_estimator().list_echo_paths(now).is_empty();
+                && !self.get_release_estimator(now).list_echo_paths(now).is_empty();
             if may_release && !quote.awaits_echoes {
                 echo_receivers.extend(silent);
                 // A second search needs an answered round, so that of the quote's start is kept.
@@ -163,16 +162,15 @@ impl Node {
                 (quote.check_at, quote.awaits_echoes) = (Some(instant + PEER_CHECK_INTERVAL), true);
             } else if may_release {
                 let amounts = (quote.request.amount, quote.request.max_fee);
-                let estimator = self.get_release_estimator();
+                let estimator = self.get_release_estimator(now);
                 let released = estimator.predict_release_without_silent_peers(now, amounts, &heard);
-                let radio = MeshRadio { mesh: &self.mesh, now: instant };
-                self.pathfinder.raise_quote_release(&radio, id, &released);
+                let peers = PeerView::new(instant, &self.transport, &self.contacts);
+                self.pathfinder.raise_quote_release(&peers, id, &released);
             }
             self.first_quotes.insert(id, quote);
         }
         for peer in echo_receivers {
-            let request = ReservationMessage::EchoRequest(None);
-            borrow_scope!(self).send_reservation_message(instant, peer, &request);
+            self.send_control_message(instant, EchoRequest(None).address_to(peer, None));
         }
     }
 
@@ -183,15 +181,18 @@ impl Node {
         request: &RouteRequest,
         routed: Amount,
     ) -> Option<BTreeMap<[Address; 2], Amount>> {
-        let estimator = self.get_release_estimator();
+        let estimator = self.get_release_estimator(now);
         let balance = estimator.sum_balances(now, ChannelFilter::FirstHops);
         let funds = balance.saturating_add(estimator.sum_releasable_funds(now));
         estimator.predict_fallback_release(now, request, routed.min(funds).max(request.amount))
     }
 
-    fn probe_release_paths(&mut self, now: Now, max_age: Duration) -> Vec<Reachability> {
-        let ids = self.get_release_estimator().list_echo_paths(now).into_iter();
-        let scope = &mut borrow_scope!(self);
-        ids.map(|id| self.contacts.probe_path(scope, now.monotonic, id, max_age)).collect()
+    pub(super) fn probe_release_paths(&mut self, now: Now, max_age: Duration) -> Vec<Reachability> {
+        let ids = self.get_release_estimator(now).list_echo_paths(now).into_iter();
+
+        ids.map(|id| {
+            self.contacts.probe_path(&mut self.transport, &self.engine, now.monotonic, id, max_age)
+        })
+        .collect()
     }
 }

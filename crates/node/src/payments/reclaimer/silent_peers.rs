@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant, Now};
-use meshpay_protocol::{Amount, ChannelPhase, ChannelView, PaymentId, Store};
+use meshpay_protocol::{Amount, ChannelPhase, ChannelView, PaymentId};
 
 use super::{
     ECHO_TIMEOUT, EchoTarget, FundsReclaimer, MIN_ECHO_TIMEOUT, ReleaseContext, WaitingPayment,
@@ -40,15 +40,10 @@ impl PeerCheck {
 }
 
 impl FundsReclaimer {
-    pub(super) fn run_peer_checks(
-        &mut self,
-        context: &mut ReleaseContext,
-        now: Now,
-        store: &dyn Store,
-    ) {
+    pub(super) fn run_peer_checks(&mut self, context: &mut ReleaseContext, now: Now) {
         let due = self.peer_checks.extract_if(.., |_, check| check.due_at <= now.monotonic);
         for (id, check) in Vec::from_iter(due) {
-            self.run_peer_check(context, now, store, id, check);
+            self.run_peer_check(context, now, id, check);
         }
     }
 
@@ -58,15 +53,14 @@ impl FundsReclaimer {
         &mut self,
         context: &mut ReleaseContext,
         now: Now,
-        store: &dyn Store,
+
         id: PaymentId,
         check: PeerCheck,
     ) {
-        let (instant, engine) = (now.monotonic, &*context.scope.engine);
+        let (instant, engine) = (now.monotonic, &*context.engine);
         let channels = engine.iter_channels().filter(|it| it.phase == ChannelPhase::Open);
         let (heard, silent): (Vec<_>, Vec<_>) = channels.partition(|channel| {
-            let silence = context.contacts.get_silence(instant, channel.peer.to_address());
-            silence.is_some_and(|silence| silence < instant - check.started_at)
+            context.node.peers.is_heard_since(channel.peer.to_address(), check.started_at)
         });
         if silent.is_empty() {
             return;
@@ -80,26 +74,26 @@ impl FundsReclaimer {
                 self.has_answers(check.payee, view.id)
             });
             if !ids.is_empty() {
-                self.release_reservations(context, now, store, id, &funds, ids);
+                Self::release_reservations(context, id, ids);
             } else if instant < check.started_at + check.step_interval + ECHO_TIMEOUT {
                 self.peer_checks.insert(id, PeerCheck { due_at, ..check });
             }
             return;
         }
         let may_release = funds.iter_automatic().any(|view| {
-            may_return_money(context.scope.mesh, context.contacts, instant, view)
+            may_return_money(context.node.peers, view)
                 && (heard.iter().chain(&silent))
                     .any(|it| is_first_hop(it, view) && sum_own_funds(it) < check.needed.1)
         });
         if may_release && funds.balance < check.needed.1 {
-            self.send_echo_requests(context, instant, &funds, check.payee);
+            self.send_echo_requests(context.node.peers, &funds, check.payee);
             for channel in silent {
                 // An answer from before the search shows nothing.
                 let peer = channel.peer.to_address();
                 self.echoes.retain(|target, echo| {
                     *target != EchoTarget::Payee(peer) || echo.sent_at >= check.started_at
                 });
-                self.send_node_echo_request(context.scope, instant, peer);
+                self.start_echo(instant, EchoTarget::Payee(peer));
             }
             self.peer_checks.insert(id, PeerCheck { due_at, awaits_echoes: true, ..check });
         }

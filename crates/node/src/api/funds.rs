@@ -1,0 +1,74 @@
+//! What a node owns, and what of it can be paid now.
+
+use std::time::Duration;
+
+use meshpay_base::{Address, NodeKind};
+use meshpay_protocol::{Amount, NodeKey};
+
+use super::ReservedFunds;
+
+/// A node's money. [`Self::sum_owned`] counts each cent once.
+#[derive(Clone, Debug)]
+pub struct Funds {
+    pub(crate) owned: Amount,
+    /// Whether an answer of the ledger or of another node may still correct [`Self::sum_owned`].
+    pub is_owned_estimated: bool,
+    /// The node's balances in channels that are not closed, without open locks.
+    pub balance: Amount,
+    /// The part of `balance` that is in closing or disputed channels.
+    pub closing: Amount,
+    /// The part of `balance` that is in other channels whose peer is not in reach.
+    pub out_of_reach: Amount,
+    /// The part of `out_of_reach` that is in channels that have not resumed.
+    pub unconfirmed: Amount,
+    /// The open locks that the node offered, those that are pending at the ledger too.
+    pub locked: Amount,
+    /// The node's own money in open locks: `locked` without its saved payments, and with the
+    /// incoming locks that it has paid onward as a relay.
+    pub unsettled: Amount,
+    pub reserved: ReservedFunds,
+    /// The part of `reserved.own` that the wallet takes back by itself when a payment needs it.
+    pub releasable: Amount,
+    /// The ledger account's balance at the last sync, less the deposits since.
+    pub account: Amount,
+    /// The deposits of the node's own proposals. They are still in `account`.
+    pub proposed: Amount,
+    /// The most that one payment can deliver over the channels in reach, after their peers' fees.
+    pub max_sendable: Amount,
+    /// The same, if the payment takes back `releasable`.
+    pub max_payable: Amount,
+    /// The most that one payment can bring over the channels in reach.
+    pub max_receivable: Amount,
+    /// The peers' balances in all channels that are not closing, in reach or not.
+    pub room: Amount,
+    /// The peers of the channels that are not closed, and the payees of open reservations.
+    pub peers: Vec<PeerFunds>,
+    /// The channel peers that must answer since the boot before reservations through them pay (V3).
+    pub voucher_waits: Vec<Address>,
+}
+
+/// The money that depends on one other node.
+#[derive(Clone, Copy, Debug)]
+pub struct PeerFunds {
+    pub key: NodeKey,
+    /// Absent without a channel.
+    pub kind: Option<NodeKind>,
+    pub is_in_reach: bool,
+    /// The time since this boot last heard of the peer, if it has.
+    pub silence: Option<Duration>,
+    /// This node's balance in the channel.
+    pub balance: Amount,
+    /// The most that one payment to the peer can take from reservations.
+    pub reserved: Amount,
+    /// The part of [`Funds::releasable`] that is reserved at the peer.
+    pub releasable: Amount,
+    /// Whether the peer has restarted, and takes no voucher on some reservation yet (V3).
+    pub is_suspended: bool,
+}
+
+impl Funds {
+    /// Everything that the node owns. Only a saved, received or relayed payment changes it.
+    pub fn sum_owned(&self) -> Amount {
+        self.owned
+    }
+}

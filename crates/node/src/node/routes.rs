@@ -1,0 +1,237 @@
+//! Carries out the actions of the pathfinder and of the reservations.
+
+use meshpay_base::{Address, Instant, Now};
+use meshpay_protocol::{Amount, Engine, PaymentId, ReleaseCause, RouteHop, Store};
+
+use super::Node;
+use crate::api::io::Output;
+use crate::api::{Response, WalletEvent};
+use crate::context::NodeContext;
+use crate::pathfinding::{RouterAction, RoutingMessage, SearchSubject};
+use crate::peers::PeerView;
+use crate::peers::control_sender::{KeySources, RoutingKeys};
+use crate::reservations::policy::PolicyDriver;
+use crate::reservations::{ReservationAction, Reservations};
+use crate::transport::control::{Disclosure, OutgoingControlMessage};
+
+impl Node {
+    pub(super) fn run_pathfinder(&mut self, now: Now, store: &dyn Store) {
+        let sources = KeySources { engine: &self.engine, routing: &self.pathfinder };
+        for (action, has_keys) in
+            self.control_sender.take_due_tasks(&self.transport, sources, now.monotonic)
+        {
+            if has_keys {
+                self.execute_router_action(now, store, action)
+            } else {
+                self.abandon_router_action(now.monotonic, action)
+            }
+        }
+        while let Some(action) = self.pathfinder.poll_step(now.monotonic) {
+            self.execute_router_action(now, store, action);
+        }
+    }
+
+    /// Runs `call`, and then the actions that it has queued in [`Reservations`].
+    pub(super) fn call_reservations<T>(
+        &mut self,
+        now: Now,
+        store: &dyn Store,
+        call: impl FnOnce(&mut Engine, &mut Reservations, &mut PolicyDriver, NodeContext) -> T,
+    ) -> T {
+        let context = NodeContext::new(now, store, &self.transport, &self.contacts);
+        let result =
+            call(&mut self.engine, &mut self.reservations, &mut self.policy_driver, context);
+        self.run_reservation_actions(now.monotonic);
+        result
+    }
+
+    pub(super) fn run_reservation_actions(&mut self, now: Instant) {
+        while let Some(action) = self.reservations.poll_action() {
+            match action {
+                ReservationAction::StartSearch(id, request) => {
+                    let peers = PeerView::new(now, &self.transport, &self.contacts);
+                    self.pathfinder.start_search(&peers, SearchSubject::Reservation(id), &request);
+                }
+                ReservationAction::FinishSearch { id, route } => {
+                    self.pathfinder.finish_search(
+                        now,
+                        SearchSubject::Reservation(id),
+                        route.as_deref(),
+                    );
+                }
+                ReservationAction::ReportFailedRoute { id, route, hop_index, cause } => {
+                    self.report_failed_route(
+                        now,
+                        SearchSubject::Reservation(id),
+                        &route,
+                        hop_index,
+                        cause,
+                    );
+                }
+                ReservationAction::RefreshSearches => {
+                    self.pathfinder.router.handle_reachability_changed(now)
+                }
+                ReservationAction::Announce(view) => {
+                    self.outputs.push(Output::Wallet(WalletEvent::Reservation(view)))
+                }
+            }
+        }
+    }
+
+    /// Tells the router that the node before `route[hop_index]` has released a lock of `subject`.
+    pub(super) fn report_failed_route(
+        &mut self,
+        now: Instant,
+        subject: SearchSubject,
+        route: &[Address],
+        hop_index: usize,
+        cause: ReleaseCause,
+    ) {
+        // The retry needs the refunded balance, whose own effect comes later.
+        self.announce_channel(now, route[0]);
+        let peers = PeerView::new(now, &self.transport, &self.contacts);
+        self.pathfinder.handle_attempt_failed(&peers, subject, (route, hop_index), cause);
+    }
+
+    /// Tells the mesh and the router of the current state of the channel with `peer`.
+    pub(super) fn announce_channel(&mut self, now: Instant, peer: Address) {
+        if let Some(channel) = self.engine.get_channel_with(peer) {
+            self.transport.update_channel_peer(&channel);
+            self.pathfinder.update_channel(now, peer, &channel);
+        }
+    }
+
+    /// Tells the router that the first node of `action` whose key is unknown cannot be reached.
+    fn abandon_router_action(&mut self, now: Instant, action: RouterAction) {
+        let nodes = Vec::from_iter(action.get_route().iter().map(|hop| hop.node));
+        let sources = KeySources { engine: &self.engine, routing: &self.pathfinder };
+        let lacks_key = |node: &Address| {
+            self.control_sender.find_key(&self.transport, sources, *node).is_none()
+        };
+        let (index, cause) =
+            (nodes.iter().position(lacks_key).unwrap_or(0), ReleaseCause::Unreachable);
+        match action {
+            RouterAction::Attempt(subject, _) => {
+                if let SearchSubject::Reservation(id) = subject {
+                    self.reservations.record_missing_key(id);
+                }
+                self.report_failed_route(now, subject, &nodes, index, cause)
+            }
+            RouterAction::Part(id, _, amount) => {
+                let peers = PeerView::new(now, &self.transport, &self.contacts);
+                self.pathfinder.handle_part_failed(&peers, id, (&nodes, amount), (index, cause));
+            }
+            _ => {}
+        }
+    }
+
+    fn execute_router_action(&mut self, now: Now, store: &dyn Store, action: RouterAction) {
+        let instant = now.monotonic;
+        let sources = KeySources { engine: &self.engine, routing: &self.pathfinder };
+        let (mut route, mut missing) = (Vec::new(), Vec::new());
+        for hop in action.get_route() {
+            match self.control_sender.find_key(&self.transport, sources, hop.node) {
+                Some(key) => route.push(RouteHop { key, fee: hop.fee }),
+                None => missing.push(hop.node),
+            }
+        }
+        if !missing.is_empty() {
+            let need = self.pathfinder.describe_key_need(instant, &action, missing);
+            if let Some(action) = self.control_sender.wait_for_keys(
+                &mut self.transport,
+                sources,
+                instant,
+                need,
+                action,
+            ) {
+                self.abandon_router_action(instant, action);
+            }
+            return;
+        }
+        match action {
+            RouterAction::Attempt(SearchSubject::Reservation(id), _) => {
+                self.call_reservations(now, store, |engine, reservations, driver, context| {
+                    let is_affordable =
+                        driver.is_reservation_affordable(engine, reservations, now, id);
+                    driver.observe_route(engine, id, &route);
+                    reservations.start_funding_lock(engine, context, id, &route, is_affordable)
+                })
+            }
+            RouterAction::GiveUp(SearchSubject::Reservation(id), reason) => {
+                self.reservations.abandon_reservation(&self.engine, id, reason);
+                self.run_reservation_actions(instant);
+            }
+            RouterAction::Attempt(SearchSubject::Payment(id), _) => {
+                self.start_attempt(now, store, id, &route, None)
+            }
+            RouterAction::Part(id, _, amount) => {
+                self.start_attempt(now, store, id, &route, Some(amount))
+            }
+            RouterAction::GiveUp(SearchSubject::Payment(id), reason) => {
+                self.handle_failed_search(now, store, id, reason)
+            }
+            RouterAction::Quote(id, quote) => {
+                self.first_quotes.remove(&id);
+                self.outputs.push(Output::Reply { id, result: Ok(Response::Quote(Ok(quote))) })
+            }
+            RouterAction::GiveUp(subject @ SearchSubject::Quote(id), reason) => {
+                self.pathfinder.finish_search(instant, subject, None);
+                if !self.retry_quote(now, id, reason) {
+                    self.outputs
+                        .push(Output::Reply { id, result: Ok(Response::Quote(Err(reason))) })
+                }
+            }
+            RouterAction::Attempt(SearchSubject::Quote(..), _) => {
+                unreachable!("a quote locks nothing")
+            }
+            RouterAction::StoreTable(table) => {
+                let is_needed = |address| self.pathfinder.is_in_table(address);
+                let bytes =
+                    self.control_sender.get_directory().encode_with_table(&table, is_needed);
+                self.engine.store_routing_table(&bytes);
+            }
+            RouterAction::ExpediteResume { peer, is_urgent } => {
+                self.transport.expedite_resume(&mut self.engine, instant, peer, is_urgent)
+            }
+            RouterAction::AnnounceLocation => self.transport.announce_location(instant),
+            RouterAction::Probe(request) => {
+                if let Some(step) = self.probes.start_probe(request, &route) {
+                    self.execute_probe_step(instant, step);
+                }
+            }
+            RouterAction::Send(outgoing) => self.send_control_message(instant, outgoing),
+            RouterAction::Answer { alias, priority, payload, relays } => {
+                let keys = self.control_sender.list_public_keys(&self.transport, sources, &relays);
+                let body = RoutingMessage { payload, keys };
+                self.send_control_message(
+                    instant,
+                    OutgoingControlMessage::new(alias, priority, Disclosure::Reply, &body),
+                );
+            }
+            RouterAction::LearnRelays(source, relays) => {
+                let requests = self.control_sender.request_table_keys(&self.engine, source, relays);
+                self.send_control_messages(instant, requests);
+            }
+        }
+    }
+
+    /// Offers a lock along `route` for the payment `id`, or for `part` of it.
+    fn start_attempt(
+        &mut self,
+        now: Now,
+        store: &dyn Store,
+        id: PaymentId,
+        route: &[RouteHop],
+        part: Option<Amount>,
+    ) {
+        let payment = self.engine.get_payment(store, id).ok().flatten();
+        // A customer waits for the payment of an invoice.
+        let is_urgent = payment.is_some_and(|it| it.order.invoice_id.is_some());
+        let context = NodeContext::new(now, store, &self.transport, &self.contacts);
+        match part {
+            Some(amount) => self.engine.start_part(context.as_engine_context(), id, route, amount),
+            None => self.engine.start_attempt(context.as_engine_context(), id, route),
+        }
+        self.transport.expedite_lock_offers(&mut self.engine, now.monotonic, is_urgent);
+    }
+}

@@ -1,0 +1,280 @@
+//! Opens what the mesh delivers, and confirms the delivery.
+
+use meshpay_base::{Address, Instant};
+use meshpay_mesh::{Arrival, Event, PathEstimate, Priority};
+use meshpay_protocol::envelope::ANONYMOUS_KIND;
+use meshpay_protocol::state::BootNonce;
+use meshpay_protocol::{Engine, Message, NodeKey, ReservationId};
+
+use super::Transport;
+use super::control::ControlMessage;
+use super::envelope::{Received, Reply, Revealed};
+use super::retransmit::Path;
+use super::transfers::TransferKind;
+use crate::api::Rejection;
+
+#[expect(clippy::large_enum_variant, reason = "most events are `Received`, and none is stored")]
+pub(crate) enum TransportEvent {
+    /// A payload has arrived that claims to be from `source`. After handling `content`, give
+    /// `delivery` to [`Transport::confirm_delivery`].
+    Received { source: Address, content: Result<Content, Rejection>, delivery: Option<Delivery> },
+    /// The mesh has found or lost its way to `peer`.
+    PathChanged { peer: Address, is_reachable: bool },
+}
+
+/// What a payload held for the layers above.
+pub(crate) enum Content {
+    Protocol {
+        sender: NodeKey,
+        boot_nonce: BootNonce,
+        message: Message,
+    },
+    Control {
+        sender: NodeKey,
+        control: ControlMessage,
+    },
+    /// A message whose sender only `alias` names.
+    Anonymous {
+        alias: Address,
+        control: ControlMessage,
+    },
+    /// The answer of `sender` to an anonymous message.
+    Reply {
+        sender: Address,
+        control: ControlMessage,
+    },
+    /// The answer to a key query.
+    Key(NodeKey),
+    /// The packet of [`Transport::send_path_echo`] has returned.
+    PathEcho(ReservationId),
+    /// The transport has handled the payload itself.
+    None,
+}
+
+/// A packet whose sender awaits the confirmation of its delivery.
+pub(crate) struct Delivery {
+    source: Address,
+    sender: Sender,
+    payload: Vec<u8>,
+    arrival: Arrival,
+    is_replicated: bool,
+}
+
+/// Who has authenticated a payload.
+#[derive(Clone, Copy)]
+enum Sender {
+    OfMessage(NodeKey),
+    OfControlMessage(NodeKey),
+    Unproven,
+}
+
+impl Transport {
+    pub fn poll_event(&mut self, engine: &mut Engine, now: Instant) -> Option<TransportEvent> {
+        let event = self.mesh.poll_event()?;
+        if let Event::Reachable(peer) | Event::Undeliverable { destination: peer } = event
+            && engine.get_peer_key(peer).is_some()
+        {
+            self.envelopes.transfers.record_path_change(now, peer);
+        }
+        Some(match event {
+            Event::Delivered { source, payload, is_detoured, is_replicated, arrival } => {
+                let delivery =
+                    Delivery { source, sender: Sender::Unproven, payload, arrival, is_replicated };
+                self.open_packet(engine, now, delivery, is_detoured)
+            }
+            Event::Replied { source, payload } => {
+                let content =
+                    self.envelopes.unpack_reply(source, &payload).map(|reply| match reply {
+                        Reply::Key(key) => Content::Key(key),
+                        Reply::Control(control) => Content::Reply { sender: source, control },
+                    });
+                TransportEvent::Received { source, content, delivery: None }
+            }
+            Event::Reachable(peer) => {
+                self.handle_reachable(engine, now, peer);
+                TransportEvent::PathChanged { peer, is_reachable: true }
+            }
+            Event::Undeliverable { destination: peer } => {
+                let path = Path::estimate(&self.mesh, now, peer, None);
+                self.sender.retransmitter.handle_undeliverable(now, peer, path);
+                TransportEvent::PathChanged { peer, is_reachable: false }
+            }
+        })
+    }
+
+    /// Tells the mesh that the packet of `delivery` has arrived, so that its copies end.
+    pub fn confirm_delivery(&mut self, engine: &Engine, now: Instant, delivery: Delivery) {
+        let Delivery { source, sender, payload, arrival, is_replicated } = delivery;
+        if !is_replicated && matches!(sender, Sender::OfMessage(_)) {
+            self.handle_live_answer(now, source);
+        }
+        let derive_token = |key| self.envelopes.derive_purge_token(&key, &payload);
+        match sender {
+            Sender::OfControlMessage(key) if !is_replicated => {
+                self.mesh.confirm_delivery(now, arrival, key.to_address(), None);
+                if let Some(token) = derive_token(key) {
+                    self.mesh.prove_delivery(now, arrival, token);
+                }
+            }
+            Sender::OfControlMessage(key) | Sender::OfMessage(key) => {
+                self.mesh.confirm_delivery(now, arrival, source, derive_token(key))
+            }
+            // A channel peer's message has arrived even if it belongs to another session.
+            Sender::Unproven => {
+                if let Some(token) = engine.get_peer_key(source).and_then(derive_token) {
+                    self.mesh.prove_delivery(now, arrival, token);
+                }
+            }
+        }
+    }
+
+    fn handle_reachable(&mut self, engine: &mut Engine, now: Instant, peer: Address) {
+        if let PathEstimate::Live { hop_count, .. } = self.mesh.estimate_path(now, peer, None) {
+            self.sender.retransmitter.handle_reachable(now, peer, hop_count <= 1);
+        }
+        // At once, since the mesh's next failure to deliver would put a timer off again.
+        for end in self.list_tunnel_ends(engine, now, peer) {
+            for topic in self.sender.retransmitter.iter_reservation_topics(end) {
+                engine.retransmit(topic);
+            }
+        }
+    }
+
+    fn open_packet(
+        &mut self,
+        engine: &mut Engine,
+        now: Instant,
+        mut delivery: Delivery,
+        is_detoured: bool,
+    ) -> TransportEvent {
+        let (alias, mut inner_envelope) = (delivery.source, None);
+        if delivery.payload.starts_with(&[ANONYMOUS_KIND]) {
+            let end_packet =
+                |content| TransportEvent::Received { source: alias, content, delivery: None };
+            match self.envelopes.reveal_sender(alias, &delivery.payload) {
+                Ok(Revealed::Envelope(hidden, envelope)) => {
+                    delivery.arrival =
+                        delivery.arrival.resolve_alias(hidden.locator, hidden.initial_hop_count);
+                    delivery.source = hidden.address;
+                    inner_envelope = Some(envelope);
+                }
+                Ok(Revealed::Anonymous(control, token)) => {
+                    if let Some(token) = token {
+                        self.mesh.prove_delivery(now, delivery.arrival, token);
+                    }
+                    return end_packet(Ok(Content::Anonymous { alias, control }));
+                }
+                Err(reason) => return end_packet(Err(reason)),
+            }
+        }
+        let (source, priority) = (delivery.source, delivery.arrival.priority);
+        let envelope = inner_envelope.as_ref().unwrap_or(&delivery.payload);
+        let received = self.unpack_envelope(engine, now, source, envelope, priority);
+        delivery.sender = match &received {
+            Ok(Received::Protocol { message: Message::ChannelQuery, .. }) => Sender::Unproven,
+            Ok(Received::Protocol { sender, .. } | Received::Transfer { sender, .. }) => {
+                Sender::OfMessage(*sender)
+            }
+            Ok(Received::ControlMessage { sender, .. }) => Sender::OfControlMessage(*sender),
+            _ => Sender::Unproven,
+        };
+        let content = received.and_then(|received| {
+            if let Received::Protocol { message, .. } = &received
+                && is_detoured
+                && !self.sender.challenge_limit.admit_detoured(
+                    now,
+                    message,
+                    engine.get_peer_session(source),
+                )
+            {
+                return Err(Rejection::Replayed);
+            }
+            Ok(self.extract_content(engine, now, source, received, priority))
+        });
+        TransportEvent::Received { source, content, delivery: Some(delivery) }
+    }
+
+    /// Opens a `payload` that the channel peer `peer` has passed on from the other end of a reservation.
+    pub(super) fn open_tunneled_payload(
+        &mut self,
+        engine: &mut Engine,
+        now: Instant,
+        peer: Address,
+        payload: &[u8],
+    ) -> Result<Content, Rejection> {
+        let Revealed::Envelope(source, envelope) = self.envelopes.reveal_sender(peer, payload)?
+        else {
+            return Err(Rejection::UnexpectedKind);
+        };
+        let (source, priority) = (source.address, Priority::RemoteLock);
+        let received = self.unpack_envelope(engine, now, source, &envelope, priority)?;
+        Ok(self.extract_content(engine, now, source, received, priority))
+    }
+
+    /// Decrypts `envelope`, and expedites the resume with `source` if the envelope shows a need for it.
+    fn unpack_envelope(
+        &mut self,
+        engine: &mut Engine,
+        now: Instant,
+        source: Address,
+        envelope: &[u8],
+        priority: Priority,
+    ) -> Result<Received, Rejection> {
+        let (peer_key, session) = (engine.get_peer_key(source), engine.get_peer_session(source));
+        let known_key = peer_key.or_else(|| engine.find_reservation_peer_key(source));
+        // The other party of a proposal may have opened the channel since the last ledger sync.
+        let known_key = known_key.or_else(|| {
+            engine.iter_proposals().map(|it| it.peer.key).find(|key| key.to_address() == source)
+        });
+        let received = self.envelopes.unpack(now, source, known_key, session, envelope);
+        let is_urgent = priority < Priority::RemoteLock;
+        let is_handshake = matches!(
+            received,
+            Ok(Received::Protocol { message: Message::Handshake(_), .. }
+                | Received::Transfer { kind: TransferKind::Handshake, .. })
+        );
+        if peer_key.is_some() && is_handshake && is_urgent {
+            self.sender.urgency.promote_resume(source);
+        } else if peer_key.is_some() && !is_handshake && session.is_none() {
+            // The peer may not know of this boot, and its compact envelopes draw no challenge.
+            self.sender.expedite_resume(engine, now, source, is_urgent);
+        }
+        received
+    }
+
+    /// Answers what the transport handles itself in `received`, and returns the rest.
+    fn extract_content(
+        &mut self,
+        engine: &Engine,
+        now: Instant,
+        source: Address,
+        received: Received,
+        priority: Priority,
+    ) -> Content {
+        match received {
+            Received::Protocol { sender, boot_nonce, message } => {
+                if engine.get_peer_key(source) == Some(sender) {
+                    self.envelopes.record_urgency(now, source, &message);
+                    self.sender.handle_received(now, source, &message);
+                }
+                return Content::Protocol { sender, boot_nonce, message };
+            }
+            Received::ControlMessage { sender, control } => {
+                return Content::Control { sender, control };
+            }
+            Received::Transfer { sender, kind, replies } => {
+                for reply in &replies {
+                    if let Some(packed) =
+                        self.envelopes.pack_transfer_reply(&sender, kind, reply, priority)
+                    {
+                        self.payment_message_bytes += packed.0.payload.len() as u64;
+                        packed.send(now, &mut self.mesh);
+                    }
+                }
+            }
+            Received::KeyQuery => self.envelopes.pack_own_key(source).send(now, &mut self.mesh),
+            Received::Duplicate => {}
+        }
+        Content::None
+    }
+}

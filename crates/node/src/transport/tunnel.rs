@@ -1,0 +1,154 @@
+//! Passes packets between the two ends of a reservation along its funding locks.
+//!
+//! Only channel peers have internet links, so without the tunnel no reservation could open or close
+//! over the internet. A relay needs no state for it, and learns nothing that its locks do not show.
+
+use std::collections::BTreeSet;
+
+use meshpay_base::{Address, Instant};
+use meshpay_mesh::Priority;
+use meshpay_protocol::limits::MAX_HOP_COUNT;
+use meshpay_protocol::{Engine, FundingHop, Message, NodeKey, ReservationId};
+use serde::{Deserialize, Serialize};
+
+use super::control::{
+    ControlBody, ControlKind, ControlMessage, Disclosure, ExtendedKind, OutgoingControlMessage,
+};
+use super::inbound::Content;
+use super::{Transport, has_internet_link};
+use crate::api::Rejection;
+
+/// Exceeds every message between the two ends of a reservation.
+const MAX_PAYLOAD_BYTES: usize = 8192;
+
+/// A packet that channel peers pass along the funding locks of a reservation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct TunnelPacket {
+    id: ReservationId,
+    is_for_beneficiary: bool,
+    /// How many more relays may pass it on. Locks that share an id could form a cycle.
+    hop_limit: u8,
+    /// An encrypted protocol message. Without one, the beneficiary returns the packet.
+    payload: Vec<u8>,
+}
+
+impl ControlBody for TunnelPacket {
+    const KIND: ControlKind = ControlKind::Extended(ExtendedKind::Tunnel);
+
+    fn is_well_formed(&self) -> bool {
+        self.payload.len() <= MAX_PAYLOAD_BYTES
+    }
+}
+
+impl Transport {
+    /// Sends an empty packet to the beneficiary of the reservation `id`. It returns as [`Content::PathEcho`].
+    pub fn send_path_echo(&mut self, engine: &Engine, now: Instant, id: ReservationId) {
+        self.start_tunnel_packet(engine, now, id, true, Vec::new());
+    }
+
+    /// Forwards the tunnel packet in `control` from `source`, or returns its content if it is for this node.
+    pub fn handle_tunnel_packet(
+        &mut self,
+        engine: &mut Engine,
+        now: Instant,
+        source: Address,
+        control: &ControlMessage,
+    ) -> Result<Content, Rejection> {
+        let packet: TunnelPacket = control.decode_body()?;
+        let hops = engine.find_funding_hops(packet.id);
+        let next_index = usize::from(packet.is_for_beneficiary);
+        if hops[1 - next_index] != Some(FundingHop::Peer(source)) {
+            return Err(Rejection::NoTunnel);
+        }
+        match hops[next_index].ok_or(Rejection::NoTunnel)? {
+            FundingHop::Peer(peer) => {
+                let hop_limit = packet.hop_limit.checked_sub(1).ok_or(Rejection::NoTunnel)?;
+                self.send_tunnel_packet(engine, now, peer, &TunnelPacket { hop_limit, ..packet });
+            }
+            FundingHop::End if !packet.payload.is_empty() => {
+                return self.open_tunneled_payload(engine, now, source, &packet.payload);
+            }
+            FundingHop::End if packet.is_for_beneficiary => {
+                self.start_tunnel_packet(engine, now, packet.id, false, Vec::new());
+            }
+            FundingHop::End => return Ok(Content::PathEcho(packet.id)),
+        }
+        Ok(Content::None)
+    }
+
+    /// Sends `payload`, the encrypted `message`, through the tunnel if it belongs to a reservation
+    /// whose next hop has an internet link. Returns whether the mesh need not send it too.
+    pub(super) fn tunnel_message(
+        &mut self,
+        engine: &Engine,
+        now: Instant,
+        message: &Message,
+        receiver: &NodeKey,
+        payload: &[u8],
+    ) -> bool {
+        let (id, is_for_beneficiary) = match message {
+            Message::Funder(message) => (message.condition.id.to_reservation_id(), true),
+            Message::Beneficiary(message) => (message.condition.id.to_reservation_id(), false),
+            _ => return false,
+        };
+        let hop = engine.find_funding_hops(id)[usize::from(is_for_beneficiary)];
+        let is_useful = matches!(hop, Some(FundingHop::Peer(peer))
+            if peer != receiver.to_address() && has_internet_link(&self.mesh, now, peer));
+        if is_useful && let Some(payload) = self.envelopes.hide_tunneled_sender(payload, receiver) {
+            self.start_tunnel_packet(engine, now, id, is_for_beneficiary, payload);
+        }
+        is_useful && self.mesh.iter_neighbors().next().is_none()
+    }
+
+    /// Lists the other ends of this node's reservations whose tunnel starts with a usable link to `peer`.
+    /// The mesh never reports them as reachable.
+    pub(super) fn list_tunnel_ends(
+        &self,
+        engine: &Engine,
+        now: Instant,
+        peer: Address,
+    ) -> BTreeSet<Address> {
+        if !has_internet_link(&self.mesh, now, peer) {
+            return BTreeSet::new();
+        }
+        let views = engine.iter_reservations().chain(engine.iter_incoming_reservations());
+        let tunneled = views.filter(|view| {
+            view.peer.to_address() != peer
+                && engine.find_funding_hops(view.id).contains(&Some(FundingHop::Peer(peer)))
+        });
+        tunneled.map(|view| view.peer.to_address()).collect()
+    }
+
+    /// Sends `payload` from this end of the reservation `id` to the other.
+    fn start_tunnel_packet(
+        &mut self,
+        engine: &Engine,
+        now: Instant,
+        id: ReservationId,
+        is_for_beneficiary: bool,
+        payload: Vec<u8>,
+    ) {
+        if let Some(FundingHop::Peer(peer)) =
+            engine.find_funding_hops(id)[usize::from(is_for_beneficiary)]
+        {
+            // A fixed limit would tell each relay its position.
+            let hop_limit = MAX_HOP_COUNT as u8 + self.envelopes.draw_random_byte() / 2;
+            let packet = TunnelPacket { id, is_for_beneficiary, hop_limit, payload };
+            self.send_tunnel_packet(engine, now, peer, &packet);
+        }
+    }
+
+    fn send_tunnel_packet(
+        &mut self,
+        engine: &Engine,
+        now: Instant,
+        peer: Address,
+        packet: &TunnelPacket,
+    ) {
+        if let Some(key) = engine.get_peer_key(peer) {
+            let outgoing =
+                OutgoingControlMessage::new(peer, Priority::Discovery, Disclosure::Public, packet);
+            self.send_control_message(engine, now, &outgoing, &key);
+        }
+    }
+}
