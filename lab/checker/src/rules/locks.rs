@@ -67,11 +67,31 @@ fn decide_outcome(run: &Run, index: usize, findings: &mut Findings) -> Option<Ou
         // Without two final views, only the node balance rule can judge what the lock paid.
         return (!run.is_channel_cooperative(channel)).then_some(Outcome::Open);
     }
-    let is_excused = nodes[0].find_disk_loss(lock.sign_time).is_some() || run.drain_time.is_none();
+    let is_excused = nodes[0].find_disk_loss(lock.sign_time).is_some()
+        || was_voided_before_report(run, lock)
+        || run.drain_time.is_none();
     findings.check_rule(Rule::NothingForgotten, context, is_excused, || {
         format!("{} was signed, but entered neither end's state", lock.describe())
     });
     Some(Outcome::Void)
+}
+
+/// Returns whether `lock` was first reported by an old disk, in the list for a version that the channel
+/// had already completed, and its offerer lost its disk while that list was pending (S5).
+fn was_voided_before_report(run: &Run, lock: &Lock) -> bool {
+    let channel = &run.channels[lock.channel_index];
+    let changes = &channel.ends[channel.get_side(lock.offerer)].versions;
+    let Some(loaded) = changes.iter().rfind(|change| change.time <= lock.sign_time) else {
+        return false;
+    };
+    let find_time =
+        |version| changes.iter().find(|change| change.version >= version).map(|it| it.time);
+    let Some(end) = find_time(loaded.version + 1).filter(|&time| time < lock.sign_time) else {
+        return false;
+    };
+    let loss = find_time(loaded.version)
+        .and_then(|start| run.get_node(lock.offerer).find_disk_loss(start));
+    loss.is_some_and(|time| time < end)
 }
 
 /// Chooses outcomes for `unreported_indices` that explain the final balance of the channel. If none

@@ -224,6 +224,33 @@ fn signed_lock_may_go_unreported_only_if_both_ends_failed_to_log_a_version() {
     }
 }
 
+/// A power loss drops the event of a signed list. The offerer signs another list for that version, and
+/// later boots from an old copy of the store, which reports the first list.
+#[test]
+fn lock_that_an_old_disk_reports_first_is_void_only_if_its_disk_was_lost() {
+    let cases = [
+        (EmptyDisk, 1, &[][..]),
+        (Reboot, 1, &[NothingForgotten]),
+        (EmptyDisk, 0, &[NothingForgotten]),
+    ];
+    for (first_fault, version_count, expected) in cases {
+        let mut history = History::new(&[]);
+        let initial_end = *history.get_end(0, 0);
+        history.set_time(1.0).restart_node(PAYER, first_fault).report_state(0, 0, Resumed);
+        for _ in 0..version_count {
+            history.set_time(2.0).advance_end(0, 1).advance_end(0, 0);
+        }
+        let newest_end = std::mem::replace(history.get_end(0, 0), initial_end);
+        history.get_end(0, 0).pending_list = Some(1);
+        history.set_time(3.0).restart_node(PAYER, StaleDisk).report_state(0, 0, Loaded);
+        history.report_lock(0, 0, AMOUNT + FEE, Signed);
+        *history.get_end(0, 0) = newest_end;
+        history.set_time(4.0).report_state(0, 0, Resumed);
+        history.push_reply(PaymentStatus::Failed, None).close_channels();
+        history.assert_violations(expected);
+    }
+}
+
 /// Crashes drop the events of both commits, so only boots report the lock.
 #[test]
 fn lock_that_only_boots_report_may_vanish_only_with_its_offerers_disk() {
