@@ -6,7 +6,7 @@ use serde::de::{Error, SeqAccess, Visitor};
 use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serializer};
 
-/// Defines a newtype over `[u8; $length]` with ordering, hexadecimal text and serde support.
+/// Defines a newtype over `[u8; $length]` with ordering, hexadecimal text, serde and CBOR support.
 #[macro_export]
 macro_rules! define_bytes {
     ($(#[$attribute:meta])* $name:ident, $length:expr) => {
@@ -53,6 +53,29 @@ macro_rules! define_bytes {
                 $crate::macro_support::deserialize_array(deserializer).map(Self)
             }
         }
+
+        const _: () = {
+            use $crate::macro_support::minicbor::{self, Decoder, Encoder, decode, encode};
+
+            impl<C> minicbor::Encode<C> for $name {
+                fn encode<W: encode::Write>(
+                    &self,
+                    encoder: &mut Encoder<W>,
+                    _: &mut C,
+                ) -> Result<(), encode::Error<W::Error>> {
+                    encoder.bytes(&self.0)?.ok()
+                }
+            }
+
+            impl<C> minicbor::Decode<'_, C> for $name {
+                fn decode(
+                    decoder: &mut Decoder<'_>,
+                    context: &mut C,
+                ) -> Result<Self, decode::Error> {
+                    minicbor::bytes::decode(decoder, context).map(Self)
+                }
+            }
+        };
     };
 }
 

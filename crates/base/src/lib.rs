@@ -12,7 +12,7 @@ pub use token_bucket::{Rate, TokenBucket};
 #[doc(hidden)]
 pub mod macro_support {
     pub use crate::bytes::{deserialize_array, serialize_array};
-    pub use {hex, serde};
+    pub use {hex, minicbor, serde};
 }
 
 define_bytes! {

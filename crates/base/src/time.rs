@@ -3,6 +3,7 @@
 use std::ops::{Add, Sub};
 use std::time::Duration;
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 /// A payment with at most this timeout needs live radio paths, and is never deferred.
@@ -34,8 +35,21 @@ impl Sub for Instant {
 
 /// A reading of a wall clock, in seconds since the Unix epoch. It may be wrong by any amount.
 #[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    Encode,
+    Decode,
 )]
+#[cbor(transparent)]
 pub struct Timestamp(pub u64);
 
 impl Add<Duration> for Timestamp {

@@ -207,7 +207,7 @@ async fn start_after_a_clock_jump_needs_the_flag() {
     let transaction = database.begin_write().unwrap();
     let mut table =
         transaction.open_table(redb::TableDefinition::<&[u8], &[u8]>::new("records")).unwrap();
-    table.insert(&encode(&key)[..], &encode_versioned(1, &header_at_epoch)[..]).unwrap();
+    table.insert(&encode(&key)[..], &header_at_epoch.encode()[..]).unwrap();
     drop(table);
     transaction.commit().unwrap();
     drop(database);

@@ -1,12 +1,13 @@
 //! What the ledger stores, and how it is rebuilt from that.
 
 mod v1;
+mod v4;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use meshpay_base::Timestamp;
-use meshpay_protocol::codec::{DecodeError, Digest, decode_stored, encode_versioned};
+use meshpay_protocol::codec::{DecodeError, Digest, decode_stored, embedded, encode_stored};
 use meshpay_protocol::funding::{FundingClaim, FundingClose, FundingCondition};
 use meshpay_protocol::ledger::{
     Certificate, Claim, EncryptedSecrets, Fences, LedgerStatus, Outcome, ProposalRefusal, Revision,
@@ -16,6 +17,7 @@ use meshpay_protocol::message::VoucherCommit;
 use meshpay_protocol::migration;
 use meshpay_protocol::state::{Opening, Side, SignedState};
 use meshpay_protocol::{Amount, ChannelId, Condition, Lock, NodeKey, Proof, Signature};
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::accounts::replay::SyncPosition;
@@ -23,25 +25,30 @@ use crate::disputes::dispute::Dispute;
 use crate::state::LedgerState;
 use crate::wire::{Adjustment, AdjustmentKind, Cause, CommandNonce, Deposit, DepositId, Entry};
 
-const RECORD_VERSION: u8 = 4;
-
 /// One key's money and channels.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Encode, Decode)]
 pub struct Account {
+    #[n(0)]
     pub(crate) balance: Amount,
     /// Oldest first.
+    #[n(1)]
     pub(crate) channels: Vec<ChannelId>,
     /// Oldest first, at most one per recipient.
+    #[n(2)]
     pub(crate) proposals: Vec<Proposal>,
 }
 
 /// An opening that only the proposer has signed.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 pub(crate) struct Proposal {
+    #[n(0)]
     pub recipient: NodeKey,
+    #[n(1)]
     pub opening: Opening,
+    #[n(2)]
     pub signature: Signature,
     /// What the recipient answered.
+    #[n(3)]
     pub refusal: Option<ProposalRefusal>,
 }
 
@@ -52,17 +59,23 @@ impl Proposal {
 }
 
 /// One channel.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 pub struct Channel {
+    #[n(0)]
     pub(crate) certificate: Certificate,
+    #[n(1)]
     pub(crate) stage: Stage,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
+#[cbor(flat)]
 pub(crate) enum Stage {
+    #[n(0)]
     Open,
-    Disputed(Box<Dispute>),
-    Closed(Outcome),
+    #[n(1)]
+    Disputed(#[n(0)] Box<Dispute>),
+    #[n(2)]
+    Closed(#[n(0)] Outcome),
 }
 
 impl Channel {
@@ -99,9 +112,11 @@ impl Channel {
 }
 
 /// The first valid proof of a condition.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 pub struct Filing {
+    #[n(0)]
     pub(crate) proof: Proof,
+    #[n(1)]
     pub(crate) time: Timestamp,
 }
 
@@ -139,50 +154,102 @@ pub enum RecordKey {
 }
 
 /// One stored part of a [`LedgerState`]. Records are replaced and never deleted.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(flat)]
 pub enum Record {
-    Header { key: NodeKey, time: Timestamp, supply: Amount },
-    Account(NodeKey, Account),
-    Channel(ChannelId, Box<Channel>),
-    Filing(Condition, Filing),
-    Deposit(Deposit),
-    Claim(FundingCondition, Arc<FundingClaim>),
-    Adjustment(Adjustment),
-    Entry(NodeKey, u64, Entry),
-    Enrollment(NodeKey),
-    SubmittedRanks(ChannelId, SubmittedRanks),
-    Commit(FundingCondition, Box<VoucherCommit>),
-    FiledState((ChannelId, Side), Box<SignedState>),
-    Fences(ChannelId, Fences),
-    FundingClose(FundingCondition, FundingClose),
-    LastSync(NodeKey, SyncPosition),
-    RejectedCommand(CommandNonce),
-    Revision(Revision),
-    AcceptedLoss(Option<Timestamp>),
-    Downtime { start: Timestamp, end: Timestamp },
-    DeclaredLoss(Option<Timestamp>),
-    CopyMarker { digest: Option<Digest>, copy_time: Option<Timestamp> },
-    LostPeriod(Timestamp),
-    RestoredExpiry(Digest, (Timestamp, Amount)),
-    DeferredClaim((FundingCondition, Amount), Arc<FundingClaim>),
-    FiledSecrets(Box<(Timestamp, EncryptedSecrets)>),
-    StepTotal(u64),
-    TimeLowerBound(bool),
-    RestoredEnd(Digest, Option<Arc<FundingClaim>>),
+    #[n(0)]
+    Header {
+        #[n(0)]
+        key: NodeKey,
+        #[n(1)]
+        time: Timestamp,
+        #[n(2)]
+        supply: Amount,
+    },
+    #[n(1)]
+    Account(#[n(0)] NodeKey, #[n(1)] Account),
+    #[n(2)]
+    Channel(#[n(0)] ChannelId, #[n(1)] Box<Channel>),
+    #[n(3)]
+    Filing(#[n(0)] Condition, #[n(1)] Filing),
+    #[n(4)]
+    Deposit(#[n(0)] Deposit),
+    #[n(5)]
+    Claim(#[n(0)] FundingCondition, #[cbor(n(1), with = "embedded")] Arc<FundingClaim>),
+    #[n(6)]
+    Adjustment(#[n(0)] Adjustment),
+    #[n(7)]
+    Entry(#[n(0)] NodeKey, #[n(1)] u64, #[n(2)] Entry),
+    #[n(8)]
+    Enrollment(#[n(0)] NodeKey),
+    #[n(9)]
+    SubmittedRanks(#[n(0)] ChannelId, #[n(1)] SubmittedRanks),
+    #[n(10)]
+    Commit(#[n(0)] FundingCondition, #[n(1)] Box<VoucherCommit>),
+    #[n(11)]
+    FiledState(#[n(0)] (ChannelId, Side), #[n(1)] Box<SignedState>),
+    #[n(12)]
+    Fences(#[n(0)] ChannelId, #[n(1)] Fences),
+    #[n(13)]
+    FundingClose(#[n(0)] FundingCondition, #[n(1)] FundingClose),
+    #[n(14)]
+    LastSync(#[n(0)] NodeKey, #[n(1)] SyncPosition),
+    #[n(15)]
+    RejectedCommand(#[n(0)] CommandNonce),
+    #[n(16)]
+    Revision(#[n(0)] Revision),
+    #[n(17)]
+    AcceptedLoss(#[n(0)] Option<Timestamp>),
+    #[n(18)]
+    Downtime {
+        #[n(0)]
+        start: Timestamp,
+        #[n(1)]
+        end: Timestamp,
+    },
+    #[n(19)]
+    DeclaredLoss(#[n(0)] Option<Timestamp>),
+    #[n(20)]
+    CopyMarker {
+        #[n(0)]
+        digest: Option<Digest>,
+        #[n(1)]
+        copy_time: Option<Timestamp>,
+    },
+    #[n(21)]
+    LostPeriod(#[n(0)] Timestamp),
+    #[n(22)]
+    RestoredExpiry(#[n(0)] Digest, #[n(1)] (Timestamp, Amount)),
+    #[n(23)]
+    DeferredClaim(
+        #[n(0)] (FundingCondition, Amount),
+        #[cbor(n(1), with = "embedded")] Arc<FundingClaim>,
+    ),
+    #[n(24)]
+    FiledSecrets(#[n(0)] Box<(Timestamp, EncryptedSecrets)>),
+    #[n(25)]
+    StepTotal(#[n(0)] u64),
+    #[n(26)]
+    TimeLowerBound(#[n(0)] bool),
+    #[n(27)]
+    RestoredEnd(#[n(0)] Digest, #[cbor(n(1), with = "embedded")] Option<Arc<FundingClaim>>),
 }
 
 impl Record {
     /// The stored form: a format version and the record.
     pub fn encode(&self) -> Vec<u8> {
-        encode_versioned(RECORD_VERSION, self)
+        encode_stored(self)
     }
 
-    /// The inverse of [`encode`](Self::encode). It also reads format version 1, so a database is
+    /// The inverse of [`encode`](Self::encode). It also reads formats 1 to 4, so a database is
     /// migrated record by record, as each changes.
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         match bytes.first() {
-            Some(&migration::v1::VERSION) => migration::decode_v1::<v1::Record>(bytes),
-            _ => decode_stored(RECORD_VERSION, bytes),
+            Some(&migration::v1::VERSION) => {
+                decode_stored(&encode_stored(&migration::decode_v1::<v1::Record>(bytes)?))
+            }
+            Some(2..=4) => decode_stored(&migration::convert_v4::<v4::Record>(bytes)?),
+            _ => decode_stored(bytes),
         }
     }
 }

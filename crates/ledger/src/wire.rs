@@ -7,6 +7,7 @@ use meshpay_protocol::ledger::{
     AccountView, Agreement, Certificate, ChannelList, EncryptedReply, Signable, Signed, SyncRequest,
 };
 use meshpay_protocol::{Amount, ChannelId, Credential, Identity, NodeKey};
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::error::RequestError;
@@ -25,32 +26,44 @@ define_bytes! {
 }
 
 /// New money for one account.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct Deposit {
+    #[n(0)]
     pub id: DepositId,
+    #[n(1)]
     pub account: NodeKey,
+    #[n(2)]
     pub amount: Amount,
 }
 
 /// A withdrawal from one account, or a correction of it.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct Adjustment {
+    #[n(0)]
     pub id: DepositId,
+    #[n(1)]
     pub account: NodeKey,
+    #[n(2)]
     pub amount: Amount,
+    #[n(3)]
     pub kind: AdjustmentKind,
     /// For the statement.
+    #[n(4)]
     pub note: String,
 }
 
 /// What an [`Adjustment`] records.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
+#[cbor(flat)]
 pub enum AdjustmentKind {
     /// The holder was paid the amount outside the system.
+    #[n(0)]
     Withdrawal,
     /// A correction that adds the amount.
+    #[n(1)]
     Credit,
     /// A correction that removes the amount.
+    #[n(2)]
     Debit,
 }
 
@@ -106,28 +119,38 @@ pub struct Statement {
 }
 
 /// One change of an account's balance.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct Entry {
+    #[n(0)]
     pub time: Timestamp,
+    #[n(1)]
     pub change_cents: i128,
     /// After the change.
+    #[n(2)]
     pub balance: Amount,
+    #[n(3)]
     pub cause: Cause,
 }
 
 /// What an [`Entry`] records.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
+#[cbor(flat)]
 pub enum Cause {
     /// New money.
-    Deposit(DepositId),
+    #[n(0)]
+    Deposit(#[n(0)] DepositId),
     /// New money for the deposit of a channel that the operator opened.
-    Provision(ChannelId),
+    #[n(1)]
+    Provision(#[n(0)] ChannelId),
     /// The account's deposit entered a channel.
-    Opening(ChannelId),
+    #[n(2)]
+    Opening(#[n(0)] ChannelId),
     /// A closed channel paid out.
-    Payout(ChannelId),
+    #[n(3)]
+    Payout(#[n(0)] ChannelId),
     /// An [`Adjustment`], with its note.
-    Adjustment(DepositId, AdjustmentKind, String),
+    #[n(4)]
+    Adjustment(#[n(0)] DepositId, #[n(1)] AdjustmentKind, #[n(2)] String),
 }
 
 /// A request to the ledger.

@@ -1,12 +1,26 @@
 //! Money and relay fees.
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 /// An amount of money in cents.
 #[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    Encode,
+    Decode,
 )]
 #[serde(transparent)]
+#[cbor(transparent)]
 pub struct Amount(pub u64);
 
 impl Amount {
@@ -51,12 +65,16 @@ impl std::fmt::Display for Amount {
 }
 
 /// What a relay keeps of each payment that it forwards.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode,
+)]
 #[serde(default, deny_unknown_fields)]
 pub struct FeePolicy {
     /// The fixed part.
+    #[n(0)]
     pub base_cents: u64,
     /// The proportional part, in millionths of the outgoing amount, rounded down.
+    #[n(1)]
     pub rate_ppm: u64,
 }
 

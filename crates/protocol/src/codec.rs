@@ -1,6 +1,7 @@
-//! The binary encoding of every stored, signed and transmitted value, and hashing over it.
+//! The binary encodings: postcard for signed and transmitted values, and CBOR for stored records.
 
 mod budget;
+mod stored;
 
 use std::cell::Cell;
 
@@ -10,6 +11,7 @@ use serde::de::DeserializeOwned;
 use sha2::{Digest as _, Sha256};
 
 use self::budget::Budgeted;
+pub use self::stored::{STORED_VERSION, Stored, decode_stored, embedded, encode_stored};
 
 /// The elements of a decoded value's sequences occupy at most this, plus twice the length of the input.
 const BASE_DECODING_BUDGET_BYTES: usize = 8 << 20;
@@ -48,10 +50,8 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
 
 /// Decodes exactly one value from `bytes`.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
-    match decode_prefix(bytes)? {
-        (value, []) => Ok(value),
-        (_, rest) => Err(DecodeError::Malformed(format!("{} bytes follow the value", rest.len()))),
-    }
+    let (value, rest) = decode_prefix(bytes)?;
+    reject_trailing_bytes(value, rest)
 }
 
 /// Decodes one value from the start of `bytes`, in bounded memory, and returns the rest too.
@@ -82,26 +82,35 @@ pub fn encode_versioned<T: Serialize + ?Sized>(version: u8, value: &T) -> Vec<u8
 
 /// The inverse of [`encode_versioned`].
 pub fn decode_versioned<T: DeserializeOwned>(version: u8, bytes: &[u8]) -> Result<T, DecodeError> {
+    decode(strip_version(version, bytes)?)
+}
+
+fn strip_version(version: u8, bytes: &[u8]) -> Result<&[u8], DecodeError> {
     match bytes.split_first() {
         Some((&found, _)) if found != version => {
             Err(DecodeError::UnsupportedVersion { found, supported: version })
         }
-        Some((_, body)) => decode(body),
+        Some((_, body)) => Ok(body),
         None => Err(DecodeError::Malformed("the input is empty".to_owned())),
     }
 }
 
-/// As [`decode_versioned`], for a stored record. The encodings of each format version after 2 extend
-/// those of the one before, so a record of any from 2 to `version` decodes to the current type.
-pub fn decode_stored<T: DeserializeOwned>(version: u8, bytes: &[u8]) -> Result<T, DecodeError> {
-    let found = bytes.first().copied().filter(|found| (2..version).contains(found));
-    decode_versioned(found.unwrap_or(version), bytes)
+fn reject_trailing_bytes<T>(value: T, rest: &[u8]) -> Result<T, DecodeError> {
+    match rest.len() {
+        0 => Ok(value),
+        byte_count => Err(DecodeError::Malformed(format!("{byte_count} bytes follow the value"))),
+    }
 }
 
 /// Hashes `value` in `domain`: SHA-256 over `meshpay/1/`, `domain`, a zero byte and the encoding.
 pub fn hash<T: Serialize + ?Sized>(domain: &str, value: &T) -> Digest {
+    hash_encoding(domain, &encode(value))
+}
+
+/// As [`hash`], for a value that is already encoded.
+pub(crate) fn hash_encoding(domain: &str, bytes: &[u8]) -> Digest {
     let hasher = Sha256::new().chain_update("meshpay/1/").chain_update(domain).chain_update([0]);
-    Digest(hasher.chain_update(encode(value)).finalize().into())
+    Digest(hasher.chain_update(bytes).finalize().into())
 }
 
 #[cfg(test)]

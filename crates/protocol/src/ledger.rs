@@ -8,24 +8,23 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use meshpay_base::{Timestamp, define_bytes};
-use serde::de::DeserializeOwned;
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 pub use self::encrypted::EncryptedReply;
 pub use self::reopening::{ClosedChannel, Reopening, SkippedGenerations};
 pub use self::secrets::{EncryptedRequest, EncryptedSecrets, SecretAnswer, SecretQuery};
 use crate::amount::Amount;
-use crate::codec::{DecodeError, Digest, decode_versioned, encode_versioned, hash};
+use crate::codec::embedded;
+use crate::codec::{Digest, hash};
 use crate::credential::Credential;
 use crate::funding::{FundingClaim, FundingClose, FundingCondition, FundingSet, OpenedCondition};
 use crate::keys::{Identity, NodeKey, Signature};
 use crate::lock::{ChannelId, Lock, LockReference};
 use crate::message::VoucherCommit;
-use crate::migration;
 use crate::state::{BootNonce, Opening, OperationList, Side, SignedState};
 use crate::terms::{Condition, Proof};
 
-const CHANNEL_LIST_VERSION: u8 = 4;
 const PROVISIONED_DOMAIN: &str = "provisioned-certificate";
 
 define_bytes! {
@@ -101,12 +100,15 @@ impl Certificate {
 }
 
 /// Names one change of the ledger's records. A database that lacks a revision which the ledger signed is old.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct Revision {
     /// Drawn at each start of the ledger, so that a copy which has run on repeats no revision.
+    #[n(0)]
     pub run_id: u64,
     /// Counts the changes over all runs.
+    #[n(1)]
     pub number: u64,
+    #[n(2)]
     pub time: Timestamp,
 }
 
@@ -145,15 +147,22 @@ impl Signable for SyncRequest {
 pub type OfferedLocks = [OperationList; 2];
 
 /// Whether a party agrees to a payout before the dispute window ends (L8). It only ever rises.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode,
+)]
+#[cbor(flat)]
 pub enum Consent {
     /// Not yet: the party still resolves locks with its peer, and will submit a newer state.
+    #[n(0)]
     Draining,
     /// No: the party's copy is old, and a newer one may turn up.
+    #[n(1)]
     Withheld,
     /// Only to a payout that leaves no lock pending.
+    #[n(2)]
     IfIdle,
     /// Yes, and the party has stopped using the channel.
+    #[n(3)]
     Full,
 }
 
@@ -247,12 +256,17 @@ pub enum Action {
 }
 
 /// A funding lock that an outcome showed as ended with `claim`, before the ledger lost that end.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct LostEnd {
+    #[n(0)]
     pub channel: ChannelId,
+    #[n(1)]
     pub offerer: Side,
+    #[n(2)]
     pub index: u64,
+    #[n(3)]
     pub condition: FundingCondition,
+    #[cbor(n(4), with = "embedded")]
     pub claim: Option<Arc<FundingClaim>>,
 }
 
@@ -351,27 +365,36 @@ impl Action {
 }
 
 /// An opening that only one party has agreed to. It reserves no money.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct Proposal {
+    #[n(0)]
     pub opening: Opening,
+    #[n(1)]
     pub proposer: Side,
+    #[n(2)]
     pub refusal: Option<ProposalRefusal>,
 }
 
 /// Why a proposal does not open.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 #[serde(rename_all = "snake_case")]
+#[cbor(flat)]
 pub enum ProposalRefusal {
     /// The recipient's user declined it.
+    #[n(0)]
     Declined,
     /// The recipient has [`MAX_AUTOMATIC_CHANNEL_COUNT`](crate::limits::MAX_AUTOMATIC_CHANNEL_COUNT)
     /// channels that are not closed, or nears the limit of all, so only its user can agree.
+    #[n(1)]
     ChannelLimit,
     /// The opening calls the recipient a phone and it is a kiosk, or the reverse.
+    #[n(2)]
     WrongKind,
     /// The proposer's account no longer holds its deposit.
+    #[n(3)]
     InsufficientBalance,
     /// The channel would replace a void one that may hold payments to the recipient, so only its user can agree.
+    #[n(4)]
     VoidChannel,
 }
 
@@ -443,21 +466,27 @@ pub struct Rejection {
 }
 
 /// A channel as the ledger knows it.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct ListedChannel {
+    #[n(0)]
     pub certificate: Certificate,
+    #[n(1)]
     pub status: LedgerStatus,
 }
 
 /// The stage of a channel at the ledger.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
+#[cbor(flat)]
 pub enum LedgerStatus {
     /// No party has submitted a state.
+    #[n(0)]
     Open,
     /// A party has submitted a state.
-    Disputed(DisputeStatus),
+    #[n(1)]
+    Disputed(#[n(0)] DisputeStatus),
     /// The state is decided and its balances are paid.
-    Closed(Outcome),
+    #[n(2)]
+    Closed(#[n(0)] Outcome),
 }
 
 impl LedgerStatus {
@@ -468,102 +497,89 @@ impl LedgerStatus {
 }
 
 /// A close that waits for a submission, for consent or for the end of its window.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct DisputeStatus {
     /// The end of the dispute window; absent until a party forces the close.
+    #[n(0)]
     pub ends_at: Option<Timestamp>,
     /// The [`SignedState::get_rank`] of what each party submitted, and its consent.
+    #[n(1)]
     pub submitted: [Option<((u64, bool), Consent)>; 2],
     /// The balances of the state that the submissions decide so far; absent in format version 1.
+    #[n(2)]
     pub balances: Option<[Amount; 2]>,
 }
 
 /// The result of a close (L6).
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct Outcome {
     /// What each party has been paid so far: its balance and the locks decided in its favour.
+    #[n(0)]
     pub payouts: [Amount; 2],
     /// Every lock in the deciding state, open or settled.
+    #[n(1)]
     pub locks: Vec<LockOutcome>,
     /// The funding locks that each party offered, each with the highest claim that it has paid (V9).
+    #[n(2)]
     pub funding: [FundingSet; 2],
 }
 
 /// One lock of a closed channel.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct LockOutcome {
+    #[n(0)]
     pub offerer: Side,
+    #[n(1)]
     pub index: u64,
+    #[cbor(n(2), with = "embedded")]
     pub lock: Arc<Lock>,
+    #[n(3)]
     pub claim: Claim,
 }
 
 /// Who has the amount of a lock on a closed channel.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
+#[cbor(flat)]
 pub enum Claim {
     /// Nobody yet.
+    #[n(0)]
     Pending,
     /// The receiver.
-    Paid(Proof),
+    #[n(1)]
+    Paid(#[n(0)] Proof),
     /// The offerer.
+    #[n(2)]
     Refunded,
 }
 
 /// What a node keeps beside its key, outside the data directory (S7, L5).
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct ChannelList {
     /// The only ledger that the node trusts. When absent, the first ledger that has its account sets it.
+    #[n(0)]
     pub ledger_key: Option<NodeKey>,
     /// The last time that the ledger signed.
+    #[n(1)]
     pub ledger_time: Timestamp,
     /// The account's balance at that time.
+    #[n(2)]
     pub account_balance: Amount,
+    #[n(3)]
     pub channels: Vec<ListedChannel>,
+    #[n(4)]
     pub proposals: Vec<Proposal>,
     /// What the node has decided to tell the ledger of each channel that is closing (L8).
+    #[n(5)]
     pub consents: BTreeMap<ChannelId, Consent>,
     /// Whether the list was rebuilt or copied, and the ledger has not confirmed it since (S9).
+    #[n(6)]
     pub is_restored: bool,
+    #[n(7)]
     pub credential: Option<Credential>,
     /// Drawn by the host at the first boot of each copy, so that a store notices a second restore.
+    #[n(8)]
     pub copy_nonce: u64,
     /// Whether a store has been written beside this list, so that an empty one is lost and not new (S10).
+    #[n(9)]
     pub has_store: bool,
-}
-
-impl ChannelList {
-    /// The stored form: a format version, the list and a checksum.
-    pub fn encode(&self) -> Vec<u8> {
-        self.encode_with_copy_marker(None)
-    }
-
-    /// The stored form with a `copy_marker`, by which the host tells its own file from a copy (S9).
-    pub fn encode_with_copy_marker(&self, copy_marker: Option<Digest>) -> Vec<u8> {
-        let content = (self, copy_marker);
-        encode_versioned(CHANNEL_LIST_VERSION, &(content, hash("channel-list", &content)))
-    }
-
-    /// The inverse of [`encode`](Self::encode). It also reads format versions 1 to 3.
-    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        Ok(Self::decode_with_copy_marker(bytes)?.0)
-    }
-
-    /// The inverse of [`encode_with_copy_marker`](Self::encode_with_copy_marker).
-    pub fn decode_with_copy_marker(bytes: &[u8]) -> Result<(Self, Option<Digest>), DecodeError> {
-        match migration::upgrade_channel_list(bytes)? {
-            Some(list) => Ok((list, None)),
-            None => Self::decode_with_checksum(CHANNEL_LIST_VERSION, bytes),
-        }
-    }
-
-    pub(crate) fn decode_with_checksum<T: Serialize + DeserializeOwned>(
-        version: u8,
-        bytes: &[u8],
-    ) -> Result<T, DecodeError> {
-        let (list, checksum): (T, Digest) = decode_versioned(version, bytes)?;
-        if checksum != hash("channel-list", &list) {
-            return Err(DecodeError::Malformed("the checksum does not match".to_owned()));
-        }
-        Ok(list)
-    }
 }

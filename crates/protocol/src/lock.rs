@@ -5,6 +5,7 @@ mod offer;
 use std::time::Duration;
 
 use meshpay_base::{Address, Timestamp, define_bytes};
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::amount::{Amount, FeePolicy};
@@ -18,9 +19,13 @@ define_bytes! {
 }
 
 /// Names a lock that a node received.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode,
+)]
 pub struct LockReference {
+    #[n(0)]
     pub channel: ChannelId,
+    #[n(1)]
     pub index: u64,
 }
 
@@ -100,39 +105,56 @@ impl Lock {
 }
 
 /// Why a node releases a lock.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
+#[cbor(flat)]
 pub enum ReleaseCause {
     /// The balance on the next channel is too small.
+    #[n(0)]
     NoLiquidity,
     /// The next node is not expected to answer in time.
+    #[n(1)]
     Unreachable,
     /// There is no open channel to the next node.
+    #[n(2)]
     UnknownPeer,
     /// The next channel has no free lock slot for this sender.
+    #[n(3)]
     TooManyLocks,
     /// The fee is below this policy of the relay.
-    Fee(FeePolicy),
+    #[n(4)]
+    Fee(#[n(0)] FeePolicy),
     /// The payer's time ran out before the lock reached the refusing node.
+    #[n(5)]
     Expired,
     /// The deadline is weeks before or after the refusing node's time (L5).
+    #[n(6)]
     DeadlineTooFar,
     /// The relay restarted before it forwarded the lock.
+    #[n(7)]
     Restarted,
     /// The lock does not match the payer's terms, or its route has a loop.
+    #[n(8)]
     InvalidTerms,
     /// The invoice is unknown, expired, from before the payee's boot or for another amount.
+    #[n(9)]
     InvalidInvoice,
     /// Another payment paid the invoice or is paying it.
+    #[n(10)]
     InvoiceTaken,
     /// The payer aborted the attempt, or the payment is already paid or closed.
+    #[n(11)]
     Aborted,
     /// Funding locks, or those of this funder, would hold too much of the next channel's funds.
+    #[n(12)]
     FundingLimit,
     /// Neither a secret nor an abort came within the grace period (P11).
+    #[n(13)]
     PayerTimeout,
     /// The payee cancelled the invoice.
+    #[n(14)]
     InvoiceCancelled,
     /// The payee cannot tell whether the invoice was paid before its boot (S10).
+    #[n(15)]
     InvoiceUnknown,
 }
 

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use meshpay_base::{Address, define_bytes};
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 pub use voucher::{
     BeneficiaryMessage, BeneficiaryStatus, CompactCondition, FunderMessage, FunderRequest,
@@ -13,6 +14,7 @@ pub use voucher::{
 };
 
 use crate::clock::{ClockReading, LockTiming};
+use crate::codec::embedded;
 use crate::codec::{Digest, hash};
 use crate::funding::{FundingClaim, FundingCondition, FundingSet};
 use crate::keys::{NodeKey, Signature};
@@ -148,11 +150,13 @@ impl ChannelSummary {
 }
 
 /// The receipt of a voucher, and what its beneficiary may need to be paid for it (V15).
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct ReturnedVoucher {
+    #[n(0)]
     pub receipt: CompactReceipt,
     /// The condition's digest and the highest claim of each virtual channel that the voucher draws on,
     /// unless the funder's first hop has paid that claim.
+    #[cbor(n(1), with = "embedded")]
     pub claims: Vec<(Digest, Arc<FundingClaim>)>,
 }
 
@@ -168,11 +172,13 @@ pub enum ReceiptAttachment {
 }
 
 /// The committed parts of a split payment.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct PartSet {
     /// Each part's secret, and the node from which its lock arrives.
+    #[n(0)]
     pub secrets: Vec<(Secret, Address)>,
     /// The receipt of one of the parts, if the payer has one (M3).
+    #[n(1)]
     pub receipt: Option<CompactReceipt>,
 }
 
@@ -243,14 +249,21 @@ pub struct Snapshot {
 }
 
 /// A receipt without the two keys, which its sender and receiver know.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct CompactReceipt {
+    #[n(0)]
     pub payment_id: PaymentId,
+    #[n(1)]
     pub invoice_id: Option<InvoiceId>,
+    #[n(2)]
     pub hash: SecretHash,
+    #[n(3)]
     pub amount: crate::Amount,
+    #[n(4)]
     pub deadline: meshpay_base::Timestamp,
+    #[n(5)]
     pub blinding: Option<crate::TermsBlinding>,
+    #[n(6)]
     pub signature: Signature,
 }
 

@@ -1,62 +1,80 @@
 //! The durable records of payments, invoices and the wallet's history.
 
 use meshpay_base::{Address, Timestamp};
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::amount::Amount;
 use crate::engine::UnpaidWitness;
 pub use crate::failure::FailureReason;
 use crate::keys::NodeKey;
-use crate::legacy::extended::Extended;
 use crate::lock::ChannelId;
 use crate::reservation::ReservationId;
 use crate::terms::{InvoiceId, PaymentId, Receipt, Secret};
 
 /// What a client asked to pay.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 pub struct Order {
+    #[n(0)]
     pub id: PaymentId,
+    #[n(1)]
     pub payee: NodeKey,
     /// Where the payee was, for the transport.
+    #[cbor(n(2), with = "minicbor::bytes")]
     pub payee_locator: Vec<u8>,
+    #[n(3)]
     pub invoice_id: Option<InvoiceId>,
+    #[n(4)]
     pub amount: Amount,
+    #[n(5)]
     pub memo: String,
 }
 
 /// A payment at its payer.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 pub struct Payment {
+    #[n(0)]
     pub order: Order,
+    #[n(1)]
     pub created_at: Timestamp,
+    #[n(2)]
     pub deadline: Timestamp,
+    #[n(3)]
     pub status: PaymentStatus,
 }
 
 /// The route of an attempt.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(from = "PathEncoding", into = "PathEncoding")]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 pub struct Path {
     /// From the first hop to the payee.
+    #[n(0)]
     pub nodes: Vec<Address>,
     /// What the payer pays on top of the amount, for all parts together.
+    #[n(1)]
     pub fee: Amount,
     /// Above 1 if the payment is split, or draws on several reservations. `nodes` and `reservation` are
     /// then those of the largest part.
+    #[n(2)]
     pub part_count: u8,
     /// Present if a voucher paid. `nodes` is then the route of the reservation's funding lock.
+    #[n(3)]
     pub reservation: Option<ReservationId>,
     /// Every part, if there are several. Format version 2 did not keep them.
+    #[n(4)]
     pub parts: Vec<PaymentPart>,
 }
 
 /// What one route or one reservation contributes to a payment.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 pub struct PaymentPart {
     /// What the payee receives.
+    #[n(0)]
     pub amount: Amount,
+    #[n(1)]
     pub fee: Amount,
+    #[n(2)]
     pub nodes: Vec<Address>,
+    #[n(3)]
     pub reservation: Option<ReservationId>,
 }
 
@@ -84,38 +102,38 @@ impl Path {
     }
 }
 
-#[derive(Serialize, Deserialize)]
-struct PathEncoding(Vec<Address>, Amount, Extended<u8, PaymentPart>, Option<ReservationId>);
-
-impl From<Path> for PathEncoding {
-    fn from(Path { nodes, fee, part_count, reservation, parts }: Path) -> Self {
-        Self(nodes, fee, Extended(part_count, parts), reservation)
-    }
-}
-
-impl From<PathEncoding> for Path {
-    fn from(
-        PathEncoding(nodes, fee, Extended(part_count, parts), reservation): PathEncoding,
-    ) -> Self {
-        Self { nodes, fee, part_count, reservation, parts }
-    }
-}
-
 /// The stage of a [`Payment`] (P9).
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
+#[cbor(flat)]
 pub enum PaymentStatus {
     /// Undecided, in the boot in which it started.
+    #[n(0)]
     Pending,
     /// It starts no more attempts, but a lost copy of the store may have paid it (S6).
+    #[n(1)]
     Recovering,
     /// The payer gave out the secret of one attempt, and waits for the receipt.
-    Committed { secret: Secret, path: Path },
+    #[n(2)]
+    Committed {
+        #[n(0)]
+        secret: Secret,
+        #[n(1)]
+        path: Path,
+    },
     /// Final: the payer holds the receipt. The path is unknown if the payer lost its disk.
-    Saved { receipt: Box<Receipt>, path: Option<Path> },
+    #[n(3)]
+    Saved {
+        #[n(0)]
+        receipt: Box<Receipt>,
+        #[n(1)]
+        path: Option<Path>,
+    },
     /// Final: nothing is paid, and every lock is refunded.
-    Failed(FailureReason, UnpaidWitness),
+    #[n(4)]
+    Failed(#[n(0)] FailureReason, #[n(1)] UnpaidWitness),
     /// Payer and payee have both lost history, so neither can tell whether it was paid (S10). The
     /// node asks no more, but a channel that shows the settlement later makes it `Saved`.
+    #[n(5)]
     Unknown,
 }
 
@@ -166,17 +184,25 @@ pub enum HistoryState {
 }
 
 /// An invoice at its payee.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 pub struct InvoiceRecord {
+    #[n(0)]
     pub id: InvoiceId,
     /// Orders the invoices of this store.
+    #[n(1)]
     pub sequence: u64,
+    #[n(2)]
     pub amount: Amount,
+    #[n(3)]
     pub memo: String,
+    #[n(4)]
     pub created_at: Timestamp,
+    #[n(5)]
     pub expires_at: Timestamp,
     /// The payment whose secret the payee took. It may not be confirmed yet (P10).
+    #[n(6)]
     pub taken_by: Option<(NodeKey, PaymentId)>,
+    #[n(7)]
     pub state: InvoiceState,
 }
 
@@ -190,17 +216,23 @@ pub struct InvoiceLinks {
 }
 
 /// How an invoice ends unless it is paid. [`InvoiceStatus`] is what a client sees.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
+#[cbor(flat)]
 pub enum InvoiceState {
     /// Not decided.
+    #[n(0)]
     Active,
     /// Cancelled, but a lock may still pay it.
+    #[n(1)]
     Cancelling,
     /// Nothing can pay it.
-    Expired(UnpaidWitness),
+    #[n(2)]
+    Expired(#[n(0)] UnpaidWitness),
     /// Nothing can pay it.
-    Cancelled(UnpaidWitness),
+    #[n(3)]
+    Cancelled(#[n(0)] UnpaidWitness),
     /// The store that held it was old.
+    #[n(4)]
     Unknown,
 }
 
@@ -242,27 +274,58 @@ impl InvoiceStatus {
 }
 
 /// One line of the wallet's history.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 pub struct HistoryEntry {
     /// Counts the entries of this store from 0.
+    #[n(0)]
     pub sequence: u64,
+    #[n(1)]
     pub time: Timestamp,
+    #[n(2)]
     pub activity: Activity,
 }
 
 /// What a [`HistoryEntry`] records.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
+#[cbor(flat)]
 pub enum Activity {
     /// The node's deposit entered a channel.
-    ChannelOpened { channel: ChannelId, peer: NodeKey, deposit: Amount },
+    #[n(0)]
+    ChannelOpened {
+        #[n(0)]
+        channel: ChannelId,
+        #[n(1)]
+        peer: NodeKey,
+        #[n(2)]
+        deposit: Amount,
+    },
     /// The ledger paid `payout` of a closed channel to the node's account.
-    ChannelPaidOut { channel: ChannelId, peer: NodeKey, payout: Amount },
+    #[n(1)]
+    ChannelPaidOut {
+        #[n(0)]
+        channel: ChannelId,
+        #[n(1)]
+        peer: NodeKey,
+        #[n(2)]
+        payout: Amount,
+    },
     /// A payment of this node became final.
-    Sent(Box<Payment>),
+    #[n(2)]
+    Sent(#[n(0)] Box<Payment>),
     /// A payment to this node is paid.
-    Received { receipt: Box<Receipt>, memo: String },
+    #[n(3)]
+    Received {
+        #[n(0)]
+        receipt: Box<Receipt>,
+        #[n(1)]
+        memo: String,
+    },
     /// The node relayed a payment and kept `fee`, which is not zero.
-    FeeEarned { fee: Amount },
+    #[n(4)]
+    FeeEarned {
+        #[n(0)]
+        fee: Amount,
+    },
 }
 
 impl Activity {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use meshpay_base::{Address, Timestamp, define_bytes};
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::amount::Amount;
@@ -49,10 +50,14 @@ impl FundingId {
 }
 
 /// Names a virtual channel at one of its ends. Keys sort by the other end.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode,
+)]
 pub struct ReservationKey {
+    #[n(0)]
     pub(crate) peer: Address,
     /// Of the [`FundingCondition`](crate::funding::FundingCondition).
+    #[n(1)]
     pub(crate) digest: Digest,
 }
 

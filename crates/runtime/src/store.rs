@@ -23,8 +23,8 @@ use redb::{
 use self::log::{LOG_BYTES, Log};
 use crate::files::{create_private_file, sync_parent_directory};
 
-/// The layout of the file. The records in it carry versions of their own.
-pub const STORE_VERSION: u64 = 2;
+/// The version of the file. 1 has no log, 2 holds records of formats 2 to 4, and 3 those of format 5.
+pub const STORE_VERSION: u64 = 3;
 
 const RECORDS: TableDefinition<&[u8], &[u8]> = TableDefinition::new("records");
 const METADATA: TableDefinition<&str, u64> = TableDefinition::new("metadata");
@@ -85,7 +85,7 @@ pub struct RedbStore {
 }
 
 impl RedbStore {
-    /// Opens the store at `path`, creates it if there is no such file, and migrates one of version 1.
+    /// Opens the store at `path`, creates it if there is no such file, and migrates an earlier one.
     pub fn open_file(path: &Path) -> Result<Self, DatabaseError> {
         if !path.try_exists()? {
             return Self::replace_file(path, Self::open_backend);
@@ -93,7 +93,7 @@ impl RedbStore {
         let backend = FileBackend::new(OpenOptions::new().read(true).write(true).open(path)?);
         if backend.len().map_err(convert_backend_error)? == 0 {
             Err(DatabaseError::Corrupt("the file is empty".into()))
-        } else if migration::is_version_1(&backend)? {
+        } else if migration::find_earlier_version(&backend)?.is_some() {
             Self::replace_file(path, |new| Self::migrate_backend(backend, new))
         } else {
             Self::open_backend(backend)
@@ -116,8 +116,11 @@ impl RedbStore {
     /// before it writes, and then makes a checkpoint: that proves the device writable, and syncs a
     /// commit that is visible although its own sync failed or was interrupted.
     pub fn open_backend(backend: impl StorageBackend) -> Result<Self, DatabaseError> {
-        let backend: Arc<dyn StorageBackend> = Arc::new(backend);
-        let (mut log, mut changes) = Log::open(backend.clone())?;
+        Self::open_version(Arc::new(backend), STORE_VERSION)
+    }
+
+    fn open_version(backend: Arc<dyn StorageBackend>, version: u64) -> Result<Self, DatabaseError> {
+        let (mut log, mut changes) = Log::open(backend.clone(), version)?;
         let database = open_verified_database(backend, LOG_BYTES as u64, CACHE_BYTES)?;
         let generation = read_metadata(&database, GENERATION_KEY)?;
         // A crash can separate the two steps of a checkpoint. The entries that it moved are then still in

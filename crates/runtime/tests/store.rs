@@ -104,20 +104,37 @@ fn failed_sync_is_a_device_error_and_leaves_a_whole_batch() {
 
 /// A device with the store of a payee that format version 1 wrote. The file is never regenerated.
 fn load_version_1_device() -> Device {
+    load_device(include_bytes!("data/store-v1.redb.gz"))
+}
+
+fn load_device(compressed: &[u8]) -> Device {
     let mut content = Vec::new();
-    let compressed = &include_bytes!("data/store-v1.redb.gz")[..];
     flate2::read::GzDecoder::new(compressed).read_to_end(&mut content).unwrap();
     create_device(&content)
 }
 
+/// The same for the store of version 2 that a vendor of format 4 wrote. Its records are in the log.
+fn load_version_2_device() -> Device {
+    load_device(include_bytes!("data/store-v2.redb.gz"))
+}
+
 #[test]
-fn migration_that_is_interrupted_at_any_write_is_repeated() {
+fn migration_of_version_1_that_is_interrupted_at_any_write_is_repeated() {
+    assert_interrupted_migration_is_repeated(load_version_1_device);
+}
+
+#[test]
+fn migration_of_version_2_that_is_interrupted_at_any_write_is_repeated() {
+    assert_interrupted_migration_is_repeated(load_version_2_device);
+}
+
+fn assert_interrupted_migration_is_repeated(load_old_device: fn() -> Device) {
     let migrate =
         |old| read_all_records(&RedbStore::migrate_backend(old, Device::default()).unwrap());
-    let expected = migrate(load_version_1_device());
-    assert!(expected.len() >= 13, "version 1 stored 13 records; {} are left", expected.len());
+    let expected = migrate(load_old_device());
+    assert!(expected.len() >= 13, "only {} records are left", expected.len());
     for write_count in 0.. {
-        let old = load_version_1_device();
+        let old = load_old_device();
         old.write_budget.store(write_count, Ordering::Relaxed);
         let new = Device { write_budget: old.write_budget.clone(), ..Device::default() };
         let is_complete = RedbStore::migrate_backend(old.clone(), new.clone()).is_ok();
@@ -135,10 +152,10 @@ fn migration_that_is_interrupted_at_any_write_is_repeated() {
 fn store_of_a_later_version_is_refused_and_keeps_its_version() {
     let device = Device::default();
     drop(RedbStore::open_backend(device.clone()).unwrap());
-    device.write(8, &3_u64.to_le_bytes()).unwrap();
+    device.write(8, &4_u64.to_le_bytes()).unwrap();
     for _ in 0..2 {
         let result = RedbStore::open_backend(device.clone());
-        assert!(matches!(result, Err(DatabaseError::UnsupportedVersion(3))), "{result:?}");
+        assert!(matches!(result, Err(DatabaseError::UnsupportedVersion(4))), "{result:?}");
     }
 }
 

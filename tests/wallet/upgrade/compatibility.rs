@@ -12,6 +12,7 @@ use meshpay_protocol::limits::DISPUTE_WINDOW;
 use meshpay_runtime::RedbStore;
 use serde_json::Value;
 
+use super::copy_markers::rebind_copy_markers;
 use crate::payments::clocks::set_clock_offset;
 use crate::support::network::{Network, Node, draw_loopback_address, get_text};
 use crate::support::process::{assert_contains, wait_until};
@@ -20,6 +21,8 @@ pub const VERSION_1: &[u8] = include_bytes!("releases/version-1.tar.gz");
 pub const VERSION_1_LOST: &[u8] = include_bytes!("releases/version-1-lost.tar.gz");
 const VERSION_2: &[u8] = include_bytes!("releases/version-2.tar.gz");
 const VERSION_3: &[u8] = include_bytes!("releases/version-3.tar.gz");
+const VERSION_4: &[u8] = include_bytes!("releases/version-4.tar.gz");
+const VERSION_4_PARTS: &[u8] = include_bytes!("releases/version-4-parts.tar.gz");
 const ARCHIVE_IP: &str = "127.77.77.77";
 const NODE_COUNT: usize = 5;
 
@@ -27,6 +30,7 @@ const NODE_COUNT: usize = 5;
 pub fn unpack_town(archive: &[u8]) -> (Network, Value) {
     let (directory, ip) = (tempfile::tempdir().unwrap(), draw_loopback_address().to_string());
     tar::Archive::new(GzDecoder::new(archive)).unpack(directory.path()).unwrap();
+    rebind_copy_markers(directory.path());
     let manifest = fs::read(directory.path().join("manifest.json")).unwrap();
     let manifest: Value = serde_json::from_slice(&manifest).unwrap();
     let now_s = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() as i64;
@@ -178,16 +182,15 @@ fn home_that_lost_its_store_under_version_1_denies_no_payment() {
 }
 
 #[test]
-fn first_start_stores_a_record_that_version_3_refuses() {
-    let (mut network, _) = unpack_town(VERSION_3);
-    let node = &mut network.nodes[0];
-    node.start();
-    node.create_invoice("1.00", "");
-    node.kill();
-    let store = RedbStore::open_file(&node.home.get_store_path()).unwrap();
-    // Each boot of version 3 reads this record before it writes.
-    let completeness_key = [23];
-    assert!(store.get(&completeness_key).unwrap().unwrap()[0] > 3);
+fn first_start_gives_the_store_a_version_that_earlier_releases_refuse() {
+    const VERSION_RANGE: std::ops::Range<usize> = 8..16;
+    let (mut network, _) = unpack_town(VERSION_4);
+    let path = network.nodes[0].home.get_store_path();
+    let read_version =
+        || u64::from_le_bytes(fs::read(&path).unwrap()[VERSION_RANGE].try_into().unwrap());
+    assert_eq!(read_version(), 2);
+    network.nodes[0].start();
+    assert_eq!(read_version(), 3);
 }
 
 const PRIMARY_SLOT_OFFSET: usize = 9;
@@ -229,6 +232,11 @@ fn homes_of_version_3_open_whole() {
     assert_homes_with_reservations_open_whole(VERSION_3);
 }
 
+#[test]
+fn homes_of_version_4_open_whole() {
+    assert_homes_with_reservations_open_whole(VERSION_4);
+}
+
 fn assert_homes_with_reservations_open_whole(archive: &[u8]) {
     let (mut network, manifest) = unpack_town(archive);
     for (index, node) in network.nodes.iter_mut().enumerate() {
@@ -238,6 +246,7 @@ fn assert_homes_with_reservations_open_whole(archive: &[u8]) {
         let unredeemed = reservations.as_array().unwrap().iter().map(|it| &it["unredeemed_cents"]);
         let expected: [&[u64]; NODE_COUNT] = [&[500], &[], &[], &[500, 500], &[500]];
         assert_eq!(Vec::from_iter(unredeemed), expected[index], "node {index}");
+        assert_ne!(get_history_state(node), "lost", "node {index}");
         node.kill();
     }
 }
@@ -306,7 +315,16 @@ fn town_of_version_2_redeems_its_claims_repeats_no_batch_and_pays_out() {
 
 #[test]
 fn town_of_version_3_redeems_its_claims_repeats_no_batch_and_pays_out() {
-    let (network, manifest) = start_town_and_redeem_claims(VERSION_3);
+    assert_town_with_proposal_pays_out(VERSION_3);
+}
+
+#[test]
+fn town_of_version_4_redeems_its_claims_repeats_no_batch_and_pays_out() {
+    assert_town_with_proposal_pays_out(VERSION_4);
+}
+
+fn assert_town_with_proposal_pays_out(archive: &[u8]) {
+    let (network, manifest) = start_town_and_redeem_claims(archive);
     let [proposer, vendor] = [0, 3].map(|index| get_text(&manifest["addresses"][index]));
     network.run_ledger_command(&["fund", &vendor, "100.00"]);
     let acceptance = ["channel", "open", &proposer, "100.00", "--peer-deposit=100.00"];
@@ -323,4 +341,27 @@ fn town_of_version_3_redeems_its_claims_repeats_no_batch_and_pays_out() {
     ];
     assert_eq!(close_all_channels(&network), expected);
     network.nodes.iter().for_each(|node| drop(node.export_history()));
+}
+
+#[test]
+fn town_of_version_4_finishes_the_open_parts_of_its_split_payments() {
+    let (mut network, manifest) = unpack_town(VERSION_4_PARTS);
+    let payments = [("committed", 0, 2), ("saved", 3, 4)];
+    for (status, payer, _) in payments {
+        let node = &mut network.nodes[payer];
+        node.start();
+        assert_history_starts_with(node, &manifest["histories"][payer]);
+        assert_eq!(get_status(node, &manifest["payments"][status]["id"])["status"], status);
+    }
+    network.start_ledger();
+    [1, 2, 4].into_iter().for_each(|index| network.nodes[index].start());
+    for (name, payer, payee) in payments {
+        let payment = &manifest["payments"][name];
+        wait_for_status(&network.nodes[payer], &payment["id"], &["saved"]);
+        wait_for_status(&network.nodes[payee], &payment["invoice"]["id"], &["paid"]);
+    }
+    network.wait_until_idle();
+    let (payer_cents, payee_cents) = (20_000 - 15_002, 20_000 + 15_000);
+    let expected = [payer_cents, 40_000 + 2 * 2, payee_cents, payer_cents, payee_cents];
+    assert_eq!(close_all_channels(&network), expected);
 }

@@ -3,7 +3,7 @@
 
 use meshpay_protocol::ledger::{Action, Signed, SyncNonce, SyncRequest};
 use meshpay_protocol::{Amount, NodeKey};
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
 use crate::error::RequestError;
 use crate::records::RecordKey;
@@ -13,9 +13,11 @@ use crate::wire::{Adjustment, CommandNonce};
 const MAX_STRANGER_COUNT: usize = 65_536;
 
 /// The first sync of a key with its highest sequence.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 pub struct SyncPosition {
+    #[n(0)]
     pub(crate) sequence: u64,
+    #[n(1)]
     nonce: SyncNonce,
 }
 

@@ -7,19 +7,23 @@ use meshpay_protocol::limits::{
 };
 use meshpay_protocol::state::{ChannelState, Opening, Operation, Side, SideState, SignedState};
 use meshpay_protocol::{Condition, Proof};
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
 use crate::error::ActionError;
 
 /// A close that is not paid out yet.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Encode, Decode)]
 pub(crate) struct Dispute {
     /// The first time at which a submission is too late; absent until a party forces the close.
+    #[n(0)]
     pub ends_at: Option<Timestamp>,
     /// What each side submitted. The opposite side signed it.
+    #[n(1)]
     pub submitted: [Option<SignedState>; 2],
     /// The locks that each side declared with its submission.
+    #[n(2)]
     pub offered: [OfferedLocks; 2],
+    #[n(3)]
     pub consents: [Option<Consent>; 2],
 }
 

@@ -1,6 +1,7 @@
-//! Records of format version 1 decode to what the same syncs store now.
+//! Records of earlier formats stay readable.
 
 use meshpay_ledger::{Ledger, Record};
+use meshpay_protocol::codec::DecodeError;
 use meshpay_protocol::ledger::Action;
 use meshpay_protocol::limits::DISPUTE_WINDOW;
 use meshpay_protocol::state::Operation::Add;
@@ -10,6 +11,8 @@ use crate::fixture::*;
 
 /// One record per line, in hexadecimal. The file is never regenerated.
 const VERSION_1_RECORDS: &str = include_str!("records-v1.hex");
+/// The same for format 4, with every variant.
+const VERSION_4_RECORDS: &str = include_str!("records-v4.hex");
 
 #[test]
 fn every_kind_of_record_of_version_1_is_readable() {
@@ -36,12 +39,19 @@ fn every_kind_of_record_of_version_1_is_readable() {
 }
 
 #[test]
-fn header_has_version_4_and_no_later_one_is_read() {
+fn every_kind_of_record_of_version_4_is_readable_and_rewritten_whole() {
+    for line in VERSION_4_RECORDS.lines() {
+        let record = Record::decode(&hex::decode(line).unwrap()).expect(line);
+        assert_eq!(Record::decode(&record.encode()), Ok(record));
+    }
+}
+
+#[test]
+fn header_has_version_5_and_no_later_one_is_read() {
     let (_, header) = Fixture::fund().ledger.take_changes().remove(0);
     let mut bytes = header.encode();
-    assert_eq!(bytes[0], 4);
-    for (version, expected) in [(2, true), (3, true), (4, true), (5, false)] {
-        bytes[0] = version;
-        assert_eq!(Record::decode(&bytes).is_ok_and(|it| it == header), expected, "{version}");
-    }
+    assert_eq!(bytes[0], 5);
+    bytes[0] = 6;
+    let expected = DecodeError::UnsupportedVersion { found: 6, supported: 5 };
+    assert_eq!(Record::decode(&bytes), Err(expected));
 }

@@ -11,7 +11,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
 use super::events::{
     FundingEvent, FundingStep, LockEvent, LockStep, iter_funding_events, iter_lock_events,
@@ -29,14 +29,18 @@ use crate::state::{
 };
 
 /// What an end stores. The committed state follows from it.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 pub(crate) struct ChannelCopyRecord {
     /// The newest state that the peer signed.
+    #[n(0)]
     pub evidence: SignedState,
     /// This end's list that was merged with `evidence.list`; present exactly when that is.
+    #[n(1)]
     pub last_list: Option<OperationList>,
+    #[n(2)]
     pub pending_list: Option<OperationList>,
     /// This end's signature of the committed state and `pending_list`.
+    #[n(3)]
     pub signature: Option<Signature>,
 }
 

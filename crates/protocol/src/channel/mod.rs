@@ -28,9 +28,9 @@ pub(crate) use copy::{ChannelCopy, ChannelCopyRecord, Merge};
 pub(crate) use events::{FundingEvent, FundingStep, LockEvent, LockStep};
 use funding::FundingQueue;
 use meshpay_base::{Address, Instant, Timestamp};
+use minicbor::{Decode, Encode};
 pub use queue::exceeds_share;
 pub(crate) use queue::has_slot;
-use serde::{Deserialize, Serialize};
 pub(crate) use session::{Echo, Session};
 pub(crate) use snapshot::SnapshotMerge;
 
@@ -45,10 +45,14 @@ use crate::state::{BootNonce, Operation, Party, Side, SideState};
 use crate::terms::{Condition, Proof, SecretHash};
 
 /// Whether this end wants the channel closed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
+#[cbor(flat)]
 pub(crate) enum CloseIntent {
+    #[n(0)]
     None,
+    #[n(1)]
     Cooperative,
+    #[n(2)]
     Unilateral,
 }
 

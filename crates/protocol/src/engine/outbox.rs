@@ -2,15 +2,12 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use minicbor::Encode;
 
 use super::Effect;
-use crate::codec::{encode, encode_versioned};
+use crate::codec::{Stored, encode, encode_stored};
 use crate::ledger::ChannelList;
-use crate::store::{
-    Key, RECORD_VERSION, Store, StoreError, WriteBatch, decode_record, read_record,
-};
+use crate::store::{Key, Store, StoreError, WriteBatch, decode_record, read_record};
 
 /// Writes and the effects that wait for them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -34,8 +31,8 @@ impl Outbox {
         self.open.effects.push(effect);
     }
 
-    pub fn put<T: Serialize>(&mut self, key: Key, value: &T) {
-        self.open.batch.records.insert(encode(&key), Some(encode_versioned(RECORD_VERSION, value)));
+    pub fn put<T: Encode<()>>(&mut self, key: Key, value: &T) {
+        self.open.batch.records.insert(encode(&key), Some(encode_stored(value)));
     }
 
     pub fn delete(&mut self, key: Key) {
@@ -47,11 +44,7 @@ impl Outbox {
     }
 
     /// Reads `key`, with the writes that are not durable yet.
-    pub fn get<T: DeserializeOwned>(
-        &self,
-        store: &dyn Store,
-        key: Key,
-    ) -> Result<Option<T>, StoreError> {
+    pub fn get<T: Stored>(&self, store: &dyn Store, key: Key) -> Result<Option<T>, StoreError> {
         let bytes = encode(&key);
         let mut transactions = std::iter::once(&self.open).chain(&self.committing);
         match transactions.find_map(|transaction| transaction.batch.records.get(&bytes)) {
@@ -61,7 +54,7 @@ impl Outbox {
     }
 
     /// The last `limit` durable records from `first` to `last`, with the writes that are not durable yet.
-    pub fn scan<T: DeserializeOwned>(
+    pub fn scan<T: Stored>(
         &self,
         store: &dyn Store,
         first: Key,

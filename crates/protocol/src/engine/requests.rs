@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use meshpay_base::{Address, NodeKind};
 use meshpay_base::{Now, Timestamp};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use minicbor::bytes::{ByteSlice, ByteVec};
 
 use super::recovery::history_verifier::{BootIndex, HistoryScope, UnpaidWitness};
 use super::{Context, Engine, RequestError, Scope, ViewError, ledger_client};
 use crate::amount::{Amount, FeePolicy};
+use crate::codec::Stored;
 use crate::keys::NodeKey;
 use crate::ledger::{AccountView, Action, Signed, SyncNonce, SyncRequest};
 use crate::lock::{ChannelId, ReleaseCause};
@@ -26,12 +26,12 @@ use crate::view::{ProposalView, Refusal};
 impl Engine {
     /// Stores the router's table with the next commit.
     pub fn store_routing_table(&mut self, bytes: &[u8]) {
-        self.services.outbox.put(Key::RoutingTable, &bytes);
+        self.services.outbox.put(Key::RoutingTable, &<&ByteSlice>::from(bytes));
     }
 
     /// The bytes of the last [`store_routing_table`](Self::store_routing_table).
     pub fn load_routing_table(&self, store: &dyn Store) -> Result<Option<Vec<u8>>, StoreError> {
-        self.services.outbox.get(store, Key::RoutingTable)
+        Ok(self.services.outbox.get::<ByteVec>(store, Key::RoutingTable)?.map(Vec::from))
     }
 
     /// Sets where this node is. Locks and requests to close carry it to the payee.
@@ -155,15 +155,12 @@ impl Engine {
     }
 
     /// Stores the wallet's one record with the next commit. The engine never reads it.
-    pub fn put_wallet_record(&mut self, record: &impl Serialize) {
+    pub fn put_wallet_record(&mut self, record: &impl Stored) {
         self.services.outbox.put(Key::Wallet, record);
     }
 
     /// The last argument of [`put_wallet_record`](Self::put_wallet_record).
-    pub fn get_wallet_record<T: DeserializeOwned>(
-        &self,
-        store: &dyn Store,
-    ) -> Result<Option<T>, StoreError> {
+    pub fn get_wallet_record<T: Stored>(&self, store: &dyn Store) -> Result<Option<T>, StoreError> {
         self.services.outbox.get(store, Key::Wallet)
     }
 

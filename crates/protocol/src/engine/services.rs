@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use meshpay_base::{Address, Instant, Now};
-use serde::de::DeserializeOwned;
 
 use super::channel_set::ChannelSet;
 use super::outbox::Outbox;
@@ -13,6 +12,7 @@ use super::{Admission, Context, Effect, EngineConfig, Outgoing, Topic};
 use crate::amount::Amount;
 use crate::channel::LockHints;
 use crate::clock::{Anchor, Clock};
+use crate::codec::Stored;
 use crate::codec::{Digest, hash};
 use crate::funding::{FundingCondition, FundingLock};
 use crate::keys::{Identity, NodeKey};
@@ -146,7 +146,7 @@ impl<'a> Scope<'a> {
     }
 
     /// Reads the record `key`, with the writes that are not durable yet.
-    pub fn load<T: DeserializeOwned>(&self, key: Key) -> Result<Option<T>, StoreError> {
+    pub fn load<T: Stored>(&self, key: Key) -> Result<Option<T>, StoreError> {
         self.services.outbox.get(self.store, key)
     }
 

@@ -7,7 +7,7 @@ use super::channel_set::prune_record;
 use crate::amount::Amount;
 use crate::channel::Channel;
 use crate::clock::ClockError;
-use crate::codec::encode;
+use crate::codec::encode_stored;
 use crate::envelope::PeerSession;
 use crate::keys::NodeKey;
 use crate::ledger::LedgerStatus;
@@ -78,7 +78,11 @@ impl Engine {
 
     /// The size of the largest stored channel.
     pub fn get_max_channel_bytes(&self) -> usize {
-        self.channels.iter().map(|channel| encode(&prune_record(channel)).len()).max().unwrap_or(0)
+        self.channels
+            .iter()
+            .map(|channel| encode_stored(&prune_record(channel)).len())
+            .max()
+            .unwrap_or(0)
     }
 }
 

@@ -7,7 +7,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// A number that was never zero in format version 2, and a list. With an empty list it encodes as the
 /// number alone. Otherwise a zero comes first.
-pub(crate) struct Extended<N, T>(pub N, pub Vec<T>);
+pub struct Extended<N, T>(pub N, pub Vec<T>);
 
 impl<N: Serialize + Default + PartialEq, T: Serialize> Serialize for Extended<N, T> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {

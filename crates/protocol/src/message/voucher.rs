@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use meshpay_base::{Address, Timestamp};
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use super::CompactReceipt;
@@ -101,21 +102,31 @@ impl BeneficiaryMessage {
 }
 
 /// The virtual channel at its beneficiary. The first four are in the order of its life.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode,
+)]
+#[cbor(flat)]
 pub enum BeneficiaryStatus {
     /// The funding lock has arrived. This accept is repeated until the funder answers (V2).
+    #[n(0)]
     Accepted,
     /// The funder has answered the funding accept.
+    #[n(1)]
     Open,
     /// The beneficiary asks the funder to close, until it does. Commits are still honoured (V2, V7).
+    #[n(2)]
     CloseRequested,
     /// The beneficiary ends the funding lock.
+    #[n(3)]
     Closed,
     /// There is no record, and the last hop has resumed without the funding lock (V3).
+    #[n(4)]
     Absent,
     /// There is no record, and the last hop has not resumed. This decides nothing (V3).
+    #[n(5)]
     Resuming,
     /// Sent for [`Self::CloseRequested`] while the last hop closes. The funder is welcome to reserve again.
+    #[n(6)]
     LastHopClosing,
 }
 

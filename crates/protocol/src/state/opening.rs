@@ -1,6 +1,7 @@
 //! The two ends of a channel, and what they sign to open it.
 
 use meshpay_base::NodeKind;
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::amount::Amount;
@@ -9,9 +10,14 @@ use crate::keys::NodeKey;
 use crate::lock::ChannelId;
 
 /// One end of a channel. `A` has the smaller key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode,
+)]
+#[cbor(flat)]
 pub enum Side {
+    #[n(0)]
     A,
+    #[n(1)]
     B,
 }
 

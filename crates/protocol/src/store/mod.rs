@@ -1,14 +1,16 @@
 //! The durable key-value store, as the I/O-free code sees it.
 
+mod channel_list;
 mod keys;
 pub mod migration;
 mod records;
+mod signed;
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
 pub(crate) use self::keys::Key;
-pub(crate) use self::records::{RECORD_VERSION, decode_record, read_record, scan_records};
+pub(crate) use self::records::{decode_record, read_record, scan_records};
 use crate::codec::DecodeError;
 use crate::ledger::ChannelList;
 

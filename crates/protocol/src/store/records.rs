@@ -1,14 +1,10 @@
 //! Reads and decodes stored records.
 
-use serde::de::DeserializeOwned;
-
 use super::{Key, Store, StoreError};
-use crate::codec::{decode_stored, encode};
-
-pub(crate) const RECORD_VERSION: u8 = 4;
+use crate::codec::{Stored, decode_stored, encode};
 
 /// The last `limit` durable records from `start` up to, and without, `end`, in descending order.
-pub(crate) fn scan_records<T: DeserializeOwned>(
+pub(crate) fn scan_records<T: Stored>(
     store: &dyn Store,
     start: Key,
     end: Key,
@@ -19,17 +15,11 @@ pub(crate) fn scan_records<T: DeserializeOwned>(
 }
 
 /// Reads the durable record `key`.
-pub(crate) fn read_record<T: DeserializeOwned>(
-    store: &dyn Store,
-    key: Key,
-) -> Result<Option<T>, StoreError> {
+pub(crate) fn read_record<T: Stored>(store: &dyn Store, key: Key) -> Result<Option<T>, StoreError> {
     let key = encode(&key);
     store.get(&key)?.map(|value| decode_record(key, &value)).transpose()
 }
 
-pub(crate) fn decode_record<T: DeserializeOwned>(
-    key: Vec<u8>,
-    value: &[u8],
-) -> Result<T, StoreError> {
-    decode_stored(RECORD_VERSION, value).map_err(|cause| StoreError::Corrupt { key, cause })
+pub(crate) fn decode_record<T: Stored>(key: Vec<u8>, value: &[u8]) -> Result<T, StoreError> {
+    decode_stored(value).map_err(|cause| StoreError::Corrupt { key, cause })
 }

@@ -23,7 +23,7 @@ use sha2::{Digest, Sha256};
 
 use super::{Changes, DatabaseError, STORE_VERSION, convert_backend_error};
 
-const MAGIC: &[u8; 8] = b"meshpay\n";
+pub(super) const MAGIC: &[u8; 8] = b"meshpay\n";
 const PAGE_BYTES: usize = 4096;
 const FIRST_OFFSET: usize = 3 * PAGE_BYTES;
 /// It also bounds the records that the store keeps in memory.
@@ -58,8 +58,8 @@ fn report_damage(cause: &str) -> DatabaseError {
     DatabaseError::Corrupt(cause.into())
 }
 
-fn encode_file_header(salt: [u8; 8]) -> Vec<u8> {
-    let fields = [*MAGIC, STORE_VERSION.to_le_bytes(), salt].concat();
+fn encode_file_header(version: u64, salt: [u8; 8]) -> Vec<u8> {
+    let fields = [*MAGIC, version.to_le_bytes(), salt].concat();
     [&fields[..], &Sha256::digest(&fields)].concat()
 }
 
@@ -72,11 +72,14 @@ fn compute_checksum(offset: usize, fields: &[u8], body: &[u8]) -> impl AsRef<[u8
 impl Log {
     /// Reads the log and the changes in it, or creates it if `backend` is empty. The caller starts the
     /// next generation before it appends.
-    pub fn open(backend: Arc<dyn StorageBackend>) -> Result<(Self, Changes), DatabaseError> {
+    pub fn open(
+        backend: Arc<dyn StorageBackend>,
+        expected_version: u64,
+    ) -> Result<(Self, Changes), DatabaseError> {
         let mut bytes = vec![0; LOG_BYTES];
         match backend.len().map_err(convert_backend_error)? {
             0 => {
-                let header = encode_file_header(rand::random());
+                let header = encode_file_header(expected_version, rand::random());
                 bytes[..header.len()].copy_from_slice(&header);
                 backend.set_len(LOG_BYTES as u64).map_err(convert_backend_error)?;
                 // The kernel may cache one large write as a unit, and then write it back as one.
@@ -94,7 +97,7 @@ impl Log {
         let version = u64::from_le_bytes(version);
         if magic == *MAGIC && version > STORE_VERSION {
             return Err(DatabaseError::UnsupportedVersion(version));
-        } else if !bytes.starts_with(&encode_file_header(salt)) {
+        } else if !bytes.starts_with(&encode_file_header(expected_version, salt)) {
             return Err(report_damage("the file's header is invalid"));
         }
         let mut log = Self {

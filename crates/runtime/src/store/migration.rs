@@ -1,24 +1,31 @@
-//! Copies a store of version 1, which is a redb database with no log, into a new store.
+//! Copies a store of an earlier version into a new store, and converts its records.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, RwLock};
 
 use meshpay_platform::verified_backend::open_verified_database;
-use meshpay_protocol::migration::{find_history_loss, upgrade_record};
+use meshpay_protocol::migration::{find_history_loss, migrate_store};
 use meshpay_protocol::{StoreError, WriteBatch};
 use redb::backends::InMemoryBackend;
-use redb::{BackendError, ReadableDatabase, ReadableTable, StorageBackend};
+use redb::{BackendError, StorageBackend};
 
+use super::log::MAGIC;
 use super::{
-    CACHE_BYTES, DatabaseError, METADATA, RECORDS, RedbStore, begin_transaction,
-    convert_backend_error,
+    CACHE_BYTES, DatabaseError, RECORDS, RedbStore, begin_transaction, convert_backend_error,
+    read_metadata,
 };
 
 const FLAGS_OFFSET: u64 = 9;
 
-pub(super) fn is_version_1(backend: &impl StorageBackend) -> Result<bool, DatabaseError> {
-    let mut magic = [0; 4];
-    backend.read(0, &mut magic).map_err(convert_backend_error)?;
-    Ok(magic == *b"redb")
+/// Returns the version of the store in `backend`, if it needs a migration.
+pub(super) fn find_earlier_version(
+    backend: &impl StorageBackend,
+) -> Result<Option<u64>, DatabaseError> {
+    let mut header = [0; 16];
+    backend.read(0, &mut header).map_err(convert_backend_error)?;
+    Ok(match header.strip_prefix(MAGIC) {
+        Some(version) => (version == 2_u64.to_le_bytes()).then_some(2),
+        None => header.starts_with(b"redb").then_some(1),
+    })
 }
 
 /// No checksum covers the flag that selects one of redb's two commit slots. If it selects the older,
@@ -46,45 +53,52 @@ fn copy_to_memory(backend: &impl StorageBackend) -> Result<InMemoryBackend, Back
     Ok(copy)
 }
 
+/// Opens a store of version 1, which is a redb database with no log, for reading.
+fn open_version_1(backend: impl StorageBackend) -> Result<RedbStore, DatabaseError> {
+    if let Some(flags) = find_recovery_flags(&backend).map_err(convert_backend_error)? {
+        // A damaged slot may only look older, and a recovery would drop it without an error.
+        let copy = copy_to_memory(&backend).map_err(convert_backend_error)?;
+        open_verified_database(Arc::new(copy), 0, CACHE_BYTES)?;
+        backend.write(FLAGS_OFFSET, &[flags]).map_err(convert_backend_error)?;
+    }
+    let database = open_verified_database(Arc::new(backend), 0, CACHE_BYTES)?;
+    match read_metadata(&database, "version")? {
+        1 => Ok(RedbStore { database, log: Mutex::new(None), logged: RwLock::default() }),
+        version => Err(DatabaseError::UnsupportedVersion(version)),
+    }
+}
+
+fn convert_store_error(error: StoreError) -> DatabaseError {
+    match error {
+        StoreError::Read(cause) => DatabaseError::Device(cause),
+        error => DatabaseError::Corrupt(error.to_string()),
+    }
+}
+
 impl RedbStore {
-    /// Creates a store in the empty backend `new` with the records of the version 1 store in `old`.
+    /// Creates a store in the empty backend `new` with the records of the earlier store in `old`.
     /// It changes none of those, so a migration that was interrupted starts again.
     pub fn migrate_backend(
         old: impl StorageBackend,
         new: impl StorageBackend,
     ) -> Result<Self, DatabaseError> {
-        if let Some(flags) = find_recovery_flags(&old).map_err(convert_backend_error)? {
-            // A damaged slot may only look older, and a recovery would drop it without an error.
-            let copy = copy_to_memory(&old).map_err(convert_backend_error)?;
-            open_verified_database(Arc::new(copy), 0, CACHE_BYTES)?;
-            old.write(FLAGS_OFFSET, &[flags]).map_err(convert_backend_error)?;
-        }
-        let old = open_verified_database(Arc::new(old), 0, CACHE_BYTES)?;
-        let reader = old.begin_read()?;
-        let version = reader.open_table(METADATA)?.get("version")?.map_or(0, |it| it.value());
-        if version != 1 {
-            return Err(DatabaseError::UnsupportedVersion(version));
-        }
+        let is_version_1 = find_earlier_version(&old)? == Some(1);
+        let old =
+            if is_version_1 { open_version_1(old)? } else { Self::open_version(Arc::new(old), 2)? };
         let store = Self::open_backend(new)?;
         let transaction = begin_transaction(&store.database)?;
         let mut table = transaction.open_table(RECORDS)?;
-        for entry in reader.open_table(RECORDS)?.iter()? {
-            let (key, value) = entry?;
-            let records = upgrade_record(key.value(), value.value())
-                .map_err(|error| DatabaseError::Corrupt(error.to_string()))?;
-            for (key, value) in records {
-                table.insert(key.as_slice(), value.as_slice())?;
-            }
+        for entry in migrate_store(&old) {
+            let (key, value) = entry.map_err(convert_store_error)?;
+            table.insert(key.as_slice(), value.as_slice())?;
         }
         drop(table);
         transaction.commit()?;
-        let loss = find_history_loss(&store).map_err(|error| match error {
-            StoreError::Read(cause) => DatabaseError::Device(cause),
-            error => DatabaseError::Corrupt(error.to_string()),
-        })?;
-        if let Some((key, value)) = loss {
-            store
-                .commit(&WriteBatch { records: [(key, Some(value))].into(), channel_list: None })?;
+        if is_version_1
+            && let Some((key, value)) = find_history_loss(&store).map_err(convert_store_error)?
+        {
+            let records = [(key, Some(value))].into();
+            store.commit(&WriteBatch { records, channel_list: None })?;
         }
         Ok(store)
     }

@@ -2,8 +2,9 @@
 """Writes version-N.tar.gz: five homes and a ledger that lose power in mid-payment.
 
 Usage: generate.py N MESHPAY, where MESHPAY is a build of commit e099bb6 for format version 1, of
-cdf1f41 for version 2, or of a627776 for version 3. Needs libfaketime. An archive is never
-regenerated; this script records how each was made. N may also be 1-lost or 3-unused.
+cdf1f41 for version 2, of a627776 for version 3, or of 79fe7d01 for version 4. Needs libfaketime.
+An archive is never regenerated; this script records how each was made. N may also be 1-lost,
+3-unused or 4-parts.
 """
 
 import glob
@@ -23,6 +24,8 @@ NAME = sys.argv[1]
 VERSION = int(NAME.partition("-")[0])
 CHANNELS = [(0, 1), (1, 2), (2, 3), (1, 4)]
 LINKS = CHANNELS + [(0, 3), (3, 4)] * (VERSION >= 2)
+if NAME == "4-parts":
+    CHANNELS = LINKS = [(0, 1), (1, 2), (0, 2), (3, 1), (1, 4), (3, 4)]
 IP = "127.77.77.77"
 LEDGER = f"{IP}:7400"
 # A ledger's time never decreases, so the stored dispute runs whenever a test opens it.
@@ -33,7 +36,7 @@ ENVIRONMENT = os.environ | {
 }
 binary, root = os.path.abspath(sys.argv[2]), tempfile.mkdtemp()
 processes, link_delay_s, is_link_up = {}, 0.0, True
-addresses = []
+addresses, isolated_nodes = [], set()
 manifest = {"addresses": addresses, "payments": {}}
 
 
@@ -68,7 +71,8 @@ def get_proxy_port(node, neighbor):
 
 
 def deliver_datagram(sink, datagram, port):
-    if is_link_up:
+    sender = (sink.getsockname()[1] - get_proxy_port(0, 0)) % 10
+    if is_link_up and not isolated_nodes & {sender, port - 7500}:
         sink.sendto(datagram, (IP, port))
 
 
@@ -250,7 +254,7 @@ def run_version_2():
 
 
 def run_version_3():
-    """Like version 2, but channel 0-1 was closed once before, and 0-3 is proposed."""
+    """Like version 2, but channel 0-1 was closed once before, and 0-3 is proposed. Also version 4."""
     pay_and_close_channel(0, 1)
     propose_channel(0, 3)
     run_version_2()
@@ -284,6 +288,36 @@ def run_version_3_with_unused_channel() -> None:
     open_channel(0, 2)
 
 
+def commit_split_payment(name, payer, payee):
+    global link_delay_s
+    link_delay_s = 0.0
+    quote_arguments = ("pay", addresses[payee], "150.00", "--quote")
+    wait_until(lambda: run_wallet(payer, *quote_arguments).get("fee_cents") == 2)
+    link_delay_s = 0.4
+    get_status = start_payment(name, payer, payee, "150.00")
+    wait_until(lambda: get_status() == "committed")
+    return get_status
+
+
+def run_version_4_with_open_parts() -> None:
+    """Two payments each have a direct part and one through node 1. The secrets of 0 never reach 2.
+    The payment from 3 to 4 is saved, and its part through node 1 is open on both hops."""
+    for link in CHANNELS:
+        open_channel(*link)
+    wait_until_idle(range(5))
+    read_addresses()
+    record_histories()
+    get_committed_status = commit_split_payment("committed", 0, 2)
+    isolated_nodes.add(2)
+    get_status = commit_split_payment("saved", 3, 4)
+    isolated_nodes.add(1)
+    wait_until(lambda: get_status() == "saved")
+    time.sleep(2)
+    assert get_committed_status() == "committed"
+    lists = [run_wallet(node, "channel", "list") for node in range(5)]
+    assert [sum(len(it["locks"]) for it in channels) for channels in lists] == [2, 4, 2, 1, 1]
+
+
 try:
     start_town()
     {
@@ -292,6 +326,8 @@ try:
         "2": run_version_2,
         "3": run_version_3,
         "3-unused": run_version_3_with_unused_channel,
+        "4": run_version_3,
+        "4-parts": run_version_4_with_open_parts,
     }[NAME]()
     manifest["time"] = run_wallet(0, "status")["node"]["time"]
 finally:

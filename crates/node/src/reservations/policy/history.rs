@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use meshpay_base::{Address, Timestamp};
 use meshpay_protocol::Amount;
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
 const MAX_PAYEE_COUNT: usize = 128;
 /// A mean weighs its latest value at least as one in this many.
@@ -34,9 +34,11 @@ const MAX_RETRY_DOUBLING_COUNT: u8 = 4;
 const RECENT_ATTEMPT_AGE: Duration = Duration::from_secs(3600);
 
 /// A geometric mean, which a rare large amount moves little.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Encode, Decode)]
 struct MeanAmount {
+    #[n(0)]
     logarithm: f32,
+    #[n(1)]
     weight: f32,
 }
 
@@ -61,9 +63,11 @@ impl MeanAmount {
 }
 
 /// A count of events whose weights halve with each half-life.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Encode, Decode)]
 struct DecayingCount {
+    #[n(0)]
     weight: f32,
+    #[n(1)]
     time: Timestamp,
 }
 
@@ -78,29 +82,39 @@ impl DecayingCount {
     }
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Encode, Decode)]
 struct PayeeRecord {
     /// Its weight is the number of purchases.
+    #[n(0)]
     amount: MeanAmount,
     /// The last payment, or the last reservation.
+    #[n(1)]
     used_at: Timestamp,
     /// The reservations since the last purchase.
+    #[n(2)]
     attempt_count: u8,
     /// Until then its adverts are ignored.
+    #[n(3)]
     retry_at: Timestamp,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
 pub(crate) struct PurchaseHistory {
+    #[n(0)]
     purchase_amount: MeanAmount,
     /// The purchases by a route, and the slow ones among them.
+    #[n(1)]
     routed_purchases: DecayingCount,
+    #[n(2)]
     slow_purchases: DecayingCount,
+    #[n(3)]
     payees: BTreeMap<Address, PayeeRecord>,
+    #[n(4)]
     sale_amount: MeanAmount,
+    #[n(5)]
     sales: DecayingCount,
     /// Whether anything has changed since it was last stored.
-    #[serde(skip)]
+    #[cbor(skip)]
     pub is_changed: bool,
 }
 

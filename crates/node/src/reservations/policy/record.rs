@@ -5,53 +5,51 @@ use std::collections::{BTreeMap, VecDeque};
 use meshpay_base::{Address, Timestamp};
 use meshpay_protocol::text::Contact;
 use meshpay_protocol::{Amount, Engine, ReservationId, Store, StoreError};
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
 use super::PurchaseHistory;
 use super::restoration::Restoration;
 
 const MAX_CONTACT_COUNT: usize = 48;
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
 pub(crate) struct PolicyRecord {
-    /// Store format 2 has only this field.
+    #[n(0)]
     pub history: PurchaseHistory,
     /// The user's switch, which overrides the configuration.
+    #[n(1)]
     pub is_enabled: Option<bool>,
     /// The payees at which either user has closed a reservation, and until when that counts.
+    #[n(2)]
     blocked_payees: BTreeMap<Address, Timestamp>,
     /// The addresses of the latest payees, with their routing hints, the latest first.
+    #[n(3)]
     contacts: VecDeque<Contact>,
-    /// Stored after the other fields, since release 0.3 lacks it.
-    #[serde(skip)]
+    #[n(4)]
     pub release: ReleaseRecord,
 }
 
 /// What the wallet needs to take reserved money back for a payment, and to undo that.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
 pub(crate) struct ReleaseRecord {
+    #[n(0)]
     pub restorations: Vec<Restoration>,
     /// The fee of each relay of the automatic reservations that have several relays.
+    #[n(1)]
     pub relay_fees: BTreeMap<ReservationId, Vec<Amount>>,
 }
 
 impl PolicyRecord {
     /// A record that does not decode is learned anew.
     pub fn load(engine: &Engine, store: &dyn Store) -> Result<Self, StoreError> {
-        let current = engine.get_wallet_record::<(Self, ReleaseRecord)>(store);
-        let current = current.map(|it| it.map(|(record, release)| Self { release, ..record }));
-        let result = current.or_else(|_| engine.get_wallet_record(store)).or_else(|_| {
-            let history = engine.get_wallet_record(store)?;
-            Ok(history.map(|history| Self { history, ..Self::default() }))
-        });
-        match result {
+        match engine.get_wallet_record(store) {
             Err(StoreError::Corrupt { .. }) => Ok(Self::default()),
             result => result.map(Option::unwrap_or_default),
         }
     }
 
     pub fn store_record(&self, engine: &mut Engine) {
-        engine.put_wallet_record(&(self, &self.release));
+        engine.put_wallet_record(self);
     }
 
     pub fn is_blocked(&self, payee: Address, time: Timestamp) -> bool {
@@ -86,33 +84,49 @@ impl PolicyRecord {
 
 #[cfg(test)]
 mod tests {
-    use meshpay_base::{Instant, Now};
-    use meshpay_protocol::{Amount, Identity, MemoryStore};
+    use meshpay_base::NodeKind;
+    use meshpay_protocol::codec::{decode_stored, encode_versioned};
+    use meshpay_protocol::migration::migrate_store;
+    use meshpay_protocol::{MemoryStore, NodeKey, PaymentId, WriteBatch};
 
     use super::*;
-    use crate::{Node, NodeConfig};
+
+    const WALLET_KEY: u8 = 20;
+
+    fn migrate_record(version: u8, fields: impl serde::Serialize) -> PolicyRecord {
+        let records = [(vec![WALLET_KEY], Some(encode_versioned(version, &fields)))].into();
+        let mut store = MemoryStore::default();
+        store.apply(&WriteBatch { records, channel_list: None });
+        decode_stored(&migrate_store(&store).next().unwrap().unwrap().1).unwrap()
+    }
 
     #[test]
-    fn records_of_formats_2_and_3_are_loaded_whole() {
-        let (store, identity) = (MemoryStore::default(), Identity::from_seed(&[1; 32]));
-        let now = Now { monotonic: Instant(0), wall: Timestamp(1000) };
-        let node =
-            Node::boot(NodeConfig::default(), identity, Default::default(), &store, [2; 32], now);
-        let (mut engine, payee) = (node.unwrap().engine, Address([3; 6]));
+    fn records_of_formats_2_to_4_are_loaded_whole() {
+        let (payee, time) = (Address([3; 6]), Timestamp(1000));
         let (mean, count) = ((500f32.ln(), 2f32), (1f32, 1000u64));
         let payees = BTreeMap::from([(payee, (mean, 900u64, 0u8, 0u64))]);
-        engine.put_wallet_record(&(mean, count, count, payees, mean, count));
-        let mut record = PolicyRecord::load(&engine, &store).unwrap();
+        let history = (mean, count, count, payees, mean, count);
+        let mut record = migrate_record(2, &history);
         assert_eq!(record.history.get_rank(payee), (2, Timestamp(900)));
-        assert_eq!(record.history.get_sales(now.wall), (1.0, Some(Amount(500))));
+        assert_eq!(record.history.get_sales(time), (1.0, Some(Amount(500))));
 
+        let contact = Contact {
+            key: NodeKey([7; 32]),
+            kind: NodeKind::Kiosk,
+            locator: vec![1],
+            hints: vec![2],
+        };
         record.is_enabled = Some(false);
-        record.block_payee(payee, now.wall, Timestamp(u64::MAX));
-        engine.put_wallet_record(&record);
-        assert_eq!(PolicyRecord::load(&engine, &store).unwrap(), record);
+        record.block_payee(payee, time, Timestamp(u64::MAX));
+        record.save_contact(&contact);
+        let fields = (history, Some(false), vec![(payee, u64::MAX)], vec![&contact]);
+        assert_eq!(migrate_record(3, &fields), record);
 
-        record.release.relay_fees.insert(ReservationId([4; 8]), vec![Amount(5), Amount(6)]);
-        record.store_record(&mut engine);
-        assert_eq!(PolicyRecord::load(&engine, &store).unwrap(), record);
+        let (id, fees) = (ReservationId([4; 8]), vec![Amount(5), Amount(6)]);
+        let restoration = (PaymentId([8; 16]), id, &contact, Amount(9), true, 2u32);
+        let migrated = migrate_record(4, (fields, vec![restoration], vec![(id, &fees)]));
+        assert_eq!(migrated.release.relay_fees, [(id, fees)].into());
+        assert_eq!(migrated.release.restorations.len(), 1);
+        assert_eq!(PolicyRecord { release: ReleaseRecord::default(), ..migrated }, record);
     }
 }

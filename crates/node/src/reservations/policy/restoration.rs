@@ -7,7 +7,7 @@ use meshpay_protocol::text::Contact;
 use meshpay_protocol::{
     Amount, NodeKey, PaymentId, PaymentStatus, ReservationId, ReservationPhase, ReservationView,
 };
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
 use super::funds::get_unspent;
 use super::{Action, Funds, Origin, ReservationPolicy};
@@ -17,18 +17,24 @@ const MIN_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_SEARCH_COUNT: u32 = 10;
 
 /// A reservation that was closed for the payment `payment_id`.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
 pub(crate) struct Restoration {
+    #[n(0)]
     pub payment_id: PaymentId,
     /// Once a search has started, the id of the latest replacement.
+    #[n(1)]
     closed_id: ReservationId,
+    #[n(2)]
     pub payee: Contact,
+    #[n(3)]
     capacity: Amount,
     /// The user's switch at the close. Only turning it off later cancels the restoration.
+    #[n(4)]
     was_enabled: bool,
+    #[n(5)]
     search_count: u32,
     /// The earliest start of the next search. A boot resets it.
-    #[serde(skip)]
+    #[cbor(skip)]
     pub retry_at: Option<Instant>,
 }
 

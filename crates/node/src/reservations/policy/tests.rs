@@ -2,7 +2,7 @@
 
 use meshpay_base::{Address, NodeKind};
 use meshpay_protocol::Identity;
-use meshpay_protocol::codec::{decode, encode};
+use meshpay_protocol::codec::{decode_stored, encode_stored};
 
 use super::advert::SignedAdvert;
 use super::advert::{AdvertRelay, Advertiser, Inbound};
@@ -170,7 +170,7 @@ impl Wallet {
     }
 
     fn reboot(&mut self) {
-        let record = decode(&encode(&self.policy.record)).unwrap();
+        let record = decode_stored(&encode_stored(&self.policy.record)).unwrap();
         self.policy = ReservationPolicy::new(self.policy.options, record, self.get_times().0);
     }
 

@@ -6,7 +6,7 @@ mod reopenings;
 use std::collections::{BTreeMap, BTreeSet};
 
 use meshpay_base::Timestamp;
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
 use self::reopenings::Reopenings;
 use super::ViewError;
@@ -26,17 +26,23 @@ const SEQUENCE_RATE: u64 = 1 << 16;
 /// The lost ends in one sync, which must stay far below the size limit of a request.
 const MAX_LOST_END_COUNT: usize = 4096;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Encode, Decode)]
 struct OrderRecord {
+    #[n(0)]
     sequence: u64,
+    #[n(1)]
     revision: Option<Signed<Revision>>,
     /// The [`AccountView::expired_locks`] of the last view.
+    #[n(2)]
     expired_locks: Option<Signed<ExpiredLocks>>,
     /// Those of earlier views that list a lock which the last one lacks. Every sync returns them.
+    #[n(3)]
     lost_expiries: Vec<Signed<ExpiredLocks>>,
     /// The [`AccountView::restore_time`] of the last view. Every sync confirms it.
+    #[n(4)]
     restore_time: Option<Timestamp>,
     /// The outgoing funding locks whose end the ledger has lost. Every sync returns them.
+    #[n(5)]
     lost_ends: Vec<LostEnd>,
 }
 

@@ -2,49 +2,83 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
 use crate::channel::{Channel, Resolution};
+use crate::codec::embedded;
 use crate::engine::Scope;
 use crate::funding::{FundingClaim, FundingCondition};
 use crate::ledger::{Action, Claim, LedgerStatus, LockOutcome};
 use crate::lock::{ChannelId, LockReference, ReleaseCause};
 use crate::store::{Key, StoreError};
+use crate::terms::{Condition, Proof};
 
 /// What the lost outcomes of one channel showed of its locks.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, Encode, Decode)]
 struct RevertedClaims {
     /// The decided incoming locks.
+    #[n(0)]
     locks: Vec<LockOutcome>,
     /// The paid claims, with their locks' indices. The end of a funding lock needs no record: it follows
     /// again from the next hop or from the beneficiary's reservation.
+    #[cbor(n(1), with = "embedded")]
     funding: Vec<(u64, FundingCondition, Arc<FundingClaim>)>,
     /// The proofs and claims of the outgoing locks, with their indices. The peer may have lost its copies.
-    filings: Vec<(u64, Action)>,
+    #[n(2)]
+    filings: Vec<(u64, Filing)>,
+}
+
+/// The stored form of an [`Action::FileProof`] or an [`Action::FileClaim`].
+#[derive(Clone, PartialEq, Encode, Decode)]
+#[cbor(flat)]
+enum Filing {
+    #[n(2)]
+    Proof {
+        #[n(0)]
+        condition: Condition,
+        #[n(1)]
+        proof: Proof,
+    },
+    #[n(4)]
+    Claim {
+        #[n(0)]
+        condition: FundingCondition,
+        #[cbor(n(1), with = "embedded")]
+        claim: Arc<FundingClaim>,
+    },
+}
+
+impl From<Filing> for Action {
+    fn from(filing: Filing) -> Self {
+        match filing {
+            Filing::Proof { condition, proof } => Self::FileProof { condition, proof },
+            Filing::Claim { condition, claim } => Self::FileClaim { condition, claim },
+        }
+    }
 }
 
 /// The proofs and claims with which the outcome of `channel` has paid outgoing locks beyond its state.
-fn list_outgoing_filings(channel: &Channel) -> Vec<(u64, Action)> {
+fn list_outgoing_filings(channel: &Channel) -> Vec<(u64, Filing)> {
     let side = channel.copy.side;
     let proofs = channel.iter_locks(side).filter_map(|known| {
         let (condition, proof) = (known.lock.condition, known.proof?.clone());
-        Some((known.index, Action::FileProof { condition, proof }))
+        Some((known.index, Filing::Proof { condition, proof }))
     });
     let signed = &channel.copy.record.evidence.state.sides[side].funding;
     let claims = channel.get_funding_set(side).iter().filter_map(|(index, entry)| {
         let is_signed = signed.get(index).is_some_and(|it| it.get_total() >= entry.get_total());
         let claim = entry.claim.clone().filter(|_| !is_signed)?;
-        Some((index, Action::FileClaim { condition: entry.lock.condition, claim }))
+        Some((index, Filing::Claim { condition: entry.lock.condition, claim }))
     });
     proofs.chain(claims).collect()
 }
 
 /// Whether `filing` can still make the ledger pay the outgoing lock `index` of `channel`.
-fn is_filing_needed(channel: &Channel, index: u64, filing: &Action) -> bool {
+fn is_filing_needed(channel: &Channel, index: u64, filing: &Filing) -> bool {
     let side = channel.copy.side;
     match filing {
         _ if !channel.is_closed() => true,
-        Action::FileClaim { claim, .. } => (channel.get_funding_set(side).get_open(index))
+        Filing::Claim { claim, .. } => (channel.get_funding_set(side).get_open(index))
             .is_some_and(|entry| entry.get_total() < claim.voucher.total),
         _ => channel.iter_locks(side).any(|known| known.index == index && known.proof.is_none()),
     }
@@ -86,7 +120,7 @@ impl Scope<'_> {
         if !self.channels.is_fundable(id) {
             filings.retain(|(index, filing)| is_filing_needed(&self.channels[id], *index, filing));
         }
-        self.channels.set_lost_filings(id, filings.into_iter().map(|(_, it)| it).collect());
+        self.channels.set_lost_filings(id, filings.into_iter().map(|(_, it)| it.into()).collect());
         for (index, condition, claim) in funding {
             self.channels.redeem_funding_lock(
                 LockReference { channel: id, index },

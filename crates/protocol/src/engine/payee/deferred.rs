@@ -1,7 +1,7 @@
 //! Stores the secrets that the payee cannot take yet, since their payer may not return (P12, L8).
 
 use meshpay_base::Address;
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
 use super::{Payee, PaymentKey};
 use crate::engine::{Defect, Scope};
@@ -14,10 +14,18 @@ use crate::terms::Secret;
 const MAX_UNMATCHED_SECRET_COUNT: usize = 256;
 
 /// A payer's commit.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(flat)]
 pub(super) enum DeferredSecrets {
-    Whole { secret: Secret, last_hop: Address },
-    Parts(Box<PartSet>),
+    #[n(0)]
+    Whole {
+        #[n(0)]
+        secret: Secret,
+        #[n(1)]
+        last_hop: Address,
+    },
+    #[n(1)]
+    Parts(#[n(0)] Box<PartSet>),
 }
 
 impl DeferredSecrets {

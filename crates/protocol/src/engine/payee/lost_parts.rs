@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use meshpay_base::{Address, Timestamp};
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
 use super::parts::is_same_order;
 use super::{IncomingRecord, Payee, PaymentKey, Phase, load_record};
@@ -16,11 +16,14 @@ use crate::store::{Key, StoreError};
 use crate::terms::{PaymentId, Terms};
 
 /// A split payment whose countersigned parts fall short, although no other part is being settled.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 pub(super) struct ReceiptQuery {
+    #[n(0)]
     key: PaymentKey,
+    #[cbor(n(1), with = "minicbor::bytes")]
     payer_locator: Vec<u8>,
     /// The ledger's time at which the query ends. A first hop may settle as late as the claim expiry.
+    #[n(2)]
     expiry: Timestamp,
 }
 

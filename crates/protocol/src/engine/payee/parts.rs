@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
 use super::deferred::DeferredSecrets;
 use super::{IncomingLock, IncomingRecord, Payee, PaymentKey, Phase, load_record, store_record};
@@ -15,13 +15,18 @@ use crate::store::{Key, StoreError};
 use crate::terms::{Proof, Receipt, Secret, Terms};
 
 /// A part for which the payee has signed a receipt.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub(crate) struct SettledPart {
+    #[n(0)]
     pub reference: LockReference,
+    #[n(1)]
     pub amount: Amount,
+    #[n(2)]
     pub secret: Secret,
+    #[n(3)]
     pub receipt: Receipt,
     /// Whether this store saw the last hop countersign the settlement.
+    #[n(4)]
     pub is_countersigned: bool,
 }
 

@@ -1,6 +1,6 @@
 //! The payee's record of each payment, and the rule that one payment of a series is paid (S11).
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
 use super::PaymentKey;
 use super::parts::SettledPart;
@@ -13,17 +13,29 @@ use crate::terms::{Proof, Receipt, SecretHash};
 const MAX_SERIES_RECORD_COUNT: usize = 256;
 
 /// What the payee stores of a payment. An accepted lock needs no record: the channel holds it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
+#[cbor(flat)]
 pub(crate) enum IncomingRecord {
     /// The payee signed the receipt and settles this lock.
-    Settling { reference: LockReference, hash: SecretHash, proof: Proof },
+    #[n(0)]
+    Settling {
+        #[n(0)]
+        reference: LockReference,
+        #[n(1)]
+        hash: SecretHash,
+        #[n(2)]
+        proof: Proof,
+    },
     /// The last hop countersigned the settlement.
-    Paid(Box<Receipt>),
+    #[n(1)]
+    Paid(#[n(0)] Box<Receipt>),
     /// The payer closed the payment unpaid (S6).
+    #[n(2)]
     Closed,
     /// The payee signed receipts for these parts, and the countersigned ones fall short (M2). It is empty
     /// while only the ledger may have a receipt, of a part or of a whole lock (L5).
-    Parts(Vec<SettledPart>),
+    #[n(3)]
+    Parts(#[n(0)] Vec<SettledPart>),
 }
 
 impl IncomingRecord {

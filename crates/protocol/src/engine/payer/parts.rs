@@ -1,7 +1,7 @@
 //! The parts of a split payment at its payer (M1, M3).
 
 use meshpay_base::Address;
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
 use super::attempts::report_failed_attempt;
 use super::{ActivePayment, Attempt, Payer};
@@ -17,11 +17,14 @@ use crate::store::{Key, StoreError};
 use crate::terms::{PaymentId, Secret, SecretHash, Terms};
 
 /// A lock whose secret the payer has given out.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 pub(super) struct CommittedLock {
+    #[n(0)]
     pub secret: Secret,
+    #[n(1)]
     pub first_hop: Address,
     /// The node before the payee.
+    #[n(2)]
     pub last_hop: Address,
 }
 

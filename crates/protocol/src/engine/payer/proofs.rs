@@ -2,7 +2,7 @@
 //! after it stays off the ledger, the payer holds the only other copy (L3).
 
 use meshpay_base::Timestamp;
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
 use super::Payer;
 use super::parts::{CommittedLock, load_parts};
@@ -18,9 +18,11 @@ use crate::store::{Key, Store, StoreError};
 use crate::terms::{PaymentId, Proof, Receipt, Secret, SecretHash};
 
 /// A receipt, and the secret of its lock.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 pub(super) struct UnsettledProof {
+    #[n(0)]
     receipt: Receipt,
+    #[n(1)]
     secret: Secret,
 }
 

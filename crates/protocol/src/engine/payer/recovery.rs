@@ -13,7 +13,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
 use super::Payer;
 use super::parts::load_parts;
@@ -33,11 +33,13 @@ const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// What the store knows of the requests and attempts with a payment's id. It is stored unless the id
 /// is new in this boot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 pub(super) struct Provenance {
     /// No request with the id precedes this boot.
+    #[n(0)]
     pub since: BootIndex,
     /// Present once no attempt that this store shows can be paid.
+    #[n(1)]
     pub failure: Option<FailureReason>,
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meshpay_base::{Instant, Now, Timestamp};
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
 use super::history_verifier::BootIndex;
 use crate::clock::Anchor;
@@ -16,22 +16,28 @@ const MAX_WALL_LAG: Duration = Duration::from_secs(24 * 60 * 60);
 const SCAN_PAGE_SIZE: usize = 64;
 
 /// Bounds the time of every entry before the next period's first. It is stored with its own first entry.
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
 struct HistoryPeriod {
+    #[n(0)]
     first_sequence: u64,
+    #[n(1)]
     boot: BootIndex,
     /// The period's end on the monotonic clock of `boot`, from its zero.
+    #[n(2)]
     end: Duration,
     /// Present if `boot` had the ledger's time and the wall clock was at most [`MAX_WALL_LAG`] behind it.
+    #[n(3)]
     ledger_end: Option<LedgerEnd>,
 }
 
 /// A period's end on the ledger's two clocks. Both must prove its age.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Encode, Decode)]
 struct LedgerEnd {
     /// The later of the ledger's time and the wall clock, which covers a view that arrived late.
+    #[n(0)]
     time: Timestamp,
     /// The ledger's running time, which no correction of a clock advances.
+    #[n(1)]
     running_time: Timestamp,
 }
 

@@ -10,7 +10,7 @@ mod sales;
 use std::collections::{BTreeMap, BTreeSet};
 
 use meshpay_base::Address;
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
 use crate::codec::{Digest, decode, encode};
 use crate::engine::Services;
@@ -22,11 +22,13 @@ use crate::reservation::ReservationKey;
 use crate::store::{Key, Store, StoreError};
 
 /// Proof that no lost copy of the store made or took the payment that an answer denies.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
+#[cbor(transparent)]
 pub struct UnpaidWitness(());
 
 /// Numbers the boots of one store. A copy of the store continues the count by itself.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
+#[cbor(transparent)]
 pub(in crate::engine) struct BootIndex(u64);
 
 impl BootIndex {
@@ -37,14 +39,18 @@ impl BootIndex {
 }
 
 /// The payments that a question is about.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
+#[cbor(flat)]
 pub enum HistoryScope {
     /// Every payment by and to this node.
+    #[n(0)]
     All,
     /// The payments of this node to one payee, or to any.
-    Sent(Option<Address>),
+    #[n(1)]
+    Sent(#[n(0)] Option<Address>),
     /// The payments to this node by one payer, or by any.
-    Received(Option<Address>),
+    #[n(2)]
+    Received(#[n(0)] Option<Address>),
 }
 
 impl HistoryScope {
@@ -81,10 +87,12 @@ impl Source {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 struct HistoryVerifierRecord {
+    #[n(0)]
     boot: BootIndex,
     /// The last boot that found records of each scope missing. They precede that boot's start.
+    #[n(1)]
     losses: BTreeMap<HistoryScope, BootIndex>,
 }
 

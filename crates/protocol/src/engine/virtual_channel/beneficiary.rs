@@ -10,13 +10,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use meshpay_base::{Address, Instant, Timestamp};
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
 use super::filed_commits::QueryCursor;
 use super::locks::KnownFundingLock;
 use super::table::{ReservationRecord, ReservationTable};
 use crate::amount::Amount;
 use crate::channel::FundingStep;
+use crate::codec::embedded;
 use crate::engine::channel_set::ChannelSet;
 use crate::engine::payee::{Payee, get_history_state};
 use crate::engine::recovery::history_verifier::Source;
@@ -54,24 +55,32 @@ pub(in crate::engine) struct Beneficiary {
     filing_queries: QueryCursor,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 struct IncomingReservation {
+    #[n(0)]
     condition: OpenedCondition,
+    #[cbor(n(1), with = "minicbor::bytes")]
     funder_locator: Vec<u8>,
     /// The channel on which the first funding lock arrived.
+    #[n(2)]
     last_hop: ChannelId,
     /// The ledger's time from which the locks end without the funder's request (V14).
+    #[n(3)]
     unrequested_end_time: Timestamp,
     /// It only advances, and at most to [`BeneficiaryStatus::Closed`].
+    #[n(4)]
     status: BeneficiaryStatus,
     /// The highest claim.
+    #[cbor(n(5), with = "embedded")]
     claim: Option<Arc<FundingClaim>>,
     /// The accepted vouchers. Each directly follows `claim`, and holds its invoice.
+    #[n(6)]
     holds: Vec<VoucherOffer>,
     /// The vouchers since `claim` that were aborted or refused.
+    #[n(7)]
     refused: Vec<SecretHash>,
     /// Whether the channel of a funding lock takes no more locks. Each boot derives it anew.
-    #[serde(skip)]
+    #[cbor(skip)]
     is_last_hop_closing: bool,
 }
 

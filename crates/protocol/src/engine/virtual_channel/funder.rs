@@ -11,12 +11,13 @@ use std::sync::Arc;
 
 use meshpay_base::{Address, Instant};
 use messages::Reply;
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use vouchers::{LiveOffer, VoucherRequest};
 
 use super::table::{ReservationRecord, ReservationTable};
 use crate::amount::Amount;
 use crate::blinding::End;
+use crate::codec::embedded;
 use crate::engine::channel_set::ChannelSet;
 use crate::engine::payer::Payer;
 use crate::engine::recovery::history_verifier::Source;
@@ -60,29 +61,42 @@ pub(in crate::engine) struct Funder {
     unacknowledged_receipts: BTreeMap<PaymentId, returned_receipts::UnacknowledgedReceipt>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 struct Reservation {
+    #[n(0)]
     condition: OpenedCondition,
+    #[n(1)]
     path: Path,
+    #[cbor(n(2), with = "minicbor::bytes")]
     beneficiary_locator: Vec<u8>,
+    #[n(3)]
     phase: Phase,
     /// The highest claim.
+    #[cbor(n(4), with = "embedded")]
     claim: Option<Arc<FundingClaim>>,
     /// The committed voucher that has no receipt yet (V4).
+    #[n(5)]
     commit: Option<VoucherCommit>,
     /// Whether the beneficiary refused `commit`.
+    #[n(6)]
     is_commit_refused: bool,
     /// Whether the funding lock on the first hop has ended, or provably does not exist.
+    #[n(7)]
     has_lock_ended: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
+#[cbor(flat)]
 enum Phase {
+    #[n(0)]
     Opening,
+    #[n(1)]
     Open,
     /// No voucher is signed or committed any more, and the close request is repeated.
+    #[n(2)]
     Closing,
     /// The beneficiary has answered the close request, or the lock has ended and its claim expiry has passed.
+    #[n(3)]
     Closed,
 }
 

@@ -5,10 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 
-use crate::codec::Digest;
+use crate::codec::{Digest, Stored};
 use crate::engine::Scope;
 use crate::funding::{FundingClaim, FundingCondition, get_claim_total};
 use crate::reservation::ReservationKey;
@@ -21,7 +19,7 @@ const UPKEEP_INTERVAL: Duration = Duration::from_secs(15 * 60);
 const PRUNE_BATCH_SIZE: usize = 1024;
 
 /// What one end stores of a virtual channel.
-pub(super) trait ReservationRecord: Clone + Serialize + DeserializeOwned {
+pub(super) trait ReservationRecord: Clone + Stored {
     /// The store key while the virtual channel is in use.
     const ACTIVE_KEY: fn(ReservationKey) -> Key;
     /// The store key afterwards. It must be the variant that follows `ACTIVE_KEY`.

@@ -2,14 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use super::make_entry;
+use super::{PAGE_ENTRY_COUNT, make_entry};
 use crate::channel::{ChannelCopyRecord, CloseIntent};
 use crate::codec::{DecodeError, encode};
 use crate::state::{Operation, Side};
 use crate::store::{Entry, Key, Store, StoreError, read_record};
 use crate::{Activity, ChannelId, Engine, NodeKey, PaymentStatus, Route, SecretHash};
-
-const PAGE_ENTRY_COUNT: usize = 1024;
 
 /// Bounds on the cents that the channels hold beyond the sum of the history. They differ by the locks
 /// whose payment one of the two may show before the other.
@@ -76,7 +74,7 @@ impl Discrepancy {
 /// has a receipt without its commit, or balances that its history does not explain.
 pub fn find_history_loss(store: &dyn Store) -> Result<Option<Entry>, StoreError> {
     let Some(owner) = read_record::<NodeKey>(store, Key::Owner)? else { return Ok(None) };
-    let loss = make_entry(Key::HistoryLoss, &());
+    let loss = make_entry(Key::HistoryLoss, ());
     let (mut discrepancy, mut channels, mut before) = (Discrepancy::default(), Vec::new(), None);
     loop {
         let page = Engine::list_history(store, before, PAGE_ENTRY_COUNT)?;

@@ -1,262 +1,176 @@
-//! Converts what earlier format versions stored to the current types.
+//! Converts the stores and channel lists of formats 1 to 4 to format 5.
 //!
-//! [`v1`] repeats the stored types of version 1, and is never edited except for the conversion.
-//! Fields and variants are converted by name, so a new variant needs nothing, and a new, renamed or
-//! retyped field fails to compile until the conversion gives it a value.
+//! [`v1`] and [`v4`] repeat the old types. A value of format 1 is converted to its type in format 4,
+//! which encodes in format 5. Keys are given by number, so a current key or record type can change
+//! or be deleted without a change here.
 
+mod frozen;
 mod history_loss;
+#[cfg(test)]
+mod tests;
+mod upgrade;
 pub mod v1;
+pub mod v4;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
-use meshpay_base::{Address, Timestamp};
+use meshpay_base::Timestamp;
+use minicbor::Encode;
 use serde::Serialize;
-use serde::de::DeserializeOwned;
 
+pub use self::frozen::{Bytes, Embedded, convert_v4, decode_v4};
 pub use self::history_loss::find_history_loss;
-use crate::codec::{DecodeError, Digest, decode, decode_versioned, encode, encode_versioned};
-use crate::ledger::ChannelList;
-use crate::state::BootNonce;
-use crate::store::{Entry, Key, RECORD_VERSION, StoreError};
+pub use self::upgrade::{Upgrade, decode_v1};
+use self::v4::BootIndex;
+use crate::codec::{DecodeError, Digest, decode, encode, encode_stored};
+use crate::funding::{FundingCondition, FundingEntry};
+use crate::ledger::Signed;
+use crate::store::{Entry, Store, StoreError};
 use crate::{Amount, ChannelId, InvoiceId, NodeKey, PaymentId, Secret, SecretHash, Signature};
 
-/// A value of format version 1.
-pub trait Upgrade {
-    /// The type that holds the value now.
-    type Current;
+const PAGE_ENTRY_COUNT: usize = 1024;
 
-    /// Converts the value.
-    fn upgrade(self) -> Self::Current;
-}
-
-/// Defines types of format version 1, and their conversion to the type after `=>`.
-///
-/// A struct may end with `with |old| { field: expression, .. }`, for the fields that version 1
-/// lacked. A tuple variant names its fields. A type without `=>` implements [`Upgrade`] by hand.
-#[macro_export]
-macro_rules! freeze {
-    () => {};
-    (
-        $visibility:vis struct $name:ident { $($field:ident: $type:ty),* $(,)? }
-        $($rest:tt)*
-    ) => {
-        #[doc = concat!("`", stringify!($name), "` in format version 1.")]
-        #[derive(serde::Serialize, serde::Deserialize)]
-        $visibility struct $name { $($field: $type),* }
-        $crate::freeze! { $($rest)* }
+/// Iterates over the records of format 5 that replace the records of `old`, in bounded memory. The
+/// caller stops at an error, and otherwise makes them durable atomically.
+pub fn migrate_store(old: &dyn Store) -> impl Iterator<Item = Result<Entry, StoreError>> {
+    let mut end = vec![u8::MAX];
+    let mut convert_page = move || {
+        let page = old.scan_backward(&[], &end, PAGE_ENTRY_COUNT)?;
+        let Some((last_key, _)) = page.last() else { return Ok(None) };
+        end = last_key.clone();
+        let mut entries = Vec::new();
+        for (key, value) in page {
+            let converted = convert_record(&key, &value);
+            entries.extend(converted.map_err(|cause| StoreError::Corrupt { key, cause })?);
+        }
+        Ok(Some(entries))
     };
-    (
-        $visibility:vis struct $name:ident => $current:path { $($field:ident: $type:ty),* $(,)? }
-        with |$old:pat_param| { $($new_field:ident: $value:expr),* $(,)? }
-        $($rest:tt)*
-    ) => {
-        impl $crate::migration::Upgrade for $name {
-            type Current = $current;
-
-            fn upgrade(self) -> Self::Current {
-                let $old = &self;
-                $(let $new_field = $value;)*
-                $(let $field = $crate::migration::Upgrade::upgrade(self.$field);)*
-                Self::Current { $($field,)* $($new_field,)* }
-            }
-        }
-        $crate::freeze! { $visibility struct $name { $($field: $type),* } $($rest)* }
-    };
-    ($visibility:vis struct $name:ident => $current:path { $($fields:tt)* } $($rest:tt)*) => {
-        $crate::freeze! { $visibility struct $name => $current { $($fields)* } with |_| {} $($rest)* }
-    };
-    ($visibility:vis enum $name:ident { $($variants:tt)* } $($rest:tt)*) => {
-        #[doc = concat!("`", stringify!($name), "` in format version 1.")]
-        #[derive(serde::Serialize, serde::Deserialize)]
-        $visibility enum $name { $($variants)* }
-        $crate::freeze! { $($rest)* }
-    };
-    (
-        $visibility:vis enum $name:ident => $current:path {
-            $(
-                $variant:ident
-                $(($($item:ident: $item_type:ty),*))?
-                $({ $($field:ident: $field_type:ty),* })?
-            ),* $(,)?
-        }
-        $($rest:tt)*
-    ) => {
-        impl $crate::migration::Upgrade for $name {
-            type Current = $current;
-
-            fn upgrade(self) -> Self::Current {
-                type Current = $current;
-                match self {
-                    $(
-                        Self::$variant $(($($item),*))? $({ $($field),* })? => Current::$variant
-                            $(($($crate::migration::Upgrade::upgrade($item)),*))?
-                            $({ $($field: $crate::migration::Upgrade::upgrade($field)),* })?,
-                    )*
-                }
-            }
-        }
-        $crate::freeze! {
-            $visibility enum $name { $($variant $(($($item_type),*))? $({ $($field: $field_type),* })?),* }
-            $($rest)*
-        }
-    };
-}
-
-/// Declares types whose encoding is the same as in format version 1.
-#[macro_export]
-macro_rules! keep_encoding {
-    ($($type:ty),* $(,)?) => {$(
-        impl $crate::migration::Upgrade for $type {
-            type Current = Self;
-
-            fn upgrade(self) -> Self {
-                self
-            }
-        }
-    )*};
-}
-
-keep_encoding!(bool, u8, u32, u64, String, Address, Amount, Timestamp, Digest, NodeKey, Signature);
-keep_encoding!(BootNonce, ChannelId, InvoiceId, PaymentId, Secret, SecretHash);
-// It encodes to no bytes.
-keep_encoding!(crate::UnpaidWitness);
-
-impl<T: Upgrade> Upgrade for Option<T> {
-    type Current = Option<T::Current>;
-
-    fn upgrade(self) -> Self::Current {
-        self.map(T::upgrade)
-    }
-}
-
-impl<T: Upgrade> Upgrade for Box<T> {
-    type Current = Box<T::Current>;
-
-    fn upgrade(self) -> Self::Current {
-        Box::new((*self).upgrade())
-    }
-}
-
-impl<T: Upgrade> Upgrade for Arc<T> {
-    type Current = Arc<T::Current>;
-
-    fn upgrade(self) -> Self::Current {
-        Arc::new(Arc::into_inner(self).expect("a decoded value is not shared").upgrade())
-    }
-}
-
-impl<T: Upgrade> Upgrade for Vec<T> {
-    type Current = Vec<T::Current>;
-
-    fn upgrade(self) -> Self::Current {
-        self.into_iter().map(T::upgrade).collect()
-    }
-}
-
-impl<T: Upgrade> Upgrade for [T; 2] {
-    type Current = [T::Current; 2];
-
-    fn upgrade(self) -> Self::Current {
-        self.map(T::upgrade)
-    }
-}
-
-impl<T: Upgrade, U: Upgrade> Upgrade for (T, U) {
-    type Current = (T::Current, U::Current);
-
-    fn upgrade(self) -> Self::Current {
-        (self.0.upgrade(), self.1.upgrade())
-    }
-}
-
-impl<T: Upgrade> Upgrade for BTreeMap<u64, T> {
-    type Current = BTreeMap<u64, T::Current>;
-
-    fn upgrade(self) -> Self::Current {
-        self.into_iter().map(|(index, value)| (index, value.upgrade())).collect()
-    }
-}
-
-/// Decodes `bytes`, a version byte of 1 and a `T`, to the current type.
-pub fn decode_v1<T: Upgrade + DeserializeOwned>(bytes: &[u8]) -> Result<T::Current, DecodeError> {
-    decode_versioned::<T>(v1::VERSION, bytes).map(T::upgrade)
-}
-
-/// Decodes a channel list of format version 1, 2 or 3. Returns `None` for any other version.
-pub(crate) fn upgrade_channel_list(bytes: &[u8]) -> Result<Option<ChannelList>, DecodeError> {
-    let (fields, credential) = match bytes.first().copied() {
-        Some(v1::VERSION) => {
-            let list: v1::ChannelList = ChannelList::decode_with_checksum(v1::VERSION, bytes)?;
-            return Ok(Some(list.upgrade()));
-        }
-        Some(2) => (ChannelList::decode_with_checksum(2, bytes)?, None),
-        Some(3) => ChannelList::decode_with_checksum(3, bytes)?,
-        _ => return Ok(None),
-    };
-    let (ledger_key, ledger_time, account_balance, channels, proposals, consents, is_restored) =
-        fields;
-    Ok(Some(ChannelList {
-        ledger_key,
-        ledger_time,
-        account_balance,
-        channels,
-        proposals,
-        consents,
-        is_restored,
-        credential,
-        ..ChannelList::default()
-    }))
-}
-
-/// The current records that replace one record of a version 1 store. They may include index records.
-pub fn upgrade_record(key: &[u8], value: &[u8]) -> Result<Vec<Entry>, StoreError> {
-    convert_record(key, value).map_err(|cause| StoreError::Corrupt { key: key.to_vec(), cause })
-}
-
-fn convert_record(key: &[u8], value: &[u8]) -> Result<Vec<Entry>, DecodeError> {
-    Ok(match decode(key)? {
-        v1::Key::Owner => vec![make_entry(Key::Owner, &decode_v1::<NodeKey>(value)?)],
-        v1::Key::Channel(id) => {
-            let record = decode_v1::<(v1::ChannelCopyRecord, v1::CloseIntent)>(value)?;
-            vec![make_entry(Key::Channel(id), &record)]
-        }
-        v1::Key::ActivePayment(id) => {
-            index_payment(Key::ActivePayment(id), &decode_v1::<v1::Payment>(value)?)
-        }
-        v1::Key::FinalPayment(id) => {
-            index_payment(Key::FinalPayment(id), &decode_v1::<v1::Payment>(value)?)
-        }
-        v1::Key::Invoice(id) => {
-            let record = decode_v1::<v1::InvoiceRecord>(value)?;
-            vec![
-                make_entry(Key::for_invoice_order(record.sequence, id), &id),
-                make_entry(Key::UnfinishedInvoice(id), &id),
-                make_entry(Key::Invoice(id), &record),
-            ]
-        }
-        v1::Key::Sale(payer, id) => {
-            vec![make_entry(Key::IncomingPayment(payer, id), &decode_v1::<v1::SaleRecord>(value)?)]
-        }
-        v1::Key::History(sequence) => {
-            vec![make_entry(Key::History(sequence), &decode_v1::<v1::HistoryEntry>(value)?)]
-        }
-        v1::Key::Payout(id) => {
-            let payout = make_entry(Key::Payout(id), &decode_v1::<(Amount, Amount)>(value)?);
-            vec![payout, make_entry(Key::EndedChannel(id), &())]
-        }
+    std::iter::from_fn(move || convert_page().transpose()).flat_map(|page| match page {
+        Ok(entries) => Vec::from_iter(entries.into_iter().map(Ok)),
+        Err(error) => vec![Err(error)],
     })
 }
 
-/// The record `key` of `payment`, and its entry in the index by invoice.
-fn index_payment(key: Key, payment: &crate::Payment) -> Vec<Entry> {
-    let order = &payment.order;
-    let invoice_id =
-        order.invoice_id.filter(|_| !matches!(payment.status, crate::PaymentStatus::Failed(..)));
-    let index = invoice_id.map(|id| make_entry(Key::InvoicePayment(order.payee, id), &order.id));
-    index.into_iter().chain([make_entry(key, payment)]).collect()
+fn convert_record(key: &[u8], value: &[u8]) -> Result<Vec<Entry>, DecodeError> {
+    if value.first() == Some(&v1::VERSION) {
+        return convert_v1_record(key, value);
+    }
+    // The comments name the keys of format 4.
+    let convert = match key.first() {
+        Some(0) => convert_v4::<NodeKey>, // Owner
+        Some(1) => convert_v4::<(v4::ChannelCopyRecord, v4::CloseIntent)>, // Channel
+        Some(2 | 3) => convert_v4::<v4::Payment>, // ActivePayment, FinalPayment
+        Some(4) => convert_v4::<v4::InvoiceRecord>, // Invoice
+        Some(5) => convert_v4::<v4::IncomingRecord>, // IncomingPayment
+        Some(6) => convert_v4::<v4::HistoryEntry>, // History
+        Some(7) => convert_v4::<(Amount, Amount)>, // Payout
+        Some(8 | 9) => convert_v4::<InvoiceId>, // UnfinishedInvoice, InvoiceOrder
+        Some(10) => convert_v4::<PaymentId>, // InvoicePayment
+        Some(11) => convert_v4::<bool>,   // PaymentRecovery
+        // EndedChannel, HistoryLoss, UnpaidReservation, OpenedChannel
+        Some(12 | 13 | 36 | 41) => convert_v4::<()>,
+        Some(14) => convert_v4::<(u64, FundingEntry)>, // FundingLock
+        Some(15) => convert_v4::<Bytes>,               // RoutingTable
+        Some(16 | 17) => convert_v4::<v4::Reservation>, // Reservation, FinishedReservation
+        // IncomingReservation, FinishedIncomingReservation
+        Some(18 | 19) => convert_v4::<v4::IncomingReservation>,
+        Some(20) => return Ok(Vec::from_iter(convert_policy(value).map(|it| (key.to_vec(), it)))),
+        Some(21) => convert_v4::<(v4::ReservationKey, FundingCondition)>, // ReservationExpiry
+        Some(22) => convert_v4::<Vec<v4::CommittedLock>>,                 // PaymentParts
+        Some(23) => convert_v4::<v4::HistoryVerifierRecord>,              // HistoryVerifier
+        Some(24) => convert_v4::<v4::Provenance>,                         // PaymentProvenance
+        // FirstBoot, RestoredBoot, InvoiceBoot, ReservationBoot, ResumedBoot, ReservationRecoveryBoot,
+        // SupersededBoot
+        Some(25 | 28 | 29 | 31 | 32 | 45 | 46) => convert_v4::<BootIndex>,
+        Some(26 | 27) => convert_v4::<Vec<InvoiceId>>, // SaleInvoices, AttemptedInvoices
+        Some(30 | 38) => convert_v4::<u64>,            // LossSequence, UnknownClosureCount
+        Some(33) => convert_v4::<v4::UnsettledProof>,  // UnsettledProof
+        Some(34) => convert_v4::<v4::DeferredSecrets>, // DeferredSecrets
+        Some(35) => convert_v4::<Secret>,              // SettledSecret
+        Some(37) => convert_v4::<v4::OrderRecord>,     // SyncOrder
+        Some(39) => convert_v4::<v4::HistoryPeriod>,   // HistoryPeriod
+        Some(40) => convert_v4::<BTreeMap<SecretHash, ChannelId>>, // CommittedChannels
+        Some(42) => convert_v4::<v4::RevertedClaims>,  // RevertedClaims
+        Some(43) => convert_v4::<v4::CompactReceipt>,  // PartReceipt
+        Some(44) => convert_v4::<v4::ReceiptQuery>,    // ReceiptQuery
+        Some(47 | 50 | 55) => convert_v4::<Amount>, // SupersededPayout, QueriedTotal, FirstPayout
+        Some(48) => convert_v4::<Vec<Signature>>,   // PartSignatures
+        Some(49) => convert_v4::<v4::UnacknowledgedReceipt>, // UnacknowledgedReceipt
+        Some(51 | 52) => convert_v4::<Timestamp>,   // LedgerRunningTime, ExchangeTime
+        // SkippedGenerations
+        Some(53) => convert_v4::<BTreeMap<ChannelId, Signed<v4::SkippedGenerations>>>,
+        Some(54) => convert_v4::<Signed<v4::ClosedChannel>>, // ClosedChannel
+        _ => return Err(DecodeError::Malformed("formats 2 to 4 have no such key".to_owned())),
+    };
+    Ok(vec![(key.to_vec(), convert(value)?)])
 }
 
-fn make_entry(key: Key, value: &impl Serialize) -> Entry {
-    (encode(&key), encode_versioned(RECORD_VERSION, value))
+/// Converts the wallet's record, to which formats 3 and 4 each appended fields. Returns `None` if it
+/// does not decode, as the wallet of format 4 then learned it anew.
+fn convert_policy(value: &[u8]) -> Option<Vec<u8>> {
+    // An absent option and an empty list or map are each one zero byte.
+    [0, 2, 5].into_iter().find_map(|missing_field_count| {
+        convert_v4::<v4::PolicyRecord>(&[value, &vec![0; missing_field_count]].concat()).ok()
+    })
+}
+
+/// Converts a record of format 1, and adds the index records that later formats have.
+fn convert_v1_record(key: &[u8], value: &[u8]) -> Result<Vec<Entry>, DecodeError> {
+    const UNFINISHED_INVOICE: u8 = 8;
+    const INVOICE_ORDER: u8 = 9;
+    const INVOICE_PAYMENT: u8 = 10;
+    const ENDED_CHANNEL: u8 = 12;
+    let mut entries = Vec::new();
+    let value = match decode(key)? {
+        v1::Key::Owner => encode_stored(&decode_v1::<NodeKey>(value)?),
+        v1::Key::Channel(_) => {
+            encode_stored(&decode_v1::<(v1::ChannelCopyRecord, v1::CloseIntent)>(value)?)
+        }
+        v1::Key::ActivePayment(id) | v1::Key::FinalPayment(id) => {
+            let payment = decode_v1::<v1::Payment>(value)?;
+            if let Some(invoice_id) = payment.order.invoice_id
+                && !matches!(payment.status, v4::PaymentStatus::Failed(..))
+            {
+                entries.push(make_entry((INVOICE_PAYMENT, payment.order.payee, invoice_id), id));
+            }
+            encode_stored(&payment)
+        }
+        v1::Key::Invoice(id) => {
+            let record = decode_v1::<v1::InvoiceRecord>(value)?;
+            entries.push(make_entry((INVOICE_ORDER, record.sequence.to_be_bytes(), id), id));
+            entries.push(make_entry((UNFINISHED_INVOICE, id), id));
+            encode_stored(&record)
+        }
+        v1::Key::Sale(..) => encode_stored(&decode_v1::<v1::SaleRecord>(value)?),
+        v1::Key::History(_) => encode_stored(&decode_v1::<v1::HistoryEntry>(value)?),
+        v1::Key::Payout(id) => {
+            entries.push(make_entry((ENDED_CHANNEL, id), ()));
+            encode_stored(&decode_v1::<(Amount, Amount)>(value)?)
+        }
+    };
+    entries.push((key.to_vec(), value));
+    Ok(entries)
+}
+
+fn make_entry(key: impl Serialize, value: impl Encode<()>) -> Entry {
+    (encode(&key), encode_stored(&value))
+}
+
+/// Converts `content`, a channel list of format 1 to 4 without its checksum, to format 5. Returns
+/// `None` for any other format.
+pub(crate) fn convert_channel_list(content: &[u8]) -> Option<Result<Vec<u8>, DecodeError>> {
+    // Format 2 lacks the last three fields and the copy marker, and format 3 all but the first of those.
+    // Each is one zero byte when absent.
+    let missing_field_count = match content.first()? {
+        &v1::VERSION => {
+            let list = decode_v1::<v1::ChannelList>(content);
+            return Some(list.map(|list| encode_stored(&(list, None::<Digest>))));
+        }
+        2 => 4,
+        3 => 3,
+        4 => 0,
+        _ => return None,
+    };
+    let content = [content, &vec![0; missing_field_count]].concat();
+    Some(convert_v4::<(v4::ChannelList, Option<Digest>)>(&content))
 }

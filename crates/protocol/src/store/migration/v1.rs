@@ -1,14 +1,14 @@
-//! The stored types of format version 1 (commit e099bb6). Their fields and the order of their
-//! variants never change; only the conversions follow the current types.
+//! The stored types of format version 1 (commit e099bb6). They never change. A signed type is
+//! converted to the current type, and any other to its type in [`v4`].
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use meshpay_base::{Address, Timestamp};
 
-use super::Upgrade;
+use super::{Upgrade, v4};
 use crate::codec::Digest;
-use crate::ledger;
+use crate::legacy::extended::Extended;
 use crate::state::BootNonce;
 use crate::{
     Amount, ChannelId, InvoiceId, NodeKey, PaymentId, Secret, SecretHash, Signature, freeze,
@@ -80,7 +80,7 @@ impl Upgrade for ReleaseReason {
 // Channel states.
 freeze! {
     pub enum NodeKind => meshpay_base::NodeKind { Phone, Kiosk }
-    pub enum Side => crate::state::Side { A, B }
+    pub enum Side => v4::Side { A, B }
     pub struct Party => crate::state::Party { key: NodeKey, kind: NodeKind, deposit: Amount }
     pub struct Opening => crate::state::Opening { parties: [Party; 2], generation: u32 }
     pub enum Operation => crate::state::Operation {
@@ -115,25 +115,25 @@ freeze! {
         signer: NodeKey,
         signature: Signature,
     }
-    pub enum Claim => crate::ledger::Claim { Pending, Paid(proof: Proof), Refunded }
-    pub struct LockOutcome => crate::ledger::LockOutcome {
+    pub enum Claim => v4::Claim { Pending, Paid(proof: Proof), Refunded }
+    pub struct LockOutcome => v4::LockOutcome {
         offerer: Side,
         index: u64,
         lock: Arc<Lock>,
         claim: Claim,
     }
-    pub struct Outcome => crate::ledger::Outcome { payouts: [Amount; 2], locks: Vec<LockOutcome> }
+    pub struct Outcome => v4::Outcome { payouts: [Amount; 2], locks: Vec<LockOutcome> }
     with |_| { funding: Default::default() }
     pub enum LedgerStatus {
         Open,
         Disputed { ends_at: Timestamp, submitted: [Option<(u64, bool)>; 2] },
         Closed(Outcome),
     }
-    pub struct ListedChannel => crate::ledger::ListedChannel {
+    pub struct ListedChannel => v4::ListedChannel {
         certificate: Certificate,
         status: LedgerStatus,
     }
-    pub struct ChannelList => crate::ledger::ChannelList {
+    pub struct ChannelList => v4::ChannelList {
         ledger_key: Option<NodeKey>,
         ledger_time: Timestamp,
         account_balance: Amount,
@@ -145,18 +145,18 @@ freeze! {
 }
 
 impl Upgrade for LedgerStatus {
-    type Current = ledger::LedgerStatus;
+    type Current = v4::LedgerStatus;
 
     fn upgrade(self) -> Self::Current {
         match self {
-            Self::Open => ledger::LedgerStatus::Open,
+            Self::Open => v4::LedgerStatus::Open,
             Self::Disputed { ends_at, submitted } => {
-                let submitted = submitted.map(|rank| Some((rank?, ledger::Consent::Withheld)));
+                let submitted = submitted.map(|rank| Some((rank?, v4::Consent::Withheld)));
                 let status =
-                    ledger::DisputeStatus { ends_at: Some(ends_at), submitted, balances: None };
-                ledger::LedgerStatus::Disputed(status)
+                    v4::DisputeStatus { ends_at: Some(ends_at), submitted, balances: None };
+                v4::LedgerStatus::Disputed(status)
             }
-            Self::Closed(outcome) => ledger::LedgerStatus::Closed(outcome.upgrade()),
+            Self::Closed(outcome) => v4::LedgerStatus::Closed(outcome.upgrade()),
         }
     }
 }
@@ -173,14 +173,14 @@ freeze! {
         History([u8; 8]),
         Payout(ChannelId),
     }
-    pub(super) struct ChannelCopyRecord => crate::channel::ChannelCopyRecord {
+    pub(super) struct ChannelCopyRecord => v4::ChannelCopyRecord {
         evidence: SignedState,
         last_list: Option<Vec<Operation>>,
         pending_list: Option<Vec<Operation>>,
         signature: Option<Signature>,
     }
-    pub(super) enum CloseIntent => crate::channel::CloseIntent { None, Cooperative, Unilateral }
-    pub struct Order => crate::Order {
+    pub(super) enum CloseIntent => v4::CloseIntent { None, Cooperative, Unilateral }
+    pub struct Order => v4::Order {
         id: PaymentId,
         payee: NodeKey,
         payee_locator: Vec<u8>,
@@ -188,8 +188,8 @@ freeze! {
         amount: Amount,
         memo: String,
     }
-    pub struct Path => crate::Path { nodes: Vec<Address>, fee: Amount } with |_| { reservation: None, part_count: 1, parts: Vec::new() }
-    pub enum FailureReason => crate::FailureReason {
+    pub struct Path => v4::Path { nodes: Vec<Address>, fee: Amount } with |_| { reservation: None, parts: Extended(1, Vec::new()) }
+    pub enum FailureReason => v4::FailureReason {
         NoRoute,
         NoLiquidity,
         Timeout,
@@ -200,20 +200,20 @@ freeze! {
         Clock,
         Interrupted,
     }
-    pub enum PaymentStatus => crate::PaymentStatus {
+    pub enum PaymentStatus => v4::PaymentStatus {
         Pending,
         Recovering,
         Committed { secret: Secret, path: Path },
         Saved { receipt: Box<Receipt>, path: Option<Path> },
-        Failed(reason: FailureReason, witness: crate::UnpaidWitness),
+        Failed(reason: FailureReason, witness: ()),
     }
-    pub struct Payment => crate::Payment {
+    pub struct Payment => v4::Payment {
         order: Order,
         created_at: Timestamp,
         deadline: Timestamp,
         status: PaymentStatus,
     }
-    pub struct InvoiceRecord => crate::InvoiceRecord {
+    pub struct InvoiceRecord => v4::InvoiceRecord {
         id: InvoiceId,
         amount: Amount,
         memo: String,
@@ -223,19 +223,20 @@ freeze! {
     } with |old| {
         // By creation time, and within a second by id. The result is exact in a JSON number.
         sequence: old.created_at.0.min(u32::MAX.into()) << 20 | u64::from_be_bytes(old.id.0) >> 44,
-        state: crate::InvoiceState::Active,
+        state: v4::InvoiceState::Active,
     }
-    pub(super) enum SaleRecord => crate::engine::IncomingRecord {
-        Settling { reference: LockReference, hash: SecretHash, proof: Proof },
+    pub struct SaleReference => v4::LockReference { channel: ChannelId, index: u64 }
+    pub(super) enum SaleRecord => v4::IncomingRecord {
+        Settling { reference: SaleReference, hash: SecretHash, proof: Proof },
         Paid(receipt: Box<Receipt>),
         Closed,
     }
-    pub enum Activity => crate::Activity {
+    pub enum Activity => v4::Activity {
         ChannelOpened { channel: ChannelId, peer: NodeKey, deposit: Amount },
         ChannelPaidOut { channel: ChannelId, peer: NodeKey, payout: Amount },
         Sent(payment: Box<Payment>),
         Received { receipt: Box<Receipt>, memo: String },
         FeeEarned { fee: Amount },
     }
-    pub struct HistoryEntry => crate::HistoryEntry { sequence: u64, time: Timestamp, activity: Activity }
+    pub struct HistoryEntry => v4::HistoryEntry { sequence: u64, time: Timestamp, activity: Activity }
 }

@@ -1,7 +1,7 @@
 //! Repeats each receipt that a beneficiary has lost, until it is acknowledged (V15).
 
 use meshpay_base::Timestamp;
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
 use super::{Funder, Reservation};
 use crate::engine::virtual_channel::table::ReservationRecord;
@@ -11,12 +11,16 @@ use crate::message::{Message, ReturnedVoucher};
 use crate::store::{Key, StoreError};
 use crate::terms::PaymentId;
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 pub(super) struct UnacknowledgedReceipt {
+    #[n(0)]
     beneficiary: NodeKey,
+    #[cbor(n(1), with = "minicbor::bytes")]
     beneficiary_locator: Vec<u8>,
     /// The ledger's time at which the retransmission ends.
+    #[n(2)]
     expiry: Timestamp,
+    #[n(3)]
     returned: Box<ReturnedVoucher>,
 }
 

@@ -1,0 +1,90 @@
+//! Golden bytes. The data files hold values that format 4 wrote in the conformance tests, in hexadecimal,
+//! each followed by a digest of its conversion. The values never change. A digest that differs means
+//! that a frozen or signed type has changed, and that stored data would be misread.
+
+use super::*;
+use crate::channel::{ChannelCopyRecord, CloseIntent};
+use crate::codec::{Stored, decode_stored, hash_encoding};
+use crate::engine::IncomingRecord;
+use crate::ledger::ChannelList;
+use crate::{HistoryEntry, InvoiceRecord, MemoryStore, Payment, WriteBatch};
+
+/// One key, value and digest per line.
+const RECORDS: &str = include_str!("records-v4.hex");
+/// One file and digest per line.
+const CHANNEL_LISTS: &str = include_str!("channel-lists-v4.hex");
+
+fn parse_lines<const N: usize>(text: &str) -> impl Iterator<Item = [Vec<u8>; N]> {
+    text.lines().map(|line| {
+        let fields = line.split(' ').map(|field| hex::decode(field).unwrap());
+        Vec::from_iter(fields).try_into().unwrap()
+    })
+}
+
+fn compute_digest(bytes: &[u8]) -> [u8; 8] {
+    hash_encoding("golden", bytes).truncate()
+}
+
+fn migrate_entries(entries: impl IntoIterator<Item = Entry>) -> Result<Vec<Entry>, StoreError> {
+    let records = entries.into_iter().map(|(key, value)| (key, Some(value))).collect();
+    let mut store = MemoryStore::default();
+    store.apply(&WriteBatch { records, channel_list: None });
+    migrate_store(&store).collect()
+}
+
+#[test]
+fn every_kind_of_record_of_format_4_converts_to_its_golden_bytes() {
+    for (line_index, [key, value, expected]) in parse_lines(RECORDS).enumerate() {
+        let entries = migrate_entries([(key, value)]).unwrap();
+        assert_eq!(compute_digest(&encode(&entries)), *expected, "line {}", line_index + 1);
+    }
+}
+
+fn assert_records_decode<T: Stored>(key_numbers: &[u8]) {
+    let lines = parse_lines(RECORDS).filter(|[key, _, _]| key_numbers.contains(&key[0]));
+    let entries =
+        Vec::from_iter(lines.flat_map(|[key, value, _]| migrate_entries([(key, value)]).unwrap()));
+    assert!(!entries.is_empty(), "no record has a key number of {key_numbers:?}");
+    for (key, value) in entries {
+        assert_eq!(decode_stored::<T>(&value).map(drop), Ok(()), "key {key:02x?}");
+    }
+}
+
+#[test]
+fn converted_records_decode_to_the_current_types() {
+    assert_records_decode::<(ChannelCopyRecord, CloseIntent)>(&[1]);
+    assert_records_decode::<Payment>(&[2, 3]);
+    assert_records_decode::<InvoiceRecord>(&[4]);
+    assert_records_decode::<IncomingRecord>(&[5]);
+    assert_records_decode::<HistoryEntry>(&[6]);
+}
+
+#[test]
+fn channel_lists_of_format_4_convert_to_their_golden_bytes() {
+    for [file, expected] in parse_lines(CHANNEL_LISTS) {
+        let converted = convert_channel_list(&file[..file.len() - 32]).unwrap().unwrap();
+        assert_eq!(compute_digest(&converted), *expected);
+        let (list, copy_marker) = ChannelList::decode_with_copy_marker(&file).unwrap();
+        assert_eq!(copy_marker, Some(Digest([9; 32])));
+        assert_eq!(ChannelList::decode(&list.encode()), Ok(list));
+    }
+}
+
+#[test]
+fn store_of_several_pages_keeps_every_record() {
+    let keys = (0..=2 * PAGE_ENTRY_COUNT as u64).map(|index| encode(&(28u8, index)));
+    let entries = BTreeMap::from_iter(keys.map(|key| (key, vec![4, 7])));
+    let migrated = migrate_entries(entries.clone()).unwrap();
+    assert!(migrated.iter().rev().map(|(key, _)| key).eq(entries.keys()));
+}
+
+#[test]
+fn undecodable_record_fails_the_migration_with_its_key() {
+    for (key, value) in [(vec![0], vec![4, 1]), (vec![0], vec![5]), (vec![200], vec![4])] {
+        let error = migrate_entries([(key.clone(), value)]).unwrap_err();
+        assert!(
+            matches!(&error, StoreError::Corrupt { key: found, .. } if *found == key),
+            "{error}"
+        );
+    }
+}
