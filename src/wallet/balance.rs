@@ -67,8 +67,14 @@ fn describe_limits(Funds { balance, peers, .. }: &Funds, payees: &Payees) -> Vec
         },
     ));
     lines.push(describe("Can receive", balance.max_receivable_cents, " from anyone"));
-    if balance.reserved_by_payers_cents > 0 {
-        lines.push(describe("", balance.reserved_by_payers_cents, " from customers' reservations"));
+    let suspended_cents = balance.suspended_by_restart_cents;
+    for (cents, condition) in [
+        (balance.reserved_by_payers_cents.saturating_sub(suspended_cents), ""),
+        (suspended_cents, ", but not until your channel peer has answered"),
+    ] {
+        if cents > 0 {
+            lines.push(describe("", cents, &format!(" from customers' reservations{condition}")));
+        }
     }
     lines
 }

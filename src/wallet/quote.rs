@@ -11,9 +11,6 @@ use super::payment::{MIN_TIMEOUT, describe_failure};
 use super::{Context, Outcome};
 use crate::console::print_diagnostic;
 
-/// The longest time that a node takes for a quote: 8 s for the route search, and 6 s for the payee.
-const QUOTE_TIMEOUT: Duration = Duration::from_secs(14);
-
 /// The cost of `request`, or with `is_all` of the most that can be sent to its target.
 pub(super) async fn request_quote(
     context: &Context,
@@ -30,17 +27,20 @@ pub(super) async fn request_quote(
         // The node names the cause.
         Err(_) => {}
     }
-    // The quote of `--all` counts against the payment's timeout.
-    let search_timeout = request.get_timeout().saturating_sub(MIN_TIMEOUT).max(MIN_TIMEOUT / 2);
+    // A long timeout is meant for slow links. The quote of `--all` counts against it.
+    let mut timeout = QuoteRequest::DEFAULT_TIMEOUT.max(request.get_timeout() / 2);
+    if is_all {
+        timeout =
+            timeout.min(request.get_timeout().saturating_sub(MIN_TIMEOUT).max(MIN_TIMEOUT / 2));
+    }
     let request = QuoteRequest {
         target: request.target.clone(),
         amount_cents: request.amount_cents,
         max_fee_cents: request.max_fee_cents,
         batch_id: None,
-        search_timeout_ms: (is_all && search_timeout < QUOTE_TIMEOUT)
-            .then_some(search_timeout.as_millis() as u64),
+        search_timeout_ms: Some(timeout.as_millis() as u64),
     };
-    Ok(context.create_client(QUOTE_TIMEOUT)?.create_quote(&request).await?)
+    Ok(context.create_client(timeout)?.create_quote(&request).await?)
 }
 
 /// The balance of the channels that are not closing, or `None` if the node does not answer.
@@ -55,10 +55,15 @@ pub(super) fn warn_of_remainder(quote: &Quote, free_cents: Option<u64>) {
     let spent_cents = quote.amount_cents.saturating_add(quote.fee_cents);
     let remaining_cents = free_cents.unwrap_or(0).saturating_sub(spent_cents);
     if quote.failure.is_none() && remaining_cents > 0 {
+        let cause = match quote.has_untested_routes {
+            true => {
+                "no route that answered in time can carry it. A slow route needs a longer --timeout."
+            }
+            false => "the channels in reach cannot carry more to this payee.",
+        };
+        let remainder = format_amount(remaining_cents);
         print_diagnostic(format!(
-            "warning: --all leaves {} in this wallet, because no route that answered in time can \
-             carry it. A slow route needs a longer --timeout.",
-            format_amount(remaining_cents)
+            "warning: --all leaves {remainder} in this wallet, because {cause}"
         ));
     }
 }

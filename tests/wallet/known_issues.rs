@@ -12,6 +12,6 @@ mod owned;
 mod page;
 mod parts;
 mod prepared_funds;
-mod refusals;
+
 mod takings;
 mod upgrades;

@@ -25,9 +25,6 @@ pub use self::funds::{Funds, PeerFunds};
 pub use self::rejection::{Rejection, RejectionCounts};
 use crate::ReservationOptions;
 pub use crate::api::fee_limit::get_fee_limit;
-pub use crate::peers::contacts::Reachability;
-pub use crate::peers::echo::InvoiceQuery;
-pub use crate::peers::paid_ids::PaidIdQuery;
 
 /// The most entries that one [`Request::ListHistory`] or [`Request::ListInvoices`] returns.
 pub const MAX_HISTORY_PAGE_SIZE: usize = 10_000;
@@ -35,6 +32,9 @@ pub const MAX_HISTORY_PAGE_SIZE: usize = 10_000;
 pub const MAX_PAST_PURCHASE_COUNT: usize = 10_000;
 /// The shortest timeout of a payment and lifetime of an invoice.
 pub const MIN_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// As long as the payment of an invoice looks for routes.
+pub const DEFAULT_QUOTE_TIMEOUT: Duration = Duration::from_secs(14);
 
 /// A client's request. Each variant names its [`Response`].
 #[derive(Clone, Debug)]
@@ -60,23 +60,19 @@ pub enum Request {
     /// [`Response::Quote`]: what paying the invoice or address `target` would cost now. For an
     /// address without `amount`, the quote is for the most that this node can send there.
     /// `max_fee` is as in [`PayRequest`]. The earlier quotes with the same `batch_id` count as paid.
-    /// `timeout` shortens the search. The quote avoids the channels that the payee's reply to `query` excludes.
+    /// The reply comes within `timeout`, by default [`DEFAULT_QUOTE_TIMEOUT`]. A search gets at least
+    /// 400 ms of it, even after the wait for the payee.
     Quote {
         target: String,
         amount: Option<Amount>,
         max_fee: Option<Amount>,
         batch_id: Option<u64>,
         timeout: Option<Duration>,
-        query: Option<InvoiceQuery>,
     },
-    /// [`Response::Reachability`], at once: whether each of `peers` has answered an echo request that is
-    /// at most `max_age` old. It sends those that are due, so repeat it until the answers have come.
-    /// With `query`, only a reply to that query counts.
-    ProbePeers { peers: Vec<Address>, query: Option<InvoiceQuery>, max_age: Duration },
-    /// Like [`Self::ProbePeers`], for the payee whose address or invoice has `key` and `locator`.
-    ProbePayee { key: NodeKey, locator: Vec<u8>, query: Option<InvoiceQuery>, max_age: Duration },
-    /// Like [`Self::ProbePeers`], for the path of each reservation whose money a payment may take back.
-    ProbeReservations { max_age: Duration },
+    /// [`Response::Info`], after echo requests to the peers and the reservations on which most of the funds
+    /// depend, or else only to `peer`. A result of at most `max_age` is used again. The reply waits up
+    /// to `timeout` for those that count as in reach.
+    ProbeFunds { peer: Option<Address>, max_age: Duration, timeout: Duration },
     /// Fails a payment that is still pending. [`Response::Payment`], with whatever status it has.
     CancelPayment { id: PaymentId },
     /// [`Response::Payment`].
@@ -89,9 +85,9 @@ pub enum Request {
     GetSentHistory { payee: NodeKey },
     /// [`Response::HistoryState`]: the same for the channels that the node knows.
     GetKnownChannelHistory { payee: NodeKey },
-    /// [`Response::PaidIds`], at once: the reply of `payee` to `query`, if it has arrived. If not, and
-    /// `is_due`, it sends `query`.
-    PollPaidIds { payee: NodeKey, query: PaidIdQuery, is_due: bool },
+    /// [`Response::PaidIds`]: the page before `before` of the ids with which this node has paid `payee`,
+    /// by that payee's reply. It is absent if none has come within `timeout`.
+    QueryPaidIds { payee: NodeKey, before: Option<PaymentId>, timeout: Duration },
     /// [`Response::HistoryState`]: whether the node would have a record of an earlier refund of `sale`.
     /// The payment `id` then counts as no older than `sale`.
     RegisterRefund { sale: Box<meshpay_protocol::Terms>, id: PaymentId },
@@ -242,7 +238,7 @@ pub enum Response {
     Invoices(Vec<InvoiceView>),
     Payment(Box<Payment>),
     LockedFunds(Amount),
-    Reachability(Vec<Reachability>),
+
     HistoryState(HistoryState),
     PaidIds(Option<meshpay_protocol::PaidIdPage>),
     Payments(Vec<Payment>),
@@ -286,6 +282,8 @@ pub struct NodeInfo {
     pub loss_sequence: Option<u64>,
     /// Whether the channel list is a copy that the ledger has not confirmed.
     pub is_restored: bool,
+    /// Whether `mesh.relay` is off, so that messages cross only direct links.
+    pub is_direct_only: bool,
     pub statistics: Statistics,
 }
 
@@ -300,6 +298,8 @@ pub struct ReservedFunds {
     pub relayed: Amount,
     /// What payers can still pay from their reservations at this node.
     pub receivable: Amount,
+    /// The part of `receivable` that waits for a channel peer to answer after this boot (V3).
+    pub suspended: Amount,
     /// What reservations owe this node as a payee or a relay, and its channels do not show yet.
     pub unredeemed: Amount,
 }

@@ -4,7 +4,7 @@ use meshpay_base::{Instant, Now, Timestamp};
 use meshpay_protocol::{Context, Engine, Store};
 
 use crate::peers::PeerView;
-use crate::peers::contacts::PeerProber;
+use crate::peers::reachability::Reachability;
 use crate::transport::Transport;
 
 /// The time, the store and what is known of other nodes.
@@ -20,9 +20,9 @@ impl<'a> NodeContext<'a> {
         now: Now,
         store: &'a dyn Store,
         transport: &'a Transport,
-        prober: &'a PeerProber,
+        reachability: &'a Reachability,
     ) -> Self {
-        Self { now, store, peers: PeerView::new(now.monotonic, transport, prober) }
+        Self { now, store, peers: PeerView::new(now.monotonic, transport, reachability) }
     }
 
     pub fn as_engine_context(&self) -> Context<'_> {

@@ -20,6 +20,10 @@ impl<K: Copy + Ord, V, const CAPACITY: usize> FifoMap<K, V, CAPACITY> {
         self.values.get(key)
     }
 
+    pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
+        self.values.get_mut(key)
+    }
+
     pub fn remove(&mut self, key: &K) -> Option<V> {
         let value = self.values.remove(key)?;
         let index = self.keys_by_age.iter().rposition(|other| other == key);

@@ -1,13 +1,12 @@
 //! The state machine that joins the protocol engine, the router and the mesh.
 
+mod dispatch;
 mod effects;
-mod funds;
 mod messages;
-mod quotes;
+
 mod requests;
 mod routes;
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meshpay_base::{Instant, Now};
@@ -16,31 +15,24 @@ use meshpay_protocol::codec::hash;
 use meshpay_protocol::ledger::{AccountView, ChannelList, Signed};
 use meshpay_protocol::limits::MAX_HOP_COUNT;
 use meshpay_protocol::{
-    ChannelId, ChannelPhase, Context, Engine, EngineConfig, Identity, NodeKey, PaymentId,
-    ProposalView, Store, StoreError,
+    ChannelId, ChannelPhase, Context, Engine, EngineConfig, Identity, NodeKey, ProposalView, Store,
+    StoreError,
 };
 use meshpay_routing::{Router, RouterConfig};
 
-use self::quotes::{FirstQuotes, MAX_BATCH_COUNT, QuoteBatch};
 use crate::api::io::{Input, Output, SyncError};
 use crate::api::output_queue::OutputQueue;
 use crate::api::{Rejection, RejectionCounts, Response, Statistics};
 use crate::config::NodeConfig;
 use crate::context::NodeContext;
-use crate::fifo_map::FifoMap;
 use crate::ledger_sync::{LedgerRequest, LedgerSync};
 use crate::pathfinding::probes::Probes;
-use crate::pathfinding::{Pathfinder, RouteRequest, RouterAction};
-use crate::payments::reclaimer::{EchoTarget, FundsReclaimer, ReleaseContext, ReleaseEstimator};
-use crate::payments::waiters::Waiters;
-use crate::peers::PeerView;
-use crate::peers::channel_queries::ChannelQueries;
-use crate::peers::contacts::PeerProber;
-use crate::peers::control_sender::ControlSender;
-use crate::peers::echo::EchoRequest;
+use crate::pathfinding::{Pathfinder, RouterAction};
+use crate::payments::Payments;
 use crate::peers::key_directory::KeyDirectory;
 use crate::peers::own_address::AddressBuilder;
-use crate::peers::paid_ids::PaidIdQueries;
+use crate::peers::reachability::{EchoTarget, Reachability};
+use crate::peers::{PeerView, Peers};
 use crate::reservations::Reservations;
 use crate::reservations::policy::PolicyDriver;
 use crate::transport::Transport;
@@ -58,20 +50,12 @@ pub struct Node {
 
     pathfinder: Pathfinder,
     transport: Transport,
-    waiters: Waiters,
+    peers: Peers<RouterAction>,
+    payments: Payments,
     ledger_sync: LedgerSync,
-    contacts: PeerProber,
-    paid_id_queries: PaidIdQueries,
-    quote_batches: FifoMap<u64, QuoteBatch, MAX_BATCH_COUNT>,
-    first_quotes: FirstQuotes,
     reservations: Reservations,
-    channel_queries: ChannelQueries,
     policy_driver: PolicyDriver,
-    reclaimer: FundsReclaimer,
-    control_sender: ControlSender<RouterAction>,
     probes: Probes,
-    /// The searches of the payments that a voucher is expected to pay.
-    deferred_searches: BTreeMap<PaymentId, RouteRequest>,
     outputs: OutputQueue,
     /// Whether an input arrived since the components last exchanged their outputs.
     needs_exchange: bool,
@@ -121,8 +105,8 @@ impl Node {
             record_history: config.record_history,
             experiments: config.experiments.clone(),
         };
-        let contacts = PeerProber::default();
-        let admission = &PeerView::from_mesh(now.monotonic, &mesh, &contacts);
+        let reachability = Reachability::default();
+        let admission = &PeerView::from_mesh(now.monotonic, &mesh, &reachability);
         let context = Context { now, store, admission };
         let engine = Engine::boot(
             context,
@@ -147,8 +131,6 @@ impl Node {
                 store,
                 now.monotonic,
             )?,
-            reclaimer: FundsReclaimer::default(),
-            control_sender: ControlSender::new(address, keys),
             probes: Probes::new(identity.clone(), derive_seed("probes")),
             transport: Transport::new(
                 now.monotonic,
@@ -159,19 +141,18 @@ impl Node {
             ),
             engine,
             pathfinder: Pathfinder::new(router),
-            waiters: Waiters::default(),
-            contacts,
-            paid_id_queries: PaidIdQueries::default(),
-            quote_batches: FifoMap::default(),
-            first_quotes: FirstQuotes::default(),
+            peers: Peers::new(
+                address,
+                keys,
+                u64::from_le_bytes(hash("first-nonce", &seed).truncate()),
+            ),
+            payments: Payments::default(),
             ledger_sync: LedgerSync::new(
                 now.monotonic,
                 key,
                 Duration::from_secs(config.ledger_interval_s),
             ),
             reservations: Reservations::default(),
-            channel_queries: ChannelQueries::default(),
-            deferred_searches: BTreeMap::new(),
             outputs: OutputQueue::default(),
             needs_exchange: true,
             payment_deadline: Some(now.monotonic),
@@ -208,7 +189,7 @@ impl Node {
                 self.needs_exchange = true;
                 self.handle_request(now, store, id, request)?;
             }
-            Input::RequestsAbandoned(ids) => self.waiters.remove_requests(&ids),
+            Input::RequestsAbandoned(ids) => self.abandon_requests(instant, &ids),
             Input::Fees(fees) if fees == self.config.fees => {}
             Input::Fees(fees) => {
                 (self.config.fees, self.needs_exchange) = (fees, true);
@@ -235,7 +216,7 @@ impl Node {
         answer: Result<Box<Signed<AccountView>>, SyncError>,
     ) -> Result<(), StoreError> {
         self.needs_exchange = true;
-        let context = NodeContext::new(now, store, &self.transport, &self.contacts);
+        let context = NodeContext::new(now, store, &self.transport, &self.peers.reachability);
         let outcomes =
             self.ledger_sync.finish_sync(&mut self.engine, context.as_engine_context(), answer)?;
         self.transport.expedite_lock_offers(&mut self.engine, now.monotonic, false);
@@ -262,7 +243,7 @@ impl Node {
                 break;
             }
             self.exchange_outputs(now, store);
-            self.payment_deadline = self.compute_payment_deadline(now.monotonic);
+            self.payment_deadline = self.compute_payment_deadline();
         }
         Ok(self.outputs.pop().or_else(|| {
             let meshpay_mesh::Frame { link, bytes, payment_byte_count } =
@@ -290,7 +271,7 @@ impl Node {
             active_payment_count: self.engine.iter_active_payments().len(),
             known_channel_count: self.pathfinder.router.get_known_channel_count(),
             routing_state_bytes: self.pathfinder.router.get_state_size_bytes()
-                + self.control_sender.get_directory().get_size_bytes(),
+                + self.peers.control_sender.get_directory().get_size_bytes(),
             max_channel_bytes: self.engine.get_max_channel_bytes(),
             rejected_message_count: invalid_count + self.engine.rejected_message_count(),
             rejection_counts: self.rejection_counts,
@@ -310,17 +291,14 @@ impl Node {
         statistics
     }
 
-    fn compute_payment_deadline(&self, now: Instant) -> Option<Instant> {
+    fn compute_payment_deadline(&self) -> Option<Instant> {
         let deadlines = [
             self.engine.get_next_deadline(),
             self.pathfinder.router.get_next_deadline(),
-            self.control_sender.get_next_deadline(),
+            self.peers.get_next_deadline(),
+            self.payments.get_next_deadline(),
             self.transport.get_retransmit_deadline(),
-            self.waiters.get_next_deadline(),
             self.ledger_sync.get_next_deadline(),
-            self.channel_queries.get_next_deadline(&self.engine, self.get_peer_view(now)),
-            self.reclaimer.get_next_deadline(),
-            self.first_quotes.values().filter_map(|quote| quote.check_at).min(),
             self.reservations.get_next_deadline(),
             self.policy_driver.get_next_deadline(),
         ];
@@ -333,50 +311,14 @@ impl Node {
         store: &dyn Store,
         call: impl FnOnce(&mut Engine, Context<'_>) -> T,
     ) -> T {
-        let context = NodeContext::new(now, store, &self.transport, &self.contacts);
+        let context = NodeContext::new(now, store, &self.transport, &self.peers.reachability);
         let result = call(&mut self.engine, context.as_engine_context());
         self.transport.expedite_lock_offers(&mut self.engine, now.monotonic, false);
         result
     }
 
-    fn call_reclaimer(
-        &mut self,
-        now: Now,
-        store: &dyn Store,
-        call: impl FnOnce(&mut FundsReclaimer, &mut ReleaseContext),
-    ) {
-        let mut context = ReleaseContext {
-            engine: &mut self.engine,
-            pathfinder: &mut self.pathfinder,
-            driver: &mut self.policy_driver,
-            reservations: &mut self.reservations,
-            node: NodeContext::new(now, store, &self.transport, &self.contacts),
-        };
-        call(&mut self.reclaimer, &mut context);
-        self.run_reservation_actions(now.monotonic);
-        for target in self.reclaimer.take_echo_targets() {
-            match target {
-                EchoTarget::Payee(peer) => self
-                    .send_control_message(now.monotonic, EchoRequest(None).address_to(peer, None)),
-                EchoTarget::Path(id) => {
-                    self.transport.send_path_echo(&self.engine, now.monotonic, id)
-                }
-            }
-        }
-    }
-
     fn get_peer_view(&self, now: Instant) -> PeerView<'_> {
-        PeerView::new(now, &self.transport, &self.contacts)
-    }
-
-    fn get_release_estimator(&self, now: Now) -> ReleaseEstimator<'_> {
-        ReleaseEstimator {
-            own_address: self.key.to_address(),
-            engine: &self.engine,
-            peers: self.get_peer_view(now.monotonic),
-            policy: &self.policy_driver.policy,
-            reservations: &self.reservations,
-        }
+        PeerView::new(now, &self.transport, &self.peers.reachability)
     }
 
     fn get_address_builder(&self, now: Now) -> AddressBuilder<'_> {
@@ -422,12 +364,12 @@ impl Node {
         }
         self.needs_exchange = true;
         if is_due(self.pathfinder.router.get_next_deadline()) {
-            let peers = PeerView::new(instant, &self.transport, &self.contacts);
+            let peers = PeerView::new(instant, &self.transport, &self.peers.reachability);
             self.pathfinder.router.handle_timeout(instant, &peers);
             self.run_pathfinder(now, store);
         }
-        self.run_quote_peer_checks(now);
-        let context = NodeContext::new(now, store, &self.transport, &self.contacts);
+
+        let context = NodeContext::new(now, store, &self.transport, &self.peers.reachability);
         let (peers, router) = (context.peers, &self.pathfinder.router);
         let own_address = AddressBuilder { key: self.key, kind: self.config.kind, peers, router };
         let listings = self.policy_driver.handle_timeout(
@@ -440,9 +382,16 @@ impl Node {
         self.send_control_messages(instant, listings);
         self.call_engine(now, store, |engine, context| engine.handle_timeout(context));
         for receiver in self.transport.handle_retransmit_timeout(&mut self.engine, instant) {
-            self.send_control_message(instant, EchoRequest(None).address_to(receiver, None));
+            // One request, since the transport has its own backoff.
+            self.peers.start_echo_round(
+                &self.transport,
+                instant,
+                EchoTarget::Node(receiver),
+                None,
+                instant,
+            );
         }
-        while let Some((id, payment_id)) = self.waiters.poll_expired(instant) {
+        while let Some((id, payment_id)) = self.payments.waiters.poll_expired(instant) {
             let payment = self.engine.get_payment(store, payment_id)?.map(Box::new);
             let result = payment
                 .map(Response::Payment)

@@ -173,17 +173,8 @@ impl Pathfinder {
         self.router.update_channel(now, info);
     }
 
+    /// Starts the search of `subject`. `options` apply only to a quote.
     pub fn start_search(
-        &mut self,
-        peers: &PeerView<'_>,
-        subject: SearchSubject,
-        request: &RouteRequest,
-    ) {
-        self.start_search_with(peers, subject, request, QuoteOptions::default());
-    }
-
-    /// As [`Self::start_search`], with the `options` of a quote.
-    pub fn start_search_with(
         &mut self,
         peers: &PeerView<'_>,
         subject: SearchSubject,
@@ -232,9 +223,9 @@ impl Pathfinder {
         }
     }
 
-    /// Whether the search of the payment `id` knows no channels of its payee that could receive it.
-    pub fn lacks_inbound(&self, id: PaymentId) -> bool {
-        let search = self.search_ids.get(&SearchSubject::Payment(id));
+    /// Whether the search of `subject` knows no channels of its payee that could receive it.
+    pub fn lacks_inbound(&self, subject: SearchSubject) -> bool {
+        let search = self.search_ids.get(&subject);
         search.is_some_and(|(search_id, _)| self.router.lacks_inbound(*search_id))
     }
 

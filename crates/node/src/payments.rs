@@ -1,4 +1,40 @@
-//! Funds and routes this node's own payments, and prices them.
+//! Funds this node's own payments, and predicts that for quotes and the balance.
+//!
+//! The [`planner`] chooses a payment's source of money, and the [`dispatcher`] carries the choice out.
+//! A quote passes through the dispatcher like its payment, but closes and locks nothing.
 
-pub(crate) mod reclaimer;
+mod batches;
+pub(crate) mod dispatcher;
+pub(crate) mod funds;
+pub(crate) mod planner;
+pub(crate) mod quotes;
+mod search_checks;
 pub(crate) mod waiters;
+
+use meshpay_base::Instant;
+
+use self::dispatcher::Dispatcher;
+use self::funds::FundsProbes;
+use self::quotes::Quotes;
+use self::waiters::Waiters;
+
+/// The pending payments, and the clients that wait for a payment, a quote or the funds.
+#[derive(Debug, Default)]
+pub(crate) struct Payments {
+    pub dispatcher: Dispatcher,
+    pub quotes: Quotes,
+    pub funds_probes: FundsProbes,
+    pub waiters: Waiters,
+}
+
+impl Payments {
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        let deadlines = [
+            self.dispatcher.get_next_deadline(),
+            self.quotes.get_next_deadline(),
+            self.funds_probes.get_next_deadline(),
+            self.waiters.get_next_deadline(),
+        ];
+        deadlines.into_iter().flatten().min()
+    }
+}

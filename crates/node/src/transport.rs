@@ -224,6 +224,11 @@ impl Transport {
     }
 }
 
+/// Whether `peer` is at the other end of a radio or internet link.
+pub(crate) fn has_direct_link(mesh: &Mesh, now: Instant, peer: Address) -> bool {
+    has_internet_link(mesh, now, peer) || mesh.iter_neighbors().any(|(address, _)| address == peer)
+}
+
 pub(crate) fn has_internet_link(mesh: &Mesh, now: Instant, peer: Address) -> bool {
     matches!(mesh.estimate_path(now, peer, None), PathEstimate::Live { hop_count: 0, .. })
 }

@@ -57,4 +57,6 @@ pub use terms::{
     Condition, InvoiceId, PaymentId, Proof, Receipt, Secret, SecretHash, Terms, TermsBlinding,
     hash_receipt,
 };
-pub use view::{ChannelPhase, ChannelView, FundingView, LockView, LockWait, ProposalView, Refusal};
+pub use view::{
+    ChannelPhase, ChannelView, FundingView, LockView, LockWait, ProposalView, Refusal, VoucherQuote,
+};

@@ -166,3 +166,11 @@ pub enum Refusal {
     )]
     UnconfirmedState { id: ChannelId, balance: Amount, total: Amount },
 }
+
+/// What a voucher would cost, and how it would arrive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct VoucherQuote {
+    pub fee: Amount,
+    /// The node before the payee on the reservation that would carry the offer.
+    pub last_hop: meshpay_base::Address,
+}

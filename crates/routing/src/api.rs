@@ -133,6 +133,22 @@ pub struct Quote {
     pub largest_part: Amount,
     /// The least that a relay of that route holds toward its next node, if the route has a relay.
     pub relay_balance: Option<Amount>,
+    /// Whether the search has ended while routes were still untested, so that more time may find more.
+    pub has_untested_routes: bool,
+}
+
+impl Quote {
+    /// Creates the quote of a payment that needs no route.
+    pub fn for_voucher(amount: Amount, fee: Amount) -> Self {
+        Self {
+            amount,
+            fee,
+            part_count: 1,
+            largest_part: amount,
+            relay_balance: None,
+            has_untested_routes: false,
+        }
+    }
 }
 
 /// What a routing message serves, from the most to the least urgent.

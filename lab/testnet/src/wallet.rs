@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
-use meshpay_node::api::{InvoiceView, NodeInfo, PayRequest, Request, Response, Wait};
+use meshpay_node::api::{
+    Funds, InvoiceView, NodeInfo, PastPurchase, PayRequest, Quote, Request, Response, Wait,
+};
 use meshpay_protocol::{
-    Amount, ChannelView, IdUse, InvoiceId, InvoiceStatus, Payment, PaymentId, PaymentStatus,
-    ReservationId, ReservationPhase, ReservationView,
+    Amount, ChannelView, FailureReason, IdUse, InvoiceId, InvoiceStatus, Payment, PaymentId,
+    PaymentStatus, ReservationId, ReservationPhase, ReservationView,
 };
 
 use crate::{NodeIndex, TestNetwork};
@@ -77,6 +79,43 @@ impl TestNetwork {
     pub fn get_payment_status(&mut self, payer: NodeIndex, id: PaymentId) -> PaymentStatus {
         let request = Request::GetPayment { id, wait: Wait::None, timeout: Duration::ZERO };
         expect_response!(self, payer, request, Response::Payment).status
+    }
+
+    /// Quotes a payment of an invoice, or of `cents` to an address, or else of the most that can be sent.
+    pub fn request_quote(
+        &mut self,
+        payer: NodeIndex,
+        target: &str,
+        cents: Option<u64>,
+        timeout: Option<Duration>,
+    ) -> Result<Quote, FailureReason> {
+        let (target, amount) = (target.to_owned(), cents.map(Amount));
+        let request = Request::Quote { target, amount, max_fee: None, batch_id: None, timeout };
+        expect_response!(self, payer, request, Response::Quote)
+    }
+
+    /// Returns the funds after echo requests, as a wallet's balance does.
+    pub fn probe_funds(&mut self, node: NodeIndex) -> Funds {
+        let (max_age, timeout) = (Duration::from_secs(15), Duration::from_secs(2));
+        expect_response!(
+            self,
+            node,
+            Request::ProbeFunds { peer: None, max_age, timeout },
+            Response::Info
+        )
+        .funds
+    }
+
+    /// Prepares `payer` for an outage at `payee`, and returns the cents of the open reservation.
+    pub fn prepare_reservation(&mut self, payer: NodeIndex, payee: NodeIndex) -> u64 {
+        let purchases = vec![PastPurchase { payee: self.get_address(payee), amount: Amount(300) }];
+        let request = Request::Prepare { purchases, is_dry_run: false };
+        let planned = expect_response!(self, payer, request, Response::Preparation).reservations[0];
+        self.wait_until("the reservation is open", |network| {
+            let mut views = network.list_reservations(payer).into_iter();
+            views.any(|view| Some(view.id) == planned.id && view.phase == ReservationPhase::Open)
+        });
+        planned.amount.0
     }
 
     /// Pays a new invoice of `payee`, and expects a receipt.

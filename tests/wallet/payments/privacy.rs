@@ -44,7 +44,7 @@ const ROUTING_PREFIX: [u8; 2] = [0xb3, 0];
 const PROBE_PREFIX: [u8; 2] = [0xb3, 1];
 const KEY_REQUEST_PREFIX: [u8; 2] = [0xb3, 3];
 const TABLE_KEY_USE: u8 = 0;
-const TUNNEL_PREFIX: [u8; 3] = [0xb3, 2, 2];
+const TUNNEL_PREFIX: [u8; 2] = [0xb3, 2];
 
 struct Town {
     nodes: Vec<Node>,

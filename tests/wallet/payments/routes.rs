@@ -365,3 +365,15 @@ fn batch_pays_100_addresses_without_hints() {
 fn batch_pays_500_addresses_without_hints() {
     pay_all_without_hints(500);
 }
+
+#[test]
+fn failure_names_the_setting_that_turns_relaying_off() {
+    let mut network = Network::start_line(4);
+    network.nodes[0].kill();
+    network.nodes[0].edit_config(|config| config.mesh.get_or_insert_default().relay = false);
+    network.nodes[0].start();
+    network.wait_until_idle();
+    let address = network.nodes[3].get_address();
+    let exit = network.nodes[0].run(&["pay", &address, "1.00", "--timeout=4"]).expect_code(3);
+    assert_contains(&exit.stdout, "`mesh.relay = false`");
+}

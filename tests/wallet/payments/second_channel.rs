@@ -176,7 +176,10 @@ fn payment_of_all_warns_of_the_money_that_it_leaves() {
     network.nodes[0].kill();
     for options in [&["--quote"][..], &["--json"]] {
         let exit = network.nodes[1].run(&[&["pay", &address, "--all"], options].concat());
-        assert_contains(&exit.expect_code(0).stderr, "--all leaves 100.00 in this wallet");
+        assert_contains(
+            &exit.expect_code(0).stderr,
+            "--all leaves 100.00 in this wallet, because the channels in reach cannot carry more",
+        );
     }
     let address = network.nodes[1].get_address();
     wait_until("the payee has the payment", || network.nodes[2].is_idle());

@@ -62,7 +62,7 @@ pub struct PeerFunds {
     pub reserved: Amount,
     /// The part of [`Funds::releasable`] that is reserved at the peer.
     pub releasable: Amount,
-    /// Whether the peer has restarted, and takes no voucher on some reservation yet (V3).
+    /// Whether the peer has restarted, and takes no voucher on any of those reservations yet (V3).
     pub is_suspended: bool,
 }
 

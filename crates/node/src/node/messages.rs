@@ -4,11 +4,12 @@ use meshpay_base::{Address, Instant, Now};
 use meshpay_protocol::{NodeKey, Store, StoreError};
 
 use super::Node;
-use crate::api::Rejection;
+use crate::api::io::Output;
+use crate::api::{Rejection, Response};
 use crate::context::NodeContext;
 use crate::pathfinding::RoutingMessage;
 use crate::pathfinding::probes::{ProbeMessage, ProbeStep};
-use crate::payments::reclaimer::EchoTarget;
+
 use crate::peers::PeerView;
 use crate::peers::control_sender::{KeyReply, KeySources};
 use crate::peers::echo::{EchoReply, EchoRequest};
@@ -16,9 +17,7 @@ use crate::peers::own_address::AddressBuilder;
 use crate::peers::paid_ids::{PaidIdQuery, PaidIdReply};
 use crate::reservations::policy::VendorList;
 use crate::transport::Priority;
-use crate::transport::control::{
-    ControlKind, ControlMessage, Disclosure, ExtendedKind, OutgoingControlMessage,
-};
+use crate::transport::control::{ControlKind, ControlMessage, Disclosure, OutgoingControlMessage};
 use crate::transport::inbound::{Content, TransportEvent};
 
 /// Why a message had no effect.
@@ -59,6 +58,9 @@ impl Node {
                     Err(MessageError::Store(error)) => return Err(error),
                 }
                 if let Some(delivery) = delivery {
+                    if let Some(sender) = delivery.get_live_sender() {
+                        self.peers.reachability.record_live_contact(now.monotonic, sender);
+                    }
                     self.transport.confirm_delivery(&self.engine, now.monotonic, delivery);
                 }
             }
@@ -73,7 +75,7 @@ impl Node {
     /// Sends `outgoing` once its receiver's key is known.
     pub(super) fn send_control_message(&mut self, now: Instant, outgoing: OutgoingControlMessage) {
         let sources = KeySources { engine: &self.engine, routing: &self.pathfinder };
-        self.control_sender.send_control_message(&mut self.transport, sources, now, outgoing);
+        self.peers.control_sender.send_control_message(&mut self.transport, sources, now, outgoing);
     }
 
     pub(super) fn send_control_messages(
@@ -85,12 +87,12 @@ impl Node {
     }
 
     pub(super) fn learn_keys(&mut self, keys: impl IntoIterator<Item = NodeKey>) {
-        self.control_sender.learn_keys(&self.pathfinder, keys);
+        self.peers.control_sender.learn_keys(&self.pathfinder, keys);
     }
 
     fn handle_reachable(&mut self, now: Now, store: &dyn Store, peer: Address) {
         self.pathfinder.router.handle_reachability_changed(now.monotonic);
-        let context = NodeContext::new(now, store, &self.transport, &self.contacts);
+        let context = NodeContext::new(now, store, &self.transport, &self.peers.reachability);
         if context.peers.is_adjacent(peer) {
             let (peers, router) = (context.peers, &self.pathfinder.router);
             let own_address =
@@ -98,6 +100,7 @@ impl Node {
             let adverts =
                 self.policy_driver.handle_new_neighbor(&self.engine, context, &own_address, peer);
             self.send_control_messages(now.monotonic, adverts);
+            self.peers.handle_new_neighbor(now.monotonic, peer);
         }
     }
 
@@ -110,7 +113,7 @@ impl Node {
         let instant = now.monotonic;
         match content {
             Content::Protocol { sender, boot_nonce, message } => {
-                self.contacts.record_contact(&self.engine, instant, sender.to_address());
+                self.peers.reachability.record_message(&self.engine, instant, sender.to_address());
                 let rejected_count = self.engine.rejected_message_count();
                 self.call_engine(now, store, |engine, context| {
                     engine.handle_message(context, sender, boot_nonce, message)
@@ -124,7 +127,7 @@ impl Node {
             }
             Content::Anonymous { alias, control } => {
                 let RoutingMessage { payload, .. } = control.decode_body()?;
-                let peers = PeerView::new(instant, &self.transport, &self.contacts);
+                let peers = PeerView::new(instant, &self.transport, &self.peers.reachability);
                 let result = self
                     .pathfinder
                     .router
@@ -137,10 +140,7 @@ impl Node {
                 self.handle_routing_message(instant, sender, &payload)?;
             }
             Content::Key(key) => self.learn_keys([key]),
-            Content::PathEcho(id) => {
-                self.contacts.record_path_answer(id);
-                self.reclaimer.handle_echo_reply(EchoTarget::Path(id));
-            }
+            Content::PathEcho(id) => self.peers.reachability.record_path_echo(instant, id),
             Content::None => {}
         }
         Ok(())
@@ -163,18 +163,19 @@ impl Node {
                 self.handle_routing_message(instant, source, &payload)?;
             }
             ControlKind::Probe => self.handle_probe(instant, source, control.decode_body()?)?,
-            ControlKind::Extended(ExtendedKind::Advert) => {
+            ControlKind::Advert => {
                 let advert = control.decode_body()?;
                 self.call_reservations(now, store, |engine, reservations, driver, context| {
                     driver.handle_advert(engine, reservations, context, source, advert)
                 });
             }
-            ControlKind::Extended(ExtendedKind::Vendors) => {
+            ControlKind::Vendors => {
                 let VendorList(listings) = control.decode_body()?;
-                let context = NodeContext::new(now, store, &self.transport, &self.contacts);
+                let context =
+                    NodeContext::new(now, store, &self.transport, &self.peers.reachability);
                 self.policy_driver.handle_listings(&self.engine, context, source, listings);
             }
-            ControlKind::Extended(ExtendedKind::Tunnel) => {
+            ControlKind::Tunnel => {
                 let content = self.transport.handle_tunnel_packet(
                     &mut self.engine,
                     instant,
@@ -183,32 +184,26 @@ impl Node {
                 )?;
                 self.handle_content(now, store, content)?;
             }
-            ControlKind::Extended(ExtendedKind::EchoRequest) => {
+            ControlKind::EchoRequest => {
                 let EchoRequest(query) = control.decode_body()?;
-                if !self.contacts.admit_echo_request(instant) {
-                    return Err(Rejection::RequestRateLimit.into());
-                }
+                self.peers.reachability.admit_echo_request(instant, source)?;
                 let reply = self.call_engine(now, store, |engine, context| {
                     EchoReply::build_reply(engine, context, query)
                 })?;
                 self.send_control_message(instant, reply.address_to(source));
             }
-            ControlKind::Extended(ExtendedKind::EchoReply) => {
-                let EchoReply { voucher_waits, query, refusal, excluded_peers } =
-                    control.decode_body()?;
-                self.contacts.record_contact(&self.engine, instant, source);
-                self.contacts.record_answer(
+            ControlKind::EchoReply => {
+                self.peers.reachability.record_reply(
+                    &self.engine,
                     instant,
-                    (source, query),
-                    voucher_waits,
-                    (refusal, excluded_peers),
+                    source,
+                    control.decode_body()?,
                 );
-                self.reclaimer.handle_echo_reply(EchoTarget::Payee(source));
                 self.transport.handle_live_answer(instant, source);
             }
             ControlKind::KeyRequest => {
                 let sources = KeySources { engine: &self.engine, routing: &self.pathfinder };
-                self.control_sender.answer_key_request(
+                self.peers.control_sender.answer_key_request(
                     &mut self.transport,
                     sources,
                     instant,
@@ -219,13 +214,17 @@ impl Node {
             ControlKind::Keys => self.learn_keys(control.decode_body::<KeyReply>()?.0),
             ControlKind::PaidIdQuery => {
                 let query: PaidIdQuery = control.decode_body()?;
-                self.paid_id_queries.admit_query(instant)?;
+                self.peers.paid_id_queries.admit_query(instant)?;
                 let page = self.engine.list_paid_ids(store, sender, query.before)?;
                 let reply = PaidIdReply { nonce: query.nonce, page };
                 self.send_control_message(instant, query.address_body(sender, &reply));
             }
             ControlKind::PaidIds => {
-                self.paid_id_queries.record_reply(sender, control.decode_body()?)
+                let PaidIdReply { nonce, page } = control.decode_body()?;
+                if let Some(id) = self.peers.paid_id_queries.finish_query(sender, nonce) {
+                    self.outputs
+                        .push(Output::Reply { id, result: Ok(Response::PaidIds(Some(page))) });
+                }
             }
         }
         Ok(())
@@ -237,7 +236,7 @@ impl Node {
         source: Address,
         payload: &[u8],
     ) -> Result<(), Rejection> {
-        let peers = PeerView::new(now, &self.transport, &self.contacts);
+        let peers = PeerView::new(now, &self.transport, &self.peers.reachability);
         self.pathfinder
             .router
             .handle_message(now, source, payload, &peers)
@@ -254,7 +253,7 @@ impl Node {
         if matches!(message, ProbeMessage::Probe(..)) && !router.admit_probe(now, source) {
             return Err(Rejection::RequestRateLimit);
         }
-        let peers = PeerView::new(now, &self.transport, &self.contacts);
+        let peers = PeerView::new(now, &self.transport, &self.peers.reachability);
         let check_hop = |next, terms| router.check_probe(next, terms, &peers);
         if let Some(step) = self.probes.handle_message(source, message, check_hop) {
             self.execute_probe_step(now, step);
@@ -270,7 +269,7 @@ impl Node {
                 (payer.to_address(), Disclosure::Private, message)
             }
             ProbeStep::Finish(result) => {
-                let peers = PeerView::new(now, &self.transport, &self.contacts);
+                let peers = PeerView::new(now, &self.transport, &self.peers.reachability);
                 return self.pathfinder.router.handle_probe_result(now, &result, &peers);
             }
         };

@@ -10,26 +10,38 @@ use meshpay_protocol::{
     InvoiceStatus, Order, Payment, PaymentId, PaymentStatus, Refusal, RequestError, Store,
     StoreError,
 };
-use meshpay_routing::QuoteOptions;
 
 use super::Node;
 use crate::api::fee_limit::get_fee_limit;
 use crate::api::io::{Output, RequestId};
 use crate::api::{
-    ApiError, CloseMode, IdUse, InvoiceQuery, InvoiceView, MAX_HISTORY_PAGE_SIZE,
-    MAX_PAST_PURCHASE_COUNT, MIN_TIMEOUT, NodeInfo, PayRequest, Reachability, Request, Response,
-    Wait,
+    ApiError, CloseMode, DEFAULT_QUOTE_TIMEOUT, IdUse, InvoiceView, MAX_HISTORY_PAGE_SIZE,
+    MAX_PAST_PURCHASE_COUNT, MIN_TIMEOUT, NodeInfo, PayRequest, Request, Response, Wait,
 };
+use crate::context::NodeContext;
 use crate::ledger_sync::LedgerRequest;
-use crate::pathfinding::{RouteRequest, SearchSubject};
-use crate::peers::PeerView;
+use crate::pathfinding::RouteRequest;
+use crate::payments::funds::compute_funds;
+use crate::payments::planner::WalletView;
+use crate::payments::quotes::QuoteOrder;
+use crate::peers::echo::InvoiceQuery;
+use crate::peers::paid_ids::PaidIdRequest;
+use crate::peers::reachability::{EchoState, EchoTarget, MAX_ECHO_AGE};
 use crate::reservations::ReservationRequest;
-use crate::transport::Locator;
+
 use crate::transport::envelope::decode_locator;
 
 /// The most by which a payer decides ahead of its deadline, so that the answer is durable by then.
 const MAX_DECISION_MARGIN: Duration = Duration::from_millis(750);
-const QUOTE_TIMEOUT: Duration = Duration::from_secs(8);
+
+/// The fields of [`Request::Quote`].
+struct QuoteRequest {
+    target: Target,
+    amount: Option<Amount>,
+    max_fee: Option<Amount>,
+    batch_id: Option<u64>,
+    timeout: Option<Duration>,
+}
 
 /// Why a request ended without a response.
 enum Failure {
@@ -119,34 +131,19 @@ impl Node {
                 let payment = self.find_sale_payment(now, store, &invoice.parse()?)?;
                 Response::Payments(Vec::from_iter(payment))
             }
-            Request::Quote { target, amount, max_fee, batch_id, timeout, query } => {
-                return self.start_quote(
-                    now,
-                    store,
-                    request_id,
-                    (&target, query),
-                    (amount, max_fee),
-                    (batch_id, timeout),
-                );
+            Request::Quote { target, amount, max_fee, batch_id, timeout } => {
+                let request =
+                    QuoteRequest { target: target.parse()?, amount, max_fee, batch_id, timeout };
+                return self.start_quote(now, store, request_id, request);
             }
-            Request::ProbePeers { peers, query, max_age } => {
-                let probe_peer = |peer| self.probe_peer(now.monotonic, peer, query, None, max_age);
-                Response::Reachability(peers.into_iter().map(probe_peer).collect())
-            }
-            Request::ProbePayee { key, locator, query, max_age } => {
-                // A key query would depend on the resolvers, which may not know the payee yet.
-                self.learn_keys([key]);
-                let (payee, locator) = (key.to_address(), decode_locator(&locator));
-                Response::Reachability(vec![self.probe_peer(
-                    now.monotonic,
-                    payee,
-                    query,
-                    locator,
-                    max_age,
-                )])
-            }
-            Request::ProbeReservations { max_age } => {
-                Response::Reachability(self.probe_release_paths(now, max_age))
+            Request::ProbeFunds { peer, max_age, timeout } => {
+                let targets = self.call_payments(now, store, |payments, wallet| {
+                    payments.funds_probes.start_probe(wallet, request_id, peer, max_age, timeout)
+                });
+                for (target, since) in targets {
+                    self.peers.request_echo(&self.transport, now.monotonic, target, since);
+                }
+                return Ok(None);
             }
             Request::CancelPayment { id } => {
                 self.call_engine(now, store, |engine, context| {
@@ -177,14 +174,14 @@ impl Node {
                     self.engine.confirm_unpaid(HistoryScope::Sent(Some(payee.to_address())));
                 Response::HistoryState(result.err().unwrap_or(HistoryState::Complete))
             }
-            Request::PollPaidIds { payee, query, is_due } => {
-                let page = self.paid_id_queries.take_reply(payee, query.nonce);
-                if page.is_none() && is_due {
-                    self.learn_keys([payee]);
-                    let outgoing = self.paid_id_queries.start_query(payee, query);
-                    self.send_control_message(now.monotonic, outgoing);
-                }
-                Response::PaidIds(page)
+            Request::QueryPaidIds { payee, before, timeout } => {
+                let request = PaidIdRequest { client: request_id, payee, before };
+                self.peers.paid_id_queries.start_query(
+                    now.monotonic,
+                    request,
+                    now.monotonic + timeout,
+                );
+                return Ok(None);
             }
             Request::RegisterRefund { sale, id } => Response::HistoryState(
                 self.call_engine(now, store, |engine, context| {
@@ -333,22 +330,6 @@ impl Node {
             .map(|channel| Response::Channel(Box::new(channel)))
     }
 
-    fn probe_peer(
-        &mut self,
-        now: Instant,
-        peer: meshpay_base::Address,
-        query: Option<InvoiceQuery>,
-        locator: Option<Locator>,
-        max_age: Duration,
-    ) -> Reachability {
-        let (reachability, request) =
-            self.contacts.probe_peer(&self.transport, now, (peer, query), locator, max_age);
-        if let Some(request) = request {
-            self.send_control_message(now, request);
-        }
-        reachability
-    }
-
     /// The payee of the invoice or address `target`, if that may be paid `amount`.
     fn parse_payee(&self, target: &str, amount: Amount) -> Result<Contact, ApiError> {
         let (Target::Address(payee) | Target::Invoice(Invoice { payee, .. })) = target.parse()?;
@@ -386,6 +367,7 @@ impl Node {
         if needs_attempts {
             let max_fee = get_fee_limit(amount, request.max_fee);
             self.transport.remember_key(payee.key);
+            self.learn_keys([payee.key]);
             self.policy_driver.observe_payment(
                 &self.engine,
                 now,
@@ -401,12 +383,9 @@ impl Node {
                 deadline,
                 is_invoice,
             };
-            if request.skips_reservations {
-                let peers = PeerView::new(now.monotonic, &self.transport, &self.contacts);
-                self.pathfinder.start_search(&peers, SearchSubject::Payment(id), &search);
-            } else {
-                self.start_attempts(now, store, id, search);
-            }
+            self.call_payments(now, store, |payments, wallet| {
+                payments.dispatcher.start_payment(wallet, id, search, request.skips_reservations)
+            });
         }
         self.wait_for_payment(store, request_id, id, request.wait, deadline)
     }
@@ -416,11 +395,8 @@ impl Node {
         now: Now,
         store: &dyn Store,
         request_id: RequestId,
-        (target, query): (&str, Option<InvoiceQuery>),
-        (amount, max_fee): (Option<Amount>, Option<Amount>),
-        (batch_id, timeout): (Option<u64>, Option<Duration>),
+        QuoteRequest { target, amount, max_fee, batch_id, timeout }: QuoteRequest,
     ) -> Outcome {
-        let target = target.parse()?;
         if let Target::Invoice(invoice) = &target {
             match self.find_sale_payment(now, store, invoice)?.map(|it| (it.order.id, it.status)) {
                 Some((id, PaymentStatus::Saved { .. })) => Err(Refusal::InvoiceAlreadyPaid(id))?,
@@ -429,27 +405,49 @@ impl Node {
             }
         }
         let is_max = matches!(target, Target::Address(_)) && amount.is_none();
-        let (payee, _, amount, _) =
+        let expires_at = match &target {
+            Target::Invoice(invoice) => Some(invoice.expires_at),
+            Target::Address(_) => None,
+        };
+        let (payee, invoice_id, amount, _) =
             resolve_target(target, amount.or(is_max.then_some(Amount::MAX)))?;
         self.check_other_node(&payee)?;
         check_amount(amount)?;
+        let (started_at, address) = (now.monotonic, payee.key.to_address());
+        let deadline = started_at + timeout.unwrap_or(DEFAULT_QUOTE_TIMEOUT).min(MAX_TIMEOUT);
+        let target = match invoice_id {
+            Some(id) => EchoTarget::Invoice(
+                address,
+                InvoiceQuery { id, amount, nonce: self.peers.draw_nonce() },
+            ),
+            None => EchoTarget::Node(address),
+        };
+        if self.get_peer_view(started_at).get_echo_state(target, started_at - MAX_ECHO_AGE)
+            != EchoState::Answered
+        {
+            // A key query would depend on the resolvers, which may not know the payee yet.
+            self.learn_keys([payee.key]);
+            self.peers.start_echo_round(
+                &self.transport,
+                started_at,
+                target,
+                decode_locator(&payee.locator),
+                deadline,
+            );
+        }
         let request = RouteRequest {
             payee: payee.key,
             hints: payee.hints,
             amount,
             max_fee: get_fee_limit(amount, max_fee),
-            deadline: now.monotonic + timeout.map_or(QUOTE_TIMEOUT, |it| it.min(QUOTE_TIMEOUT)),
+            deadline,
             // The client waits, as for an invoice.
             is_invoice: true,
         };
-        let excluded_peers = self.contacts.list_excluded_peers((payee.key.to_address(), query));
-        let options = QuoteOptions { is_max, batch_id, excluded_peers, ..QuoteOptions::default() };
-        let mut batch = batch_id.and_then(|id| self.quote_batches.remove(&id)).unwrap_or_default();
-        let result = self.quote_payment(now, request_id, &request, options, &mut batch);
-        if let Some(id) = batch_id {
-            self.quote_batches.insert(id, batch);
-        }
-        Ok(result.map(Response::Quote))
+        let order =
+            QuoteOrder { request, max_fee, is_max, batch_id, target, expires_at, started_at };
+        self.payments.quotes.start_quote(request_id, order);
+        Ok(None)
     }
 
     fn wait_for_payment(
@@ -465,7 +463,7 @@ impl Node {
         if wait.is_met_by(&payment.status) {
             return Ok(Some(Response::Payment(Box::new(payment))));
         }
-        self.waiters.insert(request_id, id, wait, deadline);
+        self.payments.waiters.insert(request_id, id, wait, deadline);
         Ok(None)
     }
 
@@ -554,12 +552,21 @@ impl Node {
 
     pub(crate) fn get_info(&self, now: Now, store: &dyn Store) -> NodeInfo {
         let contact = self.get_address_builder(now).make_address();
+        let context = NodeContext::new(now, store, &self.transport, &self.peers.reachability);
+        let wallet = WalletView::new(
+            context,
+            self.key.to_address(),
+            &self.engine,
+            &self.pathfinder,
+            &self.policy_driver.policy,
+            &self.reservations,
+        );
         NodeInfo {
             key: self.key,
             address: self.key.to_address(),
             kind: self.config.kind,
             contact: contact.to_string(),
-            funds: self.compute_funds(now, store),
+            funds: compute_funds(&wallet),
             ledger_mismatch: self.ledger_sync.mismatch.clone(),
             has_automatic_reservations: self.policy_driver.policy.is_enabled(),
             ledger_time: self.engine.get_account().0,
@@ -567,6 +574,7 @@ impl Node {
             known_channel_history: self.engine.get_history_state(),
             loss_sequence: self.engine.get_loss_sequence(),
             is_restored: self.engine.is_restored(),
+            is_direct_only: !self.config.mesh.relay,
             clock_error: self.engine.find_clock_error(now),
             statistics: self.get_statistics(),
         }

@@ -4,8 +4,8 @@ use meshpay_base::{Address, Instant, Now};
 use meshpay_protocol::{Amount, Engine, PaymentId, ReleaseCause, RouteHop, Store};
 
 use super::Node;
+use crate::api::WalletEvent;
 use crate::api::io::Output;
-use crate::api::{Response, WalletEvent};
 use crate::context::NodeContext;
 use crate::pathfinding::{RouterAction, RoutingMessage, SearchSubject};
 use crate::peers::PeerView;
@@ -18,7 +18,7 @@ impl Node {
     pub(super) fn run_pathfinder(&mut self, now: Now, store: &dyn Store) {
         let sources = KeySources { engine: &self.engine, routing: &self.pathfinder };
         for (action, has_keys) in
-            self.control_sender.take_due_tasks(&self.transport, sources, now.monotonic)
+            self.peers.control_sender.take_due_tasks(&self.transport, sources, now.monotonic)
         {
             if has_keys {
                 self.execute_router_action(now, store, action)
@@ -38,7 +38,7 @@ impl Node {
         store: &dyn Store,
         call: impl FnOnce(&mut Engine, &mut Reservations, &mut PolicyDriver, NodeContext) -> T,
     ) -> T {
-        let context = NodeContext::new(now, store, &self.transport, &self.contacts);
+        let context = NodeContext::new(now, store, &self.transport, &self.peers.reachability);
         let result =
             call(&mut self.engine, &mut self.reservations, &mut self.policy_driver, context);
         self.run_reservation_actions(now.monotonic);
@@ -49,8 +49,13 @@ impl Node {
         while let Some(action) = self.reservations.poll_action() {
             match action {
                 ReservationAction::StartSearch(id, request) => {
-                    let peers = PeerView::new(now, &self.transport, &self.contacts);
-                    self.pathfinder.start_search(&peers, SearchSubject::Reservation(id), &request);
+                    let peers = PeerView::new(now, &self.transport, &self.peers.reachability);
+                    self.pathfinder.start_search(
+                        &peers,
+                        SearchSubject::Reservation(id),
+                        &request,
+                        Default::default(),
+                    );
                 }
                 ReservationAction::FinishSearch { id, route } => {
                     self.pathfinder.finish_search(
@@ -89,7 +94,7 @@ impl Node {
     ) {
         // The retry needs the refunded balance, whose own effect comes later.
         self.announce_channel(now, route[0]);
-        let peers = PeerView::new(now, &self.transport, &self.contacts);
+        let peers = PeerView::new(now, &self.transport, &self.peers.reachability);
         self.pathfinder.handle_attempt_failed(&peers, subject, (route, hop_index), cause);
     }
 
@@ -106,7 +111,7 @@ impl Node {
         let nodes = Vec::from_iter(action.get_route().iter().map(|hop| hop.node));
         let sources = KeySources { engine: &self.engine, routing: &self.pathfinder };
         let lacks_key = |node: &Address| {
-            self.control_sender.find_key(&self.transport, sources, *node).is_none()
+            self.peers.control_sender.find_key(&self.transport, sources, *node).is_none()
         };
         let (index, cause) =
             (nodes.iter().position(lacks_key).unwrap_or(0), ReleaseCause::Unreachable);
@@ -118,7 +123,7 @@ impl Node {
                 self.report_failed_route(now, subject, &nodes, index, cause)
             }
             RouterAction::Part(id, _, amount) => {
-                let peers = PeerView::new(now, &self.transport, &self.contacts);
+                let peers = PeerView::new(now, &self.transport, &self.peers.reachability);
                 self.pathfinder.handle_part_failed(&peers, id, (&nodes, amount), (index, cause));
             }
             _ => {}
@@ -130,14 +135,14 @@ impl Node {
         let sources = KeySources { engine: &self.engine, routing: &self.pathfinder };
         let (mut route, mut missing) = (Vec::new(), Vec::new());
         for hop in action.get_route() {
-            match self.control_sender.find_key(&self.transport, sources, hop.node) {
+            match self.peers.control_sender.find_key(&self.transport, sources, hop.node) {
                 Some(key) => route.push(RouteHop { key, fee: hop.fee }),
                 None => missing.push(hop.node),
             }
         }
         if !missing.is_empty() {
             let need = self.pathfinder.describe_key_need(instant, &action, missing);
-            if let Some(action) = self.control_sender.wait_for_keys(
+            if let Some(action) = self.peers.control_sender.wait_for_keys(
                 &mut self.transport,
                 sources,
                 instant,
@@ -167,19 +172,15 @@ impl Node {
             RouterAction::Part(id, _, amount) => {
                 self.start_attempt(now, store, id, &route, Some(amount))
             }
-            RouterAction::GiveUp(SearchSubject::Payment(id), reason) => {
-                self.handle_failed_search(now, store, id, reason)
+            RouterAction::GiveUp(subject, reason) => {
+                self.pathfinder.finish_search(instant, subject, None);
+                self.call_payments(now, store, |payments, wallet| {
+                    payments.dispatcher.handle_failed_search(wallet, subject, reason)
+                });
             }
             RouterAction::Quote(id, quote) => {
-                self.first_quotes.remove(&id);
-                self.outputs.push(Output::Reply { id, result: Ok(Response::Quote(Ok(quote))) })
-            }
-            RouterAction::GiveUp(subject @ SearchSubject::Quote(id), reason) => {
-                self.pathfinder.finish_search(instant, subject, None);
-                if !self.retry_quote(now, id, reason) {
-                    self.outputs
-                        .push(Output::Reply { id, result: Ok(Response::Quote(Err(reason))) })
-                }
+                self.payments.dispatcher.remove_payment(SearchSubject::Quote(id));
+                self.payments.quotes.handle_price(id, Ok(quote));
             }
             RouterAction::Attempt(SearchSubject::Quote(..), _) => {
                 unreachable!("a quote locks nothing")
@@ -187,7 +188,7 @@ impl Node {
             RouterAction::StoreTable(table) => {
                 let is_needed = |address| self.pathfinder.is_in_table(address);
                 let bytes =
-                    self.control_sender.get_directory().encode_with_table(&table, is_needed);
+                    self.peers.control_sender.get_directory().encode_with_table(&table, is_needed);
                 self.engine.store_routing_table(&bytes);
             }
             RouterAction::ExpediteResume { peer, is_urgent } => {
@@ -201,7 +202,8 @@ impl Node {
             }
             RouterAction::Send(outgoing) => self.send_control_message(instant, outgoing),
             RouterAction::Answer { alias, priority, payload, relays } => {
-                let keys = self.control_sender.list_public_keys(&self.transport, sources, &relays);
+                let keys =
+                    self.peers.control_sender.list_public_keys(&self.transport, sources, &relays);
                 let body = RoutingMessage { payload, keys };
                 self.send_control_message(
                     instant,
@@ -209,7 +211,8 @@ impl Node {
                 );
             }
             RouterAction::LearnRelays(source, relays) => {
-                let requests = self.control_sender.request_table_keys(&self.engine, source, relays);
+                let requests =
+                    self.peers.control_sender.request_table_keys(&self.engine, source, relays);
                 self.send_control_messages(instant, requests);
             }
         }
@@ -227,7 +230,7 @@ impl Node {
         let payment = self.engine.get_payment(store, id).ok().flatten();
         // A customer waits for the payment of an invoice.
         let is_urgent = payment.is_some_and(|it| it.order.invoice_id.is_some());
-        let context = NodeContext::new(now, store, &self.transport, &self.contacts);
+        let context = NodeContext::new(now, store, &self.transport, &self.peers.reachability);
         match part {
             Some(amount) => self.engine.start_part(context.as_engine_context(), id, route, amount),
             None => self.engine.start_attempt(context.as_engine_context(), id, route),

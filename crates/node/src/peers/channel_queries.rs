@@ -1,45 +1,57 @@
 //! A node that may lack a channel asks its neighbors, until the ledger has listed the channels (S9).
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant};
-
 use meshpay_protocol::Engine;
 
 use super::PeerView;
+use super::request_table::{Backoff, RequestEvent, RequestTable};
 
-const INTERVAL: Duration = Duration::from_secs(1);
-/// The queries to one neighbor per contact. A node without a channel does not answer.
-const MAX_QUERY_COUNT: u8 = 4;
+const BACKOFF: Backoff = Backoff::create_constant(Duration::from_secs(1));
+/// How long a neighbor is asked at each contact. A node without a channel does not answer.
+const QUERY_TIMEOUT: Duration = Duration::from_secs(4);
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct ChannelQueries {
-    next_at: Instant,
-    /// The queries to each current neighbor.
-    query_counts: BTreeMap<Address, u8>,
+    requests: RequestTable<Address, ()>,
+    /// Whether the node may lack a channel, as of the last poll.
+    is_needed: bool,
 }
 
 impl ChannelQueries {
-    pub fn get_next_deadline(&self, engine: &Engine, peers: PeerView) -> Option<Instant> {
-        let is_needed = engine.may_lack_channel() && peers.has_neighbor();
-        is_needed.then_some(self.next_at)
+    pub(super) fn new() -> Self {
+        Self { requests: RequestTable::new(BACKOFF), is_needed: false }
     }
 
-    pub fn send_due_queries(&mut self, engine: &mut Engine, peers: PeerView) {
-        let now = peers.now;
-        if self.get_next_deadline(engine, peers).is_none_or(|deadline| now < deadline) {
-            return;
+    pub(super) fn get_next_deadline(&self) -> Option<Instant> {
+        self.requests.get_next_deadline()
+    }
+
+    /// Asks `neighbor`, whose link has come up, unless it is being asked.
+    pub(super) fn add_neighbor(&mut self, now: Instant, neighbor: Address) {
+        if self.is_needed && self.requests.get_request(neighbor).is_none() {
+            self.requests.start_request(now, neighbor, (), now + QUERY_TIMEOUT);
         }
-        let old_counts = std::mem::take(&mut self.query_counts);
-        for neighbor in peers.iter_neighbors() {
-            let mut count = old_counts.get(&neighbor).copied().unwrap_or(0);
-            if count < MAX_QUERY_COUNT && engine.get_peer_session(neighbor).is_none() {
-                engine.query_channel(neighbor);
-                count += 1;
+    }
+
+    /// Returns a neighbor that is due a query. A session with `engine` is the response.
+    pub(super) fn poll_receiver(&mut self, engine: &Engine, peers: PeerView) -> Option<Address> {
+        if !std::mem::replace(&mut self.is_needed, engine.may_lack_channel()) && self.is_needed {
+            peers.iter_neighbors().for_each(|neighbor| self.add_neighbor(peers.now, neighbor));
+        }
+        loop {
+            let RequestEvent::Send { id: neighbor, .. } = self.requests.poll_event(peers.now)?
+            else {
+                continue;
+            };
+            if self.is_needed
+                && engine.get_peer_session(neighbor).is_none()
+                && peers.iter_neighbors().any(|it| it == neighbor)
+            {
+                return Some(neighbor);
             }
-            self.query_counts.insert(neighbor, count);
+            self.requests.finish_request(neighbor);
         }
-        self.next_at = now + INTERVAL;
     }
 }

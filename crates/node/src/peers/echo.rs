@@ -4,9 +4,7 @@ use meshpay_base::Address;
 use meshpay_protocol::{Amount, Context, Engine, InvoiceId, ReleaseCause, StoreError};
 use serde::{Deserialize, Serialize};
 
-use crate::transport::control::{
-    ControlBody, ControlKind, Disclosure, ExtendedKind, OutgoingControlMessage,
-};
+use crate::transport::control::{ControlBody, ControlKind, Disclosure, OutgoingControlMessage};
 use crate::transport::{Locator, Priority};
 
 /// The most addresses in each list of an [`EchoReply`].
@@ -14,7 +12,7 @@ const MAX_LISTED_PEER_COUNT: usize = 16;
 
 /// Asks the receiver of an echo request whether its invoice takes a new payment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct InvoiceQuery {
+pub(crate) struct InvoiceQuery {
     pub id: InvoiceId,
     pub amount: Amount,
     /// Differs between quotes, so that none takes the reply to an earlier one.
@@ -25,7 +23,7 @@ pub struct InvoiceQuery {
 pub(crate) struct EchoRequest(pub Option<InvoiceQuery>);
 
 impl ControlBody for EchoRequest {
-    const KIND: ControlKind = ControlKind::Extended(ExtendedKind::EchoRequest);
+    const KIND: ControlKind = ControlKind::EchoRequest;
 }
 
 impl EchoRequest {
@@ -53,7 +51,7 @@ pub(crate) struct EchoReply {
 }
 
 impl ControlBody for EchoReply {
-    const KIND: ControlKind = ControlKind::Extended(ExtendedKind::EchoReply);
+    const KIND: ControlKind = ControlKind::EchoReply;
 
     fn is_well_formed(&self) -> bool {
         self.voucher_waits.len().max(self.excluded_peers.len()) <= MAX_LISTED_PEER_COUNT

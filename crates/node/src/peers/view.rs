@@ -4,39 +4,66 @@ use std::time::Duration;
 
 use meshpay_base::{Address, Instant, NodeKind};
 use meshpay_mesh::{Locator, Mesh, PathEstimate as MeshEstimate};
-use meshpay_protocol::{Engine, ReservationId, ReservationView};
+use meshpay_protocol::{Engine, ReservationId};
 use meshpay_routing::{PathEstimate, Radio};
 
-use super::contacts::PeerProber;
+use super::echo::EchoReply;
+use super::reachability::{EchoState, EchoTarget, Reachability};
 use crate::transport::envelope::encode_locator;
-use crate::transport::{Transport, has_internet_link};
+use crate::transport::{Transport, has_direct_link, has_internet_link};
 
 /// What the mesh and the latest echo requests show of other nodes, at the instant `now`.
 #[derive(Clone, Copy)]
 pub(crate) struct PeerView<'a> {
     pub now: Instant,
     pub(super) mesh: &'a Mesh,
-    prober: &'a PeerProber,
+    reachability: &'a Reachability,
 }
 
 impl<'a> PeerView<'a> {
-    pub fn new(now: Instant, transport: &'a Transport, prober: &'a PeerProber) -> Self {
-        Self::from_mesh(now, transport.get_mesh(), prober)
+    pub fn new(now: Instant, transport: &'a Transport, reachability: &'a Reachability) -> Self {
+        Self::from_mesh(now, transport.get_mesh(), reachability)
     }
 
     /// Creates the view during a boot, before the transport exists.
-    pub fn from_mesh(now: Instant, mesh: &'a Mesh, prober: &'a PeerProber) -> Self {
-        Self { now, mesh, prober }
+    pub fn from_mesh(now: Instant, mesh: &'a Mesh, reachability: &'a Reachability) -> Self {
+        Self { now, mesh, reachability }
     }
 
-    /// Whether a message can reach `peer` without being carried.
+    /// Whether a message can reach `peer` without being carried, by the best evidence.
     pub fn is_in_reach(&self, peer: Address) -> bool {
-        self.prober.is_in_reach(self.mesh, self.now, peer)
+        match self.reachability.find_reach(self.now, EchoTarget::Node(peer)) {
+            Some(true) if self.has_neighbor() => true,
+            Some(_) => has_direct_link(self.mesh, self.now, peer),
+            None => self.has_mesh_path(peer),
+        }
+    }
+
+    /// Like [`Self::is_in_reach`], but unanswered echo requests do not count. Those say nothing of a
+    /// peer that has returned since, so they must not keep a payment from testing it again.
+    pub fn may_be_in_reach(&self, peer: Address) -> bool {
+        self.has_mesh_path(peer) || self.is_in_reach(peer)
     }
 
     /// Like [`Self::is_in_reach`], but false if neither an echo nor the mesh shows a path.
     pub fn has_live_path(&self, peer: Address) -> bool {
-        self.prober.has_live_path(self.mesh, self.now, peer)
+        self.is_in_reach(peer)
+            && (self.reachability.find_reach(self.now, EchoTarget::Node(peer)).is_some()
+                || self.mesh.estimate_path(self.now, peer, None) != MeshEstimate::Unknown)
+    }
+
+    fn has_mesh_path(&self, peer: Address) -> bool {
+        self.mesh.estimate_path(self.now, peer, None) != MeshEstimate::Unreachable
+    }
+
+    /// Returns what the answers and the requests from `since` on show of `target`.
+    pub fn get_echo_state(&self, target: EchoTarget, since: Instant) -> EchoState {
+        self.reachability.get_echo_state(self.now, target, since)
+    }
+
+    /// Returns the recent reply of `target`, if there is one.
+    pub fn get_echo_reply(&self, target: EchoTarget) -> Option<&'a EchoReply> {
+        self.reachability.get_reply(self.now, target)
     }
 
     pub fn has_internet_link(&self, peer: Address) -> bool {
@@ -76,7 +103,7 @@ impl<'a> PeerView<'a> {
 
     /// Whether an authenticated message of `peer` has arrived after `since`.
     pub fn is_heard_since(&self, peer: Address, since: Instant) -> bool {
-        self.prober.get_silence(self.now, peer).is_some_and(|silence| silence < self.now - since)
+        self.reachability.get_message_time(peer) > Some(since)
     }
 
     /// Returns the time since this boot's last message or report of `peer`.
@@ -84,17 +111,20 @@ impl<'a> PeerView<'a> {
         if self.has_internet_link(peer) {
             return Some(Duration::ZERO);
         }
-        self.get_contact_age(peer).into_iter().chain(self.prober.get_silence(self.now, peer)).min()
+        self.get_contact_age(peer)
+            .into_iter()
+            .chain(self.reachability.get_message_time(peer).map(|time| self.now - time))
+            .min()
     }
 
     /// Whether the answer to a recent echo request along the reservation `id` is overdue.
     pub fn is_path_unresponsive(&self, id: ReservationId) -> bool {
-        self.prober.is_path_unresponsive(self.now, id)
+        self.reachability.find_reach(self.now, EchoTarget::Path(id)) == Some(false)
     }
 
-    /// Whether the beneficiary of `view` has recently said that it takes no voucher on it yet.
-    pub fn is_suspended(&self, view: &ReservationView) -> bool {
-        self.prober.is_suspended(self.now, view)
+    /// Lists the last hops through which `payee` has recently said that it takes no voucher yet (V3).
+    pub fn list_suspended_hops(&self, payee: Address) -> &'a [Address] {
+        self.get_echo_reply(EchoTarget::Node(payee)).map_or(&[], |reply| &reply.voucher_waits)
     }
 
     fn convert_estimate(&self, destination: Address, estimate: MeshEstimate) -> PathEstimate {

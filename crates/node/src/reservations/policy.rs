@@ -18,6 +18,7 @@ mod restoration;
 mod tests;
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant, Timestamp};
@@ -334,16 +335,17 @@ impl ReservationPolicy {
         self.refill(&funds, advert.vendor, advert.typical_amount)
     }
 
-    /// Returns the reservations whose money raises `live_balance` to `needed`, of those for which
-    /// `is_releasable`, the closing ones first. If they all would not even raise it to `min_needed`,
-    /// the channels out of reach count too. If that is still too little, it returns none.
+    /// Returns the reservations whose money raises `live_balance` to the end of `needed_range`, of those
+    /// for which `is_releasable`, the closing ones first. If they all would not even raise it to the start
+    /// of that range, `total_balance` counts instead. If that is still too little, it returns none.
     pub fn plan_release(
         &self,
         funds: &Funds,
-        live_balance: Amount,
-        (min_needed, needed): (Amount, Amount),
+        [live_balance, total_balance]: [Amount; 2],
+        needed_range: RangeInclusive<Amount>,
         is_releasable: impl Fn(&ReservationView) -> bool,
     ) -> Vec<ReservationId> {
+        let (min_needed, needed) = needed_range.into_inner();
         if live_balance >= needed {
             return Vec::new();
         }
@@ -363,7 +365,7 @@ impl ReservationPolicy {
             }
             (expected >= min_needed).then_some(ids)
         };
-        select_ids(live_balance).or_else(|| select_ids(funds.balance)).unwrap_or_default()
+        select_ids(live_balance).or_else(|| select_ids(total_balance)).unwrap_or_default()
     }
 
     /// Returns the fee of each relay of the reservation `id`, if that has several relays.

@@ -13,21 +13,15 @@ use crate::api::Rejection;
 pub(crate) enum ControlKind {
     Routing,
     Probe,
-    Extended(ExtendedKind),
+    Tunnel,
     KeyRequest,
     Keys,
     PaidIdQuery,
     PaidIds,
-}
-
-/// The kinds that take two bytes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum ExtendedKind {
-    Advert,
-    Vendors,
-    Tunnel,
     EchoRequest,
     EchoReply,
+    Advert,
+    Vendors,
 }
 
 /// A component's own message type.

@@ -60,6 +60,13 @@ pub(crate) struct Delivery {
     is_replicated: bool,
 }
 
+impl Delivery {
+    /// Returns the authenticated sender, if the packet has come over a live path.
+    pub fn get_live_sender(&self) -> Option<Address> {
+        (!self.is_replicated && !matches!(self.sender, Sender::Unproven)).then_some(self.source)
+    }
+}
+
 /// Who has authenticated a payload.
 #[derive(Clone, Copy)]
 enum Sender {

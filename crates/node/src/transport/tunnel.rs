@@ -12,7 +12,7 @@ use meshpay_protocol::{Engine, FundingHop, Message, NodeKey, ReservationId};
 use serde::{Deserialize, Serialize};
 
 use super::control::{
-    ControlBody, ControlKind, ControlMessage, Disclosure, ExtendedKind, OutgoingControlMessage,
+    ControlBody, ControlKind, ControlMessage, Disclosure, OutgoingControlMessage,
 };
 use super::inbound::Content;
 use super::{Transport, has_internet_link};
@@ -33,7 +33,7 @@ struct TunnelPacket {
 }
 
 impl ControlBody for TunnelPacket {
-    const KIND: ControlKind = ControlKind::Extended(ExtendedKind::Tunnel);
+    const KIND: ControlKind = ControlKind::Tunnel;
 
     fn is_well_formed(&self) -> bool {
         self.payload.len() <= MAX_PAYLOAD_BYTES

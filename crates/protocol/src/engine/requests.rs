@@ -21,6 +21,7 @@ use crate::reservation::{ReservationId, ReservationOrder, ReservationView};
 use crate::state::Opening;
 use crate::store::{Key, Store, StoreError};
 use crate::terms::{InvoiceId, PaymentId};
+use crate::view::VoucherQuote;
 use crate::view::{ProposalView, Refusal};
 
 impl Engine {
@@ -90,20 +91,24 @@ impl Engine {
         roles.funder.request_voucher(scope, &roles.payer, id, max_fee)
     }
 
-    /// The fee of paying `amount` to `payee` with a voucher, if an open reservation covers it.
-    pub fn quote_voucher(&self, payee: NodeKey, amount: Amount) -> Option<Amount> {
-        self.roles.funder.quote_voucher(payee, amount)
+    /// Prices a voucher of `amount` for `payee`, if open reservations cover it for at most `max_fee`.
+    /// Those whose last relay is among `suspended_hops` do not count.
+    pub fn quote_voucher(
+        &self,
+        payee: NodeKey,
+        amount: Amount,
+        max_fee: Amount,
+        suspended_hops: &[Address],
+    ) -> Option<VoucherQuote> {
+        let (fee, last_relay) =
+            self.roles.funder.quote_voucher(payee, amount, max_fee, suspended_hops)?;
+        Some(VoucherQuote { fee, last_hop: last_relay.unwrap_or(self.services.identity.address()) })
     }
 
-    /// The node before `payee` on the reservation that would carry the offer of a voucher for `amount`.
-    pub fn find_voucher_last_hop(&self, payee: NodeKey, amount: Amount) -> Option<Address> {
-        let relay = self.roles.funder.find_voucher_last_relay(payee, amount)?;
-        Some(relay.unwrap_or(self.services.identity.address()))
-    }
-
-    /// The most that one voucher can pay `payee`, on its open reservations together (V16).
-    pub fn get_voucher_limit(&self, payee: NodeKey) -> Amount {
-        self.roles.funder.get_voucher_limit(payee)
+    /// The most that one voucher can pay `payee`, on its open reservations together (V16). Those whose
+    /// last relay is among `suspended_hops` do not count.
+    pub fn get_voucher_limit(&self, payee: NodeKey, suspended_hops: &[Address]) -> Amount {
+        self.roles.funder.get_voucher_limit(payee, suspended_hops)
     }
 
     /// The channel peers that this node must hear from in this boot, before the reservations that they

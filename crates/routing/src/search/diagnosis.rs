@@ -8,7 +8,7 @@ use super::failures::Failures;
 use super::flow::Flow;
 use super::plan::Plan;
 use super::step::{SearchContext, iter_hops};
-use crate::fees::sum_fees;
+use crate::fees::{Part, sum_fees};
 use crate::path::{BLOCKED, Hop};
 
 /// The reason why no own channel covers the amount now, if none does.
@@ -57,9 +57,16 @@ pub fn diagnose_routes(
         .or_else(|| find_blocked_hop(step, plan));
     match failed_hop {
         Some((hop, cause)) => step.describe_hop_failure(hop, cause),
-        None if plan.is_connected() => FailureReason::Timeout,
+        None if plan.is_connected() || awaits_payee(step, plan) => FailureReason::Timeout,
         None => FailureReason::NoRoute,
     }
+}
+
+/// Whether only the payee can name its channels, and the mesh cannot reach it now. That says nothing
+/// about its routes.
+pub fn awaits_payee(step: &SearchContext<'_>, plan: &Plan) -> bool {
+    plan.graph.find_vertex(step.order.payee).is_none()
+        && !step.radio.estimate_path(step.order.payee).may_be_live()
 }
 
 /// A hop into the payee, if a report or a release shows each of them short of the amount.
@@ -109,7 +116,11 @@ pub fn diagnose_shortfall(
         return FailureReason::InsufficientFunds { fee, balance, channel_balance: balance };
     }
     if !plan.is_connected() {
-        return FailureReason::NoRoute;
+        return if awaits_payee(step, plan) {
+            FailureReason::Timeout
+        } else {
+            FailureReason::NoRoute
+        };
     }
     let inbound = plan.iter_last_hops().map(|hop| flow.residual[hop.edge][hop.side]);
     let is_payee_full = inbound.sum::<Amount>() < missing && plan.has_all_last_hops();
@@ -125,7 +136,7 @@ pub fn diagnose_shortfall(
         .map_or(FailureReason::NoLiquidity, |(hop, cause)| step.describe_hop_failure(hop, cause))
 }
 
-/// The fees of spending every own channel, if they leave less than `missing` beside `flow`.
+/// The fee of `flow` with `missing` more, if the own channels cannot pay for that.
 fn find_unaffordable_fee(
     step: &SearchContext<'_>,
     plan: &Plan,
@@ -148,5 +159,12 @@ fn find_unaffordable_fee(
             return None;
         }
     }
-    Some(fee)
+    // `fee` is that of what the channels can deliver, which is less than the payment's amount.
+    let compute_added_fee = |part: &Part| {
+        let path = plan.find_route(&part.get_route());
+        let hops = plan.price_path(step, &path, part.amount.saturating_add(missing));
+        sum_fees(&hops).saturating_sub(sum_fees(&part.hops))
+    };
+    let added_fee = flow.parts.iter().map(compute_added_fee).min();
+    Some(added_fee.map_or(fee, |added_fee| flow.sum_fees().saturating_add(added_fee)))
 }

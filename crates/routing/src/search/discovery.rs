@@ -242,10 +242,12 @@ impl Discovery {
         let vertices = edges.flat_map(|&edge| graph.get_edge_vertices(&graph.get_edges()[edge]));
         let mut responders = Vec::new();
         for address in [payee].into_iter().chain(kiosk).chain(vertices.map(|it| it.address)) {
+            // The mesh remembers one failure for longer than a phone needs to publish its location.
+            let is_only_source = address == payee && graph.find_vertex(payee).is_none();
             if address != step.get_payer()
                 && !responders.contains(&address)
-                && plan.is_live(address)
-                && step.radio.estimate_path(address).may_be_live()
+                && (is_only_source
+                    || plan.is_live(address) && step.radio.estimate_path(address).may_be_live())
             {
                 responders.push(address);
             }

@@ -20,7 +20,8 @@ use meshpay_base::{Address, Instant};
 use meshpay_protocol::{Amount, FailureReason, ReleaseCause};
 
 use self::diagnosis::{
-    diagnose_open_attempts, diagnose_own_channels, diagnose_routes, find_full_payee_channel,
+    awaits_payee, diagnose_open_attempts, diagnose_own_channels, diagnose_routes,
+    find_full_payee_channel,
 };
 use self::failures::Failures;
 pub use self::flow::estimate_max_sendable;
@@ -100,6 +101,7 @@ impl Search {
             started_at: now,
             timeout: request.deadline - now,
             quote: QuoteOptions::default(),
+            is_quote: false,
         };
         let strategy = Strategy {
             knowledge: SearchCache::new(request.hints),
@@ -114,7 +116,9 @@ impl Search {
     /// Makes the search end with an [`Output::Quote`](crate::Output::Quote) instead of attempts.
     pub fn into_quote(mut self, options: QuoteOptions) -> Self {
         let purpose = if options.is_max { Purpose::MaxQuote } else { Purpose::Quote };
-        (self.order.quote, self.strategy.split) = (options, Some(Split::new(purpose, Vec::new())));
+        self.order.quote = options;
+        self.order.is_quote = true;
+        self.strategy.split = Some(Split::new(purpose, Vec::new()));
         self
     }
 
@@ -380,7 +384,7 @@ impl Strategy {
             return self.advance(step, max_edge_count);
         }
         let attempts = self.whole.get_attempts();
-        if attempts.get_open().is_empty() {
+        if attempts.get_open().is_empty() && !awaits_payee(step, &plan) {
             let idle_until = self.whole.get_idle_start() + self.get_idle_timeout(step);
             if step.now >= idle_until || attempts.is_exhausted() {
                 return Err(self.diagnose_failure(step, &plan));

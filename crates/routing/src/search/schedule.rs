@@ -63,6 +63,15 @@ impl Schedule {
         }
     }
 
+    /// The schedule of a quote. A client waits for it, but it may take all of `timeout` on slow links.
+    pub fn for_quote(timeout: Duration) -> Self {
+        Self {
+            give_up_delay: timeout,
+            idle_timeout: INTERACTIVE_DURATION.max(timeout / 3),
+            ..Self::new(INTERACTIVE_GIVE_UP_DELAY, Duration::ZERO, true)
+        }
+    }
+
     /// The delay before an attempt starts beside `open_attempt_count` others.
     pub fn get_hedge_delay(&self, open_attempt_count: usize) -> Duration {
         self.hedge_delay * if self.is_interactive { 1 } else { open_attempt_count.pow(2) as u32 }

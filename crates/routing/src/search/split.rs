@@ -147,7 +147,11 @@ impl Split {
             }
         }
         if is_silent {
-            return Err(diagnose_missing_reports(step, plan));
+            // On slow links a payment's lock outlasts the idle timeout, so a quote waits as long.
+            match diagnose_missing_reports(step, plan) {
+                FailureReason::Timeout if self.purpose != Purpose::Payment => {}
+                reason => return Err(reason),
+            }
         }
         if silence > ANSWER_TIMEOUT || !self.are_quoted_parts_usable(step, knowledge) {
             self.quoted_parts.clear();
@@ -332,6 +336,9 @@ impl Split {
                 return false;
             }
             FailureReason::NoRoute => step.schedule.idle_timeout,
+            FailureReason::Timeout if self.purpose != Purpose::Payment => {
+                step.schedule.give_up_delay
+            }
             _ if is_resuming || awaits_live_path || retry_at.is_some() => {
                 step.schedule.idle_timeout
             }
@@ -374,6 +381,8 @@ impl Split {
                     .filter_map(|hop| self.reported.get(hop))
                     .min()
                     .copied(),
+                has_untested_routes: self.silent_since.is_some()
+                    || compute_last_step_time(step) <= step.now,
             };
             self.has_quoted = true;
             step.shared.outputs.push_back(Output::Quote { search, quote });

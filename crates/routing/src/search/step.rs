@@ -28,11 +28,15 @@ pub struct Order {
     pub timeout: Duration,
     /// The default for a payment.
     pub quote: QuoteOptions,
+    pub is_quote: bool,
 }
 
 impl Order {
     pub fn get_schedule(&self, now: Instant) -> Schedule {
-        Schedule::new(self.timeout, now - self.started_at, self.is_invoice)
+        match self.is_quote {
+            true => Schedule::for_quote(self.timeout),
+            false => Schedule::new(self.timeout, now - self.started_at, self.is_invoice),
+        }
     }
 
     /// The hops into the payee that the invoice of a quote cannot use.

@@ -2,6 +2,7 @@
 
 mod attempts;
 mod balance_privacy;
+mod bare_addresses;
 mod congestion;
 mod costs;
 mod discovery;

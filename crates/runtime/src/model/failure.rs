@@ -75,6 +75,26 @@ impl Failure {
         reasons.iter().any(|reason| reason.as_str() == self.reason)
     }
 
+    /// Whether the failure is a missing answer. A node without a direct link can give none unless
+    /// messages are relayed.
+    pub(crate) fn may_need_relays(&self) -> bool {
+        self.reason == FailureReason::Timeout.as_str()
+            || self.reason == FailureReason::NoRoute.as_str() && self.party.is_none()
+    }
+
+    /// Names the setting that keeps this node from hearing any node without a direct link.
+    pub(crate) fn blame_relay_setting(&mut self) {
+        self.party = Some(FailureParty::Payer);
+        self.relay = None;
+        self.message =
+            "No route answered over this device's direct links, and `mesh.relay = false` in \
+                        its config.toml allows no others."
+                .into();
+        self.remedy =
+            "Remove that setting and restart the node, or pay while the payee is on and in range."
+                .into();
+    }
+
     /// Records that the payment's open locks hold `locked`, and says so in the message.
     pub fn set_locked_funds(&mut self, locked: Amount) {
         self.locked_cents = Some(locked.0);

@@ -41,6 +41,11 @@ pub struct Balance {
     pub unredeemed_cents: u64,
     /// What payers can still pay from their reservations at this node.
     pub reserved_by_payers_cents: u64,
+    /// The part of `reserved_by_payers_cents` that they cannot pay until a channel peer of this node has
+    /// answered since the node started.
+    #[serde(default)]
+    #[cfg_attr(feature = "uniffi", uniffi(default = 0))]
+    pub suspended_by_restart_cents: u64,
     /// Like `payable_cents`, without `releasable_cents`.
     pub max_sendable_cents: u64,
     /// The most that one payment can bring now, over the channels whose peers are in reach.
@@ -70,6 +75,7 @@ impl From<&api::Funds> for Balance {
             relayed_cents: funds.reserved.relayed.0,
             unredeemed_cents: funds.reserved.unredeemed.0,
             reserved_by_payers_cents: funds.reserved.receivable.0,
+            suspended_by_restart_cents: funds.reserved.suspended.0,
             max_sendable_cents: funds.max_sendable.0,
             max_receivable_cents: funds.max_receivable.0,
             account_cents: funds.account.0,

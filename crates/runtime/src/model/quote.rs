@@ -22,11 +22,16 @@ pub struct QuoteRequest {
     /// ones without a failure are paid. The node keeps the 32 latest batches until it restarts.
     #[cfg_attr(feature = "uniffi", uniffi(default))]
     pub batch_id: Option<u64>,
-    /// The time limit of the route search and the wait for the payee together. The search gets at least
-    /// 400 ms of it, even after that wait, and at most 8000.
+    /// The time limit of the route search and the wait for the payee together. The default is 14000.
+    /// The search gets at least 400 ms of it, even after that wait.
     #[cfg_attr(feature = "uniffi", uniffi(default))]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub search_timeout_ms: Option<u64>,
+}
+
+impl QuoteRequest {
+    /// The default of `search_timeout_ms`.
+    pub const DEFAULT_TIMEOUT: std::time::Duration = meshpay_node::api::DEFAULT_QUOTE_TIMEOUT;
 }
 
 /// What a payment would cost now. The payment itself may take other routes.
@@ -42,6 +47,11 @@ pub struct Quote {
     /// In a quote for the most that can be sent: the largest new reservation at that payee that
     /// relays with the default limits would take.
     pub reservable_cents: Option<u64>,
+    /// Whether some routes had not answered when the search ended. A longer `search_timeout_ms` may then
+    /// find a higher amount or a lower fee.
+    #[serde(default)]
+    #[cfg_attr(feature = "uniffi", uniffi(default = false))]
+    pub has_untested_routes: bool,
     /// Why the payment would fail. The other fields are then zero, except `fee_cents` if this node
     /// cannot afford the amount with that fee.
     pub failure: Option<Failure>,

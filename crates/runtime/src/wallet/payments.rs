@@ -15,6 +15,8 @@ use crate::model::{
 const MAX_NODE_WAIT: Duration = Duration::from_secs(10);
 /// How long a failure waits for its cause. It is within the least margin before a deadline.
 const CAUSE_TIMEOUT: Duration = Duration::from_millis(80);
+/// How old the echo reply that names a cause may be.
+const MAX_CAUSE_AGE: Duration = Duration::from_secs(10);
 const LOST_ID_MESSAGE: &str = "This id has not paid. Either this device restarted during the payment, or \
     it did not start it because the id may have failed in history that this wallet has lost.";
 const LOST_ID_REMEDY: &str =
@@ -122,24 +124,30 @@ impl Wallet {
         payee: NodeKey,
         amount: Amount,
     ) {
-        let (true, Ok(mut funds)) = (failure.may_be_shortage(), self.read_funds().await) else {
+        if !failure.may_be_shortage() {
+            return;
+        }
+        let Ok(Response::Info(mut info)) = self.handle.call_node(Request::GetInfo).await else {
             return;
         };
-        if funds
-            .peers
-            .iter()
-            .any(|peer| peer.key == payee && peer.takes_vouchers && peer.reserved_cents >= amount.0)
-        {
-            // Only the payee can say why it took no voucher.
-            let probe = self.probe_peers(
-                vec![payee.to_address()],
-                None,
-                Duration::from_secs(10),
-                Duration::ZERO,
-            );
-            tokio::time::timeout(CAUSE_TIMEOUT, probe).await.ok();
-            funds = self.read_funds().await.unwrap_or(funds);
+        if info.is_direct_only && failure.may_need_relays() {
+            return failure.blame_relay_setting();
         }
+        let may_take_voucher = |peer: &api::PeerFunds| {
+            peer.key == payee && peer.is_in_reach && !peer.is_suspended && peer.reserved >= amount
+        };
+        if info.funds.peers.iter().any(may_take_voucher) {
+            // Only the payee can say why it took no voucher.
+            let request = Request::ProbeFunds {
+                peer: Some(payee.to_address()),
+                max_age: MAX_CAUSE_AGE,
+                timeout: CAUSE_TIMEOUT,
+            };
+            if let Ok(Response::Info(probed)) = self.handle.call_node(request).await {
+                info = probed;
+            }
+        }
+        let funds = self.describe_funds(*info);
         failure.message.extend(funds.explain_shortage(payee, amount.0));
     }
 }

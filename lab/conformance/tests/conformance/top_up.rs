@@ -32,8 +32,10 @@ fn commit_both(world: &mut World) {
 fn payment_draws_on_two_reservations_without_a_channel_message() {
     let mut world = create_topped_up();
     let (engine, payee) = (world.get_engine(FUNDER), world.get_identity(BENEFICIARY).key());
-    assert_eq!(engine.get_voucher_limit(payee), Amount(15));
-    let fees = [4, 13, 16].map(|cents| engine.quote_voucher(payee, Amount(cents)));
+    assert_eq!(engine.get_voucher_limit(payee, &[]), Amount(15));
+    let fees = [4, 13, 16].map(|cents| {
+        engine.quote_voucher(payee, Amount(cents), Amount::MAX, &[]).map(|quote| quote.fee)
+    });
     assert_eq!(fees, [Some(Amount(0)), Some(Amount(1)), None]);
     save_voucher(&mut world, 13);
     assert_eq!(ENDS.map(|node| list_paid_cents(&world, node)), [[10, 3]; 2]);

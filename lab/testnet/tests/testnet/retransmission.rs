@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use meshpay_node::api::{Reachability, Request, Response};
+use meshpay_node::api::Request;
 use meshpay_protocol::ReservationPhase;
-use meshpay_protocol::text::Target;
-use meshpay_testnet::{Setup, TestNetwork, expect_response};
+
+use meshpay_testnet::{Setup, TestNetwork};
 
 const FUNDER: usize = 0;
 const KIOSK: usize = 1;
@@ -42,16 +42,11 @@ fn echo_request_of_a_quote_reaches_a_payee_in_a_new_network() {
     let misses_payee = |&seed: &u64| {
         let mut network = Setup { seed, ..Setup::create(6, &[[payer, 2], [2, payee]]) }.boot();
         network.advance_time(Duration::from_secs(1));
-        let Ok(Target::Address(address)) = network.get_address(payee).parse() else {
-            panic!("expected an address")
-        };
-        !(0..4).any(|_| {
-            let (key, locator) = (address.key, address.locator.clone());
-            let request = Request::ProbePayee { key, locator, query: None, max_age: Duration::MAX };
-            let answers = expect_response!(network, payer, request, Response::Reachability);
-            network.advance_time(Duration::from_secs(1));
-            answers == [Reachability::Confirmed(None)]
-        })
+        // Only the payee's echo reply can show that the invoice is cancelled.
+        let (id, invoice) = network.create_invoice(payee, 100);
+        network.send_request(payee, Request::CancelInvoice { id }).unwrap();
+        let result = network.request_quote(payer, &invoice, None, Some(Duration::from_secs(4)));
+        !result.is_err_and(|reason| reason.as_str() == "invalid_invoice")
     };
     let failed_seeds = Vec::from_iter((0..12).filter(misses_payee));
     assert!(failed_seeds.is_empty(), "no echo reply with the seeds {failed_seeds:?}");

@@ -14,9 +14,7 @@ use super::funds::take_percent;
 use crate::api::ReceivingRoom;
 use crate::fifo_map::FifoMap;
 use crate::transport::Priority;
-use crate::transport::control::{
-    ControlBody, ControlKind, Disclosure, ExtendedKind, OutgoingControlMessage,
-};
+use crate::transport::control::{ControlBody, ControlKind, Disclosure, OutgoingControlMessage};
 
 /// A node with fewer sales in about a day, and fewer reservations, is no vendor.
 const MIN_CUSTOMER_COUNT: u32 = 10;
@@ -74,7 +72,7 @@ impl SignedAdvert {
 }
 
 impl ControlBody for SignedAdvert {
-    const KIND: ControlKind = ControlKind::Extended(ExtendedKind::Advert);
+    const KIND: ControlKind = ControlKind::Advert;
 
     fn is_well_formed(&self) -> bool {
         self.advert.is_well_formed()

@@ -13,9 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Advert;
 use crate::transport::Priority;
-use crate::transport::control::{
-    ControlBody, ControlKind, Disclosure, ExtendedKind, OutgoingControlMessage,
-};
+use crate::transport::control::{ControlBody, ControlKind, Disclosure, OutgoingControlMessage};
 
 pub(crate) const MAX_LISTING_COUNT: usize = 24;
 /// How long changes wait to share a message.
@@ -56,7 +54,7 @@ impl VendorList {
 }
 
 impl ControlBody for VendorList {
-    const KIND: ControlKind = ControlKind::Extended(ExtendedKind::Vendors);
+    const KIND: ControlKind = ControlKind::Vendors;
 
     fn is_well_formed(&self) -> bool {
         self.0.len() <= MAX_LISTING_COUNT && self.0.iter().all(|it| it.advert.is_well_formed())

@@ -435,7 +435,7 @@ impl PolicyDriver {
         updates.into_iter().map(|(peer, listings)| VendorList(listings).address_to(peer)).collect()
     }
 
-    /// Closes the automatic reservations among `ids` for the payment `payment_id`. They are opened again
+    /// Closes the automatic reservations `ids` for the payment `payment_id`. They are opened again
     /// if that payment leaves their money.
     pub fn reclaim_reservations(
         &mut self,
@@ -443,10 +443,10 @@ impl PolicyDriver {
         reservations: &mut Reservations,
         context: NodeContext,
         payment_id: PaymentId,
-        mut ids: Vec<ReservationId>,
+        ids: Vec<ReservationId>,
     ) {
         let funds = measure_funds(engine, reservations, context.now);
-        ids.retain(|id| funds.iter_automatic().any(|view| view.id == *id));
+
         for view in funds.reservations.iter().filter(|view| ids.contains(&view.id)) {
             self.policy.add_restoration(payment_id, view);
         }

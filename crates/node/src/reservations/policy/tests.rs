@@ -454,8 +454,8 @@ fn payment_gets_back_the_least_valuable_reservations_that_it_needs() {
     let plan_release = |cents, fee| {
         wallet.policy.plan_release(
             &funds,
-            funds.balance,
-            (Amount(cents), Amount(cents + fee)),
+            [funds.balance; 2],
+            Amount(cents)..=Amount(cents + fee),
             |_| true,
         )
     };

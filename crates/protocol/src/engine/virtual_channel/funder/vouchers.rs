@@ -80,6 +80,15 @@ impl<'a> DrawPlan<'a> {
     }
 }
 
+/// The best fit for `amount`, and then each single reservation, since the best fit may have the dearest route.
+fn iter_plans<'a, Candidates: Iterator<Item = &'a Reservation>>(
+    iter_candidates: impl Fn() -> Candidates,
+    amount: Amount,
+) -> impl Iterator<Item = DrawPlan<'a>> {
+    let singles = iter_candidates().filter_map(move |it| DrawPlan::new([it].into_iter(), amount));
+    DrawPlan::new(iter_candidates(), amount).into_iter().chain(singles)
+}
+
 /// Separates one payee's reservations of format 2 from the later ones. Their conditions have other
 /// keys, so no voucher or receipt is valid for both.
 fn group_by_keys<'a>(
@@ -117,35 +126,46 @@ impl Funder {
     }
 
     /// The most that one voucher can pay `payee`.
-    pub fn get_voucher_limit(&self, payee: NodeKey) -> Amount {
-        let [clear, blinded] = group_by_keys(self.iter_usable(payee)).map(|mut group| {
-            group.sort_unstable_by_key(|it| Reverse(it.get_remainder()));
-            group.into_iter().take(MAX_DRAW_COUNT).map(Reservation::get_remainder).sum::<Amount>()
-        });
+    pub fn get_voucher_limit(&self, payee: NodeKey, suspended_hops: &[Address]) -> Amount {
+        let [clear, blinded] =
+            group_by_keys(self.iter_unsuspended(payee, suspended_hops)).map(|mut group| {
+                group.sort_unstable_by_key(|it| Reverse(it.get_remainder()));
+                group
+                    .into_iter()
+                    .take(MAX_DRAW_COUNT)
+                    .map(Reservation::get_remainder)
+                    .sum::<Amount>()
+            });
         clear.max(blinded)
     }
 
-    /// The fee of a voucher for `amount` to `payee`, if the reservations there cover it.
-    pub fn quote_voucher(&self, payee: NodeKey, amount: Amount) -> Option<Amount> {
-        DrawPlan::new(self.iter_usable(payee), amount).map(|plan| plan.compute_fee())
-    }
-
-    /// The last relay, if any, of the reservation that would carry the offer of a voucher for `amount`.
-    pub fn find_voucher_last_relay(
+    /// The fee of a voucher for `amount` to `payee`, and the last relay of the reservation that would
+    /// carry its offer.
+    pub fn quote_voucher(
         &self,
         payee: NodeKey,
         amount: Amount,
-    ) -> Option<Option<Address>> {
-        Some(DrawPlan::new(self.iter_usable(payee), amount)?.0.first()?.0.find_last_relay())
+        max_fee: Amount,
+        suspended_hops: &[Address],
+    ) -> Option<(Amount, Option<Address>)> {
+        let mut plans = iter_plans(|| self.iter_unsuspended(payee, suspended_hops), amount);
+        let plan = plans.find(|plan| plan.compute_fee() <= max_fee)?;
+        Some((plan.compute_fee(), plan.0.first()?.0.find_last_relay()))
+    }
+
+    fn iter_unsuspended(
+        &self,
+        payee: NodeKey,
+        suspended_hops: &[Address],
+    ) -> impl Iterator<Item = &Reservation> {
+        self.iter_usable(payee)
+            .filter(|it| it.find_last_relay().is_none_or(|relay| !suspended_hops.contains(&relay)))
     }
 
     /// The draws for `request`, with `only_idle` among the reservations that have no voucher under way.
     fn plan_draws(&self, request: &VoucherRequest, only_idle: bool) -> Option<DrawPlan<'_>> {
         let iter_candidates =
             || self.iter_usable(request.payee).filter(|it| !only_idle || self.is_idle(it));
-        // The best fit may have the dearest route.
-        let singles =
-            iter_candidates().filter_map(|it| DrawPlan::new([it].into_iter(), request.amount));
         // The payee defers every reservation of a last hop, and does not say which one of a voucher's.
         let is_deferred = |it: &&Reservation| {
             request.deferred_draws.iter().any(|keys| keys.contains(&it.get_key()))
@@ -157,8 +177,7 @@ impl Funder {
                 request.amount,
             )
         });
-        let plans = DrawPlan::new(iter_candidates(), request.amount).into_iter().chain(singles);
-        plans.chain(alternatives).find(|plan| {
+        iter_plans(iter_candidates, request.amount).chain(alternatives).find(|plan| {
             plan.compute_fee() <= request.max_fee
                 && !request.deferred_draws.iter().any(|keys| plan.includes_all(keys))
         })

@@ -1,0 +1,153 @@
+//! Carries out the actions of the payment components and of [`Peers`](crate::peers::Peers).
+
+use std::collections::BTreeSet;
+
+use meshpay_base::{Instant, Now};
+use meshpay_protocol::{ChannelView, Store};
+
+use super::Node;
+use crate::api::Response;
+use crate::api::io::{Output, RequestId};
+use crate::context::NodeContext;
+use crate::pathfinding::SearchSubject;
+use crate::payments::Payments;
+use crate::payments::dispatcher::DispatchAction;
+use crate::payments::planner::WalletView;
+use crate::payments::quotes::QuoteAction;
+use crate::peers::{PeerAction, PeerView};
+
+impl Node {
+    /// Runs `call`, and then the actions that it has queued in the dispatcher.
+    pub(super) fn call_payments<T>(
+        &mut self,
+        now: Now,
+        store: &dyn Store,
+        call: impl FnOnce(&mut Payments, &WalletView) -> T,
+    ) -> T {
+        let context = NodeContext::new(now, store, &self.transport, &self.peers.reachability);
+        let wallet = WalletView::new(
+            context,
+            self.key.to_address(),
+            &self.engine,
+            &self.pathfinder,
+            &self.policy_driver.policy,
+            &self.reservations,
+        );
+        let result = call(&mut self.payments, &wallet);
+        while let Some(action) = self.payments.dispatcher.poll_action() {
+            self.execute_dispatch_action(now, store, action);
+        }
+        result
+    }
+
+    /// Advances the payments and the quotes with their searches, until none can go on.
+    pub(super) fn run_payments(&mut self, now: Now, store: &dyn Store) {
+        loop {
+            while self.call_payments(now, store, |payments, wallet| {
+                payments.dispatcher.advance_payments(wallet)
+            }) {}
+            self.run_pathfinder(now, store);
+            let actions = self.call_payments(now, store, |payments, wallet| {
+                payments.quotes.advance_quotes(wallet)
+            });
+            if actions.is_empty() {
+                break;
+            }
+            for action in actions {
+                match action {
+                    QuoteAction::Dispatch(id, request, options) => {
+                        self.call_payments(now, store, |payments, wallet| {
+                            payments.dispatcher.start_quote(wallet, id, request, options)
+                        })
+                    }
+                    QuoteAction::Reply(id, result) => {
+                        self.outputs.push(Output::Reply { id, result: Ok(Response::Quote(result)) })
+                    }
+                }
+            }
+        }
+        let peers = PeerView::new(now.monotonic, &self.transport, &self.peers.reachability);
+        for id in self.payments.funds_probes.take_finished(peers) {
+            let result = Ok(Response::Info(Box::new(self.get_info(now, store))));
+            self.emit_when_durable(Output::Reply { id, result });
+        }
+    }
+
+    /// Sends the requests to other nodes that are due, and ends those that have expired.
+    pub(super) fn run_peer_requests(&mut self, now: Instant) {
+        while let Some(action) = self.peers.poll_action(&self.engine, &self.transport, now) {
+            match action {
+                PeerAction::Send(outgoing) => self.send_control_message(now, outgoing),
+                PeerAction::SendTo(key, outgoing) => {
+                    self.transport.send_control_message(&self.engine, now, &outgoing, &key)
+                }
+                PeerAction::SendPathEcho(id) => {
+                    self.transport.send_path_echo(&self.engine, now, id)
+                }
+                PeerAction::QueryChannel(neighbor) => self.engine.query_channel(neighbor),
+                PeerAction::ExpirePaidIdQuery(id) => {
+                    self.outputs.push(Output::Reply { id, result: Ok(Response::PaidIds(None)) })
+                }
+            }
+        }
+    }
+
+    /// Stops the work that only the disconnected clients of `ids` wait for.
+    pub(super) fn abandon_requests(&mut self, now: Instant, ids: &BTreeSet<RequestId>) {
+        self.payments.waiters.remove_requests(ids);
+        self.peers.paid_id_queries.cancel_queries(ids);
+        for &id in ids {
+            self.payments.funds_probes.remove_probe(id);
+            self.payments.quotes.remove_quote(id);
+            self.payments.dispatcher.remove_payment(SearchSubject::Quote(id));
+            self.pathfinder.finish_search(now, SearchSubject::Quote(id), None);
+        }
+    }
+
+    fn execute_dispatch_action(&mut self, now: Now, store: &dyn Store, action: DispatchAction) {
+        let instant = now.monotonic;
+        let peers = PeerView::new(instant, &self.transport, &self.peers.reachability);
+        match action {
+            DispatchAction::RequestVoucher { id, max_fee } => {
+                if !self.call_engine(now, store, |engine, context| {
+                    engine.request_voucher(context, id, max_fee)
+                }) {
+                    self.call_payments(now, store, |payments, wallet| {
+                        payments.dispatcher.handle_failed_voucher(wallet, id, None)
+                    });
+                }
+            }
+            DispatchAction::RequestEcho { target, since } => {
+                self.peers.request_echo(&self.transport, instant, target, since)
+            }
+            DispatchAction::Reclaim { id, reservations: ids } => {
+                self.call_reservations(now, store, |engine, reservations, driver, context| {
+                    driver.reclaim_reservations(engine, reservations, context, id, ids)
+                })
+            }
+            DispatchAction::RefreshChannels => {
+                for channel in self.engine.iter_channels().filter(ChannelView::is_usable) {
+                    self.pathfinder.update_channel(instant, channel.peer.to_address(), &channel);
+                }
+            }
+            DispatchAction::StartSearch { subject, request, options } => {
+                self.pathfinder.start_search(&peers, subject, &request, options)
+            }
+            DispatchAction::AssumeFunds { id, returned } => {
+                self.pathfinder.raise_quote_release(&peers, id, &returned)
+            }
+            DispatchAction::AbortParts(id) => {
+                self.call_engine(now, store, |engine, context| engine.abort_parts(context, id))
+            }
+            DispatchAction::FailPayment(id, reason) => {
+                self.call_engine(now, store, |engine, context| {
+                    engine.fail_payment(context, id, reason)
+                })
+            }
+            DispatchAction::FinishQuote(id, result) => {
+                self.payments.dispatcher.remove_payment(SearchSubject::Quote(id));
+                self.payments.quotes.handle_price(id, result);
+            }
+        }
+    }
+}

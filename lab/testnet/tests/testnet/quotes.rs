@@ -1,0 +1,146 @@
+//! A quote gives the verdict of its payment.
+
+use std::time::Duration;
+
+use meshpay_base::NodeKind;
+use meshpay_node::api::{Request, Response};
+use meshpay_protocol::{Amount, FailureReason, FeePolicy, PaymentStatus};
+use meshpay_testnet::{DEPOSIT_CENTS, DiskState, FEE_CENTS, LinkOptions, Setup, TestNetwork};
+
+const PAYER: usize = 0;
+
+fn set_delay(network: &mut TestNetwork, ends: [usize; 2], delay_ms: u64) {
+    network.set_link(
+        ends,
+        LinkOptions { delay: Duration::from_millis(delay_ms), ..LinkOptions::default() },
+    );
+}
+
+#[test]
+fn restarted_vendor_and_its_customer_count_only_the_reservation_that_has_resumed() {
+    let [kiosk_a, kiosk_b, vendor] = [1, 2, 3];
+    let channels = [[PAYER, kiosk_a], [kiosk_a, vendor], [kiosk_a, kiosk_b], [kiosk_b, vendor]];
+    let links = [&channels[..], &[[PAYER, vendor]]].concat();
+    let mut network = Setup { links, ..Setup::create(4, &channels) }.start();
+    // One payer gets a quarter of a relay's money, so the second reservation takes the longer path.
+    for cents in [2100, 2000] {
+        network.open_reservation(PAYER, vendor, cents);
+    }
+    network.advance_time(Duration::from_secs(10));
+    network.stop_node(kiosk_a);
+    network.restart_node(vendor, DiskState::Intact);
+    network.advance_time(Duration::from_secs(10));
+
+    let funds = network.get_info(vendor).funds;
+    assert_eq!([funds.reserved.receivable, funds.reserved.suspended], [4100, 2100].map(Amount));
+    let (key, funds) = (network.get_info(vendor).key, network.probe_funds(PAYER));
+    let peer = funds.peers.iter().find(|peer| peer.key == key).unwrap();
+    assert_eq!((peer.reserved, peer.is_suspended), (Amount(2000), false));
+    let (_, invoice) = network.create_invoice(vendor, 2050);
+    assert!(network.request_quote(PAYER, &invoice, None, None).is_err());
+    let (_, invoice) = network.create_invoice(vendor, 500);
+    assert!(network.request_quote(PAYER, &invoice, None, None).is_ok());
+    network.pay_invoice(PAYER, vendor, 500);
+}
+
+#[test]
+fn quote_waits_for_slow_links_as_long_as_its_timeout_allows() {
+    for (payee, timeout) in [(2, None), (3, Some(Duration::from_secs(60)))] {
+        let mut network = Setup::create_line(payee + 1).start();
+        let address = network.get_address(payee);
+        for node in 0..payee {
+            set_delay(&mut network, [node, node + 1], 2400);
+        }
+        network.advance_time(Duration::from_secs(10));
+        let result = network.request_quote(PAYER, &address, Some(100), timeout);
+        assert_eq!(result.map(|quote| quote.fee), Ok(Amount((payee as u64 - 1) * FEE_CENTS)));
+    }
+}
+
+#[test]
+fn quote_to_a_silent_payee_fails_by_its_timeout() {
+    let mut network = Setup::create_line(3).start();
+    network.open_reservation(PAYER, 2, 1000);
+    let address = network.get_address(2);
+    network.set_overloaded(2, true);
+    // A voucher covers the first amount, and the second needs a route.
+    for cents in [100, 2000] {
+        let (start, timeout) = (network.get_now().monotonic, Duration::from_secs(6));
+        let result = network.request_quote(PAYER, &address, Some(cents), Some(timeout));
+        assert_eq!(result.map_err(|reason| reason.as_str()), Err("timeout"));
+        assert!(network.get_now().monotonic - start <= timeout);
+    }
+}
+
+#[test]
+fn busy_vendor_answers_the_quotes_of_all_its_customers() {
+    const CUSTOMER_COUNT: usize = 30;
+    let [kiosk, vendor] = [CUSTOMER_COUNT, CUSTOMER_COUNT + 1];
+    let channels = Vec::from_iter((0..CUSTOMER_COUNT).chain([vendor]).map(|phone| [phone, kiosk]));
+    let mut setup = Setup { links: channels.clone(), ..Setup::create(vendor + 1, &channels) };
+    setup.configs[..CUSTOMER_COUNT].iter_mut().for_each(|config| config.kind = NodeKind::Phone);
+    let mut network = setup.start();
+    for customer in 0..CUSTOMER_COUNT {
+        network.open_reservation(customer, vendor, 100);
+    }
+    let (_, target) = network.create_invoice(vendor, 1);
+    // The timeout is too short for a repeat of the echo request.
+    let timeout = Some(Duration::from_millis(700));
+    let request = Request::Quote { target, amount: None, max_fee: None, batch_id: None, timeout };
+    for _ in 0..10 {
+        let ids = Vec::from_iter(
+            (0..CUSTOMER_COUNT).map(|it| network.start_request(it, request.clone())),
+        );
+        network.advance_time(Duration::from_millis(500));
+        for id in ids {
+            let reply = network.wait_for_reply(id);
+            assert!(matches!(reply, Ok(Response::Quote(Ok(_)))), "{reply:?}");
+        }
+    }
+}
+
+#[test]
+fn quote_of_all_funds_tells_a_full_payee_from_a_slow_route() {
+    let mut setup = Setup::create_line(3);
+    setup.channels[1].deposits = [Amount(2000); 2];
+    let mut network = setup.start();
+    let address = network.get_address(2);
+    let quote = network.request_quote(PAYER, &address, None, None).unwrap();
+    assert_eq!((quote.amount, quote.has_untested_routes), (Amount(2000), false));
+
+    let channels = [[0, 1], [1, 3], [0, 2], [2, 3]];
+    let mut network = Setup { links: channels.to_vec(), ..Setup::create(4, &channels) }.start();
+    let address = network.get_address(3);
+    for ends in [[0, 2], [2, 3]] {
+        set_delay(&mut network, ends, 2400);
+    }
+    for (timeout_s, route_count) in [(14, 1), (60, 2)] {
+        let timeout = Some(Duration::from_secs(timeout_s));
+        let quote = network.request_quote(PAYER, &address, None, timeout).unwrap();
+        assert_eq!(quote.amount, Amount(route_count * (DEPOSIT_CENTS - FEE_CENTS)));
+        assert_eq!(quote.has_untested_routes, route_count == 1);
+    }
+}
+
+#[test]
+fn refusal_names_the_proportional_fee_of_its_own_amount() {
+    let mut setup = Setup::create_line(3);
+    setup.configs[1].fees = FeePolicy { base_cents: 0, rate_ppm: 100_000 };
+    let mut network = setup.start();
+    let address = network.get_address(2);
+    // The channel covers each amount, but not its fee.
+    for cents in [9500, 9700, 9900] {
+        let mut request = network.build_pay_request(&address, Some(cents));
+        request.max_fee = Some(Amount(2000));
+        let status = network.send_payment(PAYER, request).status;
+        let PaymentStatus::Failed(reason, _) = status else { panic!("{status:?}") };
+        for reason in
+            [reason, network.request_quote(PAYER, &address, Some(cents), None).unwrap_err()]
+        {
+            assert!(
+                matches!(reason, FailureReason::InsufficientFunds { fee, .. } if fee == Amount(cents / 10)),
+                "{reason:?} for {cents} cents"
+            );
+        }
+    }
+}
