@@ -325,10 +325,10 @@ fn keep_town_running(args: UpArgs) -> Result<ExitCode> {
 /// Returns what a user needs to know to run wallet commands in the town.
 fn describe_town(cluster: &Cluster, scenario: &Scenario, first_home: &Path) -> String {
     let mut text = format!(
-        "The town is up; Ctrl-C ends it. The ledger is at 127.0.0.1:{}.\n\
+        "The town is up; Ctrl-C ends it. The ledger is at {}.\n\
          Nodes 0 to {} have a home each, as in:\n  meshpay balance --home {}\n\
          The storm and the radio contacts start in {}.",
-        cluster.get_ledger_port(),
+        cluster.format_ledger_addresses(),
         scenario.nodes.len().saturating_sub(1),
         first_home.display(),
         format_time(Time::from_us(Time(0).get_elapsed_us(cluster.get_time())))

@@ -54,7 +54,7 @@ async fn narrate_run(cluster: &mut Cluster, scenario: &Scenario) -> Result<ExitC
     let mut narrator = Narrator::new(scenario, identities.iter().map(|it| it.address()).collect());
     cluster.start_nodes().await?;
     print_line(format!(
-        "A ledger, a link emulator and {} nodes run, each as its own process.\n\
+        "Three ledger replicas, a link emulator and {} nodes run, each as its own process.\n\
          Channels: Lucia Reyes - harbour kiosk - market kiosk - Jonas - water vendor.\n\
          The fisher has a channel to the harbour kiosk, but is at sea.\n",
         identities.len()

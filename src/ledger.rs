@@ -2,23 +2,22 @@
 
 mod accounts;
 mod exit_code;
+mod local_cluster;
+mod replicas;
 mod roster;
+mod serve;
 mod transactions;
 
-use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use meshpay_base::Timestamp;
 use meshpay_ledger::Client;
-use meshpay_ledger_server::{Server, ServerConfig, key_file};
+use meshpay_ledger_server::key_file;
 use meshpay_protocol::Identity;
-use serde_json::json;
 
-use crate::console::{print_diagnostic, print_line};
+use crate::console::print_line;
 
 const DEFAULT_ADDRESS: &str = "127.0.0.1:7400";
-const MIN_REPORTED_LEAD_S: u64 = 30;
 
 /// Run the ledger, which opens and closes channels, or manage its accounts
 #[derive(clap::Args)]
@@ -29,8 +28,16 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Run the ledger; prints its address and key as one line of JSON when it is ready
-    Serve(ServeArgs),
+    /// Run the ledger, or one of its replicas; prints its address and key as one line of JSON when it is ready
+    Serve(serve::ServeArgs),
+    /// Run three or five replicas on this machine; prints their addresses and key as one line of JSON
+    ServeAll(local_cluster::ServeAllArgs),
+    /// Show each replica's role and lag; exits with 5 without a leader, and with 1 if a replica is missing
+    Status(replicas::StatusArgs),
+    /// Grow the ledger to three or five replicas, or replace some, while it serves
+    SetReplicas(replicas::SetReplicasArgs),
+    /// Write a consistent copy of the running ledger into a new directory
+    Backup(replicas::BackupArgs),
     /// Credit an account with new money
     Fund(transactions::FundArgs),
     /// Record that an account's holder was paid outside the system
@@ -48,33 +55,11 @@ enum Command {
 }
 
 #[derive(clap::Args)]
-struct ServeArgs {
-    /// Directory of the key and the database; created with a new key if it has neither
-    #[arg(long = "data-dir", value_name = "DIR")]
-    data_directory: PathBuf,
-    /// TCP address to listen on; port 0 selects a free port
-    #[arg(long, default_value = DEFAULT_ADDRESS)]
-    listen: SocketAddr,
-    /// Let the operator advance the clock and make the ledger unreachable (for experiments)
-    #[arg(long)]
-    test_controls: bool,
-    /// Start even if the system clock is more than 7 days after the stored time
-    #[arg(long)]
-    accept_clock_jump: bool,
-    /// Start on an old database and give up its missing changes; the ledger's error names the value
-    #[arg(long, value_name = "NUMBER@TIME")]
-    accept_lost_revision: Option<meshpay_ledger_server::RevisionLoss>,
-    /// Accept a directory that was copied or restored before this Unix time; a withdrawal's or a node's error names it
-    #[arg(long, value_name = "TIME")]
-    accept_restore: Option<u64>,
-}
-
-#[derive(clap::Args)]
 struct OperatorArgs {
     /// Directory that holds ledger.key
     #[arg(long = "data-dir", value_name = "DIR")]
     data_directory: PathBuf,
-    /// Address of the running ledger [default: port 7400 of this machine]
+    /// Addresses of the ledger's replicas, separated by commas [default: port 7400 of this machine]
     #[arg(long, value_name = "HOST:PORT")]
     ledger: Option<String>,
 }
@@ -91,10 +76,18 @@ impl OperatorArgs {
 
 /// Runs the subcommand.
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let mut builder = match args.command {
+        Command::Serve(_) => serve::create_runtime_builder(),
+        _ => tokio::runtime::Builder::new_current_thread(),
+    };
+    let runtime = builder.enable_all().build()?;
     let result = runtime.block_on(async {
         match args.command {
-            Command::Serve(args) => serve_ledger(args).await,
+            Command::Serve(args) => serve::serve_replica(args).await,
+            Command::ServeAll(args) => local_cluster::serve_all(args).await,
+            Command::Status(args) => replicas::print_status(args).await,
+            Command::SetReplicas(args) => replicas::set_replicas(args).await,
+            Command::Backup(args) => replicas::create_backup(args).await,
             Command::Fund(args) => transactions::fund_account(args).await,
             Command::Withdraw(args) => transactions::withdraw_funds(args).await,
             Command::Correct(args) => transactions::correct_account(args).await,
@@ -105,33 +98,6 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
     });
     Ok(result.unwrap_or_else(|error| exit_code::report_error(&error)))
-}
-
-async fn serve_ledger(args: ServeArgs) -> anyhow::Result<ExitCode> {
-    let config = ServerConfig {
-        data_directory: args.data_directory,
-        listen_address: args.listen,
-        has_test_controls: args.test_controls,
-        accepts_clock_jump: args.accept_clock_jump,
-        accepted_lost_revision: args.accept_lost_revision,
-        accepted_restore_time: args.accept_restore.map(Timestamp),
-    };
-    let directory = config.data_directory.display().to_string();
-    let server = Server::bind(config).await?;
-    if server.is_new() {
-        print_diagnostic(format!(
-            "Created a new, empty ledger in {directory}. No existing wallet uses its key."
-        ));
-    }
-    if let lead_s @ MIN_REPORTED_LEAD_S.. = server.get_clock_lead().as_secs() {
-        print_diagnostic(format!(
-            "warning: the stored time is {lead_s} s after the system clock. The ledger's time never \
-             goes back, so it runs at half speed until they agree. Check the system clock."
-        ));
-    }
-    print_line(json!({ "address": server.get_address(), "key": server.get_key() }))?;
-    server.run().await?;
-    Ok(ExitCode::SUCCESS)
 }
 
 async fn print_audit(args: OperatorArgs) -> anyhow::Result<ExitCode> {

@@ -105,7 +105,12 @@ pub async fn set_up_town(args: SetupArgs) -> anyhow::Result<ExitCode> {
         None if new_count > 0 => find_ledger_address(&operator).await?.to_string(),
         _ => args.operator.get_address().to_owned(),
     };
-    let ledger = Some(ledger.parse().context("--ledger goes into each config.toml")?);
+    let ledger = Some(
+        ledger
+            .parse()
+            .map_err(anyhow::Error::msg)
+            .context("--ledger goes into each config.toml")?,
+    );
     print_line(format!("It creates {new_money} of new money."))?;
     if args.dry_run {
         return Ok(ExitCode::SUCCESS);

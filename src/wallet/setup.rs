@@ -12,8 +12,8 @@ use meshpay_protocol::{Identity, NodeKey};
 use meshpay_runtime::link::Endpoint;
 use meshpay_runtime::model::get_variant_name;
 use meshpay_runtime::{
-    Config, Home, PhraseError, Seed, decode_recovery_phrase, encode_recovery_phrase,
-    has_other_owner, read_channel_list,
+    Config, Home, LedgerAddresses, PhraseError, Seed, decode_recovery_phrase,
+    encode_recovery_phrase, has_other_owner, read_channel_list,
 };
 use rustix::termios::{QueueSelector, tcflush};
 use serde_json::json;
@@ -34,9 +34,9 @@ pub struct InitArgs {
     /// Make the node a kiosk: a stationary device that phones are addressed through
     #[arg(long)]
     kiosk: bool,
-    /// The ledger's address, for opening and closing channels
-    #[arg(long, value_name = "IP:PORT", value_parser = parse_socket_address)]
-    ledger: Option<SocketAddr>,
+    /// The addresses of the ledger's replicas, separated by commas, for opening and closing channels
+    #[arg(long, value_name = "HOST:PORT")]
+    ledger: Option<LedgerAddresses>,
     /// The ledger's public key [default: the key of the first ledger that has the account]
     #[arg(long, value_name = "HEX")]
     ledger_key: Option<NodeKey>,
@@ -141,7 +141,7 @@ pub(super) async fn restore_wallet(
         "pass --ledger IP:PORT: a wallet that never visits the ledger cannot contest a close, and can \
          lose money. Other wallets have the address in config.toml. To set it later, pass --no-ledger"
     );
-    let kind = match (find_listed_kind(&list, key), args.settings.ledger) {
+    let kind = match (find_listed_kind(&list, key), &args.settings.ledger) {
         _ if args.settings.kiosk => Some(NodeKind::Kiosk),
         _ if args.phone => Some(NodeKind::Phone),
         (None, Some(ledger)) => fetch_certified_kind(ledger, &seed).await,
@@ -179,7 +179,7 @@ fn find_listed_kind(list: &ChannelList, key: NodeKey) -> Option<NodeKind> {
 }
 
 /// Asks the ledger for the wallet's kind in its newest channel, by a sync without actions.
-async fn fetch_certified_kind(ledger: SocketAddr, seed: &Seed) -> Option<NodeKind> {
+async fn fetch_certified_kind(ledger: &LedgerAddresses, seed: &Seed) -> Option<NodeKind> {
     let identity = Identity::from_seed(seed);
     let sync_request =
         Signed::sign(&identity, SyncRequest::new(SyncNonce(rand::random()), Vec::new()));

@@ -111,7 +111,7 @@ impl Node {
         } else {
             command.arg(format!("--{}", meshpay_runtime::model::get_variant_name(config.kind)));
         }
-        command.arg(format!("--ledger={}", config.ledger.unwrap()));
+        command.arg(format!("--ledger={}", config.ledger.as_ref().unwrap()));
         read_output(command.stdin(File::open(self.get_backup_path("phrase")).unwrap())).unwrap();
         self.home.write_config(&config).unwrap();
     }

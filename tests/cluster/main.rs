@@ -161,7 +161,11 @@ fn drain_connects_the_ends_of_a_failed_payment_whose_lock_is_open() {
 fn start_run_with_frozen_node(town: &Town) -> Runner {
     let runner = town.start_command(RUN);
     wait_until("node 2 is frozen", || town.list_processes("homes/2").into_iter().any(is_stopped));
-    assert_eq!(town.list_processes("").len(), 8, "the runner, ledger, emulator and five nodes");
+    assert_eq!(
+        town.list_processes("").len(),
+        11,
+        "the runner, the ledger's launcher and three replicas, the emulator and five nodes"
+    );
     runner
 }
 

@@ -2,14 +2,16 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::mpsc::Sender;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::sync::{Notify, Semaphore, SemaphorePermit, oneshot};
+use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use tokio::time::{sleep, timeout};
 
-use super::worker::{Job, encode_response};
+use crate::peer::channel::{Channel, MARKER};
+use crate::peer::handler::PeerConnection;
+use crate::replica::Replica;
+use crate::request::encode_response;
 use meshpay_ledger::RequestError;
 use meshpay_ledger::limits::{
     CHUNK_BYTES, MAX_BUFFERED_BYTES, MAX_REQUEST_BYTES, OVERLOAD_TRANSFER_TIMEOUT, TRANSFER_BYTES,
@@ -61,20 +63,31 @@ impl Resources {
     }
 }
 
-/// Serves `stream`. An error only means that the client is gone or too slow, or that the server is
-/// overloaded or stopping.
+/// Serves a client's `stream`, or returns it if it comes from a holder of the ledger's key. An error
+/// only means that the other end is gone or too slow, or that the server is overloaded.
 pub(super) async fn serve(
-    mut stream: TcpStream,
-    jobs: Sender<Job>,
+    stream: TcpStream,
+    replica: Arc<Replica>,
     resources: Arc<Resources>,
+) -> io::Result<Option<PeerConnection>> {
+    let mut first_byte = [0];
+    resources.await_transfer(stream.peek(&mut first_byte)).await?;
+    if first_byte != [MARKER] {
+        return serve_client(stream, &replica, &resources).await.map(|()| None);
+    }
+    let (channel, source_id, hello) =
+        resources.await_transfer(Channel::accept(stream, &replica.identity)).await?;
+    Ok(Some(PeerConnection { channel, source_id, hello }))
+}
+
+async fn serve_client(
+    mut stream: TcpStream,
+    replica: &Arc<Replica>,
+    resources: &Resources,
 ) -> io::Result<()> {
     let mut permits = Vec::new();
-    let response = match read_request(&mut stream, &resources, &mut permits).await? {
-        Ok(request) => {
-            let (responder, response) = oneshot::channel();
-            jobs.send(Job { request, responder }).map_err(|_| io::ErrorKind::BrokenPipe)?;
-            response.await.map_err(io::Error::other)?
-        }
+    let response = match read_request(&mut stream, resources, &mut permits).await? {
+        Ok(request) => replica.answer_request(request).await,
         Err(error) => encode_response(&Err(error)),
     };
     permits.clear();

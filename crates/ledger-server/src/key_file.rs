@@ -55,23 +55,28 @@ pub(crate) fn publish(data_directory: &Path) -> Result<(), KeyFileError> {
 
 /// Reads the key file in `data_directory`.
 pub fn load(data_directory: &Path) -> Result<Identity, KeyFileError> {
-    let path = data_directory.join(FILE_NAME);
+    read_seed(&data_directory.join(FILE_NAME)).map(|seed| Identity::from_seed(&seed))
+}
+
+/// Reads the seed in the key file at `path`.
+pub(crate) fn read_seed(path: &Path) -> Result<[u8; 32], KeyFileError> {
+    let directory = path.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(Path::new("."));
     let read = || {
-        let text = std::fs::read_to_string(&path)?;
+        let text = std::fs::read_to_string(path)?;
         let mut seed = [0; 32];
         let digits = text.trim_end().strip_prefix(PREFIX).unwrap_or_default();
         hex::decode_to_slice(digits, &mut seed).map_err(|_| {
             let message = format!("expected `{PREFIX}` and 64 hexadecimal digits");
             io::Error::new(io::ErrorKind::InvalidData, message)
         })?;
-        let modes = [path.metadata()?.mode(), data_directory.metadata()?.mode()];
+        let modes = [path.metadata()?.mode(), directory.metadata()?.mode()];
         if modes.iter().all(|mode| mode & ACCESSIBLE_BY_OTHERS != 0) {
             return Err(io::Error::other(format!(
                 "the key has mode {:03o}, so other users can access it; run `chmod 600` on it",
                 modes[0] & 0o777
             )));
         }
-        Ok(Identity::from_seed(&seed))
+        Ok(seed)
     };
-    read().map_err(|cause| KeyFileError { path, cause })
+    read().map_err(|cause| KeyFileError { path: path.to_owned(), cause })
 }

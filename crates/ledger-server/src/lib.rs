@@ -1,15 +1,26 @@
-//! The ledger process: a TCP listener in front of one thread that applies and commits requests.
+//! The ledger's server: one replica of a cluster of one, three or five.
+//!
+//! A listener takes requests from clients and from the other replicas. The leader's worker executes the
+//! clients' requests in batches, and Raft replicates the changed records before any answer leaves.
 
+pub mod admin;
 mod clock;
 mod connection;
-mod copy_marker_file;
 mod creation;
-mod database;
 pub mod key_file;
+pub mod limits;
+mod metrics;
+mod money_log;
+mod peer;
+mod raft_types;
+mod replica;
+mod request;
 mod revision_file;
 mod scheduler;
+mod storage;
 mod worker;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -24,7 +35,11 @@ use tokio::net::{TcpListener, TcpSocket};
 use tokio::task::JoinSet;
 
 use self::key_file::KeyFileError;
-use self::worker::Worker;
+use self::peer::handler::serve_peer;
+pub use self::peer::messages::{ReplicaStatus, Role};
+pub use self::raft_types::ReplicaId;
+use self::replica::Replica;
+use self::storage::Storage;
 use meshpay_ledger::limits::{MAX_CONNECTION_COUNT, OVERLOAD_TRANSFER_TIMEOUT};
 
 /// Every node of a town may connect at once when the internet returns.
@@ -48,6 +63,30 @@ pub struct ServerConfig {
     pub accepted_lost_revision: Option<RevisionLoss>,
     /// The operator accepts a restore up to this time, and the loss of changes that no revision shows.
     pub accepted_restore_time: Option<Timestamp>,
+    /// Makes the server a member of a cluster: it never creates a ledger, and never serves alone. An
+    /// empty `data_directory` gets the key in this file.
+    pub join_key_file: Option<PathBuf>,
+    /// Replicas that are switched off for ever, so that a boot does not wait for them.
+    pub excluded_replicas: BTreeSet<ReplicaId>,
+    /// Where `GET /metrics` is served.
+    pub metrics_address: Option<SocketAddr>,
+}
+
+impl ServerConfig {
+    /// The settings without any option.
+    pub fn new(data_directory: PathBuf, listen_address: SocketAddr) -> Self {
+        Self {
+            data_directory,
+            listen_address,
+            has_test_controls: false,
+            accepts_clock_jump: false,
+            accepted_lost_revision: None,
+            accepted_restore_time: None,
+            join_key_file: None,
+            excluded_replicas: BTreeSet::new(),
+            metrics_address: None,
+        }
+    }
 }
 
 /// A missing revision, and the time at which the ledger reported it. A later restore can lack the same
@@ -128,13 +167,22 @@ pub enum ServerError {
     /// The socket cannot be bound.
     #[error("cannot listen on {address}: {cause}")]
     Listen { address: SocketAddr, cause: io::Error },
+    /// The key of [`ServerConfig::join_key_file`] is not the directory's.
+    #[error("the directory holds ledger key {stored}, but --join names ledger key {joined}")]
+    ForeignCluster { stored: NodeKey, joined: NodeKey },
+    /// Raft has stopped, or the replica no longer belongs to its cluster.
+    #[error("{0}")]
+    Replication(io::Error),
 }
 
-/// A durable ledger that answers only after the state behind the answer is on disk.
+/// One replica. It answers only after the state behind the answer is on the disks of a majority.
 pub struct Server {
     listener: TcpListener,
     address: SocketAddr,
-    worker: Worker,
+    metrics_listener: Option<(TcpListener, SocketAddr)>,
+    replica: Arc<Replica>,
+    /// Holds the task of [`Replica::run`].
+    replica_task: JoinSet<ServerError>,
     is_new: bool,
 }
 
@@ -145,14 +193,35 @@ impl Server {
         Ok(key_file::load(data_directory)?)
     }
 
-    /// Creates or loads the ledger, which blocks the calling thread, and binds the socket.
+    /// Creates or loads the replica, which blocks the calling thread, and binds the sockets. A single
+    /// replica is ready to serve on return. A member of a cluster first needs [`run`](Self::run).
     pub async fn bind(config: ServerConfig) -> Result<Self, ServerError> {
-        let is_new = creation::create_if_missing(&config.data_directory, &rand::random())?;
-        let worker = Worker::load(&config)?;
-        let address = config.listen_address;
-        let (listener, address) =
-            bind_listener(address).map_err(|cause| ServerError::Listen { address, cause })?;
-        Ok(Self { listener, address, worker, is_new })
+        let directory = &config.data_directory;
+        let is_new = match &config.join_key_file {
+            Some(path) => creation::create_member_if_missing(directory, path).map(|()| false)?,
+            None => creation::create_if_missing(directory, &rand::random())?,
+        };
+        let identity = key_file::load(directory)?;
+        let storage = Storage::open(directory, identity.key())?;
+        let bind = |address| {
+            bind_listener(address).map_err(|cause| ServerError::Listen { address, cause })
+        };
+        let (listener, address) = bind(config.listen_address)?;
+        let metrics_listener = config.metrics_address.map(bind).transpose()?;
+        let replica = Arc::new(Replica::new(config, identity, storage));
+        let replica_task = JoinSet::from_iter([replica.clone().run()]);
+        let mut server =
+            Self { listener, address, metrics_listener, replica, replica_task, is_new };
+        if server.replica.is_single() && server.replica.config.join_key_file.is_none() {
+            tokio::select! {
+                () = server.replica.wait_until_leading() => {}
+                error = wait_for_failure(&mut server.replica_task) => {
+                    server.replica.stop().await;
+                    return Err(error);
+                }
+            }
+        }
+        Ok(server)
     }
 
     /// Whether [`bind`](Self::bind) created the ledger.
@@ -160,45 +229,50 @@ impl Server {
         self.is_new
     }
 
-    /// How far the ledger's time is ahead of the system clock. It loses that lead at half speed.
-    pub fn get_clock_lead(&self) -> Duration {
-        self.worker.get_clock_lead()
-    }
-
     /// The address of the socket.
     pub fn get_address(&self) -> SocketAddr {
         self.address
     }
 
-    /// The key that signs certificates and account views.
-    pub fn get_key(&self) -> NodeKey {
-        self.worker.get_key()
+    /// The address of the metrics' socket.
+    pub fn get_metrics_address(&self) -> Option<SocketAddr> {
+        self.metrics_listener.as_ref().map(|(_, address)| *address)
     }
 
-    /// Serves until a commit fails or the future is dropped.
+    /// The key that signs certificates and account views.
+    pub fn get_key(&self) -> NodeKey {
+        self.replica.identity.key()
+    }
+
+    /// Serves until the replica fails or the future is dropped.
     pub async fn run(self) -> Result<(), ServerError> {
         self.run_until(std::future::pending()).await
     }
 
-    /// Serves until a commit fails or `shutdown` completes. The database is closed on return.
-    pub async fn run_until(self, shutdown: impl Future<Output = ()>) -> Result<(), ServerError> {
-        // Each connection has at most one job in the queue.
-        let (jobs, queue) = std::sync::mpsc::channel();
-        let mut worker = tokio::task::spawn_blocking(move || self.worker.run(&queue));
+    /// Serves until the replica fails or `shutdown` completes. The database is closed on return.
+    pub async fn run_until(
+        mut self,
+        shutdown: impl Future<Output = ()>,
+    ) -> Result<(), ServerError> {
         let resources = Arc::new(connection::Resources::new());
         let mut eviction_timer = tokio::time::interval(OVERLOAD_TRANSFER_TIMEOUT / 10);
         eviction_timer.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-        let mut connections = JoinSet::new();
+        // Only `connections` counts against the limit, so clients cannot displace a connected replica.
+        let (mut connections, mut services) = (JoinSet::new(), JoinSet::new());
+        if let Some((listener, _)) = self.metrics_listener.take() {
+            services.spawn(metrics::serve_metrics(listener, self.replica.clone()));
+        }
         tokio::pin!(shutdown);
         let result = loop {
             tokio::select! {
-                result = &mut worker => break result,
-                () = &mut shutdown => {
-                    connections.shutdown().await;
-                    drop(jobs);
-                    break worker.await;
+                error = wait_for_failure(&mut self.replica_task) => break Err(error),
+                () = &mut shutdown => break Ok(()),
+                Some(result) = connections.join_next() => {
+                    if let Ok(Ok(Some(connection))) = result {
+                        services.spawn(serve_peer(connection, self.replica.clone()));
+                    }
                 }
-                Some(_) = connections.join_next() => {}
+                Some(_) = services.join_next() => {}
                 _ = eviction_timer.tick(), if connections.len() >= MAX_CONNECTION_COUNT => {
                     resources.evict_stalled_connections();
                 }
@@ -207,12 +281,25 @@ impl Server {
                         tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
                         continue;
                     };
-                    connections.spawn(connection::serve(stream, jobs.clone(), resources.clone()));
+                    connections.spawn(connection::serve(stream, self.replica.clone(), resources.clone()));
                 }
             }
         };
-        result.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+        tokio::join!(connections.shutdown(), services.shutdown(), self.replica_task.shutdown());
+        self.replica.stop().await;
+        result
     }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        self.replica.take_session();
+    }
+}
+
+async fn wait_for_failure(replica_task: &mut JoinSet<ServerError>) -> ServerError {
+    let result = replica_task.join_next().await.expect("the replica's task is joined once");
+    result.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
 }
 
 fn bind_listener(address: SocketAddr) -> io::Result<(TcpListener, SocketAddr)> {

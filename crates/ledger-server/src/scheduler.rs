@@ -1,48 +1,54 @@
-//! Shares the worker's time equally among size classes of requests (start-time fair queuing). A
-//! request's cost grows with its size, so a backlog of large ones cannot starve a small one.
+//! Shares the worker's time equally among queues (start-time fair queuing). Each key that the operator
+//! has funded has its own queues, and all other keys share theirs, since keys cost nothing. There is
+//! one queue for each size class, so a backlog of large requests cannot starve a small one.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use super::worker::Job;
 use meshpay_ledger::limits::TRANSFER_BYTES;
+use meshpay_protocol::NodeKey;
+
+use crate::request::Job;
 
 #[derive(Default)]
-pub(super) struct Scheduler {
-    /// By the binary logarithm of the request's size.
-    classes: BTreeMap<u32, SizeClass>,
-    /// The `virtual_time` at which the last job started.
+pub(crate) struct Scheduler {
+    /// By the funded key, and by the binary logarithm of the request's size.
+    queues: BTreeMap<(Option<NodeKey>, u32), Queue>,
+    /// The share of the worker's time that a queue would have had if it had always been waiting.
     virtual_time: Duration,
 }
 
-#[derive(Default)]
-struct SizeClass {
+struct Queue {
     jobs: VecDeque<Job>,
-    /// Grows by the duration of each job. The waiting class with the lowest value runs next.
+    /// Grows by the duration of each job. The waiting queue with the lowest value runs next.
     virtual_time: Duration,
 }
 
 impl Scheduler {
     pub fn is_empty(&self) -> bool {
-        self.classes.values().all(|class| class.jobs.is_empty())
+        self.queues.values().all(|queue| queue.jobs.is_empty())
     }
 
-    pub fn add_job(&mut self, job: Job) {
-        let class = self.classes.entry(job.request.len().max(TRANSFER_BYTES).ilog2()).or_default();
-        // An idle class accumulates no credit.
-        class.virtual_time = class.virtual_time.max(self.virtual_time);
-        class.jobs.push_back(job);
+    pub fn add_job(&mut self, job: Job, is_funded: bool) {
+        let owner = is_funded.then(|| job.request.get_signer());
+        let size_class = job.request.count_bytes().max(TRANSFER_BYTES).ilog2();
+        let new_queue = Queue { jobs: VecDeque::new(), virtual_time: self.virtual_time };
+        self.queues.entry((owner, size_class)).or_insert(new_queue).jobs.push_back(job);
     }
 
     /// Passes the next job, if any, to `handle_job`. Returns its result and its duration.
     pub fn run_job<T>(&mut self, handle_job: impl FnOnce(Job) -> T) -> Option<(T, Duration)> {
-        let waiting = self.classes.values_mut().filter(|class| !class.jobs.is_empty());
-        let class = waiting.min_by_key(|class| class.virtual_time)?;
-        self.virtual_time = class.virtual_time;
-        let start = std::time::Instant::now();
-        let result = handle_job(class.jobs.pop_front()?);
+        let waiting_count = self.queues.values().filter(|queue| !queue.jobs.is_empty()).count();
+        let waiting = self.queues.values_mut().filter(|queue| !queue.jobs.is_empty());
+        let queue = waiting.min_by_key(|queue| queue.virtual_time)?;
+        let start = Instant::now();
+        let result = handle_job(queue.jobs.pop_front()?);
         let duration = start.elapsed();
-        class.virtual_time += duration;
+        self.virtual_time =
+            self.virtual_time.max(queue.virtual_time) + duration / waiting_count as u32;
+        queue.virtual_time += duration;
+        // An idle queue keeps its debt, and accumulates no credit.
+        self.queues.retain(|_, it| !it.jobs.is_empty() || it.virtual_time > self.virtual_time);
         Some((result, duration))
     }
 }

@@ -34,14 +34,8 @@ fn sign_sync_request(requester: &Identity, actions: Vec<Action>) -> Signed<SyncR
 }
 
 fn build_config(data_directory: &Path) -> ServerConfig {
-    ServerConfig {
-        data_directory: data_directory.to_owned(),
-        listen_address: ([127, 0, 0, 1], 0).into(),
-        has_test_controls: true,
-        accepts_clock_jump: false,
-        accepted_lost_revision: None,
-        accepted_restore_time: None,
-    }
+    let config = ServerConfig::new(data_directory.to_owned(), ([127, 0, 0, 1], 0).into());
+    ServerConfig { has_test_controls: true, ..config }
 }
 
 struct RunningServer {

@@ -1,15 +1,19 @@
-//! The asynchronous client of a ledger process.
+//! The asynchronous client of a ledger's replicas.
 
 use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use meshpay_base::Timestamp;
 use meshpay_protocol::codec::{DecodeError, decode, decode_versioned, encode_versioned};
 use meshpay_protocol::ledger::{AccountView, Agreement, ChannelList, Signed, SyncRequest};
 use meshpay_protocol::{Amount, Identity, NodeKey};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::limits::{MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, PAGE_SIZE, TRANSFER_BYTES};
 use crate::wire::{
@@ -21,6 +25,10 @@ use crate::{Audit, RequestError};
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 /// The slowest uplink for which a request does not time out.
 const MIN_UPLINK_BYTES_PER_S: usize = 2000;
+/// How long a replica may be silent before the request also goes to the next one.
+const FAILOVER_DELAY: Duration = Duration::from_secs(1);
+/// A request adds a second to [`FAILOVER_DELAY`] for each so many bytes, which must be sent again.
+const FAILOVER_BYTES_PER_S: usize = 50_000;
 
 /// Why a call failed. Every request is idempotent, so the caller may repeat it.
 #[derive(Debug, thiserror::Error)]
@@ -61,17 +69,27 @@ impl ClientError {
     }
 }
 
-/// Makes one connection per call. Methods that take `operator` need the ledger's own identity.
+/// Tries the replicas in order, from the one that answered last. Any replica passes a request to the
+/// leader. Methods that take `operator` need the ledger's own identity.
 #[derive(Clone, Debug)]
 pub struct Client {
-    address: String,
+    addresses: Arc<[String]>,
+    /// The index of the address that answered last.
+    preferred_index: Arc<AtomicUsize>,
     timeout: Duration,
 }
 
 impl Client {
-    /// A client of the ledger at `address` (`HOST:PORT`), with a timeout of 30 s per call.
-    pub fn new(address: impl ToString) -> Self {
-        Self { address: address.to_string(), timeout: DEFAULT_TIMEOUT }
+    /// A client of the ledger at `addresses` (one or more `HOST:PORT`, separated by commas), with a
+    /// timeout of 30 s per call.
+    pub fn new(addresses: impl ToString) -> Self {
+        let addresses = addresses.to_string().split(',').map(|it| it.trim().to_owned()).collect();
+        Self { addresses, preferred_index: Arc::default(), timeout: DEFAULT_TIMEOUT }
+    }
+
+    /// The addresses of the replicas, as given.
+    pub fn get_addresses(&self) -> &[String] {
+        &self.addresses
     }
 
     /// Sets the timeout of each call.
@@ -86,10 +104,12 @@ impl Client {
         requester: &Identity,
         sync_request: Signed<SyncRequest>,
     ) -> Result<Box<Signed<AccountView>>, ClientError> {
-        match self.send_request(requester, &Request::SyncRequest(sync_request)).await? {
-            Reply::View(view) => Ok(view),
-            _ => Err(ClientError::UnexpectedReply),
-        }
+        let request = Request::SyncRequest(sync_request);
+        self.send_request(requester, &request, |reply| match reply {
+            Reply::View(view) => Some(view),
+            _ => None,
+        })
+        .await
     }
 
     /// Credits an account, and returns its balance.
@@ -229,41 +249,75 @@ impl Client {
         }
     }
 
-    async fn send_command(
+    /// Signs and sends `command`, and verifies the reply.
+    pub async fn send_command(
         &self,
         operator: &Identity,
         command: Command,
     ) -> Result<Reply, ClientError> {
         let request = CommandRequest { command, nonce: CommandNonce(rand::random()) };
         let expected = (operator.key(), request.to_digest());
-        match self
-            .send_request(operator, &Request::Command(Signed::sign(operator, request)))
-            .await?
-        {
+        let request = Request::Command(Signed::sign(operator, request));
+        let response = self.send_request(operator, &request, |reply| match reply {
             Reply::Signed(it) if (it.signer, it.body.request_digest) == expected && it.verify() => {
-                let response = decode::<Response>(&it.body.encoded_response);
-                Ok(response.map_err(ClientError::Malformed)??)
+                Some(it.body)
             }
-            _ => Err(ClientError::UnexpectedReply),
-        }
+            _ => None,
+        });
+        Ok(decode::<Response>(&response.await?.encoded_response)
+            .map_err(ClientError::Malformed)??)
     }
 
-    async fn send_request(
+    /// Returns the first reply that `accept_reply` accepts. Each replica gets the same bytes, so the
+    /// ledger treats a second one like a duplicate from the network.
+    async fn send_request<T>(
         &self,
         signer: &Identity,
         request: &Request,
-    ) -> Result<Reply, ClientError> {
-        let request = encode_versioned(WIRE_VERSION, request);
+        accept_reply: impl Fn(Reply) -> Option<T>,
+    ) -> Result<T, ClientError> {
+        let request = &encode_versioned(WIRE_VERSION, request);
         if request.len() > MAX_REQUEST_BYTES {
             return Err(RequestError::TooLarge.into());
         }
-        let stream = async { timeout(self.timeout, TcpStream::connect(&self.address)).await? };
+        let delay =
+            FAILOVER_DELAY + Duration::from_secs((request.len() / FAILOVER_BYTES_PER_S) as u64);
+        let (start_index, count) =
+            (self.preferred_index.load(Ordering::Relaxed), self.addresses.len());
+        let mut indexes = (0..count).map(|offset| (start_index + offset) % count);
+        let (mut attempts, mut errors) = (FuturesUnordered::new(), Vec::new());
+        loop {
+            attempts.extend(indexes.next().map(|index| async move {
+                (index, self.send_to_replica(&self.addresses[index], signer, request).await)
+            }));
+            let attempt = tokio::select! {
+                attempt = attempts.next() => attempt,
+                () = sleep(delay), if indexes.len() > 0 => continue,
+            };
+            let Some((index, result)) = attempt else { return Err(merge_errors(errors)) };
+            match result.and_then(|reply| accept_reply(reply).ok_or(ClientError::UnexpectedReply)) {
+                Ok(value) => {
+                    self.preferred_index.store(index, Ordering::Relaxed);
+                    return Ok(value);
+                }
+                Err(error) => errors.push(error),
+            }
+        }
+    }
+
+    async fn send_to_replica(
+        &self,
+        address: &str,
+        signer: &Identity,
+        request: &[u8],
+    ) -> Result<Reply, ClientError> {
+        let stream = async { timeout(self.timeout, TcpStream::connect(address)).await? };
         let stream = (stream.await)
-            .map_err(|cause| ClientError::Connection { address: self.address.clone(), cause })?;
-        let response = self.exchange_bytes(stream, &request).await;
+            .map_err(|cause| ClientError::Connection { address: address.to_owned(), cause })?;
+        let response = self.exchange_bytes(stream, request).await;
         let response = response.map_err(|cause| match cause.kind() {
             io::ErrorKind::TimedOut => ClientError::Timeout(self.timeout),
-            _ => ClientError::Disconnected { address: self.address.clone(), cause },
+            _ => ClientError::Disconnected { address: address.to_owned(), cause },
         })?;
         let response: Response =
             decode_versioned(WIRE_VERSION, &response).map_err(|error| match error {
@@ -290,4 +344,22 @@ impl Client {
             }
         }
     }
+}
+
+/// Returns the most informative error of one request's attempts. It is ambiguous if any of them is.
+fn merge_errors(errors: Vec<ClientError>) -> ClientError {
+    let rank = |error: &ClientError| match error {
+        ClientError::Connection { .. } => 0,
+        ClientError::Disconnected { .. } | ClientError::Timeout(_) => 1,
+        ClientError::Unsigned(RequestError::NoLeader) => 2,
+        _ => 3,
+    };
+    let merged = errors.into_iter().reduce(|first, second| match (first, second) {
+        (
+            ClientError::Connection { address, cause },
+            ClientError::Connection { address: other, .. },
+        ) => ClientError::Connection { address: format!("{address} or {other}"), cause },
+        (first, second) => std::cmp::max_by_key(second, first, rank),
+    });
+    merged.expect("a client has an address")
 }

@@ -76,6 +76,11 @@ pub enum RequestError {
         .0.0
     )]
     UnacceptedCopy(Timestamp),
+    /// The replica has found no leader within [`LEADER_TIMEOUT`](crate::limits::LEADER_TIMEOUT).
+    #[error(
+        "too few of the ledger's replicas are running; retry later, or see `meshpay ledger status`"
+    )]
+    NoLeader,
 }
 
 /// Why an action had no effect.

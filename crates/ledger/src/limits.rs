@@ -33,6 +33,8 @@ pub const CHUNK_BYTES: usize = 256 << 10;
 pub const TRANSFER_BYTES: usize = 4096;
 /// The time to receive or send [`TRANSFER_BYTES`].
 pub const TRANSFER_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long a replica keeps a request while it knows no leader.
+pub const LEADER_TIMEOUT: Duration = Duration::from_secs(5);
 /// Replaces [`TRANSFER_TIMEOUT`] at [`MAX_CONNECTION_COUNT`] or [`MAX_BUFFERED_BYTES`].
 pub const OVERLOAD_TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
 /// How far the system clock may be ahead of the stored time when the server starts.

@@ -54,6 +54,11 @@ impl<'a> VerifiedRequest<'a> {
     pub fn verify(request: &'a Signed<SyncRequest>) -> Result<Self, RequestError> {
         if request.verify() { Ok(Self(request)) } else { Err(RequestError::InvalidSignature) }
     }
+
+    /// For a `request` that was decoded again from bytes whose signature the caller has checked.
+    pub fn assume_verified(request: &'a Signed<SyncRequest>) -> Self {
+        Self(request)
+    }
 }
 
 /// What an [`Operation`] returns.

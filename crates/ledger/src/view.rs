@@ -28,6 +28,11 @@ impl UnsignedView {
         self.view.balance.is_some()
     }
 
+    /// About the size of the encoded view.
+    pub fn count_bytes(&self) -> usize {
+        postcard::serialized_size(&self.view).expect("a view has a known length")
+    }
+
     /// Signs the view and its parts with the ledger's `identity`. This needs no state, so any thread can do it.
     pub fn sign(self, identity: &Identity) -> Signed<AccountView> {
         let Self { mut view, credential_kind, revision, close_results } = self;

@@ -183,7 +183,7 @@ pub enum Command {
     Audit,
     /// A test control: the clock jumps to this time, unless it is already later, and runs on.
     AdvanceClock(Timestamp),
-    /// A test control: while `false`, every sync fails. A restart resets it to `true`.
+    /// A test control: while `false`, every sync fails. The restart of a single replica resets it to `true`.
     SetReachable(bool),
     /// Asks whether the key has an account, or has synced since the ledger started.
     CheckKey(NodeKey),

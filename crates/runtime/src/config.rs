@@ -12,6 +12,7 @@ use meshpay_protocol::limits::{MAX_HOP_COUNT, MAX_LOCK_COUNT};
 use meshpay_protocol::{FeePolicy, FundingLimits};
 use serde::{Deserialize, Serialize};
 
+use crate::LedgerAddresses;
 use crate::link::Endpoint;
 
 const CONFIG_VERSION: u32 = 1;
@@ -40,8 +41,8 @@ pub struct Config {
     pub internet_peers: Vec<Endpoint>,
     /// The locks that the node offers at once on one channel; `None` for the default.
     pub lock_slot_count: Option<usize>,
-    /// The address of the ledger.
-    pub ledger: Option<SocketAddr>,
+    /// The addresses of the ledger's replicas.
+    pub ledger: Option<LedgerAddresses>,
     /// The most channel hops in a route.
     pub max_hop_count: usize,
     /// How long after a payment's timeout its payee still waits for the secret; `None` for the default.

@@ -11,7 +11,7 @@ use meshpay_scenario::NodeKind;
 use rustix::process::{Pid, Resource, Signal, WaitId, WaitIdOptions};
 
 /// Holds the runner's process id in the environment of its children.
-const RUNNER_VARIABLE: &str = "MESHPAY_RUNNER_PID";
+pub const RUNNER_VARIABLE: &str = "MESHPAY_RUNNER_PID";
 /// The increase of niceness that halves a thread's scheduling weight on Linux.
 const NICENESS_PER_HALVING: i32 = 3;
 const MAX_NICENESS: i32 = 19;

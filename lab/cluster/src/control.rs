@@ -39,7 +39,7 @@ pub(crate) struct Assignment {
     pub worker_index: usize,
     pub worker_addresses: Vec<String>,
     pub emulator_address: String,
-    pub ledger_address: String,
+    pub ledger_addresses: Vec<String>,
     /// Whether clients offer the scenario's payments.
     pub has_clients: bool,
 }

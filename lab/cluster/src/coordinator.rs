@@ -285,7 +285,7 @@ impl Cluster {
             worker_index: 0,
             worker_addresses: self.workers.addresses.clone(),
             emulator_address: format!("{host}:{}", self.emulator.address.port()),
-            ledger_address: format!("{host}:{}", self.ledger.address.port()),
+            ledger_addresses: self.ledger.list_addresses(host),
             has_clients: self.options.has_clients,
         }
     }
@@ -327,9 +327,9 @@ impl Cluster {
         self.scenario.clone()
     }
 
-    /// Returns the port of the ledger.
-    pub fn get_ledger_port(&self) -> u16 {
-        self.ledger.address.port()
+    /// Returns the addresses of the ledger's replicas on this machine, separated by commas.
+    pub fn format_ledger_addresses(&self) -> String {
+        self.ledger.list_addresses("127.0.0.1").join(",")
     }
 
     /// Returns the sum over the workers that answer soon, and how many do not.

@@ -13,7 +13,7 @@ mod results;
 mod services;
 mod worker;
 
-pub use child::bind_to_runner;
+pub use child::{RUNNER_VARIABLE, bind_to_runner};
 pub use control::Progress;
 pub use coordinator::{
     Cluster, Options, PROCESS_DIRECTORY_NAME, Placement, claim_output_directory,

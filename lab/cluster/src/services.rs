@@ -1,4 +1,4 @@
-//! The ledger process and the emulator process.
+//! The ledger's replicas and the emulator process.
 
 use std::io::{BufRead, BufReader, Write};
 use std::net::SocketAddr;
@@ -101,7 +101,7 @@ impl Emulator {
 
 pub(crate) struct Ledger {
     _service: Service,
-    pub address: SocketAddr,
+    addresses: Vec<SocketAddr>,
     pub town: Town,
     client: Client,
     operator: Identity,
@@ -116,17 +116,28 @@ impl Ledger {
     ) -> Result<Self> {
         #[derive(Deserialize)]
         struct Ready {
-            address: SocketAddr,
+            addresses: Vec<SocketAddr>,
         }
         let (directory, log_path) =
             (work_directory.join("ledger"), work_directory.join("ledger.log"));
         let operator = Server::initialize(&directory, &derive_ledger_seed(seed))?;
         let mut command = build_command("ledger", &log_path)?;
-        command.args(["serve", "--test-controls", &format!("--listen={listen_address}")]);
+        command.args(["serve-all", "--test-controls", &format!("--listen={listen_address}")]);
         let mut service = Service::spawn(command.arg("--data-dir").arg(directory), log_path)?;
-        let Ready { address } = service.read_line().await.context("ledger")?;
-        let client = Client::new(format!("127.0.0.1:{}", address.port()));
-        Ok(Self { _service: service, address, town: build_town(scenario, seed), client, operator })
+        let Ready { addresses } = service.read_line().await.context("ledger")?;
+        let client = Client::new(replace_hosts(&addresses, "127.0.0.1").join(","));
+        Ok(Self {
+            _service: service,
+            addresses,
+            town: build_town(scenario, seed),
+            client,
+            operator,
+        })
+    }
+
+    /// Returns each replica's address for a client that reaches this machine as `host`.
+    pub fn list_addresses(&self, host: &str) -> Vec<String> {
+        replace_hosts(&self.addresses, host)
     }
 
     /// Opens the scenario's channels, and returns each node's channel list.
@@ -164,4 +175,8 @@ impl Ledger {
         };
         Ok(plans.iter().filter_map(find_payout).collect())
     }
+}
+
+fn replace_hosts(addresses: &[SocketAddr], host: &str) -> Vec<String> {
+    addresses.iter().map(|address| format!("{host}:{}", address.port())).collect()
 }

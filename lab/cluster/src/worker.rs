@@ -26,7 +26,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use meshpay_emulator::process::{Gateway, get_unix_us};
 use meshpay_ledger::provision::derive_node_seed;
 use meshpay_protocol::ledger::ChannelList;
-use meshpay_runtime::{ApiLimits, Config, EmulatorConfig, LogConfig, LogLevel};
+use meshpay_runtime::{ApiLimits, Config, EmulatorConfig, LedgerAddresses, LogConfig, LogLevel};
 use meshpay_scenario::{NodeId, Scenario};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
@@ -97,7 +97,7 @@ struct Site {
     assignment: Assignment,
     log: Log,
     nodes: BTreeMap<NodeId, Arc<Node>>,
-    ledger_address: SocketAddr,
+    ledger_addresses: LedgerAddresses,
     gateways: Vec<Gateway>,
 }
 
@@ -129,14 +129,15 @@ impl Site {
             .map(|_| Gateway::start(emulator_address))
             .collect::<Result<_, _>>()
             .context("cannot start a gateway")?;
-        let ledger_address = resolve_address(&assignment.ledger_address).await?;
+        let ledger_addresses =
+            assignment.ledger_addresses.join(",").parse().map_err(anyhow::Error::msg)?;
         Ok(Arc::new(Self {
             scenario,
             directories,
             assignment,
             log,
             nodes,
-            ledger_address,
+            ledger_addresses,
             gateways,
         }))
     }
@@ -153,7 +154,7 @@ impl Site {
             kind: self.scenario.nodes[node.id as usize].kind,
             fees: shared.fees,
             max_hop_count: shared.max_hop_count,
-            ledger: Some(self.ledger_address),
+            ledger: Some(self.ledger_addresses.clone()),
             emulator: Some(EmulatorConfig { address, node_id: node.id }),
             history_log: Some(std::path::absolute(&node.history_path)?),
             log: LogConfig { level: LogLevel::Warn, ..LogConfig::default() },

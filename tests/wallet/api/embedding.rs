@@ -120,7 +120,7 @@ fn check_example(mut command: Command) {
     let [peer, relay, payee] = &network.nodes[..] else { panic!("expected three nodes") };
     let directory = network.directory.path();
     let (_gateway, gateway_address) = start_gateway(&directory.join("gateway"), relay);
-    let ledger = peer.home.read_config().unwrap().ledger.unwrap();
+    let ledger = peer.get_ledger_address();
     command.arg(directory.join("app")).args([ledger, gateway_address].map(|it| it.to_string()));
     command.args([peer, payee].map(Node::get_address));
     let mut example = Process::spawn(command);

@@ -73,7 +73,7 @@ fn wallet_that_is_restored_from_its_phrase_keeps_its_kind() {
     let mut network = Network::start_line(3);
     network.start_ledger();
     for (node, expected_kind) in network.nodes.iter_mut().zip(["phone", "kiosk"]) {
-        let ledger = format!("--ledger={}", node.home.read_config().unwrap().ledger.unwrap());
+        let ledger = format!("--ledger={}", node.get_ledger_address());
         delete_home(node)(node, &[&ledger, "--udp-listen=127.0.0.1:0"]).expect_code(0);
         node.start();
         assert_eq!(node.run_json(&["status"])["node"]["kind"], expected_kind);
@@ -127,7 +127,7 @@ fn channel_of_another_ledger_carries_no_payment() {
 fn kiosk_that_is_restored_without_its_list_or_the_ledger_keeps_its_kind() {
     let mut network = Network::start(3, &[[0, 1]]);
     let node = &mut network.nodes[1];
-    let ledger = format!("--ledger={}", node.home.read_config().unwrap().ledger.unwrap());
+    let ledger = format!("--ledger={}", node.get_ledger_address());
     let run_restore = delete_home(node);
     for option in [&ledger, "--no-ledger"] {
         run_restore(node, &[option]).expect_error(1, "pass --phone or --kiosk");

@@ -173,8 +173,7 @@ async fn full_kiosk_says_why_it_does_not_accept() {
     };
     let operator =
         meshpay_ledger_server::key_file::load(&network.directory.path().join("ledger")).unwrap();
-    let client =
-        meshpay_ledger::Client::new(network.nodes[1].home.read_config().unwrap().ledger.unwrap());
+    let client = meshpay_ledger::Client::new(network.nodes[1].get_ledger_address());
     town.provision_remotely(&client, &operator).await.unwrap();
 
     let id = propose_channel(&network, &addresses[1], "0");

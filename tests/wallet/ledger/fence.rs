@@ -70,7 +70,7 @@ pub fn restore_store(node: &mut Node, backup: &Path) {
 #[test]
 fn delayed_release_of_an_earlier_boot_refunds_no_part_of_a_saved_payment() {
     let (mut network, link, invoice_id) = commit_payment(SPLIT_CENTS);
-    let ledger_address = network.nodes[PAYEE].home.read_config().unwrap().ledger.unwrap();
+    let ledger_address = network.nodes[PAYEE].get_ledger_address();
     network.start_ledger();
     close_channel(&network, [RELAY, PAYEE], &[]);
     wait_for_close(&network, RELAY);
@@ -137,10 +137,10 @@ fn delayed_ledger_response_does_not_reopen_a_closed_channel() {
     (0..2).for_each(|_| visit_ledger(&network.nodes[PAYEE]));
 
     let payee = &mut network.nodes[PAYEE];
-    let ledger_address = payee.home.read_config().unwrap().ledger.unwrap();
+    let ledger_address = payee.get_ledger_address();
     let proxy = TcpListener::bind((ledger_address.ip(), 0)).unwrap();
     payee.kill();
-    payee.edit_config(|config| config.ledger = Some(proxy.local_addr().unwrap()));
+    payee.edit_config(|config| config.ledger = Some(proxy.local_addr().unwrap().into()));
     payee.start();
     // A failed sync makes the payee turn to its peer.
     drop(proxy.accept().unwrap());

@@ -32,7 +32,7 @@ pub fn finish_request(mut stream: TcpStream, request: &[u8]) -> Vec<u8> {
 }
 
 pub fn connect_to_ledger(network: &Network) -> TcpStream {
-    TcpStream::connect(network.nodes[0].home.read_config().unwrap().ledger.unwrap()).unwrap()
+    TcpStream::connect(network.nodes[0].get_ledger_address()).unwrap()
 }
 
 #[test]

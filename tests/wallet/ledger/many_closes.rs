@@ -24,7 +24,7 @@ fn start_hub(channel_count: usize) -> Network {
         channels: (1..=channel_count).map(plan_channel).collect(),
     };
     let operator = meshpay_ledger_server::key_file::load(&get_path(&network, "")).unwrap();
-    let client = meshpay_ledger::Client::new(node.home.read_config().unwrap().ledger.unwrap());
+    let client = meshpay_ledger::Client::new(node.get_ledger_address());
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     runtime.block_on(town.provision_remotely(&client, &operator)).unwrap();
     network

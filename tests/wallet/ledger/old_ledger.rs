@@ -76,7 +76,9 @@ pub fn withdraw_after_backup() -> (Network, PathBuf) {
 fn read_lost_revision(network: &Network, arguments: &[&str]) -> String {
     let arguments = [&["serve", "--listen=127.0.0.1:0"], arguments].concat();
     let mut process = Process::spawn(network.create_ledger_command(&arguments));
-    process.wait_for_log("\n");
+    wait_until("the ledger starts or fails", || {
+        ["error: ", "\"key\""].iter().any(|it| process.get_log().contains(it))
+    });
     let log = process.get_log();
     assert_contains(&log, "ledger.redb is an old copy, or is damaged");
     assert_eq!(process.wait_for_exit(), Some(1));
@@ -192,7 +194,7 @@ pub fn provision_channel(network: &Network, deposit_cents: u64) {
         channels: vec![ChannelPlan { nodes: [0, 1], deposits: [deposit_cents, 0].map(Amount) }],
     };
     let operator = meshpay_ledger_server::key_file::load(&get_path(network, "")).unwrap();
-    let address = network.nodes[0].home.read_config().unwrap().ledger.unwrap();
+    let address = network.nodes[0].get_ledger_address();
     let client = meshpay_ledger::Client::new(address);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     runtime.block_on(town.provision_remotely(&client, &operator)).unwrap();

@@ -71,9 +71,7 @@ fn small_request_is_served_before_a_backlog_of_large_syncs() {
     assert!(answered_count < SYNC_COUNT / 2, "the commands waited for {answered_count} visits");
 }
 
-/// A known issue (`journal/bugs/ledger-request-backlog.md`).
 #[test]
-#[should_panic(expected = "the visit waited for the backlog")]
 fn sync_is_served_before_another_nodes_backlog_of_its_size() {
     let mut network = Network::start(2, &[]);
     network.start_ledger();

@@ -31,7 +31,7 @@ impl RecordingProxy {
 fn start_recorded_network() -> (Network, RecordingProxy) {
     let mut network = Network::start(2, &[]);
     network.start_ledger();
-    let ledger_address = network.nodes[0].home.read_config().unwrap().ledger.unwrap();
+    let ledger_address = network.nodes[0].get_ledger_address();
     let (listener, (sender, requests)) = (TcpListener::bind("127.0.0.1:0").unwrap(), channel());
     let address = listener.local_addr().unwrap();
     std::thread::spawn(move || {
@@ -46,7 +46,7 @@ fn start_recorded_network() -> (Network, RecordingProxy) {
         }
     });
     network.nodes.iter_mut().for_each(|node| node.kill());
-    network.nodes[0].edit_config(|config| config.ledger = Some(address));
+    network.nodes[0].edit_config(|config| config.ledger = Some(address.into()));
     network.nodes[0].start();
     network.nodes[0].run_json(&["channel", "sync"]);
     (network, RecordingProxy { address, ledger_address, requests })

@@ -28,7 +28,7 @@ fn start_proxy(
     network: &Network,
     mut edit_response: impl FnMut(Vec<u8>) -> Vec<u8> + Send + 'static,
 ) -> SocketAddr {
-    let ledger = network.nodes[1].home.read_config().unwrap().ledger.unwrap();
+    let ledger = network.nodes[1].get_ledger_address();
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap();
     std::thread::spawn(move || {
@@ -107,7 +107,7 @@ fn forged_response_leaves_a_proposal_undecided() {
         let peer = network.nodes[1].get_address();
         let node = &mut network.nodes[0];
         node.kill();
-        node.edit_config(|config| config.ledger = Some(proxy));
+        node.edit_config(|config| config.ledger = Some(proxy.into()));
         node.start();
         node.run(&["channel", "open", &peer, "10.00"]).expect_code(4);
         assert_eq!(network.nodes[1].run_json(&["channel", "sync"]).as_array().unwrap().len(), 1);

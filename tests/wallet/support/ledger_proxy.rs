@@ -38,8 +38,7 @@ impl LedgerProxy {
     /// Restarts `node` with the proxy as its ledger.
     pub fn start(node: &mut Node) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let (address, ledger) =
-            (listener.local_addr().unwrap(), node.home.read_config().unwrap().ledger.unwrap());
+        let (address, ledger) = (listener.local_addr().unwrap(), node.get_ledger_address());
         let state = State { filter: |_| Verdict::Forward, is_holding: false, requests: Vec::new() };
         let state = Arc::new(Mutex::new(state));
         let proxy = Self { address, state: state.clone() };
@@ -49,7 +48,7 @@ impl LedgerProxy {
             }
         });
         node.kill();
-        node.edit_config(|config| config.ledger = Some(address));
+        node.edit_config(|config| config.ledger = Some(address.into()));
         node.start();
         node.run_json(&["channel", "sync"]);
         proxy

@@ -52,6 +52,11 @@ impl Node {
         self.home.write_config(&config).unwrap();
     }
 
+    /// The first address of the `ledger` setting.
+    pub fn get_ledger_address(&self) -> std::net::SocketAddr {
+        self.home.read_config().unwrap().ledger.unwrap().as_slice()[0].parse().unwrap()
+    }
+
     pub fn start(&mut self) {
         let mut process = Process::spawn(self.create_command(&["node"]));
         wait_until("the node has started", || {

@@ -8,6 +8,11 @@ use crate::records::RecordKey;
 use crate::state::LedgerState;
 
 impl LedgerState {
+    /// Whether the operator has funded `key`.
+    pub fn is_enrolled(&self, key: &NodeKey) -> bool {
+        self.enrolled_keys.contains(key)
+    }
+
     /// The kind in the credential of `key`, if the operator has made a deposit or opened a channel for it:
     /// that of its newest channel, and without a channel a phone.
     pub(crate) fn find_credential_kind(&self, key: NodeKey) -> Option<NodeKind> {

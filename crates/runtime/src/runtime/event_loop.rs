@@ -247,7 +247,8 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
     }
 
     fn start_ledger_sync(&mut self, sync_request: Box<Signed<SyncRequest>>) {
-        let (ledger, identity) = (self.runtime.config.ledger, self.runtime.identity.clone());
+        let (ledger, identity) =
+            (self.runtime.config.ledger.clone(), self.runtime.identity.clone());
         self.tasks.spawn(async move {
             let Some(address) = ledger else {
                 return Ok(Input::Ledger(Err(SyncError::NotConfigured)));

@@ -1,0 +1,141 @@
+//! The operator's calls to the replicas themselves. Each needs the ledger's key.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::Path;
+
+use futures_util::future::join_all;
+use meshpay_platform::directory::{create_private_directory, restrict_directory};
+use meshpay_protocol::Identity;
+use redb::Durability;
+use serde::de::DeserializeOwned;
+use tokio::time::timeout;
+
+use crate::peer::channel::{Channel, OPERATOR_ID};
+use crate::peer::messages::{Hello, ReplicaStatus, Reply, Request, Role};
+use crate::peer::network::{CALL_TIMEOUT, CHUNK_TIMEOUT, receive_chunk};
+use crate::raft_types::ReplicaId;
+use crate::storage::build_single_replica_metadata;
+use crate::storage::database::{Database, RECORDS, write_metadata};
+use crate::storage::metadata::Metadata;
+use crate::{ServerError, key_file};
+
+/// One member of the cluster, or one given address that belongs to no known member.
+#[derive(Debug)]
+pub struct Member {
+    pub id: Option<ReplicaId>,
+    pub address: String,
+    pub status: io::Result<ReplicaStatus>,
+}
+
+/// The replicas that the given addresses lead to.
+#[derive(Debug)]
+pub struct ClusterStatus {
+    pub members: Vec<Member>,
+}
+
+impl ClusterStatus {
+    /// Asks the replicas at `addresses`, and then each further member that the newest of them knows.
+    pub async fn fetch(addresses: &[String], operator: &Identity) -> Self {
+        let fetch_member = async |id, address: &String| Member {
+            id,
+            address: address.clone(),
+            status: fetch_status(address, operator).await,
+        };
+        let mut given = join_all(addresses.iter().map(|address| fetch_member(None, address))).await;
+        let statuses = given.iter().filter_map(|member| member.status.as_ref().ok());
+        let newest = statuses
+            .filter(|it| !it.members.is_empty())
+            .max_by_key(|it| (it.role == Role::Leader, it.term, it.applied_index));
+        let Some(newest) = newest.cloned() else { return Self { members: given } };
+        let (mut members, mut unasked) = (Vec::new(), BTreeMap::new());
+        for (&id, address) in &newest.members {
+            let identity = newest.identity.map(|it| (it.cluster_id, id));
+            let is_member = |member: &Member| {
+                let own = member.status.as_ref().ok().and_then(|it| it.identity);
+                own.map(|it| (it.cluster_id, it.replica_id)) == identity
+                    || member.address == *address
+            };
+            match given.iter().position(is_member) {
+                Some(index) => members.push(Member { id: Some(id), ..given.remove(index) }),
+                None => _ = unasked.insert(id, address),
+            }
+        }
+        members
+            .extend(join_all(unasked.into_iter().map(|(id, it)| fetch_member(Some(id), it))).await);
+        members.sort_by_key(|member| member.id);
+        members.extend(given);
+        Self { members }
+    }
+
+    /// The member that leads in the highest term.
+    pub fn find_leader(&self) -> Option<(&Member, &ReplicaStatus)> {
+        let members = self.members.iter().filter(|member| member.id.is_some());
+        let statuses = members.filter_map(|member| Some((member, member.status.as_ref().ok()?)));
+        statuses
+            .filter(|(_, status)| status.role == Role::Leader)
+            .max_by_key(|(_, status)| status.term)
+    }
+}
+
+async fn send_request<T: DeserializeOwned>(
+    address: &str,
+    operator: &Identity,
+    request: &Request,
+) -> io::Result<(T, Channel)> {
+    let mut channel = Channel::connect(address, operator, OPERATOR_ID, &None::<Hello>).await?;
+    channel.send(request).await?;
+    let reply: Reply<T> = channel.receive().await?;
+    Ok((reply.map_err(io::Error::other)?, channel))
+}
+
+/// Asks the replica at `address` for its role and position.
+pub async fn fetch_status(address: &str, operator: &Identity) -> io::Result<ReplicaStatus> {
+    Ok(timeout(CALL_TIMEOUT, send_request(address, operator, &Request::GetStatus)).await??.0)
+}
+
+/// Asks the leader at `leader_address` to make the replicas at `addresses` the voters. It returns when
+/// the new ones have caught up and vote.
+pub async fn set_replicas(
+    leader_address: &str,
+    operator: &Identity,
+    addresses: &[String],
+) -> io::Result<()> {
+    let request = Request::SetReplicas(addresses.to_vec());
+    send_request(leader_address, operator, &request).await.map(|((), _)| ())
+}
+
+/// Copies the leader's committed records and the key in `key_directory` into `output_directory`, which
+/// must not hold a ledger. Returns the number of records. A ledger that starts on it knows that it is a copy.
+pub async fn create_backup(
+    leader_address: &str,
+    key_directory: &Path,
+    output_directory: &Path,
+) -> Result<usize, ServerError> {
+    let operator = key_file::load(key_directory)?;
+    let wrap_directory_error =
+        |cause| ServerError::Directory { path: output_directory.to_owned(), cause };
+    create_private_directory(output_directory).map_err(wrap_directory_error)?;
+    if output_directory.read_dir().map_err(wrap_directory_error)?.next().is_some() {
+        return Err(wrap_directory_error(io::Error::other(
+            "the directory of a backup must be empty",
+        )));
+    }
+    restrict_directory(output_directory).map_err(wrap_directory_error)?;
+    let request = timeout(CHUNK_TIMEOUT, send_request(leader_address, &operator, &Request::Backup));
+    let ((), mut channel) = async { request.await? }.await.map_err(ServerError::Replication)?;
+    let (database, mut record_count) = (Database::stage(output_directory)?, 0);
+    while let Some(chunk) = receive_chunk(&mut channel).await.map_err(ServerError::Replication)? {
+        database.write_records(RECORDS, &chunk)?;
+        record_count += chunk.len();
+    }
+    let metadata = Metadata { is_disk_suspect: true, ..build_single_replica_metadata() };
+    database.write(Durability::Immediate, |transaction| write_metadata(transaction, &metadata))?;
+    database.publish()?;
+    key_file::stage(
+        output_directory,
+        &key_file::read_seed(&key_directory.join(key_file::FILE_NAME))?,
+    )?;
+    key_file::publish(output_directory)?;
+    Ok(record_count)
+}

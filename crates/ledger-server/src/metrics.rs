@@ -1,0 +1,96 @@
+//! Prometheus metrics of one replica.
+
+use std::sync::Arc;
+
+use axum::http::header::CONTENT_TYPE;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+use tokio::net::TcpListener;
+
+use crate::peer::messages::Role;
+use crate::replica::Replica;
+
+const MEDIA_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+pub(crate) struct Metrics {
+    pub executed_requests: Counter,
+    pub forwarded_requests: Counter,
+    pub unserved_requests: Counter,
+    pub leader_terms: Counter,
+    pub commit_duration: Histogram,
+}
+
+impl Default for Metrics {
+    fn default() -> Self {
+        Self {
+            executed_requests: Counter::default(),
+            forwarded_requests: Counter::default(),
+            unserved_requests: Counter::default(),
+            leader_terms: Counter::default(),
+            commit_duration: Histogram::new(exponential_buckets(0.000_25, 4.0, 8)),
+        }
+    }
+}
+
+/// Answers `GET /metrics` on `listener`.
+pub(crate) async fn serve_metrics(
+    listener: TcpListener,
+    replica: Arc<Replica>,
+) -> std::io::Result<()> {
+    // A connection's task may outlive the server, and must not keep the replica.
+    let replica = Arc::downgrade(&replica);
+    let get_metrics = async move || {
+        (
+            [(CONTENT_TYPE, MEDIA_TYPE)],
+            replica.upgrade().map(|it| encode_text(&it)).unwrap_or_default(),
+        )
+    };
+    axum::serve(listener, axum::Router::new().route("/metrics", axum::routing::get(get_metrics)))
+        .await
+}
+
+fn encode_text(replica: &Replica) -> String {
+    let (metrics, status) = (&replica.metrics, replica.get_status());
+    let mut registry = Registry::with_prefix("meshpay_ledger");
+    let roles = Family::<[(&str, &str); 1], Gauge>::default();
+    roles.get_or_create(&[("role", status.role.as_str())]).set(1);
+    registry.register("role", "1 for the replica's role", roles);
+    let is_serving = matches!(status.role, Role::Leader | Role::Follower);
+    for (name, help, value) in [
+        ("up", "Whether the replica leads, or follows a leader", u64::from(is_serving)),
+        ("replicas", "The members of the cluster", status.members.len() as u64),
+        ("term", "The replica's Raft term", status.term),
+        ("applied_index", "The last log entry that the replica has applied", status.applied_index),
+    ] {
+        registry.register(name, help, ConstGauge::new(value));
+    }
+    for (name, help, counter) in [
+        (
+            "executed_requests",
+            "Requests that this replica has committed as the leader",
+            &metrics.executed_requests,
+        ),
+        (
+            "forwarded_requests",
+            "Requests that the leader has answered for this replica",
+            &metrics.forwarded_requests,
+        ),
+        (
+            "unserved_requests",
+            "Requests that failed for lack of a leader",
+            &metrics.unserved_requests,
+        ),
+        ("leader_terms", "How often this replica has started to lead", &metrics.leader_terms),
+    ] {
+        registry.register(name, help, counter.clone());
+    }
+    let help = "The time from a batch's execution until its commit";
+    registry.register("commit_duration_seconds", help, metrics.commit_duration.clone());
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &registry)
+        .expect("a String accepts any text");
+    text
+}

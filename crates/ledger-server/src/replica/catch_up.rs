@@ -1,0 +1,178 @@
+//! What a replica learns from the others after a boot, before it votes or stores an entry. Its own disk
+//! may be old or empty, and it cannot tell. Rules R2 to R5 and R9.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures_util::StreamExt;
+use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
+
+use super::Replica;
+use crate::peer::messages::{Position, Request};
+use crate::peer::network::{CALL_TIMEOUT, Peer};
+use crate::raft_types::{LeaderId, LogId, Membership, ReplicaId, Vote, is_sole_voter};
+
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+const POSITION_TIMEOUT: Duration = Duration::from_secs(1);
+const REPORT_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Upper bounds of what the replica may have promised before its boot.
+#[derive(Debug, Default, PartialEq)]
+struct Bounds {
+    voted_leader_id: Option<LeaderId>,
+    floor: Option<LogId>,
+    loss_log_id: Option<LogId>,
+}
+
+impl Replica {
+    /// Waits for the leader or for all other voters, adopts their vote, and returns the floor.
+    pub(super) async fn catch_up(self: &Arc<Self>) -> io::Result<Option<LogId>> {
+        #[cfg(feature = "defects")]
+        if std::env::var_os("MESHPAY_LEDGER_SKIP_CATCH_UP").is_some() {
+            while self.storage.get_metadata().identity.is_none() {
+                tokio::time::sleep(RETRY_DELAY).await;
+            }
+            return Ok(None);
+        }
+        let bounds = self.wait_for_bounds().await?;
+        self.record_loss(bounds.loss_log_id).await?;
+        if let Some(leader_id) = bounds.voted_leader_id
+            && self.get_position().voted_leader_id < Some(leader_id)
+        {
+            let vote = Vote::new(leader_id.term, leader_id.node_id);
+            self.storage.update_metadata(move |metadata| metadata.vote = Some(vote)).await?;
+        }
+        Ok(bounds.floor)
+    }
+
+    async fn wait_for_bounds(self: &Arc<Self>) -> io::Result<Bounds> {
+        let (mut survey, mut reported_at) = (Survey::default(), Instant::now());
+        loop {
+            let mut awaited =
+                "a replica to connect; `ledger set-replicas` adds a new one".to_owned();
+            let metadata = self.storage.get_metadata();
+            let membership = self.get_newest_membership();
+            // With `--join`, a single replica's database is an image from before the cluster grew.
+            if let Some(id) = metadata.get_replica_id()
+                && membership.voter_ids().next().is_some()
+                && !(self.config.join_key_file.is_some() && is_sole_voter(&membership, id))
+            {
+                let others = membership.nodes().filter(|(other, _)| **other != id);
+                let peers = Vec::from_iter(others.map(|(id, node)| self.get_peer(*id, &node.addr)));
+                if let Some((log_id, membership)) = request_blank_entry(&peers).await {
+                    if membership.get_node(&id).is_some() {
+                        let voted_leader_id = Some(log_id.leader_id);
+                        return Ok(Bounds {
+                            voted_leader_id,
+                            floor: Some(log_id),
+                            loss_log_id: None,
+                        });
+                    }
+                    if metadata.get_end_log_id().is_some() {
+                        return Err(io::Error::other(format!(
+                            "replica {id} was removed from the cluster. To add this machine again, \
+                             start it with --join on an empty --data-dir"
+                        )));
+                    }
+                    // A removed replica has connected first, and named this address's earlier id.
+                    self.storage.update_metadata(|metadata| metadata.identity = None).await?;
+                    survey = Survey::default();
+                    continue;
+                }
+                for (peer, position) in request_positions(&peers).await {
+                    self.learn_membership(&position.membership);
+                    survey.round.insert(peer, position);
+                }
+                match survey.evaluate(id, &self.get_position(), &self.config.excluded_replicas) {
+                    Progress::Complete(bounds) => return Ok(bounds),
+                    Progress::NextRound => continue,
+                    Progress::Awaiting(ids) => {
+                        awaited = format!("a leader, or for replicas {ids:?}")
+                    }
+                }
+            }
+            if reported_at.elapsed() >= REPORT_INTERVAL {
+                tracing::warn!("not serving: waiting for {awaited}");
+                reported_at = Instant::now();
+            }
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+    }
+}
+
+/// Returns the entry that a leader has committed without this replica, and that leader's membership.
+async fn request_blank_entry(peers: &[Peer]) -> Option<(LogId, Membership)> {
+    let calls = peers.iter().map(|peer| peer.call(&Request::CommitBlank, CALL_TIMEOUT));
+    let mut calls = FuturesUnordered::from_iter(calls);
+    while let Some(result) = calls.next().await {
+        if let Ok(reply) = result {
+            return Some(reply);
+        }
+    }
+    None
+}
+
+async fn request_positions(peers: &[Peer]) -> Vec<(ReplicaId, Position)> {
+    let calls = peers.iter().map(async |peer| {
+        Some((peer.id, peer.call(&Request::GetPosition, POSITION_TIMEOUT).await.ok()?))
+    });
+    join_all(calls).await.into_iter().flatten().collect()
+}
+
+/// Two consecutive rounds of positions from all other voters. One is not enough: between its replies, a
+/// message from before the boot can reach a replica that has replied, and leave one that has not.
+#[derive(Default)]
+struct Survey {
+    first_round: Option<BTreeMap<ReplicaId, Position>>,
+    round: BTreeMap<ReplicaId, Position>,
+}
+
+#[derive(Debug, PartialEq)]
+enum Progress {
+    Awaiting(Vec<ReplicaId>),
+    NextRound,
+    Complete(Bounds),
+}
+
+impl Survey {
+    fn evaluate(
+        &mut self,
+        own_id: ReplicaId,
+        own: &Position,
+        excluded: &BTreeSet<ReplicaId>,
+    ) -> Progress {
+        let mut positions = Vec::from_iter(self.first_round.iter().flatten().chain(&self.round));
+        positions.push((&own_id, own));
+        let (_, longest) =
+            positions.iter().max_by_key(|(_, it)| it.end_log_id).expect("own is listed");
+        let voters = longest.membership.voter_ids();
+        let required = Vec::from_iter(voters.filter(|id| *id != own_id && !excluded.contains(id)));
+        let list_missing = |round: &BTreeMap<_, _>| {
+            Vec::from_iter(required.iter().copied().filter(|id| !round.contains_key(id)))
+        };
+        let missing = list_missing(&self.round);
+        if !missing.is_empty() || longest.end_log_id.is_none() {
+            return Progress::Awaiting(missing);
+        }
+        if self.first_round.as_ref().is_none_or(|round| !list_missing(round).is_empty()) {
+            self.first_round = Some(std::mem::take(&mut self.round));
+            return Progress::NextRound;
+        }
+        let is_suspect = |id: &&ReplicaId| {
+            excluded.contains(id)
+                || positions.iter().any(|(other, it)| other == id && it.is_disk_suspect)
+        };
+        let mut voter_sets = longest.membership.get_joint_config().iter();
+        let has_lost_majority =
+            voter_sets.any(|ids| 2 * ids.iter().filter(is_suspect).count() > ids.len());
+        let recorded_loss = positions.iter().filter_map(|(_, it)| it.loss_log_id).max();
+        Progress::Complete(Bounds {
+            voted_leader_id: positions.iter().filter_map(|(_, it)| it.voted_leader_id).max(),
+            floor: longest.end_log_id,
+            loss_log_id: if has_lost_majority { longest.end_log_id } else { recorded_loss },
+        })
+    }
+}

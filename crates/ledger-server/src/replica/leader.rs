@@ -1,0 +1,122 @@
+//! One period as the leader. A thread executes batches on a working copy of the state, and Raft commits
+//! their changes. The next batch is executed while the previous one commits. Rules R6 and R7.
+
+use std::io;
+use std::sync::{Arc, mpsc};
+use std::time::Instant;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesOrdered;
+use openraft::impls::ProgressResponder;
+use tokio::time::sleep;
+
+use super::{POLL_INTERVAL, Replica, Session};
+use crate::raft_types::{Batch, LeaderId};
+use crate::storage::Storage;
+use crate::worker::{ExecutedBatch, Worker};
+
+/// The batches that may be in commit at once.
+const PIPELINE_DEPTH: usize = 2;
+
+impl Replica {
+    /// Serves until this replica stops leading or a commit fails. The working copy is then discarded.
+    pub(super) async fn lead(self: &Arc<Self>, session: &Session) -> io::Result<()> {
+        // After this entry, the applied state includes everything that any leader has committed.
+        let Ok(barrier) = session.commit_blank().await else { return Ok(()) };
+        let (state, metadata) = self.storage.run_blocking(Storage::take_standby).await?;
+        // The option is for the downtime before this boot, and not for a clock that fails later.
+        let accepts_jump = self.config.accepts_clock_jump && state.get_time() <= self.boot_time;
+        let is_copy = metadata.has_unhandled_loss();
+        let worker = Worker::start(&self.config, &self.identity, state, is_copy, accepts_jump);
+        let mut worker = worker.map_err(io::Error::other)?;
+        worker.is_reachable =
+            !metadata.applied.is_cut_off || !self.config.has_test_controls || self.is_single();
+        let mut log =
+            BatchLog { session, leader_id: barrier.leader_id, last_id: metadata.applied.batch_id };
+        let commit = log.append(worker.finish_batch(Vec::new())).await;
+        if commit.await.is_none() {
+            return Ok(());
+        }
+        self.storage.run_blocking(Storage::confirm_disk).await?;
+        self.metrics.leader_terms.inc();
+
+        let (jobs, queue) = mpsc::channel();
+        let jobs = Arc::new(jobs);
+        let (slot_sender, slots) = mpsc::channel();
+        (0..PIPELINE_DEPTH).for_each(|_| _ = slot_sender.send(()));
+        let (batch_sender, mut batches) = tokio::sync::mpsc::unbounded_channel();
+        let mut revision_file = worker.open_revision_file().map_err(io::Error::other)?;
+        let thread = tokio::task::spawn_blocking(move || worker.run(&queue, &slots, &batch_sender));
+        self.jobs.send_replace(Arc::downgrade(&jobs));
+        let mut commits = FuturesOrdered::new();
+        let replacement = async {
+            while session
+                .raft
+                .as_leader()
+                .is_ok_and(|it| it.to_committed_leader_id() == barrier.leader_id)
+            {
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        tokio::pin!(replacement);
+        loop {
+            tokio::select! {
+                batch = batches.recv() => {
+                    let Some(batch) = batch else { break };
+                    let (start, commit) = (Instant::now(), log.append(batch).await);
+                    commits.push_back(async move { (commit.await, start.elapsed()) });
+                }
+                Some((batch, duration)) = commits.next() => {
+                    let Some(batch) = batch else { break };
+                    self.metrics.commit_duration.observe(duration.as_secs_f64());
+                    if let Some(revision) = batch.revision.filter(|_| self.is_single()) {
+                        let write = move |_: &_| revision_file.write_revision(revision).map(|()| revision_file);
+                        revision_file = self.storage.run_blocking(write).await?;
+                    }
+                    for (responder, answer) in batch.answers {
+                        // A client that is gone repeats its request.
+                        let _ = responder.send(answer);
+                    }
+                    let _ = slot_sender.send(());
+                }
+                () = &mut replacement => break,
+            }
+        }
+        drop((jobs, slot_sender, commits));
+        let result =
+            thread.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));
+        if let Err(crate::ServerError::OldDatabase { revision, .. }) = &result {
+            revision_file.write_revision(*revision).map_err(io::Error::other)?;
+        }
+        result.map_err(io::Error::other)
+    }
+}
+
+/// Chains the batches of one working copy.
+struct BatchLog<'a> {
+    session: &'a Session,
+    leader_id: LeaderId,
+    last_id: u64,
+}
+
+impl BatchLog<'_> {
+    /// Submits the records of `executed`. The returned future yields it once they are committed and applied.
+    async fn append(
+        &mut self,
+        mut executed: ExecutedBatch,
+    ) -> impl Future<Output = Option<ExecutedBatch>> + use<> {
+        let id = rand::random();
+        let parent_id = std::mem::replace(&mut self.last_id, id);
+        let batch = Batch {
+            id,
+            parent_id,
+            records: std::mem::take(&mut executed.records),
+            is_cut_off: executed.is_cut_off,
+        };
+        let (responder, completion) = ProgressResponder::complete_only();
+        // If Raft has stopped, it drops the responder.
+        let _ =
+            self.session.raft.write(batch).with_leader(self.leader_id).responder(responder).await;
+        async move { completion.await.ok()?.ok()?.data.then_some(executed) }
+    }
+}

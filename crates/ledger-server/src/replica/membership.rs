@@ -1,0 +1,129 @@
+//! Changes the set of replicas while the ledger serves. Rule R8.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::time::{Duration, Instant};
+
+use futures_util::future::join_all;
+use openraft::{BasicNode, ChangeMembers};
+use tokio::time::sleep;
+
+use super::{POLL_INTERVAL, Replica, Session};
+use crate::admin::fetch_status;
+use crate::limits::check_replica_count;
+use crate::peer::messages::Role;
+use crate::raft_types::ReplicaId;
+
+/// How long a new replica may be unreachable or unaware of the cluster before the change fails.
+const JOIN_TIMEOUT: Duration = Duration::from_secs(30);
+
+impl Replica {
+    /// Makes the replicas at `addresses` the voters. A new one first catches up as a learner. The call
+    /// can be repeated after any failure.
+    pub async fn set_replicas(&self, addresses: &[String]) -> io::Result<()> {
+        check_replica_count(addresses.len()).map_err(io::Error::other)?;
+        let _guard = self.membership_lock.lock().await;
+        let session = self.get_session()?;
+        // Log indexes never repeat, so neither do the ids that are derived from them.
+        let first_new_id = session.commit_blank().await?.index;
+        let nodes = self.identify_replicas(addresses, first_new_id).await?;
+        let old_voters =
+            BTreeSet::from_iter(self.storage.get_metadata().get_membership().voter_ids());
+        let index = change_membership(&session, ChangeMembers::SetNodes(nodes.clone())).await?;
+        for (id, node) in nodes.iter().filter(|(id, _)| !old_voters.contains(id)) {
+            self.wait_for_learner(*id, &node.addr, index).await?;
+        }
+        let learners = BTreeSet::from_iter(
+            self.storage.get_metadata().get_membership().membership().non_write_voter_ids(),
+        );
+        let unlisted =
+            BTreeSet::from_iter(learners.into_iter().filter(|id| !nodes.contains_key(id)));
+        if !unlisted.is_empty() {
+            change_membership(&session, ChangeMembers::RemoveNodes(unlisted)).await?;
+        }
+        change_membership(&session, ChangeMembers::ReplaceAllVoters(nodes.into_keys().collect()))
+            .await?;
+        tracing::info!(replicas = addresses.join(","), "the replicas have changed");
+        Ok(())
+    }
+
+    /// Returns the id of the replica at each address: its own, that of the member with this address,
+    /// or a new one.
+    async fn identify_replicas(
+        &self,
+        addresses: &[String],
+        first_new_id: ReplicaId,
+    ) -> io::Result<BTreeMap<ReplicaId, BasicNode>> {
+        let metadata = self.storage.get_metadata();
+        let membership = metadata.get_membership();
+        let cluster_id = metadata.identity.map(|it| it.cluster_id);
+        let mut next_id = membership.nodes().map(|(id, _)| id + 1).fold(first_new_id, u64::max);
+        let statuses = join_all(addresses.iter().map(|it| fetch_status(it, &self.identity))).await;
+        let (mut nodes, mut boot_ids) = (BTreeMap::new(), BTreeSet::new());
+        for (address, status) in addresses.iter().zip(statuses) {
+            let fail = |reason: &str| {
+                Err(io::Error::other(format!("{address} {reason}; nothing was changed")))
+            };
+            let member_id =
+                membership.nodes().find(|(_, node)| node.addr == *address).map(|(id, _)| *id);
+            let is_repeated = status.as_ref().is_ok_and(|it| !boot_ids.insert(it.boot_id));
+            let id = match (status.map(|it| it.identity), member_id) {
+                (Ok(Some(it)), _)
+                    if Some(it.cluster_id) == cluster_id
+                        && membership.get_node(&it.replica_id).is_some() =>
+                {
+                    it.replica_id
+                }
+                (Ok(Some(_)), _) => {
+                    return fail(
+                        "has a database that is no member of this cluster: start it with --join on an empty --data-dir",
+                    );
+                }
+                (_, Some(id)) => id,
+                (Ok(None), None) => {
+                    next_id += 1;
+                    next_id - 1
+                }
+                (Err(error), None) => return fail(&format!("does not answer ({error})")),
+            };
+            if is_repeated || nodes.insert(id, BasicNode::new(address)).is_some() {
+                return fail("names a replica that is already listed");
+            }
+        }
+        if membership.nodes().any(|(id, node)| node.addr.is_empty() && !nodes.contains_key(id)) {
+            return Err(io::Error::other(
+                "list the running single replica too; nothing was changed",
+            ));
+        }
+        Ok(nodes)
+    }
+
+    async fn wait_for_learner(&self, id: ReplicaId, address: &str, index: u64) -> io::Result<()> {
+        let mut seen_at = Instant::now();
+        while seen_at.elapsed() < JOIN_TIMEOUT {
+            if let Ok(status) = fetch_status(address, &self.identity).await
+                && status.get_id() == Some(id)
+            {
+                if status.role == Role::Learner && status.applied_index >= index {
+                    return Ok(());
+                }
+                if status.term > 0 && self.jobs.borrow().strong_count() > 0 {
+                    seen_at = Instant::now();
+                }
+            }
+            sleep(4 * POLL_INTERVAL).await;
+        }
+        Err(io::Error::other(format!(
+            "{address} has not caught up; check that it runs and reaches the other addresses, and repeat the command"
+        )))
+    }
+}
+
+/// Returns the index of the entry that completes `change`.
+async fn change_membership(
+    session: &Session,
+    change: ChangeMembers<ReplicaId, BasicNode>,
+) -> io::Result<u64> {
+    let response = session.raft.change_membership(change, false).await;
+    Ok(response.map_err(io::Error::other)?.log_id.index)
+}

@@ -1,0 +1,122 @@
+//! Applies committed batches to the records. The log holds them durably, so that needs no sync.
+
+use std::io;
+
+use futures_util::{Stream, StreamExt};
+use meshpay_ledger::Record;
+use meshpay_protocol::codec::DecodeError;
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf};
+use openraft::{EntryPayload, RaftSnapshotBuilder};
+use redb::Durability;
+
+use super::database::{RECORDS, insert_records};
+use super::{Snapshot, Storage};
+use crate::ServerError;
+use crate::money_log::log_movement;
+use crate::raft_types::{Batch, Entry, LogId, Membership, Types};
+
+/// The most entries in one transaction.
+const APPLY_ENTRY_COUNT: usize = 32;
+
+impl Storage {
+    /// Returns for each entry whether it is a batch that was applied.
+    fn apply_entries(&self, entries: &[Entry]) -> Result<Vec<bool>, ServerError> {
+        let mut standby = self.lock_standby();
+        let results = self.write(Durability::None, |transaction, metadata| {
+            let (mut applied, mut results) = (metadata.applied.clone(), Vec::new());
+            for entry in entries {
+                applied.log_id = Some(entry.log_id);
+                results.push(match &entry.payload {
+                    EntryPayload::Normal(batch) if batch.parent_id == applied.batch_id => {
+                        insert_records(transaction, RECORDS, &batch.records)?;
+                        applied.batch_id = batch.id;
+                        applied.is_cut_off = batch.is_cut_off;
+                        applied.batch_log_id = applied.log_id;
+                        true
+                    }
+                    EntryPayload::Membership(membership) => {
+                        applied.membership = Membership::new(applied.log_id, membership.clone());
+                        false
+                    }
+                    _ => false,
+                });
+            }
+            metadata.set_applied(applied);
+            Ok(results)
+        })?;
+        for (entry, is_applied) in entries.iter().zip(&results) {
+            let (EntryPayload::Normal(batch), true) = (&entry.payload, is_applied) else {
+                continue;
+            };
+            let records = decode_records(batch).map_err(|cause| self.wrap_decode_error(cause))?;
+            let is_replayed = Some(entry.log_id) <= self.0.boot_log_id;
+            records.iter().for_each(|record| log_movement(record, is_replayed));
+            if let Some(state) = &mut *standby {
+                state.apply_changes(records);
+            }
+        }
+        Ok(results)
+    }
+
+    async fn open_raft_snapshot(&self) -> io::Result<SnapshotOf<Types, Snapshot>> {
+        Ok(self.run_blocking(Self::open_snapshot).await?.into_raft_snapshot())
+    }
+}
+
+fn decode_records(batch: &Batch) -> Result<Vec<Record>, DecodeError> {
+    batch.records.iter().map(|record| Record::decode(&record.value)).collect()
+}
+
+impl RaftSnapshotBuilder<Types> for Storage {
+    type SnapshotData = Snapshot;
+
+    async fn build_snapshot(&mut self) -> io::Result<SnapshotOf<Types, Snapshot>> {
+        self.open_raft_snapshot().await
+    }
+}
+
+impl RaftStateMachine<Types> for Storage {
+    type SnapshotData = Snapshot;
+    type SnapshotBuilder = Self;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, Membership)> {
+        let applied = self.get_metadata().applied;
+        Ok((applied.log_id, applied.membership))
+    }
+
+    async fn apply<S>(&mut self, entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        let mut chunks = entries.chunks(APPLY_ENTRY_COUNT);
+        while let Some(chunk) = chunks.next().await {
+            let (entries, responders): (Vec<_>, Vec<_>) =
+                chunk.into_iter().collect::<io::Result<_>>()?;
+            let results = self.run_blocking(move |storage| storage.apply_entries(&entries)).await?;
+            for (responder, is_applied) in responders.into_iter().zip(results) {
+                if let Some(responder) = responder {
+                    responder.send(is_applied);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn install_snapshot(
+        &mut self,
+        _: &SnapshotMetaOf<Types>,
+        snapshot: Snapshot,
+    ) -> io::Result<()> {
+        self.run_blocking(move |storage| storage.install_staged_snapshot(snapshot)).await
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<SnapshotOf<Types, Snapshot>>> {
+        let snapshot = self.open_raft_snapshot().await?;
+        Ok(snapshot.meta.last_log_id.is_some().then_some(snapshot))
+    }
+}
