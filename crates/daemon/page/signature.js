@@ -56,20 +56,20 @@ async function importToken(token) {
   const algorithm = { name: "HMAC", hash: "SHA-256" };
   const key = await crypto.subtle.importKey("raw", encodeText(token), algorithm, false, ["sign"]);
   await accessKeyStore((store) => store.put(key, TOKEN_KEY));
+  // Another server on this port could read a token that release 0.3 left there.
   localStorage.removeItem(TOKEN_KEY);
   return key;
 }
 
 /**
  * Loads the key. A token replaces it, and is removed from the URL's fragment, where it would stay in
- * the history, and from `localStorage`, where release 0.3 kept it.
+ * the history.
  */
 export function adoptToken() {
-  const linkToken = new URLSearchParams(location.hash.slice(1)).get("token");
-  if (linkToken) {
+  const token = new URLSearchParams(location.hash.slice(1)).get("token");
+  if (token) {
     history.replaceState(null, "", "#balance");
   }
-  const token = linkToken || localStorage.getItem(TOKEN_KEY);
   signingKey = token ? importToken(token) : accessKeyStore((store) => store.get(TOKEN_KEY));
 }
 

@@ -55,6 +55,7 @@ pub struct Config {
     /// follow the release.
     pub mesh: Option<MeshOptions>,
     /// What the node grants other nodes' reservations; `None` as for `mesh`.
+    #[serde(deserialize_with = "deserialize_funding")]
     pub funding: Option<FundingLimits>,
     /// What the wallet reserves by itself; `None` as for `mesh`.
     pub reservations: Option<ReservationOptions>,
@@ -155,6 +156,15 @@ impl Default for Config {
             log: LogConfig::default(),
         }
     }
+}
+
+/// Ignores the key `sell_before_resume`, which a file of release 0.3 may contain.
+fn deserialize_funding<'de, D: serde::Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<FundingLimits>, D::Error> {
+    let mut table = toml::Table::deserialize(deserializer)?;
+    table.remove("sell_before_resume");
+    table.try_into().map(Some).map_err(serde::de::Error::custom)
 }
 
 /// Why a configuration is invalid.
@@ -265,6 +275,7 @@ mod tests {
             ("api_listen = '0.0.0.0:80'".to_owned(), "loopback"),
             ("max_hop_count = 0".to_owned(), "max_hop_count = 0"),
             ("funding.max_funder_percent = 101".to_owned(), "funding.max_funder_percent"),
+            ("funding.max_percent = 1".to_owned(), "max_percent"),
             ("fees.rate_ppm = 1000001".to_owned(), "fees.rate_ppm"),
             ("neighbors = ['127.0.0.1:7001']".to_owned(), "requires udp_listen"),
             (format!("{udp}neighbors = ['127.0.0.1:7000']"), "own udp_listen"),
@@ -286,5 +297,15 @@ mod tests {
         for text in ["", &expected] {
             assert_eq!(toml::to_string(&text.parse::<Config>().unwrap()).unwrap(), expected);
         }
+    }
+
+    #[test]
+    fn obsolete_funding_key_is_ignored() {
+        let config: Config =
+            "[funding]\nsell_before_resume = true\nmax_funder_percent = 7".parse().unwrap();
+        assert_eq!(
+            config.funding,
+            Some(FundingLimits { max_funder_percent: 7, ..Default::default() })
+        );
     }
 }

@@ -264,12 +264,6 @@ impl NodeRuntime {
         let history = Engine::list_history(&store, None, 1)
             .map_err(|error| Fault::from_store_error(home, error))?;
         let channel_list = load_channel_list(home, self.identity.key(), !history.is_empty())?;
-        if config.funding.is_some_and(|funding| funding.sell_before_resume) {
-            tracing::warn!(
-                "funding.sell_before_resume has no effect; remove it from config.toml. After a boot, \
-                 a reservation pays this node only once its channel has resumed"
-            );
-        }
         let config = NodeConfig {
             kind: config.kind,
             fees: config.fees,

@@ -251,8 +251,6 @@ fn restarted_vendor_sells_when_its_kiosk_returns_whatever_the_switch() {
     assert_eq!(payment.wait_for_exit(), Some(0));
 
     network.nodes[1..].iter_mut().for_each(Node::kill);
-    let limits = FundingLimits { sell_before_resume: true, ..Default::default() };
-    network.nodes[VENDOR].edit_config(|config| config.funding = Some(limits));
     network.nodes[VENDOR].start();
     let output = network.nodes[CUSTOMER].run(&["pay", "Water", "3.00", "--timeout=5"]);
     assert_eq!(output.code, Some(3), "the vendor has sold before its resume");

@@ -32,19 +32,11 @@ pub struct FundingLimits {
     pub max_funder_percent: u8,
     /// How long a claim waits for a list that is sent anyway, while the peer is not reachable.
     pub max_redeem_delay_s: u32,
-    /// Has no effect. A configuration of release 0.3 may contain it (`journal/bugs/sale-before-the-resume.md`).
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub sell_before_resume: bool,
 }
 
 impl Default for FundingLimits {
     fn default() -> Self {
-        Self {
-            max_channel_percent: 80,
-            max_funder_percent: 25,
-            max_redeem_delay_s: 1800,
-            sell_before_resume: false,
-        }
+        Self { max_channel_percent: 80, max_funder_percent: 25, max_redeem_delay_s: 1800 }
     }
 }
 

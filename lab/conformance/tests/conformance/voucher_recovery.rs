@@ -9,7 +9,7 @@ use meshpay_protocol::ledger::Action;
 use meshpay_protocol::message::{FunderRequest, HighestClaim};
 use meshpay_protocol::state::Operation;
 use meshpay_protocol::{
-    Amount, ChannelPhase, FundingLimits, HistoryState, InvoiceId, InvoiceStatus, Message, Proof,
+    Amount, ChannelPhase, HistoryState, InvoiceId, InvoiceStatus, Message, Proof,
 };
 
 use crate::funding::*;
@@ -53,10 +53,9 @@ fn rebooted_beneficiary_sells_as_soon_as_its_fence_is_countersigned() {
 }
 
 #[test]
-fn old_vendor_that_sells_before_its_resume_takes_no_closed_reservation() {
+fn old_vendor_takes_no_voucher_of_a_closed_reservation_before_its_resume() {
     let mut world = create_open(3);
-    let limits = FundingLimits { sell_before_resume: true, ..Default::default() };
-    world.set_funding_limits(BENEFICIARY, limits);
+    world.reboot(BENEFICIARY);
     world.run_until_stable(|_| true).unwrap();
     ENDS.iter().for_each(|node| world.back_up(*node));
     world.close_reservation(FUNDER, 0);
