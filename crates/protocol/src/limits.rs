@@ -80,3 +80,31 @@ pub const CLAIM_PERIOD: Duration = Duration::from_secs(90 * DAY_S);
 pub const OFF_LEDGER_MARGIN: Duration = Duration::from_secs(30 * DAY_S);
 /// How long a payer keeps parts open that fall short of the payment's amount (M1).
 pub const INCOMPLETE_SET_TIMEOUT: Duration = Duration::from_secs(45);
+
+/// The longest time between two ledger syncs of a node that the fault model allows.
+const MAX_SYNC_GAP: Duration = Duration::from_secs(30 * DAY_S);
+
+const _: () = {
+    // A node syncs within every dispute window, and within the margin before a claim expiry (L2).
+    assert!(DISPUTE_WINDOW.as_secs() >= MAX_SYNC_GAP.as_secs());
+    assert!(OFF_LEDGER_MARGIN.as_secs() >= MAX_SYNC_GAP.as_secs());
+    // A payer's filing, a relay's close and the receiver's claim each take one sync gap (L3).
+    assert!(CLAIM_PERIOD.as_secs() >= 2 * OFF_LEDGER_MARGIN.as_secs() + MAX_SYNC_GAP.as_secs());
+    // The oldest deadline that a node admits is not yet within the margin, which forces a close (L4, L5).
+    assert!(CLOCK_TOLERANCE.as_secs() + OFF_LEDGER_MARGIN.as_secs() < CLAIM_PERIOD.as_secs());
+    // A relay admits the longest timeout (L5).
+    assert!(MAX_TIMEOUT.as_secs() <= MAX_DEADLINE_DISTANCE.as_secs());
+    assert!(GRACE_PERIOD_RANGE[0].as_secs() <= GRACE_PERIOD_RANGE[1].as_secs());
+    // The funder has synced before a beneficiary ends a funding lock unasked, and the end precedes the
+    // margin of the claim expiry (V14).
+    assert!(UNREQUESTED_END_DELAY.as_secs() > MAX_SYNC_GAP.as_secs());
+    let end_delay_s = UNREQUESTED_END_DELAY.as_secs() + UNVERIFIED_END_DELAY.as_secs();
+    assert!(end_delay_s + OFF_LEDGER_MARGIN.as_secs() < CLAIM_PERIOD.as_secs());
+    // All parts of a payment can share one channel, and a node offers no more than a state holds.
+    assert!(MAX_PART_COUNT <= RADIO_SLOT_COUNT && RADIO_SLOT_COUNT <= MAX_LOCK_COUNT);
+    assert!(FUNDING_SLOT_COUNT + FUNDING_BATCH_SIZE <= MAX_FUNDING_LOCK_COUNT);
+    assert!(MAX_DRAW_COUNT <= MAX_RESERVATION_COUNT);
+    assert!(MAX_AUTOMATIC_CHANNEL_COUNT <= MAX_CHANNEL_COUNT);
+    // A path stores its number of parts in one byte, and a clear route's hop count precedes the tag 0x7f.
+    assert!(MAX_PART_COUNT <= u8::MAX as usize && MAX_HOP_COUNT < 0x7f);
+};
