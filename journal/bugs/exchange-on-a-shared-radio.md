@@ -17,7 +17,7 @@ for the whole 12 s.
 So the link got a seventh of the radio. The checker's `exchange_us` assumes that it gets all of it, and only its 10 s of slack hide the difference.
 
 **Smallest case.** No payment load is needed. On 20 kbit/s, with eight other kiosks that meet both ends at the same moment, a resume with one lock took
-over 30 s instead of the allowed 16.3 s. With 30 kiosks that all have a channel to one end, it also fails on 100 kbit/s. `lab/sim/tests/shared_radio.rs` has the first case.
+29 s instead of the allowed 16.3 s. With 30 kiosks that all have a channel to one end, it also fails on 100 kbit/s. `lab/sim/tests/shared_radio.rs` has the first case.
 
 **Wrong guess.** That a node's other links do not yield. They do, while one link has a backlog for its neighbor (`Tier::Direct`). But acknowledgements never pause,
 and a neighbor's frames use the receiver's radio without knowing of that backlog.

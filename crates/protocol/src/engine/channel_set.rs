@@ -28,7 +28,7 @@ use crate::ledger::{Action, Consent, ListedChannel};
 use crate::lock::ChannelId;
 use crate::message::ChannelSummary;
 use crate::records::Activity;
-use crate::store::{Key, StoreError};
+use crate::store::StoreError;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct ChannelSet {
@@ -121,7 +121,7 @@ impl ChannelSet {
         let id = opening.to_channel_id();
         let stored = load_record(&services.outbox, context.store, id)?;
         let is_new = stored.is_none();
-        if let Some(time) = services.outbox.get(context.store, Key::ExchangeTime(id))? {
+        if let Some(time) = services.get_channel_metadata(id).exchange_time {
             self.exchange_times.insert(id, time);
         }
         let (record, close_intent) =

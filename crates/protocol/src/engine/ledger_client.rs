@@ -241,9 +241,9 @@ impl LedgerClient {
                 changed.push(*id);
             }
         }
-        scope.verify_store_by_ledger(view)?;
+        scope.verify_store_by_ledger(view);
         let ledger_time = scope.services.clock.get_signed_time();
-        unused::close_unused_channels(scope)?;
+        unused::close_unused_channels(scope);
         self.secrets.update_due_locks(scope, roles, view)?;
         let due_ids = self.secrets.find_due_channels(scope.channels, view);
         scope.channels.advance_closes(scope.services, ledger_time, &view.funding_filings, due_ids);
@@ -384,7 +384,7 @@ fn update_listing(
         Some(channel) => {
             if channel.listing.status.is_void() {
                 // No submissions have been compared with the store yet (S10).
-                scope.services.outbox.delete(Key::EndedChannel(id));
+                scope.services.edit_channel_metadata(id, |it| it.is_end_verified = false);
             }
             if channel.listing.status.is_newer_than(&listing.status) {
                 scope.store_reverted_claims(id)?;
@@ -412,11 +412,11 @@ fn record_payout(scope: &mut Scope<'_>, id: ChannelId) -> Result<(), StoreError>
         .filter(|(index, _)| channel.peer_state().funding.get_open(*index).is_some());
     let fees: Amount =
         fees.chain(ended_by_ledger.map(|(_, entry)| entry.compute_fee(&channel.identity))).sum();
-    let recorded = scope.load(Key::Payout(id))?;
+    let recorded = scope.services.get_channel_metadata(id).recorded_payout;
     if recorded >= Some((total, fees)) {
         return Ok(());
     }
-    scope.services.outbox.put(Key::Payout(id), &(total, fees));
+    scope.services.edit_channel_metadata(id, |it| it.recorded_payout = Some((total, fees)));
     let (recorded_total, recorded_fees) = recorded.unwrap_or_default();
     if fees > recorded_fees {
         scope.append_history(Activity::FeeEarned { fee: fees.saturating_sub(recorded_fees) });

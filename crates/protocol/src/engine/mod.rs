@@ -10,6 +10,7 @@ pub(crate) mod holdings;
 mod io;
 mod ledger_actions;
 mod ledger_client;
+pub(crate) mod metadata;
 mod outbox;
 pub(crate) mod paid_ids;
 mod payee;
@@ -75,6 +76,7 @@ impl Engine {
         let history_verifier = HistoryVerifier::load(context.store, &mut outbox, &list)?;
         let mut services =
             Services::new(config, identity, seed, clock, next_sequence, outbox, history_verifier);
+        services.metadata = metadata::Metadata::load(context.store)?;
         let (mut channels, mut roles) = (ChannelSet::default(), Roles::default());
         let scope = &mut Scope::new(context, &mut services, &mut channels);
         match scope.load::<NodeKey>(Key::Owner)? {
@@ -83,7 +85,7 @@ impl Engine {
             Some(_) => return Err(StoreError::ForeignIdentity),
         }
         let (ledger_client, channel_ids) = LedgerClient::load(scope, list)?;
-        scope.exclude_frozen_channels()?;
+        scope.exclude_frozen_channels();
         roles.funder = Funder::load(scope)?;
         roles.payer.load_payments(scope)?;
         roles.beneficiary = Beneficiary::load(scope, &mut roles.payee)?;
@@ -134,7 +136,7 @@ impl Engine {
             Message::CloseNotice(id) => {
                 scope.channels.handle_close_notice(scope.services, sender, id);
                 if scope.channels.get(id).is_some() {
-                    scope.update_superseded_boot(id)?;
+                    scope.update_superseded_boot(id);
                 }
                 scope.send_final_ranks((sender, nonce), id)?;
             }

@@ -221,7 +221,7 @@ impl Roles {
         for event in scope.channels.list_recovered_funding_locks(id) {
             self.handle_funding_event(scope, id, &event)?;
         }
-        scope.verify_store_by_channel(id)?;
+        scope.verify_store_by_channel(id);
         self.payer.save_settled_payments(scope, id)?;
         self.payee.recover_locks(scope, id)?;
         self.payee.finish_resolved_locks(scope, id)

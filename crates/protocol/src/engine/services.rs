@@ -6,14 +6,14 @@ use std::sync::Arc;
 use meshpay_base::{Address, Instant, Now};
 
 use super::channel_set::ChannelSet;
+use super::metadata::Metadata;
 use super::outbox::Outbox;
 use super::recovery::history_verifier::HistoryVerifier;
 use super::{Admission, Context, Effect, EngineConfig, Outgoing, Topic};
 use crate::amount::Amount;
 use crate::channel::LockHints;
 use crate::clock::{Anchor, Clock};
-use crate::codec::Stored;
-use crate::codec::{Digest, hash};
+use crate::codec::{Digest, Stored, hash};
 use crate::funding::{FundingCondition, FundingLock};
 use crate::keys::{Identity, NodeKey};
 use crate::limits::{MAX_DEADLINE_DISTANCE, MAX_EXPIRY_DISTANCE};
@@ -30,6 +30,7 @@ pub(super) struct Services {
     pub identity: Identity,
     pub boot_nonce: BootNonce,
     pub outbox: Outbox,
+    pub metadata: Metadata,
     pub clock: Clock,
     pub history_verifier: HistoryVerifier,
     seed: Digest,
@@ -61,6 +62,7 @@ impl Services {
             identity,
             boot_nonce: BootNonce(hash("boot-nonce", &seed).truncate()),
             outbox,
+            metadata: Metadata::default(),
             clock,
             history_verifier,
             seed: Digest(seed),

@@ -42,8 +42,6 @@ define_keys! {
     IncomingPayment(peer: NodeKey, payment_id: PaymentId) = 5,
     /// The sequence number in big-endian order, so that keys sort by it.
     History(sequence: [u8; 8]) = 6,
-    /// What the history shows of a closed channel's payout.
-    Payout(channel_id: ChannelId) = 7,
     /// An index of the invoices whose outcome is open. [`Key::InvoiceOrder`] must follow it.
     UnfinishedInvoice(invoice_id: InvoiceId) = 8,
     /// An index of all invoices, by their sequence number in big-endian order.
@@ -52,8 +50,6 @@ define_keys! {
     InvoicePayment(peer: NodeKey, invoice_id: InvoiceId) = 10,
     /// Format 2 only: whether a payment that was pending at a boot had a lock.
     PaymentRecovery(payment_id: PaymentId) = 11,
-    /// Present once the store has been compared with the end of a closed channel (S10).
-    EndedChannel(channel_id: ChannelId) = 12,
     /// Formats 1 and 2 only: present once the node has run on an old or empty store.
     HistoryLoss = 13,
     /// A funding lock of a channel's evidence, by offerer and big-endian index.
@@ -84,14 +80,8 @@ define_keys! {
     AttemptedInvoices(peer: NodeKey, invoice_id: InvoiceId) = 27,
     /// The first boot with the restored channel list that has this `copy_nonce` (S9).
     RestoredBoot(nonce: u64) = 28,
-    /// The boot that created an unfinished invoice, stored by the next one (S10).
-    InvoiceBoot(invoice_id: InvoiceId) = 29,
     /// The sequence of the first history entry after the last loss of history that was found.
     LossSequence = 30,
-    /// A boot before which none saw the lock of an active incoming virtual channel (V15).
-    ReservationBoot(reservation: ReservationKey) = 31,
-    /// The last boot in which a channel resumed.
-    ResumedBoot(channel_id: ChannelId) = 32,
     /// The proof of a saved payment whose first hop has not settled (L3).
     UnsettledProof(hash: SecretHash) = 33,
     /// The payer's secrets that the payee cannot take yet (P12).
@@ -108,37 +98,28 @@ define_keys! {
     HistoryPeriod(sequence: [u8; 8]) = 39,
     /// The first-hop channel of each lock of a committed payment, by its hash (P9).
     CommittedChannels(payment_id: PaymentId) = 40,
-    /// Present if this store has known the channel since its opening (L8).
-    OpenedChannel(channel_id: ChannelId) = 41,
     /// The decisions on a channel's incoming locks that the ledger has lost.
     RevertedClaims(channel_id: ChannelId) = 42,
     /// The receipt of a part whose first hop has settled, at its payer (M4).
     PartReceipt(hash: SecretHash) = 43,
     /// The payee's unanswered query for the receipts of a split payment (M4).
     ReceiptQuery(peer: NodeKey, payment_id: PaymentId) = 44,
-    /// The boot that found the lock of an active incoming virtual channel in a resume. No boot between
-    /// [`Key::ReservationBoot`] and it resumed the last hop (V15).
-    ReservationRecoveryBoot(reservation: ReservationKey) = 45,
-    /// The boot from which a superseded or closing channel has taken no lock or offer for an invoice (V15).
-    SupersededBoot(channel_id: ChannelId) = 46,
     /// The payout of a channel when its peer first showed that the ledger has a successor, until the next sync.
     SupersededPayout(channel_id: ChannelId) = 47,
     /// The receipt signatures of a received payment's other parts, by the hash of its receipt (L3).
     PartSignatures(hash: SecretHash) = 48,
     /// A receipt that the funder repeats until its beneficiary has stored it (V15).
     UnacknowledgedReceipt(payment_id: PaymentId) = 49,
-    /// The total above which a beneficiary asks for receipts, if its claim rose before the funder's answer (V15).
-    QueriedTotal(reservation: ReservationKey) = 50,
     /// The running time in the ledger's last view.
     LedgerRunningTime = 51,
-    /// The signed time of the first exchange after the latest expiry of an outgoing funding lock (V14).
-    ExchangeTime(channel_id: ChannelId) = 52,
     /// The ledger's statement for each channel that replaced a void one.
     SkippedGenerations = 53,
     /// The ledger's statement of a channel's close, until it lists the channel as not closed.
     ClosedChannel(channel_id: ChannelId) = 54,
     /// The payout of an unlisted channel in the first outcome that its peer passed on, until the next sync.
     FirstPayout(channel_id: ChannelId) = 55,
+    ChannelMetadata(channel_id: ChannelId) = 56,
+    ReservationMetadata(reservation: ReservationKey) = 57,
 }
 
 impl Key {

@@ -7,7 +7,6 @@ use crate::keys::NodeKey;
 use crate::lock::ChannelId;
 use crate::message::{Handshake, IssuedToken, Message, Token, Update};
 use crate::state::{BootNonce, Operation};
-use crate::store::Key;
 
 /// What a peer's message changed on one channel.
 pub(crate) struct ChannelChange {
@@ -235,9 +234,9 @@ impl ChannelSet {
         });
         if has_new_expiry {
             self.exchange_times.insert(id, time);
-            services.outbox.put(Key::ExchangeTime(id), &time);
+            services.edit_channel_metadata(id, |it| it.exchange_time = Some(time));
         } else if funding.count_open() == 0 && self.exchange_times.remove(&id).is_some() {
-            services.outbox.delete(Key::ExchangeTime(id));
+            services.edit_channel_metadata(id, |it| it.exchange_time = None);
         }
         self.funding_index.update(&self.channels[&id]);
         let Merge { events, funding_events, is_adopted, .. } = merge;

@@ -118,11 +118,11 @@ impl LedgerClient {
         }
         let restored_boot = outbox.get::<BootIndex>(store, Key::RestoredBoot(self.copy_nonce))?;
         let loss_boot = restored_boot.max(services.history_verifier.get_loss_boot());
-        let (payout, _): (Amount, Amount) = outbox.get(store, Key::Payout(id))?.unwrap_or_default();
-        Ok(outbox.get(store, Key::ResumedBoot(id))? < loss_boot
+        let metadata = services.get_channel_metadata(id);
+        let (payout, _) = metadata.recorded_payout.unwrap_or_default();
+        Ok(metadata.resumed_boot < loss_boot
             || payout > channel.copy.opening.parties[channel.copy.side].deposit
-            || channel.copy.state.version == 0
-                && outbox.get::<()>(store, Key::OpenedChannel(id))?.is_none())
+            || channel.copy.state.version == 0 && !metadata.is_known_since_opening)
     }
 
     pub fn iter_proposals(&self, own_key: NodeKey) -> impl Iterator<Item = ProposalView> {

@@ -190,7 +190,7 @@ impl LedgerClient {
         if scope.channels[id].ledger_fence != Some(scope.services.boot_nonce) {
             scope.channels.set_ledger_fence(scope.services, id, fences);
         }
-        scope.verify_store_by_close(id, submitted_ranks)?;
+        scope.verify_store_by_close(id, submitted_ranks);
         roles.reconcile_channels(scope, &[id])
     }
 }

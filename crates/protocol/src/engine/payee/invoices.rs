@@ -8,6 +8,7 @@ use meshpay_base::{Address, Deadlines, Instant};
 
 use super::{IncomingRecord, PaymentKey};
 use crate::amount::Amount;
+use crate::engine::metadata::InvoiceMetadata;
 use crate::engine::outbox::Outbox;
 use crate::engine::recovery::history_verifier::{BootIndex, HistoryScope, UnpaidWitness};
 use crate::engine::{Context, Effect, Scope, Services};
@@ -81,12 +82,13 @@ impl UnfinishedInvoice {
 impl Invoices {
     pub fn load(&mut self, scope: &mut Scope<'_>) -> Result<(), StoreError> {
         let (start, end) = (Key::UnfinishedInvoice(FIRST_ID), Key::for_invoice_order(0, FIRST_ID));
-        for id in scan_records(scope.store, start, end, usize::MAX)? {
+        for InvoiceMetadata { id, boot } in scan_records(scope.store, start, end, usize::MAX)? {
             match self.get(&scope.services.outbox, scope.to_context(), id)? {
                 Some((record, InvoiceStatus::Checking)) => {
                     let previous_boot = scope.services.history_verifier.get_previous_boot();
-                    let boot = scope.load(Key::InvoiceBoot(id))?.unwrap_or(previous_boot);
-                    scope.services.outbox.put(Key::InvoiceBoot(id), &boot);
+                    let boot = boot.unwrap_or(previous_boot);
+                    let metadata = InvoiceMetadata { id, boot: Some(boot) };
+                    scope.services.outbox.put(Key::UnfinishedInvoice(id), &metadata);
                     self.unfinished.insert(
                         id,
                         UnfinishedInvoice { record, boot, channel_count: 0, witness: None },
@@ -131,7 +133,6 @@ impl Invoices {
         let expires_at = scope.now.monotonic + lifetime;
         let record = self.add_record(scope, id, amount, memo, lifetime);
         scope.services.outbox.put(Key::Invoice(id), &record);
-        scope.services.outbox.put(Key::UnfinishedInvoice(id), &id);
         let history_verifier = &scope.services.history_verifier;
         let boot = history_verifier.get_current_boot();
         let witness = history_verifier.confirm_unpaid(HistoryScope::Received(None), boot);
@@ -141,10 +142,11 @@ impl Invoices {
             channel_count: history_verifier.get_channel_count(),
             witness: witness.ok(),
         };
-        if invoice.channel_count == 0 && history_verifier.get_restored_channel_count() > 0 {
-            // It uses the channels that the node has yet to learn again.
-            scope.services.outbox.put(Key::InvoiceBoot(id), &BootIndex::MIN);
-        }
+        // Such an invoice uses the channels that the node has yet to learn again.
+        let is_undated =
+            invoice.channel_count == 0 && history_verifier.get_restored_channel_count() > 0;
+        let metadata = InvoiceMetadata { id, boot: is_undated.then_some(BootIndex::MIN) };
+        scope.services.outbox.put(Key::UnfinishedInvoice(id), &metadata);
         self.unfinished.insert(id, invoice);
         self.expiries.set(id, Some(expires_at));
         Ok(record)
@@ -519,10 +521,6 @@ impl Invoices {
     fn remove(&mut self, services: &mut Services, id: InvoiceId) -> InvoiceRecord {
         let invoice = self.unfinished.remove(&id).expect("the invoice is unfinished");
         services.outbox.delete(Key::UnfinishedInvoice(id));
-        if invoice.boot < services.history_verifier.get_current_boot() || invoice.channel_count == 0
-        {
-            services.outbox.delete(Key::InvoiceBoot(id));
-        }
         invoice.record
     }
 }

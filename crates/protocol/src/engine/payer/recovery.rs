@@ -52,7 +52,7 @@ pub(super) struct InterruptedPayments {
     ids: BTreeSet<PaymentId>,
     /// The boot of the peer's last fence on each channel (S5).
     peer_boots: BTreeMap<ChannelId, BootNonce>,
-    /// The channels that have a [`Key::EndedChannel`].
+    /// The channels whose end the store has been compared with.
     ended_channels: BTreeSet<ChannelId>,
 }
 
@@ -64,7 +64,7 @@ impl InterruptedPayments {
         }
         for channel in scope.channels.iter() {
             interrupted.peer_boots.extend(channel.peer_state().fence.map(|it| (channel.id, it)));
-            if scope.load::<()>(Key::EndedChannel(channel.id))?.is_some() {
+            if scope.services.get_channel_metadata(channel.id).is_end_verified {
                 interrupted.ended_channels.insert(channel.id);
             }
         }

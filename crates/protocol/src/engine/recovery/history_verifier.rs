@@ -29,7 +29,7 @@ pub struct UnpaidWitness(());
 /// Numbers the boots of one store. A copy of the store continues the count by itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
 #[cbor(transparent)]
-pub(in crate::engine) struct BootIndex(u64);
+pub(crate) struct BootIndex(u64);
 
 impl BootIndex {
     /// Precedes every boot: the start of a period of which nothing is known.
@@ -103,10 +103,9 @@ pub(in crate::engine) struct HistoryVerifier {
     loss_sequence: Option<u64>,
     /// The sources that have not answered in this boot.
     unverified: BTreeSet<Source>,
-    /// The [`Key::ReservationBoot`] of each funder among them that has one, and its
-    /// [`Key::ReservationRecoveryBoot`].
+    /// The stored `arrival_boot` and `recovery_boot` of each funder among them that has the former.
     arrival_boots: BTreeMap<Source, (BootIndex, BootIndex)>,
-    /// The [`Key::SupersededBoot`] of each channel that has had one in this boot.
+    /// The stored `superseded_boot` of each channel that has had one in this boot.
     superseded_boots: BTreeMap<ChannelId, BootIndex>,
     /// The unresumed channels whose peer has shown, after their payout, nothing that the store lacks.
     confirmed_channels: BTreeSet<ChannelId>,

@@ -260,11 +260,12 @@ impl Beneficiary {
         }
         let mut beneficiary = Self { reservations, ..Self::default() };
         for (key, total) in totals {
-            if let Some(boot) = scope.load(Key::ReservationBoot(key))? {
-                let recovery_boot = scope.load(Key::ReservationRecoveryBoot(key))?.unwrap_or(boot);
+            let metadata = scope.services.get_reservation_metadata(key);
+            if let Some(boot) = metadata.arrival_boot {
+                let recovery_boot = metadata.recovery_boot.unwrap_or(boot);
                 scope.services.history_verifier.set_arrival_boot(key, boot, recovery_boot);
             }
-            let total = scope.load(Key::QueriedTotal(key))?.unwrap_or(total);
+            let total = metadata.queried_total.unwrap_or(total);
             beneficiary.start_query(scope.services, key, total);
             beneficiary.retransmit(scope.services, key);
         }
@@ -280,7 +281,7 @@ impl Beneficiary {
     fn finish_query(&mut self, services: &mut Services, reservation: &IncomingReservation) {
         let key = reservation.get_key();
         if self.queries.remove(&key).is_some_and(|total| total < reservation.get_total()) {
-            services.outbox.delete(Key::QueriedTotal(key));
+            services.edit_reservation_metadata(key, |it| it.queried_total = None);
         }
         services.history_verifier.verify_source(Source::Funder(key));
     }
@@ -343,13 +344,12 @@ impl Beneficiary {
             sources = ReservationTable::list_finished_with(scope, funder)?;
             self.start_query(scope.services, new.get_key(), Amount::ZERO);
             // The previous resume showed every lock that a boot before it had seen.
-            if let Some(boot) = scope.load(Key::ResumedBoot(location.channel))? {
-                scope.services.outbox.put(Key::ReservationBoot(new.get_key()), &boot);
+            if let Some(boot) = scope.services.get_channel_metadata(location.channel).resumed_boot {
                 let recovery_boot = scope.services.history_verifier.get_current_boot();
-                scope
-                    .services
-                    .outbox
-                    .put(Key::ReservationRecoveryBoot(new.get_key()), &recovery_boot);
+                scope.services.edit_reservation_metadata(new.get_key(), |metadata| {
+                    metadata.arrival_boot = Some(boot);
+                    metadata.recovery_boot = Some(recovery_boot);
+                });
                 scope.services.history_verifier.set_arrival_boot(
                     new.get_key(),
                     boot,
@@ -358,7 +358,9 @@ impl Beneficiary {
             }
         } else if old.is_none() {
             let boot = scope.services.history_verifier.get_current_boot();
-            scope.services.outbox.put(Key::ReservationBoot(new.get_key()), &boot);
+            scope
+                .services
+                .edit_reservation_metadata(new.get_key(), |it| it.arrival_boot = Some(boot));
         }
         if let Some(claim) = entry.claim.clone() {
             new.adopt_claim(scope, payee, claim)?;
@@ -521,7 +523,9 @@ impl Beneficiary {
         if let Some(total) = self.queries.get(&new.get_key())
             && new.get_total() > old.map_or(Amount::ZERO, IncomingReservation::get_total)
         {
-            scope.services.outbox.put(Key::QueriedTotal(new.get_key()), total);
+            scope
+                .services
+                .edit_reservation_metadata(new.get_key(), |it| it.queried_total = Some(*total));
         }
         if (self.provisional_claims.get(&new.get_key()))
             .is_some_and(|claim| new.holds.iter().all(|offer| offer.hash != claim.voucher.hash))
@@ -545,8 +549,10 @@ impl Beneficiary {
             scope.services.outbox.push(Effect::Reservation(Box::new(new.describe(scope.channels))));
         }
         if is_finished && !was_finished {
-            scope.services.outbox.delete(Key::ReservationBoot(new.get_key()));
-            scope.services.outbox.delete(Key::ReservationRecoveryBoot(new.get_key()));
+            scope.services.edit_reservation_metadata(new.get_key(), |metadata| {
+                metadata.arrival_boot = None;
+                metadata.recovery_boot = None;
+            });
         }
         if old != Some(new) || is_finished != was_finished {
             self.reservations.put(scope, new.clone(), is_finished);

@@ -4,6 +4,7 @@
 //! which encodes in format 5. Keys are given by number, so a current key or record type can change
 //! or be deleted without a change here.
 
+mod folded;
 mod frozen;
 mod history_loss;
 #[cfg(test)]
@@ -18,6 +19,7 @@ use meshpay_base::Timestamp;
 use minicbor::Encode;
 use serde::Serialize;
 
+use self::folded::{UNFINISHED_INVOICE, fold_record, make_paid_out_entry};
 pub use self::frozen::{Bytes, Embedded, convert_v4, decode_v4};
 pub use self::history_loss::find_history_loss;
 pub use self::upgrade::{Upgrade, decode_v1};
@@ -31,7 +33,7 @@ use crate::{Amount, ChannelId, InvoiceId, NodeKey, PaymentId, Secret, SecretHash
 const PAGE_ENTRY_COUNT: usize = 1024;
 
 /// Iterates over the records of format 5 that replace the records of `old`, in bounded memory. The
-/// caller stops at an error, and otherwise makes them durable atomically.
+/// caller stops at an error, and otherwise makes them durable atomically. A record may be repeated.
 pub fn migrate_store(old: &dyn Store) -> impl Iterator<Item = Result<Entry, StoreError>> {
     let mut end = vec![u8::MAX];
     let mut convert_page = move || {
@@ -40,8 +42,7 @@ pub fn migrate_store(old: &dyn Store) -> impl Iterator<Item = Result<Entry, Stor
         end = last_key.clone();
         let mut entries = Vec::new();
         for (key, value) in page {
-            let converted = convert_record(&key, &value);
-            entries.extend(converted.map_err(|cause| StoreError::Corrupt { key, cause })?);
+            entries.extend(migrate_record(old, key, &value)?);
         }
         Ok(Some(entries))
     };
@@ -51,10 +52,19 @@ pub fn migrate_store(old: &dyn Store) -> impl Iterator<Item = Result<Entry, Stor
     })
 }
 
+fn migrate_record(old: &dyn Store, key: Vec<u8>, value: &[u8]) -> Result<Vec<Entry>, StoreError> {
+    let result = if value.first() == Some(&v1::VERSION) {
+        convert_v1_record(&key, value)
+    } else if let Some(entries) = fold_record(old, &key)? {
+        Ok(entries)
+    } else {
+        convert_record(&key, value)
+    };
+    result.map_err(|cause| StoreError::Corrupt { key, cause })
+}
+
+/// Converts a record of format 2, 3 or 4 that keeps its key.
 fn convert_record(key: &[u8], value: &[u8]) -> Result<Vec<Entry>, DecodeError> {
-    if value.first() == Some(&v1::VERSION) {
-        return convert_v1_record(key, value);
-    }
     // The comments name the keys of format 4.
     let convert = match key.first() {
         Some(0) => convert_v4::<NodeKey>, // Owner
@@ -63,14 +73,12 @@ fn convert_record(key: &[u8], value: &[u8]) -> Result<Vec<Entry>, DecodeError> {
         Some(4) => convert_v4::<v4::InvoiceRecord>, // Invoice
         Some(5) => convert_v4::<v4::IncomingRecord>, // IncomingPayment
         Some(6) => convert_v4::<v4::HistoryEntry>, // History
-        Some(7) => convert_v4::<(Amount, Amount)>, // Payout
-        Some(8 | 9) => convert_v4::<InvoiceId>, // UnfinishedInvoice, InvoiceOrder
+        Some(9) => convert_v4::<InvoiceId>, // InvoiceOrder
         Some(10) => convert_v4::<PaymentId>, // InvoicePayment
         Some(11) => convert_v4::<bool>,   // PaymentRecovery
-        // EndedChannel, HistoryLoss, UnpaidReservation, OpenedChannel
-        Some(12 | 13 | 36 | 41) => convert_v4::<()>,
+        Some(13 | 36) => convert_v4::<()>, // HistoryLoss, UnpaidReservation
         Some(14) => convert_v4::<(u64, FundingEntry)>, // FundingLock
-        Some(15) => convert_v4::<Bytes>,               // RoutingTable
+        Some(15) => convert_v4::<Bytes>,  // RoutingTable
         Some(16 | 17) => convert_v4::<v4::Reservation>, // Reservation, FinishedReservation
         // IncomingReservation, FinishedIncomingReservation
         Some(18 | 19) => convert_v4::<v4::IncomingReservation>,
@@ -79,9 +87,7 @@ fn convert_record(key: &[u8], value: &[u8]) -> Result<Vec<Entry>, DecodeError> {
         Some(22) => convert_v4::<Vec<v4::CommittedLock>>,                 // PaymentParts
         Some(23) => convert_v4::<v4::HistoryVerifierRecord>,              // HistoryVerifier
         Some(24) => convert_v4::<v4::Provenance>,                         // PaymentProvenance
-        // FirstBoot, RestoredBoot, InvoiceBoot, ReservationBoot, ResumedBoot, ReservationRecoveryBoot,
-        // SupersededBoot
-        Some(25 | 28 | 29 | 31 | 32 | 45 | 46) => convert_v4::<BootIndex>,
+        Some(25 | 28) => convert_v4::<BootIndex>,                         // FirstBoot, RestoredBoot
         Some(26 | 27) => convert_v4::<Vec<InvoiceId>>, // SaleInvoices, AttemptedInvoices
         Some(30 | 38) => convert_v4::<u64>,            // LossSequence, UnknownClosureCount
         Some(33) => convert_v4::<v4::UnsettledProof>,  // UnsettledProof
@@ -93,10 +99,10 @@ fn convert_record(key: &[u8], value: &[u8]) -> Result<Vec<Entry>, DecodeError> {
         Some(42) => convert_v4::<v4::RevertedClaims>,  // RevertedClaims
         Some(43) => convert_v4::<v4::CompactReceipt>,  // PartReceipt
         Some(44) => convert_v4::<v4::ReceiptQuery>,    // ReceiptQuery
-        Some(47 | 50 | 55) => convert_v4::<Amount>, // SupersededPayout, QueriedTotal, FirstPayout
-        Some(48) => convert_v4::<Vec<Signature>>,   // PartSignatures
+        Some(47 | 55) => convert_v4::<Amount>,         // SupersededPayout, FirstPayout
+        Some(48) => convert_v4::<Vec<Signature>>,      // PartSignatures
         Some(49) => convert_v4::<v4::UnacknowledgedReceipt>, // UnacknowledgedReceipt
-        Some(51 | 52) => convert_v4::<Timestamp>,   // LedgerRunningTime, ExchangeTime
+        Some(51) => convert_v4::<Timestamp>,           // LedgerRunningTime
         // SkippedGenerations
         Some(53) => convert_v4::<BTreeMap<ChannelId, Signed<v4::SkippedGenerations>>>,
         Some(54) => convert_v4::<Signed<v4::ClosedChannel>>, // ClosedChannel
@@ -116,10 +122,8 @@ fn convert_policy(value: &[u8]) -> Option<Vec<u8>> {
 
 /// Converts a record of format 1, and adds the index records that later formats have.
 fn convert_v1_record(key: &[u8], value: &[u8]) -> Result<Vec<Entry>, DecodeError> {
-    const UNFINISHED_INVOICE: u8 = 8;
     const INVOICE_ORDER: u8 = 9;
     const INVOICE_PAYMENT: u8 = 10;
-    const ENDED_CHANNEL: u8 = 12;
     let mut entries = Vec::new();
     let value = match decode(key)? {
         v1::Key::Owner => encode_stored(&decode_v1::<NodeKey>(value)?),
@@ -138,14 +142,13 @@ fn convert_v1_record(key: &[u8], value: &[u8]) -> Result<Vec<Entry>, DecodeError
         v1::Key::Invoice(id) => {
             let record = decode_v1::<v1::InvoiceRecord>(value)?;
             entries.push(make_entry((INVOICE_ORDER, record.sequence.to_be_bytes(), id), id));
-            entries.push(make_entry((UNFINISHED_INVOICE, id), id));
+            entries.push(make_entry((UNFINISHED_INVOICE, id), (id,)));
             encode_stored(&record)
         }
         v1::Key::Sale(..) => encode_stored(&decode_v1::<v1::SaleRecord>(value)?),
         v1::Key::History(_) => encode_stored(&decode_v1::<v1::HistoryEntry>(value)?),
         v1::Key::Payout(id) => {
-            entries.push(make_entry((ENDED_CHANNEL, id), ()));
-            encode_stored(&decode_v1::<(Amount, Amount)>(value)?)
+            return Ok(vec![make_paid_out_entry(&id.0, decode_v1::<(Amount, Amount)>(value)?)]);
         }
     };
     entries.push((key.to_vec(), value));

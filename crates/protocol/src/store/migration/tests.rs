@@ -2,11 +2,15 @@
 //! each followed by a digest of its conversion. The values never change. A digest that differs means
 //! that a frozen or signed type has changed, and that stored data would be misread.
 
+use meshpay_base::Address;
+
 use super::*;
 use crate::channel::{ChannelCopyRecord, CloseIntent};
 use crate::codec::{Stored, decode_stored, hash_encoding};
 use crate::engine::IncomingRecord;
+use crate::engine::metadata::{ChannelMetadata, InvoiceMetadata, ReservationMetadata};
 use crate::ledger::ChannelList;
+use crate::store::Key;
 use crate::{HistoryEntry, InvoiceRecord, MemoryStore, Payment, WriteBatch};
 
 /// One key, value and digest per line.
@@ -38,6 +42,51 @@ fn every_kind_of_record_of_format_4_converts_to_its_golden_bytes() {
         let entries = migrate_entries([(key, value)]).unwrap();
         assert_eq!(compute_digest(&encode(&entries)), *expected, "line {}", line_index + 1);
     }
+}
+
+#[test]
+fn extra_keys_are_merged_into_one_record_for_each_id() {
+    let (channel, other_channel, invoice) =
+        (ChannelId([1; 8]), ChannelId([2; 8]), InvoiceId([3; 8]));
+    let reservation = v4::ReservationKey { peer: Address([4; 6]), digest: Digest([5; 32]) };
+    let entries = [
+        (encode(&(41u8, channel)), vec![4]),
+        (encode(&(32u8, channel)), vec![4, 11]),
+        (encode(&(46u8, channel)), vec![4, 12]),
+        (encode(&(52u8, channel)), vec![4, 13]),
+        (encode(&(7u8, channel)), vec![2, 14, 15]),
+        (encode(&(12u8, other_channel)), vec![3]),
+        (encode(&(31u8, &reservation)), vec![4, 16]),
+        (encode(&(45u8, &reservation)), vec![4, 17]),
+        (encode(&(50u8, &reservation)), vec![4, 18]),
+        (encode(&(8u8, invoice)), encode(&(4u8, invoice))),
+        (encode(&(29u8, invoice)), vec![4, 19]),
+    ];
+    let migrated = BTreeMap::from_iter(migrate_entries(entries).unwrap());
+    assert_eq!(migrated.len(), 4);
+    let get_value = |key: Key| &migrated[&encode(&key)][..];
+    let to_boot = |index: u64| Some(decode_stored(&encode_stored(&index)).unwrap());
+    let expected = ChannelMetadata {
+        is_known_since_opening: true,
+        is_end_verified: false,
+        resumed_boot: to_boot(11),
+        superseded_boot: to_boot(12),
+        exchange_time: Some(Timestamp(13)),
+        recorded_payout: Some((Amount(14), Amount(15))),
+    };
+    assert_eq!(decode_stored(get_value(Key::ChannelMetadata(channel))), Ok(expected));
+    let expected = ChannelMetadata { is_end_verified: true, ..Default::default() };
+    assert_eq!(decode_stored(get_value(Key::ChannelMetadata(other_channel))), Ok(expected));
+    let key = Key::ReservationMetadata(decode(&encode(&reservation)).unwrap());
+    let expected = ReservationMetadata {
+        arrival_boot: to_boot(16),
+        recovery_boot: to_boot(17),
+        queried_total: Some(Amount(18)),
+    };
+    assert_eq!(decode_stored(get_value(key)), Ok(expected));
+    let metadata: InvoiceMetadata =
+        decode_stored(get_value(Key::UnfinishedInvoice(invoice))).unwrap();
+    assert_eq!((metadata.id, metadata.boot), (invoice, to_boot(19)));
 }
 
 fn assert_records_decode<T: Stored>(key_numbers: &[u8]) {

@@ -1,6 +1,6 @@
 //! What a channel shows of the store: by its resume, or by the submissions of its close (S10).
 
-use super::{BootIndex, Source};
+use super::Source;
 use crate::channel::Channel;
 use crate::engine::{Defect, Scope};
 use crate::funding::FundingEntry;
@@ -9,26 +9,29 @@ use crate::ledger::{AccountView, Claim, LedgerStatus, LockOutcome, Outcome, Subm
 use crate::lock::ChannelId;
 use crate::message::{FinalRanks, Message};
 use crate::state::{BootNonce, ChannelState, Side};
-use crate::store::{Key, StoreError};
+use crate::store::StoreError;
 
 impl Scope<'_> {
     /// Notes what channel `id` shows of the store, after its load, its resume or a ledger sync.
-    pub fn verify_store_by_channel(&mut self, id: ChannelId) -> Result<(), StoreError> {
+    pub fn verify_store_by_channel(&mut self, id: ChannelId) {
         let (channel, source) = (&self.channels[id], Source::Channel(id));
         let ranks = channel.get_disputed_ranks();
         if !channel.is_resumed && ranks.is_some_and(|ranks| channel.has_newer_signature(ranks)) {
             self.services.record_history_loss(source);
         }
-        let has_ended = channel.is_closed() && self.load::<()>(Key::EndedChannel(id))?.is_some();
+        let has_ended =
+            channel.is_closed() && self.services.get_channel_metadata(id).is_end_verified;
         let history_verifier = &mut self.services.history_verifier;
         history_verifier.assign_position(id);
         if channel.is_resumed {
             history_verifier.has_answer = true;
-            self.services.outbox.put(Key::ResumedBoot(id), &history_verifier.get_current_boot());
-            if channel.is_closed() && !has_ended {
-                self.services.outbox.put(Key::EndedChannel(id), &());
-            }
+            let boot = history_verifier.get_current_boot();
+            self.services.edit_channel_metadata(id, |metadata| {
+                metadata.resumed_boot = Some(boot);
+                metadata.is_end_verified |= channel.is_closed();
+            });
         }
+        let history_verifier = &mut self.services.history_verifier;
         if channel.is_resumed || has_ended || history_verifier.confirmed_channels.contains(&id) {
             history_verifier.verify_source(source);
         } else {
@@ -38,7 +41,7 @@ impl Scope<'_> {
         let others = with_peer.filter(|it| it.id != id && !it.is_closed()).map(|it| it.id);
         Vec::from_iter(others.chain([id]))
             .into_iter()
-            .try_for_each(|id| self.update_superseded_boot(id))
+            .for_each(|id| self.update_superseded_boot(id));
     }
 
     /// Tells the boot `nonce` of `sender` how far channel `id` has come, since it can never resume. Only a store
@@ -58,7 +61,7 @@ impl Scope<'_> {
             || channel.awaits_ledger()
             || history_verifier.restored_boot.is_some()
             || !history_verifier.record.losses.is_empty()
-            || self.load::<()>(Key::EndedChannel(id))?.is_none()
+            || !self.services.get_channel_metadata(id).is_end_verified
         {
             return Ok(());
         }
@@ -89,49 +92,47 @@ impl Scope<'_> {
 
     /// Excludes channel `id` from invoices if it is superseded or closing before this store has resumed it (V15).
     /// The exclusion lasts for the whole boot, because a copy of the store may hold the record.
-    pub fn update_superseded_boot(&mut self, id: ChannelId) -> Result<(), StoreError> {
-        let (channel, key) = (&self.channels[id], Key::SupersededBoot(id));
+    pub fn update_superseded_boot(&mut self, id: ChannelId) {
+        let (channel, metadata) = (&self.channels[id], self.services.get_channel_metadata(id));
         let is_ending =
             self.channels.is_superseded(channel) || channel.is_closing() && !channel.is_closed();
-        if let Some(boot) = self.load(key)? {
+        if let Some(boot) = metadata.superseded_boot {
             self.services.history_verifier.superseded_boots.insert(id, boot);
             // A boot forgets the close notice, so only a resume shows that the channel is in use again.
             if !is_ending && (channel.is_resumed || channel.is_closed()) {
-                self.services.outbox.delete(key);
+                self.services.edit_channel_metadata(id, |it| it.superseded_boot = None);
             }
         } else if is_ending
             && !channel.is_resumed
             && channel.copy.state.version == 0
-            && self.load::<BootIndex>(Key::ResumedBoot(id))?.is_none()
+            && metadata.resumed_boot.is_none()
         {
             // A boot that has deleted the record has kept the exclusion.
             let current_boot = self.services.history_verifier.get_current_boot();
             let boot =
-                self.services.history_verifier.superseded_boots.entry(id).or_insert(current_boot);
-            self.services.outbox.put(key, boot);
+                *self.services.history_verifier.superseded_boots.entry(id).or_insert(current_boot);
+            self.services.edit_channel_metadata(id, |it| it.superseded_boot = Some(boot));
         }
-        Ok(())
     }
 
     /// Excludes from invoices each channel that is frozen or refund-only at the start of this boot, since
     /// it may never resume (V15). Call it before the boot has an invoice, and before [`Self::update_superseded_boot`].
-    pub fn exclude_frozen_channels(&mut self) -> Result<(), StoreError> {
+    pub fn exclude_frozen_channels(&mut self) {
         let frozen = (self.channels.iter())
             .filter(|it| !it.is_closed() && (it.is_frozen() || it.is_refund_only()));
         for id in Vec::from_iter(frozen.map(|it| it.id)) {
-            if self.load::<BootIndex>(Key::SupersededBoot(id))?.is_none() {
+            if self.services.get_channel_metadata(id).superseded_boot.is_none() {
                 let boot = self.services.history_verifier.get_current_boot();
-                self.services.outbox.put(Key::SupersededBoot(id), &boot);
+                self.services.edit_channel_metadata(id, |it| it.superseded_boot = Some(boot));
             }
         }
-        Ok(())
     }
 
     /// Lets the ledger's `view` answer for the channels that closed before they resumed.
-    pub fn verify_store_by_ledger(&mut self, view: &AccountView) -> Result<(), StoreError> {
+    pub fn verify_store_by_ledger(&mut self, view: &AccountView) {
         self.services.history_verifier.has_answer = true;
         for id in Vec::from_iter(self.channels.iter().filter(|it| it.is_closed()).map(|it| it.id)) {
-            self.verify_store_by_close(id, view.submitted_ranks.get(&id).copied())?;
+            self.verify_store_by_close(id, view.submitted_ranks.get(&id).copied());
         }
         let history_verifier = &mut self.services.history_verifier;
         history_verifier.has_ledger_answer = true;
@@ -139,23 +140,18 @@ impl Scope<'_> {
             self.channels.iter().for_each(|channel| history_verifier.assign_position(channel.id));
             history_verifier.restored_channel_count = history_verifier.positions.len();
         }
-        Ok(())
     }
 
     /// Compares the closed channel `id` with the `ranks` of its submissions, unless it has resumed.
-    pub fn verify_store_by_close(
-        &mut self,
-        id: ChannelId,
-        ranks: Option<SubmittedRanks>,
-    ) -> Result<(), StoreError> {
+    pub fn verify_store_by_close(&mut self, id: ChannelId, ranks: Option<SubmittedRanks>) {
         let channel = &self.channels[id];
-        if channel.is_resumed || self.load::<()>(Key::EndedChannel(id))?.is_some() {
-            return Ok(());
+        if channel.is_resumed || self.services.get_channel_metadata(id).is_end_verified {
+            return;
         }
         let is_complete = match ranks {
             Some(ranks) => !channel.has_newer_signature(ranks) && !has_unknown_offer(channel),
             // Only the resume after its funding can show what a lost copy of the store did on it.
-            None if self.channels.is_fundable(id) => return Ok(()),
+            None if self.channels.is_fundable(id) => return,
             // A forfeited channel has no history.
             None if channel.listing.status.is_void() => true,
             // A ledger of format 2 kept no ranks. Payments that cancel out leave no trace in the outcome,
@@ -170,9 +166,8 @@ impl Scope<'_> {
         if !is_complete && !self.services.config.has_defect(Defect::TrustClosedChannel) {
             self.services.record_history_loss(Source::Channel(id));
         }
-        self.services.outbox.put(Key::EndedChannel(id), &());
+        self.services.edit_channel_metadata(id, |it| it.is_end_verified = true);
         self.services.history_verifier.verify_source(Source::Channel(id));
-        Ok(())
     }
 }
 
