@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use meshpay_runtime::model::{Funds, format_amount, get_variant_name};
 
-use super::output::{format_field, format_table};
+use super::output::{format_field, format_local_time, format_table};
 use super::overview::{describe_locks, describe_warnings};
 use super::payee::Payees;
 use super::reservation::describe_reservation;
@@ -23,6 +23,7 @@ pub(super) async fn show_balance(context: &Context, _: NoArgs) -> anyhow::Result
         let payees = Payees::load(context)?;
         let own = reservations.iter().filter(|it| it.is_outgoing && it.failure.is_none());
         let sections = [
+            describe_totals(&funds),
             describe_limits(&funds, &payees),
             describe_parts(&funds),
             describe_peers(&funds, &payees),
@@ -48,32 +49,46 @@ fn describe_rest(count: usize, command: &str) -> Option<String> {
     (count > 0).then(|| format!("`meshpay {command}` shows {count} more."))
 }
 
+fn describe_amount(label: &str, cents: u64, scope: &str) -> String {
+    format_field(label, format_amount(cents) + scope)
+}
+
+fn describe_totals(Funds { balance, unconfirmed_sources, .. }: &Funds) -> Vec<String> {
+    let mut lines =
+        Vec::from_iter(balance.owned_cents.map(|it| describe_amount("You own", it, "")));
+    lines.push(describe_amount("In channels", balance.channel_funds_cents, " with reservations"));
+    lines.push(match balance.account_time.map(format_local_time) {
+        Some(time) => {
+            describe_amount("At the ledger", balance.account_cents, &format!(" as of {time}"))
+        }
+        None => format_field("At the ledger", "not known"),
+    });
+    lines.extend(unconfirmed_sources.iter().cloned());
+    lines
+}
+
 fn describe_limits(Funds { balance, peers, .. }: &Funds, payees: &Payees) -> Vec<String> {
-    let describe = |label, cents, scope: &str| format_field(label, format_amount(cents) + scope);
-    let qualifier = match balance.is_owned_estimated {
-        true => " (estimated: another wallet or the ledger has yet to confirm it)",
-        false => "",
+    let scope = match balance.payable_cents.saturating_sub(balance.max_sendable_cents) {
+        0 => " to anyone".into(),
+        cents => format!(" to anyone, by taking {} back from reservations", format_amount(cents)),
     };
-    let mut lines = vec![
-        describe("You own", balance.owned_cents, qualifier),
-        describe("Can pay now", balance.payable_cents, " to anyone"),
-    ];
+    let mut lines = vec![describe_amount("Can pay now", balance.payable_cents, &scope)];
     lines.extend(peers.iter().filter(|it| it.reserved_cents > 0).take(MAX_LISTED_COUNT).map(
         |peer| {
             let condition = if peer.takes_vouchers { "" } else { ", but not now: see its contact" };
             let scope =
                 format!(" to {} from reservations{condition}", payees.format_node(peer.key));
-            describe("", peer.reserved_cents, &scope)
+            describe_amount("", peer.reserved_cents, &scope)
         },
     ));
-    lines.push(describe("Can receive", balance.max_receivable_cents, " from anyone"));
+    lines.push(describe_amount("Can receive", balance.max_receivable_cents, " from anyone"));
     let suspended_cents = balance.suspended_by_restart_cents;
     for (cents, condition) in [
         (balance.reserved_by_payers_cents.saturating_sub(suspended_cents), ""),
         (suspended_cents, ", but not until your channel peer has answered"),
     ] {
         if cents > 0 {
-            lines.push(describe("", cents, &format!(" from customers' reservations{condition}")));
+            lines.push(describe_amount("", cents, &format!(" from customers' reservations{condition}")));
         }
     }
     lines

@@ -8,7 +8,6 @@ mod invoices;
 mod ledger_clock;
 mod lost_records;
 mod old_ledger;
-mod owned;
 mod page;
 mod parts;
 mod prepared_funds;

@@ -90,7 +90,7 @@ def main(directory: str, ledger: str, gateway: str, peer: str, payee: str) -> No
 
     purchases = [meshpay.PastPurchase(payee=payee, amount_cents=250)]
     plan = wallet.prepare_for_outage(meshpay.PrepareRequest(purchases=purchases, is_dry_run=True))
-    assert 0 < plan.reservations[0].amount_cents < wallet.get_funds().balance.owned_cents
+    assert 0 < plan.reservations[0].amount_cents < wallet.get_funds().balance.channel_funds_cents
 
     events = wallet.subscribe_events()
     print(

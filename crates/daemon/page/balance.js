@@ -12,7 +12,7 @@ import {
   createText,
   createWarningCards,
 } from "./dom.js";
-import { formatAmount } from "./format.js";
+import { formatAmount, formatTime } from "./format.js";
 import { createEntryCache } from "./history.js";
 import { createBadge, formatNode } from "./payees.js";
 import { createPaymentCard } from "./payment.js";
@@ -22,19 +22,42 @@ const RECENT_ENTRY_COUNT = 3;
 /** The most peers, locks and payments that are shown each. A kiosk has thousands. */
 const MAX_LISTED_COUNT = 12;
 
+/** @typedef {Omit<Funds, "peers">} Totals */
+
 /**
- * @param {Balance} balance
+ * Returns the headline figure. Without a confirmed total it is the money in the channels, and the
+ * account stands apart.
+ * @param {Totals} funds
+ */
+function createHeadline({ owned_cents, channel_funds_cents, account_time, ...funds }) {
+  if (owned_cents !== null) {
+    return [createText("You own"), createText(formatAmount(owned_cents), "amount")];
+  }
+  return [
+    createText("In your channels and reservations"),
+    createText(formatAmount(channel_funds_cents), "amount"),
+    account_time !== null &&
+      createRow(`At the ledger on ${formatTime(account_time)}`, formatAmount(funds.account_cents)),
+    ...funds.unconfirmed_sources.map((sentence) => createText(sentence, "muted")),
+  ];
+}
+
+/**
+ * @param {Totals} balance
  * @param {Peer[]} payees The peers with a reservation.
  */
 function createBalanceCard(balance, payees) {
   const reachable = payees.filter((peer) => peer.takes_vouchers);
+  const reclaimedCents = balance.payable_cents - balance.max_sendable_cents;
   return createCard(
     "balance",
-    createText("You own"),
-    createText(formatAmount(balance.owned_cents), "amount"),
-    balance.is_owned_estimated &&
-      createText("Estimated: another wallet or the ledger has yet to confirm it."),
+    ...createHeadline(balance),
     createRow("You can pay anyone now", formatAmount(balance.payable_cents)),
+    reclaimedCents > 0 &&
+      createText(
+        `That includes ${formatAmount(reclaimedCents)} of your reservations, which a payment takes back if it needs them.`,
+        "muted",
+      ),
     ...reachable.map(({ key, short_address, reserved_cents }) =>
       createRow(`Reserved at ${formatNode(key, short_address)}`, formatAmount(reserved_cents)),
     ),
@@ -88,7 +111,7 @@ async function loadBalance(signal) {
   // Times change at every poll, which would draw their sections again.
   const timeless = peers.map((peer) => ({ ...peer, last_heard_at: null }));
   return {
-    funds: { ...funds, time: 0 },
+    funds: { ...funds, time: 0, account_time: funds.owned_cents === null ? funds.account_time : null },
     peers: timeless.slice(0, MAX_LISTED_COUNT),
     payees: timeless.filter((peer) => peer.reserved_cents > 0).slice(0, MAX_LISTED_COUNT),
     channels: channels.filter(({ locks }) => locks.length > 0).slice(0, MAX_LISTED_COUNT),
@@ -119,7 +142,7 @@ export function showBalance(root, signal) {
     return slot.showData;
   };
   const showWarnings = addSection(null, createWarningCards);
-  const showTotals = addSection(null, (/** @type {[Balance, Peer[]]} */ data) => [
+  const showTotals = addSection(null, (/** @type {[Totals, Peer[]]} */ data) => [
     createBalanceCard(...data),
   ]);
   const showPayments = addSection("Payments in progress", (/** @type {Payment[]} */ all) =>

@@ -10,8 +10,11 @@ interface Info {
 }
 
 interface Balance {
-  owned_cents: number;
-  is_owned_estimated: boolean;
+  owned_cents: number | null;
+  channel_funds_cents: number;
+  account_cents: number;
+  account_time: number | null;
+  max_sendable_cents: number;
   payable_cents: number;
   locked_cents: number;
   reserved_by_payers_cents: number;
@@ -22,6 +25,7 @@ interface Funds extends Balance {
   time: number;
   has_automatic_reservations: boolean;
   parts: FundsPart[];
+  unconfirmed_sources: string[];
   peers: Peer[];
   warnings: string[];
 }

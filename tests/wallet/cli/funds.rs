@@ -10,14 +10,15 @@ use crate::payments::reservations::{start_town_of, trigger_automatic_reservation
 use crate::support::network::{DEPOSIT_CENTS, FEE_CENTS, Network, Node, get_text};
 use crate::support::process::{Process, assert_contains, wait_until};
 
-/// Returns `fields` of the balance, after checking that its parts add up to what the wallet owns.
+/// Returns `fields` of the balance, after checking that its parts add up to its headline figure.
 #[track_caller]
 pub fn get_figures<const N: usize>(node: &Node, fields: [&str; N]) -> [i64; N] {
     let funds = node.run_json(&["balance"]);
     let parts = funds["parts"].as_array().unwrap().iter();
     let sum: i64 = parts.map(|part| part["amount_cents"].as_i64().unwrap()).sum();
-    assert_eq!(funds["owned_cents"], sum, "{funds}");
-    fields.map(|field| funds[field].as_i64().unwrap())
+    let headline_cents = funds["owned_cents"].as_i64().or(funds["channel_funds_cents"].as_i64());
+    assert_eq!(headline_cents, Some(sum), "{funds}");
+    fields.map(|field| funds[field].as_i64().unwrap_or_else(|| panic!("{field}: {funds}")))
 }
 
 /// Stops the kiosk of a town of three, and waits until both phones know.
@@ -31,7 +32,7 @@ pub fn stop_kiosk(network: &mut Network) {
 #[test]
 fn owned_figure_moves_only_by_what_is_paid_or_received() {
     let mut network = start_town_of(3);
-    let get_owned = |node: &Node| get_figures(node, ["owned_cents"])[0] - DEPOSIT_CENTS;
+    let get_owned = |node: &Node| get_figures(node, ["channel_funds_cents"])[0] - DEPOSIT_CENTS;
     assert!(trigger_automatic_reservation(&network) > 0);
     let mut expected = -600 - FEE_CENTS;
     assert_eq!([0, 2].map(|it| get_owned(&network.nodes[it])), [expected, 600]);
@@ -80,7 +81,10 @@ fn balance_quote_and_payment_agree_while_the_kiosk_is_off() {
         for option in ["--quote", "--timeout=5"] {
             let exit = payer.run(&["pay", &invoice, option]).expect_code(3);
             assert_contains(&exit.stdout, "15.00 can be paid now. Of your 100.00, 84.98 waits for");
-            assert_eq!(get_figures(payer, ["owned_cents", "payable_cents"]), [DEPOSIT_CENTS, 0]);
+            assert_eq!(
+                get_figures(payer, ["channel_funds_cents", "payable_cents"]),
+                [DEPOSIT_CENTS, 0]
+            );
         }
     }
     let [quote, payment] = ["--quote", "--timeout=30"]
@@ -158,7 +162,7 @@ fn prepared_wallet_pays_with_the_kiosk_off() {
 
     assert_eq!(payer.run_json(&arguments)["results"][0]["available_cents"], planned_cents);
     assert_eq!(payer.run_json(&arguments)["results"], json!([]));
-    assert_eq!(get_figures(payer, ["owned_cents"]), [DEPOSIT_CENTS]);
+    assert_eq!(get_figures(payer, ["channel_funds_cents"]), [DEPOSIT_CENTS]);
     let room = &network.nodes[2].run_json(&["prepare", "--dry-run"])["plan"]["room"];
     assert_eq!(
         [&room["reserved_cents"], &room["free_cents"]],
@@ -182,7 +186,7 @@ fn crossing_proposals_open_one_channel_with_both_deposits() {
     for index in [0, 1, 0] {
         network.nodes[index].run_json(&["channel", "sync"]);
         for node in &network.nodes {
-            assert_eq!(get_figures(node, ["owned_cents"]), [5000]);
+            assert_eq!(crate::cli::owned::get_owned_cents(node), 5000);
         }
     }
     assert_eq!(network.get_idle_balances(), [3000, 2000]);
@@ -243,7 +247,8 @@ fn saved_payment_is_not_owned_while_its_lock_is_still_open() {
     network.nodes[1].kill();
     network.nodes[3].get_process().send_signal(Signal::CONT);
     assert_eq!(payment.wait_for_exit(), Some(0));
-    let figures = [0, 2].map(|it| get_figures(&network.nodes[it], ["owned_cents", "locked_cents"]));
+    let figures =
+        [0, 2].map(|it| get_figures(&network.nodes[it], ["channel_funds_cents", "locked_cents"]));
     let cost_cents = 1000 + 2 * FEE_CENTS;
     assert_eq!(
         figures,

@@ -11,8 +11,39 @@ use crate::recovery::restores::run_with_input;
 use crate::support::network::{DEPOSIT_CENTS, Network, Node, get_text};
 use crate::support::process::{Exit, assert_contains, wait_until};
 
+/// Returns the money in the wallet's channels, and that in its account if the figure is current.
 pub fn get_owned_cents(node: &Node) -> i64 {
-    get_figures(node, ["owned_cents"])[0]
+    let funds = node.run_json(&["balance"]);
+    let account_cents =
+        funds["account_cents"].as_i64().filter(|_| funds["is_account_current"] == true);
+    funds["channel_funds_cents"].as_i64().unwrap() + account_cents.unwrap_or(0)
+}
+
+/// Returns `owned_cents`, which is absent unless every source has confirmed it.
+pub fn find_total_cents(node: &Node) -> Option<i64> {
+    node.run_json(&["balance"])["owned_cents"].as_i64()
+}
+
+/// Returns the sum of the payouts in the history, also those that only a peer has reported.
+pub fn sum_payouts(node: &Node) -> i64 {
+    let page = node.run_json(&["history", "--limit=1000"]);
+    let payouts = page["entries"].as_array().unwrap().iter().filter(|it| it["kind"] == "payout");
+    payouts.map(|entry| entry["amount_cents"].as_i64().unwrap()).sum()
+}
+
+/// Expects `channel_funds_cents` as the only headline figure.
+#[track_caller]
+pub fn assert_only_channel_funds(node: &Node, expected_cents: i64) {
+    assert_eq!(get_figures(node, ["channel_funds_cents"]), [expected_cents]);
+    assert_eq!(find_total_cents(node), None, "an unconfirmed total is stated");
+}
+
+/// Lets the stopped ledger answer node `index`, and expects a total.
+#[track_caller]
+pub fn assert_total_after_sync(network: &mut Network, index: usize, expected_cents: i64) {
+    network.sync_ledger_once(index);
+    wait_until("the wallet states its total", || find_total_cents(&network.nodes[index]).is_some());
+    assert_eq!(find_total_cents(&network.nodes[index]), Some(expected_cents));
 }
 
 pub fn wait_for_open_channel(node: &Node) {
@@ -39,9 +70,16 @@ fn deposit_of_a_channel_that_the_peer_reports_counts_once() {
     for _ in 0..2 {
         network.nodes[0].start();
         wait_for_open_channel(&network.nodes[0]);
-        assert_eq!(get_figures(&network.nodes[0], ["owned_cents", "account_cents"]), [5000, 2000]);
+        assert_only_channel_funds(&network.nodes[0], 3000);
+        assert_eq!(
+            get_figures(&network.nodes[0], ["account_cents"]),
+            [5000],
+            "as the ledger signed it"
+        );
         network.nodes[0].kill();
     }
+    network.nodes[0].start();
+    assert_total_after_sync(&mut network, 0, 5000);
 }
 
 #[test]
@@ -64,7 +102,8 @@ fn old_channel_list_counts_a_replaced_channel_once() {
     fs::write(&path, list).unwrap();
     network.nodes[0].start();
     wait_for_open_channel(&network.nodes[0]);
-    assert_eq!(get_owned_cents(&network.nodes[0]), DEPOSIT_CENTS - 500);
+    assert_only_channel_funds(&network.nodes[0], 6000);
+    assert_total_after_sync(&mut network, 0, DEPOSIT_CENTS - 500);
 }
 
 #[test]
@@ -111,7 +150,10 @@ fn proposer_reads_the_first_message_of_a_channel_that_it_has_not_seen_open() {
     wait_for_open_channel(&network.nodes[0]);
     let statistics = &network.nodes[0].run_json(&["status"])["node"]["statistics"];
     assert_eq!(statistics["rejected_message_count"], 0);
-    assert_eq!(get_figures(&network.nodes[0], ["owned_cents", "proposed_cents"]), [5000, 0]);
+    assert_eq!(
+        get_figures(&network.nodes[0], ["channel_funds_cents", "proposed_cents"]),
+        [3000, 0]
+    );
 }
 
 /// Node 0 runs without the ledger on a home from before the payout and the refill of its channel.
@@ -142,32 +184,34 @@ fn restore_home_from_before_payout() -> Network {
     network
 }
 
-/// A known issue (`journal/bugs/owned-money-from-one-source.md`).
 #[test]
-#[should_panic(expected = "the payout is counted")]
-fn old_home_counts_the_payout_of_a_close_that_it_has_not_seen() {
-    let network = restore_home_from_before_payout();
-    assert_eq!(get_owned_cents(&network.nodes[0]), DEPOSIT_CENTS, "the payout is counted");
-}
-
-#[test]
-fn old_home_that_has_missed_a_payout_states_its_money_as_an_estimate() {
+fn old_home_that_has_missed_a_payout_states_no_total_until_its_ledger_sync() {
     let mut network = restore_home_from_before_payout();
-    let node = &network.nodes[0];
-    let owned_cents = get_owned_cents(node);
-    assert!((6000..=DEPOSIT_CENTS).contains(&owned_cents), "the estimate is {owned_cents} cents");
-    let is_estimated = |node: &Node| node.run_json(&["balance"])["is_owned_estimated"] == true;
-    assert!(is_estimated(node), "{} cents are stated as certain", get_owned_cents(node));
-    assert_contains(&node.run(&["balance"]).stdout, "(estimated");
-    network.sync_ledger_once(0);
-    network.nodes[0].kill();
-    network.nodes[0].start();
-    wait_until("a reboot needs no ledger visit", || !is_estimated(&network.nodes[0]));
-    assert_eq!(get_owned_cents(&network.nodes[0]), DEPOSIT_CENTS);
+    assert_only_channel_funds(&network.nodes[0], 6000);
+    let text = network.nodes[0].run(&["balance"]).stdout;
+    assert!(text.starts_with("In channels    60.00 with reservations\nAt the ledger"), "{text}");
+    assert_contains(&text, "Your total needs a ledger sync");
+    assert_total_after_sync(&mut network, 0, DEPOSIT_CENTS);
+    assert_contains(&network.nodes[0].run(&["balance"]).stdout, "You own        100.00");
 }
 
 #[test]
-fn wallet_restored_from_its_phrase_owns_the_payout_that_its_peer_passes_on() {
+fn wallet_restored_after_its_payout_does_not_know_its_account() {
+    let mut network = Network::start_line(2);
+    network.start_ledger();
+    close_channel(&network, [0, 1], &[]);
+    for ends in [[0, 1], [1, 0]] {
+        wait_for_payout(&network, ends);
+    }
+    network.kill_ledger();
+    restore_from_phrase(&mut network, 0);
+    assert_only_channel_funds(&network.nodes[0], 0);
+    assert_contains(&network.nodes[0].run(&["balance"]).stdout, "At the ledger  not known");
+    assert_total_after_sync(&mut network, 0, DEPOSIT_CENTS);
+}
+
+#[test]
+fn payout_that_a_peer_passes_on_leaves_the_channel_funds_and_enters_the_history() {
     let mut network = Network::start_line(2);
     network.pay_invoice(0, 1, "10.00");
     network.wait_until_idle();
@@ -180,10 +224,8 @@ fn wallet_restored_from_its_phrase_owns_the_payout_that_its_peer_passes_on() {
         network.nodes.iter().for_each(|node| _ = node.run(&["channel", "sync"]));
         find_channel(&network, 0, 1)["phase"] == "closed"
     });
-    assert_eq!(get_owned_cents(&network.nodes[0]), DEPOSIT_CENTS - 1000);
-    network.nodes[0].kill();
-    network.nodes[0].start();
-    assert_eq!(get_owned_cents(&network.nodes[0]), DEPOSIT_CENTS - 1000);
+    assert_only_channel_funds(&network.nodes[0], 0);
+    assert_eq!(sum_payouts(&network.nodes[0]), DEPOSIT_CENTS - 1000);
 }
 
 fn wait_for_countersignatures(network: &Network) {
@@ -197,7 +239,7 @@ fn wait_for_countersignatures(network: &Network) {
 }
 
 /// Node `index` loses the record of a voucher, and restarts while the reservation's other end is off.
-fn check_estimate_after_lost_voucher(index: usize, is_wiped: bool) {
+fn check_funds_after_lost_voucher(index: usize, is_wiped: bool) {
     let mut network = start_town_of(3);
     network.nodes[0].run_json(&["reservation", "open", "Water", "10.00"]);
     wait_for_countersignatures(&network);
@@ -217,29 +259,35 @@ fn check_estimate_after_lost_voucher(index: usize, is_wiped: bool) {
     }
     [1, index].into_iter().for_each(|it| network.nodes[it].start());
     wait_for_open_channel(&network.nodes[index]);
-    let is_estimated = |node: &Node| node.run_json(&["balance"])["is_owned_estimated"] == true;
-    assert!(is_estimated(&network.nodes[index]), "an old figure is stated as certain");
+    network.sync_ledger_once(index);
+    let balance = network.nodes[index].run_json(&["balance"]);
+    assert!(
+        balance["has_unconfirmed_reservation"] == true && balance["owned_cents"].is_null(),
+        "{balance}"
+    );
     network.nodes[2 - index].start();
-    wait_until("the other end has shown its total", || !is_estimated(&network.nodes[index]));
+    wait_until("the other end has shown its total", || {
+        find_total_cents(&network.nodes[index]).is_some()
+    });
     assert_eq!(get_owned_cents(&network.nodes[index]), expected_cents);
 }
 
 #[test]
-fn payer_that_has_lost_a_voucher_states_its_money_as_an_estimate() {
+fn payer_that_has_lost_a_voucher_waits_for_the_other_end() {
     for is_wiped in [false, true] {
-        check_estimate_after_lost_voucher(0, is_wiped);
+        check_funds_after_lost_voucher(0, is_wiped);
     }
 }
 
 #[test]
-fn vendor_that_has_lost_a_voucher_states_its_money_as_an_estimate() {
+fn vendor_that_has_lost_a_voucher_waits_for_the_other_end() {
     for is_wiped in [false, true] {
-        check_estimate_after_lost_voucher(2, is_wiped);
+        check_funds_after_lost_voucher(2, is_wiped);
     }
 }
 
 #[test]
-fn old_store_is_still_an_estimate_while_its_unresumed_channel_closes() {
+fn old_store_states_no_total_while_its_unresumed_channel_closes() {
     let mut network = Network::start_line(2);
     let data = network.nodes[0].home.get_data_directory();
     let copy = network.directory.path().join("copy");
@@ -258,5 +306,8 @@ fn old_store_is_still_an_estimate_while_its_unresumed_channel_closes() {
     node.run_json(&["channel", "close", &get_text(&node.run_json(&["channel", "list"])[0]["id"])]);
     assert_ne!(node.run_json(&["channel", "sync"])[0]["phase"], "resuming");
     let balance = node.run_json(&["balance"]);
-    assert_eq!(balance["is_owned_estimated"], true, "{} is not 7000", balance["owned_cents"]);
+    assert!(
+        balance["owned_cents"].is_null() && balance["unconfirmed_channel_count"] == 1,
+        "{balance}"
+    );
 }

@@ -40,7 +40,7 @@ fn lost_roster_is_repeated_after_its_homes_have_moved() {
     ana.start();
     let get_owned_cents = || {
         ana.run_json(&["channel", "sync"]);
-        ana.run_json(&["balance"])["owned_cents"].clone()
+        crate::cli::owned::get_owned_cents(&ana)
     };
     accept_old_database(&mut network, &backup);
     assert_eq!(get_owned_cents(), 0);

@@ -143,7 +143,7 @@ fn sync_exposes_an_old_directory_and_the_operator_can_accept_the_loss() {
             node.run(&["channel", "sync", "--json"]).parse_json()[0]["phase"] == "closed"
         });
     }
-    assert_eq!(network.nodes[0].run_json(&["balance"])["owned_cents"], 10_210);
+    assert_eq!(crate::cli::owned::get_owned_cents(&network.nodes[0]), 10_210);
     assert_ne!(network.nodes[0].run(&["pay", &addresses[1], "1.00", "--timeout=2"]).code, Some(0));
 }
 

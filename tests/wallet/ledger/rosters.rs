@@ -7,7 +7,8 @@ use meshpay_protocol::Amount;
 use meshpay_protocol::ledger::ChannelList;
 use meshpay_runtime::{Home, read_channel_list};
 
-use crate::cli::owned::{get_owned_cents, wait_for_open_channel};
+use crate::cli::funds::get_figures;
+use crate::cli::owned::wait_for_open_channel;
 use crate::support::network::{Network, Node, draw_loopback_address, format_total_option};
 use crate::support::process::{Exit, assert_contains};
 
@@ -287,8 +288,8 @@ fn channel_of_a_later_roster_takes_nothing_from_the_account() {
         node.start();
     }
     wait_for_open_channel(&market);
-    assert_eq!(get_owned_cents(&market), 18_000);
+    assert_eq!(get_figures(&market, ["channel_funds_cents", "account_cents"]), [8000, 10_000]);
     market.kill();
     market.start();
-    assert_eq!(get_owned_cents(&market), 18_000);
+    assert_eq!(get_figures(&market, ["channel_funds_cents", "account_cents"]), [8000, 10_000]);
 }

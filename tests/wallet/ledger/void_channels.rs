@@ -174,7 +174,7 @@ fn assert_restored_proposal_is_removed(is_payer_restored: bool) {
         network.nodes[1].start();
     }
     run_ledger_syncs(&network, &[0, 0, 0, 1, 1]);
-    assert_eq!(network.nodes[1].run_json(&["balance"])["owned_cents"], 12_000);
+    assert_eq!(crate::cli::owned::get_owned_cents(&network.nodes[1]), 12_000);
 }
 
 #[test]
@@ -245,8 +245,11 @@ fn replacement_of_a_void_channel_returns_after_a_second_restore() {
     network.wait_until_idle();
     accept_old_database(&mut network, &old);
     run_ledger_syncs(&network, &[0, 1].repeat(4));
-    let balance = network.nodes[1].run_json(&["balance"]);
-    assert_eq!(balance["owned_cents"], 2100, "the payment on the replacement is missing");
+    assert_eq!(
+        crate::cli::owned::get_owned_cents(&network.nodes[1]),
+        2100,
+        "the payment on the replacement is missing"
+    );
 }
 
 #[test]
@@ -267,8 +270,11 @@ fn forfeited_channel_does_not_displace_its_replacement_after_a_second_restore() 
     network.run_ledger_command(&["fund", &payee, "10.00"]);
     restart_nodes(&mut network);
     run_ledger_syncs(&network, &[0, 1].repeat(4));
-    let balance = network.nodes[1].run_json(&["balance"]);
-    assert_eq!(balance["owned_cents"], 3100, "the payment on the replacement is missing");
+    assert_eq!(
+        crate::cli::owned::get_owned_cents(&network.nodes[1]),
+        3100,
+        "the payment on the replacement is missing"
+    );
     network.wait_until_idle();
     network.pay_invoice(0, 1, "1.00");
 }

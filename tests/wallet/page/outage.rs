@@ -189,5 +189,5 @@ async fn restarted_till_says_what_it_waits_for_and_finishes_its_sale() {
     vendor.find_element("//main[.//img][not(.//*[@class='card warning'])]").await;
     network.nodes[0].run_json(&["pay", &vendor.scan_code("till-replacement").await]);
     vendor.wait_for_text("The money is yours").await;
-    assert_eq!(get_figures(&network.nodes[2], ["owned_cents"]), [10_300]);
+    assert_eq!(get_figures(&network.nodes[2], ["channel_funds_cents"]), [10_300]);
 }

@@ -8,6 +8,7 @@ use meshpay_protocol::Identity;
 use rustix::process::Signal;
 
 use crate::api::http::send_request;
+use crate::cli::owned::{assert_only_channel_funds, find_total_cents};
 use crate::ledger::closes::find_channel;
 use crate::support::network::{DEPOSIT_CENTS, FEE_CENTS, Network, Node, PAYMENT_ID};
 use crate::support::process::wait_until;
@@ -244,20 +245,16 @@ fn image_without_a_channel_learns_it_from_its_neighbor() {
 }
 
 #[test]
-fn image_without_a_channel_states_its_money_as_an_estimate() {
+fn image_without_a_channel_states_no_total() {
     let network = roll_back_across_first_channel();
-    let balance = network.nodes[0].run_json(&["balance"]);
-    assert_eq!(balance["is_owned_estimated"], true, "{} is not 7000", balance["owned_cents"]);
+    assert_only_channel_funds(&network.nodes[0], 0);
 }
 
-/// A known issue (`journal/bugs/unverified-balance-without-its-mark.md`).
 #[test]
-#[should_panic(expected = "an old figure is stated as certain")]
-fn image_that_lacks_a_second_channel_states_its_money_as_an_estimate() {
+fn image_that_lacks_a_second_channel_states_no_total() {
     let mut network = Network::start(3, &[[0, 1]]);
     roll_back_across_channel(&mut network, |network| _ = network.pay_invoice(2, 1, "3.00"));
-    let balance = network.nodes[1].run_json(&["balance"]);
-    assert_eq!(balance["is_owned_estimated"], true, "an old figure is stated as certain");
+    assert_eq!(find_total_cents(&network.nodes[1]), None, "an old figure is stated as certain");
 }
 
 #[test]

@@ -314,7 +314,7 @@ fn relay_owns_the_same_after_the_ledger_paid_a_claim_that_its_next_channel_does_
         wait_for_payout(&network, [1, 0]) == DEPOSIT_CENTS + 1000 + fee_cents
     });
     assert_eq!(
-        network.nodes[1].run_json(&["balance"])["owned_cents"],
+        crate::cli::owned::get_owned_cents(&network.nodes[1]),
         2 * DEPOSIT_CENTS + fee_cents
     );
 }

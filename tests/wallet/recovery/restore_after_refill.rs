@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use crate::cli::funds::get_figures;
-use crate::cli::owned::{get_owned_cents, wait_for_open_channel};
+use crate::cli::owned::{assert_only_channel_funds, wait_for_open_channel};
 use crate::ledger::closed_last_hop::{close_last_hop, cut_off_from_ledger, start_reserved_line};
 use crate::ledger::closes::{find_channel, restore_from_phrase};
 use crate::support::committed_payment::{PAYEE, PAYER, RELAY};
 use crate::support::link::Link;
-use crate::support::network::{DEPOSIT_CENTS, FEE_CENTS, Network};
+use crate::support::network::{FEE_CENTS, Network};
 use crate::support::process::wait_until;
 
 const RESERVED_CENTS: i64 = 700 + FEE_CENTS;
@@ -87,8 +87,9 @@ fn invoice_does_not_wait_for_a_channel_that_was_replaced_before_the_restore() {
     network.pay_invoice(RELAY, PAYER, "1.00");
 }
 
-/// Checks the payer's owned money before and after its reservation returns, and after a reboot.
-pub fn check_owned_cents((mut network, link): (Network, Link), expected_cents: i64) {
+/// Checks the payer's money before and after its reservation returns to the account, which it cannot read.
+/// `balance_cents` is that of its open channel.
+fn check_channel_funds((mut network, link): (Network, Link), balance_cents: i64) {
     let ledger = network.nodes[PAYEE].home.read_config().unwrap().ledger;
     network.nodes[RELAY].kill();
     network.nodes[RELAY].edit_config(|config| config.ledger = ledger);
@@ -98,17 +99,21 @@ pub fn check_owned_cents((mut network, link): (Network, Link), expected_cents: i
             network.nodes.iter().for_each(|node| _ = node.run(&["channel", "sync"]));
             (get_figures(&network.nodes[PAYER], ["reserved_cents"]) != [0]) == is_reserved
         });
-        assert_eq!(get_owned_cents(&network.nodes[PAYER]), expected_cents, "the estimate is exact");
+        let reserved_cents = if is_reserved { RESERVED_CENTS } else { 0 };
+        assert_only_channel_funds(&network.nodes[PAYER], balance_cents + reserved_cents);
         link.set_delay(Duration::ZERO);
     }
     network.nodes.iter_mut().for_each(|node| node.kill());
     network.nodes[PAYER].start();
-    assert_eq!(get_owned_cents(&network.nodes[PAYER]), expected_cents);
+    assert_only_channel_funds(&network.nodes[PAYER], balance_cents);
 }
 
 #[test]
-fn restored_wallet_owns_the_part_of_a_payout_that_its_new_channel_left() {
-    check_owned_cents(restore_after_refill(2, |_| ()), DEPOSIT_CENTS);
+fn restored_wallet_does_not_count_a_withdrawn_payout() {
+    let restored = restore_after_refill(2, |network| {
+        network.run_ledger_command(&["withdraw", &network.nodes[PAYER].get_address(), "5.00"]);
+    });
+    check_channel_funds(restored, 1500);
 }
 
 fn spend_and_close(network: &Network) {
@@ -123,12 +128,12 @@ fn wallet_restored_after_two_refills_counts_no_spent_money() {
         spend_and_close(network);
         open_first_hop(network, "3.00");
     });
-    check_owned_cents(restored, 300 + RESERVED_CENTS);
+    check_channel_funds(restored, 300);
 }
 
 #[test]
 fn wallet_restored_after_the_close_of_its_refilled_channel_counts_no_spent_money() {
-    check_owned_cents(restore_after_refill(1, spend_and_close), RESERVED_CENTS);
+    check_channel_funds(restore_after_refill(1, spend_and_close), 0);
 }
 
 #[test]

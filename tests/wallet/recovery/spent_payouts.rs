@@ -1,7 +1,6 @@
 //! A wallet that is restored without the ledger after it has spent a payout with another peer.
 
-use crate::cli::funds::get_figures;
-use crate::cli::owned::{get_owned_cents, wait_for_open_channel};
+use crate::cli::owned::{assert_only_channel_funds, get_owned_cents, wait_for_open_channel};
 use crate::ledger::closed_last_hop::cut_off_from_ledger;
 use crate::ledger::closes::{close_channel, find_channel, restore_from_phrase};
 use crate::support::network::{DEPOSIT_CENTS, FEE_CENTS, Network};
@@ -71,23 +70,8 @@ pub fn restore_after_spending(next_deposit: Option<&str>) -> Network {
 
 #[test]
 fn restored_wallet_does_not_own_a_payout_that_it_spent_with_another_peer() {
-    let mut network = restore_after_spending(Some("3.00"));
-    let (owned_cents, expected_cents) =
-        (get_owned_cents(&network.nodes[PAYER]), DEPOSIT_CENTS - 4000);
-    assert!(
-        owned_cents <= expected_cents,
-        "the estimate counts no spent money: owned_cents is {owned_cents}, expected at most {expected_cents}"
-    );
-
-    // The ledger adds the reservation to the payout after the restore, so no deposit has taken it.
-    network.nodes[VENDOR].start();
-    wait_until("the reservation has returned", || {
-        network.nodes.iter().for_each(|node| _ = node.run(&["channel", "sync"]));
-        get_figures(&network.nodes[PAYER], ["reserved_cents"]) == [0]
-    });
-    let returned_cents = 300 + 700 + FEE_CENTS;
-    assert_eq!(get_owned_cents(&network.nodes[PAYER]), returned_cents);
-    network.nodes.iter_mut().for_each(|node| node.kill());
-    network.nodes[PAYER].start();
-    assert_eq!(get_owned_cents(&network.nodes[PAYER]), returned_cents);
+    for (next_deposit, balance_cents) in [(Some("3.00"), 300), (None, 0)] {
+        let network = restore_after_spending(next_deposit);
+        assert_only_channel_funds(&network.nodes[PAYER], balance_cents + 700 + FEE_CENTS);
+    }
 }

@@ -55,7 +55,7 @@ impl Browser {
             .unwrap();
         let browser = Self { client, driver, _profile: profile };
         browser.client.goto(&get_text(&node.run_json(&["wallet"])["url"])).await.unwrap();
-        browser.wait_for_text("You own").await;
+        browser.wait_for_text("You can pay anyone now").await;
         browser
     }
 

@@ -5,11 +5,13 @@ use std::fs;
 use meshpay_protocol::Amount;
 use meshpay_protocol::ledger::ChannelList;
 
-use crate::cli::owned::{get_owned_cents, wait_for_open_channel};
+use crate::cli::owned::{
+    assert_only_channel_funds, assert_total_after_sync, wait_for_open_channel,
+};
 use crate::support::network::{Network, Node};
 
 #[test]
-fn owned_amount_is_estimated_until_the_home_has_read_its_account() {
+fn total_is_absent_until_the_home_has_read_its_account() {
     let mut network = Network::start_line(2);
     network.nodes.iter_mut().for_each(Node::kill);
     for node in &network.nodes {
@@ -29,13 +31,9 @@ fn owned_amount_is_estimated_until_the_home_has_read_its_account() {
     network.start_ledger();
     network.run_ledger_command(&["fund", &address, "10.00"]);
     network.kill_ledger();
-    let restart_and_get_owned = |node: &mut Node| {
-        node.kill();
-        node.start();
-        wait_for_open_channel(node);
-        (get_owned_cents(node), node.run_json(&["balance"])["is_owned_estimated"] == true)
-    };
-    assert_eq!(restart_and_get_owned(&mut network.nodes[0]), (10_000, true));
-    network.sync_ledger_once(0);
-    assert_eq!(restart_and_get_owned(&mut network.nodes[0]), (11_000, false));
+    network.nodes[0].start();
+    wait_for_open_channel(&network.nodes[0]);
+    assert_only_channel_funds(&network.nodes[0], 10_000);
+    assert!(network.nodes[0].run_json(&["balance"])["account_time"].is_null());
+    assert_total_after_sync(&mut network, 0, 11_000);
 }

@@ -7,12 +7,11 @@ use meshpay_protocol::{Amount, NodeKey};
 
 use super::ReservedFunds;
 
-/// A node's money. [`Self::sum_owned`] counts each cent once.
+/// A node's money.
 #[derive(Clone, Debug)]
 pub struct Funds {
-    pub(crate) owned: Amount,
-    /// Whether an answer of the ledger or of another node may still correct [`Self::sum_owned`].
-    pub is_owned_estimated: bool,
+    /// The same money by the signed record that holds it, with each cent counted once.
+    pub holdings: meshpay_protocol::Holdings,
     /// The node's balances in channels that are not closed, without open locks.
     pub balance: Amount,
     /// The part of `balance` that is in closing or disputed channels.
@@ -29,9 +28,7 @@ pub struct Funds {
     pub reserved: ReservedFunds,
     /// The part of `reserved.own` that the wallet takes back by itself when a payment needs it.
     pub releasable: Amount,
-    /// The ledger account's balance at the last sync, less the deposits since.
-    pub account: Amount,
-    /// The deposits of the node's own proposals. They are still in `account`.
+    /// The deposits of the node's own proposals. They are still in the account.
     pub proposed: Amount,
     /// The most that one payment can deliver over the channels in reach, after their peers' fees.
     pub max_sendable: Amount,
@@ -64,11 +61,4 @@ pub struct PeerFunds {
     pub releasable: Amount,
     /// Whether the peer has restarted, and takes no voucher on any of those reservations yet (V3).
     pub is_suspended: bool,
-}
-
-impl Funds {
-    /// Everything that the node owns. Only a saved, received or relayed payment changes it.
-    pub fn sum_owned(&self) -> Amount {
-        self.owned
-    }
 }

@@ -188,10 +188,7 @@ pub(crate) fn compute_funds(wallet: &WalletView) -> Funds {
     let proposals = (engine.iter_proposals())
         .filter(|it| it.is_outgoing && engine.get_channel(it.id).is_none());
     Funds {
-        owned: holdings.sum_owned(),
-        is_owned_estimated: engine.is_account_stale()
-            || holdings.has_unverified_reservation
-            || engine.has_unverified_balance(),
+        holdings,
         balance: holdings.balance,
         closing: sum_balances(&|it| !it.is_usable()),
         out_of_reach: sum_balances(&|it| it.is_usable() && !peers[&it.peer].is_in_reach),
@@ -207,7 +204,6 @@ pub(crate) fn compute_funds(wallet: &WalletView) -> Funds {
             unredeemed: holdings.unredeemed,
         },
         releasable,
-        account: holdings.account,
         proposed: proposals.map(|proposal| proposal.own_deposit).sum(),
         max_sendable,
         max_payable: router.estimate_max_sendable(now, &outbound),

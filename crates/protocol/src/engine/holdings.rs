@@ -1,7 +1,9 @@
-//! What a node owns. Each cent is read from the one place that holds it: the ledger account, a signed
+//! What a node owns. Each cent is read from the one place that holds it: the signed account, a signed
 //! balance or a signed lock. Records of payments and reservations only tell whose a lock's money is.
 
 use std::collections::BTreeMap;
+
+use meshpay_base::Timestamp;
 
 use super::Engine;
 use super::channel_set::ChannelSet;
@@ -9,7 +11,7 @@ use super::payer::Payer;
 use super::recovery::history_verifier::{BootIndex, HistoryScope};
 use super::views::describe_channel;
 use crate::amount::Amount;
-use crate::channel::{Channel, CloseIntent, Resolution};
+use crate::channel::{Channel, Resolution};
 use crate::funding::{FundingEntry, get_claim_total};
 use crate::lock::{Lock, LockReference};
 use crate::records::{HistoryState, PaymentStatus};
@@ -28,6 +30,8 @@ pub struct Holdings {
     /// The node's money in ordinary locks: those that it offered and that are not paid, and the incoming
     /// ones that it has paid onward.
     pub unsettled: Amount,
+    /// The node's own recovered locks whose payments may be saved although the store does not say so.
+    pub undecided: Amount,
     /// What the node's own funding locks hold beyond their payments.
     pub reserved: Amount,
     /// The part of `reserved` that the beneficiaries have not accepted yet.
@@ -36,18 +40,34 @@ pub struct Holdings {
     pub relayed: Amount,
     /// What incoming funding locks owe the node for their claims, without its relay fees.
     pub unredeemed: Amount,
-    /// The ledger account's balance at the last sync, with the payouts and deposits known since.
+    /// The ledger account's balance as the ledger last signed it.
     pub account: Amount,
+    /// The ledger's time at that signature. Absent if the node has never read its account.
+    pub account_time: Option<Timestamp>,
+    /// Whether the ledger has signed `account` in this boot, and no later opening or payout is known.
+    pub is_account_current: bool,
+    /// The channels that are not paid out, and whose peer has not answered in this boot.
+    pub unverified_channel_count: usize,
     /// Whether an open reservation may have paid more than the store shows: its record is missing, or
     /// its other end has not shown its total in this boot (V13).
     pub has_unverified_reservation: bool,
 }
 
 impl Holdings {
-    /// Everything that the node owns. Only a saved, received or relayed payment changes it.
-    pub fn sum_owned(&self) -> Amount {
-        let Self { balance, unsettled, reserved, relayed, unredeemed, account, .. } = *self;
-        [balance, unsettled, reserved, relayed, unredeemed, account].into_iter().sum()
+    /// The node's money in the channels that it knows and in their locks, without `undecided`.
+    pub fn sum_channel_funds(&self) -> Amount {
+        let Self { balance, unsettled, reserved, relayed, unredeemed, .. } = *self;
+        [balance, unsettled, reserved, relayed, unredeemed].into_iter().sum()
+    }
+
+    /// Everything that the node owns, if every source of that figure has confirmed it in this boot.
+    /// Any boot may be from a disk image, whose missing channels only the ledger can list.
+    pub fn sum_owned(&self) -> Option<Amount> {
+        let is_confirmed = self.is_account_current
+            && self.unverified_channel_count == 0
+            && !self.has_unverified_reservation
+            && self.undecided == Amount::ZERO;
+        is_confirmed.then(|| self.account.saturating_add(self.sum_channel_funds()))
     }
 }
 
@@ -72,11 +92,19 @@ impl Engine {
         funded.map(describe_channel)
     }
 
-    /// Returns this node's money. A lock whose payment cannot be read from `store` counts as unspent.
+    /// Returns this node's money. A lock whose payment cannot be read from `store` is undecided.
     pub fn compute_holdings(&self, store: &dyn Store) -> Holdings {
+        let (account_time, account) = self.get_account();
+        let is_account_current = self.ledger_client.is_account_current();
+        let has_account = is_account_current
+            || account_time > Timestamp(0) && !self.ledger_client.may_lack_account_balance();
+        let unverified = self.channels.iter().filter(|it| !it.is_closed() && !it.is_resumed);
         let mut holdings = Holdings {
             balance: self.iter_funded_channels().map(|channel| channel.own_balance).sum(),
-            account: self.estimate_account(),
+            account,
+            account_time: has_account.then_some(account_time),
+            is_account_current,
+            unverified_channel_count: unverified.count(),
             ..Holdings::default()
         };
         let own = BTreeMap::from_iter(self.iter_reservations().map(|view| (view.id, view)));
@@ -120,48 +148,6 @@ impl Engine {
         self.services.history_verifier.has_unverified_source(scope, BootIndex::MIN)
     }
 
-    /// Whether a funded channel has not resumed in this boot, in any phase, or nobody has answered yet:
-    /// a disk image may predate every channel.
-    pub fn has_unverified_balance(&self) -> bool {
-        !self.services.history_verifier.has_answer()
-            || self.channels.iter().any(|it| !it.is_closed() && !it.is_resumed)
-    }
-
-    /// Whether the account's balance is known to predate a payout, a deposit or a restore, or may never
-    /// have been read.
-    pub fn is_account_stale(&self) -> bool {
-        self.ledger_client.is_restored()
-            || self.ledger_client.may_lack_account_balance()
-            || self.has_missing_generation()
-            || self.ledger_client.sum_unlisted_deposits() > Amount::ZERO
-            || self.channels.iter().any(|channel| self.channels.is_superseded(channel))
-    }
-
-    fn has_missing_generation(&self) -> bool {
-        self.ledger_client.iter_missing_generations(&self.channels).next().is_some()
-    }
-
-    /// A superseded channel has paid out its stored balance, if the store has seen its close. An older
-    /// copy says nothing of the payout, and counts for nothing.
-    fn estimate_account(&self) -> Amount {
-        let unspent = self.ledger_client.sum_unspent_payouts(&self.channels);
-        if self.has_missing_generation() {
-            // Its deposit may have taken the whole known balance.
-            return unspent;
-        }
-        let has_seen_close = |channel: &Channel| {
-            channel.close_intent != CloseIntent::None
-                || channel.copy.state.sides.iter().any(|side| side.is_closing)
-        };
-        let paid_out =
-            self.channels.iter().filter(|it| self.channels.is_superseded(it) && has_seen_close(it));
-        let payouts: Amount = paid_out.map(Channel::get_signed_balance).sum();
-        let deposits = self.ledger_client.sum_unlisted_deposits();
-        let known = payouts.saturating_add(self.ledger_client.account_balance());
-        // A deposit may be of money that this node never saw in the account.
-        known.saturating_sub(deposits).max(unspent)
-    }
-
     fn add_ordinary_locks(&self, holdings: &mut Holdings, store: &dyn Store, channel: &Channel) {
         let committed = channel.iter_locks(channel.copy.side).filter(|it| it.proof.is_none());
         let signed = channel.copy.iter_pending_adds().filter(|_| !channel.is_closed());
@@ -169,10 +155,12 @@ impl Engine {
             add_amount(&mut holdings.locked, lock.amount);
             let is_paid = match lock.is_own(&channel.identity) {
                 true => self.is_payment_saved(store, lock),
-                false => self.is_forward_prepaid(lock),
+                false => Some(self.is_forward_prepaid(lock) == Some(true)),
             };
-            if is_paid != Some(true) {
-                add_amount(&mut holdings.unsettled, lock.amount);
+            match is_paid {
+                Some(true) => {}
+                Some(false) => add_amount(&mut holdings.unsettled, lock.amount),
+                None => add_amount(&mut holdings.undecided, lock.amount),
             }
         }
         for known in channel.iter_locks(channel.peer_side()).filter(|it| it.proof.is_none()) {
@@ -182,15 +170,22 @@ impl Engine {
         }
     }
 
-    /// Whether this node's own `lock` carries a saved payment, or a part of one.
+    /// Whether this node's own `lock` carries a saved payment, or a part of one. Returns `None` if the
+    /// store has lost the payment's outcome.
     fn is_payment_saved(&self, store: &dyn Store, lock: &Lock) -> Option<bool> {
         let terms = lock.open_own_terms(&self.services.identity, |_| None)?;
         let status = self.get_payment(store, terms.payment_id).ok()??.status;
-        let PaymentStatus::Saved { receipt, .. } = status else { return None };
+        let (receipt, is_recovered) = match status {
+            PaymentStatus::Saved { receipt, path } => (receipt, path.is_none()),
+            PaymentStatus::Recovering | PaymentStatus::Unknown => return None,
+            _ => return Some(false),
+        };
         let parts = Payer::load_part_hashes(&self.services.outbox, store, terms.payment_id);
         let hashes = [terms.hash, receipt.terms.hash];
         let is_part = parts.is_ok_and(|parts| hashes.iter().all(|hash| parts.contains(hash)));
-        Some(is_part || receipt.terms.hash == terms.hash)
+        let is_saved = is_part || receipt.terms.hash == terms.hash;
+        // A recovered receipt does not tell a part from an abandoned attempt.
+        (is_saved || !is_recovered).then_some(is_saved)
     }
 
     /// Whether the incoming lock of the forwarded `lock` is this node's money already.

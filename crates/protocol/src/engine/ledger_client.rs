@@ -1,6 +1,5 @@
 //! Takes over what the ledger says, and keeps the channel list complete (L3 to L8, S9).
 
-mod estimate;
 mod order;
 mod proposals;
 mod proxy;
@@ -8,7 +7,7 @@ mod reverted;
 mod secrets;
 mod unused;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use meshpay_base::Timestamp;
 pub(super) use proposals::{make_opening, sign_opening};
@@ -19,7 +18,6 @@ use super::roles::Roles;
 use super::virtual_channel::prune_reservations;
 use super::{Effect, Scope, Services};
 use crate::amount::Amount;
-use crate::channel::Channel;
 use crate::credential::Credential;
 use crate::keys::NodeKey;
 use crate::ledger::{
@@ -30,7 +28,7 @@ use crate::lock::ChannelId;
 use crate::records::Activity;
 use crate::route::RoutedLock;
 use crate::state::Side;
-use crate::store::{Key, StoreError};
+use crate::store::StoreError;
 
 /// Why the ledger's answer was not applied.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -60,13 +58,9 @@ pub(super) struct LedgerClient {
     credential: Option<Credential>,
     account_balance: Amount,
     proposals: Vec<Proposal>,
-    /// The channels that only their peer has reported, with what each took from the account. `account_balance`
-    /// still includes that, so the channel list keeps each among its proposals.
-    unlisted_deposits: BTreeMap<ChannelId, Amount>,
-    /// The [`Key::SupersededPayout`] of each channel that has one.
-    superseded_payouts: BTreeMap<ChannelId, Amount>,
-    /// The [`Key::FirstPayout`] of each channel that has one.
-    first_payouts: BTreeMap<ChannelId, Amount>,
+    /// Whether the ledger has signed `account_balance` in this boot, and no peer has reported an
+    /// opening or a payout that it lacks.
+    is_account_current: bool,
     /// See [`ChannelList::is_restored`].
     is_restored: bool,
     copy_nonce: u64,
@@ -94,8 +88,7 @@ impl LedgerClient {
             ..
         } = list;
         scope.channels.ledger_key = key;
-        let (mut ids, mut superseded_payouts) = (Vec::new(), BTreeMap::new());
-        let mut first_payouts = BTreeMap::new();
+        let mut ids = Vec::new();
         for listing in list.channels {
             let id = load_channel(scope, listing)?;
             list.consents
@@ -105,16 +98,10 @@ impl LedgerClient {
             if !has_store && !is_restored {
                 unused::record_opening(scope, id);
             }
-            if scope.channels[id].is_closed() {
-                superseded_payouts
-                    .extend(scope.load(Key::SupersededPayout(id))?.map(|it: Amount| (id, it)));
-                first_payouts.extend(scope.load(Key::FirstPayout(id))?.map(|it: Amount| (id, it)));
-            }
             ids.push(id);
         }
-        let opened = proposals.extract_if(.., |it| ids.contains(&it.opening.to_channel_id()));
-        let opened = opened.map(|proposal| &scope.channels[proposal.opening.to_channel_id()]);
-        let unlisted_deposits = opened.map(|it| (it.id, get_account_debit(it))).collect();
+        // A list of format 4 keeps a channel that only its peer has reported among the proposals.
+        proposals.retain(|proposal| !ids.contains(&proposal.opening.to_channel_id()));
         let (syncs, proxy, secrets) = Default::default();
         Ok((
             Self {
@@ -122,9 +109,7 @@ impl LedgerClient {
                 credential,
                 account_balance,
                 proposals,
-                unlisted_deposits,
-                superseded_payouts,
-                first_payouts,
+                is_account_current: false,
                 is_restored,
                 copy_nonce,
                 has_store,
@@ -155,9 +140,8 @@ impl LedgerClient {
         self.account_balance
     }
 
-    /// The deposits that have left the account since [`Self::account_balance`] was read.
-    pub fn sum_unlisted_deposits(&self) -> Amount {
-        self.unlisted_deposits.values().copied().sum()
+    pub fn is_account_current(&self) -> bool {
+        self.is_account_current
     }
 
     pub fn prepare_sync(
@@ -210,30 +194,23 @@ impl LedgerClient {
         scope.services.set_ledger_running_time(scope.now.monotonic, view.running_time);
         self.credential = view.credential;
         self.account_balance = view.balance.unwrap_or_default();
-        for id in std::mem::take(&mut self.superseded_payouts).into_keys() {
-            scope.services.outbox.delete(Key::SupersededPayout(id));
-        }
-        for id in std::mem::take(&mut self.first_payouts).into_keys() {
-            scope.services.outbox.delete(Key::FirstPayout(id));
-        }
+        let mut current_count = 0;
         let mut changed = Vec::new();
         for listing in listings {
             let id = listing.certificate.body.opening.to_channel_id();
             if !was_restored && scope.channels.get(id).is_none() {
                 unused::record_opening(scope, id);
             }
-            self.unlisted_deposits.remove(&id);
             let known = scope.channels.get(id).filter(|it| {
                 it.listing.certificate.signer == signed.signer && !forgotten.contains(&id)
             });
-            match known.filter(|it| it.listing.status.is_newer_than(&listing.status)) {
-                // An outcome that the peer passed on has overtaken this answer (L9).
-                Some(channel) => {
-                    self.credit_payout(channel.copy.side, &listing.status, &channel.listing.status)
-                }
-                None => changed.extend(update_listing(scope, listing)?),
+            // An outcome that the peer passed on may have overtaken this answer (L9).
+            if !known.is_some_and(|it| it.listing.status.is_newer_than(&listing.status)) {
+                current_count += 1;
+                changed.extend(update_listing(scope, listing)?);
             }
         }
+        self.is_account_current = current_count == scope.channels.iter().count();
         for (id, fences) in &view.fences {
             if scope.channels.set_ledger_fence(scope.services, *id, *fences)
                 && !changed.contains(id)
@@ -259,12 +236,6 @@ impl LedgerClient {
         Ok(())
     }
 
-    /// Adds to the account what the ledger has paid `side` between the stages `old` and `new` of a channel.
-    fn credit_payout(&mut self, side: Side, old: &LedgerStatus, new: &LedgerStatus) {
-        let [old, new] = [old, new].map(|status| status.get_payouts().unwrap_or_default()[side]);
-        self.account_balance = [self.account_balance, new.saturating_sub(old)].into_iter().sum();
-    }
-
     /// Sets [`ChannelList::has_store`] after the store's first commit. A commit writes the list first.
     pub fn record_store(&mut self, scope: &mut Scope<'_>) {
         if !self.has_store && scope.services.outbox.has_committed() {
@@ -274,16 +245,12 @@ impl LedgerClient {
     }
 
     fn store_channel_list(&self, scope: &mut Scope<'_>) {
-        let unlisted = self.unlisted_deposits.keys().map(|id| {
-            let copy = &scope.channels[*id].copy;
-            Proposal { opening: (*copy.opening).clone(), proposer: copy.side, refusal: None }
-        });
         scope.services.outbox.put_channel_list(ChannelList {
             ledger_key: self.key,
             ledger_time: scope.services.clock.get_signed_time(),
             account_balance: self.account_balance,
             channels: scope.channels.iter().map(|channel| (*channel.listing).clone()).collect(),
-            proposals: self.proposals.iter().cloned().chain(unlisted).collect(),
+            proposals: self.proposals.clone(),
             consents: (scope.channels.iter().filter(|channel| !channel.is_closed()))
                 .filter_map(|channel| Some((channel.id, channel.consent?)))
                 .collect(),
@@ -316,20 +283,12 @@ impl LedgerClient {
             return Ok(());
         }
         let id = load_channel(scope, ListedChannel { certificate, status: LedgerStatus::Open })?;
-        self.unlisted_deposits.insert(id, get_account_debit(&scope.channels[id]));
+        self.is_account_current = false;
         let peer = scope.channels[id].peer().key;
         self.proposals.retain(|proposal| proposal.opening.find_side(&peer).is_none());
         self.store_channel_list(scope);
         scope.services.outbox.push(Effect::LedgerSyncNeeded);
         roles.reconcile_channels(scope, &[id])
-    }
-}
-
-/// What the opening of `channel` took from this node's account.
-fn get_account_debit(channel: &Channel) -> Amount {
-    match channel.listing.certificate.is_provisioned() {
-        true => Amount::ZERO,
-        false => channel.copy.opening.parties[channel.copy.side].deposit,
     }
 }
 
@@ -427,13 +386,6 @@ fn record_payout(scope: &mut Scope<'_>, id: ChannelId) -> Result<(), StoreError>
 }
 
 impl LedgerStatus {
-    fn get_payouts(&self) -> Option<[Amount; 2]> {
-        match self {
-            Self::Closed(outcome) => Some(outcome.payouts),
-            Self::Open | Self::Disputed(_) => None,
-        }
-    }
-
     /// Whether this is an outcome that follows `other`.
     fn is_newer_than(&self, other: &Self) -> bool {
         matches!(self, Self::Closed(_)) && order::Progress::from(self) > other.into()

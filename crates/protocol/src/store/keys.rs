@@ -104,8 +104,6 @@ define_keys! {
     PartReceipt(hash: SecretHash) = 43,
     /// The payee's unanswered query for the receipts of a split payment (M4).
     ReceiptQuery(peer: NodeKey, payment_id: PaymentId) = 44,
-    /// The payout of a channel when its peer first showed that the ledger has a successor, until the next sync.
-    SupersededPayout(channel_id: ChannelId) = 47,
     /// The receipt signatures of a received payment's other parts, by the hash of its receipt (L3).
     PartSignatures(hash: SecretHash) = 48,
     /// A receipt that the funder repeats until its beneficiary has stored it (V15).
@@ -116,8 +114,6 @@ define_keys! {
     SkippedGenerations = 53,
     /// The ledger's statement of a channel's close, until it lists the channel as not closed.
     ClosedChannel(channel_id: ChannelId) = 54,
-    /// The payout of an unlisted channel in the first outcome that its peer passed on, until the next sync.
-    FirstPayout(channel_id: ChannelId) = 55,
     ChannelMetadata(channel_id: ChannelId) = 56,
     ReservationMetadata(reservation: ReservationKey) = 57,
 }

@@ -14,10 +14,20 @@ use super::{Info, format_amount, format_duration, get_variant_name};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
 pub struct Balance {
-    /// Everything that the wallet owns, wherever it is. It falls by the amount and the fee when a
-    /// payment is saved, and rises by what is received or earned. Nothing else changes it, unless
-    /// `is_owned_estimated`.
-    pub owned_cents: u64,
+    /// Everything that the wallet owns: `channel_funds_cents` and `account_cents`. It is null unless the
+    /// ledger, every channel peer and the other end of each reservation have confirmed their part since
+    /// the node started. Show `channel_funds_cents` then.
+    pub owned_cents: Option<u64>,
+    /// The wallet's money in the channels that it knows, with its reservations, its locks and what
+    /// reservations owe it. Payments, fees, deposits and payouts change it.
+    pub channel_funds_cents: u64,
+    /// The wallet's locks for payments whose outcome it has lost. They may be paid or return, and are
+    /// not in `channel_funds_cents`.
+    pub undecided_cents: u64,
+    /// The channels whose peer has not answered since the node started. Their stored balances may be old.
+    pub unconfirmed_channel_count: usize,
+    /// Whether the other end of a reservation has not shown its total since the node started.
+    pub has_unconfirmed_reservation: bool,
     /// The most that one payment along routes can deliver now: over the channels whose peers are in
     /// reach, with `releasable_cents`, after those peers' fees. Further relays may charge more.
     pub payable_cents: u64,
@@ -50,20 +60,55 @@ pub struct Balance {
     pub max_sendable_cents: u64,
     /// The most that one payment can bring now, over the channels whose peers are in reach.
     pub max_receivable_cents: u64,
-    /// The ledger account's balance at the last ledger sync.
+    /// The ledger account's balance at `account_time`, as the ledger signed it.
     pub account_cents: u64,
-    /// Whether `owned_cents` rests on data that may be old: a channel peer or the other end of a
-    /// reservation has not answered since the node started, or the ledger has not since a restore, a
-    /// payout or a deposit.
-    #[serde(default)]
-    #[cfg_attr(feature = "uniffi", uniffi(default = false))]
-    pub is_owned_estimated: bool,
+    /// The ledger's time at the last ledger sync. Null if the wallet has never read its account.
+    pub account_time: Option<u64>,
+    /// Whether that sync was since the node started, and no peer has reported a later deposit or payout.
+    pub is_account_current: bool,
+}
+
+impl Balance {
+    /// The figure to show first: `owned_cents`, or without it `channel_funds_cents`.
+    pub fn get_headline_cents(&self) -> u64 {
+        self.owned_cents.unwrap_or(self.channel_funds_cents)
+    }
+
+    /// Returns a sentence on each source that has yet to confirm its part of the money.
+    fn list_unconfirmed_sources(&self) -> Vec<String> {
+        let channels = match self.unconfirmed_channel_count {
+            0 => None,
+            1 => Some("The peer of 1 channel has".to_owned()),
+            count => Some(format!("The peers of {count} channels have")),
+        };
+        let sentences = [
+            channels.map(|subject| format!("{subject} not confirmed its balance since this device started.")),
+            self.has_unconfirmed_reservation.then(|| {
+                "The other end of a reservation has not confirmed its payments since this device started.".into()
+            }),
+            (self.undecided_cents > 0).then(|| {
+                format!(
+                    "A further {} is locked for payments whose outcome this wallet does not know yet.",
+                    format_amount(self.undecided_cents)
+                )
+            }),
+            (!self.is_account_current).then(|| {
+                "Your total needs a ledger sync: a deposit or a payout may have changed your account.".into()
+            }),
+        ];
+        sentences.into_iter().flatten().collect()
+    }
 }
 
 impl From<&api::Funds> for Balance {
     fn from(funds: &api::Funds) -> Self {
+        let holdings = &funds.holdings;
         Self {
-            owned_cents: funds.sum_owned().0,
+            owned_cents: holdings.sum_owned().map(|amount| amount.0),
+            channel_funds_cents: holdings.sum_channel_funds().0,
+            undecided_cents: holdings.undecided.0,
+            unconfirmed_channel_count: holdings.unverified_channel_count,
+            has_unconfirmed_reservation: holdings.has_unverified_reservation,
             payable_cents: funds.max_payable.0,
             balance_cents: funds.balance.0,
             closing_cents: funds.closing.0,
@@ -78,8 +123,9 @@ impl From<&api::Funds> for Balance {
             suspended_by_restart_cents: funds.reserved.suspended.0,
             max_sendable_cents: funds.max_sendable.0,
             max_receivable_cents: funds.max_receivable.0,
-            account_cents: funds.account.0,
-            is_owned_estimated: funds.is_owned_estimated,
+            account_cents: holdings.account.0,
+            account_time: holdings.account_time.map(|time| time.0),
+            is_account_current: holdings.is_account_current,
         }
     }
 }
@@ -94,8 +140,11 @@ pub struct Funds {
     pub time: u64,
     /// Whether the wallet opens reservations by itself.
     pub has_automatic_reservations: bool,
-    /// Where the money is. The amounts add up to `owned_cents`, and none is 0.
+    /// Where the money is. The amounts add up to `owned_cents`, or without it to
+    /// `channel_funds_cents`. None is 0.
     pub parts: Vec<FundsPart>,
+    /// Why `owned_cents` is null, for display.
+    pub unconfirmed_sources: Vec<String>,
     /// The channel peers and the payees of reservations, those with the most money first.
     pub peers: Vec<Peer>,
     /// The channel peers that must answer once after this node's start. Until then, customers cannot
@@ -127,7 +176,7 @@ pub enum FundsState {
     Relayed,
     /// In closing or disputed channels.
     Closing,
-    /// In the ledger account.
+    /// In the ledger account. It is a part only of `owned_cents`.
     Account,
 }
 
@@ -205,6 +254,7 @@ fn list_parts(funds: &api::Funds) -> Vec<FundsPart> {
     use FundsState::*;
     let available = funds.balance.saturating_sub(funds.closing).saturating_sub(funds.out_of_reach);
     let api::ReservedFunds { own, opening, unredeemed, relayed, .. } = funds.reserved;
+    let account = funds.holdings.sum_owned().map(|_| funds.holdings.account).unwrap_or_default();
     let account_text = match funds.proposed.0 {
         0 => "It can be paid once you put it into a channel.".to_owned(),
         cents => {
@@ -255,7 +305,7 @@ fn list_parts(funds: &api::Funds) -> Vec<FundsPart> {
             "Closing",
             "The ledger pays it into your account when its channel has closed.",
         ),
-        (Account, funds.account, "At the ledger", &account_text),
+        (Account, account, "At the ledger", &account_text),
     ];
     let parts = parts.into_iter().filter(|(_, amount, ..)| amount.0 > 0);
     Vec::from_iter(parts.map(|(state, amount, label, explanation)| FundsPart {
@@ -292,6 +342,7 @@ impl Funds {
             time,
             has_automatic_reservations,
             parts: list_parts(funds),
+            unconfirmed_sources: balance.list_unconfirmed_sources(),
             peers,
             voucher_waits: funds.voucher_waits.clone(),
             warnings,
@@ -341,7 +392,7 @@ impl Funds {
             [] => String::new(),
             held => format!(
                 " Of your {}, {}.",
-                format_amount(self.balance.owned_cents),
+                format_amount(self.balance.get_headline_cents()),
                 held.join("; ")
             ),
         }

@@ -1,6 +1,9 @@
 //! Compares what each wallet says it owns with what the payments leave it, in every state.
 
-use meshpay_protocol::Holdings;
+use std::collections::BTreeSet;
+
+use meshpay_protocol::ledger::LedgerStatus;
+use meshpay_protocol::{ChannelPhase, Holdings};
 
 use super::oracle::require;
 use super::{NodeIndex, Status, Violation, World};
@@ -13,9 +16,35 @@ impl World {
         self.environment.0.holdings.get_or_compute(node, compute)
     }
 
-    /// The cents that `node` says it owns, less its funding.
+    /// The cents that `node` says it owns, less its funding. A node whose account is not current states
+    /// only the money in its channels, which is then compared with their deposits and payouts.
     pub fn compute_owned_gain(&self, node: NodeIndex) -> i64 {
-        self.compute_holdings(node).sum_owned().0 as i64 - self.hosts[node].funding as i64
+        let holdings = self.compute_holdings(node);
+        let account_gain = match holdings.is_account_current {
+            true => holdings.account.0 as i64 - self.hosts[node].funding as i64,
+            false => self.sum_known_account_changes(node),
+        };
+        (holdings.sum_channel_funds().0 + holdings.undecided.0) as i64 + account_gain
+    }
+
+    /// The payouts less the deposits of the channels that `node` knows.
+    fn sum_known_account_changes(&self, node: NodeIndex) -> i64 {
+        let (engine, key) = (self.get_engine(node), self.get_identity(node).key());
+        let funded_ids = BTreeSet::from_iter(engine.iter_funded_channels().map(|it| it.id));
+        let changes = self.ledger.list_channels(&key).into_iter().filter_map(|listing| {
+            let opening = &listing.certificate.body.opening;
+            let (id, side) = (opening.to_channel_id(), opening.find_side(&key)?);
+            let payout = match (engine.get_channel(id)?.phase, &listing.status) {
+                (ChannelPhase::Closed { own_payout, .. }, _) => own_payout.0,
+                // Its successor has shown the node that it is paid out.
+                (_, LedgerStatus::Closed(outcome)) if !funded_ids.contains(&id) => {
+                    outcome.payouts[side].0
+                }
+                _ => 0,
+            };
+            Some(payout as i64 - opening.parties[side].deposit.0 as i64)
+        });
+        changes.sum()
     }
 
     /// Judges each node that has kept its disk. A stalled one shows its clients nothing.

@@ -1,6 +1,7 @@
 //! What a wallet says it owns, where its records are of different ages.
 
-use meshpay_conformance::Status;
+use meshpay_conformance::{DAY, DEPOSIT, Kind, Status};
+use meshpay_protocol::{Amount, Holdings};
 
 use crate::*;
 
@@ -39,4 +40,65 @@ fn closed_channel_of_an_old_list_is_no_balance_beside_its_successor() {
     world.deliver_all();
     assert_eq!(world.get_engine(0).iter_channels().count(), 2);
     assert_eq!(world.compute_holdings(0).balance, expected);
+}
+
+/// Resumes the payer of a saved payment with an open part, after a reboot or with a lost store.
+fn restart_payer_with_open_part(restart: fn(&mut World, usize)) -> [Holdings; 2] {
+    let mut world = split::create_half_settled();
+    world.exchange(PAYER, RELAY_1);
+    assert_eq!(world.get_status(PAYMENT), Some(Status::Saved));
+    let earlier = world.compute_holdings(PAYER);
+    restart(&mut world, PAYER);
+    [RELAY_1, RELAY_2].into_iter().for_each(|relay| world.exchange(PAYER, relay));
+    [earlier, world.compute_holdings(PAYER)]
+}
+
+#[test]
+fn rebooted_payer_does_not_own_the_open_part_of_its_saved_payment() {
+    let [earlier, later] = restart_payer_with_open_part(World::reboot);
+    assert_eq!(
+        (later.sum_channel_funds(), later.undecided),
+        (earlier.sum_channel_funds(), Amount::ZERO)
+    );
+}
+
+#[test]
+fn wiped_payer_does_not_own_the_open_part_of_its_saved_payment() {
+    let [earlier, later] = restart_payer_with_open_part(World::wipe);
+    assert_eq!(later.sum_channel_funds(), earlier.sum_channel_funds());
+    assert!(later.undecided > Amount::ZERO && later.sum_owned().is_none(), "{later:?}");
+}
+
+#[test]
+fn wallet_states_no_total_between_a_forwarded_payout_and_its_next_ledger_sync() {
+    let mut world = World::new(&Setup::build_line(2));
+    world.sync_with_honest_nodes();
+    // The pending funding lock makes node 0 go on passing the close's results to node 1.
+    world.reserve(&[0, 1], AMOUNT);
+    world.deliver_all();
+    world.close_channel(0, 1, true);
+    world.sync_ledger(0);
+    world.advance_time(2 * DAY);
+    world.sync_ledger(0);
+    world.drop_packets();
+    world.retransmit(0);
+    world.deliver_one(0, Kind::CloseNotice);
+    world.fail_sync(1);
+    world.deliver_one(1, Kind::CloseNotice);
+    world.sync_ledger(0);
+    world.deliver_one(0, Kind::CloseNotice);
+    world.drop_packets();
+    let holdings = world.compute_holdings(1);
+    assert_eq!((holdings.sum_owned(), holdings.account), (None, Amount::ZERO));
+    world.open_without_answer(1, 0, Amount(1));
+    assert_eq!(world.get_engine(0).iter_channels().count(), 2);
+    assert_eq!(world.compute_owned_gain(1), 0);
+    let mut in_contact = world.clone();
+    in_contact.deliver_all();
+    assert_eq!(in_contact.compute_owned_gain(1), 0);
+    world.deliver_one(0, Kind::CloseNotice);
+    assert_eq!((world.compute_holdings(1).sum_owned(), world.compute_owned_gain(1)), (None, 0));
+    world.sync_ledger(1);
+    world.deliver_all();
+    assert_eq!(world.compute_holdings(1).sum_owned(), Some(Amount(DEPOSIT)));
 }

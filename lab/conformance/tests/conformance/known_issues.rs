@@ -208,38 +208,6 @@ fn relay_between_two_colluding_relays_earns_its_fee() {
     assert_eq!(world.compute_gain(honest), 1, "the honest relay has no fee");
 }
 
-/// `journal/bugs/owned-money-during-a-refill.md`
-#[test]
-#[should_panic(expected = "the intact wallet does not own its account")]
-fn wallet_owns_its_account_before_the_certificate_of_its_unanswered_proposal() {
-    let mut world = World::new(&Setup::build_line(2));
-    world.sync_with_honest_nodes();
-    // The pending funding lock makes node 0 go on passing the close's results to node 1.
-    world.reserve(&[0, 1], AMOUNT);
-    world.deliver_all();
-    world.close_channel(0, 1, true);
-    world.sync_ledger(0);
-    world.advance_time(2 * DAY);
-    world.sync_ledger(0);
-    world.drop_packets();
-    world.retransmit(0);
-    world.deliver_one(0, Kind::CloseNotice);
-    world.fail_sync(1);
-    world.deliver_one(1, Kind::CloseNotice);
-    world.sync_ledger(0);
-    world.deliver_one(0, Kind::CloseNotice);
-    world.drop_packets();
-    assert_eq!(world.compute_holdings(1).account, Amount(DEPOSIT));
-    world.open_without_answer(1, 0, Amount(1));
-    assert_eq!(world.get_engine(0).iter_channels().count(), 2);
-    assert_eq!(world.compute_owned_gain(1), 0);
-    let mut in_contact = world.clone();
-    in_contact.deliver_all();
-    assert_eq!(in_contact.compute_owned_gain(1), 0);
-    world.deliver_one(0, Kind::CloseNotice);
-    assert_eq!(world.compute_owned_gain(1), 0, "the intact wallet does not own its account");
-}
-
 #[test]
 #[should_panic(expected = "the relay has refunded a lock that it pays")]
 fn relay_without_a_channel_list_is_paid_when_its_void_channel_returns() {

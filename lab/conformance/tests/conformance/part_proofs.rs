@@ -164,30 +164,3 @@ fn secrets_with_a_receipt_replace_those_of_a_committed_payer() {
     assert_eq!(count_locks(&world, RELAY_2, PAYEE), 0);
     assert_eq!(world.assert_heals(), PAID);
 }
-
-/// Resumes the payer of a saved payment with an open part, after a reboot or with a lost store.
-fn check_owned_money_with_open_part(restart: fn(&mut World, usize)) {
-    let mut world = crate::split::create_half_settled();
-    world.exchange(PAYER, RELAY_1);
-    assert_eq!(world.get_status(PAYMENT), Some(Status::Saved));
-    let gain = world.compute_owned_gain(PAYER);
-    restart(&mut world, PAYER);
-    [RELAY_1, RELAY_2].into_iter().for_each(|relay| world.exchange(PAYER, relay));
-    let engine = world.get_engine(PAYER);
-    let is_estimated = engine.is_account_stale()
-        || engine.has_unverified_balance()
-        || world.compute_holdings(PAYER).has_unverified_reservation;
-    assert!(is_estimated || world.compute_owned_gain(PAYER) == gain, "the paid lock is owned");
-}
-
-#[test]
-fn rebooted_payer_does_not_own_the_open_part_of_its_saved_payment() {
-    check_owned_money_with_open_part(World::reboot);
-}
-
-/// A known issue (`journal/bugs/owned-money-counts-a-paid-lock.md`).
-#[test]
-#[should_panic(expected = "the paid lock is owned")]
-fn wiped_payer_does_not_own_the_open_part_of_its_saved_payment() {
-    check_owned_money_with_open_part(World::wipe);
-}

@@ -172,13 +172,9 @@ impl LedgerClient {
         let (peer, certificate) = (channel.peer_address, channel.listing.certificate.clone());
         let status = LedgerStatus::Closed(outcome);
         if status.is_newer_than(&channel.listing.status) {
-            self.credit_payout(channel.copy.side, &channel.listing.status, &status);
+            self.is_account_current = false;
             update_listing(scope, ListedChannel { certificate, status })?;
             self.store_channel_list(scope);
-        }
-        self.record_first_payout(scope, id);
-        if !is_newest {
-            self.record_superseded_payout(scope, id);
         }
         if boot_nonce == scope.services.boot_nonce {
             scope.channels.mark_outcome_current(id);

@@ -177,11 +177,6 @@ impl HistoryVerifier {
         self.record.boot
     }
 
-    /// Whether a channel peer or the ledger has answered in this boot.
-    pub fn has_answer(&self) -> bool {
-        self.has_answer
-    }
-
     /// Whether the ledger has not listed the channels in this boot, and a channel has shown a loss or none
     /// is open to show one. A disk image also lacks the channels that opened after it.
     pub fn may_lack_channel(&self, has_open_channel: impl FnOnce() -> bool) -> bool {
