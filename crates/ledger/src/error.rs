@@ -7,7 +7,7 @@ use meshpay_protocol::{Amount, ChannelId, NodeKey};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{
-    MAX_ACTION_COUNT, MAX_AGREEMENT_COUNT, MAX_NOTE_BYTES, MAX_REQUEST_BYTES,
+    MAX_ACTION_COUNT, MAX_AGREEMENT_COUNT, MAX_NOTE_BYTES, MAX_PROPOSAL_COUNT, MAX_REQUEST_BYTES,
     UNENROLLED_OPENING_QUOTA,
 };
 
@@ -116,6 +116,12 @@ pub enum ActionError {
     /// A party is at [`MAX_CHANNEL_COUNT`].
     #[error("account {0} already has {MAX_CHANNEL_COUNT} channels")]
     TooManyChannels(Address),
+    /// The requester is at [`MAX_PROPOSAL_COUNT`].
+    #[error(
+        "the account has {MAX_PROPOSAL_COUNT} unanswered proposals; let their peers run `meshpay \
+         channel sync`, or withdraw one with `meshpay channel close`"
+    )]
+    TooManyProposals,
     /// A party's deposit exceeds its balance.
     #[error("account {account} holds {balance}, less than its deposit of {deposit}")]
     InsufficientBalance { account: Address, balance: Amount, deposit: Amount },

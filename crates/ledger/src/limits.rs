@@ -4,7 +4,7 @@ use std::time::Duration;
 
 /// Actions of one sync that the ledger applies. It rejects the rest.
 pub const MAX_ACTION_COUNT: usize = 16_384;
-/// Unanswered proposals of one account. A further one withdraws the oldest.
+/// Unanswered proposals of one account. A further one is rejected.
 pub const MAX_PROPOSAL_COUNT: usize = 64;
 /// Proposals that one account view lists.
 pub const MAX_LISTED_PROPOSAL_COUNT: usize = 1024;

@@ -312,13 +312,11 @@ impl LedgerState {
             return Ok(());
         }
         self.remove_proposal(proposer.key, proposal.recipient);
-        self.proposers.entry(proposal.recipient).or_default().insert(proposer.key);
-        let proposals = &mut self.edit_account(proposer.key).proposals;
-        proposals.push(proposal);
-        if proposals.len() > MAX_PROPOSAL_COUNT {
-            let oldest_recipient = proposals[0].recipient;
-            self.remove_proposal(proposer.key, oldest_recipient);
+        if self.edit_account(proposer.key).proposals.len() >= MAX_PROPOSAL_COUNT {
+            return Err(ActionError::TooManyProposals);
         }
+        self.proposers.entry(proposal.recipient).or_default().insert(proposer.key);
+        self.edit_account(proposer.key).proposals.push(proposal);
         Ok(())
     }
 

@@ -141,15 +141,20 @@ fn pair_reopens_only_after_a_close_and_with_the_next_generation() {
 }
 
 #[test]
-fn oldest_proposal_is_withdrawn_past_the_limit() {
+fn proposal_past_the_limit_is_rejected() {
     let mut fixture = Fixture::fund();
     let proposer = fixture.parties[A].clone();
     let peers = derive_identities(1, MAX_PROPOSAL_COUNT as u32 + 1);
-    for peer in &peers {
-        fixture.apply(A, sign_opening(&proposer, &build_opening([&proposer, peer], [1, 0], 0)));
+    let propose =
+        |peer, cents| sign_opening(&proposer, &build_opening([&proposer, peer], [cents, 0], 0));
+    let (last, others) = peers.split_last().unwrap();
+    for peer in others {
+        fixture.apply(A, propose(peer, 1));
     }
-    assert_eq!(fixture.sync_as(&peers[0], vec![]).proposals.len(), 0);
-    assert_eq!(fixture.sync_as(&peers[1], vec![]).proposals.len(), 1);
+    fixture.assert_rejected(&proposer, propose(last, 1), &ActionError::TooManyProposals);
+    // A changed proposal replaces its predecessor, and needs no room.
+    fixture.apply(A, propose(&peers[1], 2));
+    assert_eq!(fixture.sync_as(&peers[0], vec![]).proposals.len(), 1);
 }
 
 #[test]
