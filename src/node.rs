@@ -1,13 +1,21 @@
 //! `meshpay node`.
 
-use std::io::{self, IsTerminal};
+mod log_queue;
+
+use std::io::{self, IsTerminal, Write};
 use std::process::ExitCode;
 
-use meshpay_runtime::{LogConfig, LogFormat, LogLevel, NodeRuntime, check_history_log};
+use meshpay_runtime::{
+    HomeError, LogConfig, LogFormat, LogLevel, NodeRuntime, RunError, check_history_log,
+};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::Level;
 
+use self::log_queue::LogQueue;
 use crate::wallet::HomeArgs;
+
+/// The exit code for a cause that may pass. After exit code 1, a restart fails in the same way.
+const TRANSIENT_FAILURE_CODE: u8 = 5;
 
 /// Run this wallet's node until Ctrl-C
 ///
@@ -36,12 +44,32 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         check_history_log(&home, &config)?;
         return Ok(ExitCode::SUCCESS);
     }
-    install_logger(config.log);
-    runtime.block_on(meshpay_daemon::run_node(home, config))?;
-    Ok(ExitCode::SUCCESS)
+    let mut log = LogQueue::start()?;
+    install_logger(config.log, log.clone());
+    let result = runtime.block_on(meshpay_daemon::run_node(home, config));
+    if let Err(error) = &result {
+        log.write_all(format!("error: {error}\n").as_bytes())?;
+    }
+    log.wait_until_written();
+    Ok(result.map_or_else(|error| select_exit_code(&error), |()| ExitCode::SUCCESS))
 }
 
-fn install_logger(config: LogConfig) {
+fn select_exit_code(error: &RunError) -> ExitCode {
+    use io::ErrorKind::{IsADirectory, NotADirectory, NotFound, Other, PermissionDenied};
+    let is_permanent = match error {
+        RunError::Home(HomeError::Io { cause, .. }) => {
+            [IsADirectory, NotADirectory, NotFound, Other, PermissionDenied].contains(&cause.kind())
+        }
+        RunError::Home(HomeError::InUse(_)) => false,
+        RunError::Home(_) | RunError::UnusableStore { .. } => true,
+        RunError::Bind { .. } | RunError::Signal(_) | RunError::Timer(_) | RunError::Thread(_) => {
+            false
+        }
+    };
+    if is_permanent { ExitCode::FAILURE } else { TRANSIENT_FAILURE_CODE.into() }
+}
+
+fn install_logger(config: LogConfig, queue: LogQueue) {
     let level = match config.level {
         LogLevel::Error => Level::ERROR,
         LogLevel::Warn => Level::WARN,
@@ -50,7 +78,7 @@ fn install_logger(config: LogConfig) {
     };
     let builder = tracing_subscriber::fmt()
         .with_max_level(level)
-        .with_writer(io::stderr)
+        .with_writer(move || queue.clone())
         .with_target(false)
         // Reporting a failed log write panics if standard error is on the full disk.
         .log_internal_errors(false);

@@ -7,6 +7,7 @@ pub mod foreign_files;
 pub mod homes;
 pub mod http;
 pub mod key_file;
+pub mod logging;
 pub mod port_successor;
 pub mod runtime;
 pub mod stalls;

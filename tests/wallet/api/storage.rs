@@ -96,11 +96,11 @@ fn stalled_sync_does_not_stall_frame_forwarding() {
 #[test]
 fn second_process_on_a_home_or_data_directory_is_refused() {
     let (node, directory) = start_single_node(|_| {});
-    node.run(&["node"]).expect_error(1, "in use by another meshpay process");
+    node.run(&["node"]).expect_error(5, "in use by another meshpay process");
     let other = Node::initialize(&directory.path().join("other"), &[]);
     std::os::unix::fs::symlink(node.home.get_data_directory(), other.home.get_data_directory())
         .unwrap();
-    other.run(&["node"]).expect_error(1, "data is in use by another meshpay process");
+    other.run(&["node"]).expect_error(5, "data is in use by another meshpay process");
     node.create_invoice("1.00", "");
 }
 
