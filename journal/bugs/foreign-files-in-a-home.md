@@ -17,3 +17,5 @@ It also gets mode 700 if others can write one of its files, or if all its entrie
 **Tests.** `foreign_files::keys_are_never_written_into_existing_files`, which checks owners only as root, and `foreign_files::readable_directories_expose_no_files`.
 
 **Expected to fail:** `homes::other_users_cannot_lock_a_home_that_holds_a_public_file`.
+
+**Later fixed.** The node locks `home.lock`, of mode 600, and the test passes. It still locks `data/`, which also excludes a process of an earlier release.

@@ -227,7 +227,14 @@ fn read_phrase_lines(input: &mut impl BufRead, phrase: &mut String) -> io::Resul
 }
 
 pub(super) async fn show_phrase(context: &Context, _: NoArgs) -> anyhow::Result<Outcome> {
-    let phrase = encode_recovery_phrase(&*context.home.locate_home()?.read_seed()?);
+    let home = context.home.locate_home()?;
+    let phrase = encode_recovery_phrase(&*home.read_seed()?);
+    if home.is_key_unverified()? {
+        crate::console::print_diagnostic(
+            "warning: identity.key has an old format without a checksum, so damage to it would go \
+             unnoticed. Compare `meshpay address` with an address that you have noted earlier",
+        );
+    }
     let result = json!({ "recovery_phrase": *phrase });
     context.printer.print_result(&result, || vec![phrase.to_string()])?;
     Ok(Outcome::Success)

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 use std::str::FromStr;
 use std::time::{Duration, Instant};
@@ -15,6 +16,8 @@ use crate::HomeError;
 
 /// The most that is read from a text file, a pipe or a device.
 const MAX_FILE_BYTES: u64 = 64 << 20;
+/// The file in a home that its node locks.
+pub(crate) const LOCK_FILE: &str = "home.lock";
 /// How long to wait for the lock of a process that is exiting, or of a client that probes it.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -58,6 +61,23 @@ pub(crate) fn lock_directory(path: &Path) -> Result<FileLock, HomeError> {
     directory::restrict_directory(path).map_err(HomeError::wrap_io(path))?;
     let directory = File::open(path).map_err(HomeError::wrap_io(path))?;
     FileLock::acquire(directory, path, LOCK_TIMEOUT)
+}
+
+/// Locks the home at `path` through a file of mode 600, since whoever can open the directory could
+/// lock that. A full or read-only disk may not take the file; the directory is locked then.
+pub(crate) fn lock_home(path: &Path) -> Result<FileLock, HomeError> {
+    directory::restrict_directory(path).map_err(HomeError::wrap_io(path))?;
+    let lock_path = path.join(LOCK_FILE);
+    let create = |_| File::options().append(true).create(true).mode(0o600).open(&lock_path);
+    let Ok(file) = File::open(&lock_path).or_else(create) else { return lock_directory(path) };
+    if file
+        .metadata()
+        .is_ok_and(|it| it.permissions().mode() & directory::ACCESSIBLE_BY_OTHERS != 0)
+    {
+        // A copy may have widened the mode, and a read-only disk keeps it.
+        file.set_permissions(fs::Permissions::from_mode(0o600)).ok();
+    }
+    FileLock::acquire(file, path, LOCK_TIMEOUT)
 }
 
 /// Reads a regular file of any size, because the node writes its channel list without a limit.

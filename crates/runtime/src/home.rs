@@ -14,10 +14,10 @@ use rustix::io::Errno;
 use zeroize::Zeroizing;
 
 use crate::files::{
-    create_private_directory, lock_directory, read_bytes, read_optional_value, read_text,
+    LOCK_FILE, create_private_directory, lock_home, read_bytes, read_optional_value, read_text,
     replace_file, write_durably,
 };
-use crate::list_owner::has_other_owner;
+use crate::list_owner::{has_other_owner, names_owner};
 use crate::{Config, key_file};
 
 const KEY_FILE: &str = "identity.key";
@@ -125,7 +125,7 @@ impl Home {
     ) -> Result<(), HomeError> {
         config.validate().map_err(HomeError::wrap_invalid(&self.get_config_path()))?;
         create_private_directory(&self.directory)?;
-        let lock = lock_directory(&self.directory);
+        let lock = lock_home(&self.directory);
         if self.is_initialized() {
             return Err(HomeError::AlreadyInitialized(self.directory.clone()));
         }
@@ -141,7 +141,7 @@ impl Home {
     /// Creates the directory of a wallet whose key and configuration its host keeps.
     pub fn create_without_key(&self, channel_list: &ChannelList) -> Result<(), HomeError> {
         create_private_directory(&self.directory)?;
-        let _lock = lock_directory(&self.directory)?;
+        let _lock = lock_home(&self.directory)?;
         if self.is_initialized()
             || self.get_channel_list_path().exists()
             || self.get_store_path().exists()
@@ -183,6 +183,14 @@ impl Home {
             return Err(report("the file is damaged, or channels.bin belongs to another identity"));
         }
         Ok(seed)
+    }
+
+    /// Whether damage to the key could go unnoticed: its file has no checksum, and the channel list
+    /// names no key.
+    pub fn is_key_unverified(&self) -> Result<bool, HomeError> {
+        let text = self.read_secret(&self.directory.join(KEY_FILE))?;
+        let list = read_channel_list(&self.get_channel_list_path());
+        Ok(key_file::is_version_1(&text) && !list.is_ok_and(|list| names_owner(&list)))
     }
 
     /// Rewrites a key file of version 1 in the current format. Call it once the store has confirmed the key.
@@ -283,7 +291,8 @@ impl Home {
 
     /// Whether a process holds the lock of this home.
     pub fn is_in_use(&self) -> bool {
-        File::open(&self.directory).is_ok_and(|file| {
+        let file = File::open(self.directory.join(LOCK_FILE));
+        file.or_else(|_| File::open(&self.directory)).is_ok_and(|file| {
             flock(file, FlockOperation::NonBlockingLockShared) == Err(Errno::WOULDBLOCK)
         })
     }

@@ -11,12 +11,14 @@ pub fn has_other_owner(list: &ChannelList, key: NodeKey) -> bool {
         })
 }
 
+/// Whether a certificate or a credential ties `list` to a key.
+pub(crate) fn names_owner(list: &ChannelList) -> bool {
+    !list.channels.is_empty() || list.ledger_key.zip(list.credential).is_some()
+}
+
 /// Clears the account balance of a restored `list` that no certificate or credential ties to a key.
 pub(crate) fn clear_unverified_balance(list: &mut ChannelList) {
-    if list.is_restored
-        && list.channels.is_empty()
-        && list.ledger_key.zip(list.credential).is_none()
-    {
+    if list.is_restored && !names_owner(list) {
         list.account_balance = Amount::ZERO;
     }
 }

@@ -22,7 +22,7 @@ use self::handle::Call;
 pub(crate) use self::handle::{Command, NodeHandle};
 use crate::clock::{Clock, Timer};
 use crate::copy_marker::load_channel_list;
-use crate::files::{FileLock, create_private_directory, lock_directory};
+use crate::files::{FileLock, create_private_directory, lock_directory, lock_home};
 use crate::history_log::HistoryLog;
 use crate::link::{DriverPair, EmulatorSession, LinkDriver, NetworkDriver, UdpDriver};
 use crate::model::{ErrorBody, ErrorCode};
@@ -149,7 +149,7 @@ impl NodeRuntime {
     pub fn open(home: Home, config: Config, seed: Option<&[u8; 32]>) -> Result<Self, RunError> {
         config.validate().map_err(HomeError::wrap_invalid(&home.get_config_path()))?;
         // Locked before any socket is bound, so that a second process is told the real cause.
-        let home_lock = lock_directory(home.get_directory())?;
+        let home_lock = lock_home(home.get_directory())?;
         let identity = match seed {
             Some(seed) => Identity::from_seed(seed),
             None => Identity::from_seed(&*home.read_seed()?),

@@ -2,7 +2,7 @@
 
 use meshpay_protocol::ledger::ChannelList;
 
-use crate::files::{lock_directory, read_bytes};
+use crate::files::{lock_home, read_bytes};
 use crate::{Home, HomeError};
 
 impl Home {
@@ -13,7 +13,7 @@ impl Home {
         if self.get_data_directory().exists() || !path.exists() {
             return Ok(());
         }
-        let _lock = lock_directory(self.get_directory())?;
+        let _lock = lock_home(self.get_directory())?;
         let (earlier, copy_marker) = ChannelList::decode_with_copy_marker(&read_bytes(&path)?)
             .map_err(HomeError::wrap_invalid(&path))?;
         if earlier.is_restored || earlier.has_store || copy_marker.is_some() {

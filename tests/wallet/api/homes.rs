@@ -137,15 +137,18 @@ fn kiosk_that_is_restored_without_its_list_or_the_ledger_keeps_its_kind() {
     assert_eq!(node.run_json(&["status"])["node"]["kind"], "kiosk", "the kiosk runs as a phone");
 }
 
-/// A known issue (`journal/bugs/foreign-files-in-a-home.md`). Whoever can open the directory can lock it.
+/// Whoever can open the directory can lock it, so that lock must not stop the node.
 #[test]
-#[should_panic(expected = "other users can lock the home")]
 fn other_users_cannot_lock_a_home_that_holds_a_public_file() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("notes.txt");
     fs::write(&path, "").unwrap();
     set_mode(&path, 0o644);
     set_mode(directory.path(), 0o755);
-    Node::initialize(directory.path(), &[]);
-    assert_eq!(get_mode(directory.path()), 0o700, "other users can lock the home");
+    let mut node = Node::initialize(directory.path(), &[]);
+    let public_directory = fs::File::open(directory.path()).unwrap();
+    public_directory.lock().unwrap();
+    node.start();
+    node.run(&["status"]).expect_code(0);
+    assert_eq!(get_mode(&directory.path().join("home.lock")), 0o600);
 }

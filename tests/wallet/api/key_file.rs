@@ -63,13 +63,13 @@ fn key_of_version_1_is_upgraded_only_if_it_matches_the_store() {
     assert_flipped_key_bit_is_reported(&node);
 }
 
-/// A known issue: such a home has no public key that `phrase` can read.
+/// Such a home has no public key that `phrase` could compare its seed with.
 #[test]
-#[should_panic(expected = "the phrase of another wallet was printed")]
-fn damaged_key_of_version_1_is_detected_without_a_channel() {
+fn phrase_of_a_key_without_any_checksum_has_a_warning() {
     let directory = tempfile::tempdir().unwrap();
     let node = Node::initialize(&directory.path().join("wallet"), &[]);
+    let has_warning = || node.run(&["phrase", "--json"]).expect_code(0).stderr.contains("checksum");
+    assert!(!has_warning());
     write_version_1_key(&node);
-    flip_key_bit(&node);
-    assert_ne!(node.run(&["phrase"]).code, Some(0), "the phrase of another wallet was printed");
+    assert!(has_warning());
 }

@@ -93,7 +93,7 @@ fn commands_give_a_successor_no_credential_and_reject_its_answers() {
     let (mut node, _directory) = start_isolated_node();
     let successor = Successor::replace_node(&mut node, "application/json", "[]");
     // With the lock held, the stale address looks current.
-    let home = File::open(node.home.get_directory()).unwrap();
+    let home = File::open(node.home.get_directory().join("home.lock")).unwrap();
     home.lock().unwrap();
     let exits = [node.run(&["reservation", "list"]), node.run(&["wallet"])];
     home.unlock().unwrap();
@@ -132,6 +132,8 @@ async fn page_gives_a_successor_no_credential_and_rejects_its_answers() {
 fn command_advises_a_restart_of_a_node_that_takes_no_signed_requests() {
     let (mut node, _directory) = start_isolated_node();
     let _server = Successor::serve_response(&mut node, "HTTP/1.0 401 Unauthorized\r\n\r\n".into());
+    // A node of that release locks the directory, and has no lock file.
+    std::fs::remove_file(node.home.get_directory().join("home.lock")).unwrap();
     let lock = File::open(node.home.get_directory()).unwrap();
     lock.lock().unwrap();
     node.run(&["balance"]).expect_error(5, "restart the node");

@@ -45,7 +45,7 @@ def exit_without_stop(directory: str) -> None:
 
 def stop_and_lock(wallet: meshpay.Wallet, directory: str, barrier: threading.Barrier) -> None:
     """Raise BlockingIOError if the node holds `directory` after its stop."""
-    descriptor = os.open(directory, os.O_RDONLY)
+    descriptor = os.open(os.path.join(directory, "home.lock"), os.O_RDONLY)
     barrier.wait()
     wallet.stop()
     fcntl.flock(descriptor, fcntl.LOCK_SH | fcntl.LOCK_NB)

@@ -18,8 +18,8 @@ use crate::support::process::{Exit, Process, wait_until};
 fn sighup_does_not_kill_a_node_that_waits_for_its_home() {
     let (mut node, _directory) = start_isolated_node();
     node.kill();
-    let directory = node.home.get_directory().canonicalize().unwrap();
-    let lock = File::open(&directory).unwrap();
+    let lock_path = node.home.get_directory().join("home.lock").canonicalize().unwrap();
+    let lock = File::open(&lock_path).unwrap();
     // The node gives up after 1 s, which a loaded machine can let pass before the signal.
     wait_until("a node has started after SIGHUP", || {
         lock.lock().unwrap();
@@ -28,7 +28,7 @@ fn sighup_does_not_kill_a_node_that_waits_for_its_home() {
         let has_opened_home = || {
             let mut entries =
                 fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
-            entries.any(|entry| fs::read_link(entry.path()).is_ok_and(|path| path == directory))
+            entries.any(|entry| fs::read_link(entry.path()).is_ok_and(|path| path == lock_path))
         };
         // Until its `exec` is complete, the child has this process's descriptor of the home.
         let is_sleeping =
