@@ -19,3 +19,4 @@ pub mod short_sweep;
 pub mod takings;
 pub mod tutorial;
 pub mod vendor;
+pub mod warnings;

@@ -3,6 +3,7 @@
 use meshpay_base::{Address, NodeKind, Timestamp};
 use meshpay_node::api;
 use meshpay_protocol::NodeKey;
+use meshpay_protocol::limits::DISPUTE_WINDOW;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -81,10 +82,32 @@ fn describe_clock_error(api::ClockError { offset_s, reference }: api::ClockError
     )
 }
 
+/// Warns in the last third of the dispute window, within which a node must reach the ledger (L2).
+fn describe_overdue_sync(info: &api::NodeInfo, wall_time: Timestamp) -> Option<String> {
+    const DAY_S: u64 = 86_400;
+    let offset_s = info.clock_error.map_or(0, |error| error.offset_s);
+    let elapsed_s = wall_time.0.saturating_sub_signed(offset_s).saturating_sub(info.ledger_time.0);
+    let (day_count, max_day_count) = (elapsed_s / DAY_S, DISPUTE_WINDOW.as_secs() / DAY_S);
+    let has_channel = info.funds.peers.iter().any(|peer| peer.kind.is_some());
+    (has_channel && info.ledger_time > Timestamp(0) && 3 * day_count >= 2 * max_day_count).then(|| {
+        let urgency = match max_day_count.saturating_sub(day_count) {
+            0 => "now".to_owned(),
+            1 => "within a day".to_owned(),
+            count => format!("within {count} days"),
+        };
+        format!(
+            "The last ledger sync was {day_count} days ago. Connect this device to the ledger \
+             {urgency}: after {max_day_count} days, a peer's close with an old balance can cost you \
+             money. If the device is online, check `ledger` in config.toml."
+        )
+    })
+}
+
 impl Info {
     pub(crate) fn describe(info: api::NodeInfo, time: Timestamp) -> Self {
         let counters = info.statistics;
-        let mut warnings = Vec::from_iter(info.clock_error.map(describe_clock_error));
+        let mut warnings = Vec::from_iter(describe_overdue_sync(&info, time));
+        warnings.extend(info.clock_error.map(describe_clock_error));
         warnings.extend(
             info.ledger_mismatch.map(|cause| {
                 format!("The wrong ledger may be answering: {cause}. Ask its operator.")
