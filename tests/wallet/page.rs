@@ -6,5 +6,6 @@ pub mod interruptions;
 pub mod outage;
 pub mod refunds;
 pub mod repeats;
+pub mod statements;
 pub mod undecided_sales;
 pub mod updates;

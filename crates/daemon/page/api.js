@@ -113,6 +113,25 @@ export async function retryCall(call, signal) {
 }
 
 /**
+ * Shows an outage while the node does not answer, and calls `handleReturn` when it answers again.
+ * It is for a screen that polls nothing else.
+ * @param {() => void} handleReturn
+ * @param {AbortSignal} signal
+ */
+export async function watchNode(handleReturn, signal) {
+  for (; ; await sleep(signal)) {
+    let callCount = 0;
+    await retryCall(() => {
+      callCount += 1;
+      return callApi("/v1/info", signal);
+    }, signal);
+    if (callCount > 1) {
+      handleReturn();
+    }
+  }
+}
+
+/**
  * Calls `load` until `signal` aborts, and `show` whenever its result changes, so that a selection
  * survives the other polls.
  * @template T

@@ -15,7 +15,7 @@ import {
 import { formatAmount, formatTime } from "./format.js";
 import { createEntryCache } from "./history.js";
 import { createBadge, formatNode } from "./payees.js";
-import { createPaymentCard } from "./payment.js";
+import { createEndedPaymentSlot, createPaymentCard, loadPayments } from "./payment.js";
 import { createAutomaticSwitch, createReservationCard } from "./reservations.js";
 
 const RECENT_ENTRY_COUNT = 3;
@@ -99,10 +99,10 @@ function createPeerCards(peers) {
 
 /** @param {AbortSignal} signal */
 async function loadBalance(signal) {
-  /** @type {[Funds, Payment[], Reservation[], HistoryPage]} */
+  /** @type {[Funds, Awaited<ReturnType<typeof loadPayments>>, Reservation[], HistoryPage]} */
   const [{ peers, ...funds }, payments, reservations, { entries }] = await Promise.all([
     callApi("/v1/funds", signal),
-    callApi("/v1/payments", signal),
+    loadPayments(signal),
     callApi("/v1/reservations", signal),
     callApi(`/v1/history?limit=${RECENT_ENTRY_COUNT}`, signal),
   ]);
@@ -111,11 +111,15 @@ async function loadBalance(signal) {
   // Times change at every poll, which would draw their sections again.
   const timeless = peers.map((peer) => ({ ...peer, last_heard_at: null }));
   return {
-    funds: { ...funds, time: 0, account_time: funds.owned_cents === null ? funds.account_time : null },
+    funds: {
+      ...funds,
+      time: 0,
+      account_time: funds.owned_cents === null ? funds.account_time : null,
+    },
     peers: timeless.slice(0, MAX_LISTED_COUNT),
     payees: timeless.filter((peer) => peer.reserved_cents > 0).slice(0, MAX_LISTED_COUNT),
     channels: channels.filter(({ locks }) => locks.length > 0).slice(0, MAX_LISTED_COUNT),
-    payments: payments.slice(0, MAX_LISTED_COUNT),
+    payments: { ...payments, active: payments.active.slice(0, MAX_LISTED_COUNT) },
     reservations: reservations
       .filter(({ is_outgoing, failure }) => is_outgoing && !failure)
       .map((it) => ({ ...it, unredeemed_cents: 0 })),
@@ -148,6 +152,8 @@ export function showBalance(root, signal) {
   const showPayments = addSection("Payments in progress", (/** @type {Payment[]} */ all) =>
     all.map((it) => createPaymentCard(it, signal)),
   );
+  const endedSlot = createEndedPaymentSlot(signal);
+  root.append(endedSlot.element);
   const showParts = addSection("Where your money is", createPartCards);
   const showLocks = addSection("Locked funds", (/** @type {Channel[]} */ all) =>
     all.flatMap(createLockCards).slice(0, MAX_LISTED_COUNT),
@@ -163,7 +169,8 @@ export function showBalance(root, signal) {
   const show = ({ funds, peers, payees, channels, payments, reservations, entries }) => {
     showWarnings(funds.warnings);
     showTotals([funds, payees]);
-    showPayments(payments);
+    showPayments(payments.active);
+    endedSlot.showData(payments.ended);
     showParts(funds.parts);
     showLocks(channels);
     showPeers(peers);

@@ -13,7 +13,8 @@ import {
   setChildren,
 } from "./dom.js";
 import { formatAmount, formatTime } from "./format.js";
-import { createBadge } from "./payees.js";
+import { createBadge, formatNode } from "./payees.js";
+import { invoiceTracker } from "./results.js";
 import { showScreen } from "./screen.js";
 
 const INVOICE_KEY = "invoice";
@@ -24,6 +25,7 @@ const SHOWN_KEY = "shown-invoice";
 const FINAL_STATUSES = ["paid", "expired", "cancelled"];
 const UNPAID_STATUSES = ["expired", "cancelled"];
 const PROBE_INTERVAL_MS = 16_000;
+const MAX_NAMED_PEER_COUNT = 3;
 const UNDECIDED_STATUSES = ["checking", "unknown"];
 
 /** The class, the headline and the explanation of each status. */
@@ -81,17 +83,39 @@ function listWarnings(invoice, { warnings, balance }) {
   const limit = formatAmount(balance.max_receivable_cents);
   const isTooLarge = invoice.amount_cents > balance.max_receivable_cents;
   const exception = balance.reserved_by_payers_cents > 0 ? ", except from a reservation" : "";
-  const isExplained = balance.max_receivable_cents === 0 && warnings.length > 0;
-  return isTooLarge && !isExplained
+  return isTooLarge
     ? [...warnings, `Your channels can receive at most ${limit} now${exception}.`]
     : warnings;
 }
 
 /**
+ * Returns what an undecided `invoice` waits for, and whether a new code can finish its sale.
+ * @param {Invoice} invoice
+ * @param {Funds} funds
+ */
+function listAdvice({ amount_cents, status }, funds) {
+  const absent = funds.peers.filter(({ kind, is_in_reach }) => kind && !is_in_reach);
+  const names = absent
+    .slice(0, MAX_NAMED_PEER_COUNT)
+    .map(({ kind, key, short_address }) => `${kind} ${formatNode(key, short_address)}`);
+  const reservedCents = funds.voucher_waits.length > 0 ? 0 : funds.reserved_by_payers_cents;
+  const isPayable = amount_cents <= Math.max(funds.max_receivable_cents, reservedCents);
+  return [
+    status === "checking" && names.length > 0
+      ? `This device waits for ${names.join(", ")}${absent.length > names.length ? " and others" : ""}. Bring the devices in range once.`
+      : null,
+    isPayable
+      ? "Finish the sale with a new code: a customer who has paid will not pay it again."
+      : "A new code cannot be paid now. It only lets a customer who has paid return the receipt.",
+  ];
+}
+
+/**
  * @param {Invoice} invoice
  * @param {Child[]} details
+ * @param {(string | null)[]} advice
  */
-function createInvoiceCard(invoice, details) {
+function createInvoiceCard(invoice, details, advice) {
   const [className, headline, explanation] = STATUS_TEXTS[invoice.status];
   const { receipt } = invoice;
   return createCard(
@@ -103,8 +127,7 @@ function createInvoiceCard(invoice, details) {
     receipt && createRow("From", createBadge(receipt.payer_key, receipt.payer)),
     !invoice.text && createRow("Time", formatTime(invoice.created_at)),
     createText(explanation),
-    UNDECIDED_STATUSES.includes(invoice.status) &&
-      createText("Finish the sale with a new code: a customer who has paid will not pay it again."),
+    ...advice.map((sentence) => createText(sentence)),
     invoice.text && createText(`Valid until ${formatTime(invoice.expires_at)}`, "muted"),
     invoice.text && createCopyableText(invoice.text),
   );
@@ -175,8 +198,10 @@ export async function followInvoice(root, signal, id, showForm) {
     showForm();
   };
   /** @param {string} nextId */
-  const follow = (nextId) =>
+  const follow = (nextId) => {
+    invoiceTracker.removeId(id);
     showScreen((nextRoot, nextSignal) => followInvoice(nextRoot, nextSignal, nextId, showForm));
+  };
   /** @param {Invoice} invoice */
   const replaceInvoice = async ({ amount_cents, memo, original }) => {
     /** @type {Invoice} */
@@ -224,11 +249,19 @@ export async function followInvoice(root, signal, id, showForm) {
     /** @type {Info | null} */
     const info = invoice.text ? await callApi("/v1/info", signal) : null;
     const warnings = info ? listWarnings(invoice, info) : [];
-    const state = JSON.stringify([invoice.status, warnings]);
+    const isUndecided = UNDECIDED_STATUSES.includes(invoice.status);
+    const advice = isUndecided ? listAdvice(invoice, await callApi("/v1/funds", signal)) : [];
+    if (isUndecided) {
+      invoiceTracker.addId(id);
+    } else if (!isAbandoned) {
+      invoiceTracker.removeId(id);
+    }
+    const state = JSON.stringify([invoice.status, warnings, advice]);
     if (state !== shown) {
       const code = invoice.text && (await createQrCode(invoice.text, signal));
       const badge = info && createBadge(info.key, info.short_address);
-      const card = createInvoiceCard(invoice, [...createWarningCards(warnings), code, badge]);
+      const details = [...createWarningCards(warnings), code, badge];
+      const card = createInvoiceCard(invoice, details, advice);
       const hasEnded = [...FINAL_STATUSES, "unknown"].includes(invoice.status);
       if (!isAbandoned) {
         sessionStorage.setItem(SHOWN_KEY, hasEnded ? id : "");

@@ -1,7 +1,7 @@
 // The Pay tab: the form, and a payment from its request to its result. The request is stored before
 // it is sent, so after a reload or a lost connection the page repeats it and cannot pay twice.
 
-import { ApiError, callApi, retryCall, sleep, WAIT_QUERY, watchData } from "./api.js";
+import { ApiError, callApi, retryCall, sleep, WAIT_QUERY, watchData, watchNode } from "./api.js";
 import { createConfirmation } from "./confirmation.js";
 import { createButton, createForm } from "./controls.js";
 import {
@@ -22,8 +22,15 @@ import {
   refreshOrder,
 } from "./order.js";
 import { createPayeeButtons, loadPayees, resolvePayee } from "./payees.js";
-import { createPaymentCard, createResultNotice, isFinal } from "./payment.js";
+import {
+  createEndedPaymentSlot,
+  createPaymentCard,
+  createResultNotice,
+  isFinal,
+  loadPayments,
+} from "./payment.js";
 import { findStoredReservation, followReservation, openReservation } from "./reservations.js";
+import { paymentTracker } from "./results.js";
 import { showScreen } from "./screen.js";
 
 const REQUEST_KEY = "payment";
@@ -76,6 +83,7 @@ export async function showPay(root, signal, isReload) {
   if (isReload || !payment || !(isFinal(payment) || payment.status === "unknown")) {
     return followPayment(root, signal, repeat, payment);
   }
+  paymentTracker.removeId(payment.id);
   const form = createElement("div", {});
   setChildren(root, createResultNotice(payment), form);
   return showTargetForm(form, signal);
@@ -128,14 +136,15 @@ function showTargetForm(root, signal) {
   const refusal = sessionStorage.getItem(REFUSAL_KEY);
   sessionStorage.removeItem(REFUSAL_KEY);
   const notice = refusal && createErrorCard(refusal);
-  setChildren(root, notice, form, payeeSlot.element, paymentSlot.element);
-  /** @param {[Payee[], Payment[]]} data */
-  const showData = ([payees, payments]) => {
+  const endedSlot = createEndedPaymentSlot(signal);
+  setChildren(root, notice, form, payeeSlot.element, paymentSlot.element, endedSlot.element);
+  const loadData = () => Promise.all([loadPayees(signal), loadPayments(signal)]);
+  /** @param {Awaited<ReturnType<typeof loadData>>} data */
+  const showData = ([payees, { active, ended }]) => {
     payeeSlot.showData(payees);
-    paymentSlot.showData(payments);
+    paymentSlot.showData(active);
+    endedSlot.showData(ended);
   };
-  /** @returns {Promise<[Payee[], Payment[]]>} */
-  const loadData = () => Promise.all([loadPayees(signal), callApi("/v1/payments", signal)]);
   return watchData(loadData, showData, signal);
 }
 
@@ -168,6 +177,11 @@ function showConfirmation(order, notice) {
     const noticeSlot = createElement("div", {}, notice);
     root.addEventListener("input", () => noticeSlot.querySelector(".failure")?.remove());
     setChildren(root, noticeSlot, ...createConfirmation(order, { pay, reserve, leave }, signal));
+    await watchNode(() => {
+      noticeSlot.querySelector(".transient")?.remove();
+      // The form asks for the fee again, as after a change of its amount.
+      root.querySelector("form")?.dispatchEvent(new Event("input"));
+    }, signal);
   });
 }
 
@@ -210,7 +224,9 @@ async function sendPayment(root, signal, order, request) {
       const subject = `Your payment of ${amount} to ${order.payeeName ?? order.target.payee} at ${time}`;
       sessionStorage.setItem(REFUSAL_KEY, `${subject} was not made. ${error.message}`);
     } else {
-      showConfirmation({ ...current, amountCents: request.amount_cents }, createErrorCard(error));
+      const notice = createErrorCard(error);
+      notice.classList.toggle("transient", error.isTransient);
+      showConfirmation({ ...current, amountCents: request.amount_cents }, notice);
     }
   };
   /** @type {Payment | null} */
@@ -277,6 +293,11 @@ async function followPayment(root, signal, repeat, answer) {
       }
       if (payment.status !== shownStatus) {
         shownStatus = payment.status;
+        if (["committed", "recovering"].includes(shownStatus)) {
+          paymentTracker.addId(payment.id);
+        } else {
+          paymentTracker.removeId(payment.id);
+        }
         const canRetry = payment.failure && !INVOICE_FAILURES.includes(payment.failure.reason);
         setChildren(
           slot,

@@ -1,9 +1,11 @@
 // Shows the status of one payment.
 
+import { callApi } from "./api.js";
 import { createCodeDisclosure } from "./codes.js";
 import { createCard, createRow, createText } from "./dom.js";
 import { formatAmount, formatTime } from "./format.js";
 import { createBadge, formatNode } from "./payees.js";
+import { paymentTracker } from "./results.js";
 
 /** The class, the headline and the explanation of each status. */
 const STATUS_TEXTS = {
@@ -53,6 +55,32 @@ export function createPaymentCard(payment, signal) {
     failure && createCard("advice", `What to do: ${remedy}`),
     createText(explanation, "muted"),
     receipt && createCodeDisclosure("Receipt", receipt, signal),
+  );
+}
+
+/**
+ * Returns the payments in progress, and those that have ended since this tab showed them undecided.
+ * @param {AbortSignal} signal
+ */
+export async function loadPayments(signal) {
+  /** @type {Payment[]} */
+  const active = await callApi("/v1/payments", signal);
+  // A pending payment ends by its deadline, and a batch has many.
+  for (const { id } of active.filter(({ status }) => status !== "pending")) {
+    paymentTracker.addId(id);
+  }
+  /** @type {Payment[]} */
+  const ended = await paymentTracker.loadUnlisted(
+    active.map(({ id }) => id),
+    (id) => callApi(`/v1/payments/${id}`, signal),
+  );
+  return { active, ended };
+}
+
+/** @param {AbortSignal} signal */
+export function createEndedPaymentSlot(signal) {
+  return paymentTracker.createResultSlot("Payments that have ended", (/** @type {Payment} */ it) =>
+    createPaymentCard(it, signal),
   );
 }
 

@@ -37,7 +37,7 @@ function hasLostName({ key, savedName }) {
 /** @param {PlannedReservation} planned */
 function createPlanCard({ payee, payee_key, purchase_count, existing_cents, amount_cents }) {
   const reason =
-    purchase_count > 0 ? formatCount(purchase_count, "purchase") : "Known to your channel peers";
+    purchase_count > 0 ? formatCount(purchase_count, "purchase") : "No purchase with this wallet";
   return createCard(
     "plan",
     createRow(createBadge(payee_key, payee), amount_cents > 0 && `+${formatAmount(amount_cents)}`),

@@ -15,12 +15,20 @@ import {
 import { formatAmount, formatClockTime, formatCount, parseAmount } from "./format.js";
 import { createEntryCache } from "./history.js";
 import { findStoredInvoiceId, followInvoice, probePeers } from "./invoice.js";
+import { invoiceTracker } from "./results.js";
 import { showScreen } from "./screen.js";
 
 const UNFINISHED_INVOICES_PATH = "/v1/invoices?is_unfinished=true&limit=1000";
 const SEARCH_INTERVAL_MS = 10_000;
-/** @type {Partial<Record<Invoice["status"], string>>} */
-const STATUS_LABELS = { open: "Open", checking: "Checking", unknown: "Not known" };
+/** @type {Record<Invoice["status"], string>} */
+const STATUS_LABELS = {
+  open: "Open",
+  checking: "Checking",
+  unknown: "Not known",
+  paid: "Paid",
+  expired: "Not paid",
+  cancelled: "Not paid",
+};
 
 /** @type {Tab} */
 export function showTill(root, signal, isReload) {
@@ -102,17 +110,40 @@ async function listUndecidedInvoices(signal) {
   }
 }
 
-/** @param {Pick<Invoice, "id" | "status" | "amount_cents" | "created_at">[]} invoices */
+/** @param {Pick<Invoice, "id" | "status" | "amount_cents" | "created_at">} invoice */
+function createInvoiceButton({ id, status, amount_cents, created_at }) {
+  const label = `${STATUS_LABELS[status]}, ${formatClockTime(created_at)}`;
+  return createButton(createRow(label, formatAmount(amount_cents)), () => showInvoice(id), "payee");
+}
+
+/** @param {Parameters<typeof createInvoiceButton>[0][]} invoices */
 function createInvoiceList(invoices) {
-  const buttons = invoices.map(({ id, status, amount_cents, created_at }) => {
-    const label = `${STATUS_LABELS[status]}, ${formatClockTime(created_at)}`;
-    return createButton(
-      createRow(label, formatAmount(amount_cents)),
-      () => showInvoice(id),
-      "payee",
-    );
-  });
-  return [createSection("Requests that are not final", buttons)];
+  return [createSection("Requests that are not final", invoices.map(createInvoiceButton))];
+}
+
+/**
+ * Returns the sales that this tab has shown as undecided, and that have ended since.
+ * @param {Invoice[]} undecided
+ * @param {AbortSignal} signal
+ */
+async function loadEndedSales(undecided, signal) {
+  for (const { id } of undecided.filter(({ status }) => status !== "open")) {
+    invoiceTracker.addId(id);
+  }
+  /** @param {string} id */
+  const loadSale = async (id) => {
+    /** @type {Invoice} */
+    const invoice = await callApi(`/v1/invoices/${id}`, signal);
+    const status = (await isSalePaid(invoice, signal)) ? "paid" : invoice.status;
+    return { ...invoice, status };
+  };
+  const sales = await invoiceTracker.loadUnlisted(
+    undecided.map(({ id }) => id),
+    loadSale,
+  );
+  // Another invoice of a sale may have taken the place of the tracked one.
+  const saleIds = undecided.map(({ id, original }) => original ?? id);
+  return sales.filter(({ id, original }) => !saleIds.includes(original ?? id));
 }
 
 /** @param {Takings} takings */
@@ -169,6 +200,7 @@ async function loadTill(loadInvoices, signal) {
     short_address,
     warnings: [...warnings, ...takings.warnings],
     takings,
+    endedSales: await loadEndedSales(invoices, signal),
     invoices: invoices.map(({ id, status, amount_cents, created_at }) => ({
       id,
       status,
@@ -185,6 +217,10 @@ function showInvoiceForm(root, signal) {
     createSlot(createWarningCards),
     createSlot(createInvoiceList),
   ];
+  const endedSlot = invoiceTracker.createResultSlot(
+    "Requests that have ended",
+    createInvoiceButton,
+  );
   const createSaleCards = createEntryCache(signal);
   const takingsSlot = createSlot((/** @type {Takings} */ takings) => [
     createSection("Takings today", [
@@ -198,13 +234,15 @@ function showInvoiceForm(root, signal) {
     createInvoiceForm(signal),
     warningSlot.element,
     invoiceSlot.element,
+    endedSlot.element,
     addressSlot,
     takingsSlot.element,
   );
   /** @param {Awaited<ReturnType<typeof loadTill>>} data */
-  const showData = ({ address, short_address, warnings, takings, invoices }) => {
+  const showData = ({ address, short_address, warnings, takings, endedSales, invoices }) => {
     warningSlot.showData(warnings);
     invoiceSlot.showData(invoices);
+    endedSlot.showData(endedSales);
     takingsSlot.showData(takings);
     // Beside the code, so that the vendor sees a payment while a customer scans it.
     const [newest] = takings.latest_sales;

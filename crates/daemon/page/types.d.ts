@@ -26,6 +26,7 @@ interface Funds extends Balance {
   has_automatic_reservations: boolean;
   parts: FundsPart[];
   unconfirmed_sources: string[];
+  voucher_waits: string[];
   peers: Peer[];
   warnings: string[];
 }

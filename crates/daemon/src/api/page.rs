@@ -37,6 +37,7 @@ const FILES: &[(&str, &str, &str)] = &[
     include_script!("payment.js"),
     include_script!("prepare.js"),
     include_script!("reservations.js"),
+    include_script!("results.js"),
     include_script!("screen.js"),
     include_script!("signature.js"),
     include_script!("till.js"),

@@ -65,7 +65,7 @@ pub struct PlannedReservation {
     pub payee: Address,
     #[schema(value_type = String)]
     pub payee_key: NodeKey,
-    /// The known purchases there. It is 0 for a vendor that only channel peers know of.
+    /// The invoices that the wallet has paid there, and the `purchases` of the request.
     pub purchase_count: u32,
     /// What the open reservations there hold already.
     pub existing_cents: u64,
@@ -124,14 +124,18 @@ impl From<api::ReceivingRoom> for ReceivingRoom {
     }
 }
 
-impl From<api::Preparation> for Preparation {
-    fn from(preparation: api::Preparation) -> Self {
+impl Preparation {
+    /// `count_purchases` returns the number of purchases at a payee.
+    pub(crate) fn describe(
+        preparation: api::Preparation,
+        count_purchases: impl Fn(NodeKey) -> u32,
+    ) -> Self {
         let (funded, unfunded): (Vec<api::PlannedReservation>, _) =
             preparation.reservations.iter().partition(|it| it.amount.max(it.existing).0 > 0);
         let reservations = funded.iter().map(|it| PlannedReservation {
             payee: it.payee.to_address(),
             payee_key: it.payee,
-            purchase_count: it.purchase_count,
+            purchase_count: count_purchases(it.payee),
             existing_cents: it.existing.0,
             amount_cents: it.amount.0,
             id: it.id,

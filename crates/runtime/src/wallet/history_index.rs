@@ -68,6 +68,8 @@ pub(super) struct HistoryIndex {
     refund_of: HashMap<u64, PaymentId>,
     /// The id and the sequence of each sent or received payment.
     payments: BTreeSet<(PaymentId, u64)>,
+    /// The number of saved payments of invoices, by payee.
+    purchase_counts: HashMap<NodeKey, u32>,
     entry_count: u64,
     /// Identifies the boot whose store was read.
     boot_count: u64,
@@ -96,6 +98,11 @@ impl HistoryIndex {
             .filter(|it| !self.refund_of.contains_key(&it.sequence))
             .map(|it| it.amount_cents)
             .sum()
+    }
+
+    /// The number of invoices of `payee` that this wallet has paid.
+    pub fn count_purchases(&self, payee: NodeKey) -> u32 {
+        self.purchase_counts.get(&payee).copied().unwrap_or(0)
     }
 
     /// The sequences below `before` of the payments with `id`, newest first.
@@ -154,6 +161,9 @@ impl HistoryIndex {
             .or_insert_with(|| Interval { payments: Vec::new(), sequences: sequence..sequence });
         interval.sequences.end = sequence + 1;
         let Some((is_received, terms)) = payment else { return };
+        if !is_received && terms.invoice_id.is_some() {
+            *self.purchase_counts.entry(terms.payee).or_default() += 1;
+        }
         self.own_key = Some(if is_received { terms.payee } else { terms.payer });
         let is_refund = self.match_refund(sequence, terms)
             || matches!(&activity, Activity::Received { receipt, memo }

@@ -1,9 +1,11 @@
 //! Reservations of this node and at it.
 
+use std::collections::HashMap;
 use std::time::Duration;
 
 use meshpay_node::api::{Request, Response};
 use meshpay_protocol::ReservationId;
+use meshpay_protocol::text::{Invoice, Target};
 
 use super::{Answer, Wallet, call_node};
 use crate::clock::get_system_time;
@@ -15,7 +17,16 @@ use crate::model::{
 impl Wallet {
     /// Plans where to reserve for an outage, and starts to open that unless it is a dry run.
     pub async fn prepare_for_outage(&self, request: PrepareRequest) -> Answer<Preparation> {
-        Ok((*call_node!(self, request.into(), Response::Preparation)).into())
+        let mut listed_counts = HashMap::<_, u32>::new();
+        for target in request.purchases.iter().filter_map(|it| it.payee.parse().ok()) {
+            let (Target::Invoice(Invoice { payee, .. }) | Target::Address(payee)) = target;
+            *listed_counts.entry(payee.key).or_default() += 1;
+        }
+        let index = self.update_history_index().await?;
+        let preparation = *call_node!(self, request.into(), Response::Preparation);
+        Ok(Preparation::describe(preparation, |payee| {
+            index.count_purchases(payee) + listed_counts.get(&payee).copied().unwrap_or(0)
+        }))
     }
 
     /// Turns automatic reservations on or off.

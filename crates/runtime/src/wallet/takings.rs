@@ -7,7 +7,8 @@ use super::{Answer, Wallet, call_node};
 use crate::model::{Takings, TakingsInterval, TakingsQuery, format_amount};
 
 const DAY_S: u64 = 86_400;
-/// A node with fewer payments in a day is not a vendor's, and is not warned.
+/// A node with fewer payments in a day may not be a vendor's. It is warned only if one more such
+/// payment would fail.
 const MIN_WARNING_PAYMENT_COUNT: u64 = 3;
 const LOSS_WARNING: &str =
     "This wallet has lost history, so these takings may lack sales and refunds.";
@@ -51,9 +52,10 @@ pub(super) fn describe_filling(
 ) -> Option<String> {
     let (room_cents, reserved_cents) = (funds.room.0, funds.reserved.receivable.0);
     let Takings { count, amount_cents, .. } = sum_span(index, time.saturating_sub(DAY_S)..time + 1);
-    let is_selling = count >= MIN_WARNING_PAYMENT_COUNT;
+    let is_too_small = room_cents.saturating_mul(count) < amount_cents;
+    let is_selling = count >= MIN_WARNING_PAYMENT_COUNT || is_too_small;
     let demand_cents = reserved_cents + if is_selling { amount_cents } else { 0 };
-    (room_cents < demand_cents / 2).then(|| {
+    (is_too_small || room_cents < demand_cents / 2).then(|| {
         let mut warning = format!(
             "Your channels are filling: they can receive {} more",
             format_amount(room_cents)
