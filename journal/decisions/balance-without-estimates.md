@@ -17,7 +17,9 @@ A withdrawal leaves no trace at any peer, so no estimate can be right.
 | Let it be the total when confirmed, and else the channels | The same field has two meanings, and an old program shows the jump as a loss |
 | **Null unless confirmed, beside `channel_funds_cents` and the signed account** | An old program fails visibly, and every figure has one source |
 
-The last was built. A recovered lock whose payment record is lost is `undecided`, and in neither figure. A payout that a peer passes on no longer changes the stored account.
+The last was built. A recovered lock whose payment record is lost is `undecided`, and in neither figure.
+A payout that a peer passes on no longer changes the stored account. At first it then showed nowhere but in the history, and a test of a close by proxy left its payee with 0.00 in every figure.
+Such payouts are now stated apart, as `later_payout_cents`.
 
 ## Checks
 
@@ -25,4 +27,4 @@ The models still judge every state of a node that kept its disk. If its account 
 
 ## Cost
 
-After a reboot in an outage the wallet shows no total. A payout that only a peer has reported is in the history, but in no figure until the next ledger sync.
+After a reboot in an outage the wallet shows no total.

@@ -88,7 +88,11 @@ fn describe_limits(Funds { balance, peers, .. }: &Funds, payees: &Payees) -> Vec
         (suspended_cents, ", but not until your channel peer has answered"),
     ] {
         if cents > 0 {
-            lines.push(describe_amount("", cents, &format!(" from customers' reservations{condition}")));
+            lines.push(describe_amount(
+                "",
+                cents,
+                &format!(" from customers' reservations{condition}"),
+            ));
         }
     }
     lines

@@ -564,6 +564,9 @@ pub struct ChannelList {
     /// The account's balance at that time.
     #[n(2)]
     pub account_balance: Amount,
+    /// What closed channels have paid into the account after that, by the outcomes that peers passed on.
+    #[cbor(n(16), default)]
+    pub later_payouts: Amount,
     #[n(3)]
     pub channels: Vec<ListedChannel>,
     #[n(4)]

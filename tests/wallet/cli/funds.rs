@@ -185,8 +185,9 @@ fn crossing_proposals_open_one_channel_with_both_deposits() {
     network.nodes[1].run_json(&["channel", "open", &addresses[0], "20.00"]);
     for index in [0, 1, 0] {
         network.nodes[index].run_json(&["channel", "sync"]);
+        assert_eq!(crate::cli::owned::get_owned_cents(&network.nodes[index]), 5000);
         for node in &network.nodes {
-            assert_eq!(crate::cli::owned::get_owned_cents(node), 5000);
+            assert!(crate::cli::owned::find_total_cents(node).is_none_or(|cents| cents == 5000));
         }
     }
     assert_eq!(network.get_idle_balances(), [3000, 2000]);

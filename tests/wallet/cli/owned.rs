@@ -24,13 +24,6 @@ pub fn find_total_cents(node: &Node) -> Option<i64> {
     node.run_json(&["balance"])["owned_cents"].as_i64()
 }
 
-/// Returns the sum of the payouts in the history, also those that only a peer has reported.
-pub fn sum_payouts(node: &Node) -> i64 {
-    let page = node.run_json(&["history", "--limit=1000"]);
-    let payouts = page["entries"].as_array().unwrap().iter().filter(|it| it["kind"] == "payout");
-    payouts.map(|entry| entry["amount_cents"].as_i64().unwrap()).sum()
-}
-
 /// Expects `channel_funds_cents` as the only headline figure.
 #[track_caller]
 pub fn assert_only_channel_funds(node: &Node, expected_cents: i64) {
@@ -211,7 +204,7 @@ fn wallet_restored_after_its_payout_does_not_know_its_account() {
 }
 
 #[test]
-fn payout_that_a_peer_passes_on_leaves_the_channel_funds_and_enters_the_history() {
+fn payout_that_a_peer_passes_on_stands_apart_from_the_channel_funds_and_the_account() {
     let mut network = Network::start_line(2);
     network.pay_invoice(0, 1, "10.00");
     network.wait_until_idle();
@@ -225,7 +218,12 @@ fn payout_that_a_peer_passes_on_leaves_the_channel_funds_and_enters_the_history(
         find_channel(&network, 0, 1)["phase"] == "closed"
     });
     assert_only_channel_funds(&network.nodes[0], 0);
-    assert_eq!(sum_payouts(&network.nodes[0]), DEPOSIT_CENTS - 1000);
+    network.nodes[0].kill();
+    network.nodes[0].start();
+    assert_contains(
+        &network.nodes[0].run(&["balance"]).stdout,
+        "have paid 90.00 into your account",
+    );
 }
 
 fn wait_for_countersignatures(network: &Network) {

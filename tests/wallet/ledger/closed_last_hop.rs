@@ -6,7 +6,7 @@ use serde_json::json;
 
 use crate::api::http::send_request;
 use crate::cli::funds::get_figures;
-use crate::cli::owned::{get_owned_cents, sum_payouts};
+use crate::cli::owned::get_owned_cents;
 use crate::ledger::closes::{close_channel, find_channel, restore_from_phrase};
 use crate::support::committed_payment::{
     MAX_SETUP_COUNT, PAYEE, PAYER, RELAY, commit_payment, get_payment_status,
@@ -81,7 +81,8 @@ fn check_commit_after_refill() -> bool {
     network.nodes[PAYER].wait_for_payment_status(PAYMENT_ID, "saved");
     wait_until("the ledger has paid the voucher", || {
         attempt_syncs(&network.nodes);
-        sum_payouts(&network.nodes[PAYEE]) == DEPOSIT_CENTS + 300
+        get_figures(&network.nodes[PAYEE], ["account_cents", "later_payout_cents"])
+            == [DEPOSIT_CENTS, 300]
     });
     true
 }
@@ -102,7 +103,7 @@ fn restored_vendor_learns_a_closed_channel_from_its_peer() {
     link.set_delay(Duration::ZERO);
     send_request(&network.nodes[PAYER], "POST", &format!("/v1/reservations/{id}/close"), "{}");
     wait_for_release(&network);
-    assert_eq!(sum_payouts(&network.nodes[PAYEE]), DEPOSIT_CENTS);
+    assert_eq!(get_figures(&network.nodes[PAYEE], ["later_payout_cents"]), [DEPOSIT_CENTS]);
 }
 
 #[test]

@@ -37,7 +37,10 @@ fn get_totals(network: &Network) -> Vec<i64> {
     wait_until("no lock is left", || network.nodes.iter().all(has_no_lock));
     let sum_funds = |node: &Node| {
         let balance = node.run_json(&["balance"]);
-        balance["balance_cents"].as_i64().unwrap() + balance["account_cents"].as_i64().unwrap()
+        ["balance_cents", "account_cents", "later_payout_cents"]
+            .iter()
+            .map(|it| balance[it].as_i64().unwrap())
+            .sum::<i64>()
     };
     network.nodes.iter().map(sum_funds).collect()
 }

@@ -10,7 +10,7 @@ use crate::support::process::assert_contains;
 
 impl Browser {
     async fn wait_for_owned(&self, amount: &str) {
-        self.find_element(&format!("//section[p='You own']/p[.='{amount}']")).await;
+        self.find_element(&format!("//section[@class='card balance']/p[2][.='{amount}']")).await;
     }
 
     pub async fn click_labels<const N: usize>(&self, labels: [&str; N]) {

@@ -44,6 +44,8 @@ pub struct Holdings {
     pub account: Amount,
     /// The ledger's time at that signature. Absent if the node has never read its account.
     pub account_time: Option<Timestamp>,
+    /// What the ledger has paid into the account after that signature, as far as peers have shown it.
+    pub later_payouts: Amount,
     /// Whether the ledger has signed `account` in this boot, and no later opening or payout is known.
     pub is_account_current: bool,
     /// The channels that are not paid out, and whose peer has not answered in this boot.
@@ -103,6 +105,7 @@ impl Engine {
             balance: self.iter_funded_channels().map(|channel| channel.own_balance).sum(),
             account,
             account_time: has_account.then_some(account_time),
+            later_payouts: self.ledger_client.later_payouts(),
             is_account_current,
             unverified_channel_count: unverified.count(),
             ..Holdings::default()

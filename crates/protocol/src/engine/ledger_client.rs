@@ -57,6 +57,8 @@ pub(super) struct LedgerClient {
     key: Option<NodeKey>,
     credential: Option<Credential>,
     account_balance: Amount,
+    /// See [`ChannelList::later_payouts`].
+    later_payouts: Amount,
     proposals: Vec<Proposal>,
     /// Whether the ledger has signed `account_balance` in this boot, and no peer has reported an
     /// opening or a payout that it lacks.
@@ -81,6 +83,7 @@ impl LedgerClient {
             ledger_key: key,
             credential,
             account_balance,
+            later_payouts,
             mut proposals,
             is_restored,
             copy_nonce,
@@ -108,6 +111,7 @@ impl LedgerClient {
                 key,
                 credential,
                 account_balance,
+                later_payouts,
                 proposals,
                 is_account_current: false,
                 is_restored,
@@ -138,6 +142,10 @@ impl LedgerClient {
 
     pub fn account_balance(&self) -> Amount {
         self.account_balance
+    }
+
+    pub fn later_payouts(&self) -> Amount {
+        self.later_payouts
     }
 
     pub fn is_account_current(&self) -> bool {
@@ -194,7 +202,13 @@ impl LedgerClient {
         scope.services.set_ledger_running_time(scope.now.monotonic, view.running_time);
         self.credential = view.credential;
         self.account_balance = view.balance.unwrap_or_default();
-        let mut current_count = 0;
+        self.later_payouts = Amount::ZERO;
+        let listed_ids = BTreeSet::from_iter(
+            listings.iter().map(|it| it.certificate.body.opening.to_channel_id()),
+        );
+        // A peer's certificate may have overtaken this answer.
+        self.is_account_current = (scope.channels.iter())
+            .all(|channel| listed_ids.contains(&channel.id) || channel.listing.status.is_void());
         let mut changed = Vec::new();
         for listing in listings {
             let id = listing.certificate.body.opening.to_channel_id();
@@ -204,13 +218,16 @@ impl LedgerClient {
             let known = scope.channels.get(id).filter(|it| {
                 it.listing.certificate.signer == signed.signer && !forgotten.contains(&id)
             });
-            // An outcome that the peer passed on may have overtaken this answer (L9).
-            if !known.is_some_and(|it| it.listing.status.is_newer_than(&listing.status)) {
-                current_count += 1;
-                changed.extend(update_listing(scope, listing)?);
+            match known.filter(|it| it.listing.status.is_newer_than(&listing.status)) {
+                // An outcome that the peer passed on has overtaken this answer (L9).
+                Some(channel) => self.record_later_payout(
+                    channel.copy.side,
+                    &listing.status,
+                    &channel.listing.status,
+                ),
+                None => changed.extend(update_listing(scope, listing)?),
             }
         }
-        self.is_account_current = current_count == scope.channels.iter().count();
         for (id, fences) in &view.fences {
             if scope.channels.set_ledger_fence(scope.services, *id, *fences)
                 && !changed.contains(id)
@@ -236,6 +253,17 @@ impl LedgerClient {
         Ok(())
     }
 
+    /// Notes what the ledger has paid `side` between the stages `old` and `new` of a channel, which the
+    /// signed account lacks.
+    fn record_later_payout(&mut self, side: Side, old: &LedgerStatus, new: &LedgerStatus) {
+        let [old, new] = [old, new].map(|status| match status {
+            LedgerStatus::Closed(outcome) => outcome.payouts[side],
+            LedgerStatus::Open | LedgerStatus::Disputed(_) => Amount::ZERO,
+        });
+        self.later_payouts = self.later_payouts.saturating_add(new.saturating_sub(old));
+        self.is_account_current = false;
+    }
+
     /// Sets [`ChannelList::has_store`] after the store's first commit. A commit writes the list first.
     pub fn record_store(&mut self, scope: &mut Scope<'_>) {
         if !self.has_store && scope.services.outbox.has_committed() {
@@ -249,6 +277,7 @@ impl LedgerClient {
             ledger_key: self.key,
             ledger_time: scope.services.clock.get_signed_time(),
             account_balance: self.account_balance,
+            later_payouts: self.later_payouts,
             channels: scope.channels.iter().map(|channel| (*channel.listing).clone()).collect(),
             proposals: self.proposals.clone(),
             consents: (scope.channels.iter().filter(|channel| !channel.is_closed()))

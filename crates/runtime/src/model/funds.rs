@@ -64,6 +64,8 @@ pub struct Balance {
     pub account_cents: u64,
     /// The ledger's time at the last ledger sync. Null if the wallet has never read its account.
     pub account_time: Option<u64>,
+    /// What closed channels have paid into the account after that sync, as far as peers have shown it.
+    pub later_payout_cents: u64,
     /// Whether that sync was since the node started, and no peer has reported a later deposit or payout.
     pub is_account_current: bool,
 }
@@ -90,6 +92,12 @@ impl Balance {
                 format!(
                     "A further {} is locked for payments whose outcome this wallet does not know yet.",
                     format_amount(self.undecided_cents)
+                )
+            }),
+            (self.later_payout_cents > 0).then(|| {
+                format!(
+                    "Closed channels have paid {} into your account, which these figures do not include yet.",
+                    format_amount(self.later_payout_cents)
                 )
             }),
             (!self.is_account_current).then(|| {
@@ -125,6 +133,7 @@ impl From<&api::Funds> for Balance {
             max_receivable_cents: funds.max_receivable.0,
             account_cents: holdings.account.0,
             account_time: holdings.account_time.map(|time| time.0),
+            later_payout_cents: holdings.later_payouts.0,
             is_account_current: holdings.is_account_current,
         }
     }

@@ -172,7 +172,7 @@ impl LedgerClient {
         let (peer, certificate) = (channel.peer_address, channel.listing.certificate.clone());
         let status = LedgerStatus::Closed(outcome);
         if status.is_newer_than(&channel.listing.status) {
-            self.is_account_current = false;
+            self.record_later_payout(channel.copy.side, &channel.listing.status, &status);
             update_listing(scope, ListedChannel { certificate, status })?;
             self.store_channel_list(scope);
         }
