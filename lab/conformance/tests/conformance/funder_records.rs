@@ -1,7 +1,7 @@
 //! What a funder keeps for a beneficiary that is absent or has lost its disk (V7, V15).
 
-use meshpay_conformance::LEDGER_SYNC_INTERVAL;
-use meshpay_protocol::HistoryState;
+use meshpay_conformance::{Kind, LEDGER_SYNC_INTERVAL, World};
+use meshpay_protocol::{HistoryState, InvoiceId};
 
 use crate::funding::{BENEFICIARY, ENDS, FUNDER, RELAY, create_open, is_direct, save_voucher};
 use crate::voucher_recovery::get_invoice_status;
@@ -123,10 +123,9 @@ fn receipt_is_returned_although_the_vendor_reboots_with_the_claim_of_its_last_ho
     assert_eq!(get_invoice_status(&world, invoice), "paid");
 }
 
-/// See `journal/bugs/receipt-of-a-closed-reservation.md`.
-#[test]
-#[should_panic(expected = "the vendor shows the sale")]
-fn lost_receipt_is_returned_although_the_funder_has_closed_the_reservation() {
+/// Returns a world in which a restored vendor lacks the receipt of the returned invoice, and the funder
+/// repeats its close request.
+fn create_closing_with_lost_receipt() -> (World, InvoiceId) {
     let mut world = create_open(3);
     let invoice = world.create_invoice(BENEFICIARY, 4);
     world.back_up(BENEFICIARY);
@@ -140,7 +139,37 @@ fn lost_receipt_is_returned_although_the_funder_has_closed_the_reservation() {
     // The funder's close request arrives before the beneficiary repeats its query.
     world.drop_packets();
     world.retransmit(FUNDER);
-    world.deliver_all();
+    (world, invoice)
+}
+
+#[test]
+fn lost_receipt_is_returned_although_the_funder_has_closed_the_reservation() {
+    let (mut world, invoice) = create_closing_with_lost_receipt();
     world.run_until_stable(|_| true).unwrap();
     assert_eq!(get_invoice_status(&world, invoice), "paid", "the vendor shows the sale");
+}
+
+#[test]
+fn query_for_lost_receipts_outlasts_the_lock_and_a_reboot() {
+    let (mut world, invoice) = create_closing_with_lost_receipt();
+    world.deliver_one(FUNDER, Kind::Funder);
+    world.deliver_channel_messages();
+    world.drop_packets();
+    assert_eq!(world.get_engine(BENEFICIARY).iter_incoming_reservations().count(), 0);
+    world.reboot(BENEFICIARY);
+    world.run_until_stable(|_| true).unwrap();
+    assert_eq!(get_invoice_status(&world, invoice), "paid");
+    assert_eq!(world.assert_heals(), [-4, 0, 4]);
+}
+
+#[test]
+fn query_for_lost_receipts_ends_at_a_funder_without_a_record() {
+    let (mut world, _) = create_closing_with_lost_receipt();
+    world.deliver_one(FUNDER, Kind::Funder);
+    world.drop_packets();
+    world.wipe(FUNDER);
+    world.run_until_stable(is_direct).unwrap();
+    world.drop_packets();
+    world.retransmit(BENEFICIARY);
+    assert!(!world.get_packets().iter().any(|packet| packet.get_kind() == Kind::Beneficiary));
 }

@@ -47,6 +47,8 @@ pub(in crate::engine) struct Beneficiary {
     /// The virtual channels whose funder has not answered in this boot, each with the total that the
     /// store held (V13).
     queries: BTreeMap<ReservationKey, Amount>,
+    /// The virtual channels whose locks have ended, and that stay active only for their query (V15).
+    ended: BTreeSet<ReservationKey>,
     /// The requests that wait for a last hop or for a claim (V3).
     deferred_requests: BTreeMap<ReservationKey, FunderMessage>,
     /// The claims of commits that arrived within the margin of their claim expiry. Each is shown only to
@@ -286,6 +288,19 @@ impl Beneficiary {
         services.history_verifier.verify_source(Source::Funder(key));
     }
 
+    /// Ends the query of the closed `reservation`, unless its funder has receipts to return (V15). No
+    /// further voucher can be paid, so the history no longer waits for the funder in either case.
+    fn close_query(&mut self, services: &mut Services, reservation: &IncomingReservation) {
+        let key = reservation.get_key();
+        let lacks_receipts = self.queries.get(&key).is_some_and(|it| *it < reservation.get_total());
+        let claim_expiry = reservation.condition.get_claim_expiry();
+        if lacks_receipts && services.clock.get_signed_time() < claim_expiry {
+            services.history_verifier.verify_source(Source::Funder(key));
+        } else {
+            self.finish_query(services, reservation);
+        }
+    }
+
     /// The last hops of the open virtual channels that take no voucher yet (V3).
     pub fn list_awaited_peers(&self, channels: &ChannelSet) -> Vec<Address> {
         let open = self.reservations.iter().filter(|it| it.status <= BeneficiaryStatus::Open);
@@ -299,7 +314,8 @@ impl Beneficiary {
         &'a self,
         channels: &'a ChannelSet,
     ) -> impl Iterator<Item = ReservationView> {
-        self.reservations.iter().map(|reservation| reservation.describe(channels))
+        let unended = self.reservations.iter().filter(|it| !self.ended.contains(&it.get_key()));
+        unended.map(|reservation| reservation.describe(channels))
     }
 
     /// The key of `peer`, if it has a reservation at this node.
@@ -367,7 +383,7 @@ impl Beneficiary {
         }
         if entry.is_ended {
             new.advance_status(BeneficiaryStatus::Closed);
-        } else if old.is_none() && !is_admissible(scope, location, &condition) {
+        } else if old.is_none() && !is_admissible(scope, location, &condition, step) {
             new.advance_status(BeneficiaryStatus::CloseRequested);
         }
         sources.push(new.clone());
@@ -518,7 +534,7 @@ impl Beneficiary {
         let is_closed = new.status == BeneficiaryStatus::Closed;
         if is_closed {
             new.release_holds(payee, |_| true);
-            self.finish_query(scope.services, new);
+            self.close_query(scope.services, new);
         }
         if let Some(total) = self.queries.get(&new.get_key())
             && new.get_total() > old.map_or(Amount::ZERO, IncomingReservation::get_total)
@@ -544,8 +560,11 @@ impl Beneficiary {
         let has_open_lock = new.redeem_locks(scope.channels);
         let was_finished = old.is_some() && self.reservations.get(new.get_key()).is_none();
         let may_have_void_lock = !was_finished && scope.channels.is_fundable(new.last_hop);
-        let is_finished = is_closed && !has_open_lock && !may_have_void_lock;
-        if old.is_none_or(|old| old.status != new.status) || is_finished != was_finished {
+        let has_ended = is_closed && !has_open_lock && !may_have_void_lock;
+        let is_finished = has_ended && !self.queries.contains_key(&new.get_key());
+        let had_ended = self.ended.remove(&new.get_key()) || was_finished;
+        self.ended.extend((has_ended && !is_finished).then(|| new.get_key()));
+        if old.is_none_or(|old| old.status != new.status) || has_ended != had_ended {
             scope.services.outbox.push(Effect::Reservation(Box::new(new.describe(scope.channels))));
         }
         if is_finished && !was_finished {
@@ -560,12 +579,22 @@ impl Beneficiary {
     }
 }
 
-/// Whether this node wants the new funding lock at `location`. If not, it asks for the close (V2).
-fn is_admissible(scope: &Scope<'_>, location: LockReference, condition: &OpenedCondition) -> bool {
+/// Whether this node takes vouchers on the funding lock at `location`, of which it has no record. If not,
+/// it asks for the close (V2).
+fn is_admissible(
+    scope: &Scope<'_>,
+    location: LockReference,
+    condition: &OpenedCondition,
+    step: FundingStep,
+) -> bool {
+    // The limits apply on arrival. A lost store has checked this lock, against the funds of that time.
+    let verifier = &scope.services.history_verifier;
+    let is_restored = step == FundingStep::Recovered
+        && verifier.get_loss_boot() == Some(verifier.get_current_boot());
     // A funder may reserve any share of its own funds.
     let is_direct = condition.funder == scope.channels[location.channel].peer().key;
-    condition.id.requires_binding()
-        && scope.check_expiry(condition).is_ok()
-        && (is_direct
-            || !scope.channels.is_funding_share_exceeded(&scope.services.config.funding, location))
+    let limits = &scope.services.config.funding;
+    let is_within_limits = scope.check_expiry(condition).is_ok()
+        && (is_direct || !scope.channels.is_funding_share_exceeded(limits, location));
+    condition.id.requires_binding() && (is_restored || is_within_limits)
 }

@@ -175,7 +175,7 @@ impl Funder {
         };
         let key = ReservationKey::at_funder(&condition);
         let Some(old) = self.reservations.find(scope, key)? else {
-            answer_without_record(scope, sender, message);
+            answer_without_record(scope, (sender, nonce), message);
             return Ok(());
         };
         let BeneficiaryMessage { status, claim, accepted, decision, query, echo, history, .. } =
@@ -239,7 +239,11 @@ fn is_due_to_hold(decision: &VoucherDecision) -> bool {
 
 /// Closes a virtual channel of which this node has no record (V7). It stores nothing, since any
 /// node can name such a channel.
-fn answer_without_record(scope: &mut Scope<'_>, sender: NodeKey, message: BeneficiaryMessage) {
+fn answer_without_record(
+    scope: &mut Scope<'_>,
+    (sender, nonce): (NodeKey, BootNonce),
+    message: BeneficiaryMessage,
+) {
     if message.status.expects_answer() || message.query.is_some() || !message.accepted.is_empty() {
         let answer = FunderMessage {
             condition: message.condition,
@@ -247,7 +251,7 @@ fn answer_without_record(scope: &mut Scope<'_>, sender: NodeKey, message: Benefi
             claim: HighestClaim::Total(Amount::ZERO),
             aborted: Vec::new(),
             request: Some(FunderRequest::Close(None)),
-            echo: None,
+            echo: message.query.map(|_| nonce),
             has_query: false,
         };
         scope.services.send_to(sender, &[], Message::Funder(Box::new(answer)), None);
