@@ -24,6 +24,8 @@ const MIN_REPORTED_ERROR: Duration = Duration::from_secs(30);
 const MAX_READING_DELAY: Duration = Duration::from_secs(3600);
 /// The channel peers whose readings a node keeps.
 const MAX_READING_COUNT: usize = 15;
+/// The smallest step of a node's estimate that it reports to its peers. It is far below [`CLOCK_TOLERANCE`].
+const MIN_REPORTED_STEP: Duration = Duration::from_secs(24 * 3600);
 
 /// A lock with no more time left waits for seconds at most, so its date never shortens that time.
 const MAX_UNDATED_TIME_LEFT: Duration = Duration::from_secs(60);
@@ -117,6 +119,8 @@ pub(crate) struct Clock {
     signed_at: Option<Instant>,
     /// Whether the ledger has marked its last time as a lower bound.
     is_lower_bound: bool,
+    /// The estimate at the last step, or at the first [`poll_step`](Self::poll_step).
+    reported_time: Option<Anchor>,
     peer_times: BTreeMap<Address, Anchor>,
     transits: BTreeMap<Address, TransitEstimator>,
 }
@@ -129,6 +133,7 @@ impl Clock {
             signed_time,
             signed_at: None,
             is_lower_bound: false,
+            reported_time: None,
             peer_times,
             transits,
         }
@@ -246,6 +251,19 @@ impl Clock {
     /// What this node tells a peer in a resume.
     pub fn make_reading(&self, now: Now) -> ClockReading {
         ClockReading { uptime: self.get_uptime(now.monotonic), time: self.find_plausible_time(now) }
+    }
+
+    /// Whether the estimate has stepped forward since the last call that returned `true`, so that the
+    /// peers need a new reading. Steps back do not count, so readings cannot echo between peers for ever.
+    pub fn poll_step(&mut self, now: Now) -> bool {
+        let time = self.find_plausible_time(now).unwrap_or(self.get_min_time(now.monotonic));
+        let estimate = Anchor { time, at: now.monotonic };
+        let reported = self.reported_time.get_or_insert(estimate);
+        let has_stepped = time - reported.extrapolate(now.monotonic) >= MIN_REPORTED_STEP;
+        if has_stepped {
+            *reported = estimate;
+        }
+        has_stepped
     }
 
     /// Notes the `reading` of the boot `nonce` of `peer`.
@@ -399,6 +417,14 @@ mod tests {
         let get_time = |peer_s| create_clock(&[peer_s]).get_time(create_now(0, 0));
         assert_eq!(get_time(0), SIGNED);
         assert_eq!(get_time(u64::MAX), SIGNED + OFF_LEDGER_MARGIN + CLOCK_TOLERANCE);
+    }
+
+    #[test]
+    fn only_a_step_beyond_the_latest_estimate_is_reported() {
+        let mut clock = create_clock(&[]);
+        let steps = [0, DAY_S / 2, 20 * DAY_S, 20 * DAY_S, 0, 20 * DAY_S, 22 * DAY_S]
+            .map(|offset_s| clock.poll_step(create_now(0, SIGNED.0 + offset_s)));
+        assert_eq!(steps, [false, false, true, false, false, false, true]);
     }
 
     #[test]

@@ -20,12 +20,6 @@ fn only_requester_of_a_ledger_with_a_saved_clock_pays() {
 
 #[test]
 #[should_panic(expected = "the payer's date is refused")]
-fn payer_learns_the_date_that_its_peer_learned_after_their_resume() {
-    assert_date_accepted(&boot_line_with_one_set_clock(20 * DAY_S), 2, 0);
-}
-
-#[test]
-#[should_panic(expected = "the payer's date is refused")]
 fn unset_node_accepts_a_correct_date_after_50_days() {
     assert_date_accepted(&boot_line_with_one_set_clock(50 * DAY_S), 0, 2);
 }

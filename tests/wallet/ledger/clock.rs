@@ -64,7 +64,6 @@ pub fn boot_line(offsets_s: &[i64], ledger_offset_s: i64, requester_indices: &[u
 }
 
 /// Boots three nodes with unset clocks, and then the first again with the clock offset `offset_s`.
-/// The last node gets no reading of that date.
 pub fn boot_line_with_one_set_clock(offset_s: i64) -> Network {
     let mut network = boot_line(&[UNSET_OFFSET_S; 3], 0, &[]);
     network.nodes[0].kill();
@@ -88,6 +87,11 @@ fn set_and_unset_clocks_pay_each_other_after_syncs_with_a_ledger_with_an_unset_c
 #[test]
 fn node_without_any_time_source_accepts_a_correct_date() {
     boot_line_with_one_set_clock(20 * DAY_S).pay_invoice(0, 2, "1.00");
+}
+
+#[test]
+fn payer_learns_the_date_that_its_peer_learned_after_their_resume() {
+    boot_line_with_one_set_clock(20 * DAY_S).pay_invoice(2, 0, "1.00");
 }
 
 #[test]

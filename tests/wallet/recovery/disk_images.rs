@@ -284,9 +284,7 @@ fn count_channels(node: &Node) -> usize {
     node.run_json(&["channel", "list"]).as_array().unwrap().len()
 }
 
-/// A known issue (`journal/bugs/image-lacks-a-neighbors-channel.md`).
 #[test]
-#[should_panic(expected = "the channel is still unknown")]
 fn image_that_no_peer_exposes_learns_its_later_channel_from_a_neighbor() {
     let mut network = Network::start(3, &[[0, 1]]);
     let home = network.nodes[1].home.get_directory().to_owned();
@@ -305,6 +303,5 @@ fn image_that_no_peer_exposes_learns_its_later_channel_from_a_neighbor() {
     fs::remove_dir_all(&home).unwrap();
     fs::rename(image, home).unwrap();
     network.nodes[1].start();
-    std::thread::sleep(std::time::Duration::from_secs(8));
-    assert_eq!(count_channels(&network.nodes[1]), 2, "the channel is still unknown");
+    wait_until("the later channel is known", || count_channels(&network.nodes[1]) == 2);
 }

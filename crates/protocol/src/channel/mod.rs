@@ -132,6 +132,8 @@ pub(crate) struct Channel {
     pub has_crossed: bool,
     /// Whether this end has repeated its pending list to draw a list that the peer omitted.
     pub has_requested_list: bool,
+    /// Whether this node's estimate of the time has stepped since its last clock reading for the peer.
+    pub has_outdated_reading: bool,
     /// Since when the pending list has waited for its countersignature.
     pub pending_since: Option<Instant>,
     pub queued_locks: Vec<QueuedLock>,
@@ -188,6 +190,7 @@ impl Channel {
             transmission: Transmission::None,
             has_crossed: false,
             has_requested_list: false,
+            has_outdated_reading: false,
             pending_since: None,
             queued_locks: Vec::new(),
             signed_hints: BTreeMap::new(),

@@ -237,6 +237,18 @@ impl ChannelSet {
         expects_reply
     }
 
+    /// Lets the channel with `peer` send what has waited for a route (V6). A new neighbor also gets this
+    /// end's position: it may have booted from a disk image that lacks the channel, and then asks (S9).
+    pub fn handle_reachable_peer(&mut self, peer: Address, is_neighbor: bool) {
+        let in_use = self.get_newest(peer).filter(|it| it.is_resumed && !it.is_frozen());
+        let Some(id) = in_use.map(|channel| channel.id) else { return };
+        let channel = self.touch(id);
+        // A pending list is retransmitted anyway.
+        if is_neighbor && !channel.copy.is_pending() {
+            channel.request_transmission(Transmission::Update);
+        }
+    }
+
     /// The channel `id`, marked for the next flush.
     pub(super) fn touch(&mut self, id: ChannelId) -> &mut Channel {
         self.touched.insert(id);

@@ -278,6 +278,11 @@ impl Engine {
         }
     }
 
+    /// Reports that `peer` has got a route, or with `is_neighbor` a direct link.
+    pub fn handle_reachable_peer(&mut self, peer: meshpay_base::Address, is_neighbor: bool) {
+        self.channels.handle_reachable_peer(peer, is_neighbor);
+    }
+
     /// Signs what changed and returns the batch to make durable. Returns `None` while an earlier
     /// commit is in progress, or if nothing needs to be written. Call it after every input.
     pub fn begin_commit(&mut self, context: Context<'_>) -> Option<WriteBatch> {
@@ -300,6 +305,9 @@ impl Engine {
         roles.funder.offer_vouchers(scope, &roles.payer);
         ledger_client.record_store(scope);
         ledger_client.proxy.send_actions(scope);
+        if scope.services.clock.poll_step(context.now) {
+            scope.channels.announce_clock_step();
+        }
         scope.channels.flush(scope.services, context);
         let batch = scope.services.outbox.begin_commit()?;
         if scope.services.config.has_defect(Defect::NoFsync) {

@@ -152,6 +152,11 @@ impl ChannelSet {
             channel.copy.sign(&services.identity);
         }
         let (peer, key) = (channel.peer_address, channel.peer().key);
+        if channel.has_outdated_reading
+            && (channel.transmission != Transmission::None || context.admission.is_reachable(peer))
+        {
+            channel.request_transmission(Transmission::Snapshot);
+        }
         let mut message = channel.take_message(|| context.admission.is_reachable(peer));
         if let Some(message) = &mut message {
             write_times(channel, &services.clock, context.now, message);

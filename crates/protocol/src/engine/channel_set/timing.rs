@@ -27,6 +27,7 @@ pub(super) fn write_times(channel: &mut Channel, clock: &Clock, now: Now, messag
         Message::Update { update, .. } => update,
         Message::Handshake(Handshake { snapshot: Some(snapshot), clock: reading, .. }) => {
             *reading = Some(clock.make_reading(now));
+            channel.has_outdated_reading = false;
             &mut snapshot.update
         }
         _ => return,
@@ -45,6 +46,16 @@ pub(super) fn write_times(channel: &mut Channel, clock: &Clock, now: Now, messag
 }
 
 impl ChannelSet {
+    /// Makes each channel that has sent a clock reading send another, with its next message or once its
+    /// peer is reachable.
+    pub fn announce_clock_step(&mut self) {
+        let informed =
+            self.iter().filter(|it| it.session.get_tokens().is_some() && !it.is_frozen());
+        for id in Vec::from_iter(informed.map(|channel| channel.id)) {
+            self.touch(id).has_outdated_reading = true;
+        }
+    }
+
     /// Gives `clock` the times in a `message` from the boot `nonce` of `sender`, if that is the
     /// current boot of a channel peer. Returns the advice for the locks that the message adds.
     pub fn read_times(
