@@ -18,7 +18,7 @@ use crate::codec::embedded;
 use crate::codec::{Digest, hash};
 use crate::funding::{FundingClaim, FundingCondition, FundingSet};
 use crate::keys::{NodeKey, Signature};
-use crate::ledger::{Certificate, CloseActions, CloseResult, Signed, SubmittedRanks};
+use crate::ledger::{Certificate, CloseActions, CloseResult, Signed};
 use crate::lock::{ChannelId, Lock};
 use crate::records::HistoryState;
 use crate::state::{BootNonce, Operation, OperationList, SignedState};
@@ -91,18 +91,20 @@ pub enum Message {
     ReturnedParts(Vec<(CompactReceipt, Address)>),
     /// Beneficiary to funder: acknowledges [`Message::ReturnedVoucher`].
     ReceiptAck { payment_id: PaymentId },
-    /// Answers a resume or a close notice of the pair's last channel, if it is paid out without a pending lock (S10).
+    /// Answers a resume or a close notice of the pair's last channel, if the sender has frozen it (S10).
     FinalRanks(FinalRanks),
 }
 
-/// How far the two ends of a closed channel have signed, by the sender's store.
+/// How far the two ends of a frozen channel have signed, by the sender's store.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct FinalRanks {
     pub channel: ChannelId,
     /// Of the receiver's boot that asked.
     pub nonce: BootNonce,
-    /// The newest that each party can have submitted.
-    pub ranks: SubmittedRanks,
+    /// Of the receiver's newest signature.
+    pub rank: (u64, bool),
+    /// The adds in the sender's lists that the receiver has not countersigned.
+    pub offered: OperationList,
     /// The highest index of the receiver's locks in the outcome, which includes those that it declared (L7).
     pub last_lock_index: Option<u64>,
 }

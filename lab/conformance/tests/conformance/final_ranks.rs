@@ -1,7 +1,7 @@
-//! The peer of a paid-out channel answers for it to an end that has not seen the payout (S10).
+//! The frozen end of a channel answers for it to an end that has not seen the payout (S10).
 
 use meshpay_conformance::Packet;
-use meshpay_protocol::{ChannelPhase, InvoiceId, InvoiceStatus, Message};
+use meshpay_protocol::{ChannelPhase, HistoryState, InvoiceId, InvoiceStatus, Message};
 
 use crate::*;
 
@@ -107,9 +107,7 @@ fn unpaid_invoice_is_final_although_the_closed_peer_has_lost_its_store() {
     assert!(!is_checking_after_contact(&mut world, invoice), "the invoice is final");
 }
 
-/// A known issue (`journal/bugs/refund-beside-frozen-channel.md`).
 #[test]
-#[should_panic(expected = "the invoice is final")]
 fn unpaid_invoice_is_final_although_neither_end_has_seen_the_payout() {
     let (mut world, invoice) = create_with_invoice();
     world.pay(&[CUSTOMER, VENDOR], AMOUNT);
@@ -142,9 +140,7 @@ fn unpaid_invoice_is_final_after_a_forced_close_of_an_idle_channel() {
     assert!(!is_checking_after_forced_close(|_| {}));
 }
 
-/// A known issue (`journal/bugs/refund-beside-frozen-channel.md`).
 #[test]
-#[should_panic(expected = "the invoice is final")]
 fn unpaid_invoice_is_final_although_the_closed_channel_has_a_pending_lock() {
     let is_checking = is_checking_after_forced_close(|world| {
         world.pay(&[OTHER_PEER, VENDOR, CUSTOMER], AMOUNT);
@@ -153,12 +149,40 @@ fn unpaid_invoice_is_final_although_the_closed_channel_has_a_pending_lock() {
     assert!(!is_checking, "the invoice is final");
 }
 
-/// A known issue (`journal/bugs/refund-beside-frozen-channel.md`).
 #[test]
-#[should_panic(expected = "the invoice is final")]
 fn unpaid_invoice_is_final_although_a_signature_of_the_closed_peer_was_not_delivered() {
     let is_checking = is_checking_after_forced_close(|world| {
         world.pay(&[CUSTOMER, VENDOR], AMOUNT);
     });
     assert!(!is_checking, "the invoice is final");
+}
+
+/// The image precedes a lock that the vendor takes, and whose countersignature the customer never gets.
+/// The ledger then pays the lock, which only the lost disk sees.
+fn restore_after_payment_at_the_ledger(world: &mut World, invoice: Option<InvoiceId>) {
+    world.pay_invoice(&[CUSTOMER, VENDOR], AMOUNT, invoice);
+    world.deliver_matching(|packet| packet.sender == CUSTOMER || !packet.is_channel_message());
+    world.drop_packets();
+    world.close_channel(VENDOR, CUSTOMER, true);
+    for node in [VENDOR, CUSTOMER, VENDOR] {
+        world.sync_ledger(node);
+    }
+    world.drop_packets();
+    assert_eq!(world.count_sales(PAYMENT), 1);
+    world.restore(VENDOR);
+}
+
+#[test]
+fn invoice_that_the_ledger_has_paid_to_a_lost_disk_stays_checking() {
+    let (mut world, invoice) = create_with_invoice();
+    restore_after_payment_at_the_ledger(&mut world, Some(invoice));
+    assert!(is_checking_after_contact(&mut world, invoice));
+}
+
+#[test]
+fn unknown_lock_without_an_invoice_leaves_the_history_unverified() {
+    let (mut world, invoice) = create_with_invoice();
+    restore_after_payment_at_the_ledger(&mut world, None);
+    assert!(!is_checking_after_contact(&mut world, invoice));
+    assert_eq!(world.get_engine(VENDOR).get_history_state(), HistoryState::Unverified);
 }

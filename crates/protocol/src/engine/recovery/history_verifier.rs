@@ -107,8 +107,10 @@ pub(in crate::engine) struct HistoryVerifier {
     arrival_boots: BTreeMap<Source, (BootIndex, BootIndex)>,
     /// The stored `superseded_boot` of each channel that has had one in this boot.
     superseded_boots: BTreeMap<ChannelId, BootIndex>,
-    /// The unresumed channels whose peer has shown, after their payout, nothing that the store lacks.
+    /// The unresumed channels whose frozen peer has shown nothing that the store lacks.
     confirmed_channels: BTreeSet<ChannelId>,
+    /// Those where it has shown only a lock that pays this node without an invoice.
+    partly_confirmed_channels: BTreeSet<ChannelId>,
     /// Whether a channel peer or the ledger has answered. A store without a channel may predate all.
     has_answer: bool,
     /// Whether the ledger has listed the channels. No peer can show that a disk image lacks one.
@@ -164,6 +166,7 @@ impl HistoryVerifier {
             arrival_boots: BTreeMap::new(),
             superseded_boots: BTreeMap::new(),
             confirmed_channels: BTreeSet::new(),
+            partly_confirmed_channels: BTreeSet::new(),
             has_answer: false,
             has_ledger_answer: false,
             was_empty: stored.is_empty() && !list.channels.is_empty(),
@@ -275,9 +278,12 @@ impl HistoryVerifier {
             Source::Channel(id) => Some(id),
             _ => None,
         });
+        let includes_payments_without_invoice = scope == HistoryScope::All
+            || matches!(scope, HistoryScope::Received(_)) && since == BootIndex::MIN;
         let is_excluded = |id| {
-            matches!(scope, HistoryScope::Received(_))
-                && self.superseded_boots.get(id).is_some_and(|boot| *boot <= since)
+            self.partly_confirmed_channels.contains(id) && !includes_payments_without_invoice
+                || matches!(scope, HistoryScope::Received(_))
+                    && self.superseded_boots.get(id).is_some_and(|boot| *boot <= since)
         };
         channels.any(|id| !is_excluded(id))
             || match scope {
@@ -341,7 +347,7 @@ impl HistoryVerifier {
 
     /// Whether the peer's final ranks stand for a resume of channel `id` in this boot.
     pub fn has_final_ranks(&self, id: ChannelId) -> bool {
-        self.confirmed_channels.contains(&id)
+        self.confirmed_channels.contains(&id) || self.partly_confirmed_channels.contains(&id)
     }
 
     fn assign_position(&mut self, id: ChannelId) {

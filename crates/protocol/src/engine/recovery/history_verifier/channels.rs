@@ -8,7 +8,7 @@ use crate::keys::NodeKey;
 use crate::ledger::{AccountView, Claim, LedgerStatus, LockOutcome, Outcome, SubmittedRanks};
 use crate::lock::ChannelId;
 use crate::message::{FinalRanks, Message};
-use crate::state::{BootNonce, ChannelState, Side};
+use crate::state::{BootNonce, ChannelState, Operation, Side};
 use crate::store::StoreError;
 
 impl Scope<'_> {
@@ -44,8 +44,8 @@ impl Scope<'_> {
             .for_each(|id| self.update_superseded_boot(id));
     }
 
-    /// Tells the boot `nonce` of `sender` how far channel `id` has come, since it can never resume. Only a store
-    /// that the ledger or a resume has confirmed, and that knows of no loss, answers.
+    /// Tells the boot `nonce` of `sender` what a resume of channel `id` would show, if this end has frozen it.
+    /// A store that knows of a loss does not answer, nor one that is unverified after the payout.
     pub fn send_final_ranks(
         &mut self,
         (sender, nonce): (NodeKey, BootNonce),
@@ -55,39 +55,69 @@ impl Scope<'_> {
         let Some(channel) = newest.filter(|it| it.id == id && it.peer().key == sender) else {
             return Ok(());
         };
-        let LedgerStatus::Closed(outcome) = &channel.listing.status else { return Ok(()) };
         let history_verifier = &self.services.history_verifier;
-        if channel.listing.status.is_void()
-            || channel.awaits_ledger()
+        let has_resumed = channel.is_resumed
+            && channel.session.get_expected_echo().is_some_and(|(boot, _)| boot == nonce);
+        if !channel.is_frozen()
+            || channel.listing.status.is_void()
             || history_verifier.restored_boot.is_some()
             || !history_verifier.record.losses.is_empty()
-            || !self.services.get_channel_metadata(id).is_end_verified
         {
             return Ok(());
         }
-        let mut ranks = SubmittedRanks::default();
-        ranks[channel.copy.side] = Some(channel.copy.record.evidence.get_rank());
-        ranks[channel.peer_side()] = Some(channel.copy.get_signed_rank());
-        let last_lock_index = iter_offered_indices(outcome, channel.peer_side()).max();
-        let message =
-            Message::FinalRanks(FinalRanks { channel: id, nonce, ranks, last_lock_index });
-        self.services.send_to(sender, &[], message, None);
+        let last_lock_index = match &channel.listing.status {
+            LedgerStatus::Closed(_) if !self.services.get_channel_metadata(id).is_end_verified => {
+                return Ok(());
+            }
+            LedgerStatus::Closed(outcome) => {
+                iter_offered_indices(outcome, channel.peer_side()).max()
+            }
+            _ if has_resumed => return Ok(()),
+            _ => None,
+        };
+        let answer = FinalRanks {
+            channel: id,
+            nonce,
+            rank: channel.copy.record.evidence.get_rank(),
+            offered: channel.copy.list_offered_locks().concat(),
+            last_lock_index,
+        };
+        self.services.send_to(sender, &[], Message::FinalRanks(answer), None);
         Ok(())
     }
 
-    /// Lets the peer's `answer` stand for a resume in this boot, if it shows nothing that the store lacks and no
-    /// lock is open. Returns whether it newly does. A newer signature proves no loss: it may never have arrived.
+    /// Lets the peer's `answer` stand for a resume in this boot, if the store holds every signature of this
+    /// end that the peer has. Returns whether it newly does.
+    ///
+    /// A lost copy of the store can then have been paid only at the ledger, for a lock that the peer has
+    /// offered since. The questions that such a lock concerns still wait for the ledger.
     pub fn verify_store_by_final_ranks(&mut self, sender: NodeKey, answer: &FinalRanks) -> bool {
-        let is_complete = self.channels.get(answer.channel).is_some_and(|channel| {
+        let Some(channel) = self.channels.get(answer.channel).filter(|channel| {
             channel.peer().key == sender
                 && answer.nonce == self.services.boot_nonce
                 && !channel.is_resumed
                 && !channel.is_closed()
-                && !channel.has_unresolved_lock()
-                && !channel.has_newer_signature(answer.ranks)
+                && answer.rank <= channel.copy.get_signed_rank()
                 && answer.last_lock_index < Some(channel.own_state().next_lock_index)
-        });
-        is_complete && self.services.history_verifier.confirmed_channels.insert(answer.channel)
+        }) else {
+            return false;
+        };
+        let mut has_unknown_payment = false;
+        for operation in &answer.offered {
+            let Operation::Add(lock) = operation else { return false };
+            let is_known = channel.iter_locks(channel.peer_side()).any(|known| known.lock == lock);
+            match lock.open_terms(&channel.identity).filter(|_| !is_known) {
+                Some((terms, _)) if terms.invoice_id.is_some() => return false,
+                Some(_) => has_unknown_payment = true,
+                None => {}
+            }
+        }
+        let history_verifier = &mut self.services.history_verifier;
+        if has_unknown_payment {
+            history_verifier.partly_confirmed_channels.insert(answer.channel)
+        } else {
+            history_verifier.confirmed_channels.insert(answer.channel)
+        }
     }
 
     /// Excludes channel `id` from invoices if it is superseded or closing before this store has resumed it (V15).
