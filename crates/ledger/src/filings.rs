@@ -3,3 +3,4 @@
 pub(crate) mod expiries;
 pub(crate) mod funding;
 pub(crate) mod quotas;
+pub(crate) mod voucher_claims;

@@ -201,7 +201,9 @@ impl LedgerState {
                 self.settle_lock(requester, *channel, *index, proof)
             }
             Action::SettleAll { proofs } => self.settle_all_locks(requester, proofs),
-            Action::FileAllClaims { claims } => self.file_all_claims(requester, claims),
+            Action::FileAllClaims { claims, last_hops } => {
+                self.file_all_claims(requester, claims, last_hops)
+            }
             Action::ConfirmRestore { restore_time, ends } => {
                 self.confirm_restore(requester, *restore_time, ends);
                 Ok(())

@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::accounts::replay::SyncPosition;
 use crate::disputes::dispute::Dispute;
+use crate::filings::voucher_claims::HeldClaims;
 use crate::state::LedgerState;
 use crate::wire::{Adjustment, AdjustmentKind, Cause, CommandNonce, Deposit, DepositId, Entry};
 
@@ -151,6 +152,7 @@ pub enum RecordKey {
     StepTotal,
     TimeLowerBound,
     RestoredEnd(Digest),
+    HeldClaims((ChannelId, FundingCondition)),
 }
 
 /// One stored part of a [`LedgerState`]. Records are replaced and never deleted.
@@ -233,6 +235,8 @@ pub enum Record {
     TimeLowerBound(#[n(0)] bool),
     #[n(27)]
     RestoredEnd(#[n(0)] Digest, #[cbor(n(1), with = "embedded")] Option<Arc<FundingClaim>>),
+    #[n(90)]
+    HeldClaims(#[n(0)] (ChannelId, FundingCondition), #[n(1)] HeldClaims),
 }
 
 impl Record {
@@ -315,6 +319,9 @@ impl LedgerState {
                 Record::Commit(condition, commit) => {
                     drop(ledger.commits.insert(condition, *commit))
                 }
+                Record::HeldClaims((id, condition), held) => {
+                    _ = ledger.held_claims.entry(id).or_default().insert(condition, held)
+                }
                 Record::FundingClose(key, close) => _ = ledger.funding_closes.insert(key, close),
                 Record::Adjustment(it) => {
                     if it.kind == AdjustmentKind::Credit && !ledger.adjustments.contains_key(&it.id)
@@ -382,6 +389,9 @@ impl LedgerState {
             RecordKey::Deposit(id) => Record::Deposit(self.deposits[&id]),
             RecordKey::Claim(key) => Record::Claim(key, self.claims[&key].clone()),
             RecordKey::Commit(key) => Record::Commit(key, Box::new(self.commits[&key].clone())),
+            RecordKey::HeldClaims(key) => {
+                Record::HeldClaims(key, self.held_claims[&key.0][&key.1].clone())
+            }
             RecordKey::FundingClose(key) => Record::FundingClose(key, self.funding_closes[&key]),
             RecordKey::Adjustment(id) => Record::Adjustment(self.adjustments[&id].clone()),
             RecordKey::Entry(key, index) => {

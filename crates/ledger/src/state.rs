@@ -16,6 +16,7 @@ use meshpay_protocol::{Amount, ChannelId, Condition, NodeKey, Signature};
 use crate::accounts::replay::SyncPosition;
 use crate::filings::funding::FundingLocation;
 use crate::filings::quotas::Quotas;
+use crate::filings::voucher_claims::HeldClaims;
 use crate::records::RecordKey;
 use crate::records::{Account, Channel, Filing};
 use crate::recovery::lost_releases::RestoreConfirmations;
@@ -51,6 +52,8 @@ pub struct LedgerState {
     /// The filed commit with the highest total of each condition (V14).
     pub(crate) commits: BTreeMap<FundingCondition, VoucherCommit>,
     /// The filed close request with the highest total of each condition (V14).
+    /// By the channel whose payout they wait for, and their first condition.
+    pub(crate) held_claims: BTreeMap<ChannelId, BTreeMap<FundingCondition, HeldClaims>>,
     pub(crate) funding_closes: BTreeMap<FundingCondition, FundingClose>,
     pub(crate) deposits: BTreeMap<DepositId, Deposit>,
     pub(crate) adjustments: BTreeMap<DepositId, Adjustment>,
@@ -129,6 +132,7 @@ impl LedgerState {
             filed_secrets: BTreeMap::new(),
             claims: BTreeMap::new(),
             commits: BTreeMap::new(),
+            held_claims: BTreeMap::new(),
             funding_closes: BTreeMap::new(),
             deposits: BTreeMap::new(),
             funding_locks: BTreeMap::new(),

@@ -238,7 +238,12 @@ pub enum Action {
     /// [`Action::Settle`] for each lock of one payment, or for none if one of them is refunded (L5).
     SettleAll { proofs: Vec<(LockReference, Proof)> },
     /// [`Action::FileClaim`] for each draw of one voucher, or for none after the claim expiry of one (V14).
-    FileAllClaims { claims: Vec<(FundingCondition, Arc<FundingClaim>)> },
+    /// With `last_hops`, the ledger keeps the claims secret until those channels are paid out, and files them
+    /// only if each shows its lock as expected.
+    FileAllClaims {
+        claims: Vec<(FundingCondition, Arc<FundingClaim>)>,
+        last_hops: Vec<ExpectedLock>,
+    },
     /// Funds a channel whose opening the ledger has lost from its parties' accounts again. It has no effect
     /// until both hold their deposits, and every earlier generation of the pair is closed, or the [`Reopening`]
     /// has a statement that lifts that condition.
@@ -253,6 +258,15 @@ pub enum Action {
     /// [`ExpiredLocks`] element. If `restore_time` is the [`AccountView::restore_time`], it also states that
     /// the sync has returned every lost element, so the holder's other pending locks may pay.
     ConfirmRestore { restore_time: Option<Timestamp>, ends: Vec<LostEnd> },
+}
+
+/// An incoming funding lock, as a store that may be old shows it: open, and with no claim above `total`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
+pub struct ExpectedLock {
+    #[n(0)]
+    pub location: LockReference,
+    #[n(1)]
+    pub total: Amount,
 }
 
 /// A funding lock that an outcome showed as ended with `claim`, before the ledger lost that end.

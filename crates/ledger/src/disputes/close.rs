@@ -298,6 +298,7 @@ impl LedgerState {
         self.decide_claims(id);
         self.decide_funding_locks(id);
         self.index_channel(id);
+        self.release_held_claims(id);
         let (payouts, channel) = (self.edit_outcome(id).payouts, &self.channels[&id]);
         assert_eq!(
             payouts.into_iter().chain([channel.sum_pending()]).sum::<Amount>(),

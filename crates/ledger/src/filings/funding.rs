@@ -9,7 +9,6 @@ use meshpay_protocol::funding::{
     FundingClaim, FundingClose, FundingCondition, FundingEntry, OpenedCondition, get_claim_total,
 };
 use meshpay_protocol::ledger::{Action, FundingFilings};
-use meshpay_protocol::limits::MAX_DRAW_COUNT;
 use meshpay_protocol::message::VoucherCommit;
 use meshpay_protocol::state::{Side, SignedState};
 use meshpay_protocol::{Amount, ChannelId, NodeKey};
@@ -51,35 +50,6 @@ impl LedgerState {
     ) -> Result<(), ActionError> {
         self.check_claims(&[(condition, claim)])?;
         self.store_claim(requester, condition, claim)
-    }
-
-    /// Files all `claims`, unless one may have expired or exceeds the quota of `requester`.
-    pub(crate) fn file_all_claims(
-        &mut self,
-        requester: NodeKey,
-        claims: &[(FundingCondition, Arc<FundingClaim>)],
-    ) -> Result<(), ActionError> {
-        if claims.len() > MAX_DRAW_COUNT {
-            return Err(ActionError::InvalidClaim);
-        }
-        self.check_claims(&Vec::from_iter(claims.iter().map(|it| (&it.0, &it.1))))?;
-        if claims
-            .iter()
-            .any(|(it, _)| self.has_claim_expired(it) || self.is_expiry_in_lost_period(it))
-        {
-            return Ok(());
-        }
-        for (condition, _) in claims {
-            if !self.claims.contains_key(condition) {
-                self.charge_filing(requester, FilingSubject::FundingLock(condition))?;
-            }
-        }
-        for (condition, claim) in claims {
-            if claim.voucher.total > get_claim_total(self.claims.get(condition)) {
-                self.insert_claim(condition, claim);
-            }
-        }
-        Ok(())
     }
 
     pub(crate) fn check_claims(&self, claims: &[ClaimFiling<'_>]) -> Result<(), ActionError> {
@@ -125,7 +95,7 @@ impl LedgerState {
         Ok(())
     }
 
-    fn insert_claim(&mut self, condition: &FundingCondition, claim: &Arc<FundingClaim>) {
+    pub(super) fn insert_claim(&mut self, condition: &FundingCondition, claim: &Arc<FundingClaim>) {
         self.claims.insert(*condition, claim.clone());
         self.mark_changed(RecordKey::Claim(*condition));
         self.pay_funding_locks(condition);

@@ -111,6 +111,10 @@ pub enum Defect {
     EndWithoutFunder,
     /// A funder fails a voucher when the first of its virtual channels has ended without the claim.
     FailOnFirstDraw,
+    /// A beneficiary signs no claim until it has heard from its last hop, although the claim expiry is near.
+    NoConditionalClaim,
+    /// A beneficiary files a claim without a condition, although it has not heard from its last hop.
+    UnconditionalClaim,
 }
 
 impl EngineConfig {

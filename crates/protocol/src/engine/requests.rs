@@ -424,7 +424,7 @@ impl Engine {
         actions.extend(self.roles.payee.iter_filings());
         actions.extend(self.roles.payer.list_filings(&self.services));
         actions.extend(self.roles.funder.list_filings(&self.services, &self.channels));
-        actions.extend(self.roles.beneficiary.list_ledger_queries(&self.services));
+        actions.extend(self.roles.beneficiary.list_ledger_queries(&self.services, &self.channels));
         let time = self.services.clock.get_signed_time();
         actions.extend(self.channels.list_commit_queries(time));
         self.ledger_client.prepare_sync(&mut self.services, &self.channels, &self.roles, actions)

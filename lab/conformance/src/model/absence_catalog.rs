@@ -3,7 +3,7 @@
 use super::Model;
 use super::steps::Fault::{DiskLoss, Network, Reboot};
 use super::steps::Request::{BackUp, CloseReservation, Pay, PayByVoucher};
-use crate::World;
+use crate::{Kind, World};
 
 const PATH: &[usize] = &[0, 1, 2];
 
@@ -23,7 +23,45 @@ pub(super) fn list_absence_models() -> Vec<Model> {
                 world.set_all_unreachable();
             })
             .with_script(&[PayByVoucher([0, 2], 3), CloseReservation(0)]),
+        // The beneficiary may resume its last hop after the expiry, and restart before it has the commit.
+        Model::new("lost-commit", 3, 2, &[Reboot, Network])
+            .with_absences()
+            .with_preparation(|world| lose_paid_commit(world, PATH)),
+        Model::new("lost-commit-direct", 2, 2, &[Reboot, Network])
+            .with_absences()
+            .with_preparation(|world| lose_paid_commit(world, &[0, 1])),
+        // A lost copy has refused the commit and ended the lock. Its image gets the commit from the ledger.
+        Model::new("refused-commit", 3, 1, &[DiskLoss(&[2])])
+            .with_absences()
+            .with_preparation(|world| {
+                world.reserve(PATH, 10);
+                world.deliver_all();
+                let invoice = world.create_invoice(2, 3);
+                world.pay_by_voucher([0, 2], 3, Some(invoice));
+                world.deliver_one(0, Kind::Funder);
+                world.deliver_one(2, Kind::Beneficiary);
+                world.sync_ledger(0);
+                world.back_up(2);
+                world.cancel_invoice(2, invoice);
+            })
+            .without_payment(),
     ]
+}
+
+/// The last node of `path` pays a commit, and loses its disk with the receipt and the claim. The node before
+/// it has synced since the expiry.
+fn lose_paid_commit(world: &mut World, path: &[usize]) {
+    let beneficiary = path[path.len() - 1];
+    world.reserve(path, 10);
+    world.deliver_all();
+    world.pay_by_voucher([0, beneficiary], 3, None);
+    world.deliver_one(0, Kind::Funder);
+    world.deliver_one(beneficiary, Kind::Beneficiary);
+    world.deliver_one(0, Kind::Funder);
+    world.pass_expiry();
+    world.sync_ledger(path[path.len() - 2]);
+    world.drop_packets();
+    world.wipe(beneficiary);
 }
 
 /// Payments of both kinds cross two relays in both directions. The absences follow each fault.

@@ -9,6 +9,8 @@ use super::{DAY, LEDGER_SYNC_INTERVAL, NodeIndex, Violation, World};
 pub(crate) enum Absence {
     /// Every node syncs with the ledger, and no message arrives until all claims have expired.
     Partition,
+    /// As `Partition`, with the syncs of each round in descending order, so that a payee's precedes its relay's.
+    ReversedPartition,
     /// This funder reaches neither the ledger nor a node until the last sync before the claim expiry.
     Funder(NodeIndex),
 }
@@ -29,14 +31,18 @@ impl World {
         // A funder that misses a dispute of its own channel is outside the guarantee.
         let may_leave = self.elapsed < DAY && !self.needs_ledger();
         let paths = self.list_paths_to_damaged_node().into_iter().filter(|_| may_leave);
-        paths.map(|path| Absence::Funder(path[0])).chain([Absence::Partition]).collect()
+        paths
+            .map(|path| Absence::Funder(path[0]))
+            .chain([Absence::Partition, Absence::ReversedPartition])
+            .collect()
     }
 
     pub(crate) fn heal_after_absence(&mut self, absence: Absence) -> Result<(), Violation> {
         self.iter_nodes().for_each(|node| self.set_stalled(node, false));
         self.drop_packets();
         match absence {
-            Absence::Partition => self.run_partition(),
+            Absence::Partition => self.run_partition(self.iter_nodes()),
+            Absence::ReversedPartition => self.run_partition(self.iter_nodes().rev()),
             Absence::Funder(node) => self.run_without_node(node)?,
         }
         match (self.heal(), absence) {
@@ -52,10 +58,12 @@ impl World {
         paths.filter(|path| self.hosts[path[path.len() - 1]].has_lost_disk).cloned().collect()
     }
 
-    fn run_partition(&mut self) {
+    fn run_partition(&mut self, nodes: impl Iterator<Item = NodeIndex> + Clone) {
         let end = self.elapsed + CLAIM_PERIOD;
         while self.elapsed <= end {
-            self.pass_sync_interval();
+            nodes.clone().for_each(|node| self.sync_ledger(node));
+            self.advance_time(LEDGER_SYNC_INTERVAL);
+            nodes.clone().for_each(|node| self.sync_ledger(node));
         }
         self.drop_packets();
     }

@@ -1,7 +1,8 @@
-//! When the last hop closes its channel early for a commit at the ledger (V14).
+//! A commit at the ledger: the early close of its last hop, and the claim that the ledger holds (V14).
 
 use meshpay_conformance::{DAY, NodeIndex, Setup, Status, World};
-use meshpay_protocol::{ChannelPhase, FundingLimits, Identity};
+use meshpay_protocol::ledger::Action;
+use meshpay_protocol::{Activity, ChannelPhase, FundingLimits, Identity};
 
 use crate::PAYMENT;
 use crate::funding::*;
@@ -144,19 +145,73 @@ fn channel_stays_open_without_a_commit_or_after_an_exchange_or_the_beneficiarys_
     }
 }
 
-/// A known issue (`journal/bugs/vendor-loses-voucher.md`).
-#[test]
-#[should_panic(expected = "FailedButPaid")]
-fn lost_commit_is_paid_although_the_beneficiary_reboots_between_its_only_resume_and_the_filing() {
-    let mut world = create_open(3);
+/// The beneficiary pays a commit over `path` and loses its disk. After the expiry it resumes the last hop,
+/// and reboots before it has the commit again.
+fn create_with_unresumed_lock(path: &[NodeIndex]) -> World {
+    let mut world = World::new(&Setup::build_graph(&[[0, 1], [1, 2], ENDS]));
+    world.reserve(path, CAPACITY);
+    world.deliver_all();
     let [_, commit] = commit_voucher(&mut world, 4, None);
     world.deliver(&commit);
     world.drop_packets();
     world.wipe(BENEFICIARY);
     world.advance_time(DAY);
-    world.sync_ledger(RELAY);
-    world.exchange(RELAY, BENEFICIARY);
+    let offerer = path[path.len() - 2];
+    world.sync_ledger(offerer);
+    world.exchange(offerer, BENEFICIARY);
     world.reboot(BENEFICIARY);
-    run_partition(&mut world, [28, 27, 26]);
-    world.assert_heals();
+    world.drop_packets();
+    world
+}
+
+#[test]
+fn lost_commit_is_paid_although_the_beneficiary_reboots_between_its_only_resume_and_the_filing() {
+    for path in [&FUNDING_PATH[..], &ENDS] {
+        for offset_days in [[28, 27, 26], [0, 1, 0], [28, 0, 28], [0, 28, 27]] {
+            let mut world = create_with_unresumed_lock(path);
+            run_partition(&mut world, offset_days);
+            assert_eq!(world.assert_heals(), [-4, 0, 4]);
+        }
+    }
+}
+
+/// Lets the beneficiary leave its claim at the ledger, while its last hop is not paid out.
+fn create_with_held_claim() -> World {
+    let mut world = create_with_unresumed_lock(&FUNDING_PATH);
+    for _ in 0..2 {
+        world.advance_time(29 * DAY);
+        FUNDING_PATH.into_iter().for_each(|node| world.sync_ledger(node));
+    }
+    world.advance_time(3 * DAY);
+    world.sync_ledger(BENEFICIARY);
+    world.drop_packets();
+    world
+}
+
+#[test]
+fn held_claim_is_secret_until_the_last_hop_is_paid_out() {
+    let mut world = create_with_held_claim();
+    let condition = world.list_funding_locks(RELAY, BENEFICIARY)[0].lock.condition;
+    let has_claim = |world: &mut World| {
+        let view = world.submit_actions(FUNDER, vec![Action::QueryFilings { condition }]);
+        view.funding_filings[0].claim.is_some()
+    };
+    assert!(!has_claim(&mut world));
+    world.sync_ledger(RELAY);
+    assert!(has_claim(&mut world));
+}
+
+#[test]
+fn funder_without_a_record_cannot_abort_a_held_claim() {
+    let mut world = create_with_held_claim();
+    world.wipe(FUNDER);
+    world.reboot(BENEFICIARY);
+    world.run_until_stable(|packet| !packet.involves(RELAY)).unwrap();
+    world.sync_ledger(RELAY);
+    world.sync_ledger(BENEFICIARY);
+    assert_eq!(world.list_activities(BENEFICIARY).iter().filter(|it| is_sale(it)).count(), 1);
+}
+
+fn is_sale(activity: &Activity) -> bool {
+    matches!(activity, Activity::Received { .. })
 }

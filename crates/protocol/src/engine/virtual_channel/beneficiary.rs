@@ -26,7 +26,7 @@ use crate::funding::{
     FundingClaim, FundingCondition, FundingEntry, OpenedCondition, get_claim_total,
 };
 use crate::keys::NodeKey;
-use crate::limits::UNREQUESTED_END_DELAY;
+use crate::limits::{OFF_LEDGER_MARGIN, UNREQUESTED_END_DELAY};
 use crate::lock::{ChannelId, LockReference, ReleaseCause};
 use crate::message::{
     BeneficiaryMessage, BeneficiaryStatus, CompactCondition, FunderMessage, HighestClaim, Message,
@@ -129,6 +129,22 @@ impl IncomingReservation {
     /// Whether this boot knows that a last hop still holds the funding lock (V3).
     fn is_caught_up(&self, channels: &ChannelSet) -> bool {
         self.iter_locks(channels).any(|known| channels.is_caught_up(known.location.channel))
+    }
+
+    fn find_open_lock(&self, channels: &ChannelSet) -> Option<LockReference> {
+        self.iter_locks(channels).find(|known| !known.entry.is_ended).map(|known| known.location)
+    }
+
+    /// Whether the claim expiry may precede the next ledger sync.
+    fn is_expiring(&self, services: &Services) -> bool {
+        self.condition.get_claim_expiry() <= services.clock.get_signed_time() + OFF_LEDGER_MARGIN
+    }
+
+    /// Whether the ledger may hold the claim of an accepted voucher until the last hop is paid out (V14).
+    fn may_have_held_claim(&self, scope: &Scope<'_>) -> bool {
+        !self.holds.is_empty()
+            && self.is_expiring(scope.services)
+            && !self.is_caught_up(scope.channels)
     }
 
     /// Keeps the valid `claim` if it is the highest. Unless it pays an accepted voucher,

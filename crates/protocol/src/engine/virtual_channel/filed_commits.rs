@@ -76,35 +76,42 @@ impl QueryCursor {
 }
 
 impl ChannelSet {
-    /// The open outgoing funding locks that have expired by `time`, with no exchange on their channel since.
-    fn iter_idle_expired_locks(
+    /// The open outgoing funding locks that have expired by `time`, and whose channel a filed commit closes
+    /// earlier than L4 would. Each comes with that channel, and the time of that close.
+    fn iter_watched_locks(
         &self,
         time: Timestamp,
-    ) -> impl Iterator<Item = (ChannelId, &FundingEntry)> {
+    ) -> impl Iterator<Item = (ChannelId, &FundingEntry, Timestamp)> {
         self.iter().filter(|channel| !channel.is_frozen()).flat_map(move |channel| {
             let exchange_time = self.exchange_times.get(&channel.id).copied().unwrap_or_default();
-            let entries = channel.get_funding_set(channel.copy.side).iter();
-            entries.map(|(_, entry)| (channel.id, entry)).filter(move |(_, entry)| {
+            let entries = channel.get_funding_set(channel.copy.side).iter().map(|(_, entry)| entry);
+            let expired =
+                entries.filter(move |it| !it.is_ended && it.lock.condition.expiry <= time);
+            expired.filter_map(move |entry| {
                 let expiry = entry.lock.condition.expiry;
-                !entry.is_ended
-                    && exchange_time < expiry
-                    && expiry <= time
-                    && may_be_last_hop(channel, &entry.lock)
+                // A peer that may not know the lock needs a sync after the close. One that knows it leaves
+                // its claim at the ledger, so a relay's close by L4 is in time. A funder's would be later.
+                let margin_count = match exchange_time < expiry {
+                    true => 2,
+                    false => entry.lock.is_own(&channel.identity).then_some(1)?,
+                };
+                let close_time = expiry + (CLAIM_PERIOD - margin_count * OFF_LEDGER_MARGIN);
+                may_be_last_hop(channel, &entry.lock).then_some((channel.id, entry, close_time))
             })
         })
     }
 
     /// The conditions of those locks, the oldest first.
-    fn list_idle_conditions(&self, time: Timestamp) -> Vec<FundingCondition> {
-        let locks = self.iter_idle_expired_locks(time);
-        let mut conditions = Vec::from_iter(locks.map(|(_, entry)| entry.lock.condition));
+    fn list_watched_conditions(&self, time: Timestamp) -> Vec<FundingCondition> {
+        let locks = self.iter_watched_locks(time);
+        let mut conditions = Vec::from_iter(locks.map(|(_, entry, _)| entry.lock.condition));
         conditions.sort_by_key(|condition| condition.expiry);
         conditions
     }
 
     /// The queries for the commits of those locks.
     pub fn list_commit_queries(&self, time: Timestamp) -> Vec<Action> {
-        self.commit_queries.list_queries(self.list_idle_conditions(time))
+        self.commit_queries.list_queries(self.list_watched_conditions(time))
     }
 
     /// Requests another sync if `filings` lack one of those locks for which a commit would be due at `time`.
@@ -115,14 +122,13 @@ impl ChannelSet {
         filings: &[FundingFilings],
     ) {
         let (conditions, min_age) =
-            (self.list_idle_conditions(time), CLAIM_PERIOD - 2 * OFF_LEDGER_MARGIN);
+            (self.list_watched_conditions(time), CLAIM_PERIOD - 2 * OFF_LEDGER_MARGIN);
         if self.commit_queries.advance(&conditions, filings, (time, min_age)) {
             services.outbox.push(Effect::LedgerSyncNeeded);
         }
     }
 
-    /// The channels that must close at `time` for a commit in `filings`. Two margins before the claim
-    /// expiry leave room for a sync of this node and then one of its peer.
+    /// The channels that must close at `time` for a commit in `filings`.
     pub(in crate::engine) fn find_channels_with_due_commit(
         &self,
         time: Timestamp,
@@ -131,12 +137,11 @@ impl ChannelSet {
         let totals =
             filings.iter().filter_map(|it| Some((it.condition, it.commit.as_ref()?.offer.total)));
         let totals = BTreeMap::from_iter(totals);
-        let due = self.iter_idle_expired_locks(time).filter(|(_, entry)| {
-            let condition = &entry.lock.condition;
-            condition.get_claim_expiry() <= time + 2 * OFF_LEDGER_MARGIN
-                && totals.get(condition).is_some_and(|total| *total > entry.get_total())
+        let due = self.iter_watched_locks(time).filter(|(_, entry, close_time)| {
+            let total = totals.get(&entry.lock.condition);
+            *close_time <= time && total.is_some_and(|total| *total > entry.get_total())
         });
-        due.map(|(id, _)| id).collect()
+        due.map(|(id, ..)| id).collect()
     }
 }
 

@@ -7,12 +7,13 @@ use meshpay_base::Timestamp;
 
 use super::{Beneficiary, IncomingReservation};
 use crate::amount::Amount;
+use crate::engine::channel_set::ChannelSet;
 use crate::engine::payee::Payee;
 use crate::engine::virtual_channel::MAX_QUERY_COUNT;
 use crate::engine::virtual_channel::table::ReservationRecord;
 use crate::engine::{Defect, Effect, Scope, Services};
 use crate::funding::{FundingClose, FundingCondition, get_claim_total};
-use crate::ledger::{AccountView, Action, FundingFilings};
+use crate::ledger::{AccountView, Action, ExpectedLock, FundingFilings};
 use crate::limits::UNVERIFIED_END_DELAY;
 use crate::message::{
     BeneficiaryStatus, CompactCondition, FunderMessage, FunderRequest, HighestClaim,
@@ -48,16 +49,31 @@ impl Beneficiary {
 
     /// The filings of the claims that count only once the ledger has them. Each draw of a voucher gets the
     /// commit by itself (V16), and the one with the lowest key files for all once they have.
-    fn iter_filings(&self) -> impl Iterator<Item = Action> {
-        self.provisional_claims.iter().filter_map(|(key, claim)| {
+    fn iter_filings(
+        &self,
+        services: &Services,
+        channels: &ChannelSet,
+    ) -> impl Iterator<Item = Action> {
+        let is_unconditional = services.config.has_defect(Defect::UnconditionalClaim);
+        self.provisional_claims.iter().filter_map(move |(key, claim)| {
             let others = claim.voucher.other_draws.iter().map(|draw| draw.condition);
-            let claims = others.chain([key.digest]).map(|digest| {
+            let draws = others.chain([key.digest]).map(|digest| {
                 let drawn = ReservationKey { digest, ..*key };
                 let drawn_claim = (self.provisional_claims.get(&drawn))
                     .filter(|it| it.voucher.hash == claim.voucher.hash && *key <= drawn)?;
-                Some((*self.reservations.get(drawn)?.condition, drawn_claim.clone()))
+                Some((self.reservations.get(drawn)?, drawn_claim))
             });
-            Some(Action::FileAllClaims { claims: claims.collect::<Option<_>>()? })
+            let draws = draws.collect::<Option<Vec<_>>>()?;
+            // A lost copy of the store may have ended a lock that this boot has not heard of (V3).
+            let is_known =
+                is_unconditional || draws.iter().all(|(it, _)| it.is_caught_up(channels));
+            let last_hops = draws.iter().filter(|_| !is_known).map(|(it, _)| {
+                Some(ExpectedLock { location: it.find_open_lock(channels)?, total: it.get_total() })
+            });
+            Some(Action::FileAllClaims {
+                claims: draws.iter().map(|&(it, claim)| (*it.condition, claim.clone())).collect(),
+                last_hops: last_hops.collect::<Option<_>>()?,
+            })
         })
     }
 
@@ -74,9 +90,11 @@ impl Beneficiary {
     }
 
     /// The queries for those conditions. They follow the filings whose effect they report.
-    pub fn list_ledger_queries(&self, services: &Services) -> Vec<Action> {
+    pub fn list_ledger_queries(&self, services: &Services, channels: &ChannelSet) -> Vec<Action> {
         let conditions = self.list_queried_conditions(services.clock.get_signed_time());
-        self.iter_filings().chain(self.filing_queries.list_queries(conditions)).collect()
+        self.iter_filings(services, channels)
+            .chain(self.filing_queries.list_queries(conditions))
+            .collect()
     }
 
     /// Takes the filings in `view` as if each funder had sent them, with its close request if that is due.

@@ -121,12 +121,16 @@ impl Beneficiary {
         if let Some(claim) = message.claim.verify_above(&new.condition, new.get_total()) {
             new.adopt_claim(scope, payee, claim)?;
         }
-        let held = new.holds.iter().map(|offer| offer.hash);
+        // The funder cannot take back a voucher that the ledger may still pay.
+        let awaits_payout = new.may_have_held_claim(scope);
+        let held = new.holds.iter().map(|offer| offer.hash).filter(|_| !awaits_payout);
         for hash in Vec::from_iter(held.filter(|hash| message.aborted.contains(hash))) {
             new.refuse_voucher(payee, hash);
         }
         let lacks_claim = message.claim.get_total() > new.get_total();
+        let has_commit = message.request.as_ref().and_then(FunderRequest::get_commit).is_some();
         let reaction = match &message.request {
+            _ if awaits_payout && !has_commit => Reaction::Waiting,
             Some(request) if !lacks_claim => self.apply_request(scope, payee, new, request)?,
             _ => Reaction::Ignored,
         };

@@ -8,7 +8,7 @@ use crate::engine::payee::{Payability, Payee};
 use crate::engine::virtual_channel::table::ReservationRecord;
 use crate::engine::{Defect, Effect, Scope};
 use crate::funding::FundingClaim;
-use crate::limits::{MAX_DEADLINE_DISTANCE, MAX_PARALLEL_ATTEMPT_COUNT, OFF_LEDGER_MARGIN};
+use crate::limits::{MAX_DEADLINE_DISTANCE, MAX_PARALLEL_ATTEMPT_COUNT};
 use crate::lock::ReleaseCause;
 use crate::message::{
     BeneficiaryStatus, CompactReceipt, VoucherCommit, VoucherDecision, VoucherOffer,
@@ -21,7 +21,7 @@ use crate::terms::{Receipt, Terms};
 enum Coverage {
     /// They do. The status is the most advanced of theirs.
     Covered(BeneficiaryStatus),
-    /// They do, if the claim reaches the ledger before a claim expiry that may precede the next sync.
+    /// They do by this store, and a claim expiry may precede the next sync. So the ledger decides (V14).
     Expiring,
     /// This node lacks a last hop's answer, a record or a claim.
     Undecided,
@@ -71,14 +71,20 @@ impl Beneficiary {
         let sum: Amount =
             draws.iter().map(|(it, total)| total.saturating_sub(it.get_total())).sum();
         let status = draws.iter().fold(reservation.status, |status, (it, _)| status.max(it.status));
-        let is_caught_up = others.len() == offer.other_draws.len()
-            && draws.iter().all(|(it, _)| it.is_caught_up(scope.channels));
-        let next_sync_time = scope.services.clock.get_signed_time() + OFF_LEDGER_MARGIN;
-        Ok(if !is_caught_up || sum > offer.amount && !ignores_total {
+        let is_expiring = draws.iter().any(|(it, _)| it.is_expiring(scope.services));
+        let can_ledger_decide = is_expiring
+            && sum == offer.amount
+            && !scope.services.config.has_defect(Defect::NoConditionalClaim);
+        let is_decidable = others.len() == offer.other_draws.len()
+            && draws.iter().all(|(it, _)| {
+                it.is_caught_up(scope.channels)
+                    || can_ledger_decide && it.find_open_lock(scope.channels).is_some()
+            });
+        Ok(if !is_decidable || sum > offer.amount && !ignores_total {
             Coverage::Undecided
         } else if sum < offer.amount && !ignores_total {
             Coverage::Refused(ReleaseCause::InvalidTerms)
-        } else if draws.iter().any(|(it, _)| it.condition.get_claim_expiry() <= next_sync_time) {
+        } else if is_expiring {
             Coverage::Expiring
         } else {
             Coverage::Covered(status)
