@@ -93,6 +93,8 @@ pub enum Message {
     ReceiptAck { payment_id: PaymentId },
     /// Answers a resume or a close notice of the pair's last channel, if the sender has frozen it (S10).
     FinalRanks(FinalRanks),
+    /// To a channel peer that has become a neighbor. One that lacks the channel sends [`Message::ChannelQuery`].
+    ChannelAnnouncement(ChannelId),
 }
 
 /// How far the two ends of a frozen channel have signed, by the sender's store.

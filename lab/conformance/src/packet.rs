@@ -47,9 +47,10 @@ impl Packet {
             Message::Update { .. } => Kind::Update,
             Message::Handshake(_) => Kind::Handshake,
             Message::ChannelQuery => Kind::ChannelQuery,
-            Message::Certificate(_) | Message::ChannelSummary(_) | Message::FinalRanks(_) => {
-                Kind::Certificate
-            }
+            Message::Certificate(_)
+            | Message::ChannelSummary(_)
+            | Message::FinalRanks(_)
+            | Message::ChannelAnnouncement(_) => Kind::Certificate,
             Message::Accept { .. } | Message::PartQuery { .. } => Kind::Accept,
             Message::Secret { .. } | Message::Secrets { .. } => Kind::Secret,
             Message::Abort { .. } => Kind::Abort,

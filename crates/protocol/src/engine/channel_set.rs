@@ -26,7 +26,7 @@ use crate::channel::{Channel, ChannelCopy, ChannelCopyRecord, CloseIntent, Sessi
 use crate::keys::NodeKey;
 use crate::ledger::{Action, Consent, ListedChannel};
 use crate::lock::ChannelId;
-use crate::message::ChannelSummary;
+use crate::message::{ChannelSummary, Message};
 use crate::records::Activity;
 use crate::store::StoreError;
 
@@ -237,15 +237,19 @@ impl ChannelSet {
         expects_reply
     }
 
-    /// Lets the channel with `peer` send what has waited for a route (V6). A new neighbor also gets this
-    /// end's position: it may have booted from a disk image that lacks the channel, and then asks (S9).
-    pub fn handle_reachable_peer(&mut self, peer: Address, is_neighbor: bool) {
+    /// Lets the channel with `peer` send what has waited for a route (V6). A new neighbor is also told of an
+    /// idle channel, since it may have booted from a disk image that lacks it (S9).
+    pub fn handle_reachable_peer(
+        &mut self,
+        services: &mut Services,
+        peer: Address,
+        is_neighbor: bool,
+    ) {
         let in_use = self.get_newest(peer).filter(|it| it.is_resumed && !it.is_frozen());
         let Some(id) = in_use.map(|channel| channel.id) else { return };
         let channel = self.touch(id);
-        // A pending list is retransmitted anyway.
-        if is_neighbor && !channel.copy.is_pending() {
-            channel.request_transmission(Transmission::Update);
+        if is_neighbor && !channel.expects_reply() {
+            services.send_to(channel.peer().key, &[], Message::ChannelAnnouncement(id), None);
         }
     }
 

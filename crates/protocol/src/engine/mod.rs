@@ -122,6 +122,11 @@ impl Engine {
                 scope.send_final_ranks((sender, nonce), handshake.channel)?;
                 change = scope.channels.handle_handshake(scope.services, sender, nonce, handshake);
             }
+            Message::ChannelAnnouncement(id) => {
+                if scope.channels.get(id).is_none() {
+                    scope.services.send_to(sender, &[], Message::ChannelQuery, None);
+                }
+            }
             Message::ChannelQuery => {
                 scope.channels.handle_channel_query(scope.services, sender);
                 let is_restored = ledger_client.is_restored();
@@ -280,7 +285,7 @@ impl Engine {
 
     /// Reports that `peer` has got a route, or with `is_neighbor` a direct link.
     pub fn handle_reachable_peer(&mut self, peer: meshpay_base::Address, is_neighbor: bool) {
-        self.channels.handle_reachable_peer(peer, is_neighbor);
+        self.channels.handle_reachable_peer(&mut self.services, peer, is_neighbor);
     }
 
     /// Signs what changed and returns the batch to make durable. Returns `None` while an earlier

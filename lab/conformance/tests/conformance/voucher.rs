@@ -237,6 +237,8 @@ fn wiped_beneficiary_releases_no_lock_that_it_does_not_want() {
         FundingLimits { max_channel_percent: 0, ..Default::default() },
     );
     resume_channels(&mut world);
+    world.close_reservation(BENEFICIARY, 0);
+    world.deliver_channel_messages();
     assert_eq!(world.get_reservation(BENEFICIARY, 0).unwrap().phase, ReservationPhase::Closing);
     assert_eq!(list_totals(&world, RELAY), [0]);
     assert_saved(&mut world, 0, &[-1, 0, 1]);
