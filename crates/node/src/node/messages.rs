@@ -93,7 +93,9 @@ impl Node {
     fn handle_reachable(&mut self, now: Now, store: &dyn Store, peer: Address) {
         self.pathfinder.router.handle_reachability_changed(now.monotonic);
         let context = NodeContext::new(now, store, &self.transport, &self.peers.reachability);
-        if context.peers.is_adjacent(peer) {
+        let is_adjacent = context.peers.is_adjacent(peer);
+        self.engine.handle_reachable_peer(peer, is_adjacent);
+        if is_adjacent {
             let (peers, router) = (context.peers, &self.pathfinder.router);
             let own_address =
                 AddressBuilder { key: self.key, kind: self.config.kind, peers, router };

@@ -480,6 +480,7 @@ pub(crate) fn is_channel_message(message: &Message) -> bool {
             | Certificate(_)
             | CloseNotice(_)
             | Message::FinalRanks(_)
+            | Message::ChannelAnnouncement(_)
     )
 }
 
@@ -496,6 +497,7 @@ pub(crate) fn decode_locator(bytes: &[u8]) -> Option<Locator> {
 fn may_reach_stranger(message: &Message) -> bool {
     match message {
         Message::ClosePayment { .. }
+        | Message::ChannelAnnouncement(_)
         | Message::ChannelQuery
         | Message::ChannelSummary(_)
         | Message::Certificate(_)
@@ -516,6 +518,7 @@ fn is_worth_carrying(message: &Message) -> bool {
     match message {
         Message::Funder(message) => !message.is_bare_query(),
         Message::Beneficiary(message) => !message.is_bare_query(),
+        Message::ChannelAnnouncement(_) => false,
         _ => true,
     }
 }
