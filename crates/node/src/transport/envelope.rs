@@ -27,7 +27,9 @@ use meshpay_protocol::{Identity, Message, NodeKey, Outgoing, Signature, Topic};
 use super::control::{ControlMessage, Disclosure, OutgoingControlMessage};
 use super::duplicate_filter::DuplicateFilter;
 use super::pseudonyms::{HiddenSource, Pseudonyms, seal_payload};
-use super::transfers::{TransferKind, TransferMessage, TransferOutput, Transfers};
+use super::transfers::{
+    MAX_WHOLE_MESSAGE_BYTES, TransferKind, TransferMessage, TransferOutput, Transfers,
+};
 use crate::api::Rejection;
 use crate::fifo_map::FifoMap;
 
@@ -166,8 +168,9 @@ impl Envelopes {
                 let mut plaintext = encode(message);
                 if let Some(kind) = get_transfer_kind(message)
                     && plaintext.len() > MAX_SHORT_PAYLOAD_BYTES
-                    && self.transfers.is_path_unstable(now, *receiver, retry_count)
-                    && has_live_path()
+                    && (plaintext.len() > MAX_WHOLE_MESSAGE_BYTES
+                        || self.transfers.is_path_unstable(now, *receiver, retry_count)
+                            && has_live_path())
                 {
                     let manifest = self.transfers.start_upload(now, (*receiver, kind), &plaintext);
                     plaintext = encode_versioned(TRANSFER_KIND, &(kind, manifest));
@@ -528,6 +531,8 @@ fn get_transfer_kind(message: &Message) -> Option<TransferKind> {
     match message {
         Message::Update { .. } => Some(TransferKind::Update),
         Message::Handshake(_) => Some(TransferKind::Handshake),
+        Message::CloseActions(_) => Some(TransferKind::CloseActions),
+        Message::CloseResult(_) => Some(TransferKind::CloseResult),
         _ => None,
     }
 }

@@ -4,6 +4,7 @@
 //! lacks, a few at a time. There is no timer: to the protocol an interrupted transfer is one lost
 //! message. Its repeat differs at most in the first and the last fragments, so the transfer continues.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -19,7 +20,10 @@ use crate::transport::envelope::PAYMENT_MESSAGE_LIFETIME;
 const FRAGMENT_BYTES: usize = 4096;
 /// The fragments of one request, which fit into the queue of any link.
 const WINDOW_FRAGMENT_COUNT: usize = MAX_SHORT_PAYLOAD_BYTES / FRAGMENT_BYTES;
-const MAX_MESSAGE_FRAGMENT_COUNT: usize = MAX_PAYLOAD_BYTES / FRAGMENT_BYTES;
+/// A larger message always travels in fragments, since it does not fit a mesh payload with its envelope.
+pub(super) const MAX_WHOLE_MESSAGE_BYTES: usize = MAX_PAYLOAD_BYTES - FRAGMENT_BYTES;
+/// 12 MiB, which the close of a channel with every funding slot in use does not reach.
+const MAX_MESSAGE_FRAGMENT_COUNT: usize = 3072;
 /// The fragments of all transfers in one direction: 16 MiB.
 const MAX_TOTAL_FRAGMENT_COUNT: usize = 4096;
 /// A path that has lasted this long gets whole messages, which wait in its queues only once.
@@ -35,6 +39,8 @@ pub(crate) type FragmentId = [u8; 16];
 pub(crate) enum TransferKind {
     Update,
     Handshake,
+    CloseActions,
+    CloseResult,
 }
 
 /// The channel peer at the other end of a transfer, and the kind of its message.
@@ -165,7 +171,8 @@ pub(crate) fn hash_fragment(bytes: &[u8]) -> FragmentId {
     hash("message-fragment", bytes).truncate()
 }
 
-/// Adds `transfer`. It evicts the expired ones, then the oldest beyond [`MAX_TOTAL_FRAGMENT_COUNT`].
+/// Adds `transfer`. It evicts the expired ones, then the largest beyond [`MAX_TOTAL_FRAGMENT_COUNT`], so
+/// that one peer cannot displace the small transfers of others.
 fn insert_transfer(
     transfers: &mut BTreeMap<TransferKey, Transfer>,
     key: TransferKey,
@@ -174,9 +181,10 @@ fn insert_transfer(
     transfers.retain(|_, old| transfer.started_at - old.started_at < PAYMENT_MESSAGE_LIFETIME);
     transfers.insert(key, transfer);
     while transfers.values().map(|it| it.manifest.len()).sum::<usize>() > MAX_TOTAL_FRAGMENT_COUNT
-        && let Some((&oldest, _)) = transfers.iter().min_by_key(|(_, it)| it.started_at)
+        && let Some((&largest, _)) =
+            transfers.iter().min_by_key(|(_, it)| (Reverse(it.manifest.len()), it.started_at))
     {
-        transfers.remove(&oldest);
+        transfers.remove(&largest);
     }
 }
 
@@ -231,6 +239,23 @@ mod tests {
             transfers.handle_message(Instant(0), KEY, NONCE, message);
         }
         assert!(transfers.downloads[&KEY].fragments.is_empty());
+    }
+
+    #[test]
+    fn large_downloads_do_not_displace_a_small_one() {
+        let mut transfers = Transfers::default();
+        for (index, count) in
+            [(1, 8), (2, MAX_MESSAGE_FRAGMENT_COUNT), (3, MAX_MESSAGE_FRAGMENT_COUNT)]
+        {
+            let (key, manifest) = ((Address([index; 6]), KEY.1), vec![[0; 16]; count]);
+            transfers.handle_message(
+                Instant(index.into()),
+                key,
+                NONCE,
+                TransferMessage::Manifest(manifest),
+            );
+        }
+        assert!(transfers.downloads.contains_key(&KEY));
     }
 
     #[test]

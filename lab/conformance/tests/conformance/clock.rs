@@ -103,3 +103,14 @@ fn node_with_a_reset_clock_pays_after_66_days_without_the_ledger() {
     let world = boot_with_offsets(world, [RESET_S, 0, 0, 0]);
     assert_payment_succeeds(world, "the payer's clock is reset");
 }
+
+#[test]
+fn date_that_a_node_learns_after_a_resume_reaches_its_peers() {
+    let mut world = create_line();
+    world.advance_time(20 * DAY);
+    let mut world = boot_with_offsets(world, [RESET_S; 4]);
+    world.set_clock_offset(PAYEE, 0);
+    world.reboot(PAYEE);
+    world.deliver_all();
+    assert_payment_succeeds(world, "only the payee has a set clock");
+}

@@ -1,12 +1,11 @@
 //! The consents of a close (L8), and funding locks at a close (V9).
 
 use meshpay_conformance::{DAY, DEPOSIT, Forgery, Status, TIMEOUT};
-use meshpay_mesh::MAX_PAYLOAD_BYTES;
 use meshpay_protocol::codec::encode;
 use meshpay_protocol::ledger::{Action, CloseActions, Consent, LedgerStatus, Signed, Submission};
 use meshpay_protocol::limits::MAX_SYNC_REQUEST_BYTES;
 use meshpay_protocol::state::Operation::Add;
-use meshpay_protocol::{ChannelPhase, FundingLimits, Message};
+use meshpay_protocol::{ChannelPhase, Message};
 
 use crate::dishonest::reveal_secret;
 use crate::funding::*;
@@ -252,29 +251,4 @@ fn is_consent_forwarded(min_byte_count: usize) -> bool {
 fn peer_forwards_close_actions_that_exceed_one_sync() {
     assert!(is_consent_forwarded(MAX_SYNC_REQUEST_BYTES / 2));
     assert!(is_consent_forwarded(MAX_SYNC_REQUEST_BYTES), "the actions were dropped");
-}
-
-/// A known issue (`journal/bugs/large-close-actions.md`).
-#[test]
-#[should_panic(expected = "the mesh cannot carry the actions")]
-fn close_actions_for_2000_reservations_fit_into_a_message() {
-    let paths = Vec::from_iter((2..10).map(|funder| [funder, funder % 2, 1 - funder % 2]));
-    let channels = Vec::from_iter(paths.iter().map(|path| [path[0], path[1]]).chain([[0, 1]]));
-    let funding =
-        FundingLimits { max_channel_percent: 100, max_funder_percent: 100, ..Default::default() };
-    let mut world = World::new(&Setup { funding, ..Setup::build_graph(&channels) });
-    for path in paths {
-        (0..250).for_each(|_| _ = world.reserve(&path, 1));
-        world.deliver_all();
-        world.pay_by_voucher([path[0], path[2]], 8, None);
-        world.deliver_all();
-    }
-    world.close_channel(0, 1, true);
-    world.sync_ledger(0);
-    world.advance_time(2 * DAY);
-    world.sync_ledger(0);
-    world.exchange(0, 1);
-    world.fail_sync(1);
-    let byte_count = encode(world.take_packet(1, Kind::CloseNotice).get_message()).len();
-    assert!(byte_count <= MAX_PAYLOAD_BYTES, "the mesh cannot carry the actions");
 }

@@ -1,5 +1,6 @@
 //! The behavior of whole nodes, on a virtual clock.
 
+mod closes;
 mod contacts;
 mod quotes;
 mod reachability;

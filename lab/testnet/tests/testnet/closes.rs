@@ -1,0 +1,31 @@
+//! Closes in which only one end reaches the ledger.
+
+use std::time::Duration;
+
+use meshpay_node::api::{CloseMode, Request};
+use meshpay_protocol::ChannelPhase;
+use meshpay_testnet::Setup;
+
+const RELAY: usize = 1;
+const VENDOR: usize = 2;
+
+/// The vendor's submission and the ledger's outcome each exceed the largest mesh payload.
+#[test]
+fn peer_forwards_the_close_of_a_channel_with_2250_reservations() {
+    let funders = [0, 3, 4, 5, 6, 7, 8, 9, 10];
+    let channels = Vec::from_iter(funders.iter().chain([&VENDOR]).map(|node| [*node, RELAY]));
+    let mut network = Setup { links: channels.clone(), ..Setup::create(11, &channels) }.start();
+    for funder in funders {
+        (0..250).for_each(|_| _ = network.open_reservation(funder, VENDOR, 1));
+        network.stop_node(funder);
+    }
+    let channel = network.list_channels(VENDOR).remove(0);
+    assert_eq!(channel.funding.lock_count, 2250);
+    network.set_ledger_reachable(RELAY, true);
+    let close = Request::CloseChannel { id: channel.id, mode: CloseMode::Forced };
+    network.send_request(RELAY, close).unwrap();
+    network.wait_until("the vendor has the outcome", |network| {
+        network.advance_time(Duration::from_secs(5));
+        matches!(network.list_channels(VENDOR)[0].phase, ChannelPhase::Closed { .. })
+    });
+}
