@@ -24,10 +24,10 @@ pub(super) fn list_absence_models() -> Vec<Model> {
             })
             .with_script(&[PayByVoucher([0, 2], 3), CloseReservation(0)]),
         // The beneficiary may resume its last hop after the expiry, and restart before it has the commit.
-        Model::new("lost-commit", 3, 2, &[Reboot, Network])
+        Model::new("lost-commit", 3, 1, &[Reboot, Network])
             .with_absences()
             .with_preparation(|world| lose_paid_commit(world, PATH)),
-        Model::new("lost-commit-direct", 2, 2, &[Reboot, Network])
+        Model::new("lost-commit-direct", 2, 1, &[Reboot, Network])
             .with_absences()
             .with_preparation(|world| lose_paid_commit(world, &[0, 1])),
         // A lost copy has refused the commit and ended the lock. Its image gets the commit from the ledger.
@@ -37,11 +37,13 @@ pub(super) fn list_absence_models() -> Vec<Model> {
                 world.reserve(PATH, 10);
                 world.deliver_all();
                 let invoice = world.create_invoice(2, 3);
+                world.back_up(2);
                 world.pay_by_voucher([0, 2], 3, Some(invoice));
                 world.deliver_one(0, Kind::Funder);
                 world.deliver_one(2, Kind::Beneficiary);
                 world.sync_ledger(0);
-                world.back_up(2);
+                world.restore(2);
+                world.deliver_channel_messages();
                 world.cancel_invoice(2, invoice);
             })
             .without_payment(),

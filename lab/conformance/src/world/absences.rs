@@ -9,7 +9,7 @@ use super::{DAY, LEDGER_SYNC_INTERVAL, NodeIndex, Violation, World};
 pub(crate) enum Absence {
     /// Every node syncs with the ledger, and no message arrives until all claims have expired.
     Partition,
-    /// As `Partition`, with the syncs of each round in descending order, so that a payee's precedes its relay's.
+    /// As `Partition`, but each node syncs once in an interval, and a payee before its relays.
     ReversedPartition,
     /// This funder reaches neither the ledger nor a node until the last sync before the claim expiry.
     Funder(NodeIndex),
@@ -41,8 +41,11 @@ impl World {
         self.iter_nodes().for_each(|node| self.set_stalled(node, false));
         self.drop_packets();
         match absence {
-            Absence::Partition => self.run_partition(self.iter_nodes()),
-            Absence::ReversedPartition => self.run_partition(self.iter_nodes().rev()),
+            Absence::Partition => self.run_partition(Self::pass_sync_interval),
+            Absence::ReversedPartition => self.run_partition(|world| {
+                world.advance_time(LEDGER_SYNC_INTERVAL);
+                world.iter_nodes().rev().for_each(|node| world.sync_ledger(node));
+            }),
             Absence::Funder(node) => self.run_without_node(node)?,
         }
         match (self.heal(), absence) {
@@ -58,12 +61,10 @@ impl World {
         paths.filter(|path| self.hosts[path[path.len() - 1]].has_lost_disk).cloned().collect()
     }
 
-    fn run_partition(&mut self, nodes: impl Iterator<Item = NodeIndex> + Clone) {
+    fn run_partition(&mut self, pass_interval: fn(&mut Self)) {
         let end = self.elapsed + CLAIM_PERIOD;
         while self.elapsed <= end {
-            nodes.clone().for_each(|node| self.sync_ledger(node));
-            self.advance_time(LEDGER_SYNC_INTERVAL);
-            nodes.clone().for_each(|node| self.sync_ledger(node));
+            pass_interval(self);
         }
         self.drop_packets();
     }

@@ -215,3 +215,23 @@ fn funder_without_a_record_cannot_abort_a_held_claim() {
 fn is_sale(activity: &Activity) -> bool {
     matches!(activity, Activity::Received { .. })
 }
+
+#[test]
+fn image_is_not_paid_for_a_commit_that_its_lost_copy_has_refused() {
+    let mut world = create_open(3);
+    let invoice = world.create_invoice(BENEFICIARY, 4);
+    world.back_up(BENEFICIARY);
+    let [_, commit] = commit_voucher(&mut world, 4, Some(invoice));
+    world.sync_ledger(FUNDER);
+    // Without its accept, the beneficiary can cancel the invoice.
+    world.restore(BENEFICIARY);
+    world.deliver_channel_messages();
+    world.cancel_invoice(BENEFICIARY, invoice);
+    world.deliver(&commit);
+    world.deliver_all();
+    assert_eq!(world.get_status(PAYMENT), Some(Status::Failed));
+    world.restore(BENEFICIARY);
+    run_partition(&mut world, [28, 27, 26]);
+    assert_eq!(world.count_sales(PAYMENT), 0);
+    assert_eq!(world.assert_heals(), [0, 0, 0]);
+}
