@@ -266,6 +266,12 @@ impl Clock {
         has_stepped
     }
 
+    /// Whether this node has a plausible time that the sender of `reading` lacks, or is far behind.
+    pub fn is_ahead_of(&self, now: Now, reading: ClockReading) -> bool {
+        let time = self.find_plausible_time(now);
+        time.is_some_and(|time| time - reading.time.unwrap_or_default() >= MIN_REPORTED_STEP)
+    }
+
     /// Notes the `reading` of the boot `nonce` of `peer`.
     pub fn handle_reading(
         &mut self,

@@ -132,7 +132,7 @@ pub(crate) struct Channel {
     pub has_crossed: bool,
     /// Whether this end has repeated its pending list to draw a list that the peer omitted.
     pub has_requested_list: bool,
-    /// Whether this node's estimate of the time has stepped since its last clock reading for the peer.
+    /// Whether the peer needs a new clock reading: this node's estimate has stepped, or is ahead of the peer's.
     pub has_outdated_reading: bool,
     /// Since when the pending list has waited for its countersignature.
     pub pending_since: Option<Instant>,

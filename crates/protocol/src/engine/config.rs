@@ -113,8 +113,6 @@ pub enum Defect {
     FailOnFirstDraw,
     /// A beneficiary signs no claim until it has heard from its last hop, although the claim expiry is near.
     NoConditionalClaim,
-    /// A beneficiary files a claim without a condition, although it has not heard from its last hop.
-    UnconditionalClaim,
 }
 
 impl EngineConfig {

@@ -1,9 +1,11 @@
 //! The models in which the nodes stay apart for months after a disk loss.
 
 use super::Model;
-use super::steps::Fault::{DiskLoss, Network, Reboot};
-use super::steps::Request::{BackUp, CloseReservation, Pay, PayByVoucher};
-use crate::{Kind, World};
+use super::steps::Fault::{
+    DelayedSync, DiskLoss, ForgedVouchers, Forgery, LostAnswer, Network, Reboot,
+};
+use super::steps::Request::{BackUp, CloseReservation, Pay, PayByVoucher, SyncLedger};
+use crate::{DAY, Kind, World};
 
 const PATH: &[usize] = &[0, 1, 2];
 
@@ -13,6 +15,9 @@ fn back_up_all(world: &mut World) {
 
 pub(super) fn list_absence_models() -> Vec<Model> {
     let lose_disk = |name| Model::new(name, 3, 1, &[DiskLoss(PATH)]).with_absences();
+    let hold_claim = |name, faults| {
+        Model::new(name, 3, 1, faults).with_script(&[SyncLedger(2)]).with_script(&[SyncLedger(1)])
+    };
     vec![
         lose_disk("absence-after-payment").with_script(&[Pay(PATH, 10)]),
         lose_disk("absence-after-voucher")
@@ -30,24 +35,40 @@ pub(super) fn list_absence_models() -> Vec<Model> {
         Model::new("lost-commit-direct", 2, 1, &[Reboot, Network])
             .with_absences()
             .with_preparation(|world| lose_paid_commit(world, &[0, 1])),
-        // A lost copy has refused the commit and ended the lock. Its image gets the commit from the ledger.
-        Model::new("refused-commit", 3, 1, &[DiskLoss(&[2])])
-            .with_absences()
-            .with_preparation(|world| {
-                world.reserve(PATH, 10);
-                world.deliver_all();
-                let invoice = world.create_invoice(2, 3);
-                world.back_up(2);
-                world.pay_by_voucher([0, 2], 3, Some(invoice));
-                world.deliver_one(0, Kind::Funder);
-                world.deliver_one(2, Kind::Beneficiary);
-                world.sync_ledger(0);
-                world.restore(2);
-                world.deliver_channel_messages();
-                world.cancel_invoice(2, invoice);
-            })
-            .without_payment(),
+        hold_claim("held-claim", &[Reboot, LostAnswer, DelayedSync(&[2]), DiskLoss(&[1, 2])])
+            .with_preparation(approach_claim_expiry),
+        hold_claim("held-claim-dishonest-funder", &[ForgedVouchers(PATH)]).with_preparation(
+            |world| {
+                approach_claim_expiry(world);
+                world.make_dishonest(0);
+            },
+        ),
+        hold_claim("held-claim-dishonest-relay", &[Forgery]).with_preparation(|world| {
+            approach_claim_expiry(world);
+            world.make_dishonest(1);
+        }),
     ]
+}
+
+/// The beneficiary has rebooted, and has only the ledger's copy of a commit. Its next sync is within the
+/// margin of the claim expiry.
+fn approach_claim_expiry(world: &mut World) {
+    world.reserve(PATH, 10);
+    world.deliver_all();
+    world.pay_by_voucher([0, 2], 3, None);
+    world.deliver_one(0, Kind::Funder);
+    world.deliver_one(2, Kind::Beneficiary);
+    world.drop_packets();
+    world.pass_expiry();
+    world.sync_ledger(1);
+    world.pay(&[1, 2], 1);
+    world.deliver_matching(|packet| !packet.involves(0));
+    world.reboot(2);
+    world.pass_sync_interval();
+    world.pass_sync_interval();
+    world.advance_time(3 * DAY);
+    world.back_up(2);
+    world.drop_packets();
 }
 
 /// The last node of `path` pays a commit, and loses its disk with the receipt and the claim. The node before

@@ -217,21 +217,21 @@ fn is_sale(activity: &Activity) -> bool {
 }
 
 #[test]
-fn image_is_not_paid_for_a_commit_that_its_lost_copy_has_refused() {
+fn image_shows_no_sale_for_a_commit_whose_lock_a_lost_copy_has_ended() {
     let mut world = create_open(3);
-    let invoice = world.create_invoice(BENEFICIARY, 4);
+    commit_voucher(&mut world, 4, None);
     world.back_up(BENEFICIARY);
-    let [_, commit] = commit_voucher(&mut world, 4, Some(invoice));
+    // The funder is away for too long, and files its commit after the end of the lock.
+    for day_count in [29, 3] {
+        world.advance_time(day_count * DAY);
+        world.drop_packets();
+        world.sync_ledger(BENEFICIARY);
+    }
+    world.deliver_matching(|packet| !packet.involves(FUNDER));
+    assert!(world.list_funding_locks(RELAY, BENEFICIARY).iter().all(|entry| entry.is_ended));
     world.sync_ledger(FUNDER);
-    // Without its accept, the beneficiary can cancel the invoice.
-    world.restore(BENEFICIARY);
-    world.deliver_channel_messages();
-    world.cancel_invoice(BENEFICIARY, invoice);
-    world.deliver(&commit);
-    world.deliver_all();
-    assert_eq!(world.get_status(PAYMENT), Some(Status::Failed));
     world.restore(BENEFICIARY);
     run_partition(&mut world, [28, 27, 26]);
     assert_eq!(world.count_sales(PAYMENT), 0);
-    assert_eq!(world.assert_heals(), [0, 0, 0]);
+    assert_ne!(world.get_status(PAYMENT), Some(Status::Saved));
 }

@@ -59,23 +59,23 @@ impl ChannelSet {
     /// Gives `clock` the times in a `message` from the boot `nonce` of `sender`, if that is the
     /// current boot of a channel peer. Returns the advice for the locks that the message adds.
     pub fn read_times(
-        &self,
+        &mut self,
         clock: &mut Clock,
         now: Now,
         (sender, nonce): (NodeKey, BootNonce),
         times: MessageTimes,
     ) -> HintsByHash {
         let channel = self.get_newest(sender.to_address());
-        let is_current = channel.is_some_and(|channel| {
+        let current = channel.filter(|channel| {
             channel.peer().key == sender
                 && channel.session.get_expected_echo().is_some_and(|(boot, _)| boot == nonce)
         });
-        if !is_current {
-            return HintsByHash::new();
-        }
+        let Some(id) = current.map(|channel| channel.id) else { return HintsByHash::new() };
         let peer = (sender.to_address(), nonce);
         if let Some(reading) = times.reading {
             clock.handle_reading(now.monotonic, peer, reading);
+            // A peer that has not rebooted asks for no snapshot, and so gets no reading in the resume.
+            self.touch(id).has_outdated_reading |= clock.is_ahead_of(now, reading);
         }
         let dates = times.locks.iter().map(|(_, date)| *date);
         let Some(timing) = times.timing else { return HintsByHash::new() };

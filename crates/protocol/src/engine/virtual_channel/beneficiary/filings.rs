@@ -49,12 +49,7 @@ impl Beneficiary {
 
     /// The filings of the claims that count only once the ledger has them. Each draw of a voucher gets the
     /// commit by itself (V16), and the one with the lowest key files for all once they have.
-    fn iter_filings(
-        &self,
-        services: &Services,
-        channels: &ChannelSet,
-    ) -> impl Iterator<Item = Action> {
-        let is_unconditional = services.config.has_defect(Defect::UnconditionalClaim);
+    fn iter_filings(&self, channels: &ChannelSet) -> impl Iterator<Item = Action> {
         self.provisional_claims.iter().filter_map(move |(key, claim)| {
             let others = claim.voucher.other_draws.iter().map(|draw| draw.condition);
             let draws = others.chain([key.digest]).map(|digest| {
@@ -65,8 +60,7 @@ impl Beneficiary {
             });
             let draws = draws.collect::<Option<Vec<_>>>()?;
             // A lost copy of the store may have ended a lock that this boot has not heard of (V3).
-            let is_known =
-                is_unconditional || draws.iter().all(|(it, _)| it.is_caught_up(channels));
+            let is_known = draws.iter().all(|(it, _)| it.is_caught_up(channels));
             let last_hops = draws.iter().filter(|_| !is_known).map(|(it, _)| {
                 Some(ExpectedLock { location: it.find_open_lock(channels)?, total: it.get_total() })
             });
@@ -92,9 +86,7 @@ impl Beneficiary {
     /// The queries for those conditions. They follow the filings whose effect they report.
     pub fn list_ledger_queries(&self, services: &Services, channels: &ChannelSet) -> Vec<Action> {
         let conditions = self.list_queried_conditions(services.clock.get_signed_time());
-        self.iter_filings(services, channels)
-            .chain(self.filing_queries.list_queries(conditions))
-            .collect()
+        self.iter_filings(channels).chain(self.filing_queries.list_queries(conditions)).collect()
     }
 
     /// Takes the filings in `view` as if each funder had sent them, with its close request if that is due.
