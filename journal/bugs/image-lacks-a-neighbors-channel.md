@@ -15,3 +15,6 @@ A tester of the first version, which lacked the second condition, found five suc
 **Open.** If the image has an open channel whose peer has not heard the node since, nothing shows the loss. The channel returns when its peer restarts or sends on it, or at the ledger.
 Asking after every reboot would add those queries to nearly every contact of a town, and was not built.
 Expected to fail: `disk_images::image_that_no_peer_exposes_learns_its_later_channel_from_a_neighbor`.
+
+**Fixed later.** The peer that still has the channel speaks instead: it names an idle channel once to a channel peer that becomes its neighbor, which asks if it lacks it.
+The first attempt sent an ordinary update, and changed nothing: its compact envelope cannot be read without the channel. The test passes, and `contacts.rs` in `lab/testnet` has it on a virtual clock.

@@ -17,3 +17,6 @@
 **Expected to fail:** `closes::close_actions_for_2000_reservations_fit_into_a_message`.
 
 The on-time shares of three towns are in [the cost of the fixes](../measurements/cost-of-the-fixes.md).
+
+**Fixed later, without pages.** The transport already sent large resumes in fragments, so it now does the same for close actions and results, up to 12 MiB. The ledger takes 16 MiB.
+One peer could then have displaced all other transfers, so the largest is evicted instead of the oldest. `peer_forwards_the_close_of_a_channel_with_2250_reservations` in `lab/testnet` replaces the test of the message's size.

@@ -24,3 +24,7 @@ A peer that has resumed in its current boot signs a close flag when it sees the 
 
 **Tests.** `frozen_channels.rs` in `tests/wallet`, and `final_ranks.rs` in `lab/conformance`, where the four `unpaid_invoice_is_final_although_*` are expected to fail.
 So is `refund_is_paid_although_the_peer_of_a_closed_channel_has_lost_its_store` in `tests/wallet/known_issues/invoices.rs`.
+
+**Changed later.** Any frozen end answers, also before the payout and with open locks. Comparing its own rank was the wrong test: a payment between the ends needs a signature of the *asker* that reaches the peer.
+The answer now has that rank, and the adds that the asker has not countersigned, which only the ledger can have paid. An unknown lock for an invoice, or a funding lock, still waits for the ledger.
+One without an invoice holds up only the questions about such payments. A peer that has lost its store still does not answer.

@@ -26,3 +26,7 @@ For the same reason, a relay without a correct reading still refuses correct dat
 Accepting every later date at a node without any time source passed the second, but lets a dishonest payer freeze that node's funds without limit. Neither was kept.
 
 The on-time shares of three towns are in [the cost of the fixes](../measurements/cost-of-the-fixes.md).
+
+**Fixed later, up to 45 days.** A node sends a new reading when its estimate steps forward by a day. That alone failed on real processes: a node that reboots sends no snapshot to a peer
+that is still resumed, so its reading had never arrived at all. It now also sends one to a peer whose reading is missing or a day behind. Steps back are not sent, so readings cannot echo.
+After 50 days the node with the set clock has no plausible time to send, so that test still fails.

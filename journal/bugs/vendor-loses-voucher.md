@@ -58,3 +58,5 @@ A receipt that returns before the vendor has resumed a lost channel, or in the l
 **Tests.** `filings.rs` in `tests/wallet`, `filings.rs`, `filed_commits.rs` and `late_commit.rs` in `lab/conformance`, and the [models with absences](../decisions/long-absences.md). Tests that are expected to fail show what remains: `known_issues/filings.rs`, and the last of `filed_commits.rs`.
 
 The on-time shares of three towns are in [the cost of the fixes](../measurements/cost-of-the-fixes.md).
+
+**Later.** The ledger now [holds such a claim](../decisions/held-claims.md), which fixes the case under "Still open".

@@ -235,3 +235,20 @@ fn image_shows_no_sale_for_a_commit_whose_lock_a_lost_copy_has_ended() {
     assert_eq!(world.count_sales(PAYMENT), 0);
     assert_ne!(world.get_status(PAYMENT), Some(Status::Saved));
 }
+
+/// A known issue (`journal/decisions/held-claims.md`).
+#[test]
+#[should_panic(expected = "FailedButPaid")]
+fn lost_commit_is_paid_although_it_arrived_after_the_last_exchange() {
+    let mut world = create_open(3);
+    let [_, commit] = commit_voucher(&mut world, 4, None);
+    world.advance_time(DAY);
+    world.sync_ledger(RELAY);
+    world.pay(&[RELAY, BENEFICIARY], 1);
+    world.deliver_matching(|packet| !packet.involves(FUNDER));
+    world.deliver(&commit);
+    world.drop_packets();
+    world.wipe(BENEFICIARY);
+    run_partition(&mut world, [28, 27, 26]);
+    world.assert_heals();
+}
