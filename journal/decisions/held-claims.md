@@ -39,6 +39,11 @@ Two things followed from reading:
 **Wrong guess.** The first models passed with the defect too. The long absence made every node sync twice at each interval, so a vendor always saw the outcome on the day of its relay's consent.
 A second absence now syncs each node once, payees first. All models with absences use it.
 
+The models then found two more defects:
+
+- A relay counted a resume as an exchange, although the wiped vendor had not yet received the funding locks. Only a newly signed state now suppresses the early close.
+- After the payout, the funder could return the claim or the receipt before the vendor had seen the outcome. The vendor took it for too late, recorded no sale, and reported a loss of history. It now leaves such a claim to the ledger.
+
 No model fails without the ledger's condition: with one lost disk and honest, punctual parties, no copy ends a lock that has an undecided commit.
 `image_shows_no_sale_for_a_commit_whose_lock_a_lost_copy_has_ended` covers it with a funder that is late.
 

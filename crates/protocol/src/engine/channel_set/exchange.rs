@@ -232,7 +232,8 @@ impl ChannelSet {
             let expiry = entry.lock.condition.expiry;
             !entry.is_ended && previous_time < expiry && expiry <= time
         });
-        if has_new_expiry {
+        // A resume that changes nothing does not show that the peer has received the funding locks.
+        if has_new_expiry && merge.is_changed {
             self.exchange_times.insert(id, time);
             services.edit_channel_metadata(id, |it| it.exchange_time = Some(time));
         } else if funding.count_open() == 0 && self.exchange_times.remove(&id).is_some() {

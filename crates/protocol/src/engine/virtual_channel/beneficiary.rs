@@ -147,6 +147,11 @@ impl IncomingReservation {
             && !self.is_caught_up(scope.channels)
     }
 
+    /// Whether the ledger may hold the claim of the accepted voucher with `hash`.
+    fn awaits_payout_of(&self, scope: &Scope<'_>, hash: SecretHash) -> bool {
+        self.may_have_held_claim(scope) && self.holds.iter().any(|offer| offer.hash == hash)
+    }
+
     /// Keeps the valid `claim` if it is the highest. Unless it pays an accepted voucher,
     /// this node has lost the record of some payment.
     fn adopt_claim(

@@ -57,12 +57,24 @@ impl Beneficiary {
                 is_funded = false;
                 continue;
             };
+            if self.defer_claim(scope, &old, &claim) {
+                is_funded = false;
+                continue;
+            }
             let mut new = old.clone();
             is_funded &= new.check_redeemable(scope, payee, claim.voucher.total);
             new.adopt_claim(scope, payee, claim)?;
             self.apply_and_announce(scope, payee, Some(&old), new);
         }
         let receipt = returned.receipt.expand(funder, scope.services.identity.key());
+        // The outcome of the last hop will record this sale. The funder repeats the receipt until then.
+        if self
+            .reservations
+            .iter_with(funder.to_address())
+            .any(|it| it.awaits_payout_of(scope, receipt.terms.hash))
+        {
+            return Ok(());
+        }
         if is_funded {
             let reservation = self.reservations.iter_with(funder.to_address()).next();
             let locator = reservation.map_or(&[][..], |it| &it.funder_locator);

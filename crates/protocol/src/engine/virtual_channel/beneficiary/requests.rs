@@ -69,6 +69,12 @@ impl Beneficiary {
         echo: Option<BootNonce>,
     ) -> Result<(), StoreError> {
         let key = old.get_key();
+        let claim = old
+            .may_have_held_claim(scope)
+            .then(|| message.claim.verify_above(&old.condition, old.get_total()));
+        if claim.flatten().is_some_and(|claim| self.defer_claim(scope, &old, &claim)) {
+            return Ok(());
+        }
         let mut new = old.clone();
         new.advance_status(BeneficiaryStatus::Open);
         new.check_redeemable(scope, payee, message.claim.get_total());
@@ -131,6 +137,10 @@ impl Beneficiary {
         let has_commit = message.request.as_ref().and_then(FunderRequest::get_commit).is_some();
         let reaction = match &message.request {
             _ if awaits_payout && !has_commit => Reaction::Waiting,
+            Some(FunderRequest::Close(Some(commit))) if awaits_payout && !lacks_claim => {
+                self.handle_commit(scope, payee, new, commit)?;
+                Reaction::Waiting
+            }
             Some(request) if !lacks_claim => self.apply_request(scope, payee, new, request)?,
             _ => Reaction::Ignored,
         };

@@ -239,9 +239,33 @@ impl Beneficiary {
         scope.services.trace_secret((terms.payer, terms.payment_id), &terms.hash);
         let signature = Receipt::sign(&scope.services.identity, terms).signature;
         let claim = Arc::new(commit.to_claim(&reservation.condition, signature));
-        if self.provisional_claims.insert(reservation.get_key(), claim).is_none() {
+        self.queue_provisional_claim(scope, reservation.get_key(), claim);
+    }
+
+    fn queue_provisional_claim(
+        &mut self,
+        scope: &mut Scope<'_>,
+        key: ReservationKey,
+        claim: Arc<FundingClaim>,
+    ) {
+        if self.provisional_claims.insert(key, claim).is_none() {
             scope.services.outbox.push(Effect::LedgerSyncNeeded);
         }
+    }
+
+    /// Leaves the funder's valid `claim` to the ledger, if it is of a voucher whose claim the ledger may
+    /// have held. Only the outcome shows whether that is paid (V14). Returns whether it does.
+    pub(super) fn defer_claim(
+        &mut self,
+        scope: &mut Scope<'_>,
+        reservation: &IncomingReservation,
+        claim: &Arc<FundingClaim>,
+    ) -> bool {
+        let is_deferred = reservation.awaits_payout_of(scope, claim.voucher.hash);
+        if is_deferred {
+            self.queue_provisional_claim(scope, reservation.get_key(), claim.clone());
+        }
+        is_deferred
     }
 
     /// Gives the new `claim` to `reservation` and, in the same write, to its other draws (V16).
