@@ -58,5 +58,6 @@ pub use terms::{
     hash_receipt,
 };
 pub use view::{
-    ChannelPhase, ChannelView, FundingView, LockView, LockWait, ProposalView, Refusal, VoucherQuote,
+    ChannelPhase, ChannelView, FundingView, LockView, LockWait, ProposalView, Refusal,
+    SessionEpoch, VoucherQuote,
 };

@@ -174,3 +174,11 @@ pub struct VoucherQuote {
     /// The node before the payee on the reservation that would carry the offer.
     pub last_hop: meshpay_base::Address,
 }
+
+/// The number of the session that one boot of a node has with its peer on a channel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct SessionEpoch {
+    pub(crate) channel: ChannelId,
+    pub(crate) boot_nonce: crate::state::BootNonce,
+    pub(crate) epoch: u64,
+}

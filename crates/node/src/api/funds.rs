@@ -42,6 +42,8 @@ pub struct Funds {
     pub peers: Vec<PeerFunds>,
     /// The channel peers that must answer since the boot before reservations through them pay (V3).
     pub voucher_waits: Vec<Address>,
+    /// The channel peers that have served another process with this node's key since they served this one.
+    pub duplicate_key_reporters: Vec<Address>,
 }
 
 /// The money that depends on one other node.

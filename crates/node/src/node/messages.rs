@@ -190,7 +190,7 @@ impl Node {
                 let EchoRequest(query) = control.decode_body()?;
                 self.peers.reachability.admit_echo_request(instant, source)?;
                 let reply = self.call_engine(now, store, |engine, context| {
-                    EchoReply::build_reply(engine, context, query)
+                    EchoReply::build_reply(engine, context, source, query)
                 })?;
                 self.send_control_message(instant, reply.address_to(source));
             }

@@ -184,7 +184,16 @@ pub(crate) fn compute_funds(wallet: &WalletView) -> Funds {
     };
     let suspended =
         engine.iter_incoming_reservations().filter(is_suspended).map(|it| it.get_available()).sum();
-    let holdings = engine.compute_holdings(wallet.store);
+    let reports_duplicate_key = |peer: &Address| {
+        let session =
+            wallet.peers.get_echo_reply(EchoTarget::Node(*peer)).and_then(|it| it.session);
+        session.is_some_and(|session| engine.is_key_in_use(*peer, session))
+    };
+    let duplicate_key_reporters = Vec::from_iter(
+        channels.iter().map(|it| it.peer.to_address()).filter(reports_duplicate_key),
+    );
+    let mut holdings = engine.compute_holdings(wallet.store);
+    holdings.unverified_channel_count += duplicate_key_reporters.len();
     let proposals = (engine.iter_proposals())
         .filter(|it| it.is_outgoing && engine.get_channel(it.id).is_none());
     Funds {
@@ -210,6 +219,7 @@ pub(crate) fn compute_funds(wallet: &WalletView) -> Funds {
         max_receivable: inbound.iter().rev().take(MAX_PART_COUNT).copied().sum(),
         room: channels.iter().filter(|it| it.is_usable()).map(|it| it.peer_balance).sum(),
         voucher_waits,
+        duplicate_key_reporters,
         peers: peers.into_values().collect(),
     }
 }

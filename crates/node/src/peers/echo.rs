@@ -1,7 +1,9 @@
 //! The messages with which a node tests whether another answers, and takes a payment.
 
 use meshpay_base::Address;
-use meshpay_protocol::{Amount, Context, Engine, InvoiceId, ReleaseCause, StoreError};
+use meshpay_protocol::{
+    Amount, Context, Engine, InvoiceId, ReleaseCause, SessionEpoch, StoreError,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::transport::control::{ControlBody, ControlKind, Disclosure, OutgoingControlMessage};
@@ -48,6 +50,8 @@ pub(crate) struct EchoReply {
     pub refusal: Option<ReleaseCause>,
     /// Some of the sender's peers whose channels that invoice cannot use (S10).
     pub excluded_peers: Vec<Address>,
+    /// The sender's session on its channel with the receiver.
+    pub session: Option<SessionEpoch>,
 }
 
 impl ControlBody for EchoReply {
@@ -59,10 +63,11 @@ impl ControlBody for EchoReply {
 }
 
 impl EchoReply {
-    /// Builds the answer of `engine` to an echo request with `query`.
+    /// Builds the answer of `engine` to an echo request of `source` with `query`.
     pub fn build_reply(
         engine: &mut Engine,
         context: Context<'_>,
+        source: Address,
         query: Option<InvoiceQuery>,
     ) -> Result<Self, StoreError> {
         let refusal =
@@ -73,7 +78,13 @@ impl EchoReply {
         let mut excluded_peers =
             payable.map_or_else(Vec::new, |it| engine.list_excluded_peers(context, it.id));
         excluded_peers.truncate(MAX_LISTED_PEER_COUNT);
-        Ok(Self { voucher_waits, query, refusal, excluded_peers })
+        Ok(Self {
+            voucher_waits,
+            query,
+            refusal,
+            excluded_peers,
+            session: engine.get_session_epoch(source),
+        })
     }
 
     pub fn address_to(&self, receiver: Address) -> OutgoingControlMessage {

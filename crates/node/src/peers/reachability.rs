@@ -158,8 +158,13 @@ impl Reachability {
         self.record_message(engine, now, sender);
         self.record_live_contact(now, sender);
         let voucher_waits = reply.voucher_waits.clone();
-        let general =
-            EchoReply { voucher_waits, query: None, refusal: None, excluded_peers: Vec::new() };
+        let general = EchoReply {
+            voucher_waits,
+            query: None,
+            refusal: None,
+            excluded_peers: Vec::new(),
+            ..reply
+        };
         if let Some(query) = reply.query {
             self.record_answer(now, EchoTarget::Invoice(sender, query), Some(reply));
         }

@@ -60,6 +60,18 @@ impl Session {
         self.current.as_ref().map(|current| (current.peer_nonce, current.own_token.token))
     }
 
+    /// The number of this end's current session, which rises with each boot of the peer that it serves.
+    pub fn get_epoch(&self) -> Option<u64> {
+        self.current.as_ref().map(|current| current.own_token.epoch)
+    }
+
+    /// Whether the peer's boot `peer_nonce`, which reports `peer_epoch`, has served another boot of this
+    /// node since it served this one.
+    pub fn is_displaced(&self, peer_nonce: BootNonce, peer_epoch: u64) -> bool {
+        (self.current.as_ref())
+            .is_some_and(|it| it.peer_nonce == peer_nonce && it.peer_token.epoch < peer_epoch)
+    }
+
     pub fn is_current(&self, peer_nonce: BootNonce, echo: Token) -> bool {
         self.get_expected_echo() == Some((peer_nonce, echo))
     }

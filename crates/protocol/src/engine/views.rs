@@ -15,7 +15,7 @@ use crate::lock::{ChannelId, Lock};
 use crate::records::Payment;
 use crate::route::RoutedLock;
 use crate::state::ChannelState;
-use crate::view::{ChannelPhase, ChannelView, FundingView, LockView, LockWait};
+use crate::view::{ChannelPhase, ChannelView, FundingView, LockView, LockWait, SessionEpoch};
 
 impl Engine {
     /// Every channel, closed ones too.
@@ -59,6 +59,22 @@ impl Engine {
         let channel = self.channels.get_newest(peer)?;
         let (boot_nonce, echo) = channel.session.get_expected_echo()?;
         Some(PeerSession { sender: channel.peer().key, boot_nonce, echo })
+    }
+
+    /// Which boot of the channel peer `peer` this node serves, for that peer's [`Self::is_key_in_use`].
+    pub fn get_session_epoch(&self, peer: Address) -> Option<SessionEpoch> {
+        let channel = self.channels.get_newest(peer)?;
+        let (boot_nonce, epoch) = (self.services.boot_nonce, channel.session.get_epoch()?);
+        Some(SessionEpoch { channel: channel.id, boot_nonce, epoch })
+    }
+
+    /// Whether `reported` shows that `peer` has served another process with this node's key since it
+    /// last served this boot. This boot's copy of their channel may then be old.
+    pub fn is_key_in_use(&self, peer: Address, reported: SessionEpoch) -> bool {
+        self.channels.get_newest(peer).is_some_and(|channel| {
+            channel.id == reported.channel
+                && channel.session.is_displaced(reported.boot_nonce, reported.epoch)
+        })
     }
 
     /// The key of this node's ledger, and the credential that it issued to this node.

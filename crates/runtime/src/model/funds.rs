@@ -24,7 +24,8 @@ pub struct Balance {
     /// The wallet's locks for payments whose outcome it has lost. They may be paid or return, and are
     /// not in `channel_funds_cents`.
     pub undecided_cents: u64,
-    /// The channels whose peer has not answered since the node started. Their stored balances may be old.
+    /// The channels whose peer has not answered since the node started, or has since served another
+    /// device with this key. Their stored balances may be old.
     pub unconfirmed_channel_count: usize,
     /// Whether the other end of a reservation has not shown its total since the node started.
     pub has_unconfirmed_reservation: bool,
@@ -84,7 +85,7 @@ impl Balance {
             count => Some(format!("The peers of {count} channels have")),
         };
         let sentences = [
-            channels.map(|subject| format!("{subject} not confirmed its balance since this device started.")),
+            channels.map(|subject| format!("{subject} yet to confirm the balance.")),
             self.has_unconfirmed_reservation.then(|| {
                 "The other end of a reservation has not confirmed its payments since this device started.".into()
             }),

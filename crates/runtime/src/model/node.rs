@@ -107,6 +107,13 @@ impl Info {
     pub(crate) fn describe(info: api::NodeInfo, time: Timestamp) -> Self {
         let counters = info.statistics;
         let mut warnings = Vec::from_iter(describe_overdue_sync(&info, time));
+        warnings.extend(info.funds.duplicate_key_reporters.first().map(|peer| {
+            format!(
+                "Another device with this wallet's key has used the channel with {peer}, so the balance \
+                 here may be old. Two devices with one key can lose money: turn one off for good. If it \
+                 is the other one, restart this node."
+            )
+        }));
         warnings.extend(info.clock_error.map(describe_clock_error));
         warnings.extend(
             info.ledger_mismatch.map(|cause| {
