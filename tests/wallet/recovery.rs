@@ -1,11 +1,11 @@
 //! Nodes that restart, also with an old or empty disk.
 
 pub mod disk_images;
-pub mod filed_secrets;
 pub mod filings;
 pub mod frozen_channels;
 pub mod lost_purchases;
 pub mod old_disks;
+pub mod open_parts;
 pub mod recovered_parts;
 pub mod restore_after_refill;
 pub mod restores;

@@ -13,7 +13,8 @@ define_bytes! {
     PaymentName, 16
 }
 define_bytes! {
-    /// The first 8 bytes of a hash: of a lock's secret, a channel state or an operation list.
+    /// The first 8 bytes of a hash: of a voucher's secret, a channel state or an operation list, or of a
+    /// lock's secret with the lock's salt XORed into the first 4.
     Fingerprint, 8
 }
 

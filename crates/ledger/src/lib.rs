@@ -16,8 +16,6 @@ mod operation;
 pub mod provision;
 mod records;
 mod recovery;
-#[path = "rules/secrets.rs"]
-mod secrets;
 mod state;
 mod view;
 pub mod wire;

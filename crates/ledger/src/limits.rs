@@ -8,14 +8,6 @@ pub const MAX_ACTION_COUNT: usize = 16_384;
 pub const MAX_PROPOSAL_COUNT: usize = 64;
 /// Proposals that one account view lists.
 pub const MAX_LISTED_PROPOSAL_COUNT: usize = 1024;
-/// Filed secrets that one account view lists, besides one for each prefix of its query.
-pub const MAX_LISTED_SECRET_COUNT: usize = 256;
-/// Filed secrets, expired ones included, that one query may match, besides one for each prefix.
-pub const MAX_SCANNED_SECRET_COUNT: usize = 16_384;
-/// Tags of filed proofs that one account view lists.
-pub const MAX_LISTED_PROOF_TAG_COUNT: usize = 1024;
-/// Filed proofs, old ones included, that are searched for those tags.
-pub const MAX_SCANNED_PROOF_COUNT: usize = 65_536;
 /// Agreements in one provisioning command.
 pub const MAX_AGREEMENT_COUNT: usize = 4096;
 /// Bytes of one request.

@@ -189,7 +189,7 @@ impl LedgerState {
             Action::FileState { channel, evidence, .. } => {
                 self.file_state(requester, *channel, evidence)
             }
-            Action::QueryFilings { .. } | Action::QuerySecrets(_) => Ok(()),
+            Action::QueryFilings { .. } => Ok(()),
             Action::End { channel, index, claim } => {
                 self.end_funding_lock(requester, *channel, *index, claim.as_ref())
             }
@@ -209,7 +209,6 @@ impl LedgerState {
                 Ok(())
             }
             Action::RestoreExpiries(signed) => self.restore_expiries(signed),
-            Action::FileSecrets(request) => self.file_secrets(requester, request, identity),
             Action::Forward(signed) => self.apply_forwarded(requester, signed, identity),
             Action::Release { channel, index, boot_nonce } => {
                 self.release_lock(requester, *channel, *index, *boot_nonce)

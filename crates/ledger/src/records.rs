@@ -10,8 +10,7 @@ use meshpay_base::Timestamp;
 use meshpay_protocol::codec::{DecodeError, Digest, decode_stored, embedded, encode_stored};
 use meshpay_protocol::funding::{FundingClaim, FundingClose, FundingCondition};
 use meshpay_protocol::ledger::{
-    Certificate, Claim, EncryptedSecrets, Fences, LedgerStatus, Outcome, ProposalRefusal, Revision,
-    SubmittedRanks,
+    Certificate, Claim, Fences, LedgerStatus, Outcome, ProposalRefusal, Revision, SubmittedRanks,
 };
 use meshpay_protocol::message::VoucherCommit;
 use meshpay_protocol::migration;
@@ -227,8 +226,9 @@ pub enum Record {
         #[n(0)] (FundingCondition, Amount),
         #[cbor(n(1), with = "embedded")] Arc<FundingClaim>,
     ),
+    /// Only format 4 wrote it, and it is ignored.
     #[n(24)]
-    FiledSecrets(#[n(0)] Box<(Timestamp, EncryptedSecrets)>),
+    FiledSecrets(#[n(0)] (Timestamp, minicbor::bytes::ByteVec)),
     #[n(25)]
     StepTotal(#[n(0)] u64),
     #[n(26)]
@@ -306,7 +306,7 @@ impl LedgerState {
                 Record::LostPeriod(start) => _ = ledger.lost_periods.insert(start),
                 Record::RestoredExpiry(key, it) => _ = ledger.restored_expiries.insert(key, it),
                 Record::DeferredClaim(key, claim) => _ = ledger.deferred_claims.insert(key, claim),
-                Record::FiledSecrets(it) => _ = ledger.filed_secrets.insert(it.1.key, *it),
+                Record::FiledSecrets(_) => {}
                 Record::TimeLowerBound(it) => ledger.is_time_lower_bound = it,
                 Record::RestoredEnd(key, claim) => _ = ledger.restored_ends.insert(key, claim),
                 Record::StepTotal(total_s) => ledger.step_total_s = total_s,
@@ -359,9 +359,7 @@ impl LedgerState {
             RecordKey::SubmittedRanks(id) => Record::SubmittedRanks(id, self.submitted_ranks[&id]),
             RecordKey::Fences(id) => Record::Fences(id, self.fences[&id]),
             RecordKey::Filing(key) => Record::Filing(key, self.filings[&key].clone()),
-            RecordKey::FiledSecrets(key) => {
-                Record::FiledSecrets(Box::new(self.filed_secrets[&key].clone()))
-            }
+            RecordKey::FiledSecrets(_) => unreachable!("no rule changes filed secrets"),
             RecordKey::FiledState(key) => Record::FiledState(key, self.filed_states[&key].clone()),
             RecordKey::LastSync(key) => Record::LastSync(key, self.last_syncs[&key]),
             RecordKey::RejectedCommand(nonce) => Record::RejectedCommand(nonce),

@@ -6,9 +6,7 @@ use std::sync::Arc;
 use meshpay_base::{Address, Timestamp};
 use meshpay_protocol::codec::Digest;
 use meshpay_protocol::funding::{FundingClaim, FundingClose, FundingCondition};
-use meshpay_protocol::ledger::{
-    EncryptedSecrets, Fences, LedgerStatus, ListedChannel, SubmittedRanks,
-};
+use meshpay_protocol::ledger::{Fences, LedgerStatus, ListedChannel, SubmittedRanks};
 use meshpay_protocol::message::VoucherCommit;
 use meshpay_protocol::state::{Opening, Side, SignedState};
 use meshpay_protocol::{Amount, ChannelId, Condition, NodeKey, Signature};
@@ -45,8 +43,6 @@ pub struct LedgerState {
     /// The newest state that each party has filed without a close (V9).
     pub(crate) filed_states: BTreeMap<(ChannelId, Side), Box<SignedState>>,
     pub(crate) filings: BTreeMap<Condition, Filing>,
-    /// The filed secrets by their key, with the time of the filing (M5).
-    pub(crate) filed_secrets: BTreeMap<NodeKey, (Timestamp, EncryptedSecrets)>,
     /// The highest claim of each condition that was filed by its claim expiry.
     pub(crate) claims: BTreeMap<FundingCondition, Arc<FundingClaim>>,
     /// The filed commit with the highest total of each condition (V14).
@@ -129,7 +125,6 @@ impl LedgerState {
             fences: BTreeMap::new(),
             filed_states: BTreeMap::new(),
             filings: BTreeMap::new(),
-            filed_secrets: BTreeMap::new(),
             claims: BTreeMap::new(),
             commits: BTreeMap::new(),
             held_claims: BTreeMap::new(),

@@ -72,7 +72,6 @@ impl LedgerState {
             proposals: self.list_proposals(&request.signer),
             filed,
             funding_filings: self.answer_filing_queries(&request.body.actions),
-            secrets: self.answer_secret_query(&request.signer, &request.body.actions, identity),
             rejections,
             sequence: self.get_last_sync(&request.signer).map_or(0, |it| it.sequence),
             revision: None,

@@ -10,7 +10,7 @@ use meshpay_base::define_bytes;
 use serde::Serialize;
 use sha2::{Digest as _, Sha512};
 
-use crate::codec::Digest;
+use crate::codec::{Digest, hash};
 use crate::keys::{Identity, NodeKey, SharedSecret, Signature};
 
 define_bytes! {
@@ -94,14 +94,6 @@ impl KeyOffset {
     }
 }
 
-impl std::ops::Add for KeyOffset {
-    type Output = Self;
-
-    fn add(self, other: Self) -> Self {
-        Self(self.0 + other.0)
-    }
-}
-
 /// A one-time key pair.
 pub struct OneTimeKey {
     secret: ExpandedSecretKey,
@@ -118,6 +110,13 @@ impl OneTimeKey {
     /// The public key.
     pub fn key(&self) -> NodeKey {
         NodeKey(self.public.to_bytes())
+    }
+
+    /// This key pair with signature nonces that also depend on `label`. Its signatures are valid under the
+    /// same key, and only the owner of that key can tell which label gave one.
+    pub(crate) fn with_nonce_label(mut self, label: &impl Serialize) -> Self {
+        self.secret.hash_prefix = hash("labeled-nonce-prefix", &(self.secret.hash_prefix, label)).0;
+        self
     }
 
     /// An ordinary Ed25519 signature of `digest` under [`key`](Self::key).

@@ -2,7 +2,6 @@
 
 mod encrypted;
 mod reopening;
-mod secrets;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -13,7 +12,6 @@ use serde::{Deserialize, Serialize};
 
 pub use self::encrypted::EncryptedReply;
 pub use self::reopening::{ClosedChannel, Reopening, SkippedGenerations};
-pub use self::secrets::{EncryptedRequest, EncryptedSecrets, SecretAnswer, SecretQuery};
 use crate::amount::Amount;
 use crate::codec::embedded;
 use crate::codec::{Digest, hash};
@@ -142,8 +140,9 @@ impl Signable for SyncRequest {
     const DOMAIN: &'static str = "visit";
 }
 
-/// The adds, of both kinds, in the submitter's own lists for the two versions after its evidence. The
-/// submitter declares them, because a counterparty that forwarded one may have lost the signature (L7).
+/// The adds, of both kinds, and the releases in the submitter's own lists for the two versions after its
+/// evidence. The submitter declares them, because a counterparty that passed one on may have lost the
+/// signature (L7).
 pub type OfferedLocks = [OperationList; 2];
 
 /// Whether a party agrees to a payout before the dispute window ends (L8). It only ever rises.
@@ -250,10 +249,6 @@ pub enum Action {
     Reopen(Box<Reopening>),
     /// Refunds again the locks whose expiry the ledger has lost.
     RestoreExpiries(Box<Signed<ExpiredLocks>>),
-    /// Leaves the [`EncryptedSecrets`] of a saved split payment for its payee (M5). It pays nothing.
-    FileSecrets(EncryptedRequest),
-    /// Holds a [`SecretQuery`] (M5). The ledger answers the first of a sync.
-    QuerySecrets(EncryptedRequest),
     /// Ends again the account holder's outgoing funding locks in `ends`, each with the total of its restored
     /// [`ExpiredLocks`] element. If `restore_time` is the [`AccountView::restore_time`], it also states that
     /// the sync has returned every lost element, so the holder's other pending locks may pay.
@@ -436,8 +431,6 @@ pub struct AccountView {
     pub filed: Vec<Digest>,
     /// The answers to the sync's [`Action::QueryFilings`].
     pub funding_filings: Vec<FundingFilings>,
-    /// The answer to the sync's [`Action::QuerySecrets`].
-    pub secrets: SecretAnswer,
     /// The actions that had no effect.
     pub rejections: Vec<Rejection>,
     /// The highest [`SyncRequest::sequence`] of the account so far.

@@ -41,7 +41,9 @@ pub use engine::{
 };
 pub use failure::Party;
 pub use keys::{Identity, MAC_BYTES, NodeKey, SharedSecret, Signature};
-pub use lock::{ChannelId, Hop, Lock, LockDetails, LockReference, ReleaseCause};
+pub use lock::{
+    AttemptId, ChannelId, Hop, Lock, LockDetails, LockReference, LockSalt, ReleaseCause,
+};
 pub use message::Message;
 pub use onion::RouteHop;
 pub use records::{
@@ -54,8 +56,8 @@ pub use reservation::{
 pub use route::{ReleaseReason, Route, RoutedLock};
 pub use store::{Entry, MemoryStore, Store, StoreError, WriteBatch, migration};
 pub use terms::{
-    Condition, InvoiceId, PaymentId, Proof, Receipt, Secret, SecretHash, Terms, TermsBlinding,
-    hash_receipt,
+    Condition, InvoiceId, PartLabel, PaymentId, Proof, Receipt, Secret, SecretHash, Terms,
+    TermsBlinding, hash_receipt,
 };
 pub use view::{
     ChannelPhase, ChannelView, FundingView, LockView, LockWait, ProposalView, Refusal,

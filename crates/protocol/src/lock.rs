@@ -1,11 +1,13 @@
 //! A lock on one channel, and the reasons to release one.
 
 mod offer;
+mod salt;
 
 use std::time::Duration;
 
 use meshpay_base::{Address, Timestamp, define_bytes};
 use minicbor::{Decode, Encode};
+pub use salt::{AttemptId, LockSalt};
 use serde::{Deserialize, Serialize};
 
 use crate::amount::{Amount, FeePolicy};
@@ -59,6 +61,7 @@ pub struct LockDetails {
     pub hold_duration: Duration,
     /// What the payee gets by this lock, if it is a part of a split payment (M1).
     pub part: Option<Amount>,
+    pub salt: LockSalt,
 }
 
 impl LockDetails {
@@ -66,7 +69,8 @@ impl LockDetails {
     pub fn new(payer_locator: Vec<u8>, timeout: Duration, grace_period: Option<Duration>) -> Self {
         let [min, max] = GRACE_PERIOD_RANGE;
         let grace_period = grace_period.unwrap_or((5 * timeout).max(min)).min(max);
-        Self { payer_locator, hold_duration: timeout + grace_period, part: None }
+        let hold_duration = timeout + grace_period;
+        Self { payer_locator, hold_duration, part: None, salt: LockSalt::NONE }
     }
 }
 

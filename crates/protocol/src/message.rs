@@ -19,10 +19,10 @@ use crate::codec::{Digest, hash};
 use crate::funding::{FundingClaim, FundingCondition, FundingSet};
 use crate::keys::{NodeKey, Signature};
 use crate::ledger::{Certificate, CloseActions, CloseResult, Signed};
-use crate::lock::{ChannelId, Lock};
+use crate::lock::{AttemptId, ChannelId, Lock, LockSalt};
 use crate::records::HistoryState;
 use crate::state::{BootNonce, Operation, OperationList, SignedState};
-use crate::terms::{Condition, InvoiceId, PaymentId, Receipt, Secret, SecretHash};
+use crate::terms::{InvoiceId, PartLabel, PaymentId, Receipt, Secret, SecretHash};
 
 define_bytes! {
     /// What a peer must echo before its content is accepted (S1).
@@ -43,7 +43,7 @@ pub enum Message {
     /// Payee to payer: a lock for this attempt is open (P4). `signature` is of [`hash_accept`].
     Accept {
         payment_id: PaymentId,
-        hash: SecretHash,
+        attempt: AttemptId,
         is_recovered: bool,
         history: HistoryState,
         signature: Signature,
@@ -51,17 +51,17 @@ pub enum Message {
     /// Payer to payee: the attempt that arrives from `last_hop` is committed (P5).
     Secret { payment_id: PaymentId, secret: Secret, last_hop: Address },
     /// Payer to payee: the attempt is not committed and never will be (P5).
-    Abort { payment_id: PaymentId, hash: SecretHash },
+    Abort { payment_id: PaymentId, attempt: AttemptId },
     /// Payer to payee: say whether the payment was paid, and if not, never take it (S6).
     ClosePayment { payment_id: PaymentId, payer_locator: Vec<u8> },
-    /// Payee to payer: the payment is paid (P6).
-    Receipt(CompactReceipt, ReceiptAttachment),
-    /// Payee to payer: the attempt, or without `hash` the whole payment, is not paid (P6, S6),
+    /// Payee to payer: the payment is paid (P6). The secret is for a payer that has lost it (P5).
+    Receipt(CompactReceipt, Option<Secret>),
+    /// Payee to payer: the attempt, or without `attempt` the whole payment, is not paid (P6, S6),
     /// as far as the payee's `history` shows (S10).
     /// `signature` is of [`hash_refusal`].
     Refusal {
         payment_id: PaymentId,
-        hash: Option<SecretHash>,
+        attempt: Option<AttemptId>,
         history: HistoryState,
         signature: Signature,
     },
@@ -84,11 +84,11 @@ pub enum Message {
     /// Funder to beneficiary: [`Message::ReturnedReceipt`] for a voucher.
     ReturnedVoucher(Box<ReturnedVoucher>),
     /// Payee to payer: asks for the decision on a recovered part that it cannot accept before its fence (M1).
-    PartQuery { payment_id: PaymentId, hash: SecretHash },
-    /// Payee to payer: asks for [`Message::ReturnedParts`], since its store lacks a settled part (M4).
+    PartQuery { payment_id: PaymentId, attempt: AttemptId },
+    /// Payee to payer: asks for [`Message::ReturnedParts`], since its store lacks a settled part (M5).
     ReceiptQuery { payment_id: PaymentId },
-    /// Payer to payee: the receipt of each part of a payment, and the node from which its lock arrived (M4).
-    ReturnedParts(Vec<(CompactReceipt, Address)>),
+    /// Payer to payee: the receipt with which the first hop of each part of a payment was settled (M5).
+    ReturnedParts(Vec<(CompactReceipt, PartLabel)>),
     /// Beneficiary to funder: acknowledges [`Message::ReturnedVoucher`].
     ReceiptAck { payment_id: PaymentId },
     /// Answers a resume or a close notice of the pair's last channel, if the sender has frozen it (S10).
@@ -112,13 +112,13 @@ pub struct FinalRanks {
 }
 
 define_bytes! {
-    /// A prefix of a lock's hash or funding id. A collision only makes a lock wait for the ledger.
+    /// A prefix of a lock's salted id or funding id. A collision only makes a lock wait for the ledger.
     LockFingerprint, 4
 }
 
-impl From<&Condition> for LockFingerprint {
-    fn from(condition: &Condition) -> Self {
-        Self(std::array::from_fn(|index| condition.hash.0[index]))
+impl LockFingerprint {
+    pub(crate) fn new(lock: &Lock) -> Self {
+        Self(std::array::from_fn(|index| lock.to_salted_id().0[index]))
     }
 }
 
@@ -164,26 +164,34 @@ pub struct ReturnedVoucher {
     pub claims: Vec<(Digest, Arc<FundingClaim>)>,
 }
 
-/// What the payer may need besides the receipt, to prove each lock of its payment paid.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum ReceiptAttachment {
-    /// For a voucher, or if the payee's store has neither of the others.
-    None,
-    /// The secret of an unsplit payment, for a payer that has lost it (P5).
-    Secret(Secret),
-    /// The receipt signatures of the other parts, in the order of their hashes (L3).
-    PartSignatures(Vec<Signature>),
-}
-
 /// The committed parts of a split payment.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct PartSet {
-    /// Each part's secret, and the node from which its lock arrives.
     #[n(0)]
-    pub secrets: Vec<(Secret, Address)>,
-    /// The receipt of one of the parts, if the payer has one (M3).
+    pub parts: Vec<CommittedPart>,
+    /// The receipt, if the payer has it (M3).
     #[n(1)]
     pub receipt: Option<CompactReceipt>,
+}
+
+/// One lock of a [`PartSet`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
+pub struct CommittedPart {
+    /// Equal in all parts of a set, unless they are of format 4 or earlier.
+    #[n(0)]
+    pub secret: Secret,
+    /// The node from which the lock arrives.
+    #[n(1)]
+    pub last_hop: Address,
+    #[cbor(n(2), default)]
+    pub salt: LockSalt,
+}
+
+impl CommittedPart {
+    /// The id of the lock.
+    pub fn to_id(&self) -> AttemptId {
+        AttemptId::new(self.secret.to_hash(), self.salt)
+    }
 }
 
 /// The sender's position in a channel (C1).
@@ -302,6 +310,6 @@ pub fn hash_accept(terms_hash: &Digest, is_recovered: bool) -> Digest {
 }
 
 /// What a payee signs to refuse one attempt, or without `attempt` the whole payment.
-pub fn hash_refusal(payer: &NodeKey, id: &PaymentId, attempt: Option<&SecretHash>) -> Digest {
+pub fn hash_refusal(payer: &NodeKey, id: &PaymentId, attempt: Option<&AttemptId>) -> Digest {
     hash("refusal", &(payer, id, attempt))
 }

@@ -17,7 +17,7 @@ use crate::blinding::{Blinding, End};
 use crate::funding::FundingCondition;
 use crate::keys::{Identity, NodeKey, SharedSecret};
 use crate::limits::MAX_HOP_COUNT;
-use crate::lock::{ChannelId, Hop, LockReference};
+use crate::lock::{ChannelId, Hop, LockReference, LockSalt};
 use crate::onion::{Layer, Onion, derive_hop_secret};
 use crate::terms::Condition;
 
@@ -29,9 +29,9 @@ pub trait OnionContext: Serialize + Sized {
     /// The payer's one-time key.
     fn get_onion_key(&self) -> NodeKey;
 
-    /// The secret that `node` shares with the payer.
-    fn derive_secret(&self, node: &Identity) -> Option<SharedSecret> {
-        derive_hop_secret(node, &self.get_onion_key(), self)
+    /// The secret that `node` shares with the payer of the lock with `salt`.
+    fn derive_secret(&self, node: &Identity, salt: LockSalt) -> Option<SharedSecret> {
+        derive_hop_secret(node, &self.get_onion_key(), &salt.append_to(self))
     }
 }
 
@@ -64,6 +64,9 @@ pub enum Route {
 pub struct SealedRoute {
     onion: Onion,
     reference: ReferenceBytes,
+    /// [`Route`] encodes it.
+    #[serde(skip)]
+    salt: LockSalt,
     #[serde(skip)]
     receiver_cache: ReaderCache<Step>,
     #[serde(skip)]
@@ -115,7 +118,7 @@ impl<T> std::hash::Hash for ReaderCache<T> {
 impl SealedRoute {
     fn read_step(&self, receiver: &Identity, condition: &impl OnionContext) -> Cow<'_, Step> {
         self.receiver_cache.get_or_compute(receiver, || {
-            let secret = condition.derive_secret(receiver);
+            let secret = condition.derive_secret(receiver, self.salt);
             Step { secret, layer: secret.and_then(|secret| self.onion.open_layer(&secret)) }
         })
     }
@@ -128,7 +131,7 @@ impl SealedRoute {
     ) -> Option<SharedSecret> {
         match self.receiver_cache.get(node) {
             Some(step) => step.secret,
-            None => condition.derive_secret(node),
+            None => condition.derive_secret(node, self.salt),
         }
     }
 }
@@ -140,8 +143,13 @@ fn mask_reference(offerer: &Identity, onion: &Onion, bytes: ReferenceBytes) -> R
 }
 
 impl Route {
-    /// The route with `onion` of a lock that `offerer` made from its incoming lock `reference`.
-    pub(crate) fn seal(offerer: &Identity, onion: Onion, reference: Option<LockReference>) -> Self {
+    /// The route with `onion` and `salt` of a lock that `offerer` made from its incoming lock `reference`.
+    pub(crate) fn seal(
+        offerer: &Identity,
+        onion: Onion,
+        salt: LockSalt,
+        reference: Option<LockReference>,
+    ) -> Self {
         let mut bytes = ReferenceBytes::default();
         if let Some(LockReference { channel, index }) = reference {
             assert!(index < (1 << 48) - 1, "lock index {index} cannot be reached by counting");
@@ -151,9 +159,18 @@ impl Route {
         Self::Sealed(SealedRoute {
             reference: mask_reference(offerer, &onion, bytes),
             onion,
+            salt,
             receiver_cache: ReaderCache::default(),
             offerer_cache: ReaderCache::default(),
         })
+    }
+
+    /// The salt for which the onion was built.
+    pub fn get_salt(&self) -> LockSalt {
+        match self {
+            Self::Clear { .. } => LockSalt::NONE,
+            Self::Sealed(sealed) => sealed.salt,
+        }
     }
 
     /// Whether the route has a length that a payer can give it.
@@ -243,6 +260,6 @@ pub trait RoutedLock: Sized {
         let Layer::Forward(hop, onion) = sealed.read_step(relay, condition).layer.clone()? else {
             return None;
         };
-        Some((hop, self.to_rerouted(Route::seal(relay, onion, reference), hop.fee)))
+        Some((hop, self.to_rerouted(Route::seal(relay, onion, sealed.salt, reference), hop.fee)))
     }
 }

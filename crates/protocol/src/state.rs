@@ -52,6 +52,11 @@ pub enum Operation {
 }
 
 impl Operation {
+    /// Whether it adds a lock of either kind.
+    pub fn is_add(&self) -> bool {
+        matches!(self, Self::Add(_) | Self::AddFunding(_))
+    }
+
     /// The funding lock and the claim that this operation redeems.
     pub fn get_redeemed_claim(&self) -> Option<(u64, &Arc<FundingClaim>)> {
         match self {
@@ -95,8 +100,7 @@ impl SideState {
         &self,
         list: &'a [Operation],
     ) -> impl Iterator<Item = (u64, &'a Operation)> + use<'a> {
-        let is_add = |it: &&Operation| matches!(it, Operation::Add(_) | Operation::AddFunding(_));
-        (self.next_lock_index..=u64::MAX).zip(list.iter().filter(is_add))
+        (self.next_lock_index..=u64::MAX).zip(list.iter().filter(|it| it.is_add()))
     }
 
     /// The locks that this end offered and the other has not resolved.

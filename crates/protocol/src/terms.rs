@@ -1,12 +1,13 @@
 //! The terms of a payment attempt, and the secret and receipt that prove it was paid.
 
-use meshpay_base::{Timestamp, define_bytes};
+use meshpay_base::{Address, Timestamp, define_bytes};
 use serde::{Deserialize, Serialize};
 
 use crate::amount::Amount;
 use crate::blinding::{Blinding, End, KeyOffset};
 use crate::codec::{Digest, encode, hash};
 use crate::keys::{Identity, NodeKey, Signature};
+use crate::lock::LockSalt;
 
 define_bytes! {
     /// Names a payment, together with the payer's key. The client chooses it (S8).
@@ -17,11 +18,11 @@ define_bytes! {
     InvoiceId, 8
 }
 define_bytes! {
-    /// The random value of one attempt. The payer reveals it to commit that attempt (P2, P5).
+    /// The random value of one attempt, or of one set of parts. The payer reveals it to commit (P2, P5).
     Secret, 20
 }
 define_bytes! {
-    /// The hash of a [`Secret`]. It names an attempt between payer and payee.
+    /// The hash of a [`Secret`]. All parts of a set have the same.
     SecretHash, 20
 }
 
@@ -84,17 +85,11 @@ pub enum TermsBlinding {
     Voucher(Blinding),
     /// That of one attempt. The payee's key commits to the terms, so its locks need no terms hash.
     Attempt(Blinding),
-    /// The same for a part of a split payment of format 3, whose receipt does not prove the other parts paid (M2).
+    /// The same for a split payment, whose receipt does not prove that every part is settled (M4). In
+    /// format 3, each part had its own terms.
     Part(Blinding),
-    /// The same with the part's amount, so that the receipts of all parts prove the payment (M4).
+    /// That of one part of format 4, with its amount.
     SizedPart(Blinding, Amount),
-}
-
-impl TermsBlinding {
-    /// That of a lock for the whole payment, or for `part` of its amount.
-    pub fn for_lock(blinding: Blinding, part: Option<Amount>) -> Self {
-        part.map_or(Self::Attempt(blinding), |amount| Self::SizedPart(blinding, amount))
-    }
 }
 
 type TermsEncoding = (NodeKey, NodeKey, PaymentId, OptionalTerms, SecretHash, Amount, Timestamp);
@@ -150,12 +145,9 @@ impl Terms {
         hash("terms", self)
     }
 
-    /// What the payee receives by this attempt, if it is a part of format 4 or later.
-    pub fn get_part_amount(&self) -> Option<Amount> {
-        match self.blinding? {
-            TermsBlinding::SizedPart(_, amount) => Some(amount),
-            _ => None,
-        }
+    /// Whether the terms name a split payment. Those of formats 1 and 2 do not tell.
+    pub(crate) fn is_split(&self) -> bool {
+        matches!(self.blinding, Some(TermsBlinding::Part(_) | TermsBlinding::SizedPart(..)))
     }
 
     /// The blinding of the payee's one-time key. For an attempt it covers all terms but the payee, as in a
@@ -199,6 +191,16 @@ pub fn hash_receipt(secret_hash: &SecretHash, terms_hash: &Digest) -> Digest {
     hash("receipt", &(secret_hash, terms_hash))
 }
 
+/// What the signature in the settlement of a part depends on, so that its payee recognizes it later (M5).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct PartLabel {
+    pub salt: LockSalt,
+    /// What the payee receives by the part.
+    pub amount: Amount,
+    /// The node from which the lock arrives.
+    pub last_hop: Address,
+}
+
 /// The payee's signed statement that it was paid under `terms`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Receipt {
@@ -210,22 +212,32 @@ impl Receipt {
     /// Signs `terms` as their payee.
     pub fn sign(payee: &Identity, terms: Terms) -> Self {
         match terms.to_condition() {
-            Some(condition) => Self::sign_condition(payee, terms, &condition),
+            Some(condition) => Self::sign_condition(payee, terms, &condition, None),
             // With an invalid key in `terms`, no signature verifies.
             None => Self { terms, signature: Signature([0; 64]) },
         }
     }
 
-    /// As [`sign`](Self::sign), without deriving the one-time keys again.
+    /// As [`sign`](Self::sign), without deriving the one-time keys again. Each `part` gets a different
+    /// signature, all of which meet `condition`.
     ///
     /// # Panics
     /// If `condition.payee` is invalid. `condition` must be that of `terms`.
-    pub(crate) fn sign_condition(payee: &Identity, terms: Terms, condition: &Condition) -> Self {
+    pub(crate) fn sign_condition(
+        payee: &Identity,
+        terms: Terms,
+        condition: &Condition,
+        part: Option<PartLabel>,
+    ) -> Self {
         let digest = hash_receipt(&condition.hash, &condition.terms_hash);
         let signature = match terms.derive_payee_offset() {
             Some(offset) => {
                 let key_pair = offset.restore_key_pair(payee, &condition.payee);
-                key_pair.expect("condition.payee was derived from a valid key").sign(&digest)
+                let key_pair = key_pair.expect("condition.payee was derived from a valid key");
+                match part.filter(|part| part.salt != LockSalt::NONE) {
+                    Some(part) => key_pair.with_nonce_label(&part).sign(&digest),
+                    None => key_pair.sign(&digest),
+                }
             }
             None => payee.sign(&digest),
         };

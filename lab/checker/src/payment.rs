@@ -24,7 +24,7 @@ pub struct Payment {
     pub(crate) cancel_time: Option<Time>,
     /// Indices into [`Run::attempts`](crate::Run::attempts).
     pub attempts: Vec<usize>,
-    /// The attempt that the first receipt names.
+    /// The hash that the first receipt names.
     pub(crate) receipt_hash: Option<Fingerprint>,
 }
 
@@ -39,7 +39,15 @@ impl Request {
     }
 }
 
+/// The leading bytes of a lock's fingerprint, which its salt changes.
+const SALT_BYTES: usize = 4;
+
 impl Payment {
+    /// Returns whether the first receipt has the hash of `attempt`, as it has for every part of its set.
+    pub(crate) fn has_receipt_of(&self, attempt: &Attempt) -> bool {
+        self.receipt_hash.is_some_and(|hash| hash.0[SALT_BYTES..] == attempt.hash.0[SALT_BYTES..])
+    }
+
     /// Returns the first answer with `status`.
     pub fn find_answer(&self, status: PaymentStatus) -> Option<&Answer> {
         self.answers.iter().find(|answer| answer.status == status)
@@ -95,7 +103,7 @@ pub struct Answer {
 pub struct Attempt {
     /// The sender.
     pub payer: NodeId,
-    /// The hash of the attempt's locks.
+    /// The salted hash of the attempt's locks. The parts of a set differ only in its first bytes.
     pub hash: Fingerprint,
     /// The payment's index, if a client requested it.
     pub payment_index: Option<u32>,

@@ -82,6 +82,7 @@ pub(crate) enum Input {
         route: Vec<RouteHop>,
         amount: Amount,
     },
+    AbortParts(PaymentId),
     Attempt {
         id: PaymentId,
         route: Vec<RouteHop>,
@@ -182,6 +183,7 @@ impl Node {
                 assert!(matches!(result, Ok(_) | Err(RequestError::Refused(_))), "{result:?}");
             }
             Input::Part { id, route, amount } => engine.start_part(context, id, &route, amount),
+            Input::AbortParts(id) => engine.abort_parts(context, id),
             Input::Attempt { id, route } => engine.start_attempt(context, id, &route),
             // A refusal shows in that the reservation does not exist.
             Input::Reserve { order, route } => {

@@ -7,10 +7,10 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-use meshpay_protocol::codec::encode;
+use meshpay_protocol::Receipt;
+use meshpay_protocol::codec::encode_stored;
 use meshpay_protocol::limits::OFF_LEDGER_MARGIN;
 use meshpay_protocol::message::CompactReceipt;
-use meshpay_protocol::{Identity, Receipt};
 use rustix::process::Signal;
 
 use crate::cli::outcomes::wipe_store;
@@ -201,14 +201,11 @@ fn restarted_payee_gives_no_receipt_for_a_release_that_its_relay_has_lost() {
 
 /// Whether the payee has stored the payer's secrets together with `receipt`. No command shows that.
 fn has_stored_secrets(network: &Network, receipt: &Receipt) -> bool {
-    // In a `PartSet`, the receipt follows the last hop of a part.
-    let patterns = [PAYER, RELAY].map(|node| {
-        let identity = Identity::from_seed(&network.nodes[node].home.read_seed().unwrap());
-        encode(&(identity.address(), Some(CompactReceipt::new(receipt))))
-    });
+    // Only a `PartSet` holds a receipt in this form. The first byte is the format version.
+    let pattern = &encode_stored(&CompactReceipt::new(receipt))[1..];
     fs::read_dir(network.nodes[PAYEE].home.get_data_directory()).unwrap().any(|entry| {
         let bytes = fs::read(entry.unwrap().path()).unwrap_or_default();
-        patterns.iter().any(|pattern| bytes.windows(pattern.len()).any(|it| it == pattern))
+        bytes.windows(pattern.len()).any(|window| window == pattern)
     })
 }
 

@@ -67,10 +67,6 @@ impl LedgerProxy {
     pub fn get_request_count(&self) -> usize {
         self.state.lock().unwrap().requests.len()
     }
-
-    pub fn list_requests(&self) -> Vec<Vec<u8>> {
-        self.state.lock().unwrap().requests.clone()
-    }
 }
 
 fn forward_request(

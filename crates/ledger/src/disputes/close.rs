@@ -273,7 +273,7 @@ impl LedgerState {
         let ranks = dispute.submitted.each_ref().map(|it| it.as_ref().map(|it| it.get_rank()));
         self.submitted_ranks.insert(id, ranks);
         self.mark_changed(RecordKey::SubmittedRanks(id));
-        self.close_channel(id, &state);
+        self.close_channel(id, &state, dispute);
         for offerer in Side::BOTH {
             let indices = state.sides[offerer].next_lock_index..u64::MAX;
             for (index, add) in indices.zip(dispute.iter_unproven_adds(offerer)) {
@@ -317,8 +317,9 @@ impl LedgerState {
         true
     }
 
-    /// Pays the balances of `state` and makes its open locks pending.
-    fn close_channel(&mut self, id: ChannelId, state: &ChannelState) {
+    /// Pays the balances of `state` and makes its open locks pending, except those whose release is
+    /// declared in `dispute`. A filed proof of another part with the same condition must not pay those.
+    fn close_channel(&mut self, id: ChannelId, state: &ChannelState, dispute: &Dispute) {
         let locks = Side::BOTH.into_iter().flat_map(|offerer| {
             state.sides[offerer].locks.iter().map(move |(index, entry)| LockOutcome {
                 offerer,
@@ -332,6 +333,13 @@ impl LedgerState {
         *self.edit_stage(id) = Stage::Closed(outcome);
         for side in Side::BOTH {
             self.pay_party(id, side, state.sides[side].balance);
+        }
+        for position in 0..self.edit_outcome(id).locks.len() {
+            let LockOutcome { offerer, index, claim, .. } = &self.edit_outcome(id).locks[position];
+            if *claim == Claim::Pending && dispute.has_declared_release(offerer.opposite(), *index)
+            {
+                self.set_claim(id, position, Claim::Refunded);
+            }
         }
         self.decide_claims(id);
         self.decide_funding_locks(id);

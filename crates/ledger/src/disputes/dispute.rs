@@ -20,7 +20,7 @@ pub(crate) struct Dispute {
     /// What each side submitted. The opposite side signed it.
     #[n(1)]
     pub submitted: [Option<SignedState>; 2],
-    /// The locks that each side declared with its submission.
+    /// The adds and releases that each side declared with its submission.
     #[n(2)]
     pub offered: [OfferedLocks; 2],
     #[n(3)]
@@ -40,7 +40,8 @@ impl Dispute {
         }
     }
 
-    /// Keeps `evidence` and the locks `offered` after it, if it outranks what `submitter` gave before.
+    /// Keeps `evidence` and the lists `offered` after it, if it outranks what `submitter` gave before.
+    /// With the same evidence, it keeps a list that `submitter` has signed since.
     pub fn insert_evidence(
         &mut self,
         submitter: Side,
@@ -51,6 +52,12 @@ impl Dispute {
         if current.as_ref().map(SignedState::get_rank) < Some(evidence.get_rank()) {
             *current = Some(evidence.clone());
             self.offered[submitter].clone_from(offered);
+        } else if current.as_ref() == Some(evidence) {
+            for (stored, list) in self.offered[submitter].iter_mut().zip(offered) {
+                if stored.is_empty() {
+                    stored.extend(list.iter().filter(|it| !it.is_add()).cloned());
+                }
+            }
         }
     }
 
@@ -81,9 +88,22 @@ impl Dispute {
         self.get_base().advance(Side::A, list_a, list_b).expect("valid lists on one state merge")
     }
 
-    /// The declared locks of the versions for which no signature of `offerer` was submitted (L7).
-    /// A list that the counterparty holds replaces the declaration, so a fence voids it (S5).
+    /// The adds among the [unproven operations](Self::iter_unproven_operations) of `offerer`.
     pub fn iter_unproven_adds(&self, offerer: Side) -> impl Iterator<Item = &Operation> {
+        self.iter_unproven_operations(offerer).filter(|operation| operation.is_add())
+    }
+
+    /// Whether `receiver` has declared the release of its incoming lock `index`. Its peer may have refunded
+    /// the hop before it, and then lost the signature (L7).
+    pub fn has_declared_release(&self, receiver: Side, index: u64) -> bool {
+        let mut operations = self.iter_unproven_operations(receiver);
+        operations
+            .any(|it| matches!(it, Operation::Release { index: other, .. } if *other == index))
+    }
+
+    /// The declared operations of the versions for which no signature of `offerer` was submitted (L7).
+    /// A list that the counterparty holds replaces the declaration, so a fence voids it (S5).
+    fn iter_unproven_operations(&self, offerer: Side) -> impl Iterator<Item = &Operation> {
         let own_version = self.submitted[offerer].as_ref().map_or(0, |own| own.state.version);
         let proven_version = self.get_base().version + u64::from(self.find_list(offerer).is_some());
         let proven_count = usize::try_from(proven_version - own_version).unwrap_or(usize::MAX);
@@ -112,16 +132,17 @@ pub(crate) fn check_evidence(
     offered: &OfferedLocks,
 ) -> Result<(), ActionError> {
     let state = &evidence.state;
-    let is_valid_add = |operation: &Operation| match operation {
+    let is_declarable = |operation: &Operation| match operation {
         Operation::Add(lock) => lock.is_well_formed(),
         Operation::AddFunding(lock) => lock.is_well_formed(),
+        Operation::Release { .. } => true,
         _ => false,
     };
     if state.version == u64::MAX
         || !state.sides.iter().all(is_within_limits)
         || !state.is_complete()
         || offered.iter().any(|list| list.len() > MAX_OPERATION_COUNT)
-        || !offered.iter().flatten().all(is_valid_add)
+        || !offered.iter().flatten().all(is_declarable)
         || state.sum_total() != opening.sum_deposits()
     {
         return Err(ActionError::InvalidState);

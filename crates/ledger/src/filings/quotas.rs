@@ -30,8 +30,6 @@ enum Quota {
     SubmittedLockFilings(NodeKey, ChannelId),
     /// Further filings of the proofs and claims inside one channel's submitted states.
     EvidenceFilings(NodeKey, ChannelId),
-    /// Further filings of secrets for the locks of one channel that is disputed or closed.
-    SecretFilings(NodeKey, ChannelId),
     UnenrolledOpenings,
 }
 
@@ -102,25 +100,6 @@ impl LedgerState {
                 let quota = Quota::SubmittedLockFilings(account, id);
                 self.try_charge(quota, self.compute_channel_quota(id))
             });
-        if is_admitted { Ok(()) } else { Err(ActionError::FilingQuotaReached(limit)) }
-    }
-
-    /// Counts a new filing of secrets against a quota of `account`. The filing does not show its lock, so each
-    /// disputed channel has its share again, and each closed one has one filing per pending lock.
-    pub(crate) fn charge_secret_filing(&mut self, account: NodeKey) -> Result<(), ActionError> {
-        let limit = self.compute_filing_quota(&account);
-        let is_admitted = self.try_charge(Quota::Filings(account), limit)
-            || Vec::from_iter(self.accounts[&account].channels.iter().copied()).into_iter().any(
-                |id| {
-                    let channel_limit = match self.channels[&id].stage {
-                        Stage::Open => 0,
-                        Stage::Disputed(_) => self.compute_channel_quota(id),
-                        Stage::Closed(_) => self.channels[&id].iter_pending_locks().count() as u64,
-                    };
-                    channel_limit > 0
-                        && self.try_charge(Quota::SecretFilings(account, id), channel_limit)
-                },
-            );
         if is_admitted { Ok(()) } else { Err(ActionError::FilingQuotaReached(limit)) }
     }
 

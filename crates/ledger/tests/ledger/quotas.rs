@@ -4,14 +4,12 @@ use meshpay_ledger::limits::{
     BASE_FILING_QUOTA, FILING_QUOTA_PER_LOCK, QUOTA_PERIOD, UNENROLLED_OPENING_QUOTA,
 };
 use meshpay_ledger::{ActionError, Record};
-use meshpay_protocol::codec::Digest;
-use meshpay_protocol::ledger::{Action, Consent, EncryptedRequest, EncryptedSecrets};
+use meshpay_protocol::Identity;
+use meshpay_protocol::ledger::{Action, Consent};
 use meshpay_protocol::limits::{CLAIM_PERIOD, DISPUTE_WINDOW};
-use meshpay_protocol::message::PartSet;
 use meshpay_protocol::state::Operation::{Add, AddFunding, Settle};
 use meshpay_protocol::state::Side::{self, A, B};
 use meshpay_protocol::state::SignedState;
-use meshpay_protocol::{Blinding, End, Identity, Lock};
 
 use crate::fixture::*;
 use crate::funding::{build_filing, build_funding_lock};
@@ -74,27 +72,6 @@ fn exhausted_quota_refuses_no_filing_for_a_submitted_or_pending_lock() {
         fixture.set_time(START + 2 * CLAIM_PERIOD);
         fixture.assert_payouts([DEPOSIT - 37, DEPOSIT + 37]);
     }
-}
-
-#[test]
-fn exhausted_quota_leaves_one_filing_of_secrets_for_each_pending_lock() {
-    let mut fixture = Fixture::open();
-    fixture.ledger.start_run(1);
-    fixture.submit(B, &fixture.build_state(&[[&[], &[Add(build_lock(1, 30).0)]]]), None);
-    fixture.set_time(START + 2 * DISPUTE_WINDOW);
-    exhaust_quota(&mut fixture, BASE_FILING_QUOTA);
-    let (payer, ledger) = (fixture.parties[B].clone(), fixture.ledger.key());
-    let [first, second] = [1, 2].map(|seed| {
-        let mut lock = Lock::clone(&build_lock(seed, 30).0);
-        let key =
-            Blinding::derive(&payer, &lock.condition.hash).blind_key(End::Payer, &payer.key());
-        lock.condition.terms_hash = Digest(key.unwrap().0);
-        let set = PartSet { secrets: Vec::new(), receipt: None };
-        let filing = EncryptedSecrets::encrypt(&payer, &ledger, &lock, &set, &[]).unwrap();
-        Action::FileSecrets(EncryptedRequest::encrypt(&payer, &ledger, &filing).unwrap())
-    });
-    (0..2).for_each(|_| fixture.apply(B, first.clone()));
-    fixture.assert_rejected(&payer, second, &ActionError::FilingQuotaReached(BASE_FILING_QUOTA));
 }
 
 #[test]

@@ -568,13 +568,13 @@ fn get_mesh_topic(message: &Message) -> Option<u32> {
         Message::Handshake(handshake) => derive(&encode(&(handshake.token, handshake.echo))),
         Message::Funder(message) => derive(&message.condition.id.0),
         Message::Beneficiary(message) => derive(&message.condition.id.0),
-        Message::Accept { hash, .. }
-        | Message::PartQuery { hash, .. }
-        | Message::Abort { hash, .. } => derive(&hash.0),
+        Message::Accept { attempt, .. }
+        | Message::PartQuery { attempt, .. }
+        | Message::Abort { attempt, .. }
+        | Message::Refusal { attempt: Some(attempt), .. } => derive(&attempt.0),
         Message::Secret { secret, .. } => derive(&secret.to_hash().0),
         Message::Receipt(receipt, _) => derive(&receipt.hash.0),
         Message::ReturnedVoucher(returned) => derive(&returned.receipt.hash.0),
-        Message::Refusal { hash: Some(hash), .. } => derive(&hash.0),
         Message::Secrets { payment_id, .. }
         | Message::ClosePayment { payment_id, .. }
         | Message::ReceiptQuery { payment_id }

@@ -287,12 +287,14 @@ impl ChannelCopy {
         self.record.last_list.iter().flatten().chain(self.get_pending_operations())
     }
 
-    /// The locks that this end added after the state of its evidence, by version (L7).
+    /// The locks that this end added or released after the state of its evidence, by version (L7).
     pub fn list_offered_locks(&self) -> OfferedLocks {
         let mut lists = self.record.last_list.iter().chain(&self.record.pending_list);
         std::array::from_fn(|_| {
             let list = lists.next().map_or(&[][..], Vec::as_slice);
-            self.state.sides[self.side].iter_adds(list).map(|(_, add)| add.clone()).collect()
+            let is_declared =
+                |it: &&Operation| it.is_add() || matches!(it, Operation::Release { .. });
+            list.iter().filter(is_declared).cloned().collect()
         })
     }
 

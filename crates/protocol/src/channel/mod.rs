@@ -38,11 +38,11 @@ use crate::amount::Amount;
 use crate::funding::FundingSet;
 use crate::keys::Identity;
 use crate::ledger::{Action, Claim, Consent, LedgerStatus, ListedChannel, LockOutcome};
-use crate::lock::{ChannelId, Lock, ReleaseCause};
+use crate::lock::{AttemptId, ChannelId, Lock, ReleaseCause};
 use crate::message::{Handshake, Message};
 use crate::route::{ReleaseReason, RoutedLock};
 use crate::state::{BootNonce, Operation, Party, Side, SideState};
-use crate::terms::{Condition, Proof, SecretHash};
+use crate::terms::{Condition, Proof};
 
 /// Whether this end wants the channel closed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
@@ -138,7 +138,7 @@ pub(crate) struct Channel {
     pub pending_since: Option<Instant>,
     pub queued_locks: Vec<QueuedLock>,
     /// The [`QueuedLock::lock_hints`] of each lock that this boot signed and may still transmit.
-    pub signed_hints: BTreeMap<SecretHash, LockHints>,
+    pub signed_hints: BTreeMap<AttemptId, LockHints>,
     /// By index and condition of the incoming lock. If both ends lose their copies, a forward of a
     /// lost lock refers to an index that another lock takes.
     pub resolutions: BTreeMap<(u64, Condition), Resolution>,

@@ -65,7 +65,7 @@ impl Channel {
             !queued.lacks_slot
         });
         let addable: Vec<_> = addable.collect();
-        self.signed_hints.extend(addable.iter().map(|it| (it.lock.condition.hash, it.lock_hints)));
+        self.signed_hints.extend(addable.iter().map(|it| (it.lock.to_salted_id(), it.lock_hints)));
         addable.into_iter().map(|queued| queued.lock).collect()
     }
 

@@ -18,7 +18,7 @@ use meshpay_base::{Address, Deadlines, Timestamp};
 use meshpay_history::StateCause;
 pub(super) use storage::prune_record;
 use storage::{load_record, report_corruption, store_channel};
-pub(super) use timing::{HintsByHash, MessageTimes, find_hints};
+pub(super) use timing::{HintsById, MessageTimes, find_hints};
 
 use super::virtual_channel::{FundingIndex, QueryCursor};
 use super::{Context, Defect, Effect, Services};

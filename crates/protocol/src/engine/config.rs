@@ -113,6 +113,12 @@ pub enum Defect {
     FailOnFirstDraw,
     /// A beneficiary signs no claim until it has heard from its last hop, although the claim expiry is near.
     NoConditionalClaim,
+    /// A payer keeps the secret of a set whose open parts it has given up.
+    KeepAbortedSecret,
+    /// A node does not declare its uncountersigned releases in a close.
+    NoDeclaredRelease,
+    /// A saved payer deletes its proof when the first part of a set settles.
+    DropSetProof,
 }
 
 impl EngineConfig {

@@ -3,7 +3,6 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use meshpay_base::Timestamp;
 
@@ -19,9 +18,6 @@ use crate::lock::Lock;
 use crate::route::RoutedLock;
 use crate::state::{Operation, Side};
 use crate::terms::Proof;
-
-/// How long before its last relay would close their channel a payee files the proof of a part (M5).
-const PART_FILING_LEAD: Duration = Duration::from_secs(24 * 60 * 60);
 
 /// The progress of this boot's syncs.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -144,7 +140,10 @@ fn iter_channel_groups(
     let stake = channel.copy.opening.sum_deposits();
     let filings =
         channel.lost_filings.iter().map(move |it| ActionGroup::new(stake, it.clone(), false));
-    filings.chain(prepare_close(channel)).chain(prepare_fence(services, channel)).chain(resolutions)
+    filings
+        .chain(prepare_close(services, channel))
+        .chain(prepare_fence(services, channel))
+        .chain(resolutions)
 }
 
 /// This boot's fence of `channel`, if an incoming lock is pending at the ledger (L10). Its stake puts it
@@ -166,8 +165,11 @@ pub(super) fn list_channel_actions(services: &Services, channel: &Channel) -> Ve
 
 /// The submission of `channel`. That of a frozen end may cause the payout, so it follows the proofs and claims in this
 /// end's lists: a declared lock may spend what they pay (L7).
-fn prepare_close(channel: &Channel) -> Option<ActionGroup> {
-    let submission = Box::new(channel.prepare_submission()?);
+fn prepare_close(services: &Services, channel: &Channel) -> Option<ActionGroup> {
+    let mut submission = Box::new(channel.prepare_submission()?);
+    if services.config.has_defect(Defect::NoDeclaredRelease) {
+        submission.offered.iter_mut().for_each(|list| list.retain(Operation::is_add));
+    }
     let states = [&channel.copy.record.evidence.state, &channel.copy.state];
     let incoming = states.map(|state| &state.sides[channel.peer_side()]);
     let filings = channel.copy.iter_unconfirmed_operations().filter_map(|operation| {
@@ -268,12 +270,9 @@ fn list_funding_ends(channel: &Channel) -> impl Iterator<Item = ActionGroup> {
 /// Whether the payee keeps its proof of the incoming `lock` off the ledger for now (L3). A filed
 /// proof is a receipt in the payer's hands, while a payee that loses its disk could still release
 /// the lock. The proof is due when the channel is frozen, or when one more sync may be the last in time.
-/// That of a part is due [`PART_FILING_LEAD`] earlier.
 fn is_filing_premature(services: &Services, channel: &Channel, lock: &Lock) -> bool {
     let due_time = services.clock.get_signed_time() + 2 * OFF_LEDGER_MARGIN;
-    let is_part = || lock.open_terms(&channel.identity).is_some_and(|(_, it)| it.part.is_some());
     lock.get_next_hop(&channel.identity).is_none()
         && !channel.is_frozen()
         && due_time < lock.get_claim_expiry()
-        && (due_time + PART_FILING_LEAD < lock.get_claim_expiry() || !is_part())
 }

@@ -4,7 +4,6 @@ mod order;
 mod proposals;
 mod proxy;
 mod reverted;
-mod secrets;
 mod unused;
 
 use std::collections::BTreeSet;
@@ -70,7 +69,6 @@ pub(super) struct LedgerClient {
     syncs: SyncProgress,
     order: order::SyncOrder,
     pub proxy: proxy::CloseProxy,
-    secrets: secrets::SecretFilings,
 }
 
 impl LedgerClient {
@@ -105,7 +103,7 @@ impl LedgerClient {
         }
         // A list of format 4 keeps a channel that only its peer has reported among the proposals.
         proposals.retain(|proposal| !ids.contains(&proposal.opening.to_channel_id()));
-        let (syncs, proxy, secrets) = Default::default();
+        let (syncs, proxy) = Default::default();
         Ok((
             Self {
                 key,
@@ -120,7 +118,6 @@ impl LedgerClient {
                 syncs,
                 order: order::SyncOrder::load(scope)?,
                 proxy,
-                secrets,
             },
             ids,
         ))
@@ -156,12 +153,8 @@ impl LedgerClient {
         &mut self,
         services: &mut Services,
         channels: &ChannelSet,
-        roles: &Roles,
         mut actions: Vec<Action>,
     ) -> Signed<SyncRequest> {
-        if let Some(ledger) = &self.key {
-            actions.extend(self.secrets.list_actions(services, channels, roles, ledger));
-        }
         actions.extend(self.proxy.iter_forwards());
         let sync_request = self.syncs.prepare_sync(services, channels, actions);
         self.order.sign_sync_request(services, channels, sync_request)
@@ -238,15 +231,12 @@ impl LedgerClient {
         scope.verify_store_by_ledger(view);
         let ledger_time = scope.services.clock.get_signed_time();
         unused::close_unused_channels(scope);
-        self.secrets.update_due_locks(scope, roles, view)?;
-        let due_ids = self.secrets.find_due_channels(scope.channels, view);
-        scope.channels.advance_closes(scope.services, ledger_time, &view.funding_filings, due_ids);
+        scope.channels.advance_closes(scope.services, ledger_time, &view.funding_filings);
         self.store_channel_list(scope);
         if !changed.is_empty() || is_first_view {
             roles.reconcile_channels(scope, &changed)?;
         }
         roles.beneficiary.handle_filings(scope, &mut roles.payee, view)?;
-        self.secrets.handle_view(scope, roles, view)?;
         self.proxy.handle_view(scope, view);
         prune_reservations(scope)?;
         self.syncs.finish_sync(scope.services, scope.channels, view);

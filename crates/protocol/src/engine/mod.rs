@@ -159,18 +159,18 @@ impl Engine {
             Message::Certificate(certificate) => {
                 ledger_client.handle_certificate(scope, roles, *certificate)?;
             }
-            Message::Accept { payment_id, hash, is_recovered, history, signature } => {
+            Message::Accept { payment_id, attempt, is_recovered, history, signature } => {
                 let key = (sender, payment_id);
                 roles.payer.handle_accept(
                     scope,
                     key,
-                    (hash, nonce),
+                    (attempt, nonce),
                     (is_recovered, history),
                     &signature,
                 )?;
             }
-            Message::PartQuery { payment_id, hash } => {
-                roles.payer.send_decision(scope, (sender, payment_id), hash)?;
+            Message::PartQuery { payment_id, attempt } => {
+                roles.payer.send_decision(scope, (sender, payment_id), attempt)?;
             }
             Message::Secret { payment_id, secret, last_hop } => {
                 roles.payee.handle_secret(scope, (sender, payment_id), secret, last_hop)?;
@@ -178,20 +178,26 @@ impl Engine {
             Message::Secrets { payment_id, set } => {
                 roles.payee.handle_secrets(scope, (sender, payment_id), *set)?;
             }
-            Message::Abort { payment_id, hash } => {
-                roles.payee.handle_abort(scope, (sender, payment_id), hash)?;
+            Message::Abort { payment_id, attempt } => {
+                roles.payee.handle_abort(scope, (sender, payment_id), attempt)?;
             }
             Message::ClosePayment { payment_id, payer_locator } => {
                 roles.payee.handle_close_payment(scope, (sender, payment_id), payer_locator)?;
             }
-            Message::Receipt(receipt, attachment) => {
+            Message::Receipt(receipt, secret) => {
                 let receipt = receipt.expand(scope.services.identity.key(), sender);
-                let secret = roles.payer.handle_attachment(scope, &receipt, attachment)?;
+                let secret = secret.filter(|secret| secret.to_hash() == receipt.terms.hash);
                 roles.payer.handle_series_receipt(scope, &receipt, secret)?;
                 roles.payer.handle_receipt_with_secret(scope, receipt, secret);
             }
-            Message::Refusal { payment_id, hash, history, signature } => {
-                roles.payer.handle_refusal(scope, (sender, payment_id), hash, history, &signature);
+            Message::Refusal { payment_id, attempt, history, signature } => {
+                roles.payer.handle_refusal(
+                    scope,
+                    (sender, payment_id),
+                    attempt,
+                    history,
+                    &signature,
+                );
             }
             Message::Funder(message) => {
                 roles.beneficiary.handle_message(

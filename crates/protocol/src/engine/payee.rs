@@ -25,12 +25,12 @@ use super::{Scope, Services, Topic};
 use crate::amount::Amount;
 use crate::channel::Resolution;
 use crate::keys::NodeKey;
-use crate::lock::{ChannelId, Lock, LockDetails, LockReference, ReleaseCause};
+use crate::lock::{AttemptId, ChannelId, Lock, LockDetails, LockReference, ReleaseCause};
 use crate::message::{Message, hash_accept};
 use crate::records::HistoryState;
 use crate::route::RoutedLock;
 use crate::store::StoreError;
-use crate::terms::{InvoiceId, PaymentId, Proof, SecretHash, Terms};
+use crate::terms::{InvoiceId, PartLabel, PaymentId, Proof, Receipt, Terms};
 
 /// The payer's key and the payment id.
 pub(super) type PaymentKey = (NodeKey, PaymentId);
@@ -56,13 +56,14 @@ struct IncomingPayment {
     payer_locator: Vec<u8>,
     locks: BTreeSet<LockReference>,
     /// The attempts, and with `None` the whole payment, whose outcome the payer asked for.
-    outcome_requests: BTreeSet<Option<SecretHash>>,
+    outcome_requests: BTreeSet<Option<AttemptId>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct IncomingLock {
     lock: Arc<Lock>,
     terms: Terms,
+    attempt: AttemptId,
     /// Its amount, if it is a part of a split payment.
     part: Option<Amount>,
     phase: Phase,
@@ -81,6 +82,20 @@ enum Phase {
     },
     Settling(Proof),
     Releasing(ReleaseCause),
+}
+
+impl IncomingLock {
+    /// Signs the receipt for the settlement of this lock, which arrived on `channel`.
+    fn sign_receipt(&self, scope: &Scope<'_>, channel: ChannelId) -> Receipt {
+        let (salt, last_hop) = (self.lock.route.get_salt(), scope.channels[channel].peer_address);
+        let part = self.part.map(|amount| PartLabel { salt, amount, last_hop });
+        Receipt::sign_condition(
+            &scope.services.identity,
+            self.terms.clone(),
+            &self.lock.condition,
+            part,
+        )
+    }
 }
 
 impl Phase {
@@ -110,10 +125,10 @@ impl Payee {
     }
 
     /// The accepted locks of `attempt`, or of the whole payment.
-    fn list_accepted(&self, key: PaymentKey, attempt: Option<SecretHash>) -> Vec<LockReference> {
+    fn list_accepted(&self, key: PaymentKey, attempt: Option<AttemptId>) -> Vec<LockReference> {
         let locks = self.iter_locks(key).filter(|(_, tracked)| {
             matches!(tracked.phase, Phase::Accepted { .. })
-                && attempt.is_none_or(|hash| hash == tracked.terms.hash)
+                && attempt.is_none_or(|attempt| attempt == tracked.attempt)
         });
         locks.map(|(reference, _)| reference).collect()
     }
@@ -198,7 +213,7 @@ impl Payee {
                 let cause = lock.as_reports().read_own_report(&scope.services.identity, reason);
                 Phase::Releasing(cause.unwrap_or(ReleaseCause::PayerTimeout))
             }
-            // It may be of the set that a lost disk took, and only the payer can tell (M3).
+            // It may be of the set that a lost disk took, and only its proof or the payer can tell (M3).
             None if matches!(record, Some(IncomingRecord::Parts(_))) && deadline.is_none() => {
                 Phase::Accepted { timeout: None }
             }
@@ -217,11 +232,12 @@ impl Payee {
         let payment = self.payments.entry(key).or_default();
         payment.payer_locator = details.payer_locator;
         payment.locks.insert(reference);
-        let hash = terms.hash;
+        let attempt = if details.part.is_some() { lock.to_salted_id() } else { terms.hash.into() };
         let is_refund_only = scope.channels[reference.channel].is_refund_only();
         let tracked = IncomingLock {
             lock: lock.clone(),
             terms,
+            attempt,
             part: details.part,
             phase: phase.clone(),
             is_refund_only,
@@ -232,11 +248,11 @@ impl Payee {
         self.locks.insert(reference, tracked);
         self.set_phase(scope, reference, phase);
         if self.send_accept(scope.services, reference) {
-            scope.services.trace_accept(key, &hash);
+            scope.services.trace_accept(key, lock.to_salted_id());
         }
         if is_paid && deadline.is_some() {
             // A payer that lost its disk may be paying again.
-            self.request_outcome(scope, key, Some(hash))?;
+            self.request_outcome(scope, key, Some(attempt))?;
         }
         Ok(())
     }
@@ -306,6 +322,7 @@ impl Payee {
     pub fn send_accept(&self, services: &mut Services, reference: LockReference) -> bool {
         let Some(IncomingLock {
             terms,
+            attempt,
             phase: Phase::Accepted { timeout },
             is_refund_only,
             is_unfenced_part,
@@ -314,15 +331,15 @@ impl Payee {
         else {
             return false;
         };
-        let Terms { payer, payment_id, hash, .. } = *terms;
+        let (payer, payment_id, attempt) = (terms.payer, terms.payment_id, *attempt);
         let accept = if *is_unfenced_part {
-            Message::PartQuery { payment_id, hash }
+            Message::PartQuery { payment_id, attempt }
         } else {
             // This boot cannot know whether the invoice is paid, so it asks for no commit (S4).
             let is_recovered = timeout.is_none() && terms.invoice_id.is_some() || *is_refund_only;
             let signature = services.identity.sign(&hash_accept(&terms.to_digest(), is_recovered));
             let history = get_history_state(services, payer);
-            Message::Accept { payment_id, hash, is_recovered, history, signature }
+            Message::Accept { payment_id, attempt, is_recovered, history, signature }
         };
         let locator = self.payments[&(payer, payment_id)].payer_locator.clone();
         services.send_to(payer, &locator, accept, Some(Topic::Accept(reference)));

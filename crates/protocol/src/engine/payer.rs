@@ -32,7 +32,7 @@ use super::{Defect, Effect, RequestError, Scope, Services, Topic};
 use crate::blinding::Blinding;
 use crate::keys::{Identity, NodeKey, SharedSecret};
 use crate::limits::MAX_ACTIVE_PAYMENT_COUNT;
-use crate::lock::ChannelId;
+use crate::lock::{AttemptId, ChannelId, LockSalt};
 use crate::message::{Message, PartSet};
 use crate::records::{
     Activity, FailureReason, HistoryState, IdUse, Order, Path, Payment, PaymentStatus,
@@ -49,17 +49,17 @@ const LAST_CHANNEL_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) struct Payer {
     active: BTreeMap<PaymentId, ActivePayment>,
     /// The attempts that may still be committed. They are never stored (P2).
-    attempts: BTreeMap<SecretHash, Attempt>,
+    attempts: BTreeMap<AttemptId, Attempt>,
     /// Of the pending payments, and of those whose refusal waits for a verified history.
     deadlines: Deadlines<PaymentId>,
     /// When the open parts of each pending payment are aborted, while they fall short of its amount.
     incomplete_sets: Deadlines<PaymentId>,
     /// The committed payments, with their attempts or parts that the payee refused.
-    refused: BTreeMap<PaymentId, BTreeSet<SecretHash>>,
+    refused: BTreeMap<PaymentId, BTreeSet<AttemptId>>,
     /// The payments that fail once [`HistoryVerifier`](super::Completeness) confirms it.
     failing: BTreeSet<PaymentId>,
     interrupted: InterruptedPayments,
-    /// By the hash of their lock.
+    /// By the hash of their locks.
     unsettled_proofs: BTreeMap<SecretHash, UnsettledProof>,
     /// Where this node is, for payees that answer it.
     locator: Vec<u8>,
@@ -69,7 +69,7 @@ pub(super) struct Payer {
 struct ActivePayment {
     payment: Payment,
     deadline: Instant,
-    attempts: BTreeSet<SecretHash>,
+    attempts: BTreeSet<AttemptId>,
     provenance: Provenance,
     /// The history of a payee that has refused the whole payment, and until when that is verified.
     refusal: Option<(HistoryState, Instant)>,
@@ -79,7 +79,7 @@ struct ActivePayment {
     /// The committed set, if the payment is split.
     parts: Vec<CommittedLock>,
     /// The channel of each committed lock. Release 0.3 and earlier stored none.
-    channels: BTreeMap<SecretHash, ChannelId>,
+    channels: BTreeMap<AttemptId, ChannelId>,
     /// Whether a part of the set can no longer be paid, so that the others are aborted (M3).
     is_aborting: bool,
     /// Why it fails if it is still pending at its deadline.
@@ -99,6 +99,7 @@ impl ActivePayment {
 struct Attempt {
     terms: Terms,
     secret: Secret,
+    salt: LockSalt,
     path: Path,
     /// Those of its onion, which open the report of a release.
     hop_secrets: Vec<SharedSecret>,
@@ -106,6 +107,17 @@ struct Attempt {
     part: Option<crate::Amount>,
     /// The payee's boot that accepted it, if it is a part that waits for the accepts of the others.
     accepting_boot: Option<crate::state::BootNonce>,
+}
+
+impl Attempt {
+    fn to_salted_id(&self) -> AttemptId {
+        AttemptId::new(self.terms.hash, self.salt)
+    }
+
+    /// The name of the attempt between payer and payee.
+    fn to_id(&self) -> AttemptId {
+        if self.part.is_some() { self.to_salted_id() } else { self.terms.hash.into() }
+    }
 }
 
 impl Order {
@@ -123,8 +135,10 @@ impl Order {
         part: Option<crate::Amount>,
     ) -> Terms {
         let Order { id: payment_id, payee, invoice_id, amount, .. } = *self;
-        let (payer, blinding) =
-            (payer.key(), Some(TermsBlinding::for_lock(Blinding::derive(payer, &hash), part)));
+        let blinding = Blinding::derive(payer, &hash);
+        let blinding =
+            Some(part.map_or(TermsBlinding::Attempt(blinding), |_| TermsBlinding::Part(blinding)));
+        let payer = payer.key();
         Terms { payer, payee, payment_id, invoice_id, hash, amount, deadline, blinding }
     }
 
@@ -327,8 +341,8 @@ impl Payer {
         active.payment.status = status;
         let (payment, deadline) = (active.payment.clone(), active.deadline);
         let (since, has_channels) = (active.provenance.since, !active.channels.is_empty());
-        for hash in std::mem::take(&mut active.attempts) {
-            self.cancel_attempt(scope, hash);
+        for attempt in std::mem::take(&mut active.attempts) {
+            self.cancel_attempt(scope, attempt);
         }
         if is_commit {
             self.store_committed_channels(scope, id);
@@ -371,8 +385,8 @@ impl Payer {
                     vec![Message::Secret { payment_id, secret: *secret, last_hop: *last_hop }]
                 }
                 (_, parts) if active.is_aborting => {
-                    let hashes = parts.iter().map(|part| part.secret.to_hash());
-                    hashes.map(|hash| Message::Abort { payment_id, hash }).collect()
+                    let attempts = parts.iter().map(|part| part.to_id());
+                    attempts.map(|attempt| Message::Abort { payment_id, attempt }).collect()
                 }
                 (_, parts) => {
                     vec![Message::Secrets { payment_id, set: Box::new(PartSet::new(parts, None)) }]
@@ -428,6 +442,15 @@ impl Payer {
             self.deadlines.set(id, Some(active.deadline));
         }
         self.expire_payments(scope);
+    }
+
+    fn is_committed_attempt(&self, id: PaymentId, attempt: AttemptId) -> bool {
+        self.active.get(&id).is_some_and(|active| match &active.payment.status {
+            PaymentStatus::Committed { secret, .. } if active.parts.is_empty() => {
+                attempt == secret.to_hash().into()
+            }
+            _ => active.parts.iter().any(|part| part.to_id() == attempt),
+        })
     }
 
     fn is_committed_hash(&self, id: PaymentId, hash: SecretHash) -> bool {

@@ -21,7 +21,7 @@ use super::Scope;
 use super::channel_set::ChannelSet;
 use crate::amount::Amount;
 use crate::channel::{LockHints, Resolution};
-use crate::lock::{ChannelId, Hop, Lock, LockReference, ReleaseCause};
+use crate::lock::{ChannelId, Hop, Lock, LockReference, LockSalt, ReleaseCause};
 use crate::message::LockFingerprint;
 use crate::route::RoutedLock;
 use crate::terms::Condition;
@@ -30,8 +30,8 @@ use crate::terms::Condition;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Relay {
     /// The unresolved incoming locks that this boot has forwarded. A route that returns to this node
-    /// would freeze one amount on several of its channels.
-    forwarded: BTreeMap<Condition, LockReference>,
+    /// would freeze one amount on several of its channels. Two parts of a set differ in their salt.
+    forwarded: BTreeMap<(Condition, LockSalt), LockReference>,
     /// The rank with which each of those arrived, by its channel and index.
     incoming_ranks: BTreeMap<(ChannelId, u64), u8>,
 }
@@ -49,13 +49,14 @@ impl Relay {
             let forward = incoming.to_forward(&scope.services.identity, Some(reference));
             let (hop, outgoing) = forward.ok_or(ReleaseCause::InvalidTerms)?;
             check_forward(scope, reference.channel, hop, outgoing.amount)?;
-            if self.forwarded.contains_key(&incoming.condition) {
+            let key = (incoming.condition, incoming.route.get_salt());
+            if self.forwarded.contains_key(&key) {
                 return Err(ReleaseCause::InvalidTerms);
             }
             let rank = self.raise_rank(reference.channel, lock_hints.rank);
             scope.offer_lock(hop.node, Arc::new(outgoing), LockHints { rank, ..lock_hints })?;
             self.incoming_ranks.insert((reference.channel, reference.index), lock_hints.rank);
-            self.forwarded.insert(incoming.condition, reference);
+            self.forwarded.insert(key, reference);
             Ok(())
         });
         if let Err(cause) = result {
@@ -72,8 +73,9 @@ impl Relay {
 
     /// Notes that the incoming `lock` at `reference` is resolved.
     pub fn forget_lock(&mut self, reference: LockReference, lock: &Lock) {
-        if self.forwarded.get(&lock.condition) == Some(&reference) {
-            self.forwarded.remove(&lock.condition);
+        let key = (lock.condition, lock.route.get_salt());
+        if self.forwarded.get(&key) == Some(&reference) {
+            self.forwarded.remove(&key);
             self.incoming_ranks.remove(&(reference.channel, reference.index));
         }
     }
@@ -119,7 +121,7 @@ impl Relay {
             Some(Some(proof)) => {
                 scope.channels.resolve_lock(reference, lock, Resolution::Settle(proof))
             }
-            None if prove_absence(scope, reference.channel, peer, (&lock.condition).into()) => {
+            None if prove_absence(scope, reference.channel, peer, LockFingerprint::new(lock)) => {
                 scope.channels.release_lock(reference, lock, ReleaseCause::Restarted)
             }
             _ => {}

@@ -427,7 +427,7 @@ impl Engine {
         actions.extend(self.roles.beneficiary.list_ledger_queries(&self.services, &self.channels));
         let time = self.services.clock.get_signed_time();
         actions.extend(self.channels.list_commit_queries(time));
-        self.ledger_client.prepare_sync(&mut self.services, &self.channels, &self.roles, actions)
+        self.ledger_client.prepare_sync(&mut self.services, &self.channels, actions)
     }
 
     /// Reports that a sync did not reach the ledger, so that closes go on through the peers (L9).

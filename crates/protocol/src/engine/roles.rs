@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use super::channel_set::{ChannelChange, HintsByHash, find_hints};
+use super::channel_set::{ChannelChange, HintsById, find_hints};
 use super::payee::Payee;
 use super::payer::Payer;
 use super::recovery::history_verifier::Source;
@@ -32,7 +32,7 @@ impl Roles {
         &mut self,
         scope: &mut Scope<'_>,
         change: ChannelChange,
-        hints_by_hash: &HintsByHash,
+        hints_by_id: &HintsById,
     ) -> Result<(), StoreError> {
         let ChannelChange { id, events, funding_events, is_adopted, is_recovery, has_new_fence } =
             change;
@@ -45,7 +45,7 @@ impl Roles {
             }
         }
         for event in events {
-            self.handle_lock_event(scope, id, event, is_recovery, hints_by_hash)?;
+            self.handle_lock_event(scope, id, event, is_recovery, hints_by_id)?;
         }
         let identity = scope.services.identity.clone();
         let is_own_end = |event: &&FundingEvent| event.ends_own_lock(&identity);
@@ -93,7 +93,7 @@ impl Roles {
         channel: ChannelId,
         event: LockEvent,
         is_recovery: bool,
-        hints_by_hash: &HintsByHash,
+        hints_by_id: &HintsById,
     ) -> Result<(), StoreError> {
         scope.services.trace_lock_event(&scope.channels[channel], &event);
         let LockEvent { is_outgoing, index, lock, step } = event;
@@ -120,7 +120,7 @@ impl Roles {
                 scope.channels.release_lock(reference, &lock, ReleaseCause::UnknownPeer);
             }
             (false, LockStep::Added) if !is_recovery => {
-                let lock_hints = find_hints(hints_by_hash, &scope.services.clock, scope.now, &lock);
+                let lock_hints = find_hints(hints_by_id, &scope.services.clock, scope.now, &lock);
                 match lock.get_next_hop(&scope.services.identity) {
                     Some(_) => self.relay.forward_lock(scope, reference, &lock, lock_hints),
                     None => {

@@ -11,15 +11,17 @@ use crate::channel::{Channel, FundingEvent, FundingStep, LockEvent, LockStep};
 use crate::codec::hash;
 use crate::funding::FundingCondition;
 use crate::funding::FundingEntry;
-use crate::lock::{Lock, ReleaseCause};
+use crate::lock::{AttemptId, Lock, ReleaseCause};
 use crate::message::VoucherOffer;
 use crate::records::Path;
 use crate::route::{Route, RoutedLock};
 use crate::state::Side;
-use crate::terms::{PaymentId, SecretHash};
+use crate::terms::PaymentId;
 
-fn to_fingerprint(hash: &SecretHash) -> Fingerprint {
-    Fingerprint(std::array::from_fn(|index| hash.0[index]))
+/// The history names a lock by its salted id, and a voucher by its hash.
+fn to_fingerprint(id: impl Into<AttemptId>) -> Fingerprint {
+    let id = id.into();
+    Fingerprint(std::array::from_fn(|index| id.0[index]))
 }
 
 /// The open locks of the committed state, each with whether it is outgoing and its index.
@@ -52,7 +54,7 @@ fn describe_lock(
         peer: channel.peer_address,
         outgoing,
         index,
-        hash: to_fingerprint(&lock.condition.hash),
+        hash: to_fingerprint(lock.to_salted_id()),
         amount: lock.amount.0,
         deadline: lock.deadline,
         reference: describe_reference(channel, outgoing, &lock.route),
@@ -100,7 +102,7 @@ impl Services {
             let open_locks = iter_open_locks(channel).map(|(outgoing, index, lock)| OpenLock {
                 outgoing,
                 index,
-                hash: to_fingerprint(&lock.condition.hash),
+                hash: to_fingerprint(lock.to_salted_id()),
                 amount: lock.amount.0,
             });
             let pending_list = copy.record.pending_list.as_ref();
@@ -196,14 +198,14 @@ impl Services {
     pub fn trace_attempt(
         &mut self,
         id: PaymentId,
-        hash: &SecretHash,
+        attempt: impl Into<AttemptId>,
         path: &Path,
         part: Option<crate::Amount>,
     ) {
         self.trace(|| NodeEvent::Attempt {
             part: part.map(|amount| amount.0),
             payment: PaymentName(id.0),
-            hash: to_fingerprint(hash),
+            hash: to_fingerprint(attempt),
             route: path.nodes.clone(),
             fee: path.fee.0,
         });
@@ -212,13 +214,13 @@ impl Services {
     pub fn trace_failed_attempt(
         &mut self,
         id: PaymentId,
-        hash: &SecretHash,
+        attempt: impl Into<AttemptId>,
         hop_index: usize,
         cause: ReleaseCause,
     ) {
         self.trace(|| NodeEvent::AttemptFailed {
             payment: PaymentName(id.0),
-            hash: to_fingerprint(hash),
+            hash: to_fingerprint(attempt),
             hop_index: u8::try_from(hop_index).unwrap_or(u8::MAX),
             cause: cause.as_str().to_owned(),
         });
@@ -242,27 +244,27 @@ impl Services {
     ) {
         self.trace(|| NodeEvent::Voucher {
             payment: PaymentName(offer.payment_id.0),
-            hash: to_fingerprint(&offer.hash),
+            hash: to_fingerprint(offer.hash),
             reservation: Fingerprint(condition.to_digest().truncate()),
             total: total.0,
             part: (amount != offer.amount).then_some(amount.0),
         });
     }
 
-    pub fn trace_commit(&mut self, id: PaymentId, hash: &SecretHash) {
+    pub fn trace_commit(&mut self, id: PaymentId, attempt: impl Into<AttemptId>) {
         self.trace(|| NodeEvent::Committed {
             payment: PaymentName(id.0),
-            hash: to_fingerprint(hash),
+            hash: to_fingerprint(attempt),
         });
     }
 
-    pub fn trace_accept(&mut self, (payer, id): PaymentKey, hash: &SecretHash) {
-        let (payment, hash) = (PaymentName(id.0), to_fingerprint(hash));
+    pub fn trace_accept(&mut self, (payer, id): PaymentKey, attempt: impl Into<AttemptId>) {
+        let (payment, hash) = (PaymentName(id.0), to_fingerprint(attempt));
         self.trace(|| NodeEvent::Accepted { payer: payer.to_address(), payment, hash });
     }
 
-    pub fn trace_secret(&mut self, (payer, id): PaymentKey, hash: &SecretHash) {
-        let (payment, hash) = (PaymentName(id.0), to_fingerprint(hash));
+    pub fn trace_secret(&mut self, (payer, id): PaymentKey, attempt: impl Into<AttemptId>) {
+        let (payment, hash) = (PaymentName(id.0), to_fingerprint(attempt));
         self.trace(|| NodeEvent::SecretReceived { payer: payer.to_address(), payment, hash });
     }
 }

@@ -136,7 +136,7 @@ impl FundingLock {
         let lock = Self {
             condition: condition.public,
             amount: add_route_fees(condition.capacity, route)?,
-            route: Route::seal(funder, onion, None),
+            route: Route::seal(funder, onion, crate::LockSalt::NONE, None),
             payload: encode(&Payload { locator, note }),
         };
         lock.is_well_formed().then_some((lock, hop_secrets))

@@ -1,13 +1,13 @@
 //! The payer's terms in a lock's payload, which only payer and payee can read (P4).
 //!
-//! It is encrypted under the attempt's blinding. Its MAC is under the pair key of payer and payee and
-//! covers the condition, so it proves to the payee who set the terms.
+//! It is encrypted under the attempt's blinding and salt. Its MAC is under the pair key of payer and payee
+//! and covers the condition and the salt, so it proves to the payee who set the terms.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Hop, Lock, LockDetails};
+use super::{Hop, Lock, LockDetails, LockSalt};
 use crate::amount::Amount;
 use crate::blinding::{Blinding, End};
 use crate::codec::{decode, decode_padded, encode_padded, hash};
@@ -60,20 +60,24 @@ impl Lock {
             TermsBlinding::Voucher(_) => return None,
         };
         let condition = terms.to_condition()?;
-        let LockDetails { payer_locator, hold_duration, part } = details.clone();
+        let LockDetails { payer_locator, hold_duration, part, salt } = details.clone();
         let hold_s = hold_duration.as_secs() + 1;
         let offer =
             Offer { payment_id, invoice_id, payer_locator, hold_s, amount, part: offered_part };
         let mut payload = encode_padded(&offer, OFFER_BYTES);
-        mask_offer(blinding, &mut payload);
+        mask_offer(blinding, salt, &mut payload);
         payload.extend(
-            derive_mac_key(payer, &terms.payee, &condition)?
+            derive_mac_key(payer, &terms.payee, &condition, salt)?
                 .compute_mac::<MAC_BYTES>("offer", &payload),
         );
         let amount = add_route_fees(part.unwrap_or(amount), route)?;
-        let (onion, hop_secrets) =
-            Onion::build(payer, (blinding, condition.get_onion_key()), route, &condition)?;
-        let route = Route::seal(payer, onion, None);
+        let (onion, hop_secrets) = Onion::build(
+            payer,
+            (blinding, condition.get_onion_key()),
+            route,
+            &salt.append_to(&condition),
+        )?;
+        let route = Route::seal(payer, onion, salt, None);
         Some((Self { condition, amount, deadline, route, payload }, hop_secrets))
     }
 
@@ -87,7 +91,7 @@ impl Lock {
         }
         let (payer, blinding) = self.route.open_sender(payee, &self.condition)?;
         let (sealed, mac) = self.payload.split_last_chunk::<MAC_BYTES>()?;
-        derive_mac_key(payee, &payer, &self.condition)?
+        derive_mac_key(payee, &payer, &self.condition, self.route.get_salt())?
             .verify_mac("offer", sealed, mac)
             .then_some(())?;
         let (terms, details) = self.decrypt_offer(blinding, [payer, payee.key()])?;
@@ -125,7 +129,7 @@ impl Lock {
         keys: [NodeKey; 2],
     ) -> Option<(Terms, LockDetails)> {
         let mut bytes = self.payload.split_last_chunk::<MAC_BYTES>()?.0.to_vec();
-        mask_offer(blinding, &mut bytes);
+        mask_offer(blinding, self.route.get_salt(), &mut bytes);
         let offer: Offer = decode_padded(&bytes)?;
         let blinding = match offer.part {
             OfferedPart::Whole => TermsBlinding::Attempt(blinding),
@@ -170,17 +174,23 @@ impl Lock {
             OfferedPart::Whole => None,
             OfferedPart::Part(amount) | OfferedPart::SizedPart(amount) => Some(amount),
         };
-        (terms, LockDetails { payer_locator, hold_duration, part })
+        (terms, LockDetails { payer_locator, hold_duration, part, salt: self.route.get_salt() })
     }
 }
 
-/// Encrypts or decrypts an offer. Each blinding is that of one attempt, and so of one offer.
-fn mask_offer(blinding: Blinding, bytes: &mut [u8]) {
-    SharedSecret(hash("offer-key", &blinding).0).apply_stream("offer", bytes);
+/// Encrypts or decrypts an offer. Each pair of `blinding` and `salt` belongs to one offer.
+fn mask_offer(blinding: Blinding, salt: LockSalt, bytes: &mut [u8]) {
+    SharedSecret(hash("offer-key", &salt.append_to(&blinding)).0).apply_stream("offer", bytes);
 }
 
-fn derive_mac_key(own: &Identity, other: &NodeKey, condition: &Condition) -> Option<SharedSecret> {
-    own.derive_pair_secret(other, &hash("offer-mac", condition)).map(|secret| SharedSecret(*secret))
+fn derive_mac_key(
+    own: &Identity,
+    other: &NodeKey,
+    condition: &Condition,
+    salt: LockSalt,
+) -> Option<SharedSecret> {
+    let context = hash("offer-mac", &salt.append_to(condition));
+    own.derive_pair_secret(other, &context).map(|secret| SharedSecret(*secret))
 }
 
 #[cfg(test)]
@@ -277,6 +287,29 @@ mod tests {
     }
 
     #[test]
+    fn parts_with_one_condition_share_no_key_stream_and_no_payload() {
+        let (payer, payee, terms) = (create_node(0), create_node(3), create_terms());
+        let blinding = Some(TermsBlinding::Part(Blinding::derive(&payer, &terms.hash)));
+        let (terms, route) =
+            (Terms { blinding, ..terms }, [RouteHop { key: payee.key(), fee: Amount::ZERO }]);
+        let [first, second] = [1, 2].map(|byte| {
+            let details = LockDetails {
+                part: Some(Amount(5)),
+                salt: LockSalt([byte; 4]),
+                ..LockDetails::default()
+            };
+            let (lock, hop_secrets) = Lock::new(&payer, &terms, &route, &details).unwrap();
+            let lock: Lock = decode(&crate::codec::encode(&lock)).unwrap();
+            assert_eq!(lock.open_terms(&payee), Some((terms.clone(), details)));
+            (lock, hop_secrets)
+        });
+        assert_eq!(first.0.condition, second.0.condition);
+        assert_ne!(first.1, second.1);
+        assert_ne!(first.0.payload[..16], second.0.payload[..16]);
+        assert_eq!(Lock { payload: second.0.payload, ..first.0 }.open_terms(&payee), None);
+    }
+
+    #[test]
     fn only_the_payer_reads_where_and_why_a_lock_was_released() {
         let ((locks, hop_secrets), cause) = (build_locks(), ReleaseCause::NoLiquidity);
         for author in 1..=3 {
@@ -298,7 +331,10 @@ mod tests {
     fn receipt_settles_every_hop_and_proves_no_other_terms() {
         let receipt = Receipt::sign(&create_node(3), create_terms());
         let condition = build_locks().0[2].condition;
-        assert_eq!(Receipt::sign_condition(&create_node(3), create_terms(), &condition), receipt);
+        assert_eq!(
+            Receipt::sign_condition(&create_node(3), create_terms(), &condition, None),
+            receipt
+        );
         let proof = Proof { secret: SECRET, receipt: receipt.signature };
         assert!(
             receipt.verify() && build_locks().0.iter().all(|it| it.condition.is_met_by(&proof))

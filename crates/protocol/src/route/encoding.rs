@@ -4,19 +4,24 @@
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::{ReleaseReason, Route};
+use super::{ReleaseReason, Route, SealedRoute};
 use crate::amount::FeePolicy;
 use crate::codec::{decode, encode};
-use crate::lock::ReleaseCause;
+use crate::lock::{LockSalt, ReleaseCause};
 
 /// The first byte of a sealed variant. A clear one starts with a lower hop count or cause.
 const SEALED_TAG: u8 = 0x7f;
+/// The first byte of a sealed route with a salt.
+const SALTED_TAG: u8 = 0x7e;
 
 impl Serialize for Route {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         match self {
             Self::Clear { hops, reference } => (hops, reference).serialize(serializer),
-            Self::Sealed(sealed) => (SEALED_TAG, sealed).serialize(serializer),
+            Self::Sealed(sealed) if sealed.salt == LockSalt::NONE => {
+                (SEALED_TAG, sealed).serialize(serializer)
+            }
+            Self::Sealed(sealed) => (SALTED_TAG, sealed.salt, sealed).serialize(serializer),
         }
     }
 }
@@ -37,8 +42,9 @@ trait Tagged: Sized {
 
 impl Tagged for Route {
     fn read_fields<'de, A: SeqAccess<'de>>(tag: u8, fields: &mut A) -> Result<Self, A::Error> {
-        if tag == SEALED_TAG {
-            return read_field(fields).map(Self::Sealed);
+        if tag >= SALTED_TAG {
+            let salt = if tag == SALTED_TAG { read_field(fields)? } else { LockSalt::NONE };
+            return Ok(Self::Sealed(SealedRoute { salt, ..read_field(fields)? }));
         }
         let hops = (0..tag).map(|_| read_field(fields)).collect::<Result<_, _>>()?;
         Ok(Self::Clear { hops, reference: read_field(fields)? })

@@ -96,16 +96,14 @@ define_keys! {
     UnknownClosureCount = 38,
     /// The latest possible time of some history entries, by the big-endian sequence of the first.
     HistoryPeriod(sequence: [u8; 8]) = 39,
-    /// The first-hop channel of each lock of a committed payment, by its hash (P9).
+    /// The first-hop channel of each lock of a committed payment, by its attempt id (P9).
     CommittedChannels(payment_id: PaymentId) = 40,
     /// The decisions on a channel's incoming locks that the ledger has lost.
     RevertedClaims(channel_id: ChannelId) = 42,
-    /// The receipt of a part whose first hop has settled, at its payer (M4).
-    PartReceipt(hash: SecretHash) = 43,
-    /// The payee's unanswered query for the receipts of a split payment (M4).
+    /// The receipt of a part whose first hop has settled, at its payer (M5).
+    PartReceipt(attempt: crate::AttemptId) = 43,
+    /// The payee's unanswered query for the receipts of a split payment (M5).
     ReceiptQuery(peer: NodeKey, payment_id: PaymentId) = 44,
-    /// The receipt signatures of a received payment's other parts, by the hash of its receipt (L3).
-    PartSignatures(hash: SecretHash) = 48,
     /// A receipt that the funder repeats until its beneficiary has stored it (V15).
     UnacknowledgedReceipt(payment_id: PaymentId) = 49,
     /// The running time in the ledger's last view.

@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 
 use crate::codec::embedded;
 use crate::funding::{FundingClose, FundingCondition, FundingEntry, FundingSet, OpenedCondition};
-use crate::ledger::{EncryptedSecrets, Signed};
+use crate::ledger::Signed;
 use crate::message::{VoucherCommit, VoucherOffer};
 use crate::state::{Opening, Operation, SignedState};
 use crate::text::Contact;
@@ -38,4 +38,4 @@ embed_types!(Condition, Proof, Receipt, TermsBlinding);
 embed_types!(Opening, Operation, SignedState);
 embed_types!(FundingClose, FundingCondition, FundingEntry, FundingSet, OpenedCondition);
 embed_types!(VoucherCommit, VoucherOffer);
-embed_types!(Contact, Credential, EncryptedSecrets, Signed<T>);
+embed_types!(Contact, Credential, Signed<T>);

@@ -245,7 +245,7 @@ impl Case<'_> {
         let settled = run.find_settled_attempt(payment).or_else(|| {
             let mut attempts = self
                 .iter_attempts()
-                .filter(|it| it.commit_time.is_some() || Some(it.hash) == payment.receipt_hash);
+                .filter(|it| it.commit_time.is_some() || payment.has_receipt_of(it));
             attempts.find(|it| run.iter_locks(it.hash).any(|lock| run.may_be_paid(lock)))
         });
         if settled.is_some_and(|attempt| attempt.part.is_some()) {

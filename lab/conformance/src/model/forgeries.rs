@@ -54,7 +54,7 @@ impl Forged {
                 (terms.payment_id, world.get_identity(path[path.len() - 2]).address());
             let messages = [
                 Message::Secret { payment_id, secret: proof.secret, last_hop },
-                Message::Abort { payment_id, hash: terms.hash },
+                Message::Abort { payment_id, attempt: terms.hash.into() },
                 Message::ClosePayment { payment_id, payer_locator: Vec::new() },
             ];
             steps.extend(messages.map(|message| Step::ForgeMessage(ends, Box::new(message))));
@@ -68,16 +68,16 @@ fn list_forged_sets(world: &World) -> Vec<Step> {
     let mut steps = Vec::new();
     for packet in world.get_packets() {
         let &Message::Secrets { payment_id, ref set } = packet.get_message() else { continue };
-        for &(secret, last_hop) in &set.secrets {
+        for &part in &set.parts {
             let build_set = |count| {
-                let set = PartSet { secrets: vec![(secret, last_hop); count], receipt: None };
+                let set = PartSet { parts: vec![part; count], receipt: None };
                 Message::Secrets { payment_id, set: Box::new(set) }
             };
             let messages = [
                 build_set(1),
                 build_set(2),
-                Message::Secret { payment_id, secret, last_hop },
-                Message::Abort { payment_id, hash: secret.to_hash() },
+                Message::Secret { payment_id, secret: part.secret, last_hop: part.last_hop },
+                Message::Abort { payment_id, attempt: part.to_id() },
             ];
             let ends = [packet.sender, packet.receiver];
             steps.extend(messages.map(|message| Step::ForgeMessage(ends, Box::new(message))));

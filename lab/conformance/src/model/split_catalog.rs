@@ -1,4 +1,4 @@
-//! The models of split payments (M1 to M3). Node 0 pays node 2, directly and through node 1.
+//! The models of split payments (M1 to M5). Node 0 pays node 2, directly and through node 1.
 
 use super::Model;
 use super::catalog::{create_lost_release_model, forward_release};
@@ -6,7 +6,8 @@ use super::steps::Fault::{
     self, DelayedSync, DiskLoss, ForgedSet, Forgery, LostAnswer, Network, OldChannelList, Reboot,
 };
 use super::steps::Request::{
-    Attempt, BackUp, CancelInvoice, Close, FailSync, Part, PassDeadline, SyncLedger, SyncOnce,
+    AbortParts, Attempt, BackUp, CancelInvoice, Close, FailSync, Part, PassDeadline, SyncLedger,
+    SyncOnce,
 };
 use crate::{Kind, World};
 
@@ -52,6 +53,23 @@ fn time_out_part_at_ledger(world: &mut World) {
     world.take_packets(|packet| packet.is_channel_message());
     world.back_up(2);
     world.advance_time(crate::TIMEOUT);
+}
+
+/// Node 3 has released a part, for lack of a channel to the payee, and the release has reached the payer.
+/// Node 3 lacks the countersignature. A second direct part has replaced it, and its proof is filed.
+fn replace_released_part(world: &mut World, path: &[usize]) {
+    start_payment(world);
+    world.start_part(0, DIRECT, 5);
+    world.deliver_all();
+    world.start_part(0, path, 5);
+    world.deliver_matching(|packet| packet.receiver != 3);
+    world.deliver_one(path[path.len() - 3], Kind::Update);
+    world.deliver_matching(|packet| packet.receiver != 3);
+    world.drop_packets();
+    world.start_part(0, DIRECT, 5);
+    world.deliver_all();
+    (0..2).for_each(|_| world.pass_sync_interval());
+    world.drop_packets();
 }
 
 /// Both channels of the payee close under a committed set, with every fault of a ledger sync (L10).
@@ -164,6 +182,35 @@ pub(super) fn list_split_models() -> Vec<Model> {
         create_model("split-dishonest-payer", 1, &[ForgedSet, DiskLoss(&[2])])
             .with_channels(&[[0, 1], [1, 2], [0, 3], [3, 2]])
             .with_preparation(commit_dishonestly),
+        // The first hop keeps a part that the payer has given up, and gets the proof of the next set (M1b).
+        create_model("split-dishonest-first-hop", 1, &[Forgery])
+            .with_preparation(|world| {
+                world.make_dishonest(1);
+                accept_first_part(world);
+            })
+            .with_script(&[AbortParts, Part(RELAYED, 10)]),
+        // It may release a part, get the proof by the replacement, and close with the state that held both.
+        create_model("split-replaced-part", 2, &[Forgery])
+            .with_preparation(|world| {
+                world.make_dishonest(1);
+                accept_first_part(world);
+                world.start_part(0, DIRECT, 2);
+                world.deliver_all();
+            })
+            .with_script(&[Part(RELAYED, 8)]),
+        create_model("split-released-by-relay", 1, &[DiskLoss(&[0, 1, 3])])
+            .with_channels(&[[0, 1], [1, 3], [0, 2]])
+            .with_absences()
+            .with_preparation(|world| replace_released_part(world, &[0, 1, 3, 2]))
+            .with_script(&[Close { ends: [3, 1], force: true }, SyncLedger(3)]),
+        create_model("split-released-by-first-hop", 1, &[DiskLoss(&[0, 3])])
+            .with_channels(&[[0, 1], [0, 3], [0, 2]])
+            .with_absences()
+            .with_preparation(|world| replace_released_part(world, &[0, 3, 2]))
+            .with_script(&[Close { ends: [3, 0], force: true }, SyncLedger(3)]),
+        create_model("split-absence", 1, &[DiskLoss(&[0, 1, 2])])
+            .with_absences()
+            .with_preparation(commit_parts),
         create_model("split-dishonest-payee", 1, &[Forgery]).with_preparation(|world| {
             world.make_dishonest(2);
             commit_parts(world);

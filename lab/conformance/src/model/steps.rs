@@ -32,6 +32,8 @@ pub(super) enum Request {
     PassExpiry,
     /// Starts a part of the first payment.
     Part(&'static [NodeIndex], u64),
+    /// Gives up the open parts of the first payment.
+    AbortParts,
     PassDeadline,
     /// Lets a payee's locks time out (P11).
     PassGracePeriod,
@@ -344,6 +346,7 @@ impl Request {
             Self::CloseReservation(node) => world.close_reservation(node, 0),
             Self::PassExpiry => world.pass_expiry(),
             Self::Part(path, cents) => world.start_part(0, path, cents),
+            Self::AbortParts => world.abort_parts(0),
             Self::PassDeadline => world.advance_time(TIMEOUT),
             Self::PassGracePeriod => world.advance_time(HOLD_DURATION),
             Self::CancelInvoice(node) => {

@@ -9,8 +9,8 @@ use meshpay_protocol::state::{
     ChannelState, LockEntry, Operation, OperationList, Side, SignedState, hash_signed_state,
 };
 use meshpay_protocol::{
-    Amount, Blinding, Condition, Lock, LockDetails, Message, PaymentId, Proof, Receipt, Secret,
-    Terms, TermsBlinding,
+    Amount, Blinding, Condition, Lock, LockDetails, LockSalt, Message, PaymentId, Proof, Receipt,
+    Secret, Terms, TermsBlinding,
 };
 
 use super::{NodeIndex, TIMEOUT, World};
@@ -165,7 +165,7 @@ impl World {
             payer,
             &terms,
             &self.build_route(&path[1..]),
-            &LockDetails::new(Vec::new(), TIMEOUT, None),
+            &LockDetails { salt: LockSalt([1; 4]), ..LockDetails::new(Vec::new(), TIMEOUT, None) },
         )
         .unwrap();
         let receipt = Receipt::sign(payee, terms.clone()).signature;

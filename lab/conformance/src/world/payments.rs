@@ -254,6 +254,12 @@ impl World {
         self.apply_input(path[0], Input::Part { id, route, amount: Amount(cents) });
     }
 
+    /// Makes the payer give up the open parts of `payment`.
+    pub fn abort_parts(&mut self, payment: PaymentIndex) {
+        let payer = self.observations.payments[payment].payer;
+        self.apply_input(payer, Input::AbortParts(self.get_payment_id(payment)));
+    }
+
     /// The hops to `nodes`, each with the standard fee.
     pub fn build_route(&self, nodes: &[NodeIndex]) -> Vec<RouteHop> {
         let build_hop =

@@ -173,7 +173,11 @@ fn forged_accept_and_refusal_are_ignored() {
     world.deliver_forged(RELAY_1, PAYER, accept.get_message().clone());
     assert_eq!(world.get_status(PAYMENT), Some(Status::Pending));
     let hash = get_incoming_lock(&world, PAYEE, RELAY_2).condition.hash;
-    world.deliver_forged(RELAY_1, PAYEE, Message::Abort { payment_id: PaymentId([0; 16]), hash });
+    world.deliver_forged(
+        RELAY_1,
+        PAYEE,
+        Message::Abort { payment_id: PaymentId([0; 16]), attempt: hash.into() },
+    );
     assert_eq!(world.assert_heals(), PAID);
 }
 

@@ -122,7 +122,7 @@ fn message_flood_leaves_nothing_in_memory() {
                 let last_hop = meshpay_base::Address([index; 6]);
                 let secret = meshpay_protocol::Secret([index; 20]);
                 for message in [
-                    Message::Abort { payment_id, hash },
+                    Message::Abort { payment_id, attempt: hash.into() },
                     Message::Secret { payment_id, secret, last_hop },
                     Message::ClosePayment { payment_id, payer_locator: vec![1; 32] },
                     Message::ChannelQuery,

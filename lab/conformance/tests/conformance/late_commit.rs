@@ -4,7 +4,7 @@ use meshpay_conformance::{DAY, Status};
 use meshpay_protocol::{InvoiceStatus, Message};
 
 use crate::funding::{BENEFICIARY, FUNDER, FUNDING_PATH, RELAY, create_open, is_direct};
-use crate::split::{PAYMENT_ID, create_committed_parts};
+use crate::split::{PAYMENT_ID, create_committed_parts, get_part_id};
 use crate::voucher::commit_voucher;
 use crate::*;
 
@@ -55,10 +55,10 @@ fn late_proofs_that_miss_the_claim_expiry_reach_nobody() {
 fn abort_that_races_with_late_proofs_refunds_all_parts_or_none() {
     for (is_release_first, expected) in [(true, REFUNDED), (false, PAID)] {
         let (mut world, _) = create_committed_parts();
-        let hash = world.get_channel(PAYER, RELAY_2).locks[0].hash;
+        let attempt = get_part_id(&world, RELAY_2);
         deliver_secrets_late(&mut world, World::reboot);
         world.delay_sync(PAYEE);
-        world.deliver_forged(PAYER, PAYEE, Message::Abort { payment_id: PAYMENT_ID, hash });
+        world.deliver_forged(PAYER, PAYEE, Message::Abort { payment_id: PAYMENT_ID, attempt });
         if is_release_first {
             world.sync_ledger(PAYEE);
         }
@@ -76,7 +76,11 @@ fn invoice_stays_undecided_while_late_proofs_can_overtake_an_abort() {
     let hash = world.get_channel(PAYER, RELAY_1).locks[0].hash;
     deliver_secrets_late(&mut world, World::reboot);
     world.delay_sync(PAYEE);
-    world.deliver_forged(PAYER, PAYEE, Message::Abort { payment_id: PAYMENT_ID, hash });
+    world.deliver_forged(
+        PAYER,
+        PAYEE,
+        Message::Abort { payment_id: PAYMENT_ID, attempt: hash.into() },
+    );
     assert_eq!(world.get_invoice_status(PAYEE, invoice), Some(InvoiceStatus::Checking));
     world.deliver_sync(0);
     assert_eq!(world.assert_heals()[PAYEE], PAID[PAYEE]);

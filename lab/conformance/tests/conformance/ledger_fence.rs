@@ -115,12 +115,12 @@ fn release_on_a_backup_is_not_repeated_at_the_ledger() {
 #[test]
 fn delayed_answer_does_not_replace_a_newer_outcome_from_the_peer() {
     let mut world = create_timed_out_part();
+    let attempt = get_incoming_lock(&world, RELAY_1, PAYER).to_salted_id();
     world.reboot(PAYEE);
     world.fail_sync(PAYEE);
     world.delay_answer(PAYEE, |world| {
         world.deliver_channel_messages();
-        let hash = world.get_channel(PAYEE, RELAY_1).locks[0].hash;
-        world.deliver_forged(PAYER, PAYEE, Message::Abort { payment_id: PAYMENT_ID, hash });
+        world.deliver_forged(PAYER, PAYEE, Message::Abort { payment_id: PAYMENT_ID, attempt });
         world.deliver_channel_messages();
         for _ in 0..2 {
             world.sync_ledger(RELAY_1);

@@ -1,9 +1,9 @@
-//! A payee that has lost the record of a settled lock gets its receipt back (M4, V15).
+//! A payee that has lost the record of a settled lock gets its receipt back (M5, V15).
 
 use meshpay_conformance::{Packet, Status};
-use meshpay_protocol::{Message, TermsBlinding};
+use meshpay_protocol::{LockSalt, Message, PartLabel};
 
-use crate::split::{create_half_settled, drop_first_part_and_wipe};
+use crate::split::{PAYMENT_ID, create_half_settled, drop_first_part_and_wipe, get_part_id};
 use crate::*;
 
 /// Both parts are settled, and the payee has lost the first. Returns the payer's answer to the query.
@@ -51,20 +51,47 @@ fn returned_parts_count_only_after_their_last_hops_have_resumed() {
 }
 
 #[test]
-fn receipt_of_one_part_shows_no_sale_if_it_is_repeated_or_resized() {
+fn receipt_of_one_part_shows_no_sale_if_it_is_repeated_or_relabeled() {
     let (mut world, answer) = create_lost_part();
     let Message::ReturnedParts(parts) = answer.get_message() else { panic!("{answer:?}") };
-    for part in parts {
-        let mut resized = part.clone();
-        let Some(TermsBlinding::SizedPart(_, amount)) = &mut resized.0.blinding else {
-            panic!("{part:?}")
-        };
-        amount.0 = AMOUNT;
-        for forged in [vec![part.clone()], vec![part.clone(); 3], vec![resized]] {
-            world.deliver_forged(PAYER, PAYEE, Message::ReturnedParts(forged));
-        }
+    let first_relay = world.get_identity(RELAY_1).address();
+    let [(_, lost_label), (receipt, label)] = [true, false].map(|is_lost| {
+        parts.iter().find(|(_, it)| (it.last_hop == first_relay) == is_lost).unwrap()
+    });
+    let amount = meshpay_protocol::Amount(AMOUNT);
+    for labels in [
+        vec![*label; 3],
+        vec![PartLabel { amount, ..*label }],
+        vec![PartLabel { amount, salt: LockSalt::NONE, ..*label }],
+        vec![*label, *lost_label],
+    ] {
+        let forged = labels.into_iter().map(|label| (receipt.clone(), label)).collect();
+        world.deliver_forged(PAYER, PAYEE, Message::ReturnedParts(forged));
     }
     assert_eq!(world.count_sales(PAYMENT), 0);
+    world.deliver(&answer);
+    assert_eq!(world.count_sales(PAYMENT), 1);
+}
+
+#[test]
+fn payer_that_aborts_a_part_between_two_disk_losses_gets_no_sale_for_its_receipt() {
+    let (_, answer) = create_lost_part();
+    let Message::ReturnedParts(parts) = answer.get_message() else { panic!("{answer:?}") };
+    let mut world = create_half_settled();
+    let attempt = get_part_id(&world, RELAY_2);
+    drop_first_part_and_wipe(&mut world);
+    world.run_until_stable(Packet::is_channel_message).unwrap();
+    world.deliver_forged(PAYER, PAYEE, Message::Abort { payment_id: PAYMENT_ID, attempt });
+    world.run_until_stable(Packet::is_channel_message).unwrap();
+    world.wipe(PAYEE);
+    world.run_until_stable(Packet::is_channel_message).unwrap();
+    // The payer has only the signature of the first part, which also meets the condition of the second.
+    let first_relay = world.get_identity(RELAY_1).address();
+    let (receipt, _) = parts.iter().find(|(_, label)| label.last_hop == first_relay).unwrap();
+    let forged = parts.iter().map(|(_, label)| (receipt.clone(), *label)).collect();
+    world.deliver_forged(PAYER, PAYEE, Message::ReturnedParts(forged));
+    world.deliver_forged(PAYER, PAYEE, Message::ReturnedReceipt(receipt.clone()));
+    assert_eq!((world.compute_gain(PAYEE), world.count_sales(PAYMENT)), (4, 0));
 }
 
 #[test]

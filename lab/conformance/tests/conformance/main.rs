@@ -9,7 +9,6 @@ mod closure_quota;
 mod dishonest;
 mod exhaustion;
 mod filed_commits;
-mod filed_secrets;
 mod filings;
 mod final_ranks;
 mod funder_records;

@@ -82,6 +82,9 @@ mod defects {
         filing_after_a_release_is_found: FileAfterRelease, "release-by-proxy", Violation::WrongBalance { .. },
         receipt_before_the_ledger_fence_is_found: NoLedgerFence, "split-ledger-release", Violation::PartlyPaid(_) | Violation::WrongBalance { .. },
         receipt_before_a_forwarded_release_is_found: NoLedgerFence, "split-forwarded-release", Violation::PartlyPaid(_) | Violation::WrongBalance { .. },
+        keeping_the_secret_of_an_aborted_set_is_found: KeepAbortedSecret, "split-dishonest-first-hop", Violation::WrongBalance { node: 0, .. },
+        undeclared_release_of_a_replaced_part_is_found: NoDeclaredRelease, "split-released-by-relay", Violation::WrongBalance { node: 1, .. },
+        dropping_the_proof_of_an_open_part_is_found: DropSetProof, "split-absence", Violation::WrongBalance { .. },
         missing_countersignature_is_found: NoCountersignature, "crossing-payments", Violation::Wedged(_),
     }
 }

@@ -1,9 +1,14 @@
-//! A saved payer files the proof of each part that a relay has lost (L3).
+//! One proof pays every part of a split payment, whoever loses a disk (M3, L3).
 
-use meshpay_conformance::{Packet, Status};
+use meshpay_conformance::{DAY, Forgery, Packet, Status};
+use meshpay_protocol::ChannelPhase;
+use meshpay_protocol::ledger::Action;
 
 use crate::filings::pass_intervals;
-use crate::split::create_committed_parts;
+use crate::split::{
+    create_committed_parts, create_half_settled, create_pending, drop_first_part_and_wipe,
+    lock_part,
+};
 use crate::*;
 
 /// Both relays have countersigned their part, and `relay` has lost its disk before it passed that on.
@@ -19,7 +24,7 @@ fn create_wiped_relay(relay: NodeIndex) -> (World, Packet) {
 }
 
 #[test]
-fn saved_payer_files_the_proof_of_each_part() {
+fn saved_payer_files_the_proof_until_each_part_has_settled() {
     for [relay, other_relay] in [[RELAY_1, RELAY_2], [RELAY_2, RELAY_1]] {
         for is_saved_by_settlement in [false, true] {
             let (mut world, receipt) = create_wiped_relay(relay);
@@ -37,7 +42,7 @@ fn saved_payer_files_the_proof_of_each_part() {
 
 #[test]
 fn payer_keeps_no_proof_of_a_settled_part() {
-    let record_counts = [true, false].map(|has_receipt| {
+    for has_receipt in [true, false] {
         let (mut world, receipt) = create_wiped_relay(RELAY_1);
         for _ in 0..2 {
             if has_receipt {
@@ -46,15 +51,12 @@ fn payer_keeps_no_proof_of_a_settled_part() {
             world.run_until_stable(Packet::is_channel_message).unwrap();
         }
         assert_eq!(PATH.map(|node| world.compute_gain(node)), PAID);
-        world.count_records(PAYER)
-    });
-    // A payment that a settlement saves also stores that part's secret.
-    assert_eq!(record_counts[0] + 1, record_counts[1]);
+        pass_intervals(&mut world, 2, &[PAYER]);
+        assert_eq!(world.get_engine(PAYER).clone().prepare_sync(Vec::new()).body.actions, []);
+    }
 }
 
-/// A known issue (`journal/bugs/relay-loses-proof.md`).
 #[test]
-#[should_panic(expected = "the relay is paid for its part")]
 fn part_is_paid_although_the_receipt_is_lost_and_the_payee_stays_off_the_ledger() {
     let (mut world, _) = create_wiped_relay(RELAY_1);
     world.exchange(PAYER, RELAY_2);
@@ -65,21 +67,44 @@ fn part_is_paid_although_the_receipt_is_lost_and_the_payee_stays_off_the_ledger(
 }
 
 #[test]
-fn wiped_payee_settles_on_its_open_channel_with_the_filed_secrets() {
-    let mut world = crate::split::create_half_settled();
-    world.wipe(PAYEE);
+fn wiped_payee_settles_a_part_with_the_proof_in_another_channel() {
+    for relays in [[RELAY_1, RELAY_2], [RELAY_2, RELAY_1]] {
+        let mut world = create_half_settled();
+        world.wipe(PAYEE);
+        relays.into_iter().for_each(|relay| world.exchange(relay, PAYEE));
+        world.run_until_stable(|packet| !packet.involves(PAYER)).unwrap();
+        assert_eq!((world.compute_gain(PAYEE), world.count_sales(PAYMENT)), (PAID[PAYEE], 1));
+    }
+}
+
+#[test]
+fn wiped_payer_gives_a_wiped_payee_the_proof_from_its_first_hop() {
+    let mut world = create_half_settled();
+    drop_first_part_and_wipe(&mut world);
+    world.wipe(PAYER);
     world.exchange(PAYER, RELAY_1);
-    world.reboot(PAYER);
-    world.run_until_stable(|packet| !packet.involves(PAYER)).unwrap();
-    pass_intervals(&mut world, 1, &PATH);
-    world.run_until_stable(Packet::is_channel_message).unwrap();
+    world.run_until_stable(|_| true).unwrap();
     assert_eq!(PATH.map(|node| world.compute_gain(node)), PAID);
+}
+
+#[test]
+fn payer_keeps_the_proof_if_a_relay_claims_a_part_with_the_signature_of_another() {
+    let mut world = create_half_settled();
+    let (state, side) = world.get_state(RELAY_1, PAYEE);
+    let proof = state.sides[side].locks[&0].proof.clone().unwrap();
+    drop_first_part_and_wipe(&mut world);
+    let settlement = Operation::Settle { index: 0, proof };
+    world.deliver_forged_list([RELAY_2, PAYER], Forgery::Concurrent, &[settlement]);
+    assert_eq!(world.compute_gain(PAYER), PAID[PAYER]);
+    [RELAY_1, RELAY_2].into_iter().for_each(|relay| world.exchange(relay, PAYEE));
+    pass_intervals(&mut world, 5, &[PAYER, PAYEE]);
+    assert_eq!(world.compute_gain(PAYEE), PAID[PAYEE]);
 }
 
 #[test]
 fn saved_payment_is_paid_whole_although_its_wiped_payee_reaches_only_the_ledger() {
     for has_contact in [true, false] {
-        let mut world = crate::split::create_half_settled();
+        let mut world = create_half_settled();
         world.wipe(PAYEE);
         world.exchange(PAYER, RELAY_1);
         assert_eq!(world.get_status(PAYMENT), Some(Status::Saved));
@@ -97,7 +122,7 @@ fn saved_payment_is_paid_whole_although_its_wiped_payee_reaches_only_the_ledger(
 #[test]
 #[should_panic(expected = "the payee has the whole amount")]
 fn saved_payment_is_paid_whole_although_payer_and_payee_lose_the_secrets() {
-    let mut world = crate::split::create_half_settled();
+    let mut world = create_half_settled();
     world.exchange(PAYER, RELAY_1);
     assert_eq!(world.get_status(PAYMENT), Some(Status::Saved));
     [PAYER, PAYEE].into_iter().for_each(|node| world.wipe(node));
@@ -117,7 +142,7 @@ fn assert_paid_whole_after_months_apart(mut world: World, nodes: &[NodeIndex]) {
 #[test]
 fn payment_that_is_saved_late_is_paid_whole_although_its_payee_is_wiped() {
     for nodes in [[PAYEE, RELAY_2, PAYER, RELAY_1], [PAYEE, RELAY_2, RELAY_1, PAYER], PATH] {
-        assert_paid_whole_after_months_apart(crate::split::create_half_settled(), &nodes);
+        assert_paid_whole_after_months_apart(create_half_settled(), &nodes);
     }
 }
 
@@ -134,9 +159,7 @@ fn payment_that_is_saved_late_is_paid_whole_although_its_payee_has_an_old_disk()
     assert_eq!(world.assert_heals(), PAID);
 }
 
-/// A known issue (`journal/bugs/part-of-a-payment-saved-late.md`).
 #[test]
-#[should_panic(expected = "the payee has the whole amount")]
 fn payment_whose_first_part_settles_late_is_paid_whole_although_its_payee_is_wiped() {
     let nodes = [PAYEE, RELAY_2, PAYER, RELAY_1];
     let (mut world, secrets) = create_committed_parts();
@@ -149,18 +172,120 @@ fn payment_whose_first_part_settles_late_is_paid_whole_although_its_payee_is_wip
     assert_paid_whole_after_months_apart(world, &nodes);
 }
 
-#[test]
-fn secrets_with_a_receipt_replace_those_of_a_committed_payer() {
-    let mut world = crate::split::create_half_settled();
-    world.wipe(PAYEE);
-    world.advance_time(meshpay_conformance::DAY);
-    world.sync_ledger(PAYER);
-    world.drop_packets();
-    // The first relay is paid before it syncs, so it files no proof.
+/// The first part has saved the payment, and the second is open on both hops.
+fn create_saved_with_open_part() -> World {
+    let mut world = create_half_settled();
     world.exchange(PAYER, RELAY_1);
+    world.drop_packets();
+    assert_eq!(world.get_status(PAYMENT), Some(Status::Saved));
+    world
+}
+
+#[test]
+fn wiped_payee_is_paid_whole_although_its_relay_has_two_exchanges_per_contact() {
+    let mut world = create_saved_with_open_part();
+    world.wipe(PAYEE);
+    for _ in 0..5 {
+        world.advance_time(24 * DAY);
+        [PAYER, RELAY_1, PAYEE].into_iter().for_each(|node| world.sync_ledger(node));
+        world.reboot(RELAY_2);
+        (0..2).for_each(|_| world.send_one_sync(RELAY_2, true));
+        world.drop_packets();
+    }
+    world.run_until_stable(|_| true).unwrap();
+    assert_eq!(world.compute_gain(PAYEE), PAID[PAYEE]);
+}
+
+#[test]
+fn open_part_closes_no_channel_before_the_margin() {
+    let mut world = create_saved_with_open_part();
+    pass_intervals(&mut world, 2, &[PAYER, RELAY_2, PAYEE]);
+    for peer in [PAYER, PAYEE] {
+        assert_eq!(world.get_channel(RELAY_2, peer).phase, ChannelPhase::Open);
+    }
+}
+
+#[test]
+fn ledger_learns_nothing_of_an_overdue_part_in_the_first_30_days() {
+    let mut world = create_saved_with_open_part();
+    world.wipe(PAYEE);
     world.exchange(RELAY_2, PAYEE);
-    [PAYER, PAYEE].into_iter().for_each(|node| world.sync_ledger(node));
-    world.exchange(RELAY_2, PAYEE);
-    assert_eq!(count_locks(&world, RELAY_2, PAYEE), 0);
-    assert_eq!(world.assert_heals(), PAID);
+    pass_intervals(&mut world, 1, &PATH);
+    for node in PATH {
+        let request = world.get_engine(node).clone().prepare_sync(Vec::new());
+        assert_eq!(request.body.actions, []);
+    }
+}
+
+#[test]
+fn payer_files_the_proofs_of_300_payments_in_one_sync() {
+    let routes = (1..=6).map(|index| [PAYER, 2 * index, 2 * index + 1]);
+    let hops = routes
+        .clone()
+        .flat_map(|[payer, relay, payee]| [[payer, relay], [relay, payee], [payer, payee]]);
+    let mut world = World::new(&Setup::build_graph(&Vec::from_iter(hops.chain([[PAYER, 1]]))));
+    for route @ [_, relay, payee] in routes {
+        for _ in 0..50 {
+            let payment = world.start_payment([PAYER, payee], 2, None);
+            world.start_part(payment, &route, 1);
+            world.start_part(payment, &[PAYER, payee], 1);
+            world.deliver_matching(|packet| packet.get_kind() != Kind::Secret);
+        }
+        world.deliver_matching(|packet| !packet.involves(relay));
+        world.drop_packets();
+    }
+    pass_intervals(&mut world, 1, &[PAYER]);
+    world.advance_time(2 * DAY);
+    world.send_one_sync(PAYER, true);
+    let actions = world.get_engine(PAYER).clone().prepare_sync(Vec::new()).body.actions;
+    assert_eq!(actions.iter().filter(|it| matches!(it, Action::FileProof { .. })).count(), 300);
+}
+
+#[test]
+fn parts_share_a_condition_until_the_payer_gives_one_up() {
+    let (world, _) = create_committed_parts();
+    let [first, second] = [RELAY_1, RELAY_2].map(|relay| get_incoming_lock(&world, relay, PAYER));
+    assert_eq!(first.condition, second.condition);
+    let mut world = create_pending();
+    lock_part(&mut world, 0);
+    world.abort_parts(PAYMENT);
+    world.drop_packets();
+    lock_part(&mut world, 1);
+    let [first, second] = [RELAY_1, RELAY_2].map(|relay| get_incoming_lock(&world, relay, PAYER));
+    assert_ne!(first.condition.hash, second.condition.hash);
+}
+
+#[test]
+fn filed_proof_does_not_pay_a_released_part_whose_relay_has_lost_the_release() {
+    let channels = [[PAYER, RELAY_1], [RELAY_1, RELAY_2], [PAYER, PAYEE]];
+    let mut world = World::new(&Setup::build_graph(&channels));
+    world.start_payment([PAYER, PAYEE], AMOUNT, None);
+    world.start_part(PAYMENT, &[PAYER, PAYEE], 5);
+    world.deliver_all();
+    // The second relay has no channel with the payee. It gets no countersignature for its release.
+    world.start_part(PAYMENT, &PATH, 5);
+    world.deliver_matching(|packet| packet.receiver != RELAY_2);
+    world.deliver_one(RELAY_1, Kind::Update);
+    world.deliver_matching(|packet| packet.receiver != RELAY_2);
+    world.drop_packets();
+    assert_eq!(world.get_causes(PAYMENT), [ReleaseCause::UnknownPeer]);
+    assert_eq!(count_locks(&world, RELAY_2, RELAY_1), 1);
+    world.start_part(PAYMENT, &[PAYER, PAYEE], 5);
+    world.deliver_all();
+    assert_eq!(world.get_status(PAYMENT), Some(Status::Saved));
+    world.wipe(RELAY_1);
+    pass_intervals(&mut world, 2, &PATH);
+    world.close_channel(RELAY_2, RELAY_1, true);
+    pass_intervals(&mut world, 3, &PATH);
+    assert_eq!(world.assert_heals(), [-10, 0, 0, 10]);
+}
+
+#[test]
+fn relay_forwards_two_parts_of_one_set() {
+    let mut world = create_line();
+    world.start_payment([PAYER, PAYEE], AMOUNT, None);
+    (0..2).for_each(|_| world.start_part(PAYMENT, &PATH, AMOUNT / 2));
+    world.deliver_all();
+    assert_eq!(PATH.map(|node| world.compute_gain(node)), [-14, 2, 2, 10]);
+    assert_eq!(world.count_sales(PAYMENT), 1);
 }

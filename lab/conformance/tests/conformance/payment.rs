@@ -122,7 +122,7 @@ fn paid_survives_a_wipe_and_a_dishonest_abort() {
     world.wipe(PAYEE);
     world.exchange(RELAY_2, PAYEE);
     let payment_id = meshpay_protocol::PaymentId([0; 16]);
-    world.deliver_forged(PAYER, PAYEE, Message::Abort { payment_id, hash });
+    world.deliver_forged(PAYER, PAYEE, Message::Abort { payment_id, attempt: hash.into() });
     assert_eq!(world.assert_heals(), PAID);
 }
 
@@ -331,11 +331,7 @@ fn receipt_for_other_terms_settles_no_lock() {
     let proof = Proof { secret, receipt: receipt.signature };
     world.deliver_forged_list([PAYEE, RELAY_2], Forgery::Concurrent, &[Settle { index: 0, proof }]);
     let compact = meshpay_protocol::message::CompactReceipt::new(&receipt);
-    world.deliver_forged(
-        PAYEE,
-        PAYER,
-        Message::Receipt(compact, meshpay_protocol::message::ReceiptAttachment::Secret(secret)),
-    );
+    world.deliver_forged(PAYEE, PAYER, Message::Receipt(compact, Some(secret)));
     assert_eq!(world.get_engine(RELAY_2).rejected_message_count(), 1);
     assert_eq!(world.get_status(PAYMENT), Some(Status::Committed));
     assert_eq!(world.assert_heals(), REFUNDED);

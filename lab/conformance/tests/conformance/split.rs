@@ -1,8 +1,8 @@
-//! Split payments, M1 to M3. The payer reaches the payee through each of two relays.
+//! Split payments, M1 to M4. The payer reaches the payee through each of two relays.
 
 use meshpay_conformance::{Forgery, HOLD_DURATION, Packet, Status, TIMEOUT};
 use meshpay_protocol::message::{PartSet, hash_refusal};
-use meshpay_protocol::{HistoryState, Message, PaymentId, SecretHash};
+use meshpay_protocol::{AttemptId, HistoryState, Message, PaymentId};
 
 use crate::*;
 
@@ -36,8 +36,9 @@ pub fn create_committed_parts() -> (World, Packet) {
     (world, secrets)
 }
 
-fn get_hash(world: &World, relay: NodeIndex) -> SecretHash {
-    world.get_channel(PAYER, relay).locks[0].hash
+/// The id of the part that passes `relay`.
+pub fn get_part_id(world: &World, relay: NodeIndex) -> AttemptId {
+    get_incoming_lock(world, relay, PAYER).to_salted_id()
 }
 
 /// The settlement of the first part is countersigned, and that of the second is lost in flight.
@@ -177,9 +178,9 @@ fn secrets_of_an_incomplete_set_get_no_receipt() {
             world.reboot(PAYEE);
             world.deliver_channel_messages();
         }
-        let singles = set.secrets.iter().map(|secret| vec![*secret]);
-        for secrets in singles.chain([set.secrets.clone()]) {
-            let set = Box::new(PartSet { secrets, receipt: None });
+        let singles = set.parts.iter().map(|part| vec![*part]);
+        for parts in singles.chain([set.parts.clone()]) {
+            let set = Box::new(PartSet { parts, receipt: None });
             world.deliver_forged(PAYER, PAYEE, Message::Secrets { payment_id: PAYMENT_ID, set });
         }
         assert_eq!(world.assert_heals()[PAYEE], 0);
@@ -190,10 +191,10 @@ fn secrets_of_an_incomplete_set_get_no_receipt() {
 #[test]
 fn payee_shows_no_payment_of_which_a_part_can_still_be_aborted() {
     let mut world = create_half_settled();
-    let hash = get_hash(&world, RELAY_2);
-    world.wipe(PAYEE);
+    let attempt = get_part_id(&world, RELAY_2);
+    drop_first_part_and_wipe(&mut world);
     world.deliver_matching(|packet| !packet.involves(PAYER));
-    world.deliver_forged(PAYER, PAYEE, Message::Abort { payment_id: PAYMENT_ID, hash });
+    world.deliver_forged(PAYER, PAYEE, Message::Abort { payment_id: PAYMENT_ID, attempt });
     assert_eq!(world.assert_heals()[PAYEE], PART_AMOUNTS[0] as i64);
     assert_eq!(world.count_sales(PAYMENT), 0);
 }
@@ -202,14 +203,14 @@ fn payee_shows_no_payment_of_which_a_part_can_still_be_aborted() {
 #[test]
 fn refusal_of_one_part_does_not_fail_a_payment_whose_other_part_is_settled() {
     let (mut world, secrets) = create_committed_parts();
-    let hash = Some(get_hash(&world, RELAY_1));
+    let attempt = Some(get_part_id(&world, RELAY_1));
     world.deliver_forged_list([PAYEE, RELAY_1], Forgery::Concurrent, &[build_release(0)]);
     world.exchange(PAYER, RELAY_1);
     let payer = world.get_identity(PAYER).key();
     let signature =
-        world.get_identity(PAYEE).sign(&hash_refusal(&payer, &PAYMENT_ID, hash.as_ref()));
+        world.get_identity(PAYEE).sign(&hash_refusal(&payer, &PAYMENT_ID, attempt.as_ref()));
     let history = HistoryState::Complete;
-    let refusal = Message::Refusal { payment_id: PAYMENT_ID, hash, history, signature };
+    let refusal = Message::Refusal { payment_id: PAYMENT_ID, attempt, history, signature };
     world.deliver_forged(PAYEE, PAYER, refusal);
     world.drop_packets();
     assert_eq!(world.get_status(PAYMENT), Some(Status::Committed));

@@ -14,7 +14,7 @@ fn isolate(node: NodeIndex) -> impl Fn(&Packet) -> bool {
 
 fn deliver_forged_abort(world: &mut World, hash: meshpay_protocol::SecretHash) {
     let payment_id = meshpay_protocol::PaymentId([0; 16]);
-    world.deliver_forged(PAYER, PAYEE, Message::Abort { payment_id, hash });
+    world.deliver_forged(PAYER, PAYEE, Message::Abort { payment_id, attempt: hash.into() });
 }
 
 #[test]

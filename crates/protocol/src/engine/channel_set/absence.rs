@@ -90,10 +90,10 @@ impl ChannelSet {
     fn has_void_lock(&self, peer: Address, fingerprint: LockFingerprint) -> bool {
         self.iter_with(peer).filter(|it| self.is_fundable(it.id)).any(|channel| {
             let state = channel.own_state();
-            let ordinary = state.locks.values().map(|it| LockFingerprint::from(&it.lock.condition));
+            let ordinary = state.locks.values().map(|it| LockFingerprint::new(&it.lock));
             let funding = state.funding.iter().map(|(_, it)| (&it.lock.condition).into());
             let pending = channel.copy.get_pending_operations().iter().filter_map(|it| match it {
-                Operation::Add(lock) => Some((&lock.condition).into()),
+                Operation::Add(lock) => Some(LockFingerprint::new(lock)),
                 Operation::AddFunding(lock) => Some((&lock.condition).into()),
                 _ => None,
             });
@@ -205,7 +205,7 @@ impl ChannelSet {
         let closed = closed.map(|channel| {
             let ordinary = channel.iter_locks(channel.peer_side());
             let funding = channel.get_funding_set(channel.peer_side()).iter();
-            let locks = (ordinary.map(|known| LockFingerprint::from(&known.lock.condition)))
+            let locks = (ordinary.map(|known| LockFingerprint::new(known.lock)))
                 .chain(funding.map(|(_, entry)| LockFingerprint::from(&entry.lock.condition)));
             (channel.copy.opening.generation, locks.collect())
         });

@@ -62,16 +62,15 @@ impl ChannelSet {
     }
 
     /// Advances every close after a sync at `ledger_time`, and forces that of each channel with a lock
-    /// that nears its claim expiry, with a due commit in `filings`, or in `due_ids`. The caller stores the
+    /// that nears its claim expiry or with a due commit in `filings`. The caller stores the
     /// consents before the next sync.
     pub fn advance_closes(
         &mut self,
         services: &mut Services,
         ledger_time: Timestamp,
         filings: &[FundingFilings],
-        mut due_ids: BTreeSet<ChannelId>,
     ) {
-        due_ids.extend(self.find_channels_with_due_commit(ledger_time, filings));
+        let due_ids = self.find_channels_with_due_commit(ledger_time, filings);
         self.advance_commit_queries(services, ledger_time, filings);
         let mut next_hops = None;
         for id in Vec::from_iter(self.iter().filter(|it| !it.is_closed()).map(|it| it.id)) {

@@ -8,9 +8,8 @@ use super::ChannelSet;
 use crate::channel::{Channel, LockHints, QueuedLock, Resolution, exceeds_share, has_slot};
 use crate::engine::{Context, LockOffer};
 use crate::limits::MAX_QUEUED_LOCK_COUNT;
-use crate::lock::{ChannelId, Lock, LockReference, ReleaseCause};
+use crate::lock::{AttemptId, ChannelId, Lock, LockReference, ReleaseCause};
 use crate::route::RoutedLock;
-use crate::terms::SecretHash;
 
 /// A lock of a lower rank is not held to the share of the funds that its incoming channel gets,
 /// which other payers' locks may have used.
@@ -94,11 +93,11 @@ impl ChannelSet {
         !channel.is_resumed && !channel.is_closed()
     }
 
-    /// Withdraws this node's own lock with `hash` from the channel with `peer`, unless it is signed.
-    pub fn cancel_own_lock(&mut self, peer: Address, hash: SecretHash) {
+    /// Withdraws this node's own lock of `attempt` from the channel with `peer`, unless it is signed.
+    pub fn cancel_own_lock(&mut self, peer: Address, attempt: AttemptId) {
         let Some(id) = self.get_newest(peer).map(|channel| channel.id) else { return };
         let Channel { identity, queued_locks, .. } = self.touch(id);
-        let is_cancelled = |lock: &Lock| lock.is_own(identity) && lock.condition.hash == hash;
+        let is_cancelled = |lock: &Lock| lock.is_own(identity) && lock.has_id(attempt);
         queued_locks.retain(|queued| !is_cancelled(&queued.lock));
     }
 }

@@ -8,17 +8,16 @@ use super::ChannelSet;
 use crate::channel::{Channel, LockHints};
 use crate::clock::{Clock, ClockReading, LockTiming};
 use crate::keys::NodeKey;
-use crate::lock::Lock;
+use crate::lock::{AttemptId, Lock};
 use crate::message::{Handshake, Message};
 use crate::state::{BootNonce, Operation};
-use crate::terms::SecretHash;
 
-pub(crate) type HintsByHash = BTreeMap<SecretHash, LockHints>;
+pub(crate) type HintsById = BTreeMap<AttemptId, LockHints>;
 
 /// The advice for `lock` in `known`. An earlier boot or a dishonest peer leaves none there.
-pub(crate) fn find_hints(known: &HintsByHash, clock: &Clock, now: Now, lock: &Lock) -> LockHints {
+pub(crate) fn find_hints(known: &HintsById, clock: &Clock, now: Now, lock: &Lock) -> LockHints {
     let estimate = || LockHints { deadline: clock.estimate_instant(now, lock.deadline), rank: 0 };
-    known.get(&lock.condition.hash).copied().unwrap_or_else(estimate)
+    known.get(&lock.to_salted_id()).copied().unwrap_or_else(estimate)
 }
 
 /// Adds the times to a `message` that `channel` sends `now`.
@@ -36,12 +35,11 @@ pub(super) fn write_times(channel: &mut Channel, clock: &Clock, now: Now, messag
     let lock_hints = update.iter_added_locks().map(|lock| find_hints(known, clock, now, lock));
     let (nonce, _) = channel.session.get_expected_echo().expect("an update has a session");
     let timing = clock.make_timing(now.monotonic, (channel.peer_address, nonce), lock_hints);
-    let hashes =
-        channel.copy.iter_unconfirmed_operations().filter_map(|operation| match operation {
-            Operation::Add(lock) => Some(lock.condition.hash),
-            _ => None,
-        });
-    channel.signed_hints = hashes.filter_map(|hash| Some((hash, *known.get(&hash)?))).collect();
+    let ids = channel.copy.iter_unconfirmed_operations().filter_map(|operation| match operation {
+        Operation::Add(lock) => Some(lock.to_salted_id()),
+        _ => None,
+    });
+    channel.signed_hints = ids.filter_map(|id| Some((id, *known.get(&id)?))).collect();
     update.timing = timing;
 }
 
@@ -64,13 +62,13 @@ impl ChannelSet {
         now: Now,
         (sender, nonce): (NodeKey, BootNonce),
         times: MessageTimes,
-    ) -> HintsByHash {
+    ) -> HintsById {
         let channel = self.get_newest(sender.to_address());
         let current = channel.filter(|channel| {
             channel.peer().key == sender
                 && channel.session.get_expected_echo().is_some_and(|(boot, _)| boot == nonce)
         });
-        let Some(id) = current.map(|channel| channel.id) else { return HintsByHash::new() };
+        let Some(id) = current.map(|channel| channel.id) else { return HintsById::new() };
         let peer = (sender.to_address(), nonce);
         if let Some(reading) = times.reading {
             clock.handle_reading(now.monotonic, peer, reading);
@@ -78,12 +76,12 @@ impl ChannelSet {
             self.touch(id).has_outdated_reading |= clock.is_ahead_of(now, reading);
         }
         let dates = times.locks.iter().map(|(_, date)| *date);
-        let Some(timing) = times.timing else { return HintsByHash::new() };
+        let Some(timing) = times.timing else { return HintsById::new() };
         let deadlines = clock.handle_timing(now, peer, &timing, dates);
         let ranks = timing.ranks.into_iter().chain(std::iter::repeat(0));
         let lock_hints =
             deadlines.into_iter().zip(ranks).map(|(deadline, rank)| LockHints { deadline, rank });
-        times.locks.into_iter().map(|(hash, _)| hash).zip(lock_hints).collect()
+        times.locks.into_iter().map(|(id, _)| id).zip(lock_hints).collect()
     }
 }
 
@@ -91,8 +89,8 @@ impl ChannelSet {
 pub(crate) struct MessageTimes {
     reading: Option<ClockReading>,
     timing: Option<LockTiming>,
-    /// The hash and the date of each lock that `timing` describes.
-    locks: Vec<(SecretHash, Timestamp)>,
+    /// The salted id and the date of each lock that `timing` describes.
+    locks: Vec<(AttemptId, Timestamp)>,
 }
 
 impl MessageTimes {
@@ -106,7 +104,7 @@ impl MessageTimes {
             _ => return None,
         };
         let timing = update.timing.take();
-        let locks = update.iter_added_locks().map(|it| (it.condition.hash, it.deadline)).collect();
+        let locks = update.iter_added_locks().map(|it| (it.to_salted_id(), it.deadline)).collect();
         (reading.is_some() || timing.is_some()).then_some(Self { reading, timing, locks })
     }
 }

@@ -9,9 +9,9 @@ use super::{IncomingLock, IncomingRecord, Payee, PaymentKey, Phase, load_record,
 use crate::channel::Channel;
 use crate::engine::{Defect, Scope};
 use crate::limits::{MAX_LOCATOR_BYTES, OFF_LEDGER_MARGIN};
-use crate::lock::{Lock, LockReference, ReleaseCause};
+use crate::lock::{AttemptId, Lock, LockReference, ReleaseCause};
 use crate::store::{Key, StoreError};
-use crate::terms::{Proof, Receipt, Secret, SecretHash};
+use crate::terms::{Proof, Secret};
 
 /// Requests to close a payment of which no lock arrived. Each costs its sender nothing, and leaves a
 /// permanent record. A lower rate starves honest payers (`journal/measurements/independent-check.md`).
@@ -29,8 +29,8 @@ impl Payee {
         secret: Secret,
         last_hop: Address,
     ) -> Result<(), StoreError> {
-        let hash = secret.to_hash();
-        let accepted = self.select_accepted(scope, key, secret, last_hop);
+        let attempt = secret.to_hash().into();
+        let accepted = self.select_accepted(scope, key, attempt, last_hop);
         let deferred = DeferredSecrets::Whole { secret, last_hop };
         if let Some(reference) = accepted.as_ref().filter(|it| self.locks[it].part.is_none()) {
             if self.must_defer_secret(scope, *reference) {
@@ -39,42 +39,46 @@ impl Payee {
             } else {
                 self.settle_payment(scope, *reference, secret)?;
             }
-        } else if !Self::check_lock_absent(scope, hash, last_hop)
+        } else if !Self::check_lock_absent(scope, attempt, last_hop)
             && load_record(scope, key)?.is_none()
         {
             // The lock may be missing only because this node's disk is old.
             return self.defer_secrets(scope, key, &deferred);
         }
-        self.request_outcome(scope, key, Some(hash))
+        self.request_outcome(scope, key, Some(attempt))
     }
 
-    /// Whether no channel with `last_hop` can hold an open lock with `hash` that this node does not see.
+    /// Whether no channel with `last_hop` can hold an open lock of `attempt` that this node does not see.
     pub(super) fn check_lock_absent(
         scope: &mut Scope<'_>,
-        hash: SecretHash,
+        attempt: AttemptId,
         last_hop: Address,
     ) -> bool {
-        Self::is_lock_refunded(scope, hash, last_hop)
+        Self::is_lock_refunded(scope, attempt, last_hop)
             || scope.channels.check_open_locks_known(scope.services, last_hop)
     }
 
-    /// Whether the ledger has refunded a lock with `hash` on a channel with `last_hop`.
-    pub(super) fn is_lock_refunded(scope: &Scope<'_>, hash: SecretHash, last_hop: Address) -> bool {
+    /// Whether the ledger has refunded a lock of `attempt` on a channel with `last_hop`.
+    pub(super) fn is_lock_refunded(
+        scope: &Scope<'_>,
+        attempt: AttemptId,
+        last_hop: Address,
+    ) -> bool {
         let mut refunded =
             scope.channels.iter_with(last_hop).flat_map(Channel::iter_refunded_locks);
-        refunded.any(|entry| entry.lock.condition.hash == hash)
+        refunded.any(|entry| entry.lock.has_id(attempt))
     }
 
-    /// The accepted lock of `secret`. One that came by the payer's route, from `last_hop`, is
+    /// The accepted lock of `attempt`. One that came by the payer's route, from `last_hop`, is
     /// preferred to a copy that another peer offers.
     pub(super) fn select_accepted(
         &self,
         scope: &Scope<'_>,
         key: PaymentKey,
-        secret: Secret,
+        attempt: AttemptId,
         last_hop: Address,
     ) -> Option<LockReference> {
-        let accepted = self.list_accepted(key, Some(secret.to_hash())).into_iter();
+        let accepted = self.list_accepted(key, Some(attempt)).into_iter();
         accepted.min_by_key(|reference| scope.channels[reference.channel].peer_address != last_hop)
     }
 
@@ -108,7 +112,7 @@ impl Payee {
         }
         if self.invoices.check_commit(scope, &terms)?.is_none() && record.is_none() {
             self.invoices.take(scope, &terms)?;
-            let receipt = Receipt::sign_condition(&scope.services.identity, terms, &lock.condition);
+            let receipt = self.locks[&reference].sign_receipt(scope, reference.channel);
             let proof = Proof { secret, receipt: receipt.signature };
             store_record(
                 scope,
@@ -116,7 +120,7 @@ impl Payee {
                 &IncomingRecord::Settling { reference, hash, proof: proof.clone() },
             );
             self.set_phase(scope, reference, Phase::Settling(proof));
-            scope.services.trace_secret(key, &hash);
+            scope.services.trace_secret(key, lock.to_salted_id());
             if scope.services.config.has_defect(Defect::ConfirmBeforeCountersignature) {
                 self.confirm_payment(scope, receipt)?;
             }
@@ -130,7 +134,7 @@ impl Payee {
         &mut self,
         scope: &mut Scope<'_>,
         key: PaymentKey,
-        attempt: Option<SecretHash>,
+        attempt: Option<AttemptId>,
     ) {
         for reference in self.list_accepted(key, attempt) {
             self.set_phase(scope, reference, Phase::Releasing(ReleaseCause::Aborted));
@@ -141,10 +145,10 @@ impl Payee {
         &mut self,
         scope: &mut Scope<'_>,
         key: PaymentKey,
-        hash: SecretHash,
+        attempt: AttemptId,
     ) -> Result<(), StoreError> {
-        self.release_accepted(scope, key, Some(hash));
-        self.request_outcome(scope, key, Some(hash))
+        self.release_accepted(scope, key, Some(attempt));
+        self.request_outcome(scope, key, Some(attempt))
     }
 
     /// Whether the store may take another record of a payment that had no lock. If so, counts it.

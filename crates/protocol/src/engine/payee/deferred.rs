@@ -101,6 +101,7 @@ impl Payee {
                 DeferredSecrets::Parts(set) => self.handle_secrets(scope, key, *set)?,
             }
         }
+        self.settle_proven_parts(scope)?;
         self.accept_fenced_parts(scope, id);
         Ok(())
     }

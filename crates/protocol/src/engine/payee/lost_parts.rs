@@ -1,19 +1,21 @@
-//! Gets back from the payer the receipts of the parts that a lost copy of the store has settled (M4).
+//! Gets back from the payer the receipts of the parts that a lost copy of the store has settled (M5).
 
 use std::collections::BTreeMap;
 
-use meshpay_base::{Address, Timestamp};
+use meshpay_base::Timestamp;
 use minicbor::{Decode, Encode};
 
 use super::parts::is_same_order;
 use super::{IncomingRecord, Payee, PaymentKey, Phase, load_record};
 use crate::amount::Amount;
+use crate::codec::hash;
 use crate::engine::{Scope, Services, Topic};
-use crate::keys::NodeKey;
+use crate::keys::{Identity, NodeKey};
 use crate::limits::{CLAIM_PERIOD, MAX_PART_COUNT};
+use crate::lock::{AttemptId, LockSalt};
 use crate::message::{CompactReceipt, Message};
 use crate::store::{Key, StoreError};
-use crate::terms::{PaymentId, Terms};
+use crate::terms::{PartLabel, PaymentId, Receipt, Terms, TermsBlinding};
 
 /// A split payment whose countersigned parts fall short, although no other part is being settled.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
@@ -41,10 +43,16 @@ impl Payee {
         Ok(())
     }
 
-    /// Asks for the receipts of the unpaid payment of `terms`, unless one of its locks is being settled.
-    pub(super) fn start_receipt_query(&mut self, services: &mut Services, terms: &Terms) {
+    /// Asks for the receipts of the unpaid payment of `terms`, which has a part with `salt`, unless one of
+    /// its locks is being settled.
+    pub(super) fn start_receipt_query(
+        &mut self,
+        services: &mut Services,
+        terms: &Terms,
+        salt: LockSalt,
+    ) {
         let key = (terms.payer, terms.payment_id);
-        if terms.get_part_amount().is_none()
+        if salt == LockSalt::NONE && !matches!(terms.blinding, Some(TermsBlinding::SizedPart(..)))
             || self.receipt_queries.contains_key(&key)
             || self.iter_locks(key).any(|(_, it)| matches!(it.phase, Phase::Settling(_)))
         {
@@ -77,42 +85,67 @@ impl Payee {
         true
     }
 
-    /// Shows a payment of `payer` as paid if the receipts in `parts` add up to it, and each part's last hop
-    /// shows its lock neither open nor refunded. A part's receipt leaves this node only with its settlement.
+    /// Shows a payment of `payer` as paid if the parts that this store has seen countersigned and those in
+    /// `returned` add up to it. A returned part counts if its signature is the one that leaves this node only
+    /// with that part's settlement, and its last hop shows the lock neither open nor refunded.
     pub fn handle_returned_parts(
         &mut self,
         scope: &mut Scope<'_>,
         payer: NodeKey,
-        parts: Vec<(CompactReceipt, Address)>,
+        returned: Vec<(CompactReceipt, PartLabel)>,
     ) -> Result<(), StoreError> {
         let own_key = scope.services.identity.key();
-        // A copy of a part counts once, and the first receipt is the one that every boot shows.
-        let by_hash =
-            BTreeMap::from_iter((parts.into_iter().take(MAX_PART_COUNT)).map(
-                |(receipt, last_hop)| (receipt.hash, (receipt.expand(payer, own_key), last_hop)),
-            ));
-        let Some((first, _)) = by_hash.values().next() else { return Ok(()) };
+        // A copy of a part counts once, and every boot shows the terms of the first.
+        let by_id = BTreeMap::from_iter(returned.into_iter().take(MAX_PART_COUNT).map(
+            |(receipt, label)| {
+                (AttemptId::new(receipt.hash, label.salt), (receipt.expand(payer, own_key), label))
+            },
+        ));
+        let Some((first, _)) = by_id.values().next() else { return Ok(()) };
         let key = (payer, first.terms.payment_id);
-        if !matches!(load_record(scope, key)?, None | Some(IncomingRecord::Parts(_)))
-            || self.iter_locks(key).any(|(_, it)| by_hash.contains_key(&it.terms.hash))
-            || self.invoices.check_commit(scope, &first.terms)?.is_some()
-        {
-            return Ok(());
-        }
-        let amounts = by_hash.values().map(|(receipt, _)| {
-            let terms = &receipt.terms;
-            terms.get_part_amount().filter(|_| {
-                terms.payment_id == key.1 && is_same_order(terms, &first.terms) && receipt.verify()
-            })
-        });
-        if amounts.sum::<Option<Amount>>() != Some(first.terms.amount) {
+        if !first.terms.is_split() || !first.verify() {
             scope.services.reject_message();
             return Ok(());
         }
-        let are_settled = by_hash.iter().all(|(hash, (_, last_hop))| {
-            !Self::is_lock_refunded(scope, *hash, *last_hop)
-                && scope.channels.check_up_to_date(scope.services, *last_hop)
-        });
-        if are_settled { self.confirm_payment(scope, first.clone()) } else { Ok(()) }
+        let is_same_payment =
+            |terms: &Terms| terms.payment_id == key.1 && is_same_order(terms, &first.terms);
+        let mut amounts = match load_record(scope, key)? {
+            None => BTreeMap::new(),
+            Some(IncomingRecord::Parts(parts)) => (parts.iter())
+                .filter(|part| part.is_countersigned && is_same_payment(&part.receipt.terms))
+                .map(|part| (part.to_id(), part.amount))
+                .collect(),
+            Some(_) => return Ok(()),
+        };
+        for (&attempt, (receipt, label)) in &by_id {
+            if let Some(amount) = verify_settled_amount(&scope.services.identity, receipt, *label)
+                && is_same_payment(&receipt.terms)
+                && !self.iter_locks(key).any(|(_, tracked)| tracked.attempt == attempt)
+                && !Self::is_lock_refunded(scope, attempt, label.last_hop)
+                && scope.channels.check_up_to_date(scope.services, label.last_hop)
+            {
+                amounts.insert(attempt, amount);
+            }
+        }
+        if amounts.into_values().sum::<Amount>() >= first.terms.amount
+            && self.invoices.check_commit(scope, &first.terms)?.is_none()
+        {
+            self.confirm_payment(scope, first.clone())?;
+        }
+        Ok(())
     }
+}
+
+/// The amount of the part with `label`, if `payee` signed `receipt` for the settlement of that part.
+fn verify_settled_amount(payee: &Identity, receipt: &Receipt, label: PartLabel) -> Option<Amount> {
+    let amount = match receipt.terms.blinding? {
+        TermsBlinding::Part(_) if label.salt != LockSalt::NONE => label.amount,
+        TermsBlinding::SizedPart(_, amount) if label.salt == LockSalt::NONE => amount,
+        _ => return None,
+    };
+    let condition = receipt.terms.to_condition()?;
+    let expected = Receipt::sign_condition(payee, receipt.terms.clone(), &condition, Some(label));
+    // The time of a direct comparison would disclose the expected signature.
+    (hash("signature", &expected.signature) == hash("signature", &receipt.signature))
+        .then_some(amount)
 }

@@ -6,11 +6,11 @@ use super::{IncomingLock, IncomingRecord, Payee, PaymentKey, Phase, load_record,
 use crate::amount::Amount;
 use crate::engine::recovery::history_verifier::{BootIndex, HistoryScope};
 use crate::engine::{Effect, Scope};
-use crate::lock::{ChannelId, LockReference};
-use crate::message::{CompactReceipt, Message, ReceiptAttachment, hash_refusal};
+use crate::lock::{AttemptId, ChannelId, LockReference, LockSalt};
+use crate::message::{CompactReceipt, Message, hash_refusal};
 use crate::records::{Activity, HistoryState};
 use crate::store::{Key, StoreError};
-use crate::terms::{Proof, Receipt, Secret, SecretHash, Terms};
+use crate::terms::{Proof, Receipt, Secret, Terms};
 
 impl Payee {
     /// Notes that the payer waits for the outcome of `attempt`, or of the whole payment.
@@ -18,7 +18,7 @@ impl Payee {
         &mut self,
         scope: &mut Scope<'_>,
         key: PaymentKey,
-        attempt: Option<SecretHash>,
+        attempt: Option<AttemptId>,
     ) -> Result<(), StoreError> {
         self.payments.entry(key).or_default().outcome_requests.insert(attempt);
         self.answer_outcome_requests(scope, key)
@@ -43,34 +43,37 @@ impl Payee {
             let message = build_receipt_message(scope, receipt)?;
             scope.services.send_to(payer, &payment.payer_locator, message, None);
         }
-        for hash in std::mem::take(&mut payment.outcome_requests) {
-            let covers = |other: &SecretHash| hash.is_none_or(|hash| hash == *other);
-            if self.iter_locks(key).any(|(_, tracked)| covers(&tracked.terms.hash)) {
-                payment.outcome_requests.insert(hash);
+        for attempt in std::mem::take(&mut payment.outcome_requests) {
+            let covers = |other: AttemptId| attempt.is_none_or(|attempt| attempt == other);
+            if self.iter_locks(key).any(|(_, tracked)| covers(tracked.attempt)) {
+                payment.outcome_requests.insert(attempt);
                 continue;
             }
             let is_refused = match &record {
                 // The lock is gone, and this store never saw its settlement countersigned (P12).
                 Some(IncomingRecord::Settling { reference, hash: settling, .. }) => {
-                    !covers(settling) || is_current(scope, reference.channel)
+                    !covers((*settling).into()) || is_current(scope, reference.channel)
                 }
                 Some(IncomingRecord::Parts(parts)) => {
-                    let mut covered = parts.iter().filter(|part| covers(&part.receipt.terms.hash));
+                    let mut covered = parts.iter().filter(|part| covers(part.to_id()));
                     covered.all(|part| is_current(scope, part.reference.channel))
                 }
-                None => hash.is_some(),
+                None => attempt.is_some(),
                 _ => true,
             };
             if is_refused
-                && !(hash.is_none()
+                && !(attempt.is_none()
                     && self.answer_for_series(scope, key, &payment.payer_locator)?)
             {
-                let signature =
-                    scope.services.identity.sign(&hash_refusal(&payer, &payment_id, hash.as_ref()));
+                let signature = scope.services.identity.sign(&hash_refusal(
+                    &payer,
+                    &payment_id,
+                    attempt.as_ref(),
+                ));
                 scope.services.send_to(
                     payer,
                     &payment.payer_locator,
-                    Message::Refusal { payment_id, hash, history, signature },
+                    Message::Refusal { payment_id, attempt, history, signature },
                     None,
                 );
             }
@@ -150,23 +153,24 @@ impl Payee {
         Ok(())
     }
 
-    /// Acts on the countersigned settlement of the lock at `reference`, which is a `part` or whole.
+    /// Acts on the countersigned settlement of the lock at `reference`, which is whole or a `part`
+    /// with that amount and salt.
     pub(super) fn confirm_lock(
         &mut self,
         scope: &mut Scope<'_>,
         reference: LockReference,
         terms: Terms,
-        part: Option<Amount>,
+        part: Option<(Amount, LockSalt)>,
         proof: &Proof,
     ) -> Result<(), StoreError> {
         let (receipt, secret) = (Receipt { terms, signature: proof.receipt }, proof.secret);
-        let Some(amount) = part else {
+        let Some((amount, salt)) = part else {
             scope.services.outbox.put(Key::SettledSecret(receipt.terms.hash), &secret);
             return self.confirm_payment_with_secret(scope, receipt, Some(secret));
         };
         self.record_part(
             scope,
-            SettledPart { reference, amount, secret, receipt, is_countersigned: true },
+            SettledPart { reference, amount, secret, receipt, is_countersigned: true, salt },
         )
     }
 
@@ -187,7 +191,8 @@ impl Payee {
                     .iter_locks(channel.peer_side())
                     .any(|known| known.index == reference.index);
             let has_expired = channel.has_refunded(reference.index);
-            let IncomingLock { terms, part, phase, .. } = self.remove_lock(reference);
+            let IncomingLock { lock, terms, part, phase, .. } = self.remove_lock(reference);
+            let part = part.map(|amount| (amount, lock.route.get_salt()));
             let key = (terms.payer, terms.payment_id);
             match phase {
                 Phase::Settling(proof) if !is_refunded => {
@@ -208,13 +213,8 @@ impl Payee {
 }
 
 fn build_receipt_message(scope: &Scope<'_>, receipt: &Receipt) -> Result<Message, StoreError> {
-    let hash = receipt.terms.hash;
-    let attachment = match scope.load(Key::SettledSecret(hash))? {
-        Some(secret) => ReceiptAttachment::Secret(secret),
-        None => (scope.load(Key::PartSignatures(hash))?)
-            .map_or(ReceiptAttachment::None, ReceiptAttachment::PartSignatures),
-    };
-    Ok(Message::Receipt(CompactReceipt::new(receipt), attachment))
+    let secret = scope.load(Key::SettledSecret(receipt.terms.hash))?;
+    Ok(Message::Receipt(CompactReceipt::new(receipt), secret))
 }
 
 /// Whether channel `id` is known, and shows every lock that is open on it.

@@ -1,16 +1,16 @@
-//! The parts of a split payment at its payee, which takes all of them or none (M2).
+//! The parts of a split payment at its payee, which takes all of them or none (M2 to M4).
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use minicbor::{Decode, Encode};
 
 use super::deferred::DeferredSecrets;
-use super::{IncomingLock, IncomingRecord, Payee, PaymentKey, Phase, load_record, store_record};
+use super::{IncomingRecord, Payee, PaymentKey, Phase, load_record, store_record};
 use crate::amount::Amount;
 use crate::engine::Scope;
 use crate::limits::MAX_PART_COUNT;
-use crate::lock::{Lock, LockReference, ReleaseCause};
-use crate::message::PartSet;
+use crate::lock::{AttemptId, LockReference, LockSalt, ReleaseCause};
+use crate::message::{CommittedPart, PartSet};
 use crate::store::{Key, StoreError};
 use crate::terms::{Proof, Receipt, Secret, Terms};
 
@@ -28,9 +28,15 @@ pub(crate) struct SettledPart {
     /// Whether this store saw the last hop countersign the settlement.
     #[n(4)]
     pub is_countersigned: bool,
+    #[cbor(n(5), default)]
+    pub salt: LockSalt,
 }
 
 impl SettledPart {
+    pub(super) fn to_id(&self) -> AttemptId {
+        AttemptId::new(self.receipt.terms.hash, self.salt)
+    }
+
     pub(super) fn to_proof(&self) -> Proof {
         Proof { secret: self.secret, receipt: self.receipt.signature }
     }
@@ -42,13 +48,6 @@ pub(super) fn is_same_order(first: &Terms, second: &Terms) -> bool {
 }
 
 impl Payee {
-    /// The accepted parts whose secrets an earlier boot may have had, with their payments (M5).
-    pub fn iter_recovered_parts(&self) -> impl Iterator<Item = (&Lock, PaymentKey)> {
-        let parts = (self.locks.values())
-            .filter(|it| it.part.is_some() && it.phase == Phase::Accepted { timeout: None });
-        parts.map(|it| (&*it.lock, (it.terms.payer, it.terms.payment_id)))
-    }
-
     /// Settles the open parts of `set` if the set is complete, or was when a receipt was signed.
     pub fn handle_secrets(
         &mut self,
@@ -56,41 +55,35 @@ impl Payee {
         key: PaymentKey,
         set: PartSet,
     ) -> Result<(), StoreError> {
-        let hashes = BTreeSet::from_iter(set.secrets.iter().map(|(secret, _)| secret.to_hash()));
-        if hashes.len() != set.secrets.len() || hashes.len() > MAX_PART_COUNT {
+        let ids = BTreeSet::from_iter(set.parts.iter().map(CommittedPart::to_id));
+        if ids.len() != set.parts.len() || ids.len() > MAX_PART_COUNT {
             scope.services.reject_message();
             return Ok(());
         }
         let (mut open, mut requests) = (Vec::new(), Vec::new());
-        for &(secret, last_hop) in &set.secrets {
-            let reference = self.select_accepted(scope, key, secret, last_hop);
+        for part @ &CommittedPart { secret, last_hop, .. } in &set.parts {
+            let reference = self.select_accepted(scope, key, part.to_id(), last_hop);
             let reference = reference.filter(|reference| self.locks[reference].part.is_some());
             open.extend(reference.map(|reference| (reference, secret)));
             // A lock may be missing only because this node's disk is old.
-            if reference.is_some() || Self::check_lock_absent(scope, secret.to_hash(), last_hop) {
-                requests.push(Some(secret.to_hash()));
+            if reference.is_some() || Self::check_lock_absent(scope, part.to_id(), last_hop) {
+                requests.push(Some(part.to_id()));
             }
         }
         let record = load_record(scope, key)?;
-        let may_lack_lock = requests.len() < hashes.len()
-            && matches!(record, None | Some(IncomingRecord::Parts(_)));
+        let may_lack_lock =
+            requests.len() < ids.len() && matches!(record, None | Some(IncomingRecord::Parts(_)));
         if matches!(record, Some(IncomingRecord::Paid(_))) {
             requests.push(None);
         }
         let receipt_terms = self.find_receipt_terms(scope, key, &set, record.as_ref());
         let locks = Vec::from_iter(open.iter().map(|(reference, _)| *reference));
-        // Only the first receipt needs every part's fence. After it, each part needs its own, unless
-        // its channel is frozen: no fence is possible before the payout, which may follow the claim expiry.
-        let deferred = open.extract_if(.., |(reference, _)| {
-            let channel = &scope.channels[reference.channel];
-            if receipt_terms.is_some() && channel.is_frozen() && !channel.is_closed() {
-                !scope.channels.check_enforceable(reference.channel)
-            } else {
-                self.must_defer_secret(scope, *reference)
-            }
+        let deferred = open.extract_if(.., |(reference, _)| match receipt_terms {
+            Some(_) => self.must_defer_proof(scope, *reference),
+            None => self.must_defer_secret(scope, *reference),
         });
         if deferred.count() > 0 || may_lack_lock {
-            if locks.len() == hashes.len() {
+            if locks.len() == ids.len() {
                 self.suspend_timeouts(&locks);
             }
             self.defer_secrets(scope, key, &DeferredSecrets::Parts(Box::new(set)))?;
@@ -104,7 +97,7 @@ impl Payee {
             });
             self.settle_parts(scope, key, &open)?;
         } else if record.as_ref().is_none_or(IncomingRecord::is_provisional)
-            && open.len() == hashes.len()
+            && open.len() == ids.len()
         {
             self.decide_set(scope, key, &open)?;
         } else if matches!(record, Some(IncomingRecord::Closed)) {
@@ -112,6 +105,44 @@ impl Payee {
         }
         self.payments.entry(key).or_default().outcome_requests.extend(requests);
         self.answer_outcome_requests(scope, key)
+    }
+
+    /// As [`Self::must_defer_secret`], for a part whose set has a receipt. On a frozen channel no fence is
+    /// possible before the payout, which may follow the claim expiry (P12).
+    fn must_defer_proof(&self, scope: &mut Scope<'_>, reference: LockReference) -> bool {
+        let channel = &scope.channels[reference.channel];
+        if channel.is_frozen() && !channel.is_closed() {
+            !scope.channels.check_enforceable(reference.channel)
+        } else {
+            self.must_defer_secret(scope, reference)
+        }
+    }
+
+    /// Settles each recovered part whose proof this node has found in its store or in a channel (M3).
+    pub(super) fn settle_proven_parts(&mut self, scope: &mut Scope<'_>) -> Result<(), StoreError> {
+        let recovered = (self.locks.iter())
+            .filter(|(_, it)| it.part.is_some() && it.phase == Phase::Accepted { timeout: None });
+        for (reference, terms) in
+            Vec::from_iter(recovered.map(|(it, lock)| (*it, lock.terms.clone())))
+        {
+            let key = (terms.payer, terms.payment_id);
+            let settling = self.iter_locks(key).find_map(|(_, other)| match &other.phase {
+                Phase::Settling(proof) if other.terms == terms => Some(proof.secret),
+                _ => None,
+            });
+            let stored = match load_record(scope, key)? {
+                Some(IncomingRecord::Parts(parts)) => {
+                    parts.iter().find(|part| part.receipt.terms == terms).map(|part| part.secret)
+                }
+                _ => None,
+            };
+            if let Some(secret) = settling.or(stored)
+                && !self.must_defer_proof(scope, reference)
+            {
+                self.settle_parts(scope, key, &[(reference, secret)])?;
+            }
+        }
+        Ok(())
     }
 
     /// The terms of a receipt of this node for a part of `set`: from its disk, a channel or the payer.
@@ -135,7 +166,7 @@ impl Payee {
             .chain(settling.map(|(_, tracked)| &tracked.terms))
             .chain(presented.as_ref().map(|receipt| &receipt.terms));
         candidates
-            .find(|terms| set.secrets.iter().any(|(secret, _)| secret.to_hash() == terms.hash))
+            .find(|terms| set.parts.iter().any(|part| part.secret.to_hash() == terms.hash))
             .cloned()
     }
 
@@ -180,7 +211,7 @@ impl Payee {
         Ok(())
     }
 
-    /// Signs a receipt for each of `parts` and settles it, all in one commit.
+    /// Signs the receipt for each of `parts` and settles it, all in one commit.
     fn settle_parts(
         &mut self,
         scope: &mut Scope<'_>,
@@ -188,11 +219,13 @@ impl Payee {
         parts: &[(LockReference, Secret)],
     ) -> Result<(), StoreError> {
         for &(reference, secret) in parts {
-            let IncomingLock { lock, terms, part, .. } = self.locks[&reference].clone();
-            let amount = part.expect("the lock is a part");
-            let receipt = Receipt::sign_condition(&scope.services.identity, terms, &lock.condition);
-            let part = SettledPart { reference, amount, secret, receipt, is_countersigned: false };
-            scope.services.trace_secret(key, &part.receipt.terms.hash);
+            let tracked = &self.locks[&reference];
+            let (amount, salt) =
+                (tracked.part.expect("the lock is a part"), tracked.lock.route.get_salt());
+            let receipt = tracked.sign_receipt(scope, reference.channel);
+            let part =
+                SettledPart { reference, amount, secret, receipt, is_countersigned: false, salt };
+            scope.services.trace_secret(key, part.to_id());
             self.set_phase(scope, reference, Phase::Settling(part.to_proof()));
             self.record_part(scope, part)?;
         }
@@ -205,7 +238,7 @@ impl Payee {
         scope: &mut Scope<'_>,
         part: SettledPart,
     ) -> Result<(), StoreError> {
-        let terms = part.receipt.terms.clone();
+        let (terms, salt) = (part.receipt.terms.clone(), part.salt);
         let mut parts = match load_record(scope, (terms.payer, terms.payment_id))? {
             Some(IncomingRecord::Paid(_)) => return Ok(()),
             Some(IncomingRecord::Parts(parts)) => parts,
@@ -217,19 +250,19 @@ impl Payee {
         let countersigned = parts
             .iter()
             .filter(|part| part.is_countersigned && is_same_order(&part.receipt.terms, &terms));
-        let by_hash =
-            BTreeMap::from_iter(countersigned.map(|part| (part.receipt.terms.hash, part)));
-        let total: Amount = by_hash.values().map(|part| part.amount).sum();
-        match by_hash.values().next().filter(|_| total >= terms.amount) {
+        let by_id = BTreeMap::from_iter(countersigned.map(|part| (part.to_id(), part)));
+        let total: Amount = by_id.values().map(|part| part.amount).sum();
+        match by_id.values().next().filter(|_| total >= terms.amount) {
             Some(first) => {
-                let others =
-                    Vec::from_iter(by_hash.values().skip(1).map(|it| it.receipt.signature));
-                scope.services.outbox.put(Key::PartSignatures(first.receipt.terms.hash), &others);
+                scope
+                    .services
+                    .outbox
+                    .put(Key::SettledSecret(first.receipt.terms.hash), &first.secret);
                 self.confirm_payment_with_secret(scope, first.receipt.clone(), Some(first.secret))
             }
             None => {
                 store_record(scope, (terms.payer, terms.payment_id), &IncomingRecord::Parts(parts));
-                self.start_receipt_query(scope.services, &terms);
+                self.start_receipt_query(scope.services, &terms, salt);
                 Ok(())
             }
         }

@@ -3,15 +3,15 @@
 
 use super::deferred::DeferredSecrets;
 use super::records::close_refunded_record;
-use super::{IncomingLock, IncomingRecord, Payee, PaymentKey, Phase, load_record, store_record};
+use super::{IncomingRecord, Payee, PaymentKey, Phase, load_record, store_record};
 use crate::codec::{decode, encode};
 use crate::engine::{Effect, Scope};
 use crate::keys::NodeKey;
 use crate::ledger::Action;
 use crate::lock::LockReference;
-use crate::message::PartSet;
+use crate::message::{CommittedPart, PartSet};
 use crate::store::{Key, StoreError};
-use crate::terms::{PaymentId, Proof, Receipt, Secret};
+use crate::terms::{PaymentId, Proof, Secret};
 
 impl Payee {
     /// Signs the proofs of the accepted `locks`, which make up the payment `key`, once all are pending at
@@ -29,12 +29,14 @@ impl Payee {
             return Ok(());
         }
         // The proofs are in memory only. A boot or a close signs them from the stored secrets (P12).
-        let secrets =
-            locks.iter().map(|(it, secret)| (*secret, scope.channels[it.channel].peer_address));
-        let secrets = Vec::from_iter(secrets);
+        let parts = Vec::from_iter(locks.iter().map(|&(reference, secret)| CommittedPart {
+            secret,
+            last_hop: scope.channels[reference.channel].peer_address,
+            salt: self.locks[&reference].lock.route.get_salt(),
+        }));
         let deferred = match self.locks[&locks[0].0].part {
-            Some(_) => DeferredSecrets::Parts(Box::new(PartSet { secrets, receipt: None })),
-            None => DeferredSecrets::Whole { secret: secrets[0].0, last_hop: secrets[0].1 },
+            Some(_) => DeferredSecrets::Parts(Box::new(PartSet { parts, receipt: None })),
+            None => DeferredSecrets::Whole { secret: parts[0].secret, last_hop: parts[0].last_hop },
         };
         self.defer_secrets(scope, key, &deferred)?;
         if locks.iter().any(|(it, _)| !scope.channels[it.channel].is_closed())
@@ -46,10 +48,9 @@ impl Payee {
         self.invoices.take(scope, &terms)?;
         store_record(scope, key, &IncomingRecord::Parts(Vec::new()));
         let proofs = locks.iter().map(|&(reference, secret)| {
-            let IncomingLock { lock, terms, .. } = &self.locks[&reference];
-            let identity = &scope.services.identity;
-            let receipt = Receipt::sign_condition(identity, terms.clone(), &lock.condition);
-            scope.services.trace_secret(key, &terms.hash);
+            let tracked = &self.locks[&reference];
+            let receipt = tracked.sign_receipt(scope, reference.channel);
+            scope.services.trace_secret(key, tracked.lock.to_salted_id());
             (reference, Proof { secret, receipt: receipt.signature })
         });
         self.provisional_proofs.insert(key, proofs.collect());
@@ -89,14 +90,19 @@ impl Payee {
         let records = scope.store.scan_backward(&start, &end, usize::MAX)?;
         let keys = records.iter().filter_map(|it| decode::<(u8, NodeKey, PaymentId)>(&it.0).ok());
         for (_, payer, id) in keys {
-            let secrets = match scope.load(Key::DeferredSecrets(payer, id))? {
-                Some(DeferredSecrets::Whole { secret, last_hop }) => vec![(secret, last_hop)],
-                Some(DeferredSecrets::Parts(set)) => set.secrets,
+            let locks = match scope.load(Key::DeferredSecrets(payer, id))? {
+                Some(DeferredSecrets::Whole { secret, last_hop }) => {
+                    vec![(secret.to_hash().into(), last_hop)]
+                }
+                Some(DeferredSecrets::Parts(set)) => {
+                    Vec::from_iter(set.parts.iter().map(|part| (part.to_id(), part.last_hop)))
+                }
                 None => continue,
             };
-            if secrets.iter().all(|(secret, last_hop)| {
-                Self::is_lock_refunded(scope, secret.to_hash(), *last_hop)
-            }) {
+            if locks
+                .iter()
+                .all(|(attempt, last_hop)| Self::is_lock_refunded(scope, *attempt, *last_hop))
+            {
                 self.finish_provisional_payment(scope, (payer, id), true)?;
             }
         }

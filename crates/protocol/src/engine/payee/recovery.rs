@@ -43,7 +43,8 @@ impl Payee {
                 (Some(_), None) => {}
             }
         }
-        self.confirm_dropped_locks(scope, id)
+        self.confirm_dropped_locks(scope, id)?;
+        self.settle_proven_parts(scope)
     }
 
     /// Stops tracking the locks of the void channel `id` without deciding them. They hold their invoices
@@ -86,7 +87,8 @@ impl Payee {
         let settled = dropped.filter_map(|(index, entry)| {
             let (terms, details) = entry.lock.open_terms(&scope.services.identity)?;
             let reference = LockReference { channel: id, index: *index };
-            Some((reference, terms, details.part, entry.proof.clone()?))
+            let part = details.part.map(|amount| (amount, details.salt));
+            Some((reference, terms, part, entry.proof.clone()?))
         });
         for (reference, terms, part, proof) in Vec::from_iter(settled) {
             self.confirm_lock(scope, reference, terms, part, &proof)?;

@@ -10,24 +10,32 @@ use crate::channel::LockHints;
 use crate::engine::{Defect, Effect, Scope};
 use crate::keys::{NodeKey, Signature};
 use crate::limits::{MAX_HOP_COUNT, MAX_PARALLEL_ATTEMPT_COUNT, MAX_PART_COUNT};
-use crate::lock::{Lock, LockDetails, ReleaseCause};
+use crate::lock::{AttemptId, Lock, LockDetails, LockSalt, ReleaseCause};
 use crate::message::{Message, hash_accept};
 use crate::onion::RouteHop;
 use crate::records::{HistoryState, Path, PaymentStatus};
 use crate::route::{ReleaseReason, RoutedLock};
 use crate::state::BootNonce;
 use crate::store::StoreError;
-use crate::terms::{PaymentId, Receipt, Secret, SecretHash, Terms};
+use crate::terms::{PaymentId, Receipt, Secret, Terms};
 
 impl Payer {
-    /// The terms and the secret of a new attempt of the active payment `id` (P2).
+    /// The terms and the secret of a new attempt of the active payment `id` (P2). A `part` gets those
+    /// of the payment's open parts, if it has any (M1).
     pub fn draw_attempt(
         &self,
         scope: &mut Scope<'_>,
         id: PaymentId,
         part: Option<Amount>,
     ) -> (Terms, Secret) {
+        if let Some((open_part, _)) = part.and_then(|_| self.iter_parts(id).next()) {
+            return (open_part.terms.clone(), open_part.secret);
+        }
         let (active, mut secret) = (&self.active[&id], Secret(scope.services.draw_random()));
+        if scope.services.config.has_defect(Defect::KeepAbortedSecret) {
+            secret =
+                Secret(scope.services.identity.derive_private_digest("secret", &id).truncate());
+        }
         let (payee, amount) = (active.payment.order.payee, active.payment.order.amount);
         if scope.services.refunds.contains(&(id, payee, amount)) {
             secret = secret.with_refund_tag(&scope.services.identity, &payee).unwrap_or(secret);
@@ -37,6 +45,16 @@ impl Payer {
             scope.services.clock.get_time(scope.now) + (active.deadline - scope.now.monotonic);
         let payer = &scope.services.identity;
         (active.payment.order.make_terms(payer, secret.to_hash(), date, part), secret)
+    }
+
+    /// A salt that no open attempt with `terms` has.
+    fn draw_salt(&self, scope: &mut Scope<'_>, terms: &Terms) -> LockSalt {
+        let is_unused = |salt: &LockSalt| {
+            *salt != LockSalt::NONE
+                && !self.attempts.contains_key(&AttemptId::new(terms.hash, *salt))
+        };
+        let mut salts = std::iter::repeat_with(|| LockSalt(scope.services.draw_random()));
+        salts.find(is_unused).expect("the draws do not end")
     }
 
     /// Offers a lock along `route` if the payment `id` is pending: for `part` of its amount, or all.
@@ -62,13 +80,15 @@ impl Payer {
             fee: rest.iter().map(|hop| hop.fee).sum(),
             reservation: None,
         };
-        scope.services.trace_attempt(id, &terms.hash, &path, part);
+        let salt = self.draw_salt(scope, &terms);
+        scope.services.trace_attempt(id, AttemptId::new(terms.hash, salt), &path, part);
         let mut details = LockDetails::new(
             self.locator.clone(),
             active.payment.deadline - active.payment.created_at,
             scope.services.config.grace_period,
         );
         details.part = part;
+        details.salt = salt;
         let max_count = if part.is_some() { MAX_PART_COUNT } else { MAX_PARALLEL_ATTEMPT_COUNT };
         let is_channel_usable =
             scope.channels.get_newest(first.key.to_address()).is_some_and(|channel| {
@@ -88,24 +108,16 @@ impl Payer {
             ),
             _ => Err(ReleaseCause::UnknownPeer),
         };
-        let (hash, attempt) = (
-            terms.hash,
-            Attempt {
-                terms,
-                secret,
-                path,
-                hop_secrets: hop_secrets.unwrap_or_default(),
-                part,
-                accepting_boot: None,
-            },
-        );
+        let hop_secrets = hop_secrets.unwrap_or_default();
+        let attempt =
+            Attempt { terms, secret, salt, path, hop_secrets, part, accepting_boot: None };
         if let Err(cause) = result {
             return report_failed_attempt(scope, attempt, 0, cause);
         }
         if let Some(active) = self.active.get_mut(&id) {
-            active.attempts.insert(hash);
+            active.attempts.insert(attempt.to_id());
         }
-        self.attempts.insert(hash, attempt);
+        self.attempts.insert(attempt.to_id(), attempt);
         self.update_set_timeout(scope, id);
     }
 
@@ -114,15 +126,15 @@ impl Payer {
         &mut self,
         scope: &mut Scope<'_>,
         (payee, id): (NodeKey, PaymentId),
-        (hash, payee_boot): (SecretHash, BootNonce),
+        (attempt_id, payee_boot): (AttemptId, BootNonce),
         (is_recovered, payee_history): (bool, HistoryState),
         signature: &Signature,
     ) -> Result<(), StoreError> {
         self.expire_payments(scope);
         let is_open =
-            self.get_payment_to((payee, id)).is_some_and(|it| it.attempts.contains(&hash));
-        if is_open && !self.is_committed_hash(id, hash) {
-            let terms = self.attempts[&hash].terms.clone();
+            self.get_payment_to((payee, id)).is_some_and(|it| it.attempts.contains(&attempt_id));
+        if is_open && !self.is_committed_attempt(id, attempt_id) {
+            let terms = self.attempts[&attempt_id].terms.clone();
             if !payee.verify(&hash_accept(&terms.to_digest(), is_recovered), signature) {
                 scope.services.reject_message();
                 return Ok(());
@@ -133,93 +145,111 @@ impl Payer {
                     HistoryState::Complete => ReleaseCause::InvalidInvoice,
                     _ => ReleaseCause::InvoiceUnknown,
                 };
-                self.fail_attempt(scope, hash, MAX_HOP_COUNT, cause);
+                let is_part = self.attempts[&attempt_id].part.is_some();
+                self.fail_attempt(scope, attempt_id, MAX_HOP_COUNT, cause);
+                if is_part {
+                    // Its lock is still open, so no other part may replace it under this secret (M1b).
+                    self.abort_parts(scope, id);
+                }
             } else if !self.abandon_if_forgotten(scope, id, payee_history) {
-                match self.attempts[&hash].part {
-                    Some(_) => self.accept_part(scope, id, hash, payee_boot),
+                match self.attempts[&attempt_id].part {
+                    Some(_) => self.accept_part(scope, id, attempt_id, payee_boot),
                     None => self.commit_attempt(scope, terms),
                 }
                 return Ok(());
             }
         }
 
-        self.send_decision(scope, (payee, id), hash)
+        self.send_decision(scope, (payee, id), attempt_id)
     }
 
-    /// Sends the secret or the abort of attempt `hash`, unless it is undecided (P5).
+    /// Sends the secret or the abort of attempt `attempt_id`, unless it is undecided (P5).
     pub fn send_decision(
         &mut self,
         scope: &mut Scope<'_>,
         (payee, id): (NodeKey, PaymentId),
-        hash: SecretHash,
+        attempt_id: AttemptId,
     ) -> Result<(), StoreError> {
         if let Some(active) = self.get_payment_to((payee, id)) {
-            if self.is_committed_hash(id, hash) {
+            if self.is_committed_attempt(id, attempt_id) {
                 self.send_message(scope.services, id);
                 return Ok(());
-            } else if active.attempts.contains(&hash) {
+            } else if active.attempts.contains(&attempt_id) {
                 return Ok(());
             }
-        } else if self.answer_saved_part(scope, (payee, id), hash)?
-            || self.answer_saved_attempt(scope, (payee, id), hash)?
+        } else if self.answer_saved_part(scope, (payee, id), attempt_id)?
+            || self.answer_saved_attempt(scope, (payee, id), attempt_id)?
         {
             return Ok(());
         }
         let payment = self.get_payment(&scope.services.outbox, scope.store, id)?;
         let order = payment.map(|payment| payment.order).filter(|order| order.payee == payee);
         let locator = order.map(|order| order.payee_locator).unwrap_or_default();
-        scope.services.send_to(payee, &locator, Message::Abort { payment_id: id, hash }, None);
+        scope.services.send_to(
+            payee,
+            &locator,
+            Message::Abort { payment_id: id, attempt: attempt_id },
+            None,
+        );
         Ok(())
     }
 
     fn commit_attempt(&mut self, scope: &mut Scope<'_>, terms: Terms) {
-        let Attempt { secret, path, .. } = self.attempts[&terms.hash].clone();
+        let Attempt { secret, salt, path, .. } = self.attempts[&terms.hash.into()].clone();
         let id = terms.payment_id;
-        scope.services.trace_commit(id, &terms.hash);
+        scope.services.trace_commit(id, AttemptId::new(terms.hash, salt));
         self.set_status(scope, id, PaymentStatus::Committed { secret, path });
         if scope.services.config.has_defect(Defect::SaveWithoutReceipt) {
             self.save_payment(scope, Receipt::sign(&scope.services.identity, terms));
         }
     }
 
+    /// Acts on the own `lock` that was never signed, or that its first hop has released. Nothing can pay it,
+    /// so another part may replace it under the same secret (M1b).
     pub fn handle_attempt_released(
         &mut self,
         scope: &mut Scope<'_>,
         lock: &Lock,
         reason: ReleaseReason,
     ) {
-        if let Some(attempt) = self.attempts.get(&lock.condition.hash) {
+        let ids = [lock.to_salted_id(), lock.condition.hash.into()];
+        if let Some(attempt) = ids.iter().find_map(|id| self.attempts.get(id)) {
             let (hop_index, cause) = lock.as_reports().open_report(
                 &scope.services.identity,
                 &attempt.hop_secrets,
                 reason,
             );
-            self.fail_attempt(scope, lock.condition.hash, hop_index, cause);
+            self.fail_attempt(scope, attempt.to_id(), hop_index, cause);
         }
         self.fail_refused_payments(scope);
     }
 
     /// Forgets the secret of an attempt, and its lock if that is not signed yet.
-    pub(super) fn cancel_attempt(&mut self, scope: &mut Scope<'_>, hash: SecretHash) {
-        let Some(attempt) = self.attempts.remove(&hash) else { return };
-        scope.channels.cancel_own_lock(attempt.path.nodes[0], hash);
+    pub(super) fn cancel_attempt(&mut self, scope: &mut Scope<'_>, attempt_id: AttemptId) {
+        let Some(attempt) = self.attempts.remove(&attempt_id) else { return };
+        scope.channels.cancel_own_lock(attempt.path.nodes[0], attempt_id);
         let Terms { payee, payment_id, .. } = attempt.terms;
-        if attempt.accepting_boot.is_some() && !self.is_committed_hash(payment_id, hash) {
+        if attempt.accepting_boot.is_some() && !self.is_committed_attempt(payment_id, attempt_id) {
             let locator = &self.active[&payment_id].payment.order.payee_locator;
-            scope.services.send_to(payee, locator, Message::Abort { payment_id, hash }, None);
+            scope.services.send_to(
+                payee,
+                locator,
+                Message::Abort { payment_id, attempt: attempt_id },
+                None,
+            );
         }
     }
 
     fn fail_attempt(
         &mut self,
         scope: &mut Scope<'_>,
-        hash: SecretHash,
+        attempt_id: AttemptId,
         hop_index: usize,
         cause: ReleaseCause,
     ) {
-        let Some(attempt) = self.attempts.remove(&hash) else { return };
+        let Some(attempt) = self.attempts.remove(&attempt_id) else { return };
         if let Some(active) = self.active.get_mut(&attempt.terms.payment_id) {
-            active.attempts.remove(&hash);
+            active.attempts.remove(&attempt_id);
         }
         self.update_set_timeout(scope, attempt.terms.payment_id);
         let hop_index = hop_index.min(attempt.path.nodes.len());
@@ -233,8 +263,9 @@ pub(super) fn report_failed_attempt(
     hop_index: usize,
     cause: ReleaseCause,
 ) {
+    let salted_id = attempt.to_salted_id();
     let Attempt { terms, path: Path { nodes: route, .. }, part, .. } = attempt;
     let id = terms.payment_id;
-    scope.services.trace_failed_attempt(id, &terms.hash, hop_index.min(route.len() - 1), cause);
+    scope.services.trace_failed_attempt(id, salted_id, hop_index.min(route.len() - 1), cause);
     scope.services.outbox.push(Effect::AttemptFailed { id, part, route, hop_index, cause });
 }

@@ -4,12 +4,12 @@ use super::{CommittedLock, Payer, index_by_invoice};
 use crate::channel::Channel;
 use crate::engine::{Defect, Scope};
 use crate::keys::{NodeKey, Signature};
-use crate::lock::{ChannelId, Lock};
-use crate::message::{CompactReceipt, Message, hash_refusal};
+use crate::lock::{AttemptId, ChannelId, Lock};
+use crate::message::{Message, hash_refusal};
 use crate::records::{FailureReason, HistoryState, Order, Payment, PaymentStatus};
 use crate::route::RoutedLock;
 use crate::store::{Key, StoreError};
-use crate::terms::{PaymentId, Proof, Receipt, Secret, SecretHash};
+use crate::terms::{PaymentId, Proof, Receipt, Secret};
 
 impl Payer {
     pub fn handle_receipt(&mut self, scope: &mut Scope<'_>, receipt: Receipt) {
@@ -28,7 +28,8 @@ impl Payer {
         let Some(active) = self.get_payment_to((terms.payee, terms.payment_id)) else { return };
         let payment = &active.payment;
         // Besides the committed attempt, only one from before a disk loss can be paid.
-        let is_possible = !active.attempts.contains(&terms.hash);
+        let is_possible =
+            active.attempts.iter().all(|it| self.attempts[it].terms.hash != terms.hash);
         // The request that used the id in lost history may have had other terms (S8).
         let may_differ = self.get_history_state(scope, terms.payment_id) != HistoryState::Complete
             && !matches!(payment.status, PaymentStatus::Committed { .. })
@@ -53,7 +54,6 @@ impl Payer {
         lock: &Lock,
         proof: &Proof,
     ) -> Result<(), StoreError> {
-        self.delete_proof(scope.services, lock.condition.hash);
         let find_payee = |id| {
             let is_committed = self.is_committed_hash(id, lock.condition.hash);
             is_committed.then(|| self.active[&id].payment.order.payee)
@@ -62,10 +62,7 @@ impl Payer {
             return Ok(());
         };
         let receipt = Receipt { terms, signature: proof.receipt };
-        if receipt.terms.get_part_amount().is_some() {
-            let key = Key::PartReceipt(receipt.terms.hash);
-            scope.services.outbox.put(key, &CompactReceipt::new(&receipt));
-        }
+        self.record_settlement(scope, lock, &receipt, proof.secret)?;
         self.save_recovered_payment(scope, receipt, Some(proof.secret))
     }
 
@@ -102,21 +99,21 @@ impl Payer {
     }
 
     /// Answers an accept of the saved payment `id` with its secret, for a `payee` that has lost it (P6).
-    /// Returns whether `hash` is that of the receipt, which must never be aborted.
+    /// Returns whether `attempt_id` is that of the receipt, which must never be aborted.
     pub(super) fn answer_saved_attempt(
         &self,
         scope: &mut Scope<'_>,
         (payee, id): (NodeKey, PaymentId),
-        hash: SecretHash,
+        attempt_id: AttemptId,
     ) -> Result<bool, StoreError> {
         let Some(Payment { order, status: PaymentStatus::Saved { receipt, path }, .. }) =
             self.get_payment(&scope.services.outbox, scope.store, id)?
         else {
             return Ok(false);
         };
-        let is_saved = (order.payee, receipt.terms.hash) == (payee, hash)
+        let is_saved = (order.payee, receipt.terms.hash.into()) == (payee, attempt_id)
             && !scope.services.config.has_defect(Defect::SaveWithoutReceipt);
-        if is_saved && let Some(secret) = scope.load(Key::SettledSecret(hash))? {
+        if is_saved && let Some(secret) = scope.load(Key::SettledSecret(receipt.terms.hash))? {
             let lock = path.map(|path| CommittedLock::new(scope.services, secret, &path));
             let last_hop = lock.map_or(scope.services.identity.address(), |lock| lock.last_hop);
             let message = Message::Secret { payment_id: id, secret, last_hop };
@@ -153,7 +150,7 @@ impl Payer {
         &mut self,
         scope: &mut Scope<'_>,
         (payee, id): (NodeKey, PaymentId),
-        hash: Option<SecretHash>,
+        attempt: Option<AttemptId>,
         payee_history: HistoryState,
         signature: &Signature,
     ) {
@@ -161,17 +158,17 @@ impl Payer {
         let is_closing = active.is_closing();
         // Only the end of the funding lock can fail a voucher (V10).
         let is_voucher = matches!(&active.payment.status, PaymentStatus::Committed { path, .. } if path.reservation.is_some());
-        if !hash.map_or(is_closing, |hash| !is_closing && self.is_committed_hash(id, hash)) {
+        if !attempt.map_or(is_closing, |it| !is_closing && self.is_committed_attempt(id, it)) {
             return;
         }
         if !payee
-            .verify(&hash_refusal(&scope.services.identity.key(), &id, hash.as_ref()), signature)
+            .verify(&hash_refusal(&scope.services.identity.key(), &id, attempt.as_ref()), signature)
         {
             scope.services.reject_message();
         } else if is_closing {
             self.handle_payment_refusal(scope, id, payee_history);
         } else if !is_voucher {
-            self.refused.entry(id).or_default().extend(hash);
+            self.refused.entry(id).or_default().extend(attempt);
             self.fail_refused_payments(scope);
         }
     }
@@ -183,7 +180,7 @@ impl Payer {
             let locks = self.list_committed(scope.services, id);
             let gone =
                 Vec::from_iter(locks.iter().filter(|lock| self.is_first_hop_gone(scope, id, lock)));
-            if !gone.iter().any(|lock| refused.contains(&lock.secret.to_hash())) {
+            if !gone.iter().any(|lock| refused.contains(&lock.to_id())) {
                 continue;
             }
             if gone.len() == locks.len() {
@@ -200,11 +197,8 @@ impl Payer {
         let locks = self.list_committed(scope.services, id);
         let channels = &mut self.active.get_mut(&id).expect("the payment is active").channels;
         channels.extend(locks.iter().filter_map(|lock| {
-            let hash = lock.secret.to_hash();
-            Some((
-                hash,
-                scope.channels.iter_with(lock.first_hop).find(|it| has_own_lock(it, hash))?.id,
-            ))
+            let mut candidates = scope.channels.iter_with(lock.first_hop);
+            Some((lock.to_id(), candidates.find(|it| has_own_lock(it, lock.to_id()))?.id))
         }));
         if !channels.is_empty() {
             scope.services.outbox.put(Key::CommittedChannels(id), channels);
@@ -219,13 +213,13 @@ impl Payer {
         id: PaymentId,
         committed: &CommittedLock,
     ) -> bool {
-        let (hash, peer) = (committed.secret.to_hash(), committed.first_hop);
+        let (attempt, peer) = (committed.to_id(), committed.first_hop);
         let lacks_lock = |it: &Channel| {
             (it.is_resumed || it.is_closed())
                 && !scope.channels.is_fundable(it.id)
-                && !has_own_lock(it, hash)
+                && !has_own_lock(it, attempt)
         };
-        match self.active[&id].channels.get(&hash) {
+        match self.active[&id].channels.get(&attempt) {
             Some(channel) => scope.channels.get(*channel).is_some_and(lacks_lock),
             None => {
                 scope.channels.get_newest(peer).is_some()
@@ -255,8 +249,8 @@ impl Payer {
     }
 }
 
-/// Whether `channel` holds this node's own lock with `hash`, open or settled.
-fn has_own_lock(channel: &Channel, hash: SecretHash) -> bool {
-    let is_own = |lock: &Lock| lock.condition.hash == hash && lock.is_own(&channel.identity);
+/// Whether `channel` holds this node's own lock of `attempt`, open or settled.
+fn has_own_lock(channel: &Channel, attempt: AttemptId) -> bool {
+    let is_own = |lock: &Lock| lock.has_id(attempt) && lock.is_own(&channel.identity);
     channel.find_outgoing(is_own).is_some()
 }

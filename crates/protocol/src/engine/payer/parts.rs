@@ -1,20 +1,20 @@
-//! The parts of a split payment at its payer (M1, M3).
+//! The parts of a split payment at its payer (M1, M3, M5).
 
 use meshpay_base::Address;
 use minicbor::{Decode, Encode};
 
 use super::attempts::report_failed_attempt;
-use super::{ActivePayment, Attempt, Payer};
+use super::{Attempt, Payer};
 use crate::amount::Amount;
 use crate::engine::{Scope, Services};
 use crate::keys::NodeKey;
 use crate::limits::INCOMPLETE_SET_TIMEOUT;
-use crate::lock::{Lock, ReleaseCause};
-use crate::message::{CompactReceipt, Message, PartSet};
+use crate::lock::{AttemptId, LockSalt, ReleaseCause};
+use crate::message::{CommittedPart, CompactReceipt, Message, PartSet};
 use crate::records::{Path, Payment, PaymentStatus};
 use crate::state::BootNonce;
 use crate::store::{Key, StoreError};
-use crate::terms::{PaymentId, Secret, SecretHash, Terms};
+use crate::terms::{PartLabel, PaymentId, Secret};
 
 /// A lock whose secret the payer has given out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
@@ -26,30 +26,44 @@ pub(super) struct CommittedLock {
     /// The node before the payee.
     #[n(2)]
     pub last_hop: Address,
+    /// [`LockSalt::NONE`] unless the lock is a part with a shared condition.
+    #[cbor(n(3), default)]
+    pub salt: LockSalt,
+    /// What the payee receives by such a part.
+    #[cbor(n(4), default)]
+    pub amount: Amount,
 }
 
 impl CommittedLock {
     pub fn new(services: &Services, secret: Secret, path: &Path) -> Self {
         let last_hop = path.nodes.iter().nth_back(1).copied();
         let last_hop = last_hop.unwrap_or(services.identity.address());
-        Self { secret, first_hop: path.nodes[0], last_hop }
+        let (salt, amount) = (LockSalt::NONE, Amount::ZERO);
+        Self { secret, first_hop: path.nodes[0], last_hop, salt, amount }
+    }
+
+    pub fn to_id(self) -> AttemptId {
+        AttemptId::new(self.secret.to_hash(), self.salt)
     }
 }
 
 impl PartSet {
     pub(super) fn new(parts: &[CommittedLock], receipt: Option<CompactReceipt>) -> Self {
-        Self { secrets: parts.iter().map(|part| (part.secret, part.last_hop)).collect(), receipt }
+        let parts = parts.iter().map(|&CommittedLock { secret, last_hop, salt, .. }| {
+            CommittedPart { secret, last_hop, salt }
+        });
+        Self { parts: parts.collect(), receipt }
     }
 }
 
 impl Payer {
-    fn iter_parts(&self, id: PaymentId) -> impl Iterator<Item = (&Attempt, Amount)> {
-        let attempts = self.active[&id].attempts.iter().map(|hash| &self.attempts[hash]);
+    pub(super) fn iter_parts(&self, id: PaymentId) -> impl Iterator<Item = (&Attempt, Amount)> {
+        let attempts = self.active[&id].attempts.iter().map(|attempt| &self.attempts[attempt]);
         attempts.filter_map(|attempt| Some((attempt, attempt.part?)))
     }
 
-    /// What the open parts of the pending payment `id` leave of its amount. They never exceed it, so
-    /// the set is complete when they add up to it and all are accepted.
+    /// What the open parts of the pending payment `id` leave of its amount. They never exceed it,
+    /// since one proof pays them all (M1b).
     pub(super) fn get_unassigned_amount(&self, id: PaymentId) -> Amount {
         let assigned = self.iter_parts(id).map(|(_, amount)| amount).sum();
         let amount = self.active[&id].payment.order.amount;
@@ -72,30 +86,32 @@ impl Payer {
     }
 
     /// Aborts the open parts of the payment `id` if it is pending, which frees the relays' funds. The payment
-    /// may start another set (M1).
+    /// may start another set, with another secret (M1b).
     pub fn abort_parts(&mut self, scope: &mut Scope<'_>, id: PaymentId) {
         if self.get_active_status(id) != Some(&PaymentStatus::Pending) {
             return;
         }
         self.incomplete_sets.set(id, None);
         for part in Vec::from_iter(self.iter_parts(id).map(|(attempt, _)| attempt.clone())) {
-            self.active.entry(id).and_modify(|it| _ = it.attempts.remove(&part.terms.hash));
-            self.cancel_attempt(scope, part.terms.hash);
+            self.active.entry(id).and_modify(|it| _ = it.attempts.remove(&part.to_id()));
+            self.cancel_attempt(scope, part.to_id());
             let hop_index = part.path.nodes.len();
             report_failed_attempt(scope, part, hop_index, ReleaseCause::Expired);
         }
     }
 
-    /// Notes the accept of the part with `hash`, and commits the set if `payee_boot` has accepted all of it.
+    /// Notes the accept of the part `attempt_id`, and commits the set if `payee_boot` has accepted all of it.
     /// An earlier boot's accept does not show that this one can settle the part (M1).
     pub(super) fn accept_part(
         &mut self,
         scope: &mut Scope<'_>,
         id: PaymentId,
-        hash: SecretHash,
+        attempt_id: AttemptId,
         payee_boot: BootNonce,
     ) {
-        self.attempts.entry(hash).and_modify(|attempt| attempt.accepting_boot = Some(payee_boot));
+        self.attempts
+            .entry(attempt_id)
+            .and_modify(|attempt| attempt.accepting_boot = Some(payee_boot));
         let parts = Vec::from_iter(self.iter_parts(id).map(|(attempt, _)| attempt));
         if self.get_unassigned_amount(id) > Amount::ZERO
             || parts.iter().any(|it| it.accepting_boot != Some(payee_boot))
@@ -107,22 +123,25 @@ impl Payer {
             self.active[&id].payment.order.amount,
             "a committed set adds up to the payment's amount"
         );
-        let locks = parts.iter().map(|it| CommittedLock::new(scope.services, it.secret, &it.path));
+        let locks = self.iter_parts(id).map(|(part, amount)| CommittedLock {
+            salt: part.salt,
+            amount,
+            ..CommittedLock::new(scope.services, part.secret, &part.path)
+        });
         let locks = Vec::from_iter(locks);
-        let largest = parts.iter().max_by_key(|part| part.part).expect("a part was accepted");
         let paid = self.iter_parts(id).map(|(it, amount)| it.path.to_part(amount, it.path.fee));
         let path = Path::from_parts(paid.collect());
-        let status = PaymentStatus::Committed { secret: largest.secret, path };
+        let status = PaymentStatus::Committed { secret: locks[0].secret, path };
         for lock in &locks {
-            scope.services.trace_commit(id, &lock.secret.to_hash());
+            scope.services.trace_commit(id, lock.to_id());
         }
-        // The record outlives the payment: a payee that lost its disk needs the secrets again (M3).
+        // The record outlives the payment: a payee that lost its disk needs it again (M3, M5).
         scope.services.outbox.put(Key::PaymentParts(id), &locks);
         self.active.entry(id).and_modify(|active| active.parts = locks);
         self.set_status(scope, id, status);
     }
 
-    /// Sends `payee` the receipt of each part of the payment `id`, once every first hop has settled (M4).
+    /// Sends `payee` the receipt of each part of the payment `id`, once every first hop has settled (M5).
     pub fn return_part_receipts(
         &self,
         scope: &mut Scope<'_>,
@@ -131,11 +150,11 @@ impl Payer {
         let payment = self.get_payment(&scope.services.outbox, scope.store, id)?;
         let Some(payment) = payment.filter(|it| it.order.payee == payee) else { return Ok(()) };
         let mut receipts = Vec::new();
-        for part in load_parts(scope, id)? {
-            let Some(receipt) = scope.load(Key::PartReceipt(part.secret.to_hash()))? else {
+        for part @ CommittedLock { salt, amount, last_hop, .. } in load_parts(scope, id)? {
+            let Some(receipt) = scope.load(Key::PartReceipt(part.to_id()))? else {
                 return Ok(());
             };
-            receipts.push((receipt, part.last_hop));
+            receipts.push((receipt, PartLabel { salt, amount, last_hop }));
         }
         if !receipts.is_empty() {
             let message = Message::ReturnedParts(receipts);
@@ -144,68 +163,38 @@ impl Payer {
         Ok(())
     }
 
-    /// Answers the accept of a part of the saved payment `id` to `payee` with the secrets and the
-    /// receipt (M3). Returns whether `hash` is that of such a part.
+    /// Answers the accept of a part of the saved payment `id` to `payee` with the proof (M3). Returns whether
+    /// `attempt_id` is that of such a part.
     pub(super) fn answer_saved_part(
         &self,
         scope: &mut Scope<'_>,
         (payee, id): (NodeKey, PaymentId),
-        hash: SecretHash,
+        attempt_id: AttemptId,
     ) -> Result<bool, StoreError> {
-        let saved = self.load_saved_set(scope, id, hash)?;
-        let Some((payment, set)) = saved.filter(|(it, _)| it.order.payee == payee) else {
+        let payment = self.get_payment(&scope.services.outbox, scope.store, id)?;
+        let Some(Payment { order, status: PaymentStatus::Saved { receipt, .. }, .. }) =
+            payment.filter(|it| it.order.payee == payee)
+        else {
             return Ok(false);
         };
-        let message = Message::Secrets { payment_id: id, set: Box::new(set) };
-        scope.services.send_to(payee, &payment.order.payee_locator, message, None);
-        Ok(true)
-    }
-
-    /// The payment `id` with its secrets and receipt, if it is saved and `hash` is that of a committed part.
-    fn load_saved_set(
-        &self,
-        scope: &Scope<'_>,
-        id: PaymentId,
-        hash: SecretHash,
-    ) -> Result<Option<(Payment, PartSet)>, StoreError> {
-        let parts = load_parts(scope, id)?;
-        if !parts.iter().any(|part| part.secret.to_hash() == hash) {
-            return Ok(None);
+        let mut set = PartSet::new(&load_parts(scope, id)?, Some(CompactReceipt::new(&receipt)));
+        // A payer that has lost the list of its parts recognizes one by the hash in the receipt.
+        if set.parts.is_empty()
+            && receipt.terms.is_split()
+            && let Some(salt) = attempt_id.find_salt(receipt.terms.hash)
+        {
+            let Some(secret) = scope.load(Key::SettledSecret(receipt.terms.hash))? else {
+                return Ok(true);
+            };
+            let last_hop = scope.services.identity.address();
+            set.parts.push(CommittedPart { secret, last_hop, salt });
         }
-        Ok(self.get_payment(&scope.services.outbox, scope.store, id)?.and_then(|payment| {
-            let PaymentStatus::Saved { receipt, .. } = &payment.status else { return None };
-            let set = PartSet::new(&parts, Some(CompactReceipt::new(receipt)));
-            Some((payment, set))
-        }))
-    }
-
-    /// The payee and the set of the own `lock`, if it is a part of a saved payment and this node lacks its proof (M5).
-    pub fn load_set_of_unproven_part(
-        &self,
-        scope: &Scope<'_>,
-        lock: &Lock,
-    ) -> Result<Option<(NodeKey, PartSet)>, StoreError> {
-        if self.unsettled_proofs.contains_key(&lock.condition.hash) {
-            return Ok(None);
+        let is_part = set.parts.iter().any(|part| part.to_id() == attempt_id);
+        if is_part {
+            let message = Message::Secrets { payment_id: id, set: Box::new(set) };
+            scope.services.send_to(payee, &order.payee_locator, message, None);
         }
-        let Some(terms) = lock.open_own_terms(&scope.services.identity, |_| None) else {
-            return Ok(None);
-        };
-        let saved = self.load_saved_set(scope, terms.payment_id, terms.hash)?;
-        Ok(saved.map(|(payment, set)| (payment.order.payee, set)))
-    }
-
-    /// The terms and the set of the own `lock`, if it is a part of a committed payment (M5).
-    pub fn find_set_of_committed_part(
-        &self,
-        services: &Services,
-        lock: &Lock,
-    ) -> Option<(Terms, PartSet)> {
-        let terms = lock.open_own_terms(&services.identity, |_| None)?;
-        let ActivePayment { payment, parts, .. } = self.active.get(&terms.payment_id)?;
-        let is_committed = matches!(payment.status, PaymentStatus::Committed { .. })
-            && parts.iter().any(|part| part.secret.to_hash() == terms.hash);
-        is_committed.then(|| (terms, PartSet::new(parts, None)))
+        Ok(is_part)
     }
 }
 

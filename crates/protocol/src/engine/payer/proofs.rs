@@ -1,19 +1,20 @@
-//! The proofs of saved payments whose first hop has not settled. If a relay loses its disk and the node
-//! after it stays off the ledger, the payer holds the only other copy (L3).
+//! The proofs of saved payments with a first hop that has not settled. If a relay or the payee of a split
+//! payment loses its disk, the payer may hold the only other copy (L3, M3).
+
+use std::collections::BTreeSet;
 
 use meshpay_base::Timestamp;
 use minicbor::{Decode, Encode};
 
 use super::Payer;
 use super::parts::{CommittedLock, load_parts};
-use crate::channel::Channel;
 use crate::engine::ledger_actions::is_backup_filing_due;
 use crate::engine::outbox::Outbox;
-use crate::engine::{Scope, Services};
-use crate::keys::Signature;
+use crate::engine::{Defect, Scope, Services};
 use crate::ledger::Action;
 use crate::limits::CLAIM_PERIOD;
-use crate::message::ReceiptAttachment;
+use crate::lock::Lock;
+use crate::message::CompactReceipt;
 use crate::store::{Key, Store, StoreError};
 use crate::terms::{PaymentId, Proof, Receipt, Secret, SecretHash};
 
@@ -61,52 +62,39 @@ impl Payer {
         self.unsettled_proofs.insert(hash, proof);
     }
 
-    /// Stores the proofs in `attachment`, and returns its secret if that belongs to `receipt`.
-    pub fn handle_attachment(
+    /// Notes that the first hop has settled the own `lock` with `receipt` and `secret`. The proof of a set is
+    /// kept until each part has settled with another signature: a relay can claim one part with the proof
+    /// of another, while the payee is still unpaid (M3).
+    pub(super) fn record_settlement(
         &mut self,
         scope: &mut Scope<'_>,
+        lock: &Lock,
         receipt: &Receipt,
-        attachment: ReceiptAttachment,
-    ) -> Result<Option<Secret>, StoreError> {
-        match attachment {
-            ReceiptAttachment::Secret(it) if it.to_hash() == receipt.terms.hash => {
-                return Ok(Some(it));
-            }
-            ReceiptAttachment::PartSignatures(others) => {
-                let signatures = [receipt.signature].into_iter().chain(others);
-                self.store_part_proofs(scope, receipt.terms.payment_id, signatures)?;
-            }
-            _ => {}
-        }
-        Ok(None)
-    }
-
-    /// Stores the proof of each part of the payment `id` whose first hop is open, also if another part's
-    /// settlement has saved the payment. `signatures` are unverified, and in the order of the parts' hashes.
-    fn store_part_proofs(
-        &mut self,
-        scope: &mut Scope<'_>,
-        id: PaymentId,
-        signatures: impl Iterator<Item = Signature>,
+        secret: Secret,
     ) -> Result<(), StoreError> {
-        let mut parts = load_parts(scope, id)?;
-        parts.sort_by_cached_key(|part| part.secret.to_hash());
-        for (CommittedLock { secret, first_hop, .. }, signature) in
-            parts.into_iter().zip(signatures)
-        {
-            let (hash, proof) = (secret.to_hash(), Proof { secret, receipt: signature });
-            let terms = (scope.channels.iter_with(first_hop))
-                .flat_map(Channel::iter_unresolved_locks)
-                .filter(|lock| lock.condition.hash == hash && lock.condition.is_met_by(&proof))
-                .find_map(|lock| lock.open_own_terms(&scope.services.identity, |_| None));
-            if let Some(terms) = terms {
-                self.insert_proof(scope.services, Receipt { terms, signature }, secret);
+        let mut is_needed = false;
+        if receipt.terms.is_split() {
+            let key = Key::PartReceipt(lock.to_salted_id());
+            scope.services.outbox.put(key, &CompactReceipt::new(receipt));
+            let mut parts = load_parts(scope, receipt.terms.payment_id)?;
+            parts.retain(|part| part.secret == secret);
+            let mut signatures = BTreeSet::new();
+            for part in &parts {
+                let settled = scope.load::<CompactReceipt>(Key::PartReceipt(part.to_id()))?;
+                signatures.extend(settled.map(|receipt| receipt.signature));
             }
+            // A payer that has lost the list of its parts cannot tell which are open.
+            is_needed = parts.is_empty() || signatures.len() < parts.len();
+        }
+        if is_needed && !scope.services.config.has_defect(Defect::DropSetProof) {
+            self.insert_proof(scope.services, receipt.clone(), secret);
+        } else {
+            self.delete_proof(scope.services, receipt.terms.hash);
         }
         Ok(())
     }
 
-    pub(super) fn delete_proof(&mut self, services: &mut Services, hash: SecretHash) {
+    fn delete_proof(&mut self, services: &mut Services, hash: SecretHash) {
         if self.unsettled_proofs.remove(&hash).is_some() {
             services.outbox.delete(Key::UnsettledProof(hash));
         }
@@ -125,7 +113,7 @@ impl Payer {
         }
     }
 
-    /// The hashes of the committed parts of the payment `id`, all of which one part's receipt pays (M1).
+    /// The hashes of the committed parts of the payment `id`, which differ in format 4 and earlier.
     pub fn load_part_hashes(
         outbox: &Outbox,
         store: &dyn Store,

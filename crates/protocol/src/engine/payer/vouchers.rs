@@ -36,7 +36,7 @@ impl Payer {
         self.expire_payments(scope);
         let is_pending = self.get_pending_order(id).is_some();
         if is_pending {
-            scope.services.trace_commit(id, &secret.to_hash());
+            scope.services.trace_commit(id, secret.to_hash());
             self.set_status(scope, id, PaymentStatus::Committed { secret, path });
         }
         is_pending

@@ -28,7 +28,7 @@ use crate::codec::{DecodeError, Digest, decode, encode, encode_stored};
 use crate::funding::{FundingCondition, FundingEntry};
 use crate::ledger::Signed;
 use crate::store::{Entry, Store, StoreError};
-use crate::{Amount, ChannelId, InvoiceId, NodeKey, PaymentId, Secret, SecretHash, Signature};
+use crate::{Amount, ChannelId, InvoiceId, NodeKey, PaymentId, Secret, SecretHash};
 
 const PAGE_ENTRY_COUNT: usize = 1024;
 
@@ -100,7 +100,7 @@ fn convert_record(key: &[u8], value: &[u8]) -> Result<Vec<Entry>, DecodeError> {
         Some(43) => convert_v4::<v4::CompactReceipt>,  // PartReceipt
         Some(44) => convert_v4::<v4::ReceiptQuery>,    // ReceiptQuery
         Some(47 | 55) => convert_v4::<Amount>,         // SupersededPayout, FirstPayout
-        Some(48) => convert_v4::<Vec<Signature>>,      // PartSignatures
+        Some(48) => return Ok(Vec::new()),             // PartSignatures
         Some(49) => convert_v4::<v4::UnacknowledgedReceipt>, // UnacknowledgedReceipt
         Some(51) => convert_v4::<Timestamp>,           // LedgerRunningTime
         // SkippedGenerations

@@ -140,7 +140,7 @@ impl Beneficiary {
         if result.is_ok() {
             payee.set_voucher_hold(&terms, true);
             reservation.holds.push(offer.clone());
-            scope.services.trace_accept((terms.payer, terms.payment_id), &terms.hash);
+            scope.services.trace_accept((terms.payer, terms.payment_id), terms.hash);
         }
         Ok(result.err().map(VoucherDecision::Rejected))
     }
@@ -179,7 +179,7 @@ impl Beneficiary {
             (Payability::Payable, Coverage::Covered(_))
                 if commit.derive_preimage(&condition).is_some() =>
             {
-                scope.services.trace_secret((terms.payer, terms.payment_id), &terms.hash);
+                scope.services.trace_secret((terms.payer, terms.payment_id), terms.hash);
                 let receipt = Receipt::sign(&scope.services.identity, terms);
                 let signature = receipt.signature;
                 payee.confirm_payment_with_secret(scope, receipt, Some(commit.secret))?;
@@ -236,7 +236,7 @@ impl Beneficiary {
             payee.set_voucher_hold(&terms, true);
             reservation.holds.push(commit.offer.clone());
         }
-        scope.services.trace_secret((terms.payer, terms.payment_id), &terms.hash);
+        scope.services.trace_secret((terms.payer, terms.payment_id), terms.hash);
         let signature = Receipt::sign(&scope.services.identity, terms).signature;
         let claim = Arc::new(commit.to_claim(&reservation.condition, signature));
         self.queue_provisional_claim(scope, reservation.get_key(), claim);
