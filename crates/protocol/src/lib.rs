@@ -19,6 +19,7 @@ mod lock;
 pub mod message;
 pub mod onion;
 mod records;
+mod refund;
 mod reservation;
 mod retry;
 mod route;
@@ -50,6 +51,7 @@ pub use records::{
     Activity, FailureReason, HistoryEntry, HistoryState, IdUse, InvoiceLinks, InvoiceRecord,
     InvoiceState, InvoiceStatus, Order, Path, Payment, PaymentPart, PaymentStatus,
 };
+pub use refund::RefundToken;
 pub use reservation::{
     ReservationId, ReservationKey, ReservationOrder, ReservationPhase, ReservationView,
 };

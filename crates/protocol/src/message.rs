@@ -277,13 +277,23 @@ pub struct CompactReceipt {
     pub blinding: Option<crate::TermsBlinding>,
     #[n(6)]
     pub signature: Signature,
+    #[n(7)]
+    pub refund_token: Option<crate::RefundToken>,
 }
 
 impl CompactReceipt {
     /// Drops the keys of `receipt`.
     pub fn new(receipt: &Receipt) -> Self {
-        let crate::Terms { payment_id, invoice_id, hash, amount, deadline, blinding, .. } =
-            receipt.terms;
+        let crate::Terms {
+            payment_id,
+            invoice_id,
+            hash,
+            amount,
+            deadline,
+            blinding,
+            refund_token,
+            ..
+        } = receipt.terms;
         Self {
             payment_id,
             invoice_id,
@@ -292,14 +302,33 @@ impl CompactReceipt {
             deadline,
             blinding,
             signature: receipt.signature,
+            refund_token,
         }
     }
 
     /// Restores the keys. The result is not verified.
     pub fn expand(self, payer: NodeKey, payee: NodeKey) -> Receipt {
-        let Self { payment_id, invoice_id, hash, amount, deadline, blinding, signature } = self;
-        let terms =
-            crate::Terms { payer, payee, payment_id, invoice_id, hash, amount, deadline, blinding };
+        let Self {
+            payment_id,
+            invoice_id,
+            hash,
+            amount,
+            deadline,
+            blinding,
+            signature,
+            refund_token,
+        } = self;
+        let terms = crate::Terms {
+            payer,
+            payee,
+            payment_id,
+            invoice_id,
+            hash,
+            amount,
+            deadline,
+            blinding,
+            refund_token,
+        };
         Receipt { terms, signature }
     }
 }

@@ -329,7 +329,7 @@ pub enum Activity {
 }
 
 impl Activity {
-    /// The memo of a received payment whose secret marked it as a refund. Any other payment without an
+    /// The memo of a received payment whose token proves it a refund (P14). Any other payment without an
     /// invoice has an empty one.
     pub const REFUND_MEMO: &str = "Refund";
 }

@@ -1,5 +1,8 @@
-//! The ids of the retries of a failed payment, which their payee can relate to each other (S11).
+//! Derived payment ids, and those of the retries of a failed payment, which their payee can relate to each other (S11).
 
+use sha2::{Digest, Sha256};
+
+use crate::keys::NodeKey;
 use crate::terms::PaymentId;
 
 /// A retry's id keeps this many bytes of the first id. The marker and the retry's number follow.
@@ -8,6 +11,13 @@ const PREFIX_BYTES: usize = 8;
 const MARKER: [u8; 6] = [0xd3, 0x7e, 0x51, 0xa9, 0xc4, 0x86];
 
 impl PaymentId {
+    /// The id of the payment to `payee` for `subject`. Only release 0.2 paid with a `failure_count` above zero.
+    pub fn derive(purpose: &str, payee: NodeKey, failure_count: u64, subject: &str) -> Self {
+        let digest =
+            Sha256::digest(format!("meshpay {purpose}\n{payee}\n{failure_count}\n{subject}"));
+        Self(*digest.first_chunk().expect("a digest has 32 bytes"))
+    }
+
     /// The id of the payment that replaces this one after `failure_count` failures.
     pub fn to_retry(mut self, failure_count: u16) -> Self {
         self.0[PREFIX_BYTES..]

@@ -8,6 +8,7 @@ use crate::blinding::{Blinding, End, KeyOffset};
 use crate::codec::{Digest, encode, hash};
 use crate::keys::{Identity, NodeKey, Signature};
 use crate::lock::LockSalt;
+use crate::refund::RefundToken;
 
 define_bytes! {
     /// Names a payment, together with the payer's key. The client chooses it (S8).
@@ -43,21 +44,9 @@ impl InvoiceId {
 }
 
 impl Secret {
-    /// The random bytes of a refund's secret. Its tag fills the other four.
-    const REFUND_NONCE_BYTES: usize = 16;
-
     /// The hash that locks carry.
     pub fn to_hash(&self) -> SecretHash {
         SecretHash(hash("secret", self).truncate())
-    }
-
-    /// This secret with the tag that marks a refund between `identity` and `peer`. Only those two can
-    /// tell the tag from random bytes. `None` if `peer` is invalid.
-    pub(crate) fn with_refund_tag(mut self, identity: &Identity, peer: &NodeKey) -> Option<Self> {
-        let (nonce, tag) = self.0.split_at_mut(Self::REFUND_NONCE_BYTES);
-        let digest = identity.derive_pair_secret(peer, &hash("refund-tag", &*nonce))?;
-        tag.copy_from_slice(&digest[..tag.len()]);
-        Some(self)
     }
 }
 
@@ -76,6 +65,8 @@ pub struct Terms {
     pub deadline: Timestamp,
     /// Absent in terms of formats 1 and 2, whose receipt the payee signed with its identity key.
     pub blinding: Option<TermsBlinding>,
+    /// The payer's token for a refund of this payment. In a refund it is the payee's (P14). Absent before format 5.
+    pub refund_token: Option<RefundToken>,
 }
 
 /// Gives the one-time keys of a payment, and keeps a relay from guessing its terms.
@@ -97,45 +88,69 @@ type TermsEncoding = (NodeKey, NodeKey, PaymentId, OptionalTerms, SecretHash, Am
 /// The first two variants encode like the optional invoice id of formats 1 and 2, whose receipts
 /// therefore stay valid.
 #[derive(Serialize, Deserialize)]
-enum OptionalTerms {
+pub(crate) enum OptionalTerms {
     None,
     Invoice(InvoiceId),
     Voucher(Option<InvoiceId>, Blinding),
     Attempt(Option<InvoiceId>, Blinding),
     Part(Option<InvoiceId>, Blinding),
     SizedPart(Option<InvoiceId>, Blinding, Amount),
+    WithToken(Option<InvoiceId>, Option<TermsBlinding>, RefundToken),
+}
+
+impl OptionalTerms {
+    pub fn new(
+        invoice_id: Option<InvoiceId>,
+        blinding: Option<TermsBlinding>,
+        refund_token: Option<RefundToken>,
+    ) -> Self {
+        match (blinding, refund_token) {
+            (_, Some(token)) => Self::WithToken(invoice_id, blinding, token),
+            (Some(TermsBlinding::Voucher(it)), None) => Self::Voucher(invoice_id, it),
+            (Some(TermsBlinding::Attempt(it)), None) => Self::Attempt(invoice_id, it),
+            (Some(TermsBlinding::Part(it)), None) => Self::Part(invoice_id, it),
+            (Some(TermsBlinding::SizedPart(it, part)), None) => {
+                Self::SizedPart(invoice_id, it, part)
+            }
+            (None, None) => invoice_id.map_or(Self::None, Self::Invoice),
+        }
+    }
+
+    pub fn into_fields(self) -> (Option<InvoiceId>, Option<TermsBlinding>, Option<RefundToken>) {
+        match self {
+            Self::None => (None, None, None),
+            Self::Invoice(id) => (Some(id), None, None),
+            Self::Voucher(id, it) => (id, Some(TermsBlinding::Voucher(it)), None),
+            Self::Attempt(id, it) => (id, Some(TermsBlinding::Attempt(it)), None),
+            Self::Part(id, it) => (id, Some(TermsBlinding::Part(it)), None),
+            Self::SizedPart(id, it, part) => (id, Some(TermsBlinding::SizedPart(it, part)), None),
+            Self::WithToken(id, blinding, token) => (id, blinding, Some(token)),
+        }
+    }
 }
 
 impl From<Terms> for TermsEncoding {
     fn from(terms: Terms) -> Self {
-        let Terms { payer, payee, payment_id, invoice_id, hash, amount, deadline, blinding } =
-            terms;
-        let optional = match blinding {
-            Some(TermsBlinding::Voucher(it)) => OptionalTerms::Voucher(invoice_id, it),
-            Some(TermsBlinding::Attempt(it)) => OptionalTerms::Attempt(invoice_id, it),
-            Some(TermsBlinding::Part(it)) => OptionalTerms::Part(invoice_id, it),
-            Some(TermsBlinding::SizedPart(it, part)) => {
-                OptionalTerms::SizedPart(invoice_id, it, part)
-            }
-            None => invoice_id.map_or(OptionalTerms::None, OptionalTerms::Invoice),
-        };
+        let optional = OptionalTerms::new(terms.invoice_id, terms.blinding, terms.refund_token);
+        let Terms { payer, payee, payment_id, hash, amount, deadline, .. } = terms;
         (payer, payee, payment_id, optional, hash, amount, deadline)
     }
 }
 
 impl From<TermsEncoding> for Terms {
     fn from((payer, payee, payment_id, optional, hash, amount, deadline): TermsEncoding) -> Self {
-        let (invoice_id, blinding) = match optional {
-            OptionalTerms::None => (None, None),
-            OptionalTerms::Invoice(id) => (Some(id), None),
-            OptionalTerms::Voucher(id, it) => (id, Some(TermsBlinding::Voucher(it))),
-            OptionalTerms::Attempt(id, it) => (id, Some(TermsBlinding::Attempt(it))),
-            OptionalTerms::Part(id, it) => (id, Some(TermsBlinding::Part(it))),
-            OptionalTerms::SizedPart(id, it, part) => {
-                (id, Some(TermsBlinding::SizedPart(it, part)))
-            }
-        };
-        Self { payer, payee, payment_id, invoice_id, hash, amount, deadline, blinding }
+        let (invoice_id, blinding, refund_token) = optional.into_fields();
+        Self {
+            payer,
+            payee,
+            payment_id,
+            invoice_id,
+            hash,
+            amount,
+            deadline,
+            blinding,
+            refund_token,
+        }
     }
 }
 

@@ -23,6 +23,8 @@ const REPLACEMENT_VERSION: u8 = 3;
 const BLINDED_VERSION: u8 = 3;
 /// The version of a receipt whose terms have the amount of a part.
 const SIZED_PART_VERSION: u8 = 4;
+/// The version of a receipt whose terms have a refund token.
+const TOKEN_VERSION: u8 = 5;
 const URI_SCHEME: &str = "meshpay:";
 const ADDRESS_PREFIX: &str = "mpa";
 const INVOICE_PREFIX: &str = "mpi";
@@ -230,6 +232,7 @@ impl std::str::FromStr for Target {
 impl Receipt {
     fn get_text_version(&self) -> u8 {
         match self.terms.blinding {
+            _ if self.terms.refund_token.is_some() => TOKEN_VERSION,
             Some(TermsBlinding::SizedPart(..)) => SIZED_PART_VERSION,
             Some(_) => BLINDED_VERSION,
             None => TEXT_VERSION,
@@ -258,9 +261,9 @@ impl std::str::FromStr for Receipt {
                 Err(TextError::NotCanonical)
             }
         };
-        match parse_version(SIZED_PART_VERSION) {
+        match parse_version(TOKEN_VERSION) {
             Err(TextError::Content(DecodeError::UnsupportedVersion {
-                found: version @ (TEXT_VERSION | BLINDED_VERSION),
+                found: version @ (TEXT_VERSION | BLINDED_VERSION | SIZED_PART_VERSION),
                 ..
             })) => parse_version(version),
             result => result,
@@ -288,6 +291,7 @@ mod tests {
             amount: Amount(AMOUNT.into()),
             deadline: Timestamp(1_800_000_000),
             blinding: None,
+            refund_token: None,
         };
         Receipt::sign(&payee, terms)
     }

@@ -20,6 +20,14 @@ enum OptionalTerms {
     Attempt(Option<[u8; 8]>, [u8; 16]),
     Part(Option<[u8; 8]>, [u8; 16]),
     SizedPart(Option<[u8; 8]>, [u8; 16], u64),
+    WithToken(Option<[u8; 8]>, Option<Blinding>, [u8; 8]),
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Blinding {
+    Voucher([u8; 16]),
+    Attempt([u8; 16]),
+    Part([u8; 16]),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -59,12 +67,18 @@ fn derive_one_time_key(end: &str, key: PublicKey, bytes: &[u8]) -> Result<[u8; 3
 /// The key that signs `terms`, and what it signs beside their hash.
 fn derive_signed_fields(terms: &Terms) -> Result<[[u8; 32]; 2], String> {
     Ok(match terms.optional {
-        OptionalTerms::Voucher(_, blinding) => {
+        OptionalTerms::Voucher(_, blinding)
+        | OptionalTerms::WithToken(_, Some(Blinding::Voucher(blinding)), _) => {
             [derive_one_time_key("payee", terms.payee, &blinding)?, compute_digest("terms", terms)?]
         }
         OptionalTerms::Attempt(_, blinding)
         | OptionalTerms::Part(_, blinding)
-        | OptionalTerms::SizedPart(_, blinding, _) => {
+        | OptionalTerms::SizedPart(_, blinding, _)
+        | OptionalTerms::WithToken(
+            _,
+            Some(Blinding::Attempt(blinding) | Blinding::Part(blinding)),
+            _,
+        ) => {
             let contract = postcard::to_vec(&Terms { payee: PublicKey([0; 32]), ..*terms })
                 .map_err(|error| error.to_string())?;
             [
@@ -83,6 +97,7 @@ fn decode_receipt(text: &str) -> Result<Receipt, String> {
     let version = match receipt.terms.optional {
         OptionalTerms::None | OptionalTerms::Invoice(_) => 1,
         OptionalTerms::SizedPart(..) => 4,
+        OptionalTerms::WithToken(..) => 5,
         _ => 3,
     };
     if checked.hrp().to_lowercase() != TEXT_PREFIX || receipt.version != version {

@@ -58,6 +58,7 @@ pub fn build_lock(seed: u8, cents: u64) -> (Arc<Lock>, Proof) {
         amount: Amount(cents),
         deadline: START,
         blinding: None,
+        refund_token: None,
     };
     // The stored records of format 1 hold this condition.
     let condition = meshpay_protocol::Condition {

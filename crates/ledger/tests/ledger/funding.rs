@@ -43,6 +43,7 @@ fn build_claim(lock: &FundingLock, total: u64) -> Arc<FundingClaim> {
         amount: Amount(1),
         deadline: START,
         blinding: None,
+        refund_token: None,
     };
     let voucher = Voucher::sign(&funder, &lock.condition, &draws, &terms);
     let proof = Proof { secret, receipt: Receipt::sign(&beneficiary, terms).signature };

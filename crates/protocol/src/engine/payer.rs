@@ -37,6 +37,7 @@ use crate::message::{Message, PartSet};
 use crate::records::{
     Activity, FailureReason, HistoryState, IdUse, Order, Path, Payment, PaymentStatus,
 };
+use crate::refund::RefundToken;
 use crate::store::{Key, Store, StoreError};
 use crate::terms::{InvoiceId, PaymentId, Secret, SecretHash, Terms, TermsBlinding};
 use crate::view::Refusal;
@@ -86,6 +87,8 @@ struct ActivePayment {
     timeout_reason: FailureReason,
     /// Whether it may pay although lost history may hold a failure of its id.
     may_retry: bool,
+    /// The payee's token, if the payment is a prepared refund (P14).
+    returned_token: Option<RefundToken>,
 }
 
 impl ActivePayment {
@@ -133,13 +136,26 @@ impl Order {
         hash: SecretHash,
         deadline: Timestamp,
         part: Option<crate::Amount>,
+        returned_token: Option<RefundToken>,
     ) -> Terms {
         let Order { id: payment_id, payee, invoice_id, amount, .. } = *self;
         let blinding = Blinding::derive(payer, &hash);
         let blinding =
             Some(part.map_or(TermsBlinding::Attempt(blinding), |_| TermsBlinding::Part(blinding)));
+        let refund_token =
+            returned_token.or_else(|| Some(RefundToken::issue(payer, payee, payment_id, amount)));
         let payer = payer.key();
-        Terms { payer, payee, payment_id, invoice_id, hash, amount, deadline, blinding }
+        Terms {
+            payer,
+            payee,
+            payment_id,
+            invoice_id,
+            hash,
+            amount,
+            deadline,
+            blinding,
+            refund_token,
+        }
     }
 
     /// Whether a request with these terms repeats this order (S8).
@@ -217,10 +233,14 @@ impl Payer {
         } else {
             index_by_invoice(scope.services, &order);
         }
+        let refund = scope.load(Key::RefundToken(order.payee, id.to_series()))?;
+        let returned_token =
+            refund.and_then(|(amount, token)| (order.amount == amount).then_some(token));
         let (created_at, deadline) = (scope.now.wall, scope.now.wall + timeout);
         let payment = Payment { order, created_at, deadline, status: PaymentStatus::Pending };
-        self.insert_payment(scope, payment, scope.now.monotonic + timeout).may_retry =
-            id_use != IdUse::FirstOrRepeat;
+        let active = self.insert_payment(scope, payment, scope.now.monotonic + timeout);
+        active.may_retry = id_use != IdUse::FirstOrRepeat;
+        active.returned_token = returned_token;
         if id_use == IdUse::Repeat
             || id_use != IdUse::First && !scope.services.config.has_defect(Defect::TrustUnmarkedId)
         {
@@ -317,6 +337,7 @@ impl Payer {
             is_aborting: false,
             timeout_reason: FailureReason::Timeout,
             may_retry: true,
+            returned_token: None,
         };
         self.active.entry(active.payment.order.id).or_insert(active)
     }

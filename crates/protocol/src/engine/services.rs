@@ -1,6 +1,5 @@
 //! What every component of the engine uses: the identity, randomness, the outbox and the history.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use meshpay_base::{Address, Instant, Now};
@@ -10,7 +9,6 @@ use super::metadata::Metadata;
 use super::outbox::Outbox;
 use super::recovery::history_verifier::HistoryVerifier;
 use super::{Admission, Context, Effect, EngineConfig, Outgoing, Topic};
-use crate::amount::Amount;
 use crate::channel::LockHints;
 use crate::clock::{Anchor, Clock};
 use crate::codec::{Digest, Stored, hash};
@@ -22,7 +20,6 @@ use crate::message::Message;
 use crate::records::{Activity, HistoryEntry};
 use crate::state::BootNonce;
 use crate::store::{Key, Store, StoreError};
-use crate::terms::PaymentId;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Services {
@@ -42,8 +39,6 @@ pub(super) struct Services {
     pub history_period_end: Option<Instant>,
     /// The running time in the ledger's last view of this boot.
     pub ledger_running_time: Option<Anchor>,
-    /// The refunds that were prepared in this boot, each with its payee and amount. Their secrets are tagged.
-    pub refunds: BTreeSet<(PaymentId, NodeKey, Amount)>,
     rejected_message_count: u64,
 }
 
@@ -71,7 +66,6 @@ impl Services {
             first_history_sequence: next_history_sequence,
             history_period_end: None,
             ledger_running_time: None,
-            refunds: BTreeSet::new(),
             rejected_message_count: 0,
         }
     }

@@ -13,11 +13,12 @@ use crate::blinding::{Blinding, End};
 use crate::codec::{decode, decode_padded, encode_padded, hash};
 use crate::keys::{Identity, MAC_BYTES, NodeKey, SharedSecret};
 use crate::onion::{Onion, RouteHop, add_route_fees};
+use crate::refund::RefundToken;
 use crate::route::{OnionContext, Route};
 use crate::terms::{Condition, InvoiceId, PaymentId, Terms, TermsBlinding};
 
 /// Every usual [`Offer`] is padded to this length, so that it shows neither an invoice nor a split.
-const OFFER_BYTES: usize = 40;
+const OFFER_BYTES: usize = 49;
 
 /// The part of the terms that a lock does not show.
 #[derive(Serialize, Deserialize)]
@@ -29,6 +30,7 @@ struct Offer {
     /// Of the whole payment.
     amount: Amount,
     part: OfferedPart,
+    refund_token: Option<RefundToken>,
 }
 
 /// The amount of a part, which a relay could otherwise shrink. The first two variants encode like the
@@ -52,7 +54,7 @@ impl Lock {
         route: &[RouteHop],
         details: &LockDetails,
     ) -> Option<(Self, Vec<SharedSecret>)> {
-        let Terms { payment_id, invoice_id, amount, deadline, .. } = *terms;
+        let Terms { payment_id, invoice_id, amount, deadline, refund_token, .. } = *terms;
         let (blinding, offered_part) = match terms.blinding? {
             TermsBlinding::Attempt(it) => (it, OfferedPart::Whole),
             TermsBlinding::Part(it) => (it, OfferedPart::Part(details.part?)),
@@ -62,8 +64,15 @@ impl Lock {
         let condition = terms.to_condition()?;
         let LockDetails { payer_locator, hold_duration, part, salt } = details.clone();
         let hold_s = hold_duration.as_secs() + 1;
-        let offer =
-            Offer { payment_id, invoice_id, payer_locator, hold_s, amount, part: offered_part };
+        let offer = Offer {
+            payment_id,
+            invoice_id,
+            payer_locator,
+            hold_s,
+            amount,
+            part: offered_part,
+            refund_token,
+        };
         let mut payload = encode_padded(&offer, OFFER_BYTES);
         mask_offer(blinding, salt, &mut payload);
         payload.extend(
@@ -130,6 +139,8 @@ impl Lock {
     ) -> Option<(Terms, LockDetails)> {
         let mut bytes = self.payload.split_last_chunk::<MAC_BYTES>()?.0.to_vec();
         mask_offer(blinding, self.route.get_salt(), &mut bytes);
+        // An offer of format 4 or earlier ends before the token.
+        bytes.push(0);
         let offer: Offer = decode_padded(&bytes)?;
         let blinding = match offer.part {
             OfferedPart::Whole => TermsBlinding::Attempt(blinding),
@@ -154,7 +165,15 @@ impl Lock {
         let [part, amount] = split.unwrap_or([delivered; 2]);
         (part == delivered).then_some(())?;
         let part = split.map_or(OfferedPart::Whole, |_| OfferedPart::Part(part));
-        let offer = Offer { payment_id, invoice_id, payer_locator, hold_s, amount, part };
+        let offer = Offer {
+            payment_id,
+            invoice_id,
+            payer_locator,
+            hold_s,
+            amount,
+            part,
+            refund_token: None,
+        };
         Some(self.expand_offer(offer, [payer, payee], None)).filter(|(terms, _)| {
             terms.amount <= Amount::MAX && terms.to_condition() == Some(self.condition)
         })
@@ -162,13 +181,22 @@ impl Lock {
 
     fn expand_offer(
         &self,
-        Offer { payment_id, invoice_id, payer_locator, hold_s, amount, part }: Offer,
+        Offer { payment_id, invoice_id, payer_locator, hold_s, amount, part, refund_token }: Offer,
         [payer, payee]: [NodeKey; 2],
         blinding: Option<TermsBlinding>,
     ) -> (Terms, LockDetails) {
         let (hash, deadline) = (self.condition.hash, self.deadline);
-        let terms =
-            Terms { payer, payee, payment_id, invoice_id, hash, amount, deadline, blinding };
+        let terms = Terms {
+            payer,
+            payee,
+            payment_id,
+            invoice_id,
+            hash,
+            amount,
+            deadline,
+            blinding,
+            refund_token,
+        };
         let hold_duration = LockDetails::default().hold_duration.min(Duration::from_secs(hold_s));
         let part = match part {
             OfferedPart::Whole => None,
@@ -219,6 +247,7 @@ mod tests {
             amount: Amount(10),
             deadline: Timestamp(5),
             blinding: Some(TermsBlinding::Attempt(Blinding::derive(&create_node(0), &hash))),
+            refund_token: Some(RefundToken([2; 8])),
         }
     }
 
@@ -276,7 +305,7 @@ mod tests {
         let (payer, payee) = (create_node(0), create_node(3));
         let blinding = Blinding::derive(&payer, &terms.hash);
         for blinding in [TermsBlinding::Part(blinding), TermsBlinding::SizedPart(blinding, part)] {
-            let terms = Terms { blinding: Some(blinding), ..terms };
+            let terms = Terms { blinding: Some(blinding), refund_token: None, ..terms };
             let details = LockDetails { part: Some(part), ..LockDetails::default() };
             let route = [RouteHop { key: payee.key(), fee: Amount::ZERO }];
             let (lock, _) = Lock::new(&payer, &terms, &route, &details).unwrap();
@@ -340,7 +369,7 @@ mod tests {
             receipt.verify() && build_locks().0.iter().all(|it| it.condition.is_met_by(&proof))
         );
         assert_eq!(receipt.to_string().parse(), Ok(receipt.clone()));
-        let changes: [fn(&mut Terms); 8] = [
+        let changes: [fn(&mut Terms); 9] = [
             |terms| terms.payer = create_node(1).key(),
             |terms| terms.payee = create_node(2).key(),
             |terms| terms.payment_id.0[0] ^= 1,
@@ -349,6 +378,7 @@ mod tests {
             |terms| terms.amount.0 += 1,
             |terms| terms.deadline.0 += 1,
             |terms| terms.blinding = None,
+            |terms| terms.refund_token = None,
         ];
         for change in changes {
             let mut changed = receipt.clone();

@@ -14,8 +14,9 @@ use crate::keys::{Identity, Signature};
 use crate::legacy::extended::Extended;
 use crate::lock::ReleaseCause;
 use crate::records::HistoryState;
+use crate::refund::RefundToken;
 use crate::state::BootNonce;
-use crate::terms::{InvoiceId, PaymentId, Secret, SecretHash, Terms, TermsBlinding};
+use crate::terms::{InvoiceId, OptionalTerms, PaymentId, Secret, SecretHash, Terms, TermsBlinding};
 
 /// From the funder to the beneficiary.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -216,28 +217,41 @@ pub struct VoucherOffer {
     pub total: Amount,
     pub other_draws: Vec<Draw>,
     pub signature: Signature,
+    pub refund_token: Option<RefundToken>,
 }
 
-/// An offer with one draw encodes as in format version 2, whose records hold offers and commits.
+/// An offer with one draw and no token encodes as in format version 2, whose records hold offers and commits.
 #[derive(Serialize, Deserialize)]
 struct OfferEncoding(
-    (PaymentId, Option<InvoiceId>, SecretHash, Amount, Timestamp),
+    (PaymentId, OptionalTerms, SecretHash, Amount, Timestamp),
     Extended<Amount, Draw>,
     Signature,
 );
 
 impl From<VoucherOffer> for OfferEncoding {
     fn from(offer: VoucherOffer) -> Self {
-        let terms = (offer.payment_id, offer.invoice_id, offer.hash, offer.amount, offer.deadline);
+        let optional = OptionalTerms::new(offer.invoice_id, None, offer.refund_token);
+        let terms = (offer.payment_id, optional, offer.hash, offer.amount, offer.deadline);
         Self(terms, Extended(offer.total, offer.other_draws), offer.signature)
     }
 }
 
 impl From<OfferEncoding> for VoucherOffer {
     fn from(OfferEncoding(terms, draws, signature): OfferEncoding) -> Self {
-        let (payment_id, invoice_id, hash, amount, deadline) = terms;
+        let (payment_id, optional, hash, amount, deadline) = terms;
+        let (invoice_id, _, refund_token) = optional.into_fields();
         let Extended(total, other_draws) = draws;
-        Self { payment_id, invoice_id, hash, amount, deadline, total, other_draws, signature }
+        Self {
+            payment_id,
+            invoice_id,
+            hash,
+            amount,
+            deadline,
+            total,
+            other_draws,
+            signature,
+            refund_token,
+        }
     }
 }
 
@@ -260,6 +274,7 @@ impl VoucherOffer {
             amount,
             deadline,
             blinding: condition.blinding.map(TermsBlinding::Voucher),
+            refund_token: self.refund_token,
         }
     }
 
@@ -292,7 +307,7 @@ impl VoucherCommit {
         terms.hash = secret.bind_to_draws(&draws).to_hash();
         let Voucher { total, other_draws, hash, signature, .. } =
             Voucher::sign(funder, condition, &draws, &terms);
-        let Terms { payment_id, invoice_id, amount, deadline, .. } = terms;
+        let Terms { payment_id, invoice_id, amount, deadline, refund_token, .. } = terms;
         let offer = VoucherOffer {
             payment_id,
             invoice_id,
@@ -302,6 +317,7 @@ impl VoucherCommit {
             total,
             other_draws,
             signature,
+            refund_token,
         };
         Self { offer, secret }
     }

@@ -100,6 +100,8 @@ define_keys! {
     CommittedChannels(payment_id: PaymentId) = 40,
     /// The decisions on a channel's incoming locks that the ledger has lost.
     RevertedClaims(channel_id: ChannelId) = 42,
+    /// The amount and the token of a sale whose refund was prepared, by its payer and the refund's series (P14).
+    RefundToken(payee: NodeKey, series: PaymentId) = 70,
     /// The receipt of a part whose first hop has settled, at its payer (M5).
     PartReceipt(attempt: crate::AttemptId) = 43,
     /// The payee's unanswered query for the receipts of a split payment (M5).

@@ -2,7 +2,6 @@
 
 use meshpay_protocol::{NodeKey, PaymentId};
 use serde::{Deserialize, Serialize};
-use sha2::{Digest, Sha256};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Payment;
@@ -52,7 +51,7 @@ pub fn derive_payment_ids(
     subject: &str,
 ) -> [PaymentId; 2] {
     let [first, earlier] =
-        [0, failure_count].map(|count| hash_payment_id(purpose, payee, count, subject));
+        [0, failure_count].map(|count| PaymentId::derive(purpose, payee, count, subject));
     match u16::try_from(failure_count) {
         Ok(count @ 1..) => [first.to_retry(count), earlier],
         _ => [earlier; 2],
@@ -65,10 +64,5 @@ pub fn iter_legacy_payment_ids(
     payee: NodeKey,
     subject: String,
 ) -> impl Iterator<Item = PaymentId> {
-    (0..LEGACY_ATTEMPT_COUNT).map(move |count| hash_payment_id(purpose, payee, count, &subject))
-}
-
-fn hash_payment_id(purpose: &str, payee: NodeKey, failure_count: u64, subject: &str) -> PaymentId {
-    let digest = Sha256::digest(format!("meshpay {purpose}\n{payee}\n{failure_count}\n{subject}"));
-    PaymentId(*digest.first_chunk().expect("a digest has 32 bytes"))
+    (0..LEGACY_ATTEMPT_COUNT).map(move |count| PaymentId::derive(purpose, payee, count, &subject))
 }

@@ -1,7 +1,7 @@
 //! What is derived from the whole history: sales and refunds by time, and which payment returns
 //! which. The history only grows, so each entry is read once in a boot.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::ops::{Range, RangeInclusive};
 use std::sync::atomic::Ordering;
 
@@ -66,6 +66,11 @@ pub(super) struct HistoryIndex {
     refunded_by: HashMap<u64, PaymentId>,
     /// The id of the returned payment, by the sequence of the refund.
     refund_of: HashMap<u64, PaymentId>,
+    /// The series of the refunds so far, and of those that would return a failed payment. The token of
+    /// such a series proves no further refund.
+    spent_refund_series: HashSet<PaymentId>,
+    /// The failed payments that are not in `spent_refund_series` yet, since that needs `own_key`.
+    failed_ids: Vec<PaymentId>,
     /// The id and the sequence of each sent or received payment.
     payments: BTreeSet<(PaymentId, u64)>,
     /// The number of saved payments of invoices, by payee.
@@ -91,7 +96,7 @@ impl HistoryIndex {
         payments.filter(move |payment| times.contains(&payment.time))
     }
 
-    /// The sum of the payments in `times` that are refunds only by their payers' tags.
+    /// The sum of the payments in `times` that are refunds only by their tokens.
     pub fn sum_unlinked_refunds(&self, times: Range<u64>) -> u64 {
         let refunds = self.iter_payments(times).filter(|it| it.is_refund);
         refunds
@@ -124,8 +129,7 @@ impl HistoryIndex {
         let originals = self.unmatched.get(&group);
         self.find_original(id).is_some()
             || originals.into_iter().flatten().any(|((_, original_id), _)| {
-                let ids = derive_payment_ids("refund", group.0, 0, &original_id.to_string());
-                ids[0].to_retry(0) == id.to_retry(0)
+                original_id.to_refund(group.0).to_retry(0) == id.to_retry(0)
             })
     }
 
@@ -151,6 +155,10 @@ impl HistoryIndex {
             Activity::Received { receipt, .. } => Some((true, &receipt.terms)),
             Activity::Sent(payment) => match &payment.status {
                 PaymentStatus::Saved { receipt, .. } => Some((false, &receipt.terms)),
+                PaymentStatus::Failed(..) => {
+                    self.failed_ids.push(payment.order.id);
+                    None
+                }
                 _ => None,
             },
             _ => None,
@@ -165,9 +173,10 @@ impl HistoryIndex {
             *self.purchase_counts.entry(terms.payee).or_default() += 1;
         }
         self.own_key = Some(if is_received { terms.payee } else { terms.payer });
-        let is_refund = self.match_refund(sequence, terms)
-            || matches!(&activity, Activity::Received { receipt, memo }
-                if receipt.terms.invoice_id.is_none() && memo == Activity::REFUND_MEMO);
+        let has_token = matches!(&activity, Activity::Received { memo, .. }
+            if terms.invoice_id.is_none() && memo == Activity::REFUND_MEMO);
+        let is_first_with_token = has_token && self.spend_refund_token(terms);
+        let is_refund = self.match_refund(sequence, terms) || is_first_with_token;
         let (time, amount_cents) = (time.0, terms.amount.0);
         let payments = &mut self.intervals.get_mut(&start).expect("inserted above").payments;
         payments.push(IndexedPayment { sequence, time, amount_cents, is_received, is_refund });
@@ -183,6 +192,14 @@ impl HistoryIndex {
                 candidates.insert(terms.payment_id.to_retry(0), (terms.payment_id, location));
             }
         }
+    }
+
+    /// Returns whether the token in the received `terms` is used for the first time, and is not that of a
+    /// failed payment. A vendor also reads the token of a payment that it never gets.
+    fn spend_refund_token(&mut self, terms: &Terms) -> bool {
+        let failed = self.failed_ids.drain(..).map(|id| id.to_refund(terms.payee).to_retry(0));
+        self.spent_refund_series.extend(failed);
+        self.spent_refund_series.insert(terms.payment_id.to_retry(0))
     }
 
     /// Returns whether the payment with `terms` returns an earlier one. A refund's id is derived
@@ -310,6 +327,16 @@ mod tests {
 
     /// Adds a payment from `KEYS[payer]`. One of release 0.2 has no blinding.
     fn add_payment(index: &mut HistoryIndex, payer: usize, id: PaymentId, has_blinding: bool) {
+        add_payment_with_memo(index, payer, id, has_blinding, "");
+    }
+
+    fn add_payment_with_memo(
+        index: &mut HistoryIndex,
+        payer: usize,
+        id: PaymentId,
+        has_blinding: bool,
+        memo: &str,
+    ) {
         let terms = Terms {
             payer: KEYS[payer],
             payee: KEYS[1 - payer],
@@ -319,11 +346,28 @@ mod tests {
             amount: Amount(100),
             deadline: Timestamp(0),
             blinding: has_blinding.then_some(TermsBlinding::Attempt(Blinding([0; 16]))),
+            refund_token: None,
         };
         let receipt = Box::new(Receipt { terms, signature: Signature([0; 64]) });
-        let activity = Activity::Received { receipt, memo: String::new() };
+        let activity = Activity::Received { receipt, memo: memo.to_owned() };
         let sequence = index.payments.len() as u64;
         index.add_entry(protocol::HistoryEntry { sequence, time: Timestamp(0), activity });
+    }
+
+    #[test]
+    fn token_of_a_failed_purchase_proves_no_refund() {
+        let [failed_id, lost_id] = [1, 2].map(|byte| PaymentId([byte; 16]));
+        let mut index = HistoryIndex { failed_ids: vec![failed_id], ..HistoryIndex::default() };
+        for id in [failed_id, lost_id] {
+            add_payment_with_memo(
+                &mut index,
+                1,
+                id.to_refund(KEYS[0]),
+                true,
+                Activity::REFUND_MEMO,
+            );
+        }
+        assert_eq!(Vec::from_iter(index.iter_payments(0..1).map(|it| it.is_refund)), [false, true]);
     }
 
     #[test]

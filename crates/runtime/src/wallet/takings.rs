@@ -94,7 +94,7 @@ impl Wallet {
         }
         if let refund_cents @ 1.. = index.sum_unlinked_refunds(times.clone()) {
             takings.warnings.push(format!(
-                "These takings omit {} that payers marked as refunds of purchases of which this wallet has no record.",
+                "These takings omit {} in refunds of purchases of which this wallet has no record.",
                 format_amount(refund_cents)
             ));
         }

@@ -32,6 +32,7 @@ pub fn get_identity(node: NodeId) -> Identity {
 /// Returns the text of a receipt for `amount` that `signer` signed.
 pub fn build_receipt(signer: NodeId, amount: u64) -> String {
     let terms = Terms {
+        refund_token: Some(meshpay_protocol::RefundToken([3; 8])),
         blinding: None,
         payer: get_identity(PAYER).key(),
         payee: get_identity(PAYEE).key(),

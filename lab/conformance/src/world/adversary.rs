@@ -159,6 +159,7 @@ impl World {
             amount: Amount(cents),
             deadline: self.get_time() + TIMEOUT,
             blinding: Some(TermsBlinding::Attempt(Blinding::derive(payer, &secret.to_hash()))),
+            refund_token: None,
         };
         change(&mut terms);
         let (lock, _) = Lock::new(

@@ -4,13 +4,12 @@ use super::parts::SettledPart;
 use super::records::load_series_records;
 use super::{IncomingLock, IncomingRecord, Payee, PaymentKey, Phase, load_record, store_record};
 use crate::amount::Amount;
-use crate::engine::recovery::history_verifier::{BootIndex, HistoryScope};
 use crate::engine::{Effect, Scope};
 use crate::lock::{AttemptId, ChannelId, LockReference, LockSalt};
 use crate::message::{CompactReceipt, Message, hash_refusal};
 use crate::records::{Activity, HistoryState};
 use crate::store::{Key, StoreError};
-use crate::terms::{Proof, Receipt, Secret, Terms};
+use crate::terms::{Proof, Receipt, Terms};
 
 impl Payee {
     /// Notes that the payer waits for the outcome of `attempt`, or of the whole payment.
@@ -121,27 +120,11 @@ impl Payee {
         scope: &mut Scope<'_>,
         receipt: Receipt,
     ) -> Result<(), StoreError> {
-        self.confirm_payment_with_secret(scope, receipt, None)
-    }
-
-    /// As [`Self::confirm_payment`]. A node that has lost history may lack the purchase that identifies
-    /// a refund, so it notes in the entry whether `secret` has a refund's tag.
-    pub fn confirm_payment_with_secret(
-        &mut self,
-        scope: &mut Scope<'_>,
-        receipt: Receipt,
-        secret: Option<Secret>,
-    ) -> Result<(), StoreError> {
         let key = (receipt.terms.payer, receipt.terms.payment_id);
         if matches!(load_record(scope, key)?, Some(IncomingRecord::Paid(_))) {
             return Ok(());
         }
-        let purchases = HistoryScope::Sent(Some(key.0.to_address()));
-        let is_refund = receipt.terms.invoice_id.is_none()
-            && scope.services.history_verifier.get_state(purchases, BootIndex::MIN)
-                == HistoryState::Lost
-            && secret
-                .is_some_and(|it| it.with_refund_tag(&scope.services.identity, &key.0) == Some(it));
+        let is_refund = receipt.terms.is_refund_to(&scope.services.identity);
         let (memo, receipt) = (self.invoices.mark_paid(scope, &receipt.terms)?, Box::new(receipt));
         let memo = if is_refund { Activity::REFUND_MEMO.to_owned() } else { memo };
         store_record(scope, key, &IncomingRecord::Paid(receipt.clone()));
@@ -166,7 +149,7 @@ impl Payee {
         let (receipt, secret) = (Receipt { terms, signature: proof.receipt }, proof.secret);
         let Some((amount, salt)) = part else {
             scope.services.outbox.put(Key::SettledSecret(receipt.terms.hash), &secret);
-            return self.confirm_payment_with_secret(scope, receipt, Some(secret));
+            return self.confirm_payment(scope, receipt);
         };
         self.record_part(
             scope,

@@ -258,7 +258,7 @@ impl Payee {
                     .services
                     .outbox
                     .put(Key::SettledSecret(first.receipt.terms.hash), &first.secret);
-                self.confirm_payment_with_secret(scope, first.receipt.clone(), Some(first.secret))
+                self.confirm_payment(scope, first.receipt.clone())
             }
             None => {
                 store_record(scope, (terms.payer, terms.payment_id), &IncomingRecord::Parts(parts));

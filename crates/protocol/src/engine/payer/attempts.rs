@@ -36,15 +36,20 @@ impl Payer {
             secret =
                 Secret(scope.services.identity.derive_private_digest("secret", &id).truncate());
         }
-        let (payee, amount) = (active.payment.order.payee, active.payment.order.amount);
-        if scope.services.refunds.contains(&(id, payee, amount)) {
-            secret = secret.with_refund_tag(&scope.services.identity, &payee).unwrap_or(secret);
-        }
         // The estimate of the time may have improved since the payment started.
         let date =
             scope.services.clock.get_time(scope.now) + (active.deadline - scope.now.monotonic);
         let payer = &scope.services.identity;
-        (active.payment.order.make_terms(payer, secret.to_hash(), date, part), secret)
+        (
+            active.payment.order.make_terms(
+                payer,
+                secret.to_hash(),
+                date,
+                part,
+                active.returned_token,
+            ),
+            secret,
+        )
     }
 
     /// A salt that no open attempt with `terms` has.

@@ -27,7 +27,7 @@ freeze! {
         hash: SecretHash,
         amount: Amount,
         deadline: Timestamp,
-    } with |_| { blinding: None }
+    } with |_| { blinding: None, refund_token: None }
     pub struct Receipt => crate::Receipt { terms: Terms, signature: Signature }
     pub struct Proof => crate::Proof { secret: Secret, receipt: Signature }
     pub struct Condition => crate::Condition { hash: SecretHash, terms_hash: Digest, payee: NodeKey }

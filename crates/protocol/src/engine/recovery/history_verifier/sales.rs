@@ -64,14 +64,20 @@ impl Scope<'_> {
             && !matches!(self.load_first_boot(self.services.identity.key(), id), Ok(BootIndex::MIN))
     }
 
-    /// Notes that this node's payment `id` refunds `sale`, and so does not precede it. Returns whether
+    /// Notes that this node's payment `id` refunds `sale`, so that it returns the token and does not
+    /// precede `sale`. Returns whether
     /// the store shows every payment to that payer since.
     pub fn register_refund(
         &mut self,
         sale: &Terms,
         id: PaymentId,
     ) -> Result<HistoryState, StoreError> {
-        self.services.refunds.insert((id, sale.payer, sale.amount));
+        let key = Key::RefundToken(sale.payer, id.to_series());
+        if let Some(token) = sale.refund_token
+            && self.load(key)? != Some((sale.amount, token))
+        {
+            self.services.outbox.put(key, &(sale.amount, token));
+        }
         let since = self.load_first_boot(sale.payer, sale.payment_id)?;
         if since > BootIndex::MIN && self.load_first_boot(sale.payee, id)? != since {
             self.services.outbox.put(Key::FirstBoot(sale.payee, id), &since);

@@ -182,7 +182,7 @@ impl Beneficiary {
                 scope.services.trace_secret((terms.payer, terms.payment_id), terms.hash);
                 let receipt = Receipt::sign(&scope.services.identity, terms);
                 let signature = receipt.signature;
-                payee.confirm_payment_with_secret(scope, receipt, Some(commit.secret))?;
+                payee.confirm_payment(scope, receipt)?;
                 self.record_claim(
                     scope,
                     payee,
