@@ -85,9 +85,9 @@ pub enum Message {
     ReturnedVoucher(Box<ReturnedVoucher>),
     /// Payee to payer: asks for the decision on a recovered part that it cannot accept before its fence (M1).
     PartQuery { payment_id: PaymentId, attempt: AttemptId },
-    /// Payee to payer: asks for [`Message::ReturnedParts`], since its store lacks a settled part (M5).
+    /// Payee to payer: asks for [`Message::ReturnedParts`], since its store lacks a settled part (M4).
     ReceiptQuery { payment_id: PaymentId },
-    /// Payer to payee: the receipt with which the first hop of each part of a payment was settled (M5).
+    /// Payer to payee: the receipt with which the first hop of each part of a payment was settled (M4).
     ReturnedParts(Vec<(CompactReceipt, PartLabel)>),
     /// Beneficiary to funder: acknowledges [`Message::ReturnedVoucher`].
     ReceiptAck { payment_id: PaymentId },

@@ -206,7 +206,7 @@ pub fn hash_receipt(secret_hash: &SecretHash, terms_hash: &Digest) -> Digest {
     hash("receipt", &(secret_hash, terms_hash))
 }
 
-/// What the signature in the settlement of a part depends on, so that its payee recognizes it later (M5).
+/// What the signature in the settlement of a part depends on, so that its payee recognizes it later (M4).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PartLabel {
     pub salt: LockSalt,

@@ -43,7 +43,7 @@ impl LedgerState {
     }
 
     /// As [`postpone_deadline`](Self::postpone_deadline), for the end of a claim period. A downtime leaves it up
-    /// to that period, since M5 and V14 need three syncs in sequence. It depends on no channel, so all hops of
+    /// to that period, since M4 and V14 need three syncs in sequence. It depends on no channel, so all hops of
     /// a payment expire together.
     pub(crate) fn postpone_expiry(&self, expiry: Timestamp) -> Timestamp {
         self.apply_downtimes(expiry, CLAIM_PERIOD).0

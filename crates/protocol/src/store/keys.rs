@@ -102,9 +102,9 @@ define_keys! {
     RevertedClaims(channel_id: ChannelId) = 42,
     /// The amount and the token of a sale whose refund was prepared, by its payer and the refund's series (P14).
     RefundToken(payee: NodeKey, series: PaymentId) = 70,
-    /// The receipt of a part whose first hop has settled, at its payer (M5).
+    /// The receipt of a part whose first hop has settled, at its payer (M4).
     PartReceipt(attempt: crate::AttemptId) = 43,
-    /// The payee's unanswered query for the receipts of a split payment (M5).
+    /// The payee's unanswered query for the receipts of a split payment (M4).
     ReceiptQuery(peer: NodeKey, payment_id: PaymentId) = 44,
     /// A receipt that the funder repeats until its beneficiary has stored it (V15).
     UnacknowledgedReceipt(payment_id: PaymentId) = 49,

@@ -1,4 +1,4 @@
-//! The models of split payments (M1 to M5). Node 0 pays node 2, directly and through node 1.
+//! The models of split payments (M1 to M4). Node 0 pays node 2, directly and through node 1.
 
 use super::Model;
 use super::catalog::{create_lost_release_model, forward_release};

@@ -318,7 +318,7 @@ impl World {
     }
 
     /// Whether the payment is saved, and its payee cannot show that: it lost its disk, and with it
-    /// the settlement of one part, and so did the payer, which held the other copy (M5).
+    /// the settlement of one part, and so did the payer, which held the other copy (M4).
     /// [`check_balance`](Self::check_balance) still expects the money.
     fn is_paid_unseen(&self, index: PaymentIndex) -> bool {
         let payment = &self.observations.payments[index];

@@ -1,4 +1,4 @@
-//! A payee that has lost the record of a settled lock gets its receipt back (M5, V15).
+//! A payee that has lost the record of a settled lock gets its receipt back (M4, V15).
 
 use meshpay_conformance::{Packet, Status};
 use meshpay_protocol::{LockSalt, Message, PartLabel};

@@ -1,4 +1,4 @@
-//! Gets back from the payer the receipts of the parts that a lost copy of the store has settled (M5).
+//! Gets back from the payer the receipts of the parts that a lost copy of the store has settled (M4).
 
 use std::collections::BTreeMap;
 

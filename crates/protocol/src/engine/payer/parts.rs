@@ -1,4 +1,4 @@
-//! The parts of a split payment at its payer (M1, M3, M5).
+//! The parts of a split payment at its payer (M1, M3, M4).
 
 use meshpay_base::Address;
 use minicbor::{Decode, Encode};
@@ -135,13 +135,13 @@ impl Payer {
         for lock in &locks {
             scope.services.trace_commit(id, lock.to_id());
         }
-        // The record outlives the payment: a payee that lost its disk needs it again (M3, M5).
+        // The record outlives the payment: a payee that lost its disk needs it again (M3, M4).
         scope.services.outbox.put(Key::PaymentParts(id), &locks);
         self.active.entry(id).and_modify(|active| active.parts = locks);
         self.set_status(scope, id, status);
     }
 
-    /// Sends `payee` the receipt of each part of the payment `id`, once every first hop has settled (M5).
+    /// Sends `payee` the receipt of each part of the payment `id`, once every first hop has settled (M4).
     pub fn return_part_receipts(
         &self,
         scope: &mut Scope<'_>,
