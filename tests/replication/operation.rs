@@ -116,23 +116,25 @@ fn majority_of_copied_or_empty_disks_pays_nothing() {
 }
 
 #[test]
-fn image_from_before_the_growth_never_serves_with_join_and_stops_without() {
+fn image_from_before_the_growth_stops_and_never_serves_with_join() {
     let mut cluster = Cluster::start_single();
     let image = cluster.take_disk_image(0);
     cluster.grow(3);
-    fund_wallet(&cluster);
     cluster.restore_disk_image(0, image.path());
     cluster.cut_off(&[1, 2]);
     cluster.restart(0);
     cluster.get_process(0).wait_for_log("not serving");
     cluster.cut_off(&[]);
+    let without_join = cluster.create_serve_command(0);
+    let expect_failure = |mut process: Process| {
+        assert_eq!(process.wait_for_exit(), Some(1));
+        process.wait_for_log("from before the cluster grew");
+    };
+    expect_failure(cluster.processes[0].take().unwrap());
+    expect_failure(Process::spawn(without_join));
+    cluster.erase_disk(0);
+    cluster.restart(0);
     cluster.wait_until_healthy();
-    assert_eq!(cluster.get_status(0).unwrap().members.len(), 3);
-
-    cluster.restore_disk_image(0, image.path());
-    let mut process = Process::spawn(cluster.create_serve_command(0));
-    assert_eq!(process.wait_for_exit(), Some(1));
-    process.wait_for_log("from before the cluster grew");
 }
 
 #[test]

@@ -227,10 +227,10 @@ impl Replica {
             return Ok(());
         }
         // A cluster never shrinks to one voter, and its first replica stores the growth before any other.
+        // A sole voter elects itself without any request, so no floor could stop it.
         let has_grown = hello.membership.voter_ids().any(|id| id != target.replica_id);
-        if has_grown && self.is_single() && self.config.join_key_file.is_none() {
-            let message = "the database is from before the cluster grew, and has run as a single \
-                           replica. Start this replica with --join on an empty --data-dir";
+        if has_grown && self.is_single() {
+            let message = "the database is from before the cluster grew. Start this replica with --join on an empty --data-dir";
             self.failure.send_replace(Some(message.to_owned()));
             return Err(io::Error::other(message));
         }
