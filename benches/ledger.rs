@@ -268,7 +268,9 @@ async fn main() {
                 .success()
         );
     }
-    let client: &Client = Box::leak(Box::new(Client::new(replicas.format_addresses())));
+    let client: &Client = Box::leak(Box::new(
+        Client::new(replicas.format_addresses()).with_ledger_key(Some(operator.key())),
+    ));
 
     let node_count = channel_count.div_ceil(CHANNELS_PER_NODE);
     let ends = (0..node_count * CHANNELS_PER_NODE)

@@ -17,3 +17,6 @@ A request still waits for the running one, and for earlier ones of its own size 
 
 **Still open.** Another node's visit of the same size waited for all 48 visits of a backlog: `visit_is_served_before_another_nodes_backlog_of_its_size` is expected to fail.
 Queues by key were not tried, since keys are free; nor were queues by source address, since a town's nodes can share one.
+
+**Fixed later.** Each key that the operator has funded has its own queues, and all other keys share one set, so free keys gain nothing. The signature is verified before the request is queued,
+since a flood could otherwise name its victim. The test above is an ordinary one now. See [ledger-replication](../decisions/ledger-replication.md).

@@ -23,18 +23,27 @@ pub(crate) struct AuthenticRequest {
 }
 
 impl AuthenticRequest {
-    pub fn verify(bytes: Arc<Vec<u8>>, ledger: &Identity) -> Result<Self, RequestError> {
-        let request = decode_versioned(WIRE_VERSION, &bytes);
-        let request: Request =
-            request.map_err(|error| RequestError::Malformed(error.to_string()))?;
-        let is_valid = match &request {
-            Request::SyncRequest(sync_request) => sync_request.verify(),
-            Request::Command(command) if command.signer == ledger.key() => command.verify(),
-            Request::Command(_) => return Err(RequestError::NotOperator),
+    pub fn verify(mut bytes: Arc<Vec<u8>>, ledger: &Identity) -> Result<Self, RequestError> {
+        let decode = |bytes: &[u8]| {
+            decode_versioned(WIRE_VERSION, bytes)
+                .map_err(|error| RequestError::Malformed(error.to_string()))
         };
-        is_valid
-            .then(|| Self { signer: request.get_signer(), bytes })
-            .ok_or(RequestError::InvalidSignature)
+        let mut request = decode(&bytes)?;
+        if let Request::Encrypted(encrypted) = &request {
+            bytes = Arc::new(encrypted.decrypt(ledger).ok_or(RequestError::OtherLedger)?);
+            request = decode(&bytes)?;
+        }
+        let (signer, is_valid) = match &request {
+            Request::SyncRequest(sync_request) => (sync_request.signer, sync_request.verify()),
+            Request::Command(command) if command.signer == ledger.key() => {
+                (command.signer, command.verify())
+            }
+            Request::Command(_) => return Err(RequestError::NotOperator),
+            Request::Encrypted(_) => {
+                return Err(RequestError::Malformed("it is encrypted twice".into()));
+            }
+        };
+        is_valid.then_some(Self { signer, bytes }).ok_or(RequestError::InvalidSignature)
     }
 
     pub fn get_signer(&self) -> NodeKey {

@@ -183,6 +183,7 @@ impl Worker {
                 let result = self.apply_sync(&sync_request);
                 result.unwrap_or_else(|error| Answer::Sealed(encode_response(&Err(error))))
             }
+            Request::Encrypted(_) => unreachable!("an authentic request is decrypted"),
             Request::Command(command) => Answer::Command(CommandResponse {
                 request_digest: command.body.to_digest(),
                 encoded_response: encode(&self.apply_command(&command.body)),

@@ -148,6 +148,20 @@ async fn commands_need_the_ledger_key_and_controls_need_the_flag() {
 }
 
 #[tokio::test]
+async fn sync_for_another_ledger_has_no_effect_and_names_the_ledger_that_answers() {
+    let directory = tempfile::tempdir().unwrap();
+    let server = RunningServer::start(build_config(directory.path())).await;
+    let (holder, operator) = (create_identity(1), &server.operator);
+    for (ledger_key, is_applied) in [(create_identity(2).key(), false), (operator.key(), true)] {
+        let client = server.client.clone().with_ledger_key(Some(ledger_key));
+        let view = client.sync(&holder, sign_sync_request(&holder, vec![])).await.unwrap();
+        assert_eq!((view.signer, view.body.account == holder.key()), (operator.key(), is_applied));
+        assert_eq!(client.check_key(operator, holder.key()).await.unwrap(), is_applied);
+    }
+    server.stop().await;
+}
+
+#[tokio::test]
 async fn unreachable_ledger_answers_no_sync() {
     let directory = tempfile::tempdir().unwrap();
     let server = RunningServer::start(build_config(directory.path())).await;

@@ -9,7 +9,9 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use meshpay_base::Timestamp;
 use meshpay_protocol::codec::{DecodeError, decode, decode_versioned, encode_versioned};
-use meshpay_protocol::ledger::{AccountView, Agreement, ChannelList, Signed, SyncRequest};
+use meshpay_protocol::ledger::{
+    AccountView, Agreement, ChannelList, Signed, SyncNonce, SyncRequest,
+};
 use meshpay_protocol::{Amount, Identity, NodeKey};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -77,6 +79,7 @@ pub struct Client {
     /// The index of the address that answered last.
     preferred_index: Arc<AtomicUsize>,
     timeout: Duration,
+    ledger_key: Option<NodeKey>,
 }
 
 impl Client {
@@ -84,7 +87,12 @@ impl Client {
     /// timeout of 30 s per call.
     pub fn new(addresses: impl ToString) -> Self {
         let addresses = addresses.to_string().split(',').map(|it| it.trim().to_owned()).collect();
-        Self { addresses, preferred_index: Arc::default(), timeout: DEFAULT_TIMEOUT }
+        Self {
+            addresses,
+            preferred_index: Arc::default(),
+            timeout: DEFAULT_TIMEOUT,
+            ledger_key: None,
+        }
     }
 
     /// The addresses of the replicas, as given.
@@ -98,14 +106,39 @@ impl Client {
         Self { timeout, ..self }
     }
 
+    /// Encrypts syncs for `ledger_key`. Without it they travel in the clear. Commands are always encrypted.
+    #[must_use]
+    pub fn with_ledger_key(self, ledger_key: Option<NodeKey>) -> Self {
+        Self { ledger_key, ..self }
+    }
+
     /// Sends the `sync_request` of `requester`. The caller verifies the signer, signature and nonce of the view.
     pub async fn sync(
         &self,
         requester: &Identity,
         sync_request: Signed<SyncRequest>,
     ) -> Result<Box<Signed<AccountView>>, ClientError> {
+        let result = self.send_sync(requester, sync_request, self.ledger_key).await;
+        if let Err(ClientError::Unsigned(RequestError::OtherLedger)) = result {
+            // Anyone can forge that error. A signed view for a key that is used once names the other
+            // ledger, and reveals nothing of the requester.
+            let prober = Identity::from_seed(&rand::random());
+            let probe =
+                Signed::sign(&prober, SyncRequest::new(SyncNonce(rand::random()), Vec::new()));
+            let view = self.send_sync(&prober, probe, None).await.ok();
+            return view.filter(|view| Some(view.signer) != self.ledger_key).map_or(result, Ok);
+        }
+        result
+    }
+
+    async fn send_sync(
+        &self,
+        requester: &Identity,
+        sync_request: Signed<SyncRequest>,
+        ledger_key: Option<NodeKey>,
+    ) -> Result<Box<Signed<AccountView>>, ClientError> {
         let request = Request::SyncRequest(sync_request);
-        self.send_request(requester, &request, |reply| match reply {
+        self.send_request(requester, request, ledger_key, |reply| match reply {
             Reply::View(view) => Some(view),
             _ => None,
         })
@@ -258,14 +291,22 @@ impl Client {
         let request = CommandRequest { command, nonce: CommandNonce(rand::random()) };
         let expected = (operator.key(), request.to_digest());
         let request = Request::Command(Signed::sign(operator, request));
-        let response = self.send_request(operator, &request, |reply| match reply {
-            Reply::Signed(it) if (it.signer, it.body.request_digest) == expected && it.verify() => {
-                Some(it.body)
+        let response =
+            self.send_request(operator, request, Some(operator.key()), |reply| match reply {
+                Reply::Signed(it)
+                    if (it.signer, it.body.request_digest) == expected && it.verify() =>
+                {
+                    Some(it.body)
+                }
+                _ => None,
+            });
+        let response = response.await.map_err(|error| match error {
+            ClientError::Unsigned(RequestError::OtherLedger) => {
+                ClientError::Unsigned(RequestError::NotOperator)
             }
-            _ => None,
-        });
-        Ok(decode::<Response>(&response.await?.encoded_response)
-            .map_err(ClientError::Malformed)??)
+            error => error,
+        })?;
+        Ok(decode::<Response>(&response.encoded_response).map_err(ClientError::Malformed)??)
     }
 
     /// Returns the first reply that `accept_reply` accepts. Each replica gets the same bytes, so the
@@ -273,10 +314,15 @@ impl Client {
     async fn send_request<T>(
         &self,
         signer: &Identity,
-        request: &Request,
+        request: Request,
+        ledger_key: Option<NodeKey>,
         accept_reply: impl Fn(Reply) -> Option<T>,
     ) -> Result<T, ClientError> {
-        let request = &encode_versioned(WIRE_VERSION, request);
+        let request = match ledger_key {
+            Some(key) => request.encrypt(&key).ok_or(RequestError::InvalidAccount)?,
+            None => request,
+        };
+        let request = &encode_versioned(WIRE_VERSION, &request);
         if request.len() > MAX_REQUEST_BYTES {
             return Err(RequestError::TooLarge.into());
         }

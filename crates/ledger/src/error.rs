@@ -81,6 +81,9 @@ pub enum RequestError {
         "too few of the ledger's replicas are running; retry later, or see `meshpay ledger status`"
     )]
     NoLeader,
+    /// The request does not decrypt with the ledger's key.
+    #[error("the request is encrypted for the key of another ledger")]
+    OtherLedger,
 }
 
 /// Why an action had no effect.

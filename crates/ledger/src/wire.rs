@@ -2,7 +2,7 @@
 //! ends where the client shuts down its write half, and then one response.
 
 use meshpay_base::{Timestamp, define_bytes};
-use meshpay_protocol::codec::{Digest, decode, encode, hash};
+use meshpay_protocol::codec::{Digest, decode, encode, encode_versioned, hash};
 use meshpay_protocol::ledger::{
     AccountView, Agreement, Certificate, ChannelList, EncryptedReply, Signable, Signed, SyncRequest,
 };
@@ -160,15 +160,16 @@ pub enum Request {
     SyncRequest(Signed<SyncRequest>),
     /// From the operator, who signs with the ledger's key.
     Command(Signed<CommandRequest>),
+    /// The bytes of one of the above, for the ledger's key. The sender is a key that is used once.
+    Encrypted(EncryptedReply),
 }
 
 impl Request {
-    /// The key for which the reply is encrypted.
-    pub fn get_signer(&self) -> NodeKey {
-        match self {
-            Self::SyncRequest(sync_request) => sync_request.signer,
-            Self::Command(command) => command.signer,
-        }
+    /// Hides the request and its signer from all but `ledger_key`. Returns `None` if that is not a valid key.
+    pub fn encrypt(&self, ledger_key: &NodeKey) -> Option<Self> {
+        let (sender, bytes) =
+            (Identity::from_seed(&rand::random()), encode_versioned(WIRE_VERSION, self));
+        EncryptedReply::encrypt(&sender, ledger_key, rand::random(), &bytes).map(Self::Encrypted)
     }
 }
 

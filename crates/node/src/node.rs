@@ -257,6 +257,11 @@ impl Node {
         self.payment_deadline.into_iter().chain(self.transport.get_mesh_deadline()).min()
     }
 
+    /// The key for which the driver encrypts an [`Output::Ledger`], once the node has pinned one.
+    pub fn get_ledger_key(&self) -> Option<NodeKey> {
+        self.engine.get_ledger_key()
+    }
+
     /// The mesh, for the test doubles of dishonest devices.
     #[cfg(feature = "interception")]
     pub fn get_mesh_mut(&mut self) -> &mut Mesh {

@@ -5,6 +5,7 @@ use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::mpsc::{Receiver, channel};
 
 use crate::ledger::limits::finish_request;
+use crate::support::ledger_proxy::LedgerProxy;
 use crate::support::network::{Network, get_text};
 use crate::support::process::Exit;
 
@@ -152,4 +153,18 @@ fn replayed_operator_query_does_not_read_the_current_accounts() {
     let mut command = network.create_ledger_command(&["accounts"]);
     Exit::run(command.arg(format!("--ledger={}", proxy.address))).expect_code(0);
     assert_replay_hides_balance(&network, &proxy);
+}
+
+#[test]
+fn recorder_reads_neither_the_account_nor_the_actions_of_a_sync() {
+    let mut network = Network::start(2, &[[0, 1]]);
+    network.start_ledger();
+    let proxy = LedgerProxy::start(&mut network.nodes[0]);
+    network.nodes[0].run_json(&["channel", "close", "--all"]);
+    network.nodes[0].run_json(&["channel", "sync"]);
+    let key =
+        meshpay_protocol::Identity::from_seed(&network.nodes[0].home.read_seed().unwrap()).key();
+    let has_key = |request: &Vec<u8>| request.windows(key.0.len()).any(|bytes| bytes == key.0);
+    assert!(proxy.list_requests().iter().all(has_key));
+    assert!(!proxy.list_recorded_requests().iter().any(has_key), "a recorder reads the requests");
 }

@@ -5,6 +5,8 @@ use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
 
 use meshpay_ledger::wire::{Request, WIRE_VERSION};
+use meshpay_ledger_server::key_file;
+use meshpay_protocol::Identity;
 use meshpay_protocol::codec::decode_versioned;
 
 use crate::support::network::Node;
@@ -26,7 +28,9 @@ type Filter = fn(bool) -> Verdict;
 struct State {
     filter: Filter,
     is_holding: bool,
+    /// As on the wire.
     requests: Vec<Vec<u8>>,
+    ledger_identity: Identity,
 }
 
 pub struct LedgerProxy {
@@ -39,7 +43,14 @@ impl LedgerProxy {
     pub fn start(node: &mut Node) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let (address, ledger) = (listener.local_addr().unwrap(), node.get_ledger_address());
-        let state = State { filter: |_| Verdict::Forward, is_holding: false, requests: Vec::new() };
+        let ledger_identity =
+            key_file::load(&node.home.get_directory().with_file_name("ledger")).unwrap();
+        let state = State {
+            filter: |_| Verdict::Forward,
+            is_holding: false,
+            requests: Vec::new(),
+            ledger_identity,
+        };
         let state = Arc::new(Mutex::new(state));
         let proxy = Self { address, state: state.clone() };
         std::thread::spawn(move || {
@@ -67,6 +78,28 @@ impl LedgerProxy {
     pub fn get_request_count(&self) -> usize {
         self.state.lock().unwrap().requests.len()
     }
+
+    /// The requests as the ledger reads them.
+    pub fn list_requests(&self) -> Vec<Vec<u8>> {
+        let state = self.state.lock().unwrap();
+        state
+            .requests
+            .iter()
+            .map(|request| decrypt_request(request, &state.ledger_identity))
+            .collect()
+    }
+
+    /// The requests as a recorder on the path sees them.
+    pub fn list_recorded_requests(&self) -> Vec<Vec<u8>> {
+        self.state.lock().unwrap().requests.clone()
+    }
+}
+
+fn decrypt_request(request: &[u8], ledger: &Identity) -> Vec<u8> {
+    match decode_versioned(WIRE_VERSION, request) {
+        Ok(Request::Encrypted(encrypted)) => encrypted.decrypt(ledger).unwrap(),
+        _ => request.to_vec(),
+    }
 }
 
 fn forward_request(
@@ -77,7 +110,7 @@ fn forward_request(
     let (mut request, mut response) = (Vec::new(), Vec::new());
     client.read_to_end(&mut request)?;
     let has_actions = matches!(
-        decode_versioned(WIRE_VERSION, &request),
+        decode_versioned(WIRE_VERSION, &decrypt_request(&request, &state.lock().unwrap().ledger_identity)),
         Ok(Request::SyncRequest(sync_request)) if !sync_request.body.actions.is_empty()
     );
     let verdict = {

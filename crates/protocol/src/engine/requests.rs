@@ -396,6 +396,11 @@ impl Engine {
             })
     }
 
+    /// The pinned key of the ledger.
+    pub fn get_ledger_key(&self) -> Option<NodeKey> {
+        self.ledger_client.get_certification().0
+    }
+
     /// If history was lost, the sequence of the first entry after the last gap.
     pub fn get_loss_sequence(&self) -> Option<u64> {
         self.services.history_verifier.get_loss_sequence()

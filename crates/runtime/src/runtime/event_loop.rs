@@ -249,15 +249,19 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
     fn start_ledger_sync(&mut self, sync_request: Box<Signed<SyncRequest>>) {
         let (ledger, identity) =
             (self.runtime.config.ledger.clone(), self.runtime.identity.clone());
+        let ledger_key = self.node.get_ledger_key();
         self.tasks.spawn(async move {
             let Some(address) = ledger else {
                 return Ok(Input::Ledger(Err(SyncError::NotConfigured)));
             };
-            let cause =
-                match meshpay_ledger::Client::new(address).sync(&identity, *sync_request).await {
-                    Ok(view) => return Ok(Input::Ledger(Ok(view))),
-                    Err(cause) => cause,
-                };
+            let cause = match meshpay_ledger::Client::new(address)
+                .with_ledger_key(ledger_key)
+                .sync(&identity, *sync_request)
+                .await
+            {
+                Ok(view) => return Ok(Input::Ledger(Ok(view))),
+                Err(cause) => cause,
+            };
             if matches!(cause, meshpay_ledger::ClientError::OtherVersion(_)) {
                 tracing::warn!(%cause, "the ledger runs another release");
             }
