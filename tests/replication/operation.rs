@@ -116,6 +116,26 @@ fn majority_of_copied_or_empty_disks_pays_nothing() {
 }
 
 #[test]
+fn deposed_leader_that_outlives_the_disks_of_its_successors_pays_nothing() {
+    let mut cluster = Cluster::start(3);
+    let address = fund_wallet(&cluster);
+    let leader = cluster.wait_until_healthy();
+    cluster.cut_off(&[leader]);
+    cluster.get_process(leader).send_signal(Signal::STOP);
+    let others = [1, 2].map(|offset| (leader + offset) % 3);
+    let withdrawal = ["withdraw", &address, "4.00", "--id=00112233445566778899aabbccddeeff"];
+    // A command that waits in the paused replica's socket would repeat the withdrawal.
+    let paused = cluster.processes[leader].take();
+    wait_until("the others have paid", || cluster.run_command(&withdrawal).code == Some(0));
+    others.iter().for_each(|index| cluster.erase_disk(*index));
+    others.iter().for_each(|index| cluster.restart(*index));
+    cluster.processes[leader] = paused;
+    cluster.get_process(leader).send_signal(Signal::CONT);
+    cluster.cut_off(&[]);
+    assert_pays_nothing(&cluster, &address);
+}
+
+#[test]
 fn image_from_before_the_growth_stops_and_never_serves_with_join() {
     let mut cluster = Cluster::start_single();
     let image = cluster.take_disk_image(0);

@@ -116,7 +116,10 @@ pub async fn create_backup(
     let wrap_directory_error =
         |cause| ServerError::Directory { path: output_directory.to_owned(), cause };
     create_private_directory(output_directory).map_err(wrap_directory_error)?;
-    if output_directory.read_dir().map_err(wrap_directory_error)?.next().is_some() {
+    // An interrupted backup leaves only its staged database, which this one replaces.
+    let staged_path = Database::build_staged_path(output_directory);
+    let mut entries = output_directory.read_dir().map_err(wrap_directory_error)?;
+    if !entries.all(|entry| entry.is_ok_and(|it| it.path() == staged_path)) {
         return Err(wrap_directory_error(io::Error::other(
             "the directory of a backup must be empty",
         )));

@@ -238,7 +238,7 @@ impl Replica {
         Ok(())
     }
 
-    /// Stores that entries after `log_id` may be lost. Rule R9.
+    /// Stores that entries before `log_id` may be lost. Rule R9.
     pub async fn record_loss(&self, log_id: Option<LogId>) -> io::Result<()> {
         if log_id <= self.storage.get_metadata().loss_log_id {
             return Ok(());

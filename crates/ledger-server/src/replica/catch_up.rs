@@ -51,8 +51,13 @@ impl Replica {
     async fn wait_for_bounds(self: &Arc<Self>) -> io::Result<Bounds> {
         let (mut survey, mut reported_at) = (Survey::default(), Instant::now());
         loop {
-            let mut awaited =
-                "a replica to connect; `ledger set-replicas` adds a new one".to_owned();
+            let mut awaited = match self.is_single() {
+                true => {
+                    "its cluster. The directory holds a single ledger, which runs without --join"
+                }
+                false => "a replica to connect; `ledger set-replicas` adds a new one",
+            }
+            .to_owned();
             let metadata = self.storage.get_metadata();
             let membership = self.get_newest_membership();
             // With `--join`, a single replica's database is an image from before the cluster grew.
@@ -168,11 +173,63 @@ impl Survey {
         let mut voter_sets = longest.membership.get_joint_config().iter();
         let has_lost_majority =
             voter_sets.any(|ids| 2 * ids.iter().filter(is_suspect).count() > ids.len());
-        let recorded_loss = positions.iter().filter_map(|(_, it)| it.loss_log_id).max();
-        Progress::Complete(Bounds {
-            voted_leader_id: positions.iter().filter_map(|(_, it)| it.voted_leader_id).max(),
-            floor: longest.end_log_id,
-            loss_log_id: if has_lost_majority { longest.end_log_id } else { recorded_loss },
-        })
+        let mut voted_leader_id = positions.iter().filter_map(|(_, it)| it.voted_leader_id).max();
+        let mut loss_log_id = positions.iter().filter_map(|(_, it)| it.loss_log_id).max();
+        if let Some(leader_id) = voted_leader_id.as_mut().filter(|_| has_lost_majority) {
+            // A surviving leader may have been replaced by one that is forgotten. The next term
+            // forces an election, whose votes carry the loss.
+            leader_id.term += 1;
+            loss_log_id = Some(LogId::new(*leader_id, 0));
+        }
+        Progress::Complete(Bounds { voted_leader_id, floor: longest.end_log_id, loss_log_id })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use openraft::BasicNode;
+
+    use super::*;
+
+    fn build_position(term: u64, index: u64, voters: &[ReplicaId]) -> Position {
+        let leader_id = LeaderId { term, node_id: 2 };
+        let nodes = BTreeMap::from_iter(voters.iter().map(|id| (*id, BasicNode::default())));
+        Position {
+            voted_leader_id: Some(leader_id),
+            end_log_id: Some(LogId::new(leader_id, index)),
+            membership: Membership::new(None, nodes.into()),
+            is_disk_suspect: false,
+            loss_log_id: None,
+        }
+    }
+
+    /// Adds `reports` to the survey of replica 1, whose disk knows the voters 1 to 3.
+    fn add_reports(survey: &mut Survey, reports: &[(ReplicaId, &Position)]) -> Progress {
+        survey.round.extend(reports.iter().map(|(id, position)| (*id, (*position).clone())));
+        survey.evaluate(1, &build_position(1, 1, &[1, 2, 3]), &BTreeSet::new())
+    }
+
+    #[test]
+    fn survey_needs_two_rounds_of_all_voters_and_takes_the_maxima_of_both() {
+        let [high, low] = [9, 5].map(|index| build_position(index, index, &[1, 2, 3]));
+        let mut survey = Survey::default();
+        assert_eq!(add_reports(&mut survey, &[(2, &high)]), Progress::Awaiting(vec![3]));
+        assert_eq!(add_reports(&mut survey, &[(3, &low)]), Progress::NextRound);
+        assert_eq!(add_reports(&mut survey, &[(3, &low)]), Progress::Awaiting(vec![2]));
+        let expected = Bounds {
+            voted_leader_id: high.voted_leader_id,
+            floor: high.end_log_id,
+            loss_log_id: None,
+        };
+        assert_eq!(add_reports(&mut survey, &[(2, &low)]), Progress::Complete(expected));
+    }
+
+    #[test]
+    fn longest_log_names_the_voters() {
+        let newer = build_position(2, 9, &[1, 2, 7]);
+        assert_eq!(
+            add_reports(&mut Survey::default(), &[(2, &newer)]),
+            Progress::Awaiting(vec![7])
+        );
     }
 }

@@ -21,8 +21,19 @@ const PIPELINE_DEPTH: usize = 2;
 impl Replica {
     /// Serves until this replica stops leading or a commit fails. The working copy is then discarded.
     pub(super) async fn lead(self: &Arc<Self>, session: &Session) -> io::Result<()> {
-        // After this entry, the applied state includes everything that any leader has committed.
-        let Ok(barrier) = session.commit_blank().await else { return Ok(()) };
+        let get_leader_id = || session.raft.as_leader().ok().map(|it| it.to_committed_leader_id());
+        let Some(leader_id) = get_leader_id() else { return Ok(()) };
+        let replacement = async {
+            while get_leader_id() == Some(leader_id) {
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        tokio::pin!(replacement);
+        tokio::select! {
+            // After this entry, the applied state includes everything that any leader has committed.
+            result = session.raft.write_blank() => if result.is_err() { return Ok(()) },
+            () = &mut replacement => return Ok(()),
+        }
         let (state, metadata) = self.storage.run_blocking(Storage::take_standby).await?;
         // The option is for the downtime before this boot, and not for a clock that fails later.
         let accepts_jump = self.config.accepts_clock_jump && state.get_time() <= self.boot_time;
@@ -31,11 +42,11 @@ impl Replica {
         let mut worker = worker.map_err(io::Error::other)?;
         worker.is_reachable =
             !metadata.applied.is_cut_off || !self.config.has_test_controls || self.is_single();
-        let mut log =
-            BatchLog { session, leader_id: barrier.leader_id, last_id: metadata.applied.batch_id };
+        let mut log = BatchLog { session, leader_id, last_id: metadata.applied.batch_id };
         let commit = log.append(worker.finish_batch(Vec::new())).await;
-        if commit.await.is_none() {
-            return Ok(());
+        tokio::select! {
+            batch = commit => if batch.is_none() { return Ok(()) },
+            () = &mut replacement => return Ok(()),
         }
         self.storage.run_blocking(Storage::confirm_disk).await?;
         self.metrics.leader_terms.inc();
@@ -49,16 +60,6 @@ impl Replica {
         let thread = tokio::task::spawn_blocking(move || worker.run(&queue, &slots, &batch_sender));
         self.jobs.send_replace(Arc::downgrade(&jobs));
         let mut commits = FuturesOrdered::new();
-        let replacement = async {
-            while session
-                .raft
-                .as_leader()
-                .is_ok_and(|it| it.to_committed_leader_id() == barrier.leader_id)
-            {
-                sleep(POLL_INTERVAL).await;
-            }
-        };
-        tokio::pin!(replacement);
         loop {
             tokio::select! {
                 batch = batches.recv() => {

@@ -43,6 +43,10 @@ impl Database {
         data_directory.join(FILE_NAME)
     }
 
+    pub fn build_staged_path(data_directory: &Path) -> PathBuf {
+        Self::build_path(data_directory).with_added_extension("new")
+    }
+
     pub fn exists(data_directory: &Path) -> bool {
         Self::build_path(data_directory).exists()
     }
@@ -55,7 +59,7 @@ impl Database {
 
     /// Creates an empty database under a temporary name, which [`publish`](Self::publish) replaces.
     pub fn stage(data_directory: &Path) -> Result<Self, ServerError> {
-        let path = Self::build_path(data_directory).with_added_extension("new");
+        let path = Self::build_staged_path(data_directory);
         let create = || -> Result<_, redb::Error> {
             create_private_file(&path)?;
             Ok(redb::Database::builder().set_cache_size(CACHE_BYTES).create(&path)?)

@@ -39,7 +39,7 @@ pub(crate) struct Metadata {
     pub applied: AppliedState,
     /// Whether the disk was found empty or copied, and has not caught up since.
     pub is_disk_suspect: bool,
-    /// The end of the longest log when a majority of the disks was suspect. Later entries may be lost.
+    /// The start of the term after a majority of the disks was found suspect. Earlier entries may be lost.
     pub loss_log_id: Option<LogId>,
     pub copy_marker_digest: Option<Digest>,
     pub copy_marker_number: u64,

@@ -120,3 +120,33 @@ impl RaftStateMachine<Types> for Storage {
         Ok(snapshot.meta.last_log_id.is_some().then_some(snapshot))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use meshpay_base::Timestamp;
+    use meshpay_ledger::Ledger;
+
+    use super::*;
+    use crate::Server;
+    use crate::raft_types::{EncodedRecord, LeaderId};
+
+    #[test]
+    fn batch_whose_parent_was_not_applied_is_skipped() {
+        let directory = tempfile::tempdir().unwrap();
+        let identity = Server::initialize(directory.path(), &[1; 32]).unwrap();
+        let storage = Storage::open(directory.path(), identity.key()).unwrap();
+        // Each batch sets the ledger's time to its id. Raft has refused batch 2.
+        let entries = [(1, 0), (3, 2)].map(|(id, parent_id)| {
+            let mut ledger = Ledger::new(identity.clone());
+            ledger.advance_time(Timestamp(id));
+            let records = EncodedRecord::encode_all(&ledger.take_changes());
+            Entry {
+                log_id: LogId::new(LeaderId { term: 2, node_id: 1 }, 1 + id),
+                payload: EntryPayload::Normal(Batch { id, parent_id, records, is_cut_off: false }),
+            }
+        });
+        assert_eq!(storage.apply_entries(&entries).unwrap(), [true, false]);
+        assert_eq!(storage.take_standby().unwrap().0.get_time(), Timestamp(1));
+        assert_eq!(storage.read_state().unwrap().get_time(), Timestamp(1));
+    }
+}
