@@ -1,6 +1,6 @@
 //! `meshpay node`.
 
-mod log_queue;
+pub mod log_queue;
 
 use std::io::{self, IsTerminal, Write};
 use std::process::ExitCode;
@@ -16,6 +16,7 @@ use crate::wallet::HomeArgs;
 
 /// The exit code for a cause that may pass. After exit code 1, a restart fails in the same way.
 const TRANSIENT_FAILURE_CODE: u8 = 5;
+const MAX_LOG_LINE_COUNT: usize = 4096;
 
 /// Run this wallet's node until Ctrl-C
 ///
@@ -44,7 +45,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         check_history_log(&home, &config)?;
         return Ok(ExitCode::SUCCESS);
     }
-    let mut log = LogQueue::start()?;
+    let mut log = LogQueue::start(MAX_LOG_LINE_COUNT)?;
     install_logger(config.log, log.clone());
     let result = runtime.block_on(meshpay_daemon::run_node(home, config));
     if let Err(error) = &result {

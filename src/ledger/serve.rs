@@ -14,9 +14,12 @@ use tracing_subscriber::prelude::*;
 
 use super::DEFAULT_ADDRESS;
 use crate::console::{print_diagnostic, print_line};
+use crate::node::log_queue::LogQueue;
 
 /// The threads that verify requests and sign responses. More of them outrun the one that executes them.
 const MAX_CONNECTION_THREAD_COUNT: usize = 8;
+/// Holds the movements of several commands that each open the most channels.
+const MAX_LOG_LINE_COUNT: usize = 1 << 17;
 
 #[derive(clap::Args)]
 pub struct ServeArgs {
@@ -66,7 +69,14 @@ pub async fn serve_replica(args: ServeArgs) -> anyhow::Result<ExitCode> {
             std::process::exit(0);
         });
     }
-    install_logger();
+    let log = LogQueue::start(MAX_LOG_LINE_COUNT)?;
+    install_logger(log.clone());
+    let result = run_server(args).await;
+    log.wait_until_written();
+    result
+}
+
+async fn run_server(args: ServeArgs) -> anyhow::Result<ExitCode> {
     let directory = args.data_directory.display().to_string();
     let config = ServerConfig {
         data_directory: args.data_directory,
@@ -95,13 +105,11 @@ pub async fn serve_replica(args: ServeArgs) -> anyhow::Result<ExitCode> {
 }
 
 /// Omits openraft's events, which report each failed call as an error.
-fn install_logger() {
+fn install_logger(queue: LogQueue) {
     let layer = tracing_subscriber::fmt::layer()
-        .with_writer(io::stderr)
+        .with_writer(move || queue.clone())
         .with_ansi(io::stderr().is_terminal())
-        .with_target(false)
-        // Reporting a failed log write panics if standard error is on the full disk.
-        .log_internal_errors(false);
+        .with_target(false);
     let filter = Targets::new().with_target("meshpay", Level::INFO);
     tracing_subscriber::registry().with(layer).with(filter).init();
 }

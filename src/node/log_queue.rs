@@ -1,4 +1,4 @@
-//! Writes the log from a thread of its own, so that a pipe that nobody reads cannot stop the node.
+//! Writes the log from a thread of its own, so that a pipe that nobody reads cannot stop the process.
 
 use std::io::{self, Write};
 use std::sync::Arc;
@@ -6,8 +6,6 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, SyncSender};
 use std::time::{Duration, Instant};
 
-/// The lines that wait for the reader. Further ones are dropped and counted.
-const MAX_LINE_COUNT: usize = 4096;
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 const FLUSH_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -27,9 +25,10 @@ pub struct LogQueue {
 }
 
 impl LogQueue {
-    /// Starts the thread that writes to standard error.
-    pub fn start() -> io::Result<Self> {
-        let (sender, receiver) = mpsc::sync_channel::<Vec<u8>>(MAX_LINE_COUNT);
+    /// Starts the thread that writes to standard error. Lines that find `max_line_count` others waiting
+    /// are dropped and counted.
+    pub fn start(max_line_count: usize) -> io::Result<Self> {
+        let (sender, receiver) = mpsc::sync_channel::<Vec<u8>>(max_line_count);
         let counts = Arc::new(Counts::default());
         let queue = Self { sender, counts: counts.clone() };
         std::thread::Builder::new().name("log".into()).spawn(move || {
