@@ -176,9 +176,9 @@ impl Survey {
         let mut voted_leader_id = positions.iter().filter_map(|(_, it)| it.voted_leader_id).max();
         let mut loss_log_id = positions.iter().filter_map(|(_, it)| it.loss_log_id).max();
         if let Some(leader_id) = voted_leader_id.as_mut().filter(|_| has_lost_majority) {
-            // A surviving leader may have been replaced by one that is forgotten. The next term
-            // forces an election, whose votes carry the loss.
-            leader_id.term += 1;
+            // A surviving leader may have been replaced by one that is forgotten. A vote in the next
+            // term forces an election, whose votes carry the loss.
+            *leader_id = LeaderId { term: leader_id.term + 1, node_id: own_id };
             loss_log_id = Some(LogId::new(*leader_id, 0));
         }
         Progress::Complete(Bounds { voted_leader_id, floor: longest.end_log_id, loss_log_id })
