@@ -14,7 +14,7 @@ pub(super) use proposals::{make_opening, sign_opening};
 use super::channel_set::ChannelSet;
 use super::ledger_actions::SyncProgress;
 use super::roles::Roles;
-use super::virtual_channel::prune_reservations;
+use super::virtual_channel::{Event, prune_reservations};
 use super::{Effect, Scope, Services};
 use crate::amount::Amount;
 use crate::credential::Credential;
@@ -236,7 +236,7 @@ impl LedgerClient {
         if !changed.is_empty() || is_first_view {
             roles.reconcile_channels(scope, &changed)?;
         }
-        roles.beneficiary.handle_filings(scope, &mut roles.payee, view)?;
+        roles.handle_virtual_event(scope, Event::LedgerView(view))?;
         self.proxy.handle_view(scope, view);
         prune_reservations(scope)?;
         self.syncs.finish_sync(scope.services, scope.channels, view);

@@ -37,7 +37,7 @@ pub use recovery::history_verifier::{HistoryScope, UnpaidWitness};
 use roles::Roles;
 use services::{Scope, Services};
 pub use virtual_channel::FundingHop;
-use virtual_channel::{Beneficiary, Funder};
+use virtual_channel::{Change, Event};
 
 use crate::clock::Clock;
 use crate::keys::{Identity, NodeKey};
@@ -86,9 +86,9 @@ impl Engine {
         }
         let (ledger_client, channel_ids) = LedgerClient::load(scope, list)?;
         scope.exclude_frozen_channels();
-        roles.funder = Funder::load(scope)?;
+        roles.virtual_channels.load_outgoing(scope)?;
         roles.payer.load_payments(scope)?;
-        roles.beneficiary = Beneficiary::load(scope, &mut roles.payee)?;
+        roles.virtual_channels.load_incoming(scope, &mut roles.payee)?;
         roles.payee.invoices.load(scope)?;
         roles.payee.load_receipt_queries(scope)?;
         roles.reconcile_channels(scope, &channel_ids)?;
@@ -200,15 +200,14 @@ impl Engine {
                 );
             }
             Message::Funder(message) => {
-                roles.beneficiary.handle_message(
-                    scope,
-                    &mut roles.payee,
-                    (sender, nonce),
-                    *message,
-                )?;
+                roles
+                    .handle_virtual_event(scope, Event::FunderMessage((sender, nonce), message))?;
             }
             Message::Beneficiary(message) => {
-                roles.funder.handle_message(scope, &mut roles.payer, (sender, nonce), *message)?;
+                roles.handle_virtual_event(
+                    scope,
+                    Event::BeneficiaryMessage((sender, nonce), message),
+                )?;
             }
             Message::ReturnedReceipt(receipt) => {
                 let receipt = receipt.expand(sender, scope.services.identity.key());
@@ -221,11 +220,10 @@ impl Engine {
                 roles.payee.handle_returned_parts(scope, sender, parts)?
             }
             Message::ReceiptAck { payment_id } => {
-                roles.funder.remove_receipt(scope.services, sender, payment_id)
+                roles.handle_virtual_event(scope, Event::ReceiptAck(sender, payment_id))?;
             }
             Message::ReturnedVoucher(returned) => {
-                let payee = &mut roles.payee;
-                roles.beneficiary.handle_returned_voucher(scope, payee, sender, *returned)?;
+                roles.handle_virtual_event(scope, Event::ReturnedVoucher(sender, returned))?;
             }
         }
         let lock_hints = times.map(|times| {
@@ -245,8 +243,7 @@ impl Engine {
         if scope.services.config.has_defect(Defect::RefundOnClock) {
             roles.relay.release_overdue_locks(scope);
         }
-        roles.funder.handle_timeout(scope, &mut roles.payer);
-        roles.beneficiary.handle_timeout(scope, &mut roles.payee);
+        roles.handle_virtual_event(scope, Event::Timeout).expect("a timeout reads no record");
     }
 
     /// Ends the lifetime of every open invoice, before a stop. The next boot takes no lock for them (P6), and
@@ -264,12 +261,11 @@ impl Engine {
         // The end of a commit is followed by a flush, which expires the queued locks.
         let is_idle = !self.services.outbox.is_committing();
         let queued = is_idle.then(|| self.channels.get_next_deadline()).flatten();
-        let Roles { payer, payee, funder, beneficiary, .. } = &self.roles;
+        let Roles { payer, payee, virtual_channels, .. } = &self.roles;
         let roles = [
             payer.get_next_deadline(),
             payee.get_next_deadline(),
-            funder.get_next_deadline(),
-            beneficiary.get_next_deadline(),
+            virtual_channels.get_next_deadline(),
         ];
         roles.into_iter().flatten().chain(queued).min()
     }
@@ -283,9 +279,9 @@ impl Engine {
             Topic::Accept(reference) => roles.payee.send_accept(services, reference),
             Topic::ReceiptQuery(payer, id) => roles.payee.send_receipt_query(services, (payer, id)),
             Topic::ChannelQuery(peer) => channels.send_channel_query(services, peer),
-            Topic::ReturnedReceipt(id) => roles.funder.retransmit_receipt(services, id),
-            Topic::Funder(key) => roles.funder.retransmit(services, key),
-            Topic::Beneficiary(key) => roles.beneficiary.retransmit(services, key),
+            Topic::Funder(_) | Topic::Beneficiary(_) | Topic::ReturnedReceipt(_) => {
+                roles.virtual_channels.retransmit(services, topic)
+            }
         }
     }
 
@@ -307,13 +303,15 @@ impl Engine {
         roles.withdraw_unviable_locks(scope);
         // A close starts by a request, a notice or a close flag, and each ends the reservations (V7).
         for id in scope.channels.list_touched_closing_channels() {
-            roles.beneficiary.reconcile(scope, &mut roles.payee, Some(id));
+            roles
+                .reconcile_virtual_channels(scope, Change::Closing(id))
+                .expect("a close reads no record");
             roles.payee.invoices.expire_unpayable(scope);
         }
         roles.payer.expire_without_channel(scope);
         roles.payer.finish_failures(scope);
         roles.payee.invoices.finish_changed(scope.services);
-        roles.funder.offer_vouchers(scope, &roles.payer);
+        roles.virtual_channels.poll(scope, &roles.payer);
         ledger_client.record_store(scope);
         ledger_client.proxy.send_actions(scope);
         if scope.services.clock.poll_step(context.now) {

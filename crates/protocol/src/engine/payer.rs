@@ -27,6 +27,7 @@ use meshpay_base::{Deadlines, Instant, Timestamp};
 use self::parts::CommittedLock;
 use self::proofs::UnsettledProof;
 use self::recovery::{InterruptedPayments, Provenance};
+pub(super) use self::vouchers::VoucherOutcome;
 use super::outbox::Outbox;
 use super::{Defect, Effect, RequestError, Scope, Services, Topic};
 use crate::blinding::Blinding;

@@ -80,10 +80,14 @@ impl Relay {
         }
     }
 
-    /// Resolves the relayed locks of both kinds whose outcome shows in the next channel's state,
+    /// Resolves the relayed locks whose outcome shows in the next channel's state,
     /// where no event told of it: after a boot, a resume or a close of the channels `ids`. It never
-    /// forwards one (S4).
-    pub fn reconcile_locks(&mut self, scope: &mut Scope<'_>, ids: &[ChannelId]) {
+    /// forwards one (S4). Returns the peers whose locks it has examined.
+    pub fn reconcile_locks(
+        &mut self,
+        scope: &mut Scope<'_>,
+        ids: &[ChannelId],
+    ) -> BTreeSet<Address> {
         let is_open = |id, index| {
             let channel = &scope.channels[id];
             !channel.is_closed() && channel.peer_state().get_open_lock(index).is_some()
@@ -98,10 +102,7 @@ impl Relay {
                 self.reconcile_lock(scope, reference, &lock, next);
             }
         }
-        let funding = peers.iter().flat_map(|peer| scope.channels.iter_funding_locks_toward(*peer));
-        for location in Vec::from_iter(funding) {
-            self.reconcile_funding_lock(scope, location);
-        }
+        peers
     }
 
     fn reconcile_lock(

@@ -136,7 +136,7 @@ impl Engine {
             };
             if let PaymentStatus::Saved { receipt, path } = &payment.status {
                 let (scope, roles) = &mut self.enter_scope(context);
-                roles.funder.return_receipt(scope, locator, receipt, path.as_ref())?;
+                roles.virtual_channels.return_receipt(scope, locator, receipt, path.as_ref())?;
                 roles.payer.return_part_receipts(scope, (payee, payment.order.id))?;
                 return Ok(Some(payment));
             }

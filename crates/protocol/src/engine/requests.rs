@@ -17,11 +17,9 @@ use crate::onion::RouteHop;
 use crate::records::{
     FailureReason, HistoryState, IdUse, InvoiceRecord, InvoiceStatus, Order, Payment,
 };
-use crate::reservation::{ReservationId, ReservationOrder, ReservationView};
 use crate::state::Opening;
 use crate::store::{Key, Store, StoreError};
 use crate::terms::{InvoiceId, PaymentId};
-use crate::view::VoucherQuote;
 use crate::view::{ProposalView, Refusal};
 
 impl Engine {
@@ -78,82 +76,6 @@ impl Engine {
         roles.payer.start_attempt(scope, id, route, Some(amount));
     }
 
-    /// Pays the pending payment `id` with a voucher, if an open reservation covers it for at most
-    /// `max_fee`. Returns whether one does. If the voucher fails,
-    /// [`Effect::VoucherFailed`](super::Effect::VoucherFailed) follows.
-    pub fn request_voucher(
-        &mut self,
-        context: Context<'_>,
-        id: PaymentId,
-        max_fee: Amount,
-    ) -> bool {
-        let (scope, roles) = &mut self.enter_scope(context);
-        roles.funder.request_voucher(scope, &roles.payer, id, max_fee)
-    }
-
-    /// Prices a voucher of `amount` for `payee`, if open reservations cover it for at most `max_fee`.
-    /// Those whose last relay is among `suspended_hops` do not count.
-    pub fn quote_voucher(
-        &self,
-        payee: NodeKey,
-        amount: Amount,
-        max_fee: Amount,
-        suspended_hops: &[Address],
-    ) -> Option<VoucherQuote> {
-        let (fee, last_relay) =
-            self.roles.funder.quote_voucher(payee, amount, max_fee, suspended_hops)?;
-        Some(VoucherQuote { fee, last_hop: last_relay.unwrap_or(self.services.identity.address()) })
-    }
-
-    /// The most that one voucher can pay `payee`, on its open reservations together (V16). Those whose
-    /// last relay is among `suspended_hops` do not count.
-    pub fn get_voucher_limit(&self, payee: NodeKey, suspended_hops: &[Address]) -> Amount {
-        self.roles.funder.get_voucher_limit(payee, suspended_hops)
-    }
-
-    /// The channel peers that this node must hear from in this boot, before the reservations that they
-    /// forward can pay it (V3).
-    pub fn list_voucher_waits(&self) -> Vec<Address> {
-        self.roles.beneficiary.list_awaited_peers(&self.channels)
-    }
-
-    /// A new name for a reservation.
-    pub fn draw_reservation_id(&mut self) -> ReservationId {
-        ReservationId(self.services.draw_random())
-    }
-
-    /// Offers a funding lock for `order` along `route`, which is as in
-    /// [`start_attempt`](Self::start_attempt). Unless this node refuses it at once,
-    /// [`Effect::Reservation`](super::Effect::Reservation) or
-    /// [`Effect::FundingFailed`](super::Effect::FundingFailed) follows.
-    pub fn start_reservation(
-        &mut self,
-        context: Context<'_>,
-        order: &ReservationOrder,
-        route: &[RouteHop],
-    ) -> Result<(), ReleaseCause> {
-        let (scope, roles) = &mut self.enter_scope(context);
-        roles.funder.start_reservation(scope, order, route)
-    }
-
-    /// Closes the reservation `id` as its funder, or asks for that as its beneficiary. Returns whether
-    /// it exists.
-    pub fn close_reservation(&mut self, context: Context<'_>, id: ReservationId) -> bool {
-        let (scope, roles) = &mut self.enter_scope(context);
-        let is_outgoing = roles.funder.close_reservation(scope, &mut roles.payer, id);
-        roles.beneficiary.close_reservation(scope, &mut roles.payee, id) || is_outgoing
-    }
-
-    /// The reservations that this node funds, until their funding lock has ended.
-    pub fn iter_reservations(&self) -> impl Iterator<Item = ReservationView> {
-        self.roles.funder.iter_views(&self.channels)
-    }
-
-    /// The reservations of other nodes at this one, until their funding lock has ended.
-    pub fn iter_incoming_reservations(&self) -> impl Iterator<Item = ReservationView> {
-        self.roles.beneficiary.iter_views(&self.channels)
-    }
-
     /// This node's estimate of the ledger's time.
     pub fn get_time(&self, now: Now) -> Timestamp {
         self.services.clock.get_time(now)
@@ -167,11 +89,6 @@ impl Engine {
     /// The last argument of [`put_wallet_record`](Self::put_wallet_record).
     pub fn get_wallet_record<T: Stored>(&self, store: &dyn Store) -> Result<Option<T>, StoreError> {
         self.services.outbox.get(store, Key::Wallet)
-    }
-
-    /// The key of `peer`, if it is the other end of a virtual channel.
-    pub fn find_reservation_peer_key(&self, peer: Address) -> Option<NodeKey> {
-        self.roles.funder.find_peer_key(peer).or_else(|| self.roles.beneficiary.find_peer_key(peer))
     }
 
     /// Fails the payment `id` if it is pending (P5).
@@ -428,10 +345,9 @@ impl Engine {
     pub fn prepare_sync(&mut self, mut actions: Vec<Action>) -> Signed<SyncRequest> {
         actions.extend(self.roles.payee.iter_filings());
         actions.extend(self.roles.payer.list_filings(&self.services));
-        actions.extend(self.roles.funder.list_filings(&self.services, &self.channels));
-        actions.extend(self.roles.beneficiary.list_ledger_queries(&self.services, &self.channels));
-        let time = self.services.clock.get_signed_time();
-        actions.extend(self.channels.list_commit_queries(time));
+        actions.extend(
+            self.roles.virtual_channels.list_ledger_actions(&self.services, &self.channels),
+        );
         self.ledger_client.prepare_sync(&mut self.services, &self.channels, actions)
     }
 

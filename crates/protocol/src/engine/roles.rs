@@ -1,5 +1,5 @@
-//! Passes what happens on a channel to the role that it concerns: payer, payee, relay, funder or
-//! beneficiary.
+//! Passes what happens on a channel to the role that it concerns: payer, payee, relay, or the
+//! virtual channels.
 
 use std::collections::BTreeSet;
 
@@ -8,7 +8,7 @@ use super::payee::Payee;
 use super::payer::Payer;
 use super::recovery::history_verifier::Source;
 use super::relay::Relay;
-use super::virtual_channel::{Beneficiary, Funder};
+use super::virtual_channel::{Change, Event, VirtualChannels};
 use super::{Effect, Scope};
 use crate::channel::{FundingEvent, FundingStep, LockEvent, LockStep, Resolution};
 use crate::lock::{ChannelId, Lock, LockReference, ReleaseCause};
@@ -23,8 +23,7 @@ pub(super) struct Roles {
     pub payer: Payer,
     pub payee: Payee,
     pub relay: Relay,
-    pub funder: Funder,
-    pub beneficiary: Beneficiary,
+    pub virtual_channels: VirtualChannels,
 }
 
 impl Roles {
@@ -59,7 +58,7 @@ impl Roles {
             }
             // An earlier boot may have forwarded such a lock, so it is reported as recovered (S4).
             if !is_recovery || event.step != FundingStep::Added {
-                self.handle_funding_event(scope, id, &event)?;
+                self.handle_virtual_event(scope, Event::LockChanged(id, &event))?;
             }
         }
         if is_recovery {
@@ -71,20 +70,32 @@ impl Roles {
         if has_new_fence {
             self.payee.handle_deferred_secrets(scope, id)?;
         }
-        if is_recovery || has_new_fence {
-            self.relay.reconcile_locks(scope, &[id]);
-        }
-        if is_recovery || has_new_fence || scope.channels[id].is_closing() {
-            self.funder.reconcile(scope, &mut self.payer);
-        }
-        if is_recovery {
-            self.beneficiary.reconcile(scope, &mut self.payee, Some(id));
-        }
+        let peers =
+            (is_recovery || has_new_fence).then(|| self.relay.reconcile_locks(scope, &[id]));
         self.payee.finish_resolved_locks(scope, id)?;
-        if is_recovery || has_new_fence {
-            self.beneficiary.handle_deferred_requests(scope, &mut self.payee, None)?;
-        }
-        Ok(())
+        let change = match &peers {
+            Some(peers) if is_recovery => Change::Resumed(id, peers),
+            Some(peers) => Change::Fenced(peers),
+            None if scope.channels[id].is_closing() => Change::ClosingUpdated,
+            None => return Ok(()),
+        };
+        self.reconcile_virtual_channels(scope, change)
+    }
+
+    pub fn handle_virtual_event(
+        &mut self,
+        scope: &mut Scope<'_>,
+        event: Event<'_>,
+    ) -> Result<(), StoreError> {
+        self.virtual_channels.handle_event(scope, &mut self.payer, &mut self.payee, event)
+    }
+
+    pub fn reconcile_virtual_channels(
+        &mut self,
+        scope: &mut Scope<'_>,
+        change: Change<'_>,
+    ) -> Result<(), StoreError> {
+        self.virtual_channels.reconcile(scope, &mut self.payer, &mut self.payee, change)
     }
 
     fn handle_lock_event(
@@ -139,26 +150,6 @@ impl Roles {
         Ok(())
     }
 
-    fn handle_funding_event(
-        &mut self,
-        scope: &mut Scope<'_>,
-        channel: ChannelId,
-        event: &FundingEvent,
-    ) -> Result<(), StoreError> {
-        let FundingEvent { is_outgoing, index, ref entry, step } = *event;
-        if event.is_relayed(&scope.services.identity) {
-            self.relay.handle_funding_event(scope, channel, event);
-            Ok(())
-        } else if is_outgoing {
-            let reason = if let FundingStep::Ended(reason) = step { reason } else { None };
-            let lock = (scope.channels[channel].peer_address, entry);
-            self.funder.handle_lock_change(scope, &mut self.payer, lock, reason)
-        } else {
-            let location = LockReference { channel, index };
-            self.beneficiary.handle_lock_change(scope, &mut self.payee, location, (entry, step))
-        }
-    }
-
     /// Acts on the end of the outgoing `lock`, which the peer released or which was never signed.
     fn handle_release(&mut self, scope: &mut Scope<'_>, lock: &Lock, reason: ReleaseReason) {
         match lock.get_reference(&scope.services.identity) {
@@ -177,15 +168,8 @@ impl Roles {
             self.handle_release(scope, &lock, reason);
         }
         for (lock, cause) in scope.channels.take_unviable_funding_locks(scope.now.monotonic) {
-            let reason = lock.as_reports().create_report(&scope.services.identity, cause);
-            match lock.get_reference(&scope.services.identity) {
-                Some(incoming) => {
-                    scope.channels.end_funding_lock(incoming, &lock.condition, None, Some(reason))
-                }
-                None => {
-                    self.funder.handle_withdrawal(scope, &mut self.payer, &lock.condition, cause)
-                }
-            }
+            let event = Event::LockWithdrawn(lock, cause);
+            self.handle_virtual_event(scope, event).expect("a withdrawal reads no record");
         }
     }
 
@@ -206,10 +190,8 @@ impl Roles {
             self.payee.recover_locks(scope, id)?;
         }
         self.payee.invoices.expire_unpayable(scope);
-        self.relay.reconcile_locks(scope, ids);
-        self.funder.reconcile(scope, &mut self.payer);
-        self.beneficiary.reconcile(scope, &mut self.payee, None);
-        self.beneficiary.handle_deferred_requests(scope, &mut self.payee, None)
+        let peers = self.relay.reconcile_locks(scope, ids);
+        self.reconcile_virtual_channels(scope, Change::Unknown(&peers))
     }
 
     /// Reconciles the locks on channel `id` of which this node is the payer or the payee.
@@ -219,7 +201,7 @@ impl Roles {
         id: ChannelId,
     ) -> Result<(), StoreError> {
         for event in scope.channels.list_recovered_funding_locks(id) {
-            self.handle_funding_event(scope, id, &event)?;
+            self.handle_virtual_event(scope, Event::LockChanged(id, &event))?;
         }
         scope.verify_store_by_channel(id);
         self.payer.save_settled_payments(scope, id)?;

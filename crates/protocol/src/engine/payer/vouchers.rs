@@ -3,9 +3,18 @@
 use super::Payer;
 use crate::engine::Scope;
 use crate::failure::FailureReason;
-use crate::message::VoucherOffer;
 use crate::records::{Order, Path, PaymentStatus};
-use crate::terms::{PaymentId, Secret};
+use crate::terms::{PaymentId, Receipt, Secret, SecretHash};
+
+/// How a committed voucher has ended.
+pub(in crate::engine) enum VoucherOutcome {
+    Paid(Box<Receipt>),
+    /// The voucher with `hash` can no longer pay the payment `id`.
+    Failed {
+        id: PaymentId,
+        hash: SecretHash,
+    },
+}
 
 impl Payer {
     /// The order of the payment `id`, if that is pending.
@@ -42,10 +51,20 @@ impl Payer {
         is_pending
     }
 
-    /// Fails the payment that is committed to `offer`, which can no longer be paid.
-    pub fn fail_voucher(&mut self, scope: &mut Scope<'_>, offer: &VoucherOffer) {
-        if self.is_committed_hash(offer.payment_id, offer.hash) {
-            self.fail_payment(scope, offer.payment_id, FailureReason::Refused);
+    /// Saves or fails the payment of each voucher in `outcomes`.
+    pub fn handle_voucher_outcomes(
+        &mut self,
+        scope: &mut Scope<'_>,
+        outcomes: Vec<VoucherOutcome>,
+    ) {
+        for outcome in outcomes {
+            match outcome {
+                VoucherOutcome::Paid(receipt) => self.handle_receipt(scope, *receipt),
+                VoucherOutcome::Failed { id, hash } if self.is_committed_hash(id, hash) => {
+                    self.fail_payment(scope, id, FailureReason::Refused)
+                }
+                VoucherOutcome::Failed { .. } => {}
+            }
         }
     }
 }

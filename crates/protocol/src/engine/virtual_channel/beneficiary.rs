@@ -42,7 +42,7 @@ const MAX_REFUSED_COUNT: usize = 64;
 
 /// The virtual channels that pay this node.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub(in crate::engine) struct Beneficiary {
+pub(super) struct Beneficiary {
     reservations: ReservationTable<IncomingReservation>,
     /// The virtual channels whose funder has not answered in this boot, each with the total that the
     /// store held (V13).

@@ -19,7 +19,7 @@ use crate::amount::Amount;
 use crate::blinding::End;
 use crate::codec::embedded;
 use crate::engine::channel_set::ChannelSet;
-use crate::engine::payer::Payer;
+use crate::engine::payer::VoucherOutcome;
 use crate::engine::recovery::history_verifier::Source;
 use crate::engine::{Effect, Scope, Services};
 use crate::funding::{
@@ -46,7 +46,7 @@ const FIRST_REMINDER_UPKEEP_COUNT: u32 = 4;
 
 /// The virtual channels that this node funds.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub(in crate::engine) struct Funder {
+pub(super) struct Funder {
     reservations: ReservationTable<Reservation>,
     /// The vouchers that may still be committed, by the reservation that carries the offer. They are never stored (P2).
     offers: BTreeMap<ReservationKey, LiveOffer>,
@@ -287,7 +287,7 @@ impl Funder {
     pub fn close_reservation(
         &mut self,
         scope: &mut Scope<'_>,
-        payer: &mut Payer,
+        outcomes: &mut Vec<VoucherOutcome>,
         id: ReservationId,
     ) -> bool {
         let matches = self.reservations.iter().filter(|it| it.path.reservation == Some(id));
@@ -296,7 +296,7 @@ impl Funder {
             let mut reservation = Reservation { phase: Phase::Closing, ..old.clone() };
             reservation.has_lock_ended |=
                 scope.channels.cancel_own_funding_lock(old.path.nodes[0], &old.condition);
-            if !self.apply(scope, payer, old, reservation, None) {
+            if !self.apply(scope, outcomes, old, reservation, None) {
                 self.retransmit(scope.services, old.get_key());
             }
         }
@@ -308,7 +308,7 @@ impl Funder {
     pub fn handle_lock_change(
         &mut self,
         scope: &mut Scope<'_>,
-        payer: &mut Payer,
+        outcomes: &mut Vec<VoucherOutcome>,
         (first_hop, entry): (Address, &FundingEntry),
         reason: Option<ReleaseReason>,
     ) -> Result<(), StoreError> {
@@ -326,14 +326,14 @@ impl Funder {
             reservation.close();
         }
         if let Some(claim) = &entry.claim {
-            reservation.adopt_claim(scope, payer, claim);
+            reservation.adopt_claim(scope, outcomes, claim);
         }
         let (identity, reports) = (&scope.services.identity, entry.lock.as_reports());
         let hop_secrets = self.hop_secrets.get(&key).map_or(&[][..], Vec::as_slice);
         let refusal = reason.map(|it| {
             reports.open_report(identity, hop_secrets, reports.wrap_report(identity, it))
         });
-        self.apply(scope, payer, &old, reservation, refusal);
+        self.apply(scope, outcomes, &old, reservation, refusal);
         Ok(())
     }
 
@@ -341,22 +341,22 @@ impl Funder {
     pub fn handle_withdrawal(
         &mut self,
         scope: &mut Scope<'_>,
-        payer: &mut Payer,
+        outcomes: &mut Vec<VoucherOutcome>,
         condition: &FundingCondition,
         cause: ReleaseCause,
     ) {
         let old = self.reservations.iter().find(|it| *it.condition == *condition).cloned();
         if let Some(old) = old {
             let reservation = Reservation { has_lock_ended: true, ..old.clone() };
-            self.apply(scope, payer, &old, reservation, Some((0, cause)));
+            self.apply(scope, outcomes, &old, reservation, Some((0, cause)));
         }
     }
 
     /// Follows the first hops, after a resume, a fence or a close.
-    pub fn reconcile(&mut self, scope: &mut Scope<'_>, payer: &mut Payer) {
+    pub fn reconcile(&mut self, scope: &mut Scope<'_>, outcomes: &mut Vec<VoucherOutcome>) {
         for key in Vec::from_iter(self.reservations.iter().map(Reservation::get_key)) {
             if let Some(old) = self.reservations.get(key).cloned() {
-                self.apply(scope, payer, &old, old.clone(), None);
+                self.apply(scope, outcomes, &old, old.clone(), None);
             }
         }
     }
@@ -367,11 +367,11 @@ impl Funder {
 
     /// Closes what has expired, and reminds each beneficiary of a claim or a close that the first
     /// hop has not shown for long. It may have lost them with its disk (V6).
-    pub fn handle_timeout(&mut self, scope: &mut Scope<'_>, payer: &mut Payer) {
+    pub fn handle_timeout(&mut self, scope: &mut Scope<'_>, outcomes: &mut Vec<VoucherOutcome>) {
         if !self.reservations.poll_upkeep(scope.now.monotonic) {
             return;
         }
-        self.reconcile(scope, payer);
+        self.reconcile(scope, outcomes);
         let previous_counts = std::mem::take(&mut self.lag_counts);
         for reservation in self.reservations.iter() {
             let is_lagging = reservation.find_lock(scope.channels).is_some_and(|entry| {
@@ -395,12 +395,12 @@ impl Funder {
     fn apply(
         &mut self,
         scope: &mut Scope<'_>,
-        payer: &mut Payer,
+        outcomes: &mut Vec<VoucherOutcome>,
         old: &Reservation,
         mut new: Reservation,
         refusal: Option<(usize, ReleaseCause)>,
     ) -> bool {
-        new.follow_first_hop(scope, payer);
+        new.follow_first_hop(scope, outcomes);
         let failed_commit = new.take_failed_commit(scope.services);
         if new == *old {
             return false;
@@ -447,11 +447,11 @@ impl Funder {
         self.reservations.put(scope, new.clone(), is_finished);
         if let Some((old, claim)) = self.reservations.find_missing_claim(peer, &[new]) {
             let mut new = old.clone();
-            new.adopt_claim(scope, payer, &claim);
-            self.apply(scope, payer, &old, new, None);
+            new.adopt_claim(scope, outcomes, &claim);
+            self.apply(scope, outcomes, &old, new, None);
         }
         if let Some(commit) = failed_commit {
-            self.fail_draw(scope, payer, peer, &commit.offer);
+            self.fail_draw(scope, outcomes, peer, &commit.offer);
         }
         starts_closing
     }

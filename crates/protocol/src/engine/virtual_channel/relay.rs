@@ -3,72 +3,67 @@
 use std::sync::Arc;
 
 use crate::channel::{FundingEvent, FundingStep};
-use crate::engine::relay::{Relay, check_forward, prove_absence};
+use crate::engine::relay::{check_forward, prove_absence};
 use crate::engine::{Defect, Scope};
 use crate::funding::{FundingEntry, FundingLock};
 use crate::lock::{ChannelId, Hop, LockReference, ReleaseCause};
 use crate::records::Activity;
 use crate::route::{ReleaseReason, RoutedLock};
 
-impl Relay {
-    /// Acts on a change of a lock on `channel` that this node forwards.
-    pub fn handle_funding_event(
-        &mut self,
-        scope: &mut Scope<'_>,
-        channel: ChannelId,
-        event: &FundingEvent,
-    ) {
-        let FundingEvent { is_outgoing, index, ref entry, step } = *event;
-        let location = LockReference { channel, index };
-        let identity = &scope.services.identity;
-        match (is_outgoing, step) {
-            (true, FundingStep::Redeemed) => pass_upstream(scope, entry, None),
-            (true, FundingStep::Ended(reason)) => {
-                let reason =
-                    reason.map(|reason| entry.lock.as_reports().wrap_report(identity, reason));
-                pass_upstream(scope, entry, reason)
-            }
-            (false, FundingStep::Added) => forward(scope, location, &entry.lock),
-            (false, FundingStep::Recovered) => self.reconcile_funding_lock(scope, location),
-            (false, FundingStep::Ended(_)) if entry.compute_fee(identity).0 > 0 => {
-                scope.append_history(Activity::FeeEarned { fee: entry.compute_fee(identity) });
-            }
-            _ => {}
+/// Acts on a change of a lock on `channel` that this node forwards.
+pub(super) fn handle_lock_change(scope: &mut Scope<'_>, channel: ChannelId, event: &FundingEvent) {
+    let FundingEvent { is_outgoing, index, ref entry, step } = *event;
+    let location = LockReference { channel, index };
+    let identity = &scope.services.identity;
+    match (is_outgoing, step) {
+        (true, FundingStep::Redeemed) => pass_upstream(scope, entry, None),
+        (true, FundingStep::Ended(reason)) => {
+            let reason = reason.map(|reason| entry.lock.as_reports().wrap_report(identity, reason));
+            pass_upstream(scope, entry, reason)
         }
+        (false, FundingStep::Added) => forward_lock(scope, location, &entry.lock),
+        (false, FundingStep::Recovered) => reconcile_lock(scope, location),
+        (false, FundingStep::Ended(_)) if entry.compute_fee(identity).0 > 0 => {
+            scope.append_history(Activity::FeeEarned { fee: entry.compute_fee(identity) });
+        }
+        _ => {}
     }
+}
 
-    /// Redeems or ends the incoming lock at `location` as the next channel's state shows. It never
-    /// forwards the lock (S4).
-    pub(in crate::engine) fn reconcile_funding_lock(
-        &mut self,
-        scope: &mut Scope<'_>,
-        location: LockReference,
-    ) {
-        let channel = &scope.channels[location.channel];
-        let incoming = channel.get_funding_set(channel.peer_side()).get_open(location.index);
-        let Some(lock) = incoming.map(|entry| entry.lock.clone()) else { return };
-        let Some(Hop { node: peer, .. }) = lock.get_next_hop(&channel.identity) else { return };
-        let is_forward = |other: &FundingLock| {
-            other.get_reference(&channel.identity) == Some(location)
-                && other.condition == lock.condition
-        };
-        let committed = (scope.channels.iter_funding_locks(&lock.condition))
-            .find(|known| known.is_outgoing && is_forward(&known.entry.lock))
-            .map(|known| known.entry.clone());
-        if let Some(entry) = committed {
-            return pass_upstream(scope, &entry, None);
-        }
-        let is_uncommitted = (scope.channels.iter_with(peer))
-            .any(|next| next.iter_uncommitted_funding_locks().any(|other| is_forward(other)));
-        if !is_uncommitted && prove_absence(scope, location.channel, peer, (&lock.condition).into())
-        {
-            refuse(scope, location, &lock, ReleaseCause::Restarted);
-        }
+/// Reconciles each open incoming lock whose route continues with one of `peers`.
+pub(super) fn reconcile_locks(scope: &mut Scope<'_>, peers: &super::Peers) {
+    let locations = peers.iter().flat_map(|peer| scope.channels.iter_funding_locks_toward(*peer));
+    for location in Vec::from_iter(locations) {
+        reconcile_lock(scope, location);
+    }
+}
+
+/// Redeems or ends the incoming lock at `location` as the next channel's state shows. It never
+/// forwards the lock (S4).
+fn reconcile_lock(scope: &mut Scope<'_>, location: LockReference) {
+    let channel = &scope.channels[location.channel];
+    let incoming = channel.get_funding_set(channel.peer_side()).get_open(location.index);
+    let Some(lock) = incoming.map(|entry| entry.lock.clone()) else { return };
+    let Some(Hop { node: peer, .. }) = lock.get_next_hop(&channel.identity) else { return };
+    let is_forward = |other: &FundingLock| {
+        other.get_reference(&channel.identity) == Some(location)
+            && other.condition == lock.condition
+    };
+    let committed = (scope.channels.iter_funding_locks(&lock.condition))
+        .find(|known| known.is_outgoing && is_forward(&known.entry.lock))
+        .map(|known| known.entry.clone());
+    if let Some(entry) = committed {
+        return pass_upstream(scope, &entry, None);
+    }
+    let is_uncommitted = (scope.channels.iter_with(peer))
+        .any(|next| next.iter_uncommitted_funding_locks().any(|other| is_forward(other)));
+    if !is_uncommitted && prove_absence(scope, location.channel, peer, (&lock.condition).into()) {
+        refuse_lock(scope, location, &lock, ReleaseCause::Restarted);
     }
 }
 
 /// Forwards, or else ends, a lock that arrived for the first time (P3).
-fn forward(scope: &mut Scope<'_>, location: LockReference, incoming: &FundingLock) {
+fn forward_lock(scope: &mut Scope<'_>, location: LockReference, incoming: &FundingLock) {
     let result = scope.check_expiry(&incoming.condition).and_then(|()| {
         let forward = incoming.to_forward(&scope.services.identity, Some(location));
         let (hop, outgoing) = forward.ok_or(ReleaseCause::InvalidTerms)?;
@@ -83,11 +78,17 @@ fn forward(scope: &mut Scope<'_>, location: LockReference, incoming: &FundingLoc
         scope.offer_funding_lock(hop.node, Arc::new(outgoing))
     });
     if let Err(cause) = result {
-        refuse(scope, location, incoming, cause);
+        refuse_lock(scope, location, incoming, cause);
     }
 }
 
-fn refuse(scope: &mut Scope<'_>, location: LockReference, lock: &FundingLock, cause: ReleaseCause) {
+/// Ends the incoming lock at `location`, which has no forward. `lock` is that lock or its forward.
+pub(super) fn refuse_lock(
+    scope: &mut Scope<'_>,
+    location: LockReference,
+    lock: &FundingLock,
+    cause: ReleaseCause,
+) {
     let reason = lock.as_reports().create_report(&scope.services.identity, cause);
     scope.channels.end_funding_lock(location, &lock.condition, None, Some(reason));
 }

@@ -7,7 +7,7 @@ use meshpay_base::Address;
 use super::{Funder, Phase, Reply, Reservation};
 use crate::amount::Amount;
 use crate::blinding::End;
-use crate::engine::payer::Payer;
+use crate::engine::payer::{Payer, VoucherOutcome};
 use crate::engine::recovery::history_verifier::Source;
 use crate::engine::{Defect, Effect, Scope, Services};
 use crate::funding::FundingClaim;
@@ -24,11 +24,11 @@ use crate::store::StoreError;
 use crate::terms::{Receipt, SecretHash};
 
 impl Reservation {
-    /// Keeps the valid `claim` if it is the highest, and saves the payment of its commit.
+    /// Keeps the valid `claim` if it is the highest, and reports the payment of its commit.
     pub(super) fn adopt_claim(
         &mut self,
         scope: &mut Scope<'_>,
-        payer: &mut Payer,
+        outcomes: &mut Vec<VoucherOutcome>,
         claim: &Arc<FundingClaim>,
     ) {
         let paid = self.commit.take_if(|commit| commit.offer.hash == claim.voucher.hash);
@@ -37,7 +37,10 @@ impl Reservation {
         let is_failed = self.is_commit_refused && self.has_lock_ended && self.commit.is_none();
         if let Some(commit) = paid {
             let terms = commit.offer.to_terms(&self.condition);
-            payer.handle_receipt(scope, Receipt { terms, signature: claim.proof.receipt });
+            outcomes.push(VoucherOutcome::Paid(Box::new(Receipt {
+                terms,
+                signature: claim.proof.receipt,
+            })));
         } else if is_higher && !is_failed {
             scope.services.record_history_loss(Source::Beneficiary(ReservationKey::at_funder(
                 &self.condition,
@@ -49,12 +52,16 @@ impl Reservation {
     }
 
     /// Takes the first hop's claim, and closes where V7 demands it.
-    pub(super) fn follow_first_hop(&mut self, scope: &mut Scope<'_>, payer: &mut Payer) {
+    pub(super) fn follow_first_hop(
+        &mut self,
+        scope: &mut Scope<'_>,
+        outcomes: &mut Vec<VoucherOutcome>,
+    ) {
         match self.find_lock(scope.channels).cloned() {
             Some(entry) => {
                 self.has_lock_ended = entry.is_ended;
                 if let Some(claim) = &entry.claim {
-                    self.adopt_claim(scope, payer, claim);
+                    self.adopt_claim(scope, outcomes, claim);
                 }
             }
             None => self.has_lock_ended |= self.is_lock_absent(scope),
@@ -86,7 +93,8 @@ impl Reservation {
     fn handle_decision(
         &mut self,
         scope: &mut Scope<'_>,
-        payer: &mut Payer,
+        payer: &Payer,
+        outcomes: &mut Vec<VoucherOutcome>,
         (hash, decision): &(SecretHash, VoucherDecision),
     ) {
         let Some(commit) = self.commit.as_ref().filter(|it| it.offer.hash == *hash) else { return };
@@ -94,7 +102,7 @@ impl Reservation {
             VoucherDecision::Paid(signature) => {
                 let claim = commit.to_claim(&self.condition, *signature);
                 if self.condition.is_met_by(&claim) {
-                    self.adopt_claim(scope, payer, &Arc::new(claim));
+                    self.adopt_claim(scope, outcomes, &Arc::new(claim));
                 } else {
                     scope.services.reject_message();
                 }
@@ -135,7 +143,7 @@ impl Funder {
     pub(super) fn fail_draw(
         &mut self,
         scope: &mut Scope<'_>,
-        payer: &mut Payer,
+        outcomes: &mut Vec<VoucherOutcome>,
         payee: Address,
         offer: &VoucherOffer,
     ) {
@@ -151,19 +159,22 @@ impl Funder {
         };
         while let Some(old) = find_unrefused(self) {
             let new = Reservation { is_commit_refused: true, ..old.clone() };
-            self.apply(scope, payer, &old, new, None);
+            self.apply(scope, outcomes, &old, new, None);
         }
         if !self.reservations.iter_with(payee).any(|it| has_draw(&it))
             || scope.services.config.has_defect(Defect::FailOnFirstDraw)
         {
-            payer.fail_voucher(scope, offer);
+            outcomes.push(VoucherOutcome::Failed { id: offer.payment_id, hash: offer.hash });
         }
     }
 
+    /// Applies the position in `message`. It needs `payer` itself, since an accept is committed only if its
+    /// payment is still pending (P5).
     pub fn handle_message(
         &mut self,
         scope: &mut Scope<'_>,
         payer: &mut Payer,
+        outcomes: &mut Vec<VoucherOutcome>,
         (sender, nonce): (NodeKey, BootNonce),
         message: BeneficiaryMessage,
     ) -> Result<(), StoreError> {
@@ -185,10 +196,10 @@ impl Funder {
             payer.handle_receipt(scope, receipt.clone().expand(own_key, sender));
         }
         if let Some(decision) = &decision {
-            new.handle_decision(scope, payer, decision);
+            new.handle_decision(scope, payer, outcomes, decision);
         }
         if let Some(claim) = claim.verify_above(&condition, new.get_total()) {
-            new.adopt_claim(scope, payer, &claim);
+            new.adopt_claim(scope, outcomes, &claim);
         }
         if status == BeneficiaryStatus::CloseRequested
             && old.phase < Phase::Closing
@@ -197,7 +208,7 @@ impl Funder {
             scope.services.outbox.push(Effect::CloseRequested(key.peer));
         }
         new.handle_status(status, claim.get_total());
-        new.follow_first_hop(scope, payer);
+        new.follow_first_hop(scope, outcomes);
         if new.phase == Phase::Open && new.get_total() == old.get_total() {
             self.commit_offer(scope, payer, &mut new, &accepted, history);
             // The cause may be the hold of an abandoned voucher. The answer aborts that one and
@@ -222,7 +233,7 @@ impl Funder {
             || !accepted.is_empty()
             || has_record && claim.get_total() < new.get_total();
         let reply = Reply { known_total: claim.get_total(), aborted, echo: query.map(|_| nonce) };
-        if !self.apply(scope, payer, &old, new.clone(), None) && is_answer_due {
+        if !self.apply(scope, outcomes, &old, new.clone(), None) && is_answer_due {
             self.send(scope.services, &new, reply);
         }
         query.map_or(Ok(()), |stored_total| self.return_receipts(scope, &new, stored_total))

@@ -88,23 +88,9 @@ impl Funder {
         Ok(())
     }
 
-    /// Sends the `receipt` of a payment along `path` back to its payee at `locator` (V15).
-    pub fn return_receipt(
-        &self,
-        scope: &mut Scope<'_>,
-        locator: &[u8],
-        receipt: &Receipt,
-        path: Option<&Path>,
-    ) -> Result<(), StoreError> {
-        if let Some(message) = self.make_receipt_message(scope, receipt, path)? {
-            scope.services.send_to(receipt.terms.payee, locator, message, None);
-        }
-        Ok(())
-    }
-
     /// The `receipt` of a voucher travels with its claims, and is withheld if a funding lock has ended
     /// without paying one.
-    fn make_receipt_message(
+    pub fn make_receipt_message(
         &self,
         scope: &Scope<'_>,
         receipt: &Receipt,
