@@ -9,6 +9,7 @@ mod neighbors;
 mod network;
 mod pair;
 mod resolver;
+mod route;
 mod socket;
 mod udp;
 

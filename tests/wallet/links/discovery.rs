@@ -2,7 +2,7 @@
 //! network namespaces that the tests create.
 
 use std::process::Command;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use meshpay_protocol::FeePolicy;
 use rustix::process::{Signal, kill_process};
@@ -49,6 +49,16 @@ impl<'a> Device<'a> {
         let add = format!("link add {name} type veth peer name {peer_name} netns {namespace}");
         self.configure(&[&add, &format!("link set {name} up")]);
         peer.configure(&[&format!("link set {peer_name} up")]);
+    }
+
+    /// Joins a network on which no other device answers.
+    fn add_empty_network(&self, address: &str) {
+        self.connect("lan", self, "switch");
+        self.configure(&[&format!("address add {address} dev lan")]);
+    }
+
+    fn reload_config(&self) {
+        kill_process(self.process.as_ref().unwrap().get_pid(), Signal::HUP).unwrap();
     }
 
     fn open_hotspot(&self, address: &str) {
@@ -142,6 +152,64 @@ fn phone_pays_at_one_hotspot_and_then_at_another() {
         let addresses = list_link_addresses(&info);
         addresses.len() == 2 && addresses.iter().all(|it| it.starts_with("198.51.100."))
     });
+}
+
+#[test]
+#[ignore = "creates network namespaces, which needs root and iproute2"]
+fn specific_route_wins_over_the_subnet_of_another_interface() {
+    let mut network = Network::start_line(3);
+    network.nodes.iter_mut().for_each(Node::kill);
+    let [phone, kiosk] = [(0, "routed-phone"), (1, "routed-kiosk")]
+        .map(|(index, name)| Device::start(name, &network.nodes[index]));
+    phone.add_empty_network("10.0.0.1/8");
+    phone.connect("vpn", &kiosk, "vpn");
+    phone.configure(&["address add 192.0.2.1/24 dev vpn", "route add 10.8.0.0/24 via 192.0.2.2"]);
+    kiosk.configure(&["address add 192.0.2.2/24 dev vpn", "address add 10.8.0.2/32 dev lo"]);
+    wait_until("discovery has listed the interfaces", || {
+        !list_link_addresses(&phone.get_info()).is_empty()
+    });
+    let info = phone.get_info();
+    let port = list_link_addresses(&info)[0].rsplit(':').next().unwrap();
+    phone.node.edit_config(|config| {
+        config.internet_peers = vec![format!("10.8.0.2:{port}").parse().unwrap()]
+    });
+    phone.reload_config();
+    wait_until("the listed peer has a link too", || {
+        list_link_addresses(&phone.get_info()).len() == 2
+    });
+}
+
+#[test]
+#[ignore = "creates network namespaces, which needs root and iproute2"]
+fn beacons_to_absent_peers_leave_room_in_the_send_buffer() {
+    let mut network = Network::start_line(3);
+    network.nodes.iter_mut().for_each(Node::kill);
+    let kiosk = Device::start("absent-peers", &network.nodes[1]);
+    kiosk.add_empty_network("192.0.2.1/24");
+    // The kernel holds each beacon for a minute, so they would fill a buffer of any granted size.
+    kiosk.configure(&["ntable change name arp_cache dev lan retrans 20000"]);
+    kiosk.node.edit_config(|config| {
+        let mut endpoints = (10..).map(|host| format!("192.0.2.{host}:7500").parse().unwrap());
+        config.neighbors = endpoints.by_ref().take(64).collect();
+        config.internet_peers = endpoints.take(64).collect();
+    });
+    kiosk.reload_config();
+    let pid = kiosk.process.as_ref().unwrap().get_pid().as_raw_nonzero();
+    let read_table = |name| std::fs::read_to_string(format!("/proc/{pid}/net/{name}")).unwrap();
+    let list_queue_sizes = || {
+        let table = read_table("udp6");
+        let columns = table.lines().skip(1).map(|row| row.split_whitespace().nth(4).unwrap());
+        Vec::from_iter(columns.map(|queues| u32::from_str_radix(&queues[..8], 16).unwrap()))
+    };
+    wait_until("the send queue has stopped growing", || {
+        let sizes = list_queue_sizes();
+        std::thread::sleep(Duration::from_secs(3));
+        sizes.iter().any(|&size| size > 0) && sizes == list_queue_sizes()
+    });
+    let counters = read_table("snmp");
+    let rows = Vec::from_iter(counters.lines().filter(|row| row.starts_with("Udp:")));
+    let mut columns = rows[0].split(' ').zip(rows[1].split(' '));
+    assert_eq!(columns.find(|it| it.0 == "SndbufErrors").unwrap().1, "0", "refused datagrams");
 }
 
 fn reload_config(node: &Node) {

@@ -36,9 +36,7 @@ impl Interface {
     fn from_listed(listed: if_addrs::Interface) -> Option<Self> {
         let index = listed.index?;
         let subnet = match &listed.addr {
-            if_addrs::IfAddr::V4(it) => {
-                Some(Subnet { address: it.ip, netmask: it.netmask, interface_index: index })
-            }
+            if_addrs::IfAddr::V4(it) => Some(Subnet::inspect_route(it.ip, it.netmask, index)),
             if_addrs::IfAddr::V6(_) => None,
         };
         Some(Self { index, address: listed.ip(), subnet, name: listed.name })

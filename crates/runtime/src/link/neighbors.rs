@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use meshpay_base::{Instant, LinkId, LinkKind, NodeKind};
 use meshpay_protocol::{Identity, NodeKey};
+use rand::seq::SliceRandom;
 
 use self::source_limits::HandshakeLimiter;
 use super::datagram::{Datagram, DatagramError, HEADER_BYTES, MTU_BYTES, Sender, Session, VERSION};
@@ -24,7 +25,10 @@ use super::{LinkDescription, LinkEvent};
 
 /// The period of keep-alives, of beacons to listed addresses and of the check for timeouts.
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
+/// The silence that ends a link. Keep-alives do not wait for answers, so this allows any delay.
 const LINK_TIMEOUT: Duration = Duration::from_secs(4);
+/// How long a set-up waits for the neighbor's proof, and so the longest round trip of a new link.
+const SETUP_TIMEOUT: Duration = Duration::from_secs(15);
 /// For how long a neighbor's address must be silent before another of its addresses replaces it.
 const ADDRESS_TIMEOUT: Duration = Duration::from_millis(1500);
 /// The sources of another version that the warnings name.
@@ -45,6 +49,8 @@ struct Neighbor {
     address: SocketAddr,
     /// When a valid datagram last came from `address`, or the set-up began.
     heard_at: Instant,
+    /// For how long after `heard_at` the entry is kept.
+    timeout: Duration,
     own_session: Session,
     /// Present while the link is up.
     link: Option<Link>,
@@ -52,8 +58,8 @@ struct Neighbor {
     retired_session: Option<Session>,
     /// The listed addresses at which it has answered.
     listed_addresses: Vec<SocketAddr>,
-    /// Whether this end has sent the neighbor a [`Datagram::LinkRequest`].
-    is_request_sent: bool,
+    /// When this end sent the neighbor a [`Datagram::LinkRequest`].
+    requested_at: Option<Instant>,
     /// Whether the neighbor has sent one.
     is_request_received: bool,
 }
@@ -69,8 +75,15 @@ impl Neighbor {
     /// Notes a valid datagram from `source`.
     fn record_source(&mut self, now: Instant, source: SocketAddr) {
         if source == self.address || now - self.heard_at > ADDRESS_TIMEOUT {
-            (self.address, self.heard_at) = (source, now);
+            self.address = source;
+            self.heard_at = now;
+            self.timeout = LINK_TIMEOUT;
         }
+    }
+
+    /// Returns whether this end has requested a link that is up, or may still be granted.
+    fn has_open_request(&self, now: Instant) -> bool {
+        self.requested_at.is_some_and(|time| self.link.is_some() || now - time < LINK_TIMEOUT)
     }
 
     fn make_frame(&self, link: &Link, bytes: Vec<u8>) -> (SocketAddr, Vec<u8>) {
@@ -99,6 +112,8 @@ pub(crate) struct NeighborTable {
     other_versions: BTreeMap<SocketAddr, (u8, Instant)>,
     events: VecDeque<LinkEvent>,
     datagrams: VecDeque<(SocketAddr, Vec<u8>)>,
+    /// The listed addresses that are due a beacon.
+    due_addresses: Vec<ListedAddress>,
     log_limit: LogLimit,
 }
 
@@ -119,6 +134,7 @@ impl NeighborTable {
             other_versions: BTreeMap::new(),
             events: VecDeque::new(),
             datagrams: VecDeque::new(),
+            due_addresses: Vec::new(),
             log_limit: LogLimit::default(),
         }
     }
@@ -147,17 +163,16 @@ impl NeighborTable {
         self.listed.iter().copied().filter(move |listed| !answering.contains(&listed.address))
     }
 
+    pub(super) fn count_links(&self) -> usize {
+        self.by_link.len()
+    }
+
     pub(super) fn has_link(&self) -> bool {
         !self.by_link.is_empty()
     }
 
     fn describe_self(&self, is_internet: bool) -> Sender {
         Sender { key: self.identity.key(), kind: self.kind, is_internet }
-    }
-
-    fn send_beacon(&mut self, address: SocketAddr, is_internet: bool) {
-        let beacon = Datagram::Beacon { sender: self.describe_self(is_internet), port: None };
-        self.datagrams.push_back((address, beacon.encode()));
     }
 
     fn handle_frame(
@@ -284,7 +299,7 @@ impl DatagramProtocol for NeighborTable {
         for key in Vec::from_iter(self.neighbors.keys().copied()) {
             let neighbor = &self.neighbors[&key];
             match &neighbor.link {
-                _ if now - neighbor.heard_at >= LINK_TIMEOUT => self.remove_neighbor(now, key),
+                _ if now - neighbor.heard_at >= neighbor.timeout => self.remove_neighbor(now, key),
                 Some(link) if link.is_confirmed => {
                     self.datagrams.push_back(neighbor.make_frame(link, Vec::new()))
                 }
@@ -294,9 +309,9 @@ impl DatagramProtocol for NeighborTable {
                 None => {}
             }
         }
-        for listed in Vec::from_iter(self.iter_silent_addresses()) {
-            self.send_beacon(listed.address, listed.is_internet);
-        }
+        self.due_addresses = self.iter_silent_addresses().collect();
+        // The socket may take only the first beacons, which must not always be the same.
+        self.due_addresses.shuffle(&mut rand::rng());
         self.send_link_requests(now);
     }
 
@@ -322,6 +337,12 @@ impl DatagramProtocol for NeighborTable {
 
     fn poll_datagram(&mut self, _now: Instant) -> Option<(SocketAddr, Vec<u8>)> {
         self.datagrams.pop_front()
+    }
+
+    fn poll_beacon(&mut self) -> Option<(SocketAddr, Vec<u8>)> {
+        let ListedAddress { address, is_internet } = self.due_addresses.pop()?;
+        let beacon = Datagram::Beacon { sender: self.describe_self(is_internet), port: None };
+        Some((address, beacon.encode()))
     }
 
     fn restart_session(&mut self, now: Instant) {

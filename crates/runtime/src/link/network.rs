@@ -30,7 +30,7 @@ impl NetworkDriver {
             (clock.create_timer()?, NeighborTable::new(identity, config.kind, clock.get_instant()));
         let udp = UdpDriver::bind(address, clock, table)?;
         let listen_address = udp.socket.get_address();
-        let resolver = Resolver::start(std::iter::empty());
+        let resolver = Resolver::start(std::iter::empty(), &[]);
         let mut driver = Self { udp, listen_address, discovery: None, resolver, timer };
         driver.reload_config(config);
         Ok(driver)
@@ -96,16 +96,17 @@ impl LinkDriver for NetworkDriver {
     fn reload_config(&mut self, config: &Config) {
         let local = config.neighbors.iter().map(|endpoint| (endpoint.clone(), false));
         let remote = config.internet_peers.iter().map(|endpoint| (endpoint.clone(), true));
-        let endpoints = Vec::from_iter(local.chain(remote));
-        let current = self.resolver.resolutions.borrow().clone().into_iter();
-        if !current.map(|it| (it.endpoint, it.is_internet)).eq(endpoints.iter().cloned()) {
-            self.resolver = Resolver::start(endpoints.into_iter());
+        let endpoints = local.chain(remote);
+        let current = self.resolver.resolutions.borrow().clone();
+        if !current.iter().map(|it| (it.endpoint.clone(), it.is_internet)).eq(endpoints.clone()) {
+            self.resolver = Resolver::start(endpoints, &current);
             self.update_listed_addresses();
         }
         let (address, now) = (self.listen_address.ip(), self.udp.clock.get_instant());
         let is_discovering = config.discovery && !address.is_loopback();
         let discovery = self.discovery.take().unwrap_or_else(|| Discovery::new(address, now));
         self.discovery = is_discovering.then_some(discovery);
+        self.udp.socket.set_subnets(self.discovery.iter().flat_map(Discovery::iter_subnets));
     }
 
     fn list_links(&self) -> Vec<LinkDescription> {
@@ -115,6 +116,7 @@ impl LinkDriver for NetworkDriver {
     fn list_warnings(&self) -> Vec<String> {
         let (table, resolutions) = (&self.udp.protocol, self.resolver.resolutions.borrow());
         let mut warnings = table.list_warnings();
+        warnings.extend(self.udp.socket.check_receive_buffer(table.count_links()));
         if table.has_link() {
             return warnings;
         }

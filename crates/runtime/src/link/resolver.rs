@@ -95,13 +95,21 @@ impl Resolution {
     fn look_up(&mut self) {
         match self.endpoint.0.to_socket_addrs() {
             Ok(addresses) => {
-                (self.addresses, self.error) =
-                    (addresses.take(MAX_HOST_ADDRESS_COUNT).collect(), None);
-                self.addresses.sort();
+                self.addresses = select_addresses(&self.addresses, addresses.collect());
+                self.error = None;
             }
             Err(error) => self.error = Some(error.to_string()),
         }
     }
+}
+
+/// Selects the addresses to use among `found`. Those of `current` go first, since a name server may
+/// rotate its answer, and a link ends when its address is no longer listed.
+fn select_addresses(current: &[SocketAddr], mut found: Vec<SocketAddr>) -> Vec<SocketAddr> {
+    found.sort_by_key(|address| !current.contains(address));
+    found.truncate(MAX_HOST_ADDRESS_COUNT);
+    found.sort();
+    found
 }
 
 /// Looks host names up on a thread of its own, since a lookup can block for long when the internet is
@@ -112,17 +120,22 @@ pub(super) struct Resolver {
 }
 
 impl Resolver {
-    /// `endpoints` are each paired with whether they are reached over the internet.
-    pub fn start(endpoints: impl Iterator<Item = (Endpoint, bool)>) -> Self {
-        let mut resolutions = Vec::from_iter(endpoints.map(|(endpoint, is_internet)| Resolution {
-            addresses: Vec::from_iter(endpoint.to_address()),
-            endpoint,
-            is_internet,
-            error: None,
+    /// `endpoints` are each paired with whether they are reached over the internet. One that is in
+    /// `previous` keeps its addresses until a lookup succeeds.
+    pub fn start(
+        endpoints: impl Iterator<Item = (Endpoint, bool)>,
+        previous: &[Resolution],
+    ) -> Self {
+        let mut resolutions = Vec::from_iter(endpoints.map(|(endpoint, is_internet)| {
+            let addresses = match previous.iter().find(|it| it.endpoint == endpoint) {
+                Some(resolution) => resolution.addresses.clone(),
+                None => Vec::from_iter(endpoint.to_address()),
+            };
+            Resolution { endpoint, is_internet, addresses, error: None }
         }));
         let ((sender, receiver), (stop, stopped)) =
             (watch::channel(resolutions.clone()), mpsc::channel());
-        if resolutions.iter().any(|resolution| resolution.addresses.is_empty()) {
+        if resolutions.iter().any(|resolution| resolution.endpoint.to_address().is_none()) {
             std::thread::spawn(move || {
                 loop {
                     for index in 0..resolutions.len() {
@@ -138,5 +151,35 @@ impl Resolver {
             });
         }
         Self { resolutions: receiver, _stop: stop }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn list_addresses(numbers: &[u8]) -> Vec<SocketAddr> {
+        numbers.iter().map(|&number| ([127, 0, 0, number], 7500).into()).collect()
+    }
+
+    #[test]
+    fn endpoint_keeps_its_addresses_when_the_list_changes() {
+        // The C library rejects this name without a query.
+        let endpoint: Endpoint = "empty..label:7500".parse().unwrap();
+        let addresses = list_addresses(&[1]);
+        let previous =
+            [Resolution { endpoint: endpoint.clone(), is_internet: false, addresses, error: None }];
+        let endpoints = [(endpoint, false), (list_addresses(&[2])[0].into(), false)];
+        let resolver = Resolver::start(endpoints.into_iter(), &previous);
+        let resolutions = resolver.resolutions.borrow();
+        let listed = resolutions.iter().flat_map(Resolution::iter_addresses);
+        assert_eq!(Vec::from_iter(listed.map(|it| it.address)), list_addresses(&[1, 2]));
+    }
+
+    #[test]
+    fn rotated_answer_replaces_only_the_addresses_that_it_lacks() {
+        let selected =
+            select_addresses(&list_addresses(&[1, 2, 3, 4]), list_addresses(&[6, 5, 4, 3, 2]));
+        assert_eq!(selected, list_addresses(&[2, 3, 4, 6]));
     }
 }

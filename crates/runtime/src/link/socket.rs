@@ -12,6 +12,8 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::time::Instant;
 
+use super::route::find_route_interface;
+
 const REBIND_DELAY: Duration = Duration::from_millis(250);
 
 /// The ports of the sockets that this process has dropped. A forked process may hold a copy of each.
@@ -23,6 +25,20 @@ pub(super) struct Subnet {
     pub address: Ipv4Addr,
     pub netmask: Ipv4Addr,
     pub interface_index: u32,
+    /// Whether the routing table sends this network's datagrams through that interface.
+    pub is_routed: bool,
+}
+
+impl Subnet {
+    /// Describes the network of the own `address`.
+    pub fn inspect_route(address: Ipv4Addr, netmask: Ipv4Addr, interface_index: u32) -> Self {
+        // The adjacent address that is neither that of the network nor its broadcast address.
+        let is_first_host = address.to_bits() & !netmask.to_bits() <= 1;
+        let adjacent = address.to_bits().wrapping_add_signed(if is_first_host { 1 } else { -1 });
+        let is_routed =
+            find_route_interface(Ipv4Addr::from_bits(adjacent)) == Some(interface_index);
+        Self { address, netmask, interface_index, is_routed }
+    }
 }
 
 /// Whether `error` concerns the socket itself, and not one datagram or destination.
@@ -52,8 +68,22 @@ enum State {
     },
 }
 
-/// Holds a few datagrams from each of a kiosk's links. Linux's default overflows at about 250.
-const RECEIVE_BUFFER_BYTES: usize = 2 << 20;
+/// The size that is requested for each buffer: a few datagrams for each of a kiosk's links.
+const BUFFER_BYTES: usize = 2 << 20;
+/// What the kernel charges to a buffer for a full datagram.
+const DATAGRAM_CHARGE_BYTES: usize = 2304;
+
+/// Returns a warning if a receive buffer of `size_bytes` cannot hold one datagram of each link.
+fn describe_small_buffer(size_bytes: usize, link_count: usize) -> Option<String> {
+    let datagram_count = size_bytes / DATAGRAM_CHARGE_BYTES;
+    (size_bytes < BUFFER_BYTES && datagram_count < link_count).then(|| {
+        format!(
+            "The system limits the UDP receive buffer to {datagram_count} datagrams, but this node \
+             has {link_count} links, so bursts are lost and payments are slower. On Linux, run \
+             `sysctl net.core.rmem_max={BUFFER_BYTES}` and restart the node."
+        )
+    })
+}
 
 /// Binds `address`, also beside the copy of a dropped socket. No later socket can share it.
 fn bind_socket(socket: Socket, address: SocketAddr) -> io::Result<UdpSocket> {
@@ -107,8 +137,9 @@ impl DatagramSocket {
             bind_socket(Socket::new(Domain::for_address(address), Type::DGRAM, None)?, address)?
         };
         socket.set_nonblocking(true)?;
-        // A system that refuses the size keeps its default, which only costs retransmissions.
-        socket2::SockRef::from(&socket).set_recv_buffer_size(RECEIVE_BUFFER_BYTES).ok();
+        // A system may refuse or silently reduce the sizes; see `check_receive_buffer`.
+        socket2::SockRef::from(&socket).set_recv_buffer_size(BUFFER_BYTES).ok();
+        socket2::SockRef::from(&socket).set_send_buffer_size(BUFFER_BYTES).ok();
         let bound = socket.local_addr()?;
         address.set_port(bound.port());
         #[expect(deprecated, reason = "sound, since `UdpSocket` owns its file descriptor")]
@@ -122,6 +153,21 @@ impl DatagramSocket {
 
     pub fn get_address(&self) -> SocketAddr {
         self.address
+    }
+
+    /// Returns a warning if the receive buffer that the system granted is too small for `link_count`.
+    pub(super) fn check_receive_buffer(&self, link_count: usize) -> Option<String> {
+        let State::Bound { socket, .. } = &self.state else { return None };
+        let size_bytes = socket2::SockRef::from(socket.get_ref()).recv_buffer_size().ok()?;
+        describe_small_buffer(size_bytes, link_count)
+    }
+
+    /// Returns whether the socket is writable, which on Linux means that half its send buffer is free.
+    pub(super) fn has_spare_send_buffer(&self) -> bool {
+        use rustix::event::{PollFd, PollFlags, Timespec, poll};
+        let State::Bound { socket, .. } = &self.state else { return false };
+        let descriptors = &mut [PollFd::new(socket.get_ref(), PollFlags::OUT)];
+        poll(descriptors, Some(&Timespec::default())) != Ok(0)
     }
 
     pub(super) fn set_subnets(&mut self, subnets: impl Iterator<Item = Subnet>) {
@@ -176,9 +222,10 @@ impl DatagramSocket {
         if let IpAddr::V4(ip) = destination.ip() {
             let mut matches =
                 self.subnets.iter().filter(|it| ip & it.netmask == it.address & it.netmask);
-            // Among overlapping networks, only the routing table can choose.
-            interface_index =
-                matches.next().filter(|_| matches.next().is_none()).map(|it| it.interface_index);
+            // The routing table chooses among overlapping networks, and within one that it knows,
+            // where it may hold a more specific route.
+            let subnet = matches.next().filter(|it| !it.is_routed && matches.next().is_none());
+            interface_index = subnet.map(|it| it.interface_index);
             if *is_ipv6 {
                 destination.set_ip(ip.to_ipv6_mapped().into());
             }
@@ -233,6 +280,17 @@ mod tests {
             let expected = Some((5, sender.local_addr().unwrap()));
             assert_eq!(socket.receive_datagram(&mut [0; 8]), expected);
         }
+    }
+
+    #[tokio::test]
+    async fn reduced_receive_buffer_is_reported_once_the_links_exceed_it() {
+        let socket = DatagramSocket::bind("127.77.80.4:0".parse().unwrap()).unwrap();
+        let State::Bound { socket: bound, .. } = &socket.state else { panic!("not bound") };
+        // Linux doubles the size, which gives 86 datagrams.
+        socket2::SockRef::from(bound.get_ref()).set_recv_buffer_size(100_000).unwrap();
+        assert_eq!(socket.check_receive_buffer(86), None);
+        let warning = socket.check_receive_buffer(87).unwrap();
+        assert!(warning.contains("to 86 datagrams") && warning.contains("rmem_max"), "{warning}");
     }
 
     #[tokio::test]

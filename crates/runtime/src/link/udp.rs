@@ -23,6 +23,10 @@ pub(crate) trait DatagramProtocol {
     fn poll_event(&mut self) -> Option<LinkEvent>;
     fn send_frame(&mut self, link: LinkId, bytes: Vec<u8>, payment_byte_count: usize);
     fn poll_datagram(&mut self, now: Instant) -> Option<(SocketAddr, Vec<u8>)>;
+    /// Returns the next datagram for a host that is probably absent. The driver may drop it.
+    fn poll_beacon(&mut self) -> Option<(SocketAddr, Vec<u8>)> {
+        None
+    }
     /// Starts a new session and discards all links without an event.
     fn restart_session(&mut self, now: Instant);
     /// See [`LinkDriver::list_links`].
@@ -83,6 +87,12 @@ impl<P: DatagramProtocol> LinkDriver for UdpDriver<P> {
         let now = self.clock.get_instant();
         while let Some((destination, datagram)) = self.protocol.poll_datagram(now) {
             self.socket.send_datagram(destination, &datagram);
+        }
+        // A datagram for an absent host stays in the send buffer until address resolution times out.
+        while let Some((destination, beacon)) = self.protocol.poll_beacon() {
+            if self.socket.has_spare_send_buffer() {
+                self.socket.send_datagram(destination, &beacon);
+            }
         }
     }
 

@@ -10,7 +10,7 @@ use std::net::SocketAddr;
 use meshpay_base::{Instant, NodeKind};
 use rand::seq::IteratorRandom;
 
-use super::{LINK_TIMEOUT, Neighbor, NeighborKey, NeighborTable, TICK_INTERVAL};
+use super::{LINK_TIMEOUT, Neighbor, NeighborKey, NeighborTable, SETUP_TIMEOUT, TICK_INTERVAL};
 use crate::link::datagram::{Datagram, Hello, Sender, Session, hash_hello};
 
 /// The links of a kiosk.
@@ -22,7 +22,7 @@ const MAX_PHONE_LINK_COUNT: usize = 64;
 const RESERVED_LINK_COUNT: usize = 32;
 /// The reserved links that one node holds or waits for.
 const MAX_REQUEST_COUNT: usize = 4;
-/// The set-ups that are under way. Each is forgotten after the timeout of a link.
+/// The set-ups that are under way. Beyond half of them, a new one has only the timeout of a link.
 const MAX_SETUP_COUNT: usize = 2048;
 
 impl NeighborTable {
@@ -60,10 +60,10 @@ impl NeighborTable {
             return;
         }
         self.refused_beacon = None;
-        if self.neighbors.values().all(|it| !it.is_request_sent)
+        if self.neighbors.values().all(|it| !it.has_open_request(now))
             && let Some((key, _)) = self.admit_sender(now, source, sender, true)
         {
-            self.neighbors.get_mut(&key).expect("the sender is admitted").is_request_sent = true;
+            self.neighbors.get_mut(&key).expect("the sender is admitted").requested_at = Some(now);
             let request = Datagram::LinkRequest(self.describe_self(false));
             self.datagrams.push_back((source, request.encode()));
         }
@@ -81,16 +81,17 @@ impl NeighborTable {
             return;
         }
         let request = Datagram::LinkRequest(self.describe_self(false));
-        let sent_count = self.neighbors.values().filter(|it| it.is_request_sent).count();
+        let sent_count = self.neighbors.values().filter(|it| it.has_open_request(now)).count();
         let unanswered = self.neighbors.values_mut().filter(|it| {
             it.link.is_none()
-                && !it.is_request_sent
+                && it.requested_at.is_none()
                 && !it.sender.is_internet
                 && it.sender.kind == NodeKind::Phone
                 && now - it.heard_at >= TICK_INTERVAL
         });
-        for neighbor in unanswered.sample(&mut rand::rng(), MAX_REQUEST_COUNT - sent_count) {
-            neighbor.is_request_sent = true;
+        let request_count = MAX_REQUEST_COUNT.saturating_sub(sent_count);
+        for neighbor in unanswered.sample(&mut rand::rng(), request_count) {
+            neighbor.requested_at = Some(now);
             self.datagrams.push_back((neighbor.address, request.encode()));
         }
     }
@@ -131,6 +132,8 @@ impl NeighborTable {
             neighbor.listed_addresses.push(source);
         }
         if is_new {
+            // The first frame follows the proof by a round trip, which the set-up has just measured.
+            neighbor.timeout = LINK_TIMEOUT + (now - neighbor.heard_at);
             (neighbor.sender, neighbor.address, neighbor.heard_at) = (hello.sender, source, now);
             self.start_link(now, key, hello.session);
         }
@@ -179,11 +182,12 @@ impl NeighborTable {
                 sender,
                 address: source,
                 heard_at: now,
+                timeout: if is_share_required && !is_listed { LINK_TIMEOUT } else { SETUP_TIMEOUT },
                 own_session: rand::random(),
                 link: None,
                 retired_session: None,
                 listed_addresses: Vec::new(),
-                is_request_sent: false,
+                requested_at: None,
                 is_request_received: false,
             };
             entry.insert(neighbor);

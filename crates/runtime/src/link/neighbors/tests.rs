@@ -18,6 +18,10 @@ fn describe_events(table: &mut NeighborTable) -> Vec<&'static str> {
     table.events.drain(..).map(describe).collect()
 }
 
+fn poll_output(table: &mut NeighborTable, now: Instant) -> Option<(SocketAddr, Vec<u8>)> {
+    table.poll_datagram(now).or_else(|| table.poll_beacon())
+}
+
 /// Two tables, of which only the first lists the other.
 struct Pair {
     tables: [NeighborTable; 2],
@@ -49,7 +53,7 @@ impl Pair {
         let now = Instant(time_s * 1_000_000);
         for index in (0..20).map(|round| round % 2) {
             self.tables[index].handle_timeout(now);
-            while let Some((destination, bytes)) = self.tables[index].poll_datagram(now) {
+            while let Some((destination, bytes)) = poll_output(&mut self.tables[index], now) {
                 if is_audible[index] && destination == self.addresses[1 - index] {
                     self.tables[1 - index].handle_datagram(now, self.addresses[index], &bytes);
                     self.delivered.extend((index == 0).then_some(bytes));
@@ -76,6 +80,31 @@ fn one_entry_makes_a_link_that_carries_frames() {
     assert_eq!(pair.exchange(1, BOTH), [["frame"], ["drained"]]);
     assert_eq!(pair.tables[1].list_links()[0].key, pair.tables[0].identity.key());
     assert_eq!(pair.tables[0].iter_silent_addresses().count(), 0);
+}
+
+#[test]
+fn link_starts_and_stays_up_with_a_long_round_trip() {
+    for (delay_ms, is_listed_twice) in [(2600, false), (2600, true), (7000, false), (7000, true)] {
+        let Pair { mut tables, addresses, .. } = Pair::new(false);
+        if is_listed_twice {
+            let listed = ListedAddress { address: addresses[0], is_internet: false };
+            tables[1].set_listed_addresses(Instant(0), vec![listed]);
+        }
+        let mut in_flight = VecDeque::<(Instant, usize, Vec<u8>)>::new();
+        for now in (0..1200).map(|step| Instant(step * 100_000)) {
+            while let Some((_, sender, bytes)) = in_flight.pop_front_if(|it| it.0 <= now) {
+                tables[1 - sender].handle_datagram(now, addresses[sender], &bytes);
+            }
+            for (index, table) in tables.iter_mut().enumerate() {
+                table.handle_timeout(now);
+                while let Some((_, bytes)) = poll_output(table, now) {
+                    in_flight.push_back((now + Duration::from_millis(delay_ms), index, bytes));
+                }
+            }
+        }
+        let events = tables.each_mut().map(describe_events);
+        assert_eq!(events, [["up"], ["up"]], "{delay_ms} ms, listed twice: {is_listed_twice}");
+    }
 }
 
 #[test]
