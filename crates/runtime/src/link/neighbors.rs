@@ -106,8 +106,6 @@ pub(crate) struct NeighborTable {
     handshake_limiter: HandshakeLimiter,
     /// When a set-up was last refused at the limit of links.
     refused_at: Option<Instant>,
-    /// A phone whose beacon was refused at that limit and that has sent no hello since, and when.
-    refused_beacon: Option<(NodeKey, Instant)>,
     /// The version of each source that has another one, and when it was last heard.
     other_versions: BTreeMap<SocketAddr, (u8, Instant)>,
     events: VecDeque<LinkEvent>,
@@ -130,7 +128,6 @@ impl NeighborTable {
             next_tick: now,
             handshake_limiter: HandshakeLimiter::default(),
             refused_at: None,
-            refused_beacon: None,
             other_versions: BTreeMap::new(),
             events: VecDeque::new(),
             datagrams: VecDeque::new(),
@@ -295,7 +292,6 @@ impl DatagramProtocol for NeighborTable {
         self.handshake_limiter.remove_unused_shares(now);
         self.other_versions.retain(|_, (_, heard_at)| now - *heard_at < LINK_TIMEOUT);
         self.refused_at.take_if(|refused_at| now - *refused_at > 3 * LINK_TIMEOUT);
-        self.refused_beacon.take_if(|(_, refused_at)| now - *refused_at > 3 * LINK_TIMEOUT);
         for key in Vec::from_iter(self.neighbors.keys().copied()) {
             let neighbor = &self.neighbors[&key];
             match &neighbor.link {

@@ -1,13 +1,14 @@
 //! The set-up of a link. Nothing that is not signed changes a link that is up.
 //!
 //! The phones of a crowded network can use up their links on each other. A later one, whose hellos
-//! they ignore, asks a few of them for a reserved link, so that the mesh stays connected. So does a
-//! phone at its limit that hears another one at its limit.
+//! they ignore, asks a few of them for a reserved link, so that the mesh stays connected. A phone
+//! at its limit asks the one with the next key, which joins two groups that have both used up theirs.
 
 use std::collections::btree_map::Entry;
 use std::net::SocketAddr;
 
 use meshpay_base::{Instant, NodeKind};
+use meshpay_protocol::NodeKey;
 use rand::seq::IteratorRandom;
 
 use super::{LINK_TIMEOUT, Neighbor, NeighborKey, NeighborTable, SETUP_TIMEOUT, TICK_INTERVAL};
@@ -20,7 +21,7 @@ const MAX_KIOSK_LINK_COUNT: usize = 1024;
 const MAX_PHONE_LINK_COUNT: usize = 64;
 /// How many of the further links such requests can take.
 const RESERVED_LINK_COUNT: usize = 32;
-/// The reserved links that one node holds or waits for.
+/// The reserved links that a phone below its limit holds or waits for.
 const MAX_REQUEST_COUNT: usize = 4;
 /// The set-ups that are under way. Beyond half of them, a new one has only the timeout of a link.
 const MAX_SETUP_COUNT: usize = 2048;
@@ -52,15 +53,17 @@ impl NeighborTable {
         }
     }
 
-    /// A phone below its limit answers this one's beacons. Two of its beacons with no hello between them
-    /// show that it is at its limit too, so neither would ask the other in `send_link_requests`.
+    /// Requests a link from `sender` if its key follows this phone's more closely than that of any
+    /// neighbor. These links form a ring of all phones that hear each other's beacons.
     fn handle_refused_beacon(&mut self, now: Instant, source: SocketAddr, sender: Sender) {
-        let (refused_key, refused_at) = *self.refused_beacon.get_or_insert((sender.key, now));
-        if refused_key != sender.key || now - refused_at < LINK_TIMEOUT {
-            return;
-        }
-        self.refused_beacon = None;
-        if self.neighbors.values().all(|it| !it.has_open_request(now))
+        let own_key = self.identity.key();
+        let get_ring_distance = |key: NodeKey| (key < own_key, key);
+        let mut phones = self.neighbors.values().filter(|it| {
+            (it.link.is_some() || it.has_open_request(now))
+                && !it.sender.is_internet
+                && it.sender.kind == NodeKind::Phone
+        });
+        if phones.all(|it| get_ring_distance(sender.key) < get_ring_distance(it.sender.key))
             && let Some((key, _)) = self.admit_sender(now, source, sender, true)
         {
             self.neighbors.get_mut(&key).expect("the sender is admitted").requested_at = Some(now);
@@ -97,7 +100,6 @@ impl NeighborTable {
     }
 
     pub(super) fn handle_hello(&mut self, now: Instant, source: SocketAddr, hello: Hello) {
-        self.refused_beacon.take_if(|(key, _)| *key == hello.sender.key);
         let Some((key, replaced)) = self.admit_sender(now, source, hello.sender, false) else {
             return;
         };

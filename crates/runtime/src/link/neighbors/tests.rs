@@ -251,7 +251,10 @@ fn phones_join_a_network_whose_phones_are_at_their_limit() {
     for table in &tables[65..] {
         let links =
             table.neighbors.values().filter(|it| it.link.is_some() && it.address.port() < 65);
-        assert_eq!(links.count(), 4, "links to the earlier phones");
+        let (requested, granted): (Vec<_>, Vec<_>) =
+            links.partition(|it| it.requested_at.is_some());
+        assert_eq!(requested.len(), 4, "requested links to the earlier phones");
+        assert!(granted.len() <= 1, "only its predecessor on the ring asks a phone for a link");
     }
     assert!(!tables.iter_mut().flat_map(describe_events).any(|event| event == "down"));
 }
@@ -364,9 +367,7 @@ fn host_with_many_addresses_leaves_a_link_to_an_unlisted_neighbor() {
     assert!(try_connect(&mut table, 0, "127.0.0.9:9", 0), "the unlisted neighbor gets no link");
 }
 
-/// A known issue (`journal/bugs/two-full-segments.md`).
 #[test]
-#[should_panic(expected = "no link joins the segments")]
 fn two_segments_of_130_phones_get_a_link() {
     let create_phone =
         |number| NeighborTable { kind: NodeKind::Phone, ..create_numbered_kiosk(number) };
