@@ -268,6 +268,11 @@ impl Node {
         self.transport.get_mesh_mut()
     }
 
+    /// Returns the key of this node's ledger, and the credential that it has issued to this node.
+    pub fn get_certification(&self) -> (Option<NodeKey>, Option<meshpay_protocol::Credential>) {
+        self.engine.get_certification()
+    }
+
     /// Gauges and counters, without waiting for a commit.
     pub fn get_statistics(&self) -> Statistics {
         let invalid_count = self.rejection_counts.sum_invalid()

@@ -15,7 +15,7 @@ mod udp;
 
 use meshpay_base::{LinkId, NodeKind};
 pub use meshpay_emulator_client::Event as LinkEvent;
-use meshpay_protocol::NodeKey;
+use meshpay_protocol::{Credential, NodeKey};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -26,6 +26,9 @@ pub use self::pair::DriverPair;
 pub use self::resolver::Endpoint;
 pub(crate) use self::udp::UdpDriver;
 use crate::Config;
+
+/// The key of a node's ledger, and the credential that this ledger has issued to the node.
+pub type Certification = (Option<NodeKey>, Option<Credential>);
 
 /// A link that is up.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -74,6 +77,10 @@ pub trait LinkDriver {
 
     /// Applies the keys of `config` that concern the driver. The node calls it when the file changes.
     fn reload_config(&mut self, _config: &Config) {}
+
+    /// Tells a driver that limits its links how to recognize certified neighbors. The node calls it
+    /// before each [`flush`](Self::flush).
+    fn set_certification(&mut self, _certification: Certification) {}
 
     /// Returns the links that are up, if the driver knows who is at their other ends.
     fn list_links(&self) -> Vec<LinkDescription> {

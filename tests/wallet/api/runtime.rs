@@ -137,17 +137,17 @@ fn neighbor_that_keeps_changing_its_session_leaves_a_bounded_log() {
     let node_key: NodeKey = get_text(&node.run_json(&["address"])["key"]).parse().unwrap();
     let (start, mut buffer, identity) = (Instant::now(), [0; 1500], Identity::from_seed(&[1; 32]));
     // A phone on a local link.
-    let sender = (identity.key(), 0_u8, false);
+    let sender = (identity.key(), 0_u8, false, None::<meshpay_protocol::Credential>);
     let mut echo = None::<[u8; 8]>;
     for session in (1..=1000_u64).map(u64::to_be_bytes) {
         let sign = |echo| identity.sign(&hash("link-hello", &(sender, node_key, [session, echo])));
         let hello = (sender, session, echo.map(|echo| (echo, sign(echo))), false);
         socket.send(&[&b"MP\x05\x02"[..], &encode(&hello)].concat()).unwrap();
         // The node's hello has its own session, and then the echo of this one.
-        while buffer[3] != 2 || buffer[47..55] != session {
+        while buffer[3] != 2 || buffer[48..56] != session {
             retry_interrupted(|| socket.recv(&mut buffer)).unwrap();
         }
-        echo = buffer[38..46].try_into().ok();
+        echo = buffer[39..47].try_into().ok();
     }
     node.get_process().wait_for_log("link down");
     let line_count = node.get_process().get_log().matches("link ").count() as u64;

@@ -9,7 +9,7 @@ use meshpay_base::{Address, Instant, LinkId, LinkKind, NodeKind};
 use meshpay_mesh::interception::{LinkMessage, Received};
 use meshpay_mesh::{Mesh, MeshConfig};
 use meshpay_protocol::codec::{decode, encode, hash};
-use meshpay_protocol::{Identity, NodeKey, Signature};
+use meshpay_protocol::{Credential, Identity, NodeKey, Signature};
 
 use crate::support::network::Network;
 use crate::support::process::{retry_interrupted, wait_until};
@@ -20,8 +20,8 @@ pub const HELLO: u8 = 2;
 const LINK: LinkId = LinkId(0);
 
 type Session = [u8; 8];
-pub type Hello =
-    ([u8; 3], u8, (NodeKey, NodeKind, bool), Session, Option<(Session, Signature)>, bool);
+pub type Sender = (NodeKey, NodeKind, bool, Option<Credential>);
+pub type Hello = ([u8; 3], u8, Sender, Session, Option<(Session, Signature)>, bool);
 
 /// Sets up a UDP link to `target` with a new key, and says in its mesh hello that it is `victim`. It
 /// acknowledges and drops everything while the returned count of the target's hellos exists.
@@ -30,8 +30,8 @@ fn start_impersonator(target: SocketAddr, victim: Address) -> Arc<AtomicUsize> {
         (UdpSocket::bind((target.ip(), 0)).unwrap(), Identity::from_seed(&rand::random()));
     socket.connect(target).unwrap();
     socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
-    let (sender, session, mut buffer) =
-        ((identity.key(), NodeKind::Phone, false), [7; 8], [0; 1500]);
+    let sender: Sender = (identity.key(), NodeKind::Phone, false, None);
+    let (session, mut buffer) = ([7; 8], [0; 1500]);
     socket.send(&encode::<Hello>(&(PREFIX, HELLO, sender, session, None, false))).unwrap();
     let length = retry_interrupted(|| socket.recv(&mut buffer)).unwrap();
     let (_, _, (key, ..), echo, ..): Hello = decode(&buffer[..length]).unwrap();

@@ -8,7 +8,7 @@ use meshpay_base::NodeKind;
 use meshpay_protocol::Identity;
 use meshpay_protocol::codec::{decode, encode, hash};
 
-use crate::links::impersonation::{FRAME, HELLO, Hello, PREFIX};
+use crate::links::impersonation::{FRAME, HELLO, Hello, PREFIX, Sender};
 use crate::support::network::Network;
 use crate::support::process::{retry_interrupted, wait_until};
 
@@ -17,7 +17,9 @@ const KEY_COUNT: u8 = 129;
 
 /// Sends a keep-alive for each key that has one in `datagrams`, and answers the node's hellos.
 fn exchange_datagrams(socket: &UdpSocket, identities: &[Identity], datagrams: &mut [Vec<u8>]) {
-    let get_sender = |index: u8| (identities[usize::from(index)].key(), NodeKind::Kiosk, false);
+    let get_sender = |index: u8| -> Sender {
+        (identities[usize::from(index)].key(), NodeKind::Kiosk, false, None)
+    };
     let mut buffer = [0; 1500];
     for index in 0..KEY_COUNT {
         let hello = (PREFIX, HELLO, get_sender(index), [index; 8], None, false);

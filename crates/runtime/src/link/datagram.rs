@@ -2,7 +2,7 @@
 
 use meshpay_base::NodeKind;
 use meshpay_protocol::codec::{Digest, decode, encode, hash};
-use meshpay_protocol::{NodeKey, Signature};
+use meshpay_protocol::{Credential, NodeKey, Signature};
 use serde::{Deserialize, Serialize};
 
 /// Covers every format that crosses a link: nodes of different versions get no link.
@@ -46,6 +46,8 @@ pub(super) struct Sender {
     pub kind: NodeKind,
     /// Whether the link crosses the internet, and so carries only the messages of its two ends.
     pub is_internet: bool,
+    /// Matters only to a receiver that is at its limit of links.
+    pub credential: Option<Credential>,
 }
 
 /// A step of a link's set-up.

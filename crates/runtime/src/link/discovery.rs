@@ -20,7 +20,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// A newcomer's beacon draws a hello from every node, so the later ones only repair losses.
 const BEACON_POLL_COUNT: u32 = 10;
 /// More than a beacon.
-const BUFFER_BYTES: usize = 128;
+pub(super) const BUFFER_BYTES: usize = 128;
 
 /// An address of a network interface.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -14,14 +14,14 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use meshpay_base::{Instant, LinkId, LinkKind, NodeKind};
-use meshpay_protocol::{Identity, NodeKey};
+use meshpay_protocol::{Credential, Identity, NodeKey};
 use rand::seq::SliceRandom;
 
 use self::source_limits::HandshakeLimiter;
 use super::datagram::{Datagram, DatagramError, HEADER_BYTES, MTU_BYTES, Sender, Session, VERSION};
 use super::log_limit::LogLimit;
 use super::udp::DatagramProtocol;
-use super::{LinkDescription, LinkEvent};
+use super::{Certification, LinkDescription, LinkEvent};
 
 /// The period of keep-alives, of beacons to listed addresses and of the check for timeouts.
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
@@ -69,6 +69,8 @@ struct Link {
     peer_session: Session,
     /// Whether the neighbor has shown that it holds this end's proof.
     is_confirmed: bool,
+    /// Whether the neighbor's hello held a valid credential.
+    is_certified: bool,
 }
 
 impl Neighbor {
@@ -96,6 +98,7 @@ impl Neighbor {
 pub(crate) struct NeighborTable {
     identity: Identity,
     kind: NodeKind,
+    certification: Certification,
     listed: Vec<ListedAddress>,
     neighbors: BTreeMap<NeighborKey, Neighbor>,
     /// The neighbors whose link is up, by this end's session and by link.
@@ -120,6 +123,7 @@ impl NeighborTable {
         Self {
             identity,
             kind,
+            certification: (None, None),
             listed: Vec::new(),
             neighbors: BTreeMap::new(),
             by_session: HashMap::new(),
@@ -169,7 +173,21 @@ impl NeighborTable {
     }
 
     fn describe_self(&self, is_internet: bool) -> Sender {
-        Sender { key: self.identity.key(), kind: self.kind, is_internet }
+        let (_, credential) = self.certification;
+        Sender { key: self.identity.key(), kind: self.kind, is_internet, credential }
+    }
+
+    pub(super) fn set_certification(&mut self, certification: Certification) {
+        self.certification = certification;
+    }
+
+    /// Returns whether this node's ledger has signed the credential of `sender`.
+    fn verify_credential(&self, sender: &Sender) -> bool {
+        let (ledger_key, _) = self.certification;
+        ledger_key.zip(sender.credential).is_some_and(|(ledger_key, credential)| {
+            let digest = Credential::hash_subject(sender.key, credential.kind);
+            ledger_key.verify(&digest, &credential.signature)
+        })
     }
 
     fn handle_frame(
@@ -212,8 +230,9 @@ impl NeighborTable {
     fn start_link(&mut self, now: Instant, key: NeighborKey, peer_session: Session) {
         let id = LinkId(self.next_link_id);
         self.next_link_id = self.next_link_id.wrapping_add(1);
+        let is_certified = self.verify_credential(&self.neighbors[&key].sender);
         let neighbor = self.neighbors.get_mut(&key).expect("the set-up is under way");
-        neighbor.link = Some(Link { id, peer_session, is_confirmed: false });
+        neighbor.link = Some(Link { id, peer_session, is_confirmed: false, is_certified });
         self.by_session.insert(neighbor.own_session, key);
         self.by_link.insert(id, key);
         let kind = if key.1 { LinkKind::Internet } else { LinkKind::Radio };
@@ -342,8 +361,8 @@ impl DatagramProtocol for NeighborTable {
     }
 
     fn restart_session(&mut self, now: Instant) {
-        let listed = std::mem::take(&mut self.listed);
-        *self = Self { listed, ..Self::new(self.identity.clone(), self.kind, now) };
+        let (listed, certification) = (std::mem::take(&mut self.listed), self.certification);
+        *self = Self { listed, certification, ..Self::new(self.identity.clone(), self.kind, now) };
     }
 
     fn list_links(&self) -> Vec<LinkDescription> {

@@ -10,7 +10,7 @@ use super::discovery::Discovery;
 use super::neighbors::NeighborTable;
 use super::resolver::{Resolution, Resolver};
 use super::udp::{DatagramProtocol, UdpDriver};
-use super::{LinkDescription, LinkDriver, LinkEvent};
+use super::{Certification, LinkDescription, LinkDriver, LinkEvent};
 use crate::Config;
 use crate::clock::{Clock, Timer};
 
@@ -107,6 +107,10 @@ impl LinkDriver for NetworkDriver {
         let discovery = self.discovery.take().unwrap_or_else(|| Discovery::new(address, now));
         self.discovery = is_discovering.then_some(discovery);
         self.udp.socket.set_subnets(self.discovery.iter().flat_map(Discovery::iter_subnets));
+    }
+
+    fn set_certification(&mut self, certification: Certification) {
+        self.udp.protocol.set_certification(certification);
     }
 
     fn list_links(&self) -> Vec<LinkDescription> {

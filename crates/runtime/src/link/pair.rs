@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use meshpay_base::LinkId;
 
-use super::{LinkDescription, LinkDriver, LinkEvent};
+use super::{Certification, LinkDescription, LinkDriver, LinkEvent};
 use crate::Config;
 
 /// The driver of a link, and the link's id there.
@@ -106,6 +106,11 @@ impl<A: LinkDriver, B: LinkDriver> LinkDriver for DriverPair<A, B> {
         self.second.reload_config(config);
     }
 
+    fn set_certification(&mut self, certification: Certification) {
+        self.first.set_certification(certification);
+        self.second.set_certification(certification);
+    }
+
     fn list_links(&self) -> Vec<LinkDescription> {
         [self.first.list_links(), self.second.list_links()].concat()
     }
@@ -144,6 +149,10 @@ impl<D: LinkDriver> LinkDriver for Option<D> {
 
     fn reload_config(&mut self, config: &Config) {
         self.iter_mut().for_each(|driver| driver.reload_config(config));
+    }
+
+    fn set_certification(&mut self, certification: Certification) {
+        self.iter_mut().for_each(|driver| driver.set_certification(certification));
     }
 
     fn list_links(&self) -> Vec<LinkDescription> {

@@ -117,6 +117,7 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
         while self.give_link_events()? > 0 {
             self.drain_outputs()?;
         }
+        self.links.set_certification(self.node.get_certification());
         self.links.flush();
         Ok(())
     }

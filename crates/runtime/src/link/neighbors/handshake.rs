@@ -174,7 +174,7 @@ impl NeighborTable {
         let mut replaced = None;
         if !is_linked && self.by_link.len() >= max_count {
             self.refused_at = Some(now);
-            replaced = Some(self.find_replaceable_link(source, max_count)?);
+            replaced = Some(self.find_replaceable_link(source, &sender, max_count)?);
         }
         if let Entry::Vacant(entry) = self.neighbors.entry(key) {
             if setup_count >= MAX_SETUP_COUNT && !is_listed {

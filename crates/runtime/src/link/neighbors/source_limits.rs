@@ -8,7 +8,8 @@ use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
 use meshpay_base::{Instant, NodeKind, Rate, TokenBucket};
 
-use super::{NeighborKey, NeighborTable};
+use super::{Neighbor, NeighborKey, NeighborTable};
+use crate::link::datagram::Sender;
 
 /// Answers to beacons, hellos and datagrams of unknown links. Each may cost a signature.
 const HANDSHAKE_RATE: Rate = Rate::per_second(500, 2000);
@@ -67,15 +68,20 @@ impl HandshakeLimiter {
 }
 
 impl NeighborTable {
-    /// The link that a new one from `source` replaces at its limit of `max_count` links: one of the
-    /// host, or else the socket, that has most, if it keeps at least as many as that of `source` gets.
-    /// A listed address always gets one link, and never loses it.
+    /// The link that a new one to `sender` at `source` replaces at its limit of `max_count` links: one
+    /// of the host, or else the socket, that has most, if it keeps at least as many as that of `source`
+    /// gets. A listed address always gets one link, and never loses it. Certified neighbors are entitled
+    /// to half of the links, since a host can have any number of addresses but not of credentials.
     pub(super) fn find_replaceable_link(
         &self,
         source: SocketAddr,
+        sender: &Sender,
         max_count: usize,
     ) -> Option<NeighborKey> {
         let linked = Vec::from_iter(self.neighbors.iter().filter(|(_, it)| it.link.is_some()));
+        let is_certified = |it: &Neighbor| it.link.as_ref().is_some_and(|link| link.is_certified);
+        let certified_count = linked.iter().filter(|(_, it)| is_certified(it)).count();
+        let is_protected = |it: &Neighbor| is_certified(it) && 2 * certified_count <= linked.len();
         let mut largest = None;
         for get_group in [get_host_address, std::convert::identity] {
             let mut counts = HashMap::<SocketAddr, usize>::new();
@@ -84,15 +90,21 @@ impl NeighborTable {
                 .for_each(|(_, it)| *counts.entry(get_group(it.address)).or_default() += 1);
             let unlisted = linked.iter().filter(|(_, it)| it.listed_addresses.is_empty());
             let ranks = unlisted.map(|(key, it)| {
-                (counts[&get_group(it.address)], it.sender.kind == NodeKind::Phone, **key)
+                let is_phone = it.sender.kind == NodeKind::Phone;
+                (!is_protected(it), counts[&get_group(it.address)], is_phone, **key)
             });
-            let (count, _, key) = ranks.max()?;
+            let (is_unprotected, count, _, key) = ranks.max()?;
             let own_count = counts.get(&get_group(source)).copied().unwrap_or(0);
-            if count > own_count + 1 && counts.len() < max_count {
+            if is_unprotected && count > own_count + 1 && counts.len() < max_count {
                 return Some(key);
             }
             largest.get_or_insert(key);
         }
-        largest.filter(|_| self.iter_silent_addresses().any(|listed| listed.address == source))
+        largest.filter(|key| {
+            self.iter_silent_addresses().any(|listed| listed.address == source)
+                || 2 * certified_count < linked.len()
+                    && !is_certified(&self.neighbors[key])
+                    && self.verify_credential(sender)
+        })
     }
 }

@@ -293,10 +293,18 @@ fn create_numbered_kiosk(number: u16) -> NeighborTable {
 
 /// Whether the kiosk `number` at `source` gets a link with `table`.
 fn try_connect(table: &mut NeighborTable, number: u16, source: &str, time_s: u64) -> bool {
+    try_connect_table(table, create_numbered_kiosk(number), source, time_s)
+}
+
+fn try_connect_table(
+    table: &mut NeighborTable,
+    newcomer: NeighborTable,
+    source: &str,
+    time_s: u64,
+) -> bool {
     let mut pair = Pair::new(false);
     pair.addresses[0] = source.parse().unwrap();
-    pair.tables[0] =
-        NeighborTable { listed: pair.tables[0].listed.clone(), ..create_numbered_kiosk(number) };
+    pair.tables[0] = NeighborTable { listed: pair.tables[0].listed.clone(), ..newcomer };
     std::mem::swap(&mut pair.tables[1], table);
     pair.exchange(time_s, BOTH);
     std::mem::swap(&mut pair.tables[1], table);
@@ -356,15 +364,36 @@ fn beacons_of_one_host_starve_no_other_source() {
     assert!(try_connect(&mut table, 1, "127.0.0.2:9", 3), "a listed address gets no link");
 }
 
-/// A known issue (`journal/bugs/link-exhaustion.md`).
+/// Gives `table` the credential of the ledger with `ledger_seed`.
+fn certify_table(mut table: NeighborTable, ledger_seed: u8) -> NeighborTable {
+    let ledger = Identity::from_seed(&[ledger_seed; 32]);
+    let credential = Credential::issue(&ledger, table.identity.key(), table.kind);
+    table.set_certification((Some(ledger.key()), Some(credential)));
+    table
+}
+
 #[test]
-#[should_panic(expected = "the unlisted neighbor gets no link")]
-fn host_with_many_addresses_leaves_a_link_to_an_unlisted_neighbor() {
-    let mut table = create_table(0);
+fn host_with_many_addresses_leaves_half_of_the_links_to_certified_neighbors() {
+    let mut table = certify_table(create_table(0), 200);
     for number in 1..=128 {
-        try_connect(&mut table, number, &format!("127.0.1.{number}:1"), 0);
+        assert!(try_connect(&mut table, number, &format!("127.0.1.{number}:1"), 0));
     }
-    assert!(try_connect(&mut table, 0, "127.0.0.9:9", 0), "the unlisted neighbor gets no link");
+    let forger = certify_table(create_numbered_kiosk(129), 201);
+    assert!(!try_connect_table(&mut table, forger, "127.0.0.8:1", 0), "another ledger counts");
+    for port in 1..=65 {
+        let neighbor = certify_table(create_numbered_kiosk(1000 + port), 200);
+        let is_linked = try_connect_table(&mut table, neighbor, &format!("127.0.0.9:{port}"), 0);
+        assert_eq!(is_linked, port <= 64, "certified neighbor {port}");
+    }
+    // The certified neighbors share one IP address, as behind a NAT.
+    assert!(!try_connect(&mut table, 130, "127.0.2.1:1", 0), "a certified link was replaced");
+    assert_eq!(table.by_link.len(), 128);
+}
+
+#[test]
+fn beacon_with_a_credential_fits_the_buffer_of_discovery() {
+    let beacon = certify_table(create_table(0), 200).make_multicast_beacon(u16::MAX);
+    assert!(beacon.len() < crate::link::discovery::BUFFER_BYTES, "{} bytes", beacon.len());
 }
 
 #[test]
