@@ -104,6 +104,9 @@ pub struct Message {
     pub locator: Option<Locator>,
     /// The scheduling class.
     pub priority: Priority,
+    /// Whether no payment waits for the message. It then yields the radio like a relayed one, even if
+    /// `destination` is a neighbor.
+    pub is_deferrable: bool,
     /// How long a delivery remains useful.
     pub lifetime: Duration,
     /// Present if the destination proves the delivery. Nodes may then also store and carry payment

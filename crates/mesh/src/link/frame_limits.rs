@@ -18,11 +18,21 @@ const MIN_LOCK_FRAGMENT_BYTES: usize = 140;
 pub(crate) struct FrameLimits {
     max_bytes: usize,
     bytes_per_s: usize,
+    /// Whether the only link messages in the frame are those of the handshake.
+    pub is_restricted: bool,
 }
 
 impl FrameLimits {
     pub fn new(mtu_bytes: usize, radio: &RadioEstimator) -> Self {
-        Self { max_bytes: mtu_bytes - MAX_HEADER_BYTES, bytes_per_s: radio.get_bytes_per_s() }
+        Self {
+            max_bytes: mtu_bytes - MAX_HEADER_BYTES,
+            bytes_per_s: radio.get_bytes_per_s(),
+            is_restricted: false,
+        }
+    }
+
+    pub fn with_restriction(self, is_restricted: bool) -> Self {
+        Self { is_restricted, ..self }
     }
 
     /// The same limits without the short frames of bulk streams.

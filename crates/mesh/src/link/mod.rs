@@ -3,6 +3,7 @@
 mod cut_through;
 pub(crate) mod estimator;
 mod frame_limits;
+mod overload;
 mod pacer;
 mod queue;
 mod quota;
@@ -174,6 +175,7 @@ impl Link {
         let prefix = packet.encode_prefix();
         let capacity = self.mtu_bytes - MAX_HEADER_BYTES - RECORD_HEADER_BYTES;
         if self.may_send_new()
+            && !self.pacer.overload.is_overloaded(now)
             && !self.scheduler.has_urgent_backlog()
             && let Some(record) = self.scheduler.sent_prefix.extend_prefix(now, &prefix, capacity)
         {
@@ -189,6 +191,7 @@ impl Link {
                 self.sender.handle_drained(now, sequence);
             }
         }
+        self.sender.answer_delay = self.pacer.overload.get_answer_delay();
         self.sender.frame_airtime = radio.compute_airtime(self.mtu_bytes).min(MAX_FRAME_AIRTIME);
     }
 
@@ -214,6 +217,7 @@ impl Link {
         }
         // On a lossy link with spare time, a duplicate saves the round trip of a retransmission.
         let may_duplicate = radio.is_lossy()
+            && !self.pacer.overload.is_overloaded(now)
             && !self.scheduler.has_urgent_backlog()
             && self.scheduler.get_queue_delay(now, false) < CONGESTED_QUEUE_DELAY
             && self.pacer.find_pause_end(now, Tier::Bulk).is_none();
@@ -248,13 +252,16 @@ impl Link {
             None if is_duplicate_due => self.sender.start_duplicate()?,
             None => {
                 let has_spare_time = self.pacer.find_spare_time(now).is_none();
-                if !may_send_new {
+                // An overloaded radio carries only what an exchange of the two ends needs.
+                let is_restricted = self.pacer.find_overload_pause_end(now).is_some()
+                    || self.pacer.has_late_frame(now, radio);
+                if !may_send_new || is_restricted && !self.scheduler.has_exchange_backlog() {
                     return None;
                 }
                 self.sender.push(self.scheduler.build_frame(
                     now,
-                    FrameLimits::new(self.mtu_bytes, radio),
-                    may_send_bulk,
+                    FrameLimits::new(self.mtu_bytes, radio).with_restriction(is_restricted),
+                    may_send_bulk && !is_restricted,
                     has_spare_time,
                 )?);
                 self.sender.start_transmission(true)?
@@ -313,6 +320,8 @@ impl Link {
         let pause_ends = [tier, Tier::Bulk].map(|tier| self.pacer.find_pause_end(now, tier));
         let ready_times = pause_ends.into_iter().flatten().chain(self.pacer.find_spare_time(now));
         let ready_times = ready_times.chain(self.scheduler.sent_prefix.find_deadline(now));
+        let ready_times = ready_times.chain(self.pacer.find_overload_pause_end(now));
+        let ready_times = ready_times.chain(self.pacer.find_overdue_time(now));
         ready_times.filter(|_| self.has_data()).chain(self.sender.get_next_deadline()).min()
     }
 

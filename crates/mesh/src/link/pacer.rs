@@ -10,11 +10,14 @@ use std::time::Duration;
 use meshpay_base::{Instant, LINK_QUEUE_FRAME_COUNT, Rate, TokenBucket};
 
 use super::estimator::RadioEstimator;
+use super::overload::{OVERLOAD_DELAY, OverloadDetector};
 use crate::Priority;
 use crate::wire::frame::{RECORD_HEADER_BYTES, Record};
 
 /// A driver that drops a frame instead of queueing it never returns its credit.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
+/// Exceeds that timeout on the most overloaded radio.
+const MAX_DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
 /// No data frame joins a driver's queue that holds this much airtime.
 const MAX_QUEUED_AIRTIME: Duration = Duration::from_millis(200);
 const URGENT_TARGET_DELAY: Duration = Duration::from_millis(100);
@@ -67,6 +70,7 @@ pub(super) struct Pacer {
     pub path_delay: Duration,
     /// Counts the bytes of data frames at [`MIN_PATH_RATE`].
     path_bucket: TokenBucket,
+    pub overload: OverloadDetector,
     data_queued_at: Option<Instant>,
     /// When a link of [`SPARE_UTILIZATION_PERCENT`] of this one's rate would have carried the same bytes.
     virtual_idle_at: Instant,
@@ -100,6 +104,7 @@ impl Pacer {
         let delay = elapsed.saturating_sub(radio.compute_airtime(byte_count));
         self.recent_delays.rotate_right(1);
         self.recent_delays[0] = delay.saturating_sub(radio.get_max_access_delay());
+        self.overload.add_sample(now, frame.queued_at, self.recent_delays[0]);
         self.driver_delay = self.recent_delays.into_iter().min().unwrap_or_default();
         if frame.follows_idle {
             radio.add_access_sample(delay);
@@ -109,8 +114,15 @@ impl Pacer {
 
     /// Removes a data frame that the driver has not confirmed in time, and returns its sequence number.
     pub fn pop_overdue(&mut self, now: Instant) -> Option<u8> {
-        let is_overdue = |frame: &mut QueuedFrame| now - frame.queued_at > DRAIN_TIMEOUT;
+        let timeout = DRAIN_TIMEOUT + 2 * self.overload.get_answer_delay();
+        let is_overdue = |frame: &mut QueuedFrame| now - frame.queued_at > timeout;
         std::iter::from_fn(|| self.frames.pop_front_if(is_overdue)).find_map(|frame| frame.sequence)
+    }
+
+    /// Returns when a frame that is already late is certain to be overdue, if that is after `now`.
+    pub fn find_overdue_time(&self, now: Instant) -> Option<Instant> {
+        let frame = self.frames.front().filter(|frame| now - frame.queued_at > OVERLOAD_DELAY)?;
+        Some(frame.queued_at + MAX_DRAIN_TIMEOUT).filter(|time| *time > now)
     }
 
     /// Counts a frame of either direction, since both share the link's rate.
@@ -169,6 +181,20 @@ impl Pacer {
     pub fn find_spare_time(&self, now: Instant) -> Option<Instant> {
         let excess = (self.virtual_idle_at - now).saturating_sub(SPARE_BURST_TIME);
         (!excess.is_zero()).then(|| now + excess)
+    }
+
+    /// Returns the end of an overload's pause before the next new frame, if that is after `now`.
+    pub fn find_overload_pause_end(&self, now: Instant) -> Option<Instant> {
+        Some(self.data_queued_at? + self.overload.get_pause()).filter(|end| *end > now)
+    }
+
+    /// Returns whether a frame in the driver's queue has already waited as long as in an overload.
+    pub fn has_late_frame(&self, now: Instant, radio: &RadioEstimator) -> bool {
+        self.frames.front().is_some_and(|frame| {
+            let byte_count = self.carried_byte_count.wrapping_sub(frame.earlier_byte_count);
+            let airtime = radio.compute_airtime(byte_count + frame.byte_count);
+            now - frame.queued_at > OVERLOAD_DELAY + airtime + radio.get_max_access_delay()
+        })
     }
 
     /// The end of the pause before the next frame of `tier`, if that is after `now`.

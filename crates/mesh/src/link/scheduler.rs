@@ -15,6 +15,8 @@ use super::frame_limits::FrameLimits;
 use super::queue::{FairQueue, Flow};
 use crate::Priority;
 use crate::congestion::QueueDelay;
+use crate::wire::control::LinkMessage;
+use crate::wire::encode;
 use crate::wire::frame::{MAX_RECORD_BYTES, RECORD_HEADER_BYTES, Record, Stream};
 use crate::wire::packet::Packet;
 
@@ -68,18 +70,41 @@ impl FrameBody {
     }
 }
 
+/// How a message for the neighbor's mesh is queued.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum LinkMessageClass {
+    /// Needed before any delivery to the neighbor, so it passes the other classes.
+    Handshake,
+    /// Replaces its predecessor.
+    Advertisement,
+    Other,
+}
+
+impl From<&LinkMessage> for LinkMessageClass {
+    fn from(message: &LinkMessage) -> Self {
+        match message {
+            LinkMessage::Hello { .. } | LinkMessage::Identity { .. } | LinkMessage::Proof(_) => {
+                Self::Handshake
+            }
+            LinkMessage::Advertisement(_) => Self::Advertisement,
+            _ => Self::Other,
+        }
+    }
+}
+
 /// An encoded message of which `offset` bytes are already in frames.
 #[derive(Debug)]
 struct PartialMessage {
     bytes: Vec<u8>,
     offset: usize,
     packet: Option<Packet>,
+    /// Whether it is of a direct flow, or of the link's handshake.
     is_direct: bool,
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct Scheduler {
-    link_messages: VecDeque<Vec<u8>>,
+    link_messages: VecDeque<(LinkMessageClass, Vec<u8>)>,
     queues: [FairQueue; Stream::ALL.len() - 1],
     partial_messages: [Option<Box<PartialMessage>>; Stream::ALL.len()],
     pub(super) sent_prefix: SentPrefix,
@@ -99,14 +124,26 @@ pub(crate) struct Scheduler {
 }
 
 impl Scheduler {
-    /// Returns false, and drops `bytes`, if too many link messages are waiting.
-    pub fn push_link_message(&mut self, bytes: Vec<u8>) -> bool {
-        let has_space = self.link_messages.len() < MAX_LINK_MESSAGE_COUNT;
-        if has_space {
-            self.link_messages.push_back(bytes);
-            self.backlog_bits |= 1 << Stream::Link.get_index();
+    /// Returns false, and drops `message`, if too many link messages are waiting.
+    pub fn push_link_message(&mut self, message: &LinkMessage) -> bool {
+        let class = LinkMessageClass::from(message);
+        let mut classes = self.link_messages.iter().map(|it| it.0);
+        if class == LinkMessageClass::Advertisement
+            && let Some(index) = classes.position(|it| it == class)
+        {
+            self.link_messages[index].1 = encode(message);
+            return true;
         }
-        has_space
+        if self.link_messages.len() >= MAX_LINK_MESSAGE_COUNT {
+            return false;
+        }
+        let index = match class {
+            LinkMessageClass::Handshake => classes.take_while(|it| *it == class).count(),
+            _ => self.link_messages.len(),
+        };
+        self.link_messages.insert(index, (class, encode(message)));
+        self.backlog_bits |= 1 << Stream::Link.get_index();
+        true
     }
 
     pub fn push_packet(&mut self, now: Instant, flow: Flow, packet: Packet, bytes_per_s: usize) {
@@ -150,6 +187,17 @@ impl Scheduler {
         self.has_backlog(Priority::Resolve)
             && (self.queues[index].has_direct_flow()
                 || self.partial_messages[index].as_ref().is_some_and(|partial| partial.is_direct))
+    }
+
+    /// Returns whether a message waits that an exchange of the link's two ends needs.
+    pub fn has_exchange_backlog(&self) -> bool {
+        self.has_direct_backlog() || self.has_handshake_backlog()
+    }
+
+    fn has_handshake_backlog(&self) -> bool {
+        let partial = &self.partial_messages[Stream::Link.get_index()];
+        partial.as_ref().is_some_and(|partial| partial.is_direct)
+            || self.link_messages.front().is_some_and(|it| it.0 == LinkMessageClass::Handshake)
     }
 
     pub fn has_urgent_backlog(&self) -> bool {
@@ -316,6 +364,9 @@ impl Scheduler {
     ) -> usize {
         let (index, initial_length) = (stream.get_index(), body.records.len());
         while self.backlog_bits & 1 << index != 0 && body.has_space(limits.get_capacity(stream)) {
+            if stream == Stream::Link && limits.is_restricted && !self.has_handshake_backlog() {
+                break;
+            }
             if let Some(mut message) = self.take_message(now, stream) {
                 let mut length = message.bytes.len() - message.offset;
                 if stream == CUT_THROUGH_STREAM
@@ -332,7 +383,7 @@ impl Scheduler {
                 Record { stream, is_first, is_last, bytes }.encode(&mut body.records);
                 body.needs_ack |= is_last || stream == Stream::Packets(Priority::Resolve);
                 let is_urgent = message.packet.as_ref().is_some_and(|packet| packet.is_urgent);
-                body.is_interactive |= message.is_direct
+                body.is_interactive |= message.is_direct && stream != Stream::Link
                     || stream == Stream::Packets(Priority::Lock)
                     || stream == Stream::Packets(Priority::Resolve) && is_urgent;
                 if !is_last {
@@ -360,8 +411,9 @@ impl Scheduler {
             return Some(*partial);
         }
         let Some(priority) = stream.get_priority() else {
-            let bytes = self.link_messages.pop_front()?;
-            return Some(PartialMessage { bytes, offset: 0, packet: None, is_direct: false });
+            let (class, bytes) = self.link_messages.pop_front()?;
+            let is_direct = class == LinkMessageClass::Handshake;
+            return Some(PartialMessage { bytes, offset: 0, packet: None, is_direct });
         };
         let (mut packet, flow, wait) =
             self.queues[stream.get_index()].pop(now, &mut self.drop_count)?;

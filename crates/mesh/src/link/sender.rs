@@ -72,6 +72,8 @@ pub(crate) struct Sender {
     pub path: DelayEstimator,
     /// How long a full frame occupies the link.
     pub frame_airtime: Duration,
+    /// How much later than usual an acknowledgement may come, because the radio is overloaded.
+    pub answer_delay: Duration,
     /// When the link last carried a data frame, in either direction.
     pub busy_at: Instant,
     /// When the latest acknowledged frame left. An earlier one's acknowledgement is not merely queued.
@@ -216,7 +218,10 @@ impl Sender {
             }
         }
         if let Some(sent_at) = newest_sent_at.filter(|_| acknowledgement.is_rtt_sample) {
-            self.rtt.add_sample(now - sent_at);
+            // The timeout already includes `answer_delay`, and must fall with it.
+            if self.answer_delay.is_zero() {
+                self.rtt.add_sample(now - sent_at);
+            }
             if self.is_stalled {
                 self.rtt.allow_round_trip(now - sent_at);
                 // A delay that has stalled the link needs no second sample to count.
@@ -318,7 +323,7 @@ impl Sender {
 
     fn get_timeout(&self) -> Duration {
         let min_timeout = self.rtt.get_mean().unwrap_or_default() + self.frame_airtime;
-        let timeout = self.rtt.get_timeout().max(min_timeout);
+        let timeout = self.rtt.get_timeout().max(min_timeout) + self.answer_delay;
         if !self.is_stalled {
             return timeout;
         }

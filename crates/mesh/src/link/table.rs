@@ -13,7 +13,6 @@ use crate::congestion::{CONGESTED_QUEUE_DELAY, QueueDelay};
 use crate::handshake::Authentication;
 use crate::id::{KioskId, ShortId};
 use crate::wire::control::{Advertisement, LinkMessage};
-use crate::wire::encode;
 use crate::wire::frame::Stream;
 use crate::wire::packet::{Endpoint, Packet};
 use crate::{Frame, Priority};
@@ -63,6 +62,14 @@ struct Slot {
     sent_advertisement: Advertisement,
     request_bucket: TokenBucket,
     link: Box<Link>,
+}
+
+impl Slot {
+    /// Returns the neighbor if the link is usable and its address is believed.
+    fn get_usable_neighbor(&self) -> Option<&Neighbor> {
+        let neighbor = self.neighbor.as_ref().filter(|_| !self.is_stalled);
+        neighbor.filter(|neighbor| neighbor.authentication != Authentication::Distrusted)
+    }
 }
 
 #[derive(Debug)]
@@ -309,11 +316,7 @@ impl LinkTable {
 
     /// The neighbors whose links are usable, and whose addresses are believed.
     pub fn iter_neighbors(&self) -> impl Iterator<Item = &Neighbor> {
-        self.slots
-            .iter()
-            .filter(|slot| !slot.is_stalled)
-            .filter_map(|slot| slot.neighbor.as_ref())
-            .filter(|neighbor| neighbor.authentication != Authentication::Distrusted)
+        self.slots.iter().filter_map(Slot::get_usable_neighbor)
     }
 
     pub fn iter_radio_neighbors(&self) -> impl Iterator<Item = &Neighbor> {
@@ -346,7 +349,7 @@ impl LinkTable {
 
     pub fn send_message(&mut self, id: LinkId, message: &LinkMessage) {
         if let Some(slot) = self.find_slot(id) {
-            slot.link.scheduler.push_link_message(encode(message));
+            slot.link.scheduler.push_link_message(message);
             self.mark_dirty(id);
         }
     }
@@ -405,7 +408,19 @@ impl LinkTable {
                 < MAX_IDLE_BACKLOG_BYTES
                 && scheduler.get_queue_delay(now, is_excess) < CONGESTED_QUEUE_DELAY
                 && pacer.find_pause_end(now, Tier::Bulk).is_none()
+                && !pacer.overload.is_overloaded(now)
         })
+    }
+
+    /// Returns whether the frames of link `id` wait for a radio that is overloaded.
+    pub fn is_overloaded(&self, now: Instant, id: LinkId) -> bool {
+        self.find_index(id).is_some_and(|it| self.slots[it].link.pacer.overload.is_overloaded(now))
+    }
+
+    /// Iterates over the radio neighbors whose links are not overloaded.
+    pub fn iter_responsive_neighbors(&self, now: Instant) -> impl Iterator<Item = &Neighbor> {
+        let slots = self.slots.iter().filter(move |it| !it.link.pacer.overload.is_overloaded(now));
+        slots.filter_map(Slot::get_usable_neighbor).filter(|neighbor| neighbor.is_radio)
     }
 
     /// The bytes that `packet` would wait for on link `id`.
@@ -432,7 +447,7 @@ impl LinkTable {
             }
             let message = LinkMessage::Advertisement(advertisement);
             if advertisement != slot.sent_advertisement
-                && slot.link.scheduler.push_link_message(encode(&message))
+                && slot.link.scheduler.push_link_message(&message)
             {
                 slot.sent_advertisement = advertisement;
                 self.dirty_links.push(slot.id);
@@ -465,8 +480,7 @@ impl LinkTable {
         for slot in self.slots.iter_mut().filter(|slot| is_match(slot)) {
             if slot.neighbor.as_mut().is_some_and(|neighbor| std::mem::take(&mut neighbor.is_child))
             {
-                let bytes = encode(&LinkMessage::PathChanged);
-                slot.link.scheduler.push_link_message(bytes);
+                slot.link.scheduler.push_link_message(&LinkMessage::PathChanged);
                 self.dirty_links.push(slot.id);
             }
         }

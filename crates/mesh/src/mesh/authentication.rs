@@ -264,7 +264,12 @@ impl Authenticator {
             }
         }
         while let Some(link) = self.restart_deadlines.pop_due(context.now) {
-            self.restart_failed_session(context, link);
+            // A new session would repeat the frames that are only late.
+            if context.links.is_overloaded(context.now, link) {
+                self.schedule_restart(context, link);
+            } else {
+                self.restart_failed_session(context, link);
+            }
         }
     }
 

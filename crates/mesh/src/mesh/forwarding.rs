@@ -150,6 +150,7 @@ impl Mesh {
         let flow = match ingress {
             Some(ingress) => Flow::Link(ingress),
             None if !packet.is_local => Flow::Stored,
+            None if packet.is_deferrable => Flow::Own,
             None if self.links.find_direct_link(packet.destination, self.is_source(&packet))
                 == Some(link) =>
             {

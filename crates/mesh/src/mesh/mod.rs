@@ -206,7 +206,8 @@ impl Mesh {
 
     /// As [`send`](Self::send). With `alias`, no header names this node.
     pub fn send_from(&mut self, now: Instant, alias: Option<Alias>, message: Message) {
-        let Message { destination, locator, priority, lifetime, carry, topic, payload } = message;
+        let Message { destination, locator, priority, lifetime, carry, topic, payload, .. } =
+            message;
         if payload.len() > MAX_PAYLOAD_BYTES {
             return self.events.push_back(Event::Undeliverable { destination });
         }
@@ -225,6 +226,7 @@ impl Mesh {
         let commitment = purge_token.map(Into::into);
         let mut packet =
             Packet { is_urgent, commitment, purge_token, spread, topic, is_local: true, ..packet };
+        packet.is_deferrable = message.is_deferrable;
         packet.detour.skips_proof = skips_proof && carry.is_some();
         if let Some((alias, destination)) = alias.zip(destination.address) {
             packet.source = Endpoint::from_alias(alias.address);

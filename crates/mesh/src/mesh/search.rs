@@ -42,6 +42,10 @@ const UPKEEP_SEARCH_RATE: Rate =
     Rate { token_interval: Duration::from_secs(120), burst_token_count: 2 };
 /// The queries that one node repeats: 50 a second.
 const FLOOD_RATE: Rate = Rate { token_interval: Duration::from_millis(20), burst_token_count: 100 };
+/// The links on which a query is always sent, the kiosks' first.
+const MIN_FANOUT: usize = 64;
+/// The copies of queries beyond that. A query on each of 500 links fills a slow radio for a second.
+const FANOUT_RATE: Rate = Rate::per_second(20, 200);
 const QUERY_MEMORY: Duration = Duration::from_secs(5);
 /// Exceeds what [`FLOOD_RATE`] admits within [`QUERY_MEMORY`], so the duplicate cache never evicts.
 const MAX_SEEN_QUERY_COUNT: usize = 512;
@@ -58,6 +62,7 @@ pub(super) struct Search {
     search_bucket: TokenBucket,
     upkeep_bucket: TokenBucket,
     flood_bucket: TokenBucket,
+    fanout_bucket: TokenBucket,
 }
 
 impl Search {
@@ -177,7 +182,27 @@ impl Search {
         let origin = context.return_paths.find_own_alias(now, target).unwrap_or(address);
         let query = Query { bypass, ..Query::new(id, origin, target, hop_limits[round] - 1) };
         self.seen_queries.insert(now, id, (query, Some(address)), now + QUERY_MEMORY);
-        flood_query(context.links, None, query);
+        self.flood_query(context, None, query);
+    }
+
+    /// Sends `query` to the neighbors. On an overloaded link it would arrive too late, and add to the load.
+    fn flood_query(&mut self, context: &mut Context, ingress: Option<LinkId>, query: Query) {
+        let neighbors = context.links.iter_responsive_neighbors(context.now);
+        let neighbors = neighbors
+            .filter(|it| Some(it.link) != ingress && !is_avoided(query.bypass, it.address));
+        let mut ranked_links = Vec::from_iter(
+            neighbors.map(|it| ((it.address != query.target, it.kiosk.is_none()), it.link)),
+        );
+        let excess_count = ranked_links.len().saturating_sub(MIN_FANOUT);
+        if excess_count > 0
+            && !self.fanout_bucket.try_consume(context.now, FANOUT_RATE, excess_count)
+        {
+            ranked_links.sort_by_key(|(rank, _)| *rank);
+            ranked_links.truncate(MIN_FANOUT);
+        }
+        for (_, link) in ranked_links {
+            context.links.send_message(link, &LinkMessage::Query(query));
+        }
     }
 
     pub fn handle_query(
@@ -223,7 +248,7 @@ impl Search {
         {
             send_reply(context, link, id, context.config.credential);
         } else if let Some(hop_limit) = remaining_limit {
-            flood_query(context.links, Some(link), Query { hop_limit, ..query });
+            self.flood_query(context, Some(link), Query { hop_limit, ..query });
         } else if let Some(target_link) = target_link {
             let query = Query { hop_limit: 0, ..query };
             context.links.send_message(target_link, &LinkMessage::Query(query));
@@ -275,13 +300,4 @@ fn send_reply(context: &mut Context, link: LinkId, id: QueryId, credential: Opti
     let proof =
         (PublicIdentity { key: identity.key(), credential }, identity.sign(&id.to_digest()));
     context.links.send_message(link, &LinkMessage::Reply { id, proof });
-}
-
-fn flood_query(links: &mut LinkTable, ingress: Option<LinkId>, query: Query) {
-    let neighbors = links
-        .iter_radio_neighbors()
-        .filter(|it| Some(it.link) != ingress && !is_avoided(query.bypass, it.address));
-    for link in Vec::from_iter(neighbors.map(|neighbor| neighbor.link)) {
-        links.send_message(link, &LinkMessage::Query(query));
-    }
 }

@@ -144,3 +144,36 @@ fn link_that_suddenly_becomes_slow_stalls_only_once() {
         assert_eq!(network.meshes[0].get_statistics().link_stall_count, 1, "{latency_ms} ms");
     }
 }
+
+/// A vendor is in range of all its customers. Their messages about reservations fill its radio for
+/// half a minute, while it exchanges updates with its channel peer.
+#[test]
+fn channel_peers_exchange_updates_while_hundreds_of_links_overload_the_radio() {
+    const CUSTOMERS: std::ops::Range<usize> = 2..300;
+    const ROUND_TRIP_COUNT: u8 = 10;
+    let mut network = Network::new(&format!("K{}", "P".repeat(CUSTOMERS.end - 1)));
+    (network.shared_radio_node, network.mtu_bytes) = (Some(0), 244);
+    network.meshes[0].add_peer(get_key(1), NodeKind::Phone);
+    network.meshes[1].add_peer(get_key(0), NodeKind::Kiosk);
+    (1..CUSTOMERS.end).for_each(|phone| _ = network.connect(0, phone));
+    network.run_for_ms(60_000);
+    for (customer, index) in CUSTOMERS.flat_map(|customer| (0..8).map(move |it| (customer, it))) {
+        let message = create_message(0, &[index; 200]);
+        let lifetime = Duration::from_secs(3600);
+        network.send(customer, Message { is_deferrable: true, lifetime, ..message });
+    }
+    let start = network.now;
+    for (round, [source, destination]) in
+        (0..).zip([[0, 1], [1, 0]].repeat(ROUND_TRIP_COUNT.into()))
+    {
+        let payload = [round; 400];
+        network.send(source, create_message(destination, &payload));
+        while network.find_delivery(destination, &payload).is_none() {
+            assert!(network.now - start < Duration::from_secs(22), "message {round} is late");
+            network.run_for_ms(50);
+        }
+    }
+    network.run_for_ms(120_000);
+    let deliveries = network.iter_deliveries(0).filter(|it| it.1.len() == 200);
+    assert_eq!(deliveries.count(), 8 * CUSTOMERS.len());
+}

@@ -36,6 +36,7 @@ pub fn create_message(destination: usize, payload: &[u8]) -> Message {
         destination: get_address(destination),
         locator: None,
         priority: Priority::Lock,
+        is_deferrable: false,
         lifetime: Duration::from_secs(30),
         carry: None,
         topic: None,

@@ -186,6 +186,7 @@ impl Envelopes {
             destination: *receiver,
             locator: decode_locator(locator),
             priority,
+            is_deferrable: is_reservation_maintenance(message),
             lifetime: PAYMENT_MESSAGE_LIFETIME,
             carry: is_worth_carrying(message).then_some(Carry {
                 purge_token,
@@ -215,6 +216,7 @@ impl Envelopes {
             destination: receiver.to_address(),
             locator: None,
             priority: priority.min(Priority::RemoteLock),
+            is_deferrable: false,
             lifetime: PAYMENT_MESSAGE_LIFETIME,
             carry: Some(Carry { purge_token, ..Carry::default() }),
             topic: Some(topic),
@@ -435,6 +437,7 @@ fn frame_control_message(
         destination: receiver,
         locator,
         priority: if is_carried { Priority::RemoteLock } else { priority },
+        is_deferrable: false,
         lifetime: if is_carried { PAYMENT_MESSAGE_LIFETIME } else { CONTROL_MESSAGE_LIFETIME },
         carry: (is_carried || is_proven).then(|| Carry { purge_token, ..Carry::default() }),
         topic: None,
@@ -452,6 +455,7 @@ fn frame_key_message(
         destination,
         locator,
         priority,
+        is_deferrable: false,
         lifetime,
         carry: None,
         topic: None,
@@ -523,6 +527,19 @@ fn is_worth_carrying(message: &Message) -> bool {
         Message::Beneficiary(message) => !message.is_bare_query(),
         Message::ChannelAnnouncement(_) => false,
         _ => true,
+    }
+}
+
+/// Returns whether `message` concerns a reservation but none of its vouchers. A vendor can have
+/// hundreds of these at once, after a boot or at the end of an outage.
+fn is_reservation_maintenance(message: &Message) -> bool {
+    match message {
+        Message::Funder(message) => {
+            matches!(message.request, None | Some(FunderRequest::Close(None)))
+                && message.aborted.is_empty()
+        }
+        Message::Beneficiary(message) => message.decision.is_none() && message.accepted.is_empty(),
+        _ => false,
     }
 }
 

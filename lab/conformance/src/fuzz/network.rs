@@ -51,6 +51,7 @@ fn create_mesh(node: u8, kind: NodeKind) -> Mesh {
                 destination,
                 locator: None,
                 priority,
+                is_deferrable: false,
                 lifetime,
                 carry: Some(Default::default()),
                 topic: Some(1),

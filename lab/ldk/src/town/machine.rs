@@ -361,6 +361,7 @@ impl Process {
                     destination: *address,
                     locator: None,
                     priority: if is_short { Priority::Resolve } else { Priority::Lock },
+                    is_deferrable: false,
                     lifetime: PAYMENT_MESSAGE_LIFETIME,
                     carry: Some(Carry { spread, is_urgent, ..Carry::default() }),
                     topic,

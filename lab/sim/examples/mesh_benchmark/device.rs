@@ -83,6 +83,7 @@ fn build_message(
         destination: derive_identity(*chain.nodes.get(step + 1)?).address(),
         locator: decode(payer_locator).ok().filter(|_| is_first_reply),
         priority: Priority::Lock,
+        is_deferrable: false,
         lifetime: Duration::from_micros(u64::try_from(chain.deadline_us - time_us).ok()?),
         carry: Some(Carry::default()),
         topic: None,

@@ -116,6 +116,7 @@ mod tests {
                 destination: Identity::from_seed(&[1; 32]).address(),
                 locator: None,
                 priority: Priority::Resolve,
+                is_deferrable: false,
                 lifetime: Duration::from_secs(60),
                 carry: None,
                 topic: None,
