@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use meshpay_base::Instant;
+
 const INITIAL_TIMEOUT: Duration = Duration::from_millis(250);
 const MAX_RTT_SAMPLE: Duration = Duration::from_secs(5);
 /// The most that one false stall adds to the timeout, since the neighbor may only have been paused.
@@ -15,6 +17,11 @@ const MAX_ACCESS_DELAY: Duration = Duration::from_millis(150);
 /// The loss of frames and acknowledgements together from which a duplicate is worth its bytes.
 const HIGH_LOSS_RATE: f32 = 0.04;
 const LOSS_GAIN: f32 = 1.0 / 128.0;
+/// Round trips that exceed the minimum by this much pause a link noticeably.
+const MIN_PLATEAU_DELAY: Duration = Duration::from_millis(50);
+/// A plateau of this duration and this many samples is the link's new latency.
+const MIN_PLATEAU_DURATION: Duration = Duration::from_secs(4);
+const MIN_PLATEAU_SAMPLE_COUNT: u32 = 4;
 
 /// A smoothed round-trip time, measured from the moment a frame leaves the link's queue.
 #[derive(Clone, Copy, Debug, Default)]
@@ -60,14 +67,48 @@ impl RttEstimator {
 pub(crate) struct DelayEstimator {
     recent_rtts: [Duration; 2],
     min_rtt: Option<Duration>,
+    plateau: Option<Plateau>,
+}
+
+/// Consecutive round trips that exceed the minimum by about the same delay. The links that share a
+/// queue pause because of it, which changes its length. No pause changes a latency.
+#[derive(Clone, Copy, Debug)]
+struct Plateau {
+    started_at: Instant,
+    min_rtt: Duration,
+    max_rtt: Duration,
+    sample_count: u32,
+}
+
+impl Plateau {
+    fn new(now: Instant, rtt: Duration) -> Self {
+        Self { started_at: now, min_rtt: rtt, max_rtt: rtt, sample_count: 1 }
+    }
+
+    /// Adds `rtt`, unless the samples would then differ by over a quarter of their delay above `base_rtt`.
+    fn extend(self, rtt: Duration, base_rtt: Duration) -> Option<Self> {
+        let (min_rtt, max_rtt) = (self.min_rtt.min(rtt), self.max_rtt.max(rtt));
+        let is_steady = 4 * (max_rtt - min_rtt) <= min_rtt.saturating_sub(base_rtt);
+        is_steady.then_some(Self { min_rtt, max_rtt, sample_count: self.sample_count + 1, ..self })
+    }
+
+    fn is_complete(&self, now: Instant) -> bool {
+        self.sample_count >= MIN_PLATEAU_SAMPLE_COUNT
+            && now - self.started_at >= MIN_PLATEAU_DURATION
+    }
 }
 
 impl DelayEstimator {
-    pub fn add_sample(&mut self, rtt: Duration) {
+    pub fn add_sample(&mut self, now: Instant, rtt: Duration) {
         self.recent_rtts = [self.recent_rtts[1], rtt];
-        // The minimum drifts upward, so that it follows a path that has become longer.
+        // The minimum drifts upward, so that it also follows a longer path that has much jitter.
         let limit = self.min_rtt.map_or(rtt, |old| old + rtt.saturating_sub(old) / 256);
-        self.min_rtt = Some(rtt.min(limit));
+        let min_rtt = rtt.min(limit);
+        let plateau = self.plateau.and_then(|plateau| plateau.extend(rtt, min_rtt));
+        self.plateau = (rtt - min_rtt >= MIN_PLATEAU_DELAY)
+            .then(|| plateau.unwrap_or_else(|| Plateau::new(now, rtt)));
+        let complete = self.plateau.take_if(|plateau| plateau.is_complete(now));
+        self.min_rtt = Some(complete.map_or(min_rtt, |plateau| plateau.min_rtt));
     }
 
     pub fn get_delay(&self) -> Duration {

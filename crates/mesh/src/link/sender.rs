@@ -225,9 +225,9 @@ impl Sender {
             if self.is_stalled {
                 self.rtt.allow_round_trip(now - sent_at);
                 // A delay that has stalled the link needs no second sample to count.
-                self.path.add_sample(now - sent_at);
+                self.path.add_sample(now, now - sent_at);
             }
-            self.path.add_sample(now - sent_at);
+            self.path.add_sample(now, now - sent_at);
             radio.rtt.add_sample(now - sent_at);
         }
         if read_count > 0 {

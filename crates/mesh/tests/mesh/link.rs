@@ -271,3 +271,16 @@ fn a_lock_for_a_neighbor_overtakes_resolutions_in_transit() {
         assert!(network.is_delivered(1, 0, 200));
     }
 }
+
+#[test]
+fn new_link_with_a_round_trip_of_five_seconds_delivers() {
+    for kind in [meshpay_base::LinkKind::Radio, meshpay_base::LinkKind::Internet] {
+        let mut network = Network::new("KP");
+        let link = network.connect_by(kind, 0, 1);
+        network.links[link].latency = Duration::from_millis(2600);
+        network.run_for_ms(60_000);
+        for _ in 0..5 {
+            assert!(network.is_delivered(1, 0, 20_000), "{kind:?}");
+        }
+    }
+}

@@ -178,15 +178,14 @@ fn count_relayed_messages(latency_ms: u64) -> usize {
         network.run_for_ms(500);
     }
     network.run_for_ms(3000);
-    network.iter_deliveries(2).count()
+    std::collections::BTreeSet::from_iter(network.iter_deliveries(2).map(|it| it.1[0])).len()
 }
 
-/// A known issue: the pacer takes the added latency for a queue until its minimum has risen.
 #[test]
-#[should_panic(expected = "relayed messages are late")]
 fn longer_latency_does_not_slow_relayed_traffic() {
-    assert_eq!(count_relayed_messages(0), 60);
-    assert_eq!(count_relayed_messages(700), 60, "relayed messages are late");
+    for latency_ms in [0, 100, 300, 700] {
+        assert_eq!(count_relayed_messages(latency_ms), 60, "{latency_ms} ms");
+    }
 }
 
 /// Only the upstream end of the link notices the stall, and the kiosk's search ends after three links.
