@@ -9,12 +9,14 @@ use std::time::Duration;
 
 use meshpay_base::{Instant, LinkId, Rate, TokenBucket};
 
+use crate::borders::{Borders, MAX_BORDER_HOP_COUNT};
 use crate::handshake::Authentication;
 use crate::id::{KioskId, ShortId};
 use crate::link::{LinkTable, Neighbor};
-use crate::wire::control::{Advertisement, MAX_OFFER_COUNT, Offer};
+use crate::timer::find_earliest;
+use crate::wire::control::{Advertisement, MAX_BORDER_COUNT, MAX_OFFER_COUNT, Offer};
 
-const MAX_HOME_HOP_COUNT: u8 = 16;
+pub(crate) const MAX_HOME_HOP_COUNT: u8 = 16;
 const MAX_FOREIGN_HOP_COUNT: u8 = 8;
 const MAX_HOLD_DOWN_COUNT: usize = 16;
 /// The hold-down time, in round trips of a radio link.
@@ -52,6 +54,7 @@ pub(crate) struct Gradient {
     hold_downs: Vec<(Offer, Instant)>,
     /// When an offer that is refused now becomes acceptable.
     deadline: Option<Instant>,
+    pub borders: Borders,
 }
 
 impl Gradient {
@@ -64,14 +67,15 @@ impl Gradient {
     }
 
     pub fn get_next_deadline(&self) -> Option<Instant> {
-        self.deadline
+        find_earliest([self.deadline, self.borders.get_next_deadline()])
     }
 
     /// The first link toward `kiosk`, if it is a neighbor or a selected route leads to it.
     pub fn find_link(&self, links: &LinkTable, kiosk: ShortId) -> Option<LinkId> {
         let mut neighbors = links.iter_radio_neighbors();
         let direct = neighbors.find(|neighbor| neighbor.kiosk.map(ShortId::from) == Some(kiosk));
-        let route = || self.iter_routes().find(|route| ShortId::from(route.offer.kiosk) == kiosk);
+        let mut routes = self.iter_routes().chain(self.borders.iter_routes());
+        let mut route = || routes.find(|route| ShortId::from(route.offer.kiosk) == kiosk);
         direct.map(|neighbor| neighbor.link).or_else(|| Some(route()?.link))
     }
 
@@ -94,10 +98,7 @@ impl Gradient {
             let best = iter_candidates(now, links, &is_avoided)
                 .filter(|route| route.offer.hop_count <= max_hop_count && self.is_feasible(route))
                 .filter(|route| {
-                    selected.iter().flatten().all(|other| {
-                        other.offer.component != route.offer.component
-                            && other.offer.kiosk != route.offer.kiosk
-                    })
+                    selected.iter().flatten().all(|it| !it.offer.has_same_target(route.offer))
                 })
                 .min_by_key(|route| self.rank_route(route, index == 0));
             selected[index] = best;
@@ -119,6 +120,7 @@ impl Gradient {
             iter_candidates(now, links, &is_avoided).any(|route| !self.is_feasible(&route));
         self.deadline =
             self.hold_downs.iter().map(|(_, until)| *until).min().filter(|_| has_refused);
+        self.borders.select_routes(now, links, &self.routes, &is_avoided);
     }
 
     /// The home route first.
@@ -161,6 +163,27 @@ pub(crate) fn replace_advertisement(now: Instant, neighbor: &mut Neighbor, new: 
             neighbor.offer_bucket.consume(now, NEW_OFFER_RATE, 16 >> offer.hop_count.min(5));
         }
     }
+    limit_offer_debt(now, neighbor);
+}
+
+/// Replaces the borders that the phone on `link` has reported, and charges a token for each new one.
+pub(crate) fn replace_borders(
+    now: Instant,
+    links: &mut LinkTable,
+    link: LinkId,
+    mut new: Vec<Offer>,
+) {
+    new.retain(|offer| (1..MAX_BORDER_HOP_COUNT).contains(&offer.hop_count));
+    new.truncate(MAX_BORDER_COUNT);
+    new.shrink_to_fit();
+    let Some((neighbor, borders)) = links.get_borders_mut(link) else { return };
+    let new_count = new.iter().filter(|it| borders.iter().all(|old| old.kiosk != it.kiosk)).count();
+    neighbor.offer_bucket.consume(now, NEW_OFFER_RATE, new_count);
+    limit_offer_debt(now, neighbor);
+    *borders = new;
+}
+
+fn limit_offer_debt(now: Instant, neighbor: &mut Neighbor) {
     if get_damping_end(neighbor) > now + NEW_OFFER_RATE.token_interval * MAX_OFFER_DEBT {
         let token_count = NEW_OFFER_RATE.burst_token_count + MAX_OFFER_DEBT;
         neighbor.offer_bucket = TokenBucket::default();
@@ -184,16 +207,29 @@ pub(crate) fn iter_candidates(
             Some(kiosk) => offer.kiosk == kiosk,
             None => offer.hop_count > 0 && get_damping_end(neighbor) <= now,
         };
-        neighbor.advertisement.iter_offers().filter(is_possible).map(|offer| Route {
-            offer: Offer { hop_count: offer.hop_count.saturating_add(1), ..offer },
-            link: neighbor.link,
-            distrust: match neighbor.authentication {
-                _ if is_avoided(neighbor.address.into()) || is_avoided(offer.kiosk) => {
-                    Distrust::Avoided
-                }
-                Authentication::Uncertified => Distrust::Uncertified,
-                _ => Distrust::None,
-            },
-        })
+        let offers = neighbor.advertisement.iter_offers().filter(is_possible);
+        offers.map(|offer| build_route(neighbor, offer, is_avoided))
     })
+}
+
+/// Every border that the neighboring phones have reported.
+pub(crate) fn iter_border_candidates(
+    now: Instant,
+    links: &LinkTable,
+    is_avoided: &impl Fn(KioskId) -> bool,
+) -> impl Iterator<Item = Route> {
+    let borders = links.iter_borders();
+    borders
+        .filter(move |(neighbor, _)| neighbor.kiosk.is_none() && get_damping_end(neighbor) <= now)
+        .map(|(neighbor, offer)| build_route(neighbor, offer, is_avoided))
+}
+
+fn build_route(neighbor: &Neighbor, offer: Offer, is_avoided: &impl Fn(KioskId) -> bool) -> Route {
+    let distrust = match neighbor.authentication {
+        _ if is_avoided(neighbor.address.into()) || is_avoided(offer.kiosk) => Distrust::Avoided,
+        Authentication::Uncertified => Distrust::Uncertified,
+        _ => Distrust::None,
+    };
+    let offer = Offer { hop_count: offer.hop_count.saturating_add(1), ..offer };
+    Route { offer, link: neighbor.link, distrust }
 }

@@ -3,6 +3,7 @@
 
 mod api;
 mod backbone;
+mod borders;
 mod config;
 mod congestion;
 mod delivery;

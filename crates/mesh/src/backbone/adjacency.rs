@@ -6,7 +6,7 @@ use std::time::Duration;
 use meshpay_base::{Instant, LinkId, TokenBucket};
 
 use super::map::MIN_BRIDGE_COST;
-use crate::gradient::{Distrust, iter_candidates};
+use crate::gradient::{Distrust, iter_border_candidates, iter_candidates};
 use crate::hold::MAX_HOLD_TIME;
 use crate::id::{KioskId, ShortId};
 use crate::link::LinkTable;
@@ -124,6 +124,7 @@ impl Adjacencies {
             .iter_radio_neighbors()
             .filter_map(|n| Some((n.kiosk?, Distrust::None, LINK_COST, n.link)));
         let bridges = iter_candidates(now, links, &is_avoided)
+            .chain(iter_border_candidates(now, links, &is_avoided))
             .filter(|route| route.offer.hop_count > 1 && is_bridge_useful(route.offer.kiosk))
             .map(|route| {
                 let cost = route.offer.hop_count.saturating_mul(LINK_COST).saturating_add(1);
@@ -146,7 +147,7 @@ impl Adjacencies {
             .retain(|entry| entry.link.is_some() || now < entry.down_since + REMEMBERED_OUTAGE);
         for (kiosk, distrust, cost, link) in live {
             let cost = if distrust == Distrust::Avoided || is_avoided(kiosk) {
-                AVOIDED_COST
+                AVOIDED_COST.max(cost)
             } else {
                 cost
             };

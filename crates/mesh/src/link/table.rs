@@ -12,7 +12,7 @@ use super::{Flow, Link, Received, SessionError};
 use crate::congestion::{CONGESTED_QUEUE_DELAY, QueueDelay};
 use crate::handshake::Authentication;
 use crate::id::{KioskId, ShortId};
-use crate::wire::control::{Advertisement, LinkMessage};
+use crate::wire::control::{Advertisement, LinkMessage, Offer};
 use crate::wire::frame::Stream;
 use crate::wire::packet::{Endpoint, Packet};
 use crate::{Frame, Priority};
@@ -60,6 +60,9 @@ struct Slot {
     is_stalled: bool,
 
     sent_advertisement: Advertisement,
+    /// The offers of the last [`LinkMessage::Borders`] in each direction.
+    sent_borders: Vec<Offer>,
+    received_borders: Vec<Offer>,
     request_bucket: TokenBucket,
     link: Box<Link>,
 }
@@ -146,6 +149,8 @@ impl LinkTable {
             is_stalled: false,
 
             sent_advertisement: Advertisement::default(),
+            sent_borders: Vec::new(),
+            received_borders: Vec::new(),
             request_bucket: TokenBucket::default(),
             link: Box::new(Link::new(mtu_bytes, session, rtt)),
         });
@@ -455,6 +460,36 @@ impl LinkTable {
             }
         }
         has_sent
+    }
+
+    /// Sends `offers` on `uplink`, and withdraws those of any other link, unless the neighbor already
+    /// knows. Returns whether a message was queued.
+    pub fn update_borders(&mut self, uplink: Option<LinkId>, offers: &[Offer]) -> bool {
+        let mut has_sent = false;
+        for slot in self.slots.iter_mut().filter(|slot| !slot.is_stalled) {
+            let offers = if Some(slot.id) == uplink { offers } else { &[] };
+            if offers != slot.sent_borders
+                && slot.link.scheduler.push_link_message(&LinkMessage::Borders(offers.to_vec()))
+            {
+                slot.sent_borders = offers.to_vec();
+                self.dirty_links.push(slot.id);
+                has_sent = true;
+            }
+        }
+        has_sent
+    }
+
+    /// Returns the neighbor on link `id`, and the borders that it has reported.
+    pub fn get_borders_mut(&mut self, id: LinkId) -> Option<(&mut Neighbor, &mut Vec<Offer>)> {
+        let slot = self.find_slot(id)?;
+        Some((slot.neighbor.as_mut()?, &mut slot.received_borders))
+    }
+
+    /// Iterates over the borders that the usable neighbors have reported.
+    pub fn iter_borders(&self) -> impl Iterator<Item = (&Neighbor, Offer)> {
+        self.slots.iter().flat_map(|slot| {
+            slot.received_borders.iter().filter_map(|it| Some((slot.get_usable_neighbor()?, *it)))
+        })
     }
 
     /// Drops the received offers that are of no use to a kiosk of `component`. The neighbors drop

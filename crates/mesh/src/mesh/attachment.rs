@@ -66,8 +66,14 @@ impl Mesh {
             [get_damping_end(neighbor), reputation.avoided_until]
         });
         self.advertise_at = end_times.chain([ready_at]).filter(|at| *at > now).min();
-        let build = |link| self.role.build_advertisement(link);
-        if ready_at <= now && self.links.update_advertisements(build) {
+        if ready_at > now {
+            return;
+        }
+        let has_sent_routes =
+            self.links.update_advertisements(|it| self.role.build_advertisement(it));
+        let borders = self.role.list_border_offers(now);
+        let has_sent_borders = self.links.update_borders(self.role.get_uplink(), &borders);
+        if has_sent_routes || has_sent_borders {
             self.advertisement_bucket.consume(now, ADVERTISEMENT_RATE, 1);
         }
     }

@@ -37,7 +37,7 @@ use self::return_paths::ReturnPaths;
 use self::search::Search;
 use crate::delivery::DeliveryTracker;
 use crate::dtn::{Replicator, Selection};
-use crate::gradient::replace_advertisement;
+use crate::gradient::{replace_advertisement, replace_borders};
 use crate::handshake::FRAME_TAG_BYTES;
 use crate::hold::HoldBuffer;
 use crate::id::{Boot, KioskId};
@@ -359,6 +359,11 @@ impl Mesh {
             self.links.has_changed = true;
             return;
         }
+        if let LinkMessage::Borders(offers) = message {
+            replace_borders(now, &mut self.links, link, offers);
+            self.links.has_changed = true;
+            return;
+        }
         if let LinkMessage::Delivered(token) = message {
             return self.handle_delivery_proof(now, sender, token);
         }
@@ -387,6 +392,7 @@ impl Mesh {
             | LinkMessage::Proof(_)
             | LinkMessage::Delivered(_)
             | LinkMessage::Advertisement(_)
+            | LinkMessage::Borders(_)
             | LinkMessage::Probe => {}
         }
     }

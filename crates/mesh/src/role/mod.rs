@@ -9,7 +9,7 @@ use self::kiosk::Kiosk;
 use self::phone::Phone;
 use crate::MeshConfig;
 use crate::id::Boot;
-use crate::wire::control::Advertisement;
+use crate::wire::control::{Advertisement, Offer};
 
 #[derive(Debug)]
 pub(crate) enum Role {
@@ -50,6 +50,12 @@ impl Role {
             Self::Phone(phone) => phone.gradient.build_advertisement(link),
             Self::Kiosk(kiosk) => kiosk.backbone.build_advertisement(),
         }
+    }
+
+    /// Lists the borders that the neighbor on the uplink is offered.
+    pub fn list_border_offers(&self, now: Instant) -> Vec<Offer> {
+        let Self::Phone(phone) = self else { return Vec::new() };
+        phone.gradient.borders.list_offers(now)
     }
 
     /// A phone knows this only roughly, from its home kiosk.

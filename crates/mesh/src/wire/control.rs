@@ -14,6 +14,8 @@ use crate::signature::PublicIdentity;
 
 /// The most kiosks that one advertisement offers.
 pub const MAX_OFFER_COUNT: usize = 3;
+/// The most offers in a [`LinkMessage::Borders`].
+pub const MAX_BORDER_COUNT: usize = 32;
 /// The most adjacencies of a kiosk. Its record lists all of them.
 pub const MAX_EDGE_COUNT: usize = 1024;
 
@@ -57,6 +59,8 @@ pub enum LinkMessage {
     Proof([u8; 8]),
     /// Returns along the path of the packet whose commitment the token opens.
     Delivered(PurgeToken),
+    /// Travels up the gradient: further components that the sender reaches. Replaces its previous list.
+    Borders(Vec<Offer>),
 }
 
 /// The kiosks that a node can reach without crossing another kiosk.
@@ -93,6 +97,13 @@ pub struct Offer {
     pub hop_count: u8,
     /// About how many kiosks `kiosk` reaches live, itself included.
     pub kiosk_count: u16,
+}
+
+impl Offer {
+    /// Returns whether `other` leads to the same kiosk, or to another one of its component.
+    pub fn has_same_target(self, other: Self) -> bool {
+        self.kiosk == other.kiosk || self.component == other.component
+    }
 }
 
 /// The signed statement of the phone with `key` that it is registered at `kiosk`.

@@ -5,6 +5,8 @@ use std::time::Duration;
 use meshpay_base::{LinkId, LinkKind, NodeKind};
 use meshpay_mesh::interception::{LinkMessage, Received};
 use meshpay_mesh::{Locator, Message, PathEstimate, Priority};
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
 
 use crate::network::{Network, create_message, get_address, get_key};
 
@@ -203,31 +205,64 @@ fn distant_phone_registers_again_after_a_stall_on_its_host_route() {
     }
 }
 
-/// A known issue: an offer of a foreign kiosk crosses at most eight links.
-#[test]
-#[should_panic(expected = "9 phones form no bridge")]
-fn long_chain_of_phones_bridges_two_kiosks() {
-    for phone_count in [8, 9] {
-        let mut network = Network::new(&format!("K{}K", "P".repeat(phone_count)));
-        network.connect_path(&Vec::from_iter(0..phone_count + 2));
-        network.run_for_ms(60_000);
-        let is_delivered = network.is_delivered(0, phone_count + 1, 10_000);
-        assert!(is_delivered, "{phone_count} phones form no bridge");
+/// Asserts that each of `kiosks` reaches every other one live.
+fn assert_kiosks_are_connected(network: &mut Network, kiosks: &[usize]) {
+    for &source in kiosks {
+        for &destination in kiosks.iter().filter(|it| **it != source) {
+            assert!(network.is_delivered(source, destination, 2000), "{source} to {destination}");
+        }
     }
 }
 
-/// A known issue (`journal/bugs/host-route-after-a-stall.md`): a phone advertises at most three groups of kiosks.
+/// Each phone of a chain of 32 is within 16 links of a kiosk.
 #[test]
-#[should_panic(expected = "one phone does not bridge 4 kiosks")]
-fn phone_bridges_four_kiosks() {
-    for kiosk_count in [3, 4] {
+fn long_chain_of_phones_bridges_two_kiosks() {
+    for phone_count in [8, 9, 17, 32] {
+        let mut network = Network::new(&format!("K{}K", "P".repeat(phone_count)));
+        let links = network.connect_path(&Vec::from_iter(0..phone_count + 2));
+        network.run_for_ms(60_000);
+        assert_kiosks_are_connected(&mut network, &[0, phone_count + 1]);
+        network.disconnect(links[phone_count / 2]);
+        network.run_for_ms(60_000);
+        assert_eq!(network.meshes[0].get_reachable_kiosk_count(), 1, "{phone_count} phones");
+    }
+}
+
+#[test]
+fn phone_bridges_many_kiosks() {
+    for kiosk_count in [3, 4, 12] {
         let mut network = Network::new(&format!("{}P", "K".repeat(kiosk_count)));
         (0..kiosk_count).for_each(|kiosk| _ = network.connect(kiosk, kiosk_count));
         network.run_for_ms(120_000);
-        for source in 0..kiosk_count {
-            let mut destinations = (0..kiosk_count).filter(|it| *it != source);
-            let is_connected = destinations.all(|it| network.is_delivered(source, it, 10_000));
-            assert!(is_connected, "one phone does not bridge {kiosk_count} kiosks");
+        assert_kiosks_are_connected(&mut network, &Vec::from_iter(0..kiosk_count));
+    }
+}
+
+/// The three routes of each phone lead to its own kiosks.
+#[test]
+fn phones_with_three_kiosks_each_bridge_all_of_them() {
+    let mut network = Network::new("KKKKKKKKKPPP");
+    (0..9).for_each(|kiosk| _ = network.connect(kiosk, 9 + kiosk / 3));
+    network.connect_path(&[9, 10, 11]);
+    network.run_for_ms(120_000);
+    assert_kiosks_are_connected(&mut network, &Vec::from_iter(0..9));
+}
+
+/// Trees of up to 24 nodes have every mixture of long chains and crowded phones.
+#[test]
+fn kiosks_of_a_random_tree_are_connected() {
+    for seed in 0..40 {
+        let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
+        let kinds =
+            String::from_iter((0..24).map(|_| if rng.random_bool(0.3) { 'K' } else { 'P' }));
+        let mut network = Network::new(&kinds);
+        let max_distance = [2, 4, 24][seed as usize % 3];
+        for node in 1..kinds.len() {
+            network.connect(node, rng.random_range(node.saturating_sub(max_distance)..node));
         }
+        network.run_for_ms(120_000);
+        println!("seed {seed}: {kinds}");
+        let kiosks = Vec::from_iter(kinds.match_indices('K').map(|(index, _)| index));
+        assert_kiosks_are_connected(&mut network, &kiosks);
     }
 }
