@@ -152,6 +152,8 @@ pub struct Arrival {
     pub locator: Option<Locator>,
     /// The class in which the message crossed its last link.
     pub priority: Priority,
+    /// That link, which a sender cannot choose freely as it can its address.
+    pub link: Option<LinkId>,
     pub(crate) progress: Progress,
     pub(crate) spread: Spread,
     /// Present if bundles exist.

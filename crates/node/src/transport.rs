@@ -15,10 +15,10 @@ mod transfers;
 mod tunnel;
 mod urgency;
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use meshpay_base::{Address, Instant, LinkId, LinkKind};
+use meshpay_base::{Address, Instant, LinkId, LinkKind, TokenBucket};
 use meshpay_mesh::{Frame, Mesh, PathEstimate};
 pub(crate) use meshpay_mesh::{Locator, Priority};
 use meshpay_protocol::{ChannelPhase, ChannelView, Engine, Identity, NodeKey, Outgoing};
@@ -32,7 +32,8 @@ pub(crate) struct Transport {
     mesh: Mesh,
     envelopes: Envelopes,
     sender: MessageSender,
-    links: BTreeSet<LinkId>,
+    /// The links that are up, each with the bucket that limits its key queries.
+    links: BTreeMap<LinkId, TokenBucket>,
     payment_message_count: u64,
     payment_message_bytes: u64,
 }
@@ -50,7 +51,7 @@ impl Transport {
             mesh,
             envelopes: Envelopes::new(identity, engine.boot_nonce()),
             sender: MessageSender::new(now, ack_delay),
-            links: BTreeSet::new(),
+            links: BTreeMap::new(),
             payment_message_count: 0,
             payment_message_bytes: 0,
         }
@@ -67,7 +68,7 @@ impl Transport {
     }
 
     pub fn handle_link_up(&mut self, now: Instant, link: LinkId, kind: LinkKind, mtu_bytes: usize) {
-        self.links.insert(link);
+        self.links.insert(link, TokenBucket::default());
         self.mesh.handle_link_up(now, link, kind, mtu_bytes);
     }
 

@@ -174,6 +174,14 @@ impl TestNetwork {
         self.devices[node].is_overloaded = is_overloaded;
     }
 
+    /// Makes `node` send `message`, whose payload the test has built.
+    #[track_caller]
+    pub fn send_mesh_message(&mut self, node: NodeIndex, message: meshpay_mesh::Message) {
+        let running = self.devices[node].node.as_mut().expect("the node is running");
+        running.get_mesh_mut().send(self.time, message);
+        self.handle_outputs(node);
+    }
+
     pub fn is_running(&self, node: NodeIndex) -> bool {
         self.devices[node].node.is_some()
     }

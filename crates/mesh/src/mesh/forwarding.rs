@@ -100,7 +100,7 @@ impl Mesh {
             return self.route_to_alias(now, ingress, alias, packet);
         }
         if self.is_destination(&packet) {
-            return self.deliver(now, packet);
+            return self.deliver(now, ingress, packet);
         }
         if packet.progress.hop_count == u8::MAX {
             self.statistics.hop_limit_drop_count += 1;
@@ -182,7 +182,7 @@ impl Mesh {
         }
     }
 
-    fn deliver(&mut self, now: Instant, packet: Packet) {
+    fn deliver(&mut self, now: Instant, ingress: Option<LinkId>, packet: Packet) {
         let is_replicated = packet.bundle.is_some();
         if is_replicated && !self.replicator.record_delivery(&packet) {
             return;
@@ -198,6 +198,7 @@ impl Mesh {
         let arrival = Arrival {
             locator: packet.source.kiosk.filter(|_| is_named).map(|kiosk| Locator { kiosk }),
             priority: packet.priority,
+            link: ingress,
             progress: packet.progress,
             spread: packet.spread,
             bundle_age_s: packet.bundle.map(|tag| tag.age_s),

@@ -703,19 +703,6 @@ mod tests {
         assert_eq!(ids.filter_map(find_topic).collect::<std::collections::BTreeSet<_>>().len(), 40);
     }
 
-    /// A known issue (`journal/bugs/unlimited-key-queries.md`).
-    #[test]
-    #[should_panic(expected = "key queries exceed the limit")]
-    fn key_queries_count_toward_the_limit_for_strangers() {
-        let Pair { mut sender, mut receiver, .. } = Pair::new();
-        let taken = (0..=u8::MAX).filter_map(|index| {
-            let Packed(query, _) =
-                sender.pack_key_query(receiver.own_key.to_address(), Priority::Discovery);
-            receiver.unpack(Instant(0), Address([index; 6]), None, None, &query.payload).ok()
-        });
-        assert!(taken.count() <= 100, "key queries exceed the limit");
-    }
-
     /// A countersignature has no retransmission timer, so its `retry_count` is always 0.
     #[test]
     fn repeated_update_opens_without_a_session() {

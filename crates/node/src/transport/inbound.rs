@@ -1,6 +1,6 @@
 //! Opens what the mesh delivers, and confirms the delivery.
 
-use meshpay_base::{Address, Instant};
+use meshpay_base::{Address, Instant, LinkId, Rate};
 use meshpay_mesh::{Arrival, Event, PathEstimate, Priority};
 use meshpay_protocol::envelope::ANONYMOUS_KIND;
 use meshpay_protocol::state::BootNonce;
@@ -12,6 +12,10 @@ use super::envelope::{Received, Reply, Revealed};
 use super::retransmit::Path;
 use super::transfers::TransferKind;
 use crate::api::Rejection;
+
+/// The key queries that are answered for each link. They are anonymous, so a limit for the whole node
+/// would let one sender hide its key from all others.
+const KEY_QUERY_RATE: Rate = Rate::per_second(100, 100);
 
 #[expect(clippy::large_enum_variant, reason = "most events are `Received`, and none is stored")]
 pub(crate) enum TransportEvent {
@@ -196,6 +200,7 @@ impl Transport {
             {
                 return Err(Rejection::Replayed);
             }
+            self.admit_key_query(now, delivery.arrival.link, &received)?;
             Ok(self.extract_content(engine, now, source, received, priority))
         });
         TransportEvent::Received { source, content, delivery: Some(delivery) }
@@ -215,7 +220,22 @@ impl Transport {
         };
         let (source, priority) = (source.address, Priority::RemoteLock);
         let received = self.unpack_envelope(engine, now, source, &envelope, priority)?;
+        self.admit_key_query(now, None, &received)?;
         Ok(self.extract_content(engine, now, source, received, priority))
+    }
+
+    /// Charges `received` to `link` if it is a key query. One that has crossed no link is refused.
+    fn admit_key_query(
+        &mut self,
+        now: Instant,
+        link: Option<LinkId>,
+        received: &Received,
+    ) -> Result<(), Rejection> {
+        let is_admitted = !matches!(received, Received::KeyQuery)
+            || link
+                .and_then(|link| self.links.get_mut(&link))
+                .is_some_and(|bucket| bucket.try_consume(now, KEY_QUERY_RATE, 1));
+        if is_admitted { Ok(()) } else { Err(Rejection::RequestRateLimit) }
     }
 
     /// Decrypts `envelope`, and expedites the resume with `source` if the envelope shows a need for it.

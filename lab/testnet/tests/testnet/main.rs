@@ -2,6 +2,7 @@
 
 mod closes;
 mod contacts;
+mod key_queries;
 mod quotes;
 mod reachability;
 mod retransmission;
