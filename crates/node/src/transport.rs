@@ -13,6 +13,7 @@ mod pseudonyms;
 pub(crate) mod retransmit;
 mod transfers;
 mod tunnel;
+mod tunnel_queue;
 mod urgency;
 
 use std::collections::BTreeMap;
@@ -26,12 +27,14 @@ use meshpay_protocol::{ChannelPhase, ChannelView, Engine, Identity, NodeKey, Out
 use self::control::OutgoingControlMessage;
 use self::envelope::{Envelopes, Packed, is_channel_message};
 use self::message_sender::MessageSender;
+use self::tunnel_queue::TunnelQueue;
 use crate::api::Statistics;
 
 pub(crate) struct Transport {
     mesh: Mesh,
     envelopes: Envelopes,
     sender: MessageSender,
+    tunnel_queue: TunnelQueue,
     /// The links that are up, each with the bucket that limits its key queries.
     links: BTreeMap<LinkId, TokenBucket>,
     payment_message_count: u64,
@@ -51,6 +54,7 @@ impl Transport {
             mesh,
             envelopes: Envelopes::new(identity, engine.boot_nonce()),
             sender: MessageSender::new(now, ack_delay),
+            tunnel_queue: TunnelQueue::default(),
             links: BTreeMap::new(),
             payment_message_count: 0,
             payment_message_bytes: 0,
@@ -95,6 +99,7 @@ impl Transport {
 
     pub fn handle_mesh_timeout(&mut self, now: Instant) {
         self.mesh.handle_timeout(now);
+        self.tunnel_queue.remove_expired(now);
     }
 
     pub fn get_retransmit_deadline(&self) -> Option<Instant> {

@@ -1,6 +1,6 @@
 //! The messages of a reservation that only internet links along its path can carry.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use crate::api::http::send_request;
 use crate::recovery::voucher_draws::{
@@ -24,29 +24,4 @@ fn close_request_is_repeated_when_the_internet_link_of_the_first_hop_returns() {
     send_request(payer, "POST", &format!("/v1/reservations/{id}/close"), "{}");
     links[kiosk_index].set_delay(Duration::ZERO);
     wait_until("the reservation has closed", || count_unfinished_reservations(payer) == 0);
-}
-
-/// A known issue (`journal/bugs/tunnel-after-a-stall.md`): the request is repeated only after minutes.
-#[test]
-#[should_panic(expected = "the close request is not repeated")]
-fn close_request_is_repeated_when_the_internet_link_of_a_later_hop_returns() {
-    /// Above the 10 s for which a relay keeps a packet of the tunnel.
-    const OUTAGE_DURATION: Duration = Duration::from_secs(20);
-    let mut network = Network::start(4, &CHANNELS);
-    network.nodes[PAYER].run_json(&["reservation", "automatic", "off"]);
-    let (id, kiosk_index) = open_reservation(&network, 2000);
-    let link = &insert_internet_links(&mut network)[2 + kiosk_index];
-    link.cut();
-    let (payer, kiosk) = (&network.nodes[PAYER], &network.nodes[1 + kiosk_index]);
-    let count_links = || kiosk.run_json(&["status"])["node"]["statistics"]["link_count"].take();
-    wait_until("the link is down", || count_links() == 1);
-    send_request(payer, "POST", &format!("/v1/reservations/{id}/close"), "{}");
-    std::thread::sleep(OUTAGE_DURATION);
-    link.set_delay(Duration::ZERO);
-    wait_until("the link is up", || count_links() == 2);
-    let start = Instant::now();
-    wait_until("the reservation has closed", || {
-        assert!(start.elapsed() < Duration::from_secs(15), "the close request is not repeated");
-        count_unfinished_reservations(payer) == 0
-    });
 }

@@ -108,6 +108,7 @@ impl Transport {
             Event::Undeliverable { destination: peer } => {
                 let path = Path::estimate(&self.mesh, now, peer, None);
                 self.sender.retransmitter.handle_undeliverable(now, peer, path);
+                self.tunnel_queue.handle_undeliverable(now, peer);
                 TransportEvent::PathChanged { peer, is_reachable: false }
             }
         })
@@ -143,6 +144,7 @@ impl Transport {
         if let PathEstimate::Live { hop_count, .. } = self.mesh.estimate_path(now, peer, None) {
             self.sender.retransmitter.handle_reachable(now, peer, hop_count <= 1);
         }
+        self.repeat_tunnel_packets(engine, now, peer);
         // At once, since the mesh's next failure to deliver would put a timer off again.
         for end in self.list_tunnel_ends(engine, now, peer) {
             for topic in self.sender.retransmitter.iter_reservation_topics(end) {

@@ -1,7 +1,7 @@
 //! Passes packets between the two ends of a reservation along its funding locks.
 //!
 //! Only channel peers have internet links, so without the tunnel no reservation could open or close
-//! over the internet. A relay needs no state for it, and learns nothing that its locks do not show.
+//! over the internet. A relay stores nothing on disk for it, and learns nothing that its locks do not show.
 
 use std::collections::BTreeSet;
 
@@ -23,13 +23,20 @@ const MAX_PAYLOAD_BYTES: usize = 8192;
 
 /// A packet that channel peers pass along the funding locks of a reservation.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct TunnelPacket {
+pub(super) struct TunnelPacket {
     id: ReservationId,
     is_for_beneficiary: bool,
     /// How many more relays may pass it on. Locks that share an id could form a cycle.
     hop_limit: u8,
     /// An encrypted protocol message. Without one, the beneficiary returns the packet.
     payload: Vec<u8>,
+}
+
+impl TunnelPacket {
+    /// Returns whether `other` belongs to the same reservation and direction.
+    pub fn has_same_tunnel(&self, other: &Self) -> bool {
+        (self.id, self.is_for_beneficiary) == (other.id, other.is_for_beneficiary)
+    }
 }
 
 impl ControlBody for TunnelPacket {
@@ -63,7 +70,12 @@ impl Transport {
         match hops[next_index].ok_or(Rejection::NoTunnel)? {
             FundingHop::Peer(peer) => {
                 let hop_limit = packet.hop_limit.checked_sub(1).ok_or(Rejection::NoTunnel)?;
-                self.send_tunnel_packet(engine, now, peer, &TunnelPacket { hop_limit, ..packet });
+                let packet = TunnelPacket { hop_limit, ..packet };
+                self.send_tunnel_packet(engine, now, peer, &packet);
+                // A late echo would report a path as live that is not.
+                if !packet.payload.is_empty() {
+                    self.tunnel_queue.record_packet(now, peer, packet);
+                }
             }
             FundingHop::End if !packet.payload.is_empty() => {
                 return self.open_tunneled_payload(engine, now, source, &packet.payload);
@@ -117,6 +129,13 @@ impl Transport {
                 && engine.find_funding_hops(view.id).contains(&Some(FundingHop::Peer(peer)))
         });
         tunneled.map(|view| view.peer.to_address()).collect()
+    }
+
+    /// Sends the relayed packets again that found no route to `peer`.
+    pub(super) fn repeat_tunnel_packets(&mut self, engine: &Engine, now: Instant, peer: Address) {
+        for packet in self.tunnel_queue.take_lost_packets(now, peer) {
+            self.send_tunnel_packet(engine, now, peer, &packet);
+        }
     }
 
     /// Sends `payload` from this end of the reservation `id` to the other.

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
+use meshpay_base::LinkKind;
 use meshpay_node::api::Request;
 use meshpay_protocol::ReservationPhase;
-
-use meshpay_testnet::{Setup, TestNetwork};
+use meshpay_testnet::{LinkOptions, Setup, TestNetwork};
 
 const FUNDER: usize = 0;
 const KIOSK: usize = 1;
@@ -33,6 +33,30 @@ fn close_request_that_is_lost_after_a_stalled_link_is_repeated_within_30_seconds
         network.set_overloaded(KIOSK, false);
         network.advance_time(Duration::from_secs(30));
         assert_eq!(list_phases(&mut network), [], "cut_node is {cut_node}");
+    }
+}
+
+#[test]
+fn close_request_is_repeated_when_the_internet_link_of_a_later_hop_returns() {
+    let internet = LinkOptions { kind: LinkKind::Internet, ..LinkOptions::default() };
+    for (ends, is_noticed) in [([1, 2], true), ([1, 2], false), ([2, 3], true), ([2, 3], false)] {
+        let mut network = Setup { links: Vec::new(), ..Setup::create_line(4) }.boot();
+        (0..3).for_each(|node| network.set_link([node, node + 1], internet));
+        network.advance_time(Duration::from_secs(60));
+        let id = network.open_reservation(FUNDER, 3, 100);
+        network.advance_time(Duration::from_secs(60));
+
+        match is_noticed {
+            true => network.disconnect_nodes(ends),
+            false => network.set_link_cut(ends, true),
+        }
+        network.send_request(FUNDER, Request::CloseReservation { id }).unwrap();
+        network.advance_time(Duration::from_secs(60));
+        assert_eq!(list_phases(&mut network), [ReservationPhase::Closing]);
+
+        network.set_link(ends, internet);
+        network.advance_time(Duration::from_secs(15));
+        assert_eq!(list_phases(&mut network), [], "link {ends:?}, noticed: {is_noticed}");
     }
 }
 
