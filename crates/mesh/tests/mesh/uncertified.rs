@@ -2,7 +2,7 @@
 
 use meshpay_base::NodeKind;
 
-use crate::network::{Network, create_message, get_key};
+use crate::network::{LEDGER, Network, create_message, get_credential, get_key};
 
 const BUSY_PHONE: usize = 2;
 const QUIET_PHONE: usize = 3;
@@ -63,10 +63,12 @@ fn channel_peers_that_flood_share_one_quota() {
     assert!(refused_count > 1600, "{refused_count}");
 }
 
-/// A known issue: without a channel, a neighbor cannot tell a busy vendor from a flood.
+/// Without a channel, a neighbor cannot tell a busy vendor from a flood. A credential lifts the limit.
 #[test]
-#[should_panic(expected = "messages of the busy phone were lost")]
-fn busy_stranger_loses_no_message() {
-    let [busy_count, _] = count_lost_messages(&mut create_network(2, false, true));
-    assert_eq!(busy_count, 0, "messages of the busy phone were lost");
+fn busy_stranger_loses_no_message_once_it_has_a_credential() {
+    let mut network = create_network(2, false, true);
+    let certification = (Some(get_key(LEDGER)), Some(get_credential(BUSY_PHONE, NodeKind::Phone)));
+    network.meshes[BUSY_PHONE].set_certification(network.now, certification);
+    network.drain_outputs(BUSY_PHONE);
+    assert_eq!(count_lost_messages(&mut network), [0, 0]);
 }
