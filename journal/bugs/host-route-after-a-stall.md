@@ -17,3 +17,7 @@ The limit itself is real: with four to eight kiosks around one phone, the three 
 Higher limits would add advertisements in every town, and were not tried.
 
 The on-time shares of three towns are in [the cost of the fixes](../measurements/cost-of-the-fixes.md).
+
+## Later
+
+Both open cases were removed by [borders](../decisions/borders.md).

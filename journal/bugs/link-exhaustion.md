@@ -18,3 +18,8 @@ is only for hosts that send at most 10 datagrams a second. A listed address has 
 **Tests.** `socket_with_all_links_of_a_phone_does_not_exclude_its_channel_peer`, `source_with_all_links_loses_one_to_a_newcomer`, `beacons_of_one_host_starve_no_other_source`.
 
 **Expected to fail:** `host_with_many_addresses_leaves_a_link_to_an_unlisted_neighbor`.
+
+## Later
+
+Beacons and hellos now carry the credential, and certified neighbors are entitled to half of the links. Absolute priority was rejected: in a crowd, it would cut off every honest phone without a credential.
+The test is now `host_with_many_addresses_leaves_half_of_the_links_to_certified_neighbors`. A neighbor that is neither listed nor certified cannot be told from such a host.

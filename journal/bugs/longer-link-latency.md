@@ -19,3 +19,9 @@ A one-byte query took 4.2 s over the link, and the lock was signed after 12.3 s.
 **Expected to fail:** `longer_latency_does_not_slow_relayed_traffic`.
 
 The on-time shares of three towns are in [the cost of the fixes](../measurements/cost-of-the-fixes.md).
+
+## Later
+
+Four round trips over 4 s that differ by at most a quarter of their excess now set the minimum. A queue is not that steady, since its links pause; and one short round trip undoes a wrong guess.
+Draining the link first was rejected, because the queue may be that of other links. The test passes for 100, 300 and 700 ms, and [six towns](../measurements/mesh-fixes.md) gave identical results.
+A longer path with more jitter than that still follows the slow drift.

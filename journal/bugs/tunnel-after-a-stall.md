@@ -21,3 +21,8 @@ A fix needs a queue at the relay or a new message to the ends, and was not tried
 **Test.** `tests/wallet/tunnel.rs`.
 
 The on-time shares of three towns are in [the cost of the fixes](../measurements/cost-of-the-fixes.md).
+
+## Later
+
+A relay now keeps the newest packet of each tunnel. If the mesh reports no route to the next hop within 30 s, the relay sends it again when that hop returns, for up to an hour.
+Repeating every kept packet would have doubled a preparation's traffic after each reconnection. The test passes, on a virtual clock. A relay that reboots still loses these packets.

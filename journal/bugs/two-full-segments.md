@@ -14,3 +14,8 @@
 
 **Still open.** Segments of 130 phones each have spent these links among themselves, and had no link 30 s after they were joined, in 9 of 9 runs: `two_segments_of_130_phones_get_a_link` is expected to fail.
 More reserved links would only move that size. A fix must know which phones the mesh already reaches, and was not tried.
+
+## Later
+
+Knowing who is reachable turned out to be unnecessary. A full phone now asks the phone whose key follows its own, among all whose beacons it hears. Those links form a ring at any size,
+with no new message, and replace the rule of two beacons. The test passes.

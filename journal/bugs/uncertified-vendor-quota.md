@@ -21,3 +21,8 @@ but it counts airtime, of which a UDP link has almost none. So both vendors' pac
 **Expected to fail:** `busy_stranger_loses_no_message`.
 
 The on-time shares of three towns are in [the cost of the fixes](../measurements/cost-of-the-fixes.md).
+
+## Later
+
+The operator could already lift the limit: a `ledger deposit` of any amount certifies a key, and live links take the new credential. The ledger needed no change, and the deployment guide now says so.
+The test is `busy_stranger_loses_no_message_once_it_has_a_credential`. Without a credential the limit stays, since it is what stops a flood.

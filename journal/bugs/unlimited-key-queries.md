@@ -11,3 +11,7 @@ With a bucket of their own, 100 queries a second would. A query costs one short 
 An outer envelope hides whether its sender is a stranger, so a limit on those would also drop the vouchers of known customers.
 
 **Test.** `key_queries_count_toward_the_limit_for_strangers` in `crates/node` is expected to fail.
+
+## Later
+
+Each link now has its own bucket of 100 queries a second, so a flood hides the key only from those who share its last link. The test is `key_queries_are_limited_for_each_link`. Outer envelopes stay unlimited.
