@@ -14,6 +14,7 @@ the copy's six were saved, the original's six failed, and the final accounts wer
 **Expected to fail:** `known_issues::second_process_with_the_same_key_does_not_deny_a_sale` in `lab/conformance`, on a clone of the running engine.
 
 **A replaced device showed its old balance as exact**, a tester found later. An echo reply now carries the number of the sender's session on their channel. It rises only when the sender
-serves another boot, so a higher number than this boot knows proves a second process, in any order of messages. The balance then warns, and states no total.
+serves another boot, so a later session with another boot proves a second process, in any order of messages. The balance then warns, and states no total.
+A first version compared the number with the newest token, and missed the case in which both devices are in range: a challenge had already offered a higher one.
 Rejected: sending a channel update with each balance query. It would take the channel back from the replacement every 15 s, and so make both processes sign.
 **Test.** `warnings::replaced_device_warns_of_its_duplicate_key_and_states_no_total`.

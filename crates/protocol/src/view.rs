@@ -180,5 +180,7 @@ pub struct VoucherQuote {
 pub struct SessionEpoch {
     pub(crate) channel: ChannelId,
     pub(crate) boot_nonce: crate::state::BootNonce,
+    /// The boot of the peer.
+    pub(crate) served_nonce: crate::state::BootNonce,
     pub(crate) epoch: u64,
 }

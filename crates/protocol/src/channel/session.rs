@@ -21,6 +21,8 @@ struct Current {
     peer_nonce: BootNonce,
     own_token: IssuedToken,
     peer_token: IssuedToken,
+    /// The epoch of the first `peer_token`. A later one may be an offer that this end never took up.
+    first_peer_epoch: u64,
 }
 
 /// What an echo in a handshake proves.
@@ -60,16 +62,15 @@ impl Session {
         self.current.as_ref().map(|current| (current.peer_nonce, current.own_token.token))
     }
 
-    /// The number of this end's current session, which rises with each boot of the peer that it serves.
-    pub fn get_epoch(&self) -> Option<u64> {
-        self.current.as_ref().map(|current| current.own_token.epoch)
+    /// The boot of the peer that this end serves, and that session's number, which rises with each boot.
+    pub fn get_served_boot(&self) -> Option<(BootNonce, u64)> {
+        self.current.as_ref().map(|current| (current.peer_nonce, current.own_token.epoch))
     }
 
-    /// Whether the peer's boot `peer_nonce`, which reports `peer_epoch`, has served another boot of this
-    /// node since it served this one.
-    pub fn is_displaced(&self, peer_nonce: BootNonce, peer_epoch: u64) -> bool {
+    /// Whether session `peer_epoch` of the peer's boot `peer_nonce` began after it first served this boot.
+    pub fn precedes_epoch(&self, peer_nonce: BootNonce, peer_epoch: u64) -> bool {
         (self.current.as_ref())
-            .is_some_and(|it| it.peer_nonce == peer_nonce && it.peer_token.epoch < peer_epoch)
+            .is_some_and(|it| it.peer_nonce == peer_nonce && it.first_peer_epoch < peer_epoch)
     }
 
     pub fn is_current(&self, peer_nonce: BootNonce, echo: Token) -> bool {
@@ -94,10 +95,31 @@ impl Session {
                 Echo::Current
             }
             _ => {
-                self.current = Some(Current { peer_nonce, own_token, peer_token });
+                self.current = Some(Current {
+                    peer_nonce,
+                    own_token,
+                    peer_token,
+                    first_peer_epoch: peer_token.epoch,
+                });
                 self.next_epoch += 1;
                 Echo::Replaced
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn offered_token_does_not_hide_the_session_of_another_boot() {
+        let (mut session, peer_nonce) =
+            (Session::new(Digest([1; 32])), BootNonce(Default::default()));
+        for epoch in [0, 2] {
+            let echo = session.get_token(peer_nonce).token;
+            session.handle_echo(peer_nonce, Some(IssuedToken { epoch, token: echo }), Some(echo));
+        }
+        assert_eq!([0, 1].map(|epoch| session.precedes_epoch(peer_nonce, epoch)), [false, true]);
     }
 }

@@ -64,8 +64,9 @@ impl Engine {
     /// Which boot of the channel peer `peer` this node serves, for that peer's [`Self::is_key_in_use`].
     pub fn get_session_epoch(&self, peer: Address) -> Option<SessionEpoch> {
         let channel = self.channels.get_newest(peer)?;
-        let (boot_nonce, epoch) = (self.services.boot_nonce, channel.session.get_epoch()?);
-        Some(SessionEpoch { channel: channel.id, boot_nonce, epoch })
+        let (served_nonce, epoch) = channel.session.get_served_boot()?;
+        let boot_nonce = self.services.boot_nonce;
+        Some(SessionEpoch { channel: channel.id, boot_nonce, served_nonce, epoch })
     }
 
     /// Whether `reported` shows that `peer` has served another process with this node's key since it
@@ -73,7 +74,8 @@ impl Engine {
     pub fn is_key_in_use(&self, peer: Address, reported: SessionEpoch) -> bool {
         self.channels.get_newest(peer).is_some_and(|channel| {
             channel.id == reported.channel
-                && channel.session.is_displaced(reported.boot_nonce, reported.epoch)
+                && reported.served_nonce != self.services.boot_nonce
+                && channel.session.precedes_epoch(reported.boot_nonce, reported.epoch)
         })
     }
 
