@@ -1,5 +1,6 @@
 //! Nodes that restart, also with an old or empty disk.
 
+pub mod dates;
 pub mod disk_images;
 pub mod filings;
 pub mod frozen_channels;

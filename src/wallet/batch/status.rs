@@ -245,7 +245,7 @@ pub fn check_due_rows(statuses: &[Status], histories: &[HistoryState]) -> anyhow
         !has_due_row(HistoryState::Unverified),
         "this run paid nothing: this wallet cannot confirm whom the batch has paid, as a channel peer has \
          not answered since the node started, it has restarted with a reservation at a recipient, or it \
-         has not visited the ledger since its home was copied. Run it again when they are in reach; if the \
+         has not synced with the ledger since its home was copied. Run it again when they are in reach; if the \
          batch is new or the wallet's data is not from a backup, add --force"
     );
     Ok(())

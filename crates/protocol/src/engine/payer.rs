@@ -384,8 +384,13 @@ impl Payer {
             scope.services.outbox.delete(Key::ActivePayment(id));
             scope.services.outbox.put(Key::FinalPayment(id), &payment);
             // The history accounts for the balance, and nobody knows what this payment did to it.
-            if payment.status != PaymentStatus::Unknown {
-                scope.append_history(Activity::Sent(Box::new(payment.clone())));
+            let activity = Activity::Sent(Box::new(payment.clone()));
+            match &payment.status {
+                PaymentStatus::Unknown => {}
+                PaymentStatus::Saved { receipt, path: None } => {
+                    scope.append_recovered_history(receipt.terms.deadline, activity)
+                }
+                _ => scope.append_history(activity),
             }
         } else {
             scope.services.outbox.put(Key::ActivePayment(id), &payment);

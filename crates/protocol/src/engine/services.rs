@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use meshpay_base::{Address, Instant, Now};
+use meshpay_base::{Address, Instant, Now, Timestamp};
 
 use super::channel_set::ChannelSet;
 use super::metadata::Metadata;
@@ -82,10 +82,14 @@ impl Services {
     }
 
     pub fn append_history(&mut self, now: Now, activity: Activity) {
+        self.append_dated_history(now, now.wall, activity);
+    }
+
+    fn append_dated_history(&mut self, now: Now, time: Timestamp, activity: Activity) {
         let sequence = self.next_history_sequence;
         self.next_history_sequence += 1;
         self.start_history_period(now, sequence);
-        let entry = HistoryEntry { sequence, time: now.wall, activity };
+        let entry = HistoryEntry { sequence, time, activity };
         self.outbox.put(Key::for_history(sequence), &entry);
     }
 
@@ -148,6 +152,12 @@ impl<'a> Scope<'a> {
 
     pub fn append_history(&mut self, activity: Activity) {
         self.services.append_history(self.now, activity);
+    }
+
+    /// Appends a payment that an earlier boot made, and of which the store has lost the record. Its
+    /// signed `deadline` is the only date that is left.
+    pub fn append_recovered_history(&mut self, deadline: Timestamp, activity: Activity) {
+        self.services.append_dated_history(self.now, self.now.wall.min(deadline), activity);
     }
 
     /// Queues `lock` for the next list on the channel with `peer`.

@@ -120,17 +120,32 @@ impl Payee {
         scope: &mut Scope<'_>,
         receipt: Receipt,
     ) -> Result<(), StoreError> {
-        let key = (receipt.terms.payer, receipt.terms.payment_id);
-        if matches!(load_record(scope, key)?, Some(IncomingRecord::Paid(_))) {
-            return Ok(());
+        // A settlement is stored before it is signed, so a payment without a record predates a loss.
+        match load_record(scope, (receipt.terms.payer, receipt.terms.payment_id))? {
+            Some(IncomingRecord::Paid(_)) => Ok(()),
+            record => self.record_sale(scope, receipt, record.is_none()),
         }
+    }
+
+    /// Stores the payment of `receipt`, which is not paid yet. If it `is_recovered`, an earlier boot took it.
+    pub fn record_sale(
+        &mut self,
+        scope: &mut Scope<'_>,
+        receipt: Receipt,
+        is_recovered: bool,
+    ) -> Result<(), StoreError> {
+        let key = (receipt.terms.payer, receipt.terms.payment_id);
         let is_refund = receipt.terms.is_refund_to(&scope.services.identity);
         let (memo, receipt) = (self.invoices.mark_paid(scope, &receipt.terms)?, Box::new(receipt));
         let memo = if is_refund { Activity::REFUND_MEMO.to_owned() } else { memo };
         store_record(scope, key, &IncomingRecord::Paid(receipt.clone()));
         self.finish_receipt_query(scope.services, key);
         self.cancel_replacements(scope, &receipt.terms)?;
-        scope.append_history(Activity::Received { receipt: receipt.clone(), memo });
+        let activity = Activity::Received { receipt: receipt.clone(), memo };
+        match is_recovered {
+            true => scope.append_recovered_history(receipt.terms.deadline, activity),
+            false => scope.append_history(activity),
+        }
         scope.services.outbox.push(Effect::Received(receipt));
         self.release_accepted(scope, key, None);
         Ok(())

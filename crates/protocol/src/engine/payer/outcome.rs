@@ -82,7 +82,8 @@ impl Payer {
             Some(_) => {}
             None => {
                 let (order, deadline) = (Order::from_terms(terms), terms.deadline);
-                let (created_at, status) = (scope.now.wall, PaymentStatus::Recovering);
+                let (created_at, status) =
+                    (scope.now.wall.min(deadline), PaymentStatus::Recovering);
                 self.insert_payment(
                     scope,
                     Payment { order, created_at, deadline, status },

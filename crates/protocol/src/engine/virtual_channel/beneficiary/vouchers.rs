@@ -182,7 +182,7 @@ impl Beneficiary {
                 scope.services.trace_secret((terms.payer, terms.payment_id), terms.hash);
                 let receipt = Receipt::sign(&scope.services.identity, terms);
                 let signature = receipt.signature;
-                payee.confirm_payment(scope, receipt)?;
+                payee.record_sale(scope, receipt, false)?;
                 self.record_claim(
                     scope,
                     payee,
