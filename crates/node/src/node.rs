@@ -6,6 +6,7 @@ mod messages;
 
 mod requests;
 mod routes;
+mod timers;
 
 use std::time::Duration;
 
@@ -31,7 +32,7 @@ use crate::pathfinding::{Pathfinder, RouterAction};
 use crate::payments::Payments;
 use crate::peers::key_directory::KeyDirectory;
 use crate::peers::own_address::AddressBuilder;
-use crate::peers::reachability::{EchoTarget, Reachability};
+use crate::peers::reachability::Reachability;
 use crate::peers::{PeerView, Peers};
 use crate::reservations::Reservations;
 use crate::reservations::policy::PolicyDriver;
@@ -59,9 +60,8 @@ pub struct Node {
     outputs: OutputQueue,
     /// Whether an input arrived since the components last exchanged their outputs.
     needs_exchange: bool,
-    /// The next deadline of everything but the mesh. Most inputs are frames to relay, which leave
-    /// it as it is.
-    payment_deadline: Option<Instant>,
+    /// The earliest deadline of a `NodeTimer`. Most inputs are frames to relay, which leave it as it is.
+    timer_deadline: Option<Instant>,
     rejection_counts: RejectionCounts,
     commit_count: u64,
 }
@@ -155,7 +155,7 @@ impl Node {
             reservations: Reservations::default(),
             outputs: OutputQueue::default(),
             needs_exchange: true,
-            payment_deadline: Some(now.monotonic),
+            timer_deadline: Some(now.monotonic),
             rejection_counts: RejectionCounts::default(),
             commit_count: 0,
             config,
@@ -189,7 +189,10 @@ impl Node {
                 self.needs_exchange = true;
                 self.handle_request(now, store, id, request)?;
             }
-            Input::RequestsAbandoned(ids) => self.abandon_requests(instant, &ids),
+            Input::RequestsAbandoned(ids) => {
+                self.needs_exchange = true;
+                self.abandon_requests(instant, &ids);
+            }
             Input::Fees(fees) if fees == self.config.fees => {}
             Input::Fees(fees) => {
                 (self.config.fees, self.needs_exchange) = (fees, true);
@@ -243,7 +246,7 @@ impl Node {
                 break;
             }
             self.exchange_outputs(now, store);
-            self.payment_deadline = self.compute_payment_deadline();
+            self.timer_deadline = self.compute_next_deadline();
         }
         Ok(self.outputs.pop().or_else(|| {
             let meshpay_mesh::Frame { link, bytes, payment_byte_count } =
@@ -254,7 +257,7 @@ impl Node {
 
     /// When to give [`Input::Timeout`].
     pub fn get_next_deadline(&self) -> Option<Instant> {
-        self.payment_deadline.into_iter().chain(self.transport.get_mesh_deadline()).min()
+        self.timer_deadline.into_iter().chain(self.transport.get_mesh_deadline()).min()
     }
 
     /// The key for which the driver encrypts an [`Output::Ledger`], once the node has pinned one.
@@ -299,20 +302,6 @@ impl Node {
             statistics.open_lock_count += channel.locks.len();
         }
         statistics
-    }
-
-    fn compute_payment_deadline(&self) -> Option<Instant> {
-        let deadlines = [
-            self.engine.get_next_deadline(),
-            self.pathfinder.router.get_next_deadline(),
-            self.peers.get_next_deadline(),
-            self.payments.get_next_deadline(),
-            self.transport.get_retransmit_deadline(),
-            self.ledger_sync.get_next_deadline(),
-            self.reservations.get_next_deadline(),
-            self.policy_driver.get_next_deadline(),
-        ];
-        deadlines.into_iter().flatten().min()
     }
 
     fn call_engine<T>(
@@ -360,54 +349,5 @@ impl Node {
     /// Emits `output` once everything that it can reveal is durable.
     fn emit_when_durable(&mut self, output: Output) {
         self.outputs.push_when_durable(&mut self.engine, output);
-    }
-
-    fn handle_timeout(&mut self, now: Now, store: &dyn Store) -> Result<(), StoreError> {
-        let instant = now.monotonic;
-        let is_due =
-            |deadline: Option<Instant>| deadline.is_some_and(|deadline| deadline <= instant);
-        if is_due(self.transport.get_mesh_deadline()) {
-            self.transport.handle_mesh_timeout(instant);
-        }
-        if !is_due(self.payment_deadline) {
-            return Ok(());
-        }
-        self.needs_exchange = true;
-        if is_due(self.pathfinder.router.get_next_deadline()) {
-            let peers = PeerView::new(instant, &self.transport, &self.peers.reachability);
-            self.pathfinder.router.handle_timeout(instant, &peers);
-            self.run_pathfinder(now, store);
-        }
-
-        let context = NodeContext::new(now, store, &self.transport, &self.peers.reachability);
-        let (peers, router) = (context.peers, &self.pathfinder.router);
-        let own_address = AddressBuilder { key: self.key, kind: self.config.kind, peers, router };
-        let listings = self.policy_driver.handle_timeout(
-            &mut self.engine,
-            &mut self.reservations,
-            context,
-            &own_address,
-        );
-        self.run_reservation_actions(instant);
-        self.send_control_messages(instant, listings);
-        self.call_engine(now, store, |engine, context| engine.handle_timeout(context));
-        for receiver in self.transport.handle_retransmit_timeout(&mut self.engine, instant) {
-            // One request, since the transport has its own backoff.
-            self.peers.start_echo_round(
-                &self.transport,
-                instant,
-                EchoTarget::Node(receiver),
-                None,
-                instant,
-            );
-        }
-        while let Some((id, payment_id)) = self.payments.waiters.poll_expired(instant) {
-            let payment = self.engine.get_payment(store, payment_id)?.map(Box::new);
-            let result = payment
-                .map(Response::Payment)
-                .ok_or_else(|| self.report_missing_payment(payment_id));
-            self.emit_when_durable(Output::Reply { id, result });
-        }
-        Ok(())
     }
 }

@@ -28,12 +28,12 @@ pub(crate) struct Payments {
 }
 
 impl Payments {
-    pub fn get_next_deadline(&self) -> Option<Instant> {
+    /// Returns when a payment, a quote or a probe of the funds must next advance.
+    pub fn get_stage_deadline(&self) -> Option<Instant> {
         let deadlines = [
             self.dispatcher.get_next_deadline(),
             self.quotes.get_next_deadline(),
             self.funds_probes.get_next_deadline(),
-            self.waiters.get_next_deadline(),
         ];
         deadlines.into_iter().flatten().min()
     }

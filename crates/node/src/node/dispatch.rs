@@ -60,6 +60,9 @@ impl Node {
                             payments.dispatcher.start_quote(wallet, id, request, options)
                         })
                     }
+                    QuoteAction::StopTesting(target) => {
+                        self.peers.reachability.shorten_round(target)
+                    }
                     QuoteAction::Reply(id, result) => {
                         self.outputs.push(Output::Reply { id, result: Ok(Response::Quote(result)) })
                     }

@@ -1,7 +1,7 @@
 //! Joins a quote's price with the verdict of its payee. The relays answer only for a route, so the
 //! payee is asked itself, and the quote waits for it as long as a payment would.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use meshpay_base::{Instant, Timestamp};
@@ -38,7 +38,7 @@ pub(crate) struct QuoteOrder {
 
 impl QuoteOrder {
     /// Returns the payee's reply, if it is recent enough for this quote.
-    pub fn find_reply<'a>(&self, wallet: &WalletView<'a>) -> Option<&'a EchoReply> {
+    fn find_reply<'a>(&self, wallet: &WalletView<'a>) -> Option<&'a EchoReply> {
         let state = wallet.peers.get_echo_state(self.target, self.started_at - MAX_ECHO_AGE);
         wallet.peers.get_echo_reply(self.target).filter(|_| state == EchoState::Answered)
     }
@@ -49,6 +49,8 @@ pub(crate) enum QuoteAction {
     /// Give the quote to the dispatcher, and its result to [`Quotes::handle_price`].
     Dispatch(RequestId, RouteRequest, QuoteOptions),
     Reply(RequestId, Result<Quote, FailureReason>),
+    /// No quote waits for this target any longer.
+    StopTesting(EchoTarget),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -63,34 +65,45 @@ enum QuoteStage {
 struct RunningQuote {
     order: QuoteOrder,
     stage: QuoteStage,
-    /// The reply that the pricing has used, or that has come since.
     reply: Option<EchoReply>,
+    /// Whether the latest pricing has used `reply`.
+    is_priced_with_reply: bool,
     wake_at: Option<Instant>,
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct Quotes(BTreeMap<RequestId, RunningQuote>);
+pub(crate) struct Quotes {
+    running: BTreeMap<RequestId, RunningQuote>,
+    /// Those of the quotes that have ended without a reply.
+    ended_targets: BTreeSet<EchoTarget>,
+}
 
 impl Quotes {
     pub fn get_next_deadline(&self) -> Option<Instant> {
-        self.0.values().filter_map(|quote| quote.wake_at).min()
+        self.running.values().filter_map(|quote| quote.wake_at).min()
     }
 
     /// Starts the quote `id`. The caller tests its target.
     pub fn start_quote(&mut self, id: RequestId, order: QuoteOrder) {
-        self.0.insert(
+        self.running.insert(
             id,
-            RunningQuote { order, stage: QuoteStage::AwaitingPayee, reply: None, wake_at: None },
+            RunningQuote {
+                order,
+                stage: QuoteStage::AwaitingPayee,
+                reply: None,
+                is_priced_with_reply: false,
+                wake_at: None,
+            },
         );
     }
 
     pub fn remove_quote(&mut self, id: RequestId) {
-        self.0.remove(&id);
+        self.ended_targets.extend(self.running.remove(&id).map(|quote| quote.order.target));
     }
 
     /// Takes the dispatcher's `result` for the quote `id`.
     pub fn handle_price(&mut self, id: RequestId, result: Result<Quote, FailureReason>) {
-        if let Some(quote) = self.0.get_mut(&id) {
+        if let Some(quote) = self.running.get_mut(&id) {
             quote.stage = QuoteStage::AwaitingVerdict(result.and_then(|price| {
                 let (fee, max_fee) = (price.fee, get_fee_limit(price.amount, quote.order.max_fee));
                 if fee <= max_fee {
@@ -104,12 +117,23 @@ impl Quotes {
 
     pub fn advance_quotes(&mut self, wallet: &WalletView) -> Vec<QuoteAction> {
         let mut actions = Vec::new();
-        self.0.retain(|&id, quote| {
+        self.running.retain(|&id, quote| {
             let action = quote.advance(wallet, id);
             let is_running = !matches!(action, Some(QuoteAction::Reply(..)));
+            if !is_running && quote.reply.is_none() {
+                self.ended_targets.insert(quote.order.target);
+            }
             actions.extend(action);
             is_running
         });
+        if !self.ended_targets.is_empty() {
+            for quote in self.running.values() {
+                self.ended_targets.remove(&quote.order.target);
+            }
+            actions.extend(
+                std::mem::take(&mut self.ended_targets).into_iter().map(QuoteAction::StopTesting),
+            );
+        }
         actions
     }
 }
@@ -119,10 +143,12 @@ impl RunningQuote {
         let (now, payee) = (wallet.now.monotonic, self.order.request.payee.to_address());
         let QuoteOrder { started_at, request: RouteRequest { deadline, .. }, .. } = self.order;
         self.wake_at = None;
+        if self.reply.is_none() {
+            self.reply = self.order.find_reply(wallet).cloned();
+        }
         match self.stage {
             QuoteStage::Pricing => None,
             QuoteStage::AwaitingPayee => {
-                self.reply = self.order.find_reply(wallet).cloned();
                 let wait_end = deadline.min(started_at + REACH_TIMEOUT);
                 if self.reply.is_none() && now < wait_end && wallet.peers.is_in_reach(payee) {
                     self.wake_at = Some(wait_end);
@@ -134,23 +160,19 @@ impl RunningQuote {
                 ))
             }
             QuoteStage::AwaitingVerdict(result) => {
-                if self.reply.is_none()
-                    && let Some(reply) = self.order.find_reply(wallet)
-                {
+                if let Some(reply) = &self.reply {
                     let is_restricted =
                         !reply.excluded_peers.is_empty() || !reply.voucher_waits.is_empty();
-                    self.reply = Some(reply.clone());
-                    // The pricing lacked this reply. In a batch, a second one would count the amount twice.
-                    if is_restricted
-                        && result.is_ok()
-                        && self.find_refusal().is_none()
-                        && self.order.batch_id.is_none()
-                    {
-                        return Some(self.start_pricing(now, id));
-                    }
-                }
-                if self.reply.is_some() {
-                    return Some(QuoteAction::Reply(id, self.find_refusal().map_or(result, Err)));
+                    let result = self.find_refusal().map_or(result, Err);
+                    // In a batch, a second pricing would count the amount twice.
+                    let is_outdated = is_restricted
+                        && !self.is_priced_with_reply
+                        && self.order.batch_id.is_none();
+                    return Some(if result.is_ok() && is_outdated {
+                        self.start_pricing(now, id)
+                    } else {
+                        QuoteAction::Reply(id, result)
+                    });
                 }
                 let min_wait_end = deadline.min(started_at + ECHO_TIMEOUT);
                 if result.is_ok()
@@ -177,6 +199,7 @@ impl RunningQuote {
 
     fn start_pricing(&mut self, now: Instant, id: RequestId) -> QuoteAction {
         self.stage = QuoteStage::Pricing;
+        self.is_priced_with_reply = self.reply.is_some();
         let QuoteOrder { request, is_max, batch_id, started_at, .. } = &self.order;
         let deadline =
             request.deadline.max(now + MIN_SEARCH_TIMEOUT.min(request.deadline - *started_at));

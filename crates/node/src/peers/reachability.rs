@@ -131,6 +131,11 @@ impl Reachability {
         self.rounds.insert(target, round);
     }
 
+    /// Gives the round of `target` the deadline of an ordinary one, if it has a later one.
+    pub fn shorten_round(&mut self, target: EchoTarget) {
+        self.requests.limit_timeout(target, ECHO_TIMEOUT);
+    }
+
     /// Returns a target that is due an echo request, with its locator.
     pub(super) fn poll_request(&mut self, now: Instant) -> Option<(EchoTarget, Option<Locator>)> {
         loop {

@@ -57,6 +57,13 @@ impl<Id: Copy + Ord, Request: Clone> RequestTable<Id, Request> {
         self.timers.set(id, Some(now));
     }
 
+    /// Stops repeating the request `id` once `timeout` has passed since its start.
+    pub fn limit_timeout(&mut self, id: Id, timeout: Duration) {
+        self.entries
+            .entry(id)
+            .and_modify(|entry| entry.deadline = entry.deadline.min(entry.started_at + timeout));
+    }
+
     pub fn get_request(&self, id: Id) -> Option<&Request> {
         self.entries.get(&id).map(|entry| &entry.request)
     }

@@ -298,7 +298,9 @@ impl LedgerClient {
                 own_key.verify(&opening.to_digest(), &certificate.body.signatures[side])
             });
         if !is_genuine {
-            scope.services.reject_message();
+            scope.services.reject_message(
+                "the certificate is not the ledger's, or lacks this node's signature",
+            );
             return Ok(());
         }
         let id = load_channel(scope, ListedChannel { certificate, status: LedgerStatus::Open })?;

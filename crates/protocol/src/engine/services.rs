@@ -93,8 +93,9 @@ impl Services {
         self.outbox.put(Key::for_history(sequence), &entry);
     }
 
-    /// Counts an authenticated message that broke a rule.
-    pub fn reject_message(&mut self) {
+    /// Counts an authenticated message that broke a rule, and logs `reason`.
+    pub fn reject_message(&mut self, reason: &'static str) {
+        tracing::debug!(reason, "a message breaks a rule of the protocol");
         self.rejected_message_count += 1;
     }
 

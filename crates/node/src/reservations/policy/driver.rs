@@ -351,7 +351,7 @@ impl PolicyDriver {
     ) -> Vec<OutgoingControlMessage> {
         let (instant, time) = context.get_times(engine);
         let is_due = |deadline: Option<Instant>| deadline.is_some_and(|due_at| due_at <= instant);
-        reservations.retry_online_searches(engine, context.peers);
+
         if is_due(self.get_restoration_deadline()) {
             self.restore_reservations(engine, reservations, context);
         }

@@ -57,7 +57,7 @@ impl ChannelSet {
         }
         let Ok(merge) = channel.copy.begin_merge(update) else {
             channel.request_transmission(Transmission::Comparison);
-            services.reject_message();
+            services.reject_message("the update's lists do not continue the channel's state");
             return None;
         };
         channel.has_crossed =
@@ -120,7 +120,7 @@ impl ChannelSet {
                     return None;
                 }
                 Err(_) => {
-                    services.reject_message();
+                    services.reject_message("the update has an invalid operation or signature");
                     return None;
                 }
             };

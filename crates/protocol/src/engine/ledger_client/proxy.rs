@@ -103,7 +103,9 @@ impl CloseProxy {
         let id = signed.body.channel;
         let is_peer = scope.channels.get(id).is_some_and(|channel| channel.peer().key == sender);
         if !is_peer || signed.signer != sender || !signed.verify() {
-            return scope.services.reject_message();
+            return scope
+                .services
+                .reject_message("the close actions are not signed by the channel's peer");
         }
         scope.channels.handle_close_notice(scope.services, sender, id);
         self.received.remove(&id);
@@ -163,7 +165,7 @@ impl LedgerClient {
         let certifier =
             scope.channels.get(signed.body.channel).map(|it| it.listing.certificate.signer);
         if Some(signed.signer) != self.key.or(certifier) || !signed.verify() {
-            scope.services.reject_message();
+            scope.services.reject_message("the close result is not signed by the ledger");
             return Ok(());
         }
         let CloseResult { channel: id, outcome, submitted_ranks, is_newest, boot_nonce, fences } =

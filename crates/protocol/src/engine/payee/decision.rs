@@ -173,7 +173,7 @@ impl Payee {
         payer_locator: Vec<u8>,
     ) -> Result<(), StoreError> {
         if payer_locator.len() > MAX_LOCATOR_BYTES {
-            scope.services.reject_message();
+            scope.services.reject_message("payer_locator exceeds MAX_LOCATOR_BYTES");
             return Ok(());
         }
         let is_settling =

@@ -104,7 +104,9 @@ impl Payee {
         let Some((first, _)) = by_id.values().next() else { return Ok(()) };
         let key = (payer, first.terms.payment_id);
         if !first.terms.is_split() || !first.verify() {
-            scope.services.reject_message();
+            scope
+                .services
+                .reject_message("the first returned receipt is no valid receipt of a part");
             return Ok(());
         }
         let is_same_payment =

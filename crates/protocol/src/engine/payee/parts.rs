@@ -57,7 +57,7 @@ impl Payee {
     ) -> Result<(), StoreError> {
         let ids = BTreeSet::from_iter(set.parts.iter().map(CommittedPart::to_id));
         if ids.len() != set.parts.len() || ids.len() > MAX_PART_COUNT {
-            scope.services.reject_message();
+            scope.services.reject_message("the set repeats a part, or exceeds MAX_PART_COUNT");
             return Ok(());
         }
         let (mut open, mut requests) = (Vec::new(), Vec::new());

@@ -25,7 +25,7 @@ impl Payee {
             return Ok(());
         }
         if !receipt.verify() {
-            scope.services.reject_message();
+            scope.services.reject_message("the returned receipt has an invalid signature");
             return Ok(());
         }
         match receipt.terms.blinding {

@@ -141,7 +141,7 @@ impl Payer {
         if is_open && !self.is_committed_attempt(id, attempt_id) {
             let terms = self.attempts[&attempt_id].terms.clone();
             if !payee.verify(&hash_accept(&terms.to_digest(), is_recovered), signature) {
-                scope.services.reject_message();
+                scope.services.reject_message("the accept has an invalid signature");
                 return Ok(());
             }
             if is_recovered && !scope.services.config.has_defect(Defect::CommitOnRecoveredAccept) {

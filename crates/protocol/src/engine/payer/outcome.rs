@@ -43,7 +43,7 @@ impl Payer {
             }
             self.save_payment(scope, receipt);
         } else {
-            scope.services.reject_message();
+            scope.services.reject_message("the receipt is unexpected, or has an invalid signature");
         }
     }
 
@@ -165,7 +165,7 @@ impl Payer {
         if !payee
             .verify(&hash_refusal(&scope.services.identity.key(), &id, attempt.as_ref()), signature)
         {
-            scope.services.reject_message();
+            scope.services.reject_message("the refusal has an invalid signature");
         } else if is_closing {
             self.handle_payment_refusal(scope, id, payee_history);
         } else if !is_voucher {

@@ -104,7 +104,9 @@ impl Reservation {
                 if self.condition.is_met_by(&claim) {
                     self.adopt_claim(scope, outcomes, &Arc::new(claim));
                 } else {
-                    scope.services.reject_message();
+                    scope
+                        .services
+                        .reject_message("the voucher's receipt does not meet its condition");
                 }
             }
             // The payer has taken that receipt, if it is valid.

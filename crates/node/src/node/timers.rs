@@ -1,0 +1,148 @@
+//! The node's timers above the mesh, and what each runs.
+
+use meshpay_base::{Instant, Now};
+use meshpay_protocol::{Store, StoreError};
+
+use super::Node;
+use crate::api::Response;
+use crate::api::io::Output;
+use crate::context::NodeContext;
+use crate::peers::PeerView;
+use crate::peers::own_address::AddressBuilder;
+use crate::peers::reachability::EchoTarget;
+
+/// Each component holds its own deadlines. A timer stands for the earliest one of a component.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum NodeTimer {
+    /// Route searches and gossip.
+    Router,
+    /// The searches of reservations over the internet.
+    ReservationSearches,
+    /// Opening and closing automatic reservations, and the vendor directory.
+    ReservationPolicy,
+    /// The deadlines of payments, invoices and locks.
+    Engine,
+    /// Unanswered protocol messages, and delayed countersignatures.
+    Retransmit,
+    /// The clients that wait for a payment's status.
+    PaymentWaiters,
+    /// The stages of payments, quotes and balances.
+    PaymentStages,
+    /// The requests to other nodes that await a response.
+    PeerRequests,
+    LedgerSync,
+}
+
+impl NodeTimer {
+    /// In the order in which they run. A payment's last attempt precedes its expiry, and that precedes
+    /// the reply to a client whose wait ends at the same instant.
+    const ALL: [Self; 9] = [
+        Self::Router,
+        Self::ReservationSearches,
+        Self::ReservationPolicy,
+        Self::Engine,
+        Self::Retransmit,
+        Self::PaymentWaiters,
+        Self::PaymentStages,
+        Self::PeerRequests,
+        Self::LedgerSync,
+    ];
+}
+
+impl Node {
+    pub(super) fn compute_next_deadline(&self) -> Option<Instant> {
+        NodeTimer::ALL.into_iter().filter_map(|timer| self.get_timer_deadline(timer)).min()
+    }
+
+    pub(super) fn handle_timeout(&mut self, now: Now, store: &dyn Store) -> Result<(), StoreError> {
+        let is_due = |deadline: Option<Instant>| deadline.is_some_and(|time| time <= now.monotonic);
+        if is_due(self.transport.get_mesh_deadline()) {
+            self.transport.handle_mesh_timeout(now.monotonic);
+        }
+        if is_due(self.timer_deadline) {
+            self.needs_exchange = true;
+            for timer in NodeTimer::ALL {
+                if is_due(self.get_timer_deadline(timer)) {
+                    self.handle_timer(now, store, timer)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn get_timer_deadline(&self, timer: NodeTimer) -> Option<Instant> {
+        match timer {
+            NodeTimer::Router => self.pathfinder.router.get_next_deadline(),
+            NodeTimer::ReservationSearches => self.reservations.get_next_deadline(),
+            NodeTimer::ReservationPolicy => self.policy_driver.get_next_deadline(),
+            NodeTimer::Engine => self.engine.get_next_deadline(),
+            NodeTimer::Retransmit => self.transport.get_retransmit_deadline(),
+            NodeTimer::PaymentWaiters => self.payments.waiters.get_next_deadline(),
+            NodeTimer::PaymentStages => self.payments.get_stage_deadline(),
+            NodeTimer::PeerRequests => self.peers.get_next_deadline(),
+            NodeTimer::LedgerSync => self.ledger_sync.get_next_deadline(),
+        }
+    }
+
+    fn handle_timer(
+        &mut self,
+        now: Now,
+        store: &dyn Store,
+        timer: NodeTimer,
+    ) -> Result<(), StoreError> {
+        let instant = now.monotonic;
+        let peers = PeerView::new(instant, &self.transport, &self.peers.reachability);
+        match timer {
+            NodeTimer::Router => {
+                self.pathfinder.router.handle_timeout(instant, &peers);
+                self.run_pathfinder(now, store);
+            }
+            NodeTimer::ReservationSearches => {
+                self.reservations.retry_online_searches(&self.engine, peers);
+                self.run_reservation_actions(instant);
+            }
+            NodeTimer::ReservationPolicy => {
+                let (context, router) =
+                    (NodeContext { now, store, peers }, &self.pathfinder.router);
+                let own_address =
+                    AddressBuilder { key: self.key, kind: self.config.kind, peers, router };
+                let listings = self.policy_driver.handle_timeout(
+                    &mut self.engine,
+                    &mut self.reservations,
+                    context,
+                    &own_address,
+                );
+                self.run_reservation_actions(instant);
+                self.send_control_messages(instant, listings);
+            }
+            NodeTimer::Engine => {
+                self.call_engine(now, store, |engine, context| engine.handle_timeout(context))
+            }
+            NodeTimer::Retransmit => {
+                for receiver in self.transport.handle_retransmit_timeout(&mut self.engine, instant)
+                {
+                    // One request, since the transport has its own backoff.
+                    self.peers.start_echo_round(
+                        &self.transport,
+                        instant,
+                        EchoTarget::Node(receiver),
+                        None,
+                        instant,
+                    );
+                }
+            }
+            NodeTimer::PaymentWaiters => {
+                while let Some((id, payment_id)) = self.payments.waiters.poll_expired(instant) {
+                    let payment = self.engine.get_payment(store, payment_id)?.map(Box::new);
+                    let result = payment
+                        .map(Response::Payment)
+                        .ok_or_else(|| self.report_missing_payment(payment_id));
+                    self.emit_when_durable(Output::Reply { id, result });
+                }
+            }
+            // Any input may advance these, so they run in the exchange of outputs that follows.
+            NodeTimer::PaymentStages | NodeTimer::PeerRequests | NodeTimer::LedgerSync => {}
+        }
+        Ok(())
+    }
+}
