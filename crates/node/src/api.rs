@@ -23,8 +23,8 @@ pub use meshpay_routing::Quote;
 
 pub use self::funds::{Funds, PeerFunds};
 pub use self::rejection::{Rejection, RejectionCounts};
-use crate::ReservationOptions;
 pub use crate::api::fee_limit::get_fee_limit;
+use crate::config::ReservationOptions;
 
 /// The most entries that one [`Request::ListHistory`] or [`Request::ListInvoices`] returns.
 pub const MAX_HISTORY_PAGE_SIZE: usize = 10_000;

@@ -7,8 +7,6 @@ use meshpay_protocol::{Experiments, FeePolicy, FundingLimits};
 use meshpay_routing::RouterOptions;
 use serde::{Deserialize, Serialize};
 
-use crate::reservations::policy::ReservationOptions;
-
 /// The settings of a node. Every field has a default.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -53,5 +51,27 @@ impl Default for NodeConfig {
             routing: RouterOptions::default(),
             experiments: Experiments::default(),
         }
+    }
+}
+
+/// The settings of the wallet's reservation policy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ReservationOptions {
+    /// Whether the wallet opens reservations by itself, until the user sets the switch. If not, it
+    /// still closes those that it opened earlier, when they are idle or their money is needed.
+    pub enabled: bool,
+    /// The most that the wallet reserves, as a share of its money in channels. The user's own
+    /// reservations count toward it.
+    pub budget_percent: u8,
+    /// Whether the wallet reserves at advertising vendors that the user has never paid.
+    pub reserve_ahead: bool,
+    /// Whether a busy vendor tells other nodes its address and its typical amount.
+    pub advertise: bool,
+}
+
+impl Default for ReservationOptions {
+    fn default() -> Self {
+        Self { enabled: true, budget_percent: 50, reserve_ahead: true, advertise: true }
     }
 }

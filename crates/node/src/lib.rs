@@ -17,10 +17,10 @@ mod reservations;
 mod transport;
 
 pub use api::io::{Input, Output, RequestId, SyncError};
-pub use config::NodeConfig;
+pub use config::{NodeConfig, ReservationOptions};
 pub use meshpay_mesh::MIN_MTU_BYTES;
 pub use node::Node;
-pub use reservations::policy::{ReservationOptions, is_automatic_reservation};
+pub use reservations::policy::is_automatic_reservation;
 pub use transport::envelope::{
     MAX_URGENT_TIME_LEFT, PAYMENT_MESSAGE_LIFETIME, URGENT_EXCHANGE_TIME,
 };

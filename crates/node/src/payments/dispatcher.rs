@@ -639,7 +639,10 @@ fn diagnose_absent_peer(wallet: &WalletView, quote: &PendingPayment) -> Option<F
 fn may_lack_own_liquidity(reason: FailureReason, payee: NodeKey, returned: &HopAmounts) -> bool {
     let FailureReason::HopFailed { sender, receiver, cause: ReleaseCause::NoLiquidity } = reason
     else {
-        return reason == FailureReason::NoLiquidity;
+        return matches!(
+            reason,
+            FailureReason::NoLiquidity | FailureReason::InsufficientFunds { .. }
+        );
     };
     match (sender, receiver) {
         (Party::Relay(from), Party::Relay(to)) => returned.contains_key(&[from, to]),

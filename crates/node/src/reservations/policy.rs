@@ -27,7 +27,6 @@ use meshpay_protocol::{
     Amount, FailureReason, NodeKey, Path, Payment, PaymentId, PaymentStatus, ReleaseCause,
     ReservationId, ReservationPhase, ReservationView,
 };
-use serde::{Deserialize, Serialize};
 
 pub(crate) use self::advert::Advert;
 use self::directory::VendorDirectory;
@@ -39,6 +38,7 @@ use self::funds::{Origin, get_remainder, get_unspent, take_percent};
 use self::history::PurchaseHistory;
 use self::preparation::FollowUp;
 use self::record::PolicyRecord;
+use crate::config::ReservationOptions;
 
 /// A purchase that takes this long is slow.
 const SLOW_PURCHASE_TIME: Duration = Duration::from_secs(3);
@@ -63,28 +63,6 @@ const PAYEE_BUDGET_PERCENT: u64 = 50;
 const FEE_MARGIN_PERCENT: u64 = 2;
 /// No stranger's advert is followed while this many reservations are opening or have just failed.
 const MAX_OPENING_COUNT: usize = 4;
-
-/// The settings of the wallet's reservation policy.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct ReservationOptions {
-    /// Whether the wallet opens reservations by itself, until the user sets the switch. If not, it
-    /// still closes those that it opened earlier, when they are idle or their money is needed.
-    pub enabled: bool,
-    /// The most that the wallet reserves, as a share of its money in channels. The user's own
-    /// reservations count toward it.
-    pub budget_percent: u8,
-    /// Whether the wallet reserves at advertising vendors that the user has never paid.
-    pub reserve_ahead: bool,
-    /// Whether a busy vendor tells other nodes its address and its typical amount.
-    pub advertise: bool,
-}
-
-impl Default for ReservationOptions {
-    fn default() -> Self {
-        Self { enabled: true, budget_percent: 50, reserve_ahead: true, advertise: true }
-    }
-}
 
 /// What the policy asks of the node.
 #[derive(Clone, Debug, PartialEq, Eq)]

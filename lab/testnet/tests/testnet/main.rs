@@ -4,5 +4,6 @@ mod closes;
 mod contacts;
 mod key_queries;
 mod quotes;
+
 mod reachability;
 mod retransmission;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use meshpay_base::NodeKind;
 use meshpay_node::api::{Request, Response};
+use meshpay_protocol::codec::hash;
 use meshpay_protocol::{Amount, FailureReason, FeePolicy, PaymentStatus};
 use meshpay_testnet::{DEPOSIT_CENTS, DiskState, FEE_CENTS, LinkOptions, Setup, TestNetwork};
 
@@ -142,5 +143,83 @@ fn refusal_names_the_proportional_fee_of_its_own_amount() {
                 "{reason:?} for {cents} cents"
             );
         }
+    }
+}
+
+/// Returns whether the quote of a new invoice succeeds, and whether its payment then does.
+fn quote_and_pay(network: &mut TestNetwork, invoice: &str) -> [bool; 2] {
+    let is_quoted = network.request_quote(PAYER, invoice, None, None).is_ok();
+    let request = network.build_pay_request(invoice, None);
+    [is_quoted, matches!(network.send_payment(PAYER, request).status, PaymentStatus::Saved { .. })]
+}
+
+#[test]
+fn payment_reclaims_money_for_its_fee_beside_a_channel_without_a_route() {
+    let (vendor, channels) = (3, [[PAYER, 1], [1, 2], [2, 3], [PAYER, 4]]);
+    let mut setup = Setup { links: channels.to_vec(), ..Setup::create(5, &channels) };
+    setup.channels[1..3].iter_mut().for_each(|it| it.deposits = [Amount(4 * DEPOSIT_CENTS); 2]);
+    let mut network = setup.start();
+    let free_cents = DEPOSIT_CENTS - network.prepare_reservation(PAYER, vendor) - 2 * FEE_CENTS;
+    let (_, invoice) = network.create_invoice(vendor, free_cents - FEE_CENTS);
+    assert_eq!(quote_and_pay(&mut network, &invoice), [true; 2]);
+}
+
+#[test]
+fn quote_agrees_with_its_payment_in_random_networks() {
+    let mut paid_count = 0;
+    for seed in 0..120 {
+        let mut draw_count = 0;
+        let mut draw_below = |limit: u64| {
+            draw_count += 1;
+            u64::from_le_bytes(hash("test-draw", &(seed, draw_count)).truncate()) % limit
+        };
+        let mut channels = vec![[PAYER, 1], [1, 2], [2, 5], [1, 4]];
+        let optional_channels = [[PAYER, 2], [PAYER, 3], [1, 5], [2, 3], [3, 4], [3, 5]];
+        channels.extend(optional_channels.into_iter().filter(|_| draw_below(3) == 0));
+        let mut setup = Setup { seed, links: channels.clone(), ..Setup::create(6, &channels) };
+        setup.links.extend((draw_below(2) == 0).then_some([PAYER, 5]));
+        for channel in &mut setup.channels[1..] {
+            channel.deposits = [Amount(DEPOSIT_CENTS << draw_below(3)); 2];
+        }
+        let mut network = setup.start();
+        for vendor in [4, 5].into_iter().filter(|_| draw_below(3) > 0) {
+            network.prepare_reservation(PAYER, vendor);
+        }
+        let funds = network.get_info(PAYER).funds;
+        let cents = match draw_below(3) {
+            0 => 100 + draw_below(1500),
+            1 => funds.max_sendable.0 - draw_below(300),
+            _ => funds.max_sendable.0 + draw_below(funds.releasable.0 + 100),
+        };
+        let (_, invoice) = network.create_invoice([2, 4, 5][draw_below(3) as usize], cents);
+        if draw_below(3) > 0 {
+            let node = 1 + draw_below(5) as usize;
+            network.stop_node(node);
+            network.probe_funds(PAYER);
+            if draw_below(2) == 0 {
+                network.restart_node(node, DiskState::Intact);
+            }
+        }
+        // The mesh has settled, so the network is the same for both.
+        network.advance_time(Duration::from_secs(20));
+        let [is_quoted, is_paid] = quote_and_pay(&mut network, &invoice);
+        assert_eq!(is_quoted, is_paid, "seed is {seed}");
+        paid_count += usize::from(is_paid);
+    }
+    assert!((30..=90).contains(&paid_count), "paid_count is {paid_count}");
+}
+
+/// A known issue (`journal/decisions/one-planner.md`).
+#[test]
+#[should_panic(expected = "the quote refuses a payment that succeeds")]
+fn quote_passes_a_relay_that_drops_packets_where_its_payment_does() {
+    let (vendor, channels) = (3, [[PAYER, 1], [PAYER, 2], [1, 3], [2, 3]]);
+    for relay in [1, 2] {
+        let mut network = Setup { links: channels.to_vec(), ..Setup::create(4, &channels) }.start();
+        network.open_reservation(PAYER, vendor, 1000);
+        let (_, invoice) = network.create_invoice(vendor, 100);
+        network.set_overloaded(relay, true);
+        let [is_quoted, is_paid] = quote_and_pay(&mut network, &invoice);
+        assert!(is_quoted || !is_paid, "the quote refuses a payment that succeeds");
     }
 }
