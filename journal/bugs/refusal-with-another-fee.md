@@ -7,7 +7,10 @@ The last "needs 54.56", but costs 55.02. The refusal itself and the amount that 
 
 **Cause.** `find_unaffordable_fee` in `crates/routing` adds up the fees of spending every own channel. `explain_insufficient_funds` omits that fee only for an amount above the balance.
 
-**Not fixed.** It was found too late for a fix to be attempted. The message could omit the fee and the sum whenever they come from that function.
+**First left open.** It was found too late for a fix to be attempted. The message could omit the fee and the sum whenever they come from that function.
 Pricing the whole amount there is no mere change of text, since quotes compute with that fee too.
 
-**Expected to fail:** `refusal_names_the_proportional_fee_of_its_own_amount` in `tests/wallet/known_issues/refusals.rs`.
+**Fix.** The function still decides by the fees of spending every channel, but reports the fee of the flow with the missing amount added to its cheapest part. A batch's forecast adds up
+that fee, so it is now right too. Omitting the fee would have hidden a relay's base fee above the whole balance, which another test expects to be named.
+
+**Test:** `refusal_names_the_proportional_fee_of_its_own_amount` in `lab/testnet/tests/testnet/quotes.rs`.
