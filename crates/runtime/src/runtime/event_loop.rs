@@ -165,7 +165,7 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
     fn handle_calls(&mut self, first: Call) -> Result<(), Fault> {
         let mut next = Some(first);
         while let Some(Call { mut request, sent_at, reply }) = next {
-            if matches!(request, Request::GetInfo) {
+            if matches!(request, Request::GetInfo | Request::ProbeFunds { .. }) {
                 let (links, mut warnings) = (self.links.list_links(), self.links.list_warnings());
                 if self.runtime.config.ledger.is_none() {
                     warnings.push(NO_LEDGER_WARNING.into());
