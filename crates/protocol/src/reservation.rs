@@ -29,7 +29,7 @@ impl ReservationId {
 
 /// Ends the id of every virtual channel whose vouchers must be bound (V12). Format version 2 drew
 /// these bytes at random.
-const BINDING_TAG: [u8; 4] = *b"bnd3";
+pub(crate) const BINDING_TAG: [u8; 4] = *b"bnd3";
 
 impl FundingId {
     /// The reservation that this id belongs to.
@@ -41,11 +41,6 @@ impl FundingId {
     pub fn new(reservation: ReservationId, suffix: [u8; 4]) -> Self {
         let bytes = [&reservation.0[..], &suffix, &BINDING_TAG].concat();
         Self(std::array::from_fn(|index| bytes[index]))
-    }
-
-    /// Whether only a bound claim is valid (V12). Not so if format version 2 made the id.
-    pub fn requires_binding(&self) -> bool {
-        self.0.ends_with(&BINDING_TAG)
     }
 }
 

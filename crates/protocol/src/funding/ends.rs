@@ -21,7 +21,7 @@ const BLINDED_MARKER: NodeKey = NodeKey([0; 32]);
 /// condition that the locks show.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct OpenedCondition {
-    public: FundingCondition,
+    pub(crate) public: FundingCondition,
     pub funder: NodeKey,
     pub beneficiary: NodeKey,
     /// Absent if format 2 opened the virtual channel, with the identity keys in its condition.
@@ -58,11 +58,6 @@ impl OpenedCondition {
         public.funder = blinding.blind_key(End::Payer, &funder)?;
         public.beneficiary = blinding.blind_key(End::Payee, &beneficiary)?;
         Some(Self { public, funder, beneficiary, blinding: Some(blinding) })
-    }
-
-    /// A condition of format 2.
-    pub fn from_clear(public: FundingCondition) -> Self {
-        Self { public, funder: public.funder, beneficiary: public.beneficiary, blinding: None }
     }
 }
 
@@ -158,8 +153,7 @@ impl FundingLock {
 
     fn open_condition(&self, beneficiary: &Identity) -> Option<OpenedCondition> {
         if let Route::Clear { hops, .. } = &self.route {
-            let is_last_hop = hops.is_empty() && self.condition.beneficiary == beneficiary.key();
-            return is_last_hop.then(|| OpenedCondition::from_clear(self.condition));
+            return self.open_clear_condition(beneficiary, hops);
         }
         let (funder, _) = self.route.open_sender(beneficiary, &self.condition)?;
         OpenedCondition::new(
@@ -178,11 +172,10 @@ impl FundingLock {
         funder: &Identity,
         first_hop: Address,
     ) -> Option<(OpenedCondition, Vec<Address>)> {
-        let (public, mut nodes) = (self.condition, vec![first_hop]);
         if let Route::Clear { hops, .. } = &self.route {
-            nodes.extend(hops.iter().map(|hop| hop.node));
-            return Some((OpenedCondition::from_clear(public), nodes));
+            return Some(self.open_clear_route(first_hop, hops));
         }
+        let (public, mut nodes) = (self.condition, vec![first_hop]);
         let mut note = decode::<Payload>(&self.payload).ok()?.note;
         mask_note(funder, &public, &mut note);
         let (blinding, relays): (Blinding, Vec<Address>) = decode_padded(&note)?;

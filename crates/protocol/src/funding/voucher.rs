@@ -142,11 +142,10 @@ impl FundingCondition {
             )
     }
 
-    /// The preimage of the hash of `voucher`, if `secret` yields it. A virtual channel that format
-    /// version 2 opened also takes a secret that is not bound, so that its stored claims stay valid.
+    /// The preimage of the hash of `voucher`, if `secret` yields it.
     pub fn derive_preimage(&self, voucher: &Voucher, secret: Secret) -> Option<Secret> {
         let bound = secret.bind_to_draws(&voucher.list_draws(self));
-        let unbound = (!self.id.requires_binding()).then_some(secret);
+        let unbound = self.admit_unbound_secret(secret);
         [bound].into_iter().chain(unbound).find(|secret| secret.to_hash() == voucher.hash)
     }
 

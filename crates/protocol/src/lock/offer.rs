@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Hop, Lock, LockDetails, LockSalt};
+use super::{Lock, LockDetails, LockSalt};
 use crate::amount::Amount;
 use crate::blinding::{Blinding, End};
-use crate::codec::{decode, decode_padded, encode_padded, hash};
+use crate::codec::{decode_padded, encode_padded, hash};
 use crate::keys::{Identity, MAC_BYTES, NodeKey, SharedSecret};
 use crate::onion::{Onion, RouteHop, add_route_fees};
 use crate::refund::RefundToken;
@@ -147,43 +147,14 @@ impl Lock {
             OfferedPart::Part(_) => TermsBlinding::Part(blinding),
             OfferedPart::SizedPart(amount) => TermsBlinding::SizedPart(blinding, amount),
         };
-        Some(self.expand_offer(offer, keys, Some(blinding)))
-    }
-
-    /// Opens a lock of format 1 or 2, which shows both keys and the remaining `hops`.
-    fn open_clear_offer(&self, reader: &Identity, hops: &[Hop]) -> Option<(Terms, LockDetails)> {
-        let (payer, sealed) = self.payload.split_first_chunk()?;
-        let (payer, payee) = (NodeKey(*payer), self.condition.payee);
-        let other = if reader.key() == payee { &payer } else { &payee };
-        let plaintext =
-            reader.derive_cipher(other, &hash("payload", &self.condition))?.decrypt(0, sealed)?;
-        let ((payment_id, invoice_id, payer_locator), rest) =
-            postcard::take_from_bytes(&plaintext).ok()?;
-        let (hold_s, split): (u64, Option<[Amount; 2]>) =
-            if rest.is_empty() { (u64::MAX, None) } else { decode(rest).ok()? };
-        let delivered = self.amount.checked_sub(hops.iter().map(|hop| hop.fee).sum())?;
-        let [part, amount] = split.unwrap_or([delivered; 2]);
-        (part == delivered).then_some(())?;
-        let part = split.map_or(OfferedPart::Whole, |_| OfferedPart::Part(part));
-        let offer = Offer {
-            payment_id,
-            invoice_id,
-            payer_locator,
-            hold_s,
-            amount,
-            part,
-            refund_token: None,
-        };
-        Some(self.expand_offer(offer, [payer, payee], None)).filter(|(terms, _)| {
-            terms.amount <= Amount::MAX && terms.to_condition() == Some(self.condition)
-        })
+        Some(self.expand_offer(offer, keys, blinding))
     }
 
     fn expand_offer(
         &self,
         Offer { payment_id, invoice_id, payer_locator, hold_s, amount, part, refund_token }: Offer,
         [payer, payee]: [NodeKey; 2],
-        blinding: Option<TermsBlinding>,
+        blinding: TermsBlinding,
     ) -> (Terms, LockDetails) {
         let (hash, deadline) = (self.condition.hash, self.deadline);
         let terms = Terms {
@@ -194,7 +165,7 @@ impl Lock {
             hash,
             amount,
             deadline,
-            blinding,
+            blinding: Some(blinding),
             refund_token,
         };
         let hold_duration = LockDetails::default().hold_duration.min(Duration::from_secs(hold_s));
@@ -223,6 +194,7 @@ fn derive_mac_key(
 
 #[cfg(test)]
 mod tests {
+    use crate::codec::decode;
     use meshpay_base::Timestamp;
 
     use super::*;
