@@ -1,4 +1,4 @@
-//! What the engine stores beside the main record of a channel, virtual channel or invoice. A new fact about one
+//! What the engine stores beside the main record of a channel, virtual channel, payment or invoice. A new fact about one
 //! of them is a new field here, not a new key.
 
 use std::collections::BTreeMap;
@@ -9,13 +9,15 @@ use serde::de::DeserializeOwned;
 
 use super::Services;
 use super::outbox::Outbox;
+use super::payer::Provenance;
 use super::recovery::history_verifier::BootIndex;
+use crate::AttemptId;
 use crate::amount::Amount;
 use crate::codec::{Stored, decode, encode};
 use crate::lock::ChannelId;
 use crate::reservation::ReservationKey;
 use crate::store::{Key, Store, StoreError, decode_record};
-use crate::terms::InvoiceId;
+use crate::terms::{InvoiceId, PaymentId};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Encode, Decode)]
 pub(crate) struct ChannelMetadata {
@@ -55,6 +57,20 @@ pub(crate) struct ReservationMetadata {
     pub queried_total: Option<Amount>,
 }
 
+/// That of a payment that is not final, at its payer.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Encode, Decode)]
+pub(crate) struct PaymentMetadata {
+    /// Absent if the id is new in the boot that last stored the payment (S8).
+    #[n(0)]
+    pub provenance: Option<Provenance>,
+    /// The first-hop channel of each lock of the committed payment (P9).
+    #[n(1)]
+    pub committed_channels: BTreeMap<AttemptId, ChannelId>,
+    /// Whether the payment had a lock, if a boot of format 2 found it pending.
+    #[n(2)]
+    pub had_lock_in_format_2: Option<bool>,
+}
+
 /// The entry of an invoice in the index of unfinished ones.
 #[derive(Encode, Decode)]
 pub(crate) struct InvoiceMetadata {
@@ -85,16 +101,27 @@ impl MetadataRecord for ReservationMetadata {
     const SAMPLE_ID: ReservationKey = ReservationKey::MIN;
 }
 
+impl MetadataRecord for PaymentMetadata {
+    type Id = PaymentId;
+    const KEY: fn(PaymentId) -> Key = Key::PaymentMetadata;
+    const SAMPLE_ID: PaymentId = PaymentId([0; 16]);
+}
+
 /// All metadata records, including the changes that are not durable yet.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Metadata {
     channels: BTreeMap<ChannelId, ChannelMetadata>,
     reservations: BTreeMap<ReservationKey, ReservationMetadata>,
+    payments: BTreeMap<PaymentId, PaymentMetadata>,
 }
 
 impl Metadata {
     pub fn load(store: &dyn Store) -> Result<Self, StoreError> {
-        Ok(Self { channels: load_records(store)?, reservations: load_records(store)? })
+        Ok(Self {
+            channels: load_records(store)?,
+            reservations: load_records(store)?,
+            payments: load_records(store)?,
+        })
     }
 }
 
@@ -149,5 +176,24 @@ impl Services {
         edit: impl FnOnce(&mut ReservationMetadata),
     ) {
         edit_record(&mut self.metadata.reservations, &mut self.outbox, key, edit);
+    }
+
+    pub fn get_payment_metadata(&self, id: PaymentId) -> PaymentMetadata {
+        self.metadata.payments.get(&id).cloned().unwrap_or_default()
+    }
+
+    /// Applies `edit` to the metadata of payment `id`, and stores the result.
+    pub fn edit_payment_metadata(
+        &mut self,
+        id: PaymentId,
+        edit: impl FnOnce(&mut PaymentMetadata),
+    ) {
+        edit_record(&mut self.metadata.payments, &mut self.outbox, id, edit);
+    }
+
+    pub fn delete_payment_metadata(&mut self, id: PaymentId) {
+        if self.metadata.payments.remove(&id).is_some() {
+            self.outbox.delete(Key::PaymentMetadata(id));
+        }
     }
 }

@@ -26,7 +26,8 @@ use meshpay_base::{Deadlines, Instant, Timestamp};
 
 use self::parts::CommittedLock;
 use self::proofs::UnsettledProof;
-use self::recovery::{InterruptedPayments, Provenance};
+use self::recovery::InterruptedPayments;
+pub(super) use self::recovery::Provenance;
 pub(super) use self::vouchers::VoucherOutcome;
 use super::outbox::Outbox;
 use super::{Defect, Effect, RequestError, Scope, Services, Topic};
@@ -362,7 +363,6 @@ impl Payer {
         );
         active.payment.status = status;
         let (payment, deadline) = (active.payment.clone(), active.deadline);
-        let (since, has_channels) = (active.provenance.since, !active.channels.is_empty());
         for attempt in std::mem::take(&mut active.attempts) {
             self.cancel_attempt(scope, attempt);
         }
@@ -375,12 +375,7 @@ impl Payer {
             self.active.remove(&id);
             self.refused.remove(&id);
             self.failing.remove(&id);
-            if since != scope.services.history_verifier.get_current_boot() {
-                scope.services.outbox.delete(Key::PaymentProvenance(id));
-            }
-            if has_channels {
-                scope.services.outbox.delete(Key::CommittedChannels(id));
-            }
+            scope.services.delete_payment_metadata(id);
             scope.services.outbox.delete(Key::ActivePayment(id));
             scope.services.outbox.put(Key::FinalPayment(id), &payment);
             // The history accounts for the balance, and nobody knows what this payment did to it.

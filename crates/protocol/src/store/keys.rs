@@ -48,8 +48,6 @@ define_keys! {
     InvoiceOrder(sequence: [u8; 8], invoice_id: InvoiceId) = 9,
     /// The id of this node's payment of a payee's invoice.
     InvoicePayment(peer: NodeKey, invoice_id: InvoiceId) = 10,
-    /// Format 2 only: whether a payment that was pending at a boot had a lock.
-    PaymentRecovery(payment_id: PaymentId) = 11,
     /// Formats 1 and 2 only: present once the node has run on an old or empty store.
     HistoryLoss = 13,
     /// A funding lock of a channel's evidence, by offerer and big-endian index.
@@ -70,8 +68,6 @@ define_keys! {
     PaymentParts(payment_id: PaymentId) = 22,
     /// The index of the last boot, and the losses of history that were found (S10).
     HistoryVerifier = 23,
-    /// Since when the id of an unfinished payment may have been in use (S8).
-    PaymentProvenance(payment_id: PaymentId) = 24,
     /// A boot that no payment with this payer and id precedes, if earlier history may be lost (S10).
     FirstBoot(peer: NodeKey, payment_id: PaymentId) = 25,
     /// The invoices of this node's sale that has a replacement, oldest first, by sale key (V15).
@@ -96,8 +92,6 @@ define_keys! {
     UnknownClosureCount = 38,
     /// The latest possible time of some history entries, by the big-endian sequence of the first.
     HistoryPeriod(sequence: [u8; 8]) = 39,
-    /// The first-hop channel of each lock of a committed payment, by its attempt id (P9).
-    CommittedChannels(payment_id: PaymentId) = 40,
     /// The decisions on a channel's incoming locks that the ledger has lost.
     RevertedClaims(channel_id: ChannelId) = 42,
     /// The amount and the token of a sale whose refund was prepared, by its payer and the refund's series (P14).
@@ -116,6 +110,7 @@ define_keys! {
     ClosedChannel(channel_id: ChannelId) = 54,
     ChannelMetadata(channel_id: ChannelId) = 56,
     ReservationMetadata(reservation: ReservationKey) = 57,
+    PaymentMetadata(payment_id: PaymentId) = 58,
 }
 
 impl Key {

@@ -202,7 +202,7 @@ impl Payer {
             Some((lock.to_id(), candidates.find(|it| has_own_lock(it, lock.to_id()))?.id))
         }));
         if !channels.is_empty() {
-            scope.services.outbox.put(Key::CommittedChannels(id), channels);
+            scope.services.edit_payment_metadata(id, |it| it.committed_channels = channels.clone());
         }
     }
 

@@ -34,7 +34,7 @@ const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(60);
 /// What the store knows of the requests and attempts with a payment's id. It is stored unless the id
 /// is new in this boot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
-pub(super) struct Provenance {
+pub(crate) struct Provenance {
     /// No request with the id precedes this boot.
     #[n(0)]
     pub since: BootIndex,
@@ -92,7 +92,7 @@ impl Payer {
         let mut interrupted_ids = BTreeSet::new();
         for payment in payments {
             let (id, mut status) = (payment.order.id, payment.status.clone());
-            let mut provenance = load_provenance(scope, &payment)?;
+            let mut provenance = load_provenance(scope, &payment);
             if status == PaymentStatus::Pending {
                 status = PaymentStatus::Recovering;
                 // With a lock, a newer store may have committed it without any further signature.
@@ -109,7 +109,7 @@ impl Payer {
             }
             let active = self.insert_payment(scope, payment, scope.now.monotonic);
             active.parts = load_parts(scope, id)?;
-            active.channels = scope.load(Key::CommittedChannels(id))?.unwrap_or_default();
+            active.channels = scope.services.get_payment_metadata(id).committed_channels;
             self.set_provenance(scope, id, provenance);
             self.set_status(scope, id, status);
         }
@@ -125,7 +125,7 @@ impl Payer {
     ) {
         self.active.get_mut(&id).expect("the payment is active").provenance = provenance;
         if provenance.since != scope.services.history_verifier.get_current_boot() {
-            scope.services.outbox.put(Key::PaymentProvenance(id), &provenance);
+            scope.services.edit_payment_metadata(id, |it| it.provenance = Some(provenance));
         }
         self.failing.extend(provenance.failure.map(|_| id));
     }
@@ -261,21 +261,20 @@ impl Payer {
     }
 }
 
-fn load_provenance(scope: &mut Scope<'_>, payment: &Payment) -> Result<Provenance, StoreError> {
-    let id = payment.order.id;
-    if let Some(provenance) = scope.load(Key::PaymentProvenance(id))? {
-        return Ok(provenance);
+fn load_provenance(scope: &Scope<'_>, payment: &Payment) -> Provenance {
+    let metadata = scope.services.get_payment_metadata(payment.order.id);
+    if let Some(provenance) = metadata.provenance {
+        return provenance;
     }
     let since = scope.services.history_verifier.get_previous_boot();
     if payment.status != PaymentStatus::Recovering {
-        return Ok(Provenance { since, failure: None });
+        return Provenance { since, failure: None };
     }
-    let is_locked = scope.load::<bool>(Key::PaymentRecovery(id))?;
-    scope.services.outbox.delete(Key::PaymentRecovery(id));
-    Ok(Provenance {
+    let is_locked = metadata.had_lock_in_format_2;
+    Provenance {
         since: is_locked.map_or(BootIndex::MIN, |_| since),
         failure: (is_locked == Some(false)).then_some(FailureReason::Interrupted),
-    })
+    }
 }
 
 /// The payments of this node of which a channel holds an open or signed lock.

@@ -1,22 +1,27 @@
 //! Merges the keys of formats 2 to 4 that each held one more field of a channel, an incoming
-//! reservation or an invoice into one record each.
+//! reservation, a payment or an invoice into one record each.
+
+use std::collections::BTreeMap;
 
 use meshpay_base::Timestamp;
 use serde::de::DeserializeOwned;
 
 use super::decode_v4;
-use super::v4::BootIndex;
+use super::v4::{BootIndex, Provenance};
 use crate::codec::encode_stored;
 use crate::store::{Entry, Store, StoreError};
-use crate::{Amount, InvoiceId};
+use crate::{Amount, ChannelId, InvoiceId, SecretHash};
 
 // The keys of format 4.
 const PAYOUT: u8 = 7;
 pub(super) const UNFINISHED_INVOICE: u8 = 8;
+const PAYMENT_RECOVERY: u8 = 11;
 const ENDED_CHANNEL: u8 = 12;
+const PAYMENT_PROVENANCE: u8 = 24;
 const INVOICE_BOOT: u8 = 29;
 const RESERVATION_BOOT: u8 = 31;
 const RESUMED_BOOT: u8 = 32;
+const COMMITTED_CHANNELS: u8 = 40;
 const OPENED_CHANNEL: u8 = 41;
 const RESERVATION_RECOVERY_BOOT: u8 = 45;
 const SUPERSEDED_BOOT: u8 = 46;
@@ -26,6 +31,7 @@ const EXCHANGE_TIME: u8 = 52;
 // The keys of format 5.
 const CHANNEL_METADATA: u8 = 56;
 const RESERVATION_METADATA: u8 = 57;
+const PAYMENT_METADATA: u8 = 58;
 
 /// The records of `store` whose keys are a number followed by `id`.
 struct Fields<'a> {
@@ -70,6 +76,16 @@ pub(super) fn fold_record(old: &dyn Store, key: &[u8]) -> Result<Option<Vec<Entr
                 fields.read::<Amount>(QUERIED_TOTAL)?,
             );
             (RESERVATION_METADATA, encode_stored(&metadata))
+        }
+        PAYMENT_PROVENANCE | COMMITTED_CHANNELS | PAYMENT_RECOVERY => {
+            let metadata = (
+                fields.read::<Provenance>(PAYMENT_PROVENANCE)?,
+                fields
+                    .read::<BTreeMap<SecretHash, ChannelId>>(COMMITTED_CHANNELS)?
+                    .unwrap_or_default(),
+                fields.read::<bool>(PAYMENT_RECOVERY)?,
+            );
+            (PAYMENT_METADATA, encode_stored(&metadata))
         }
         UNFINISHED_INVOICE | INVOICE_BOOT => {
             // The boot of a finished invoice was never read.

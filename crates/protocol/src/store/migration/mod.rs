@@ -28,7 +28,7 @@ use crate::codec::{DecodeError, Digest, decode, encode, encode_stored};
 use crate::funding::{FundingCondition, FundingEntry};
 use crate::ledger::Signed;
 use crate::store::{Entry, Store, StoreError};
-use crate::{Amount, ChannelId, InvoiceId, NodeKey, PaymentId, Secret, SecretHash};
+use crate::{Amount, ChannelId, InvoiceId, NodeKey, PaymentId, Secret};
 
 const PAGE_ENTRY_COUNT: usize = 1024;
 
@@ -75,7 +75,6 @@ fn convert_record(key: &[u8], value: &[u8]) -> Result<Vec<Entry>, DecodeError> {
         Some(6) => convert_v4::<v4::HistoryEntry>, // History
         Some(9) => convert_v4::<InvoiceId>, // InvoiceOrder
         Some(10) => convert_v4::<PaymentId>, // InvoicePayment
-        Some(11) => convert_v4::<bool>,   // PaymentRecovery
         Some(13 | 36) => convert_v4::<()>, // HistoryLoss, UnpaidReservation
         Some(14) => convert_v4::<(u64, FundingEntry)>, // FundingLock
         Some(15) => convert_v4::<Bytes>,  // RoutingTable
@@ -86,7 +85,6 @@ fn convert_record(key: &[u8], value: &[u8]) -> Result<Vec<Entry>, DecodeError> {
         Some(21) => convert_v4::<(v4::ReservationKey, FundingCondition)>, // ReservationExpiry
         Some(22) => convert_v4::<Vec<v4::CommittedLock>>,                 // PaymentParts
         Some(23) => convert_v4::<v4::HistoryVerifierRecord>,              // HistoryVerifier
-        Some(24) => convert_v4::<v4::Provenance>,                         // PaymentProvenance
         Some(25 | 28) => convert_v4::<BootIndex>,                         // FirstBoot, RestoredBoot
         Some(26 | 27) => convert_v4::<Vec<InvoiceId>>, // SaleInvoices, AttemptedInvoices
         Some(30 | 38) => convert_v4::<u64>,            // LossSequence, UnknownClosureCount
@@ -95,7 +93,6 @@ fn convert_record(key: &[u8], value: &[u8]) -> Result<Vec<Entry>, DecodeError> {
         Some(35) => convert_v4::<Secret>,              // SettledSecret
         Some(37) => convert_v4::<v4::OrderRecord>,     // SyncOrder
         Some(39) => convert_v4::<v4::HistoryPeriod>,   // HistoryPeriod
-        Some(40) => convert_v4::<BTreeMap<SecretHash, ChannelId>>, // CommittedChannels
         Some(42) => convert_v4::<v4::RevertedClaims>,  // RevertedClaims
         Some(43) => convert_v4::<v4::CompactReceipt>,  // PartReceipt
         Some(44) => convert_v4::<v4::ReceiptQuery>,    // ReceiptQuery

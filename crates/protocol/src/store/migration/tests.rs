@@ -8,7 +8,9 @@ use super::*;
 use crate::channel::{ChannelCopyRecord, CloseIntent};
 use crate::codec::{Stored, decode_stored, hash_encoding};
 use crate::engine::IncomingRecord;
-use crate::engine::metadata::{ChannelMetadata, InvoiceMetadata, ReservationMetadata};
+use crate::engine::metadata::{
+    ChannelMetadata, InvoiceMetadata, PaymentMetadata, ReservationMetadata,
+};
 use crate::ledger::ChannelList;
 use crate::store::Key;
 use crate::{HistoryEntry, InvoiceRecord, MemoryStore, Payment, WriteBatch};
@@ -48,6 +50,7 @@ fn every_kind_of_record_of_format_4_converts_to_its_golden_bytes() {
 fn extra_keys_are_merged_into_one_record_for_each_id() {
     let (channel, other_channel, invoice) =
         (ChannelId([1; 8]), ChannelId([2; 8]), InvoiceId([3; 8]));
+    let (payment, hash) = (PaymentId([6; 16]), crate::SecretHash([7; 20]));
     let reservation = v4::ReservationKey { peer: Address([4; 6]), digest: Digest([5; 32]) };
     let entries = [
         (encode(&(41u8, channel)), vec![4]),
@@ -61,9 +64,12 @@ fn extra_keys_are_merged_into_one_record_for_each_id() {
         (encode(&(50u8, &reservation)), vec![4, 18]),
         (encode(&(8u8, invoice)), encode(&(4u8, invoice))),
         (encode(&(29u8, invoice)), vec![4, 19]),
+        (encode(&(24u8, payment)), vec![4, 20, 1, 8]),
+        (encode(&(40u8, payment)), encode(&(4u8, vec![(hash, channel)]))),
+        (encode(&(11u8, payment)), vec![2, 1]),
     ];
     let migrated = BTreeMap::from_iter(migrate_entries(entries).unwrap());
-    assert_eq!(migrated.len(), 4);
+    assert_eq!(migrated.len(), 5);
     let get_value = |key: Key| &migrated[&encode(&key)][..];
     let to_boot = |index: u64| Some(decode_stored(&encode_stored(&index)).unwrap());
     let expected = ChannelMetadata {
@@ -87,6 +93,13 @@ fn extra_keys_are_merged_into_one_record_for_each_id() {
     let metadata: InvoiceMetadata =
         decode_stored(get_value(Key::UnfinishedInvoice(invoice))).unwrap();
     assert_eq!((metadata.id, metadata.boot), (invoice, to_boot(19)));
+    let metadata: PaymentMetadata =
+        decode_stored(get_value(Key::PaymentMetadata(payment))).unwrap();
+    let provenance = metadata.provenance.unwrap();
+    assert_eq!(Some(provenance.since), to_boot(20));
+    assert_eq!(provenance.failure, Some(crate::FailureReason::Interrupted));
+    assert_eq!(metadata.committed_channels, [(hash.into(), channel)].into());
+    assert_eq!(metadata.had_lock_in_format_2, Some(true));
 }
 
 fn assert_records_decode<T: Stored>(key_numbers: &[u8]) {
