@@ -254,7 +254,7 @@ def run_version_2():
 
 
 def run_version_3():
-    """Like version 2, but channel 0-1 was closed once before, and 0-3 is proposed. Also version 4."""
+    """Versions 3 and 4: like 2, but channel 0-1 was closed once before, and 0-3 is proposed."""
     pay_and_close_channel(0, 1)
     propose_channel(0, 3)
     run_version_2()
