@@ -3,6 +3,7 @@
 mod accounts;
 mod exit_code;
 mod local_cluster;
+mod recovery;
 mod replicas;
 mod roster;
 mod serve;
@@ -52,6 +53,8 @@ enum Command {
     Statement(accounts::StatementArgs),
     /// Print where the money is, as JSON; exits with 1 if it does not add up
     Audit(OperatorArgs),
+    /// Recover after the ledger has started on old or empty records
+    Recovery(recovery::Args),
 }
 
 #[derive(clap::Args)]
@@ -94,6 +97,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             Command::Setup(args) => roster::set_up_town(args).await,
             Command::Accounts(args) => accounts::print_accounts(args).await,
             Command::Statement(args) => accounts::print_statement(args).await,
+            Command::Recovery(args) => recovery::run_command(args).await,
             Command::Audit(args) => print_audit(args).await,
         }
     });

@@ -1,7 +1,6 @@
 //! `ledger setup`: wallets, funds and channels in bulk. Every check precedes the first change, and
 //! every change is idempotent, so a run that was interrupted is repeated as it is.
 
-mod agreements;
 mod grants;
 mod lock;
 mod register;
@@ -25,8 +24,7 @@ use meshpay_protocol::{Amount, Identity};
 use meshpay_runtime::Config;
 use rayon::prelude::*;
 
-use self::agreements::AgreementFile;
-use self::grants::{Grants, build_opening, derive_deposit_id};
+use self::grants::{Grants, derive_deposit_id};
 use self::lock::{create_locked_homes, lock_homes, lock_ledger_key};
 use self::register::Register;
 use self::table::{Roster, read_roster};
@@ -98,9 +96,7 @@ pub async fn set_up_town(args: SetupArgs) -> anyhow::Result<ExitCode> {
          their earlier names, and put the earlier {} back; if these are other people, add --additional",
         register.path.display()
     );
-    let mut agreements = AgreementFile::load(&args.homes, operator.key())?;
-    let new_money =
-        grants.sum_new_money(&roster, &wallets, &agreements).context("nothing was changed")?;
+    let new_money = grants.sum_new_money(&roster, &wallets).context("nothing was changed")?;
     let ledger = match &args.operator.ledger {
         None if new_count > 0 => find_ledger_address(&operator).await?.to_string(),
         _ => args.operator.get_address().to_owned(),
@@ -131,12 +127,9 @@ pub async fn set_up_town(args: SetupArgs) -> anyhow::Result<ExitCode> {
         }
         register.store()?;
         let town = build_town(&roster, &wallets);
-        agreements.store_roster(&wallets, town.sign_agreements(&town.channels))?;
         fund_accounts(&roster, &wallets, &client, &operator).await?;
-        for plans in roster.channels.chunks(MAX_AGREEMENT_COUNT) {
-            // A channel without an agreement exists already.
-            let openings = plans.iter().map(|plan| build_opening(plan, &wallets));
-            let batch = openings.filter_map(|it| agreements.find_agreement(&it).cloned()).collect();
+        for plans in town.channels.chunks(MAX_AGREEMENT_COUNT) {
+            let batch = town.sign_agreements(plans);
             client.provision(&operator, batch).await.context("cannot open the channels")?;
         }
         // The home of a wallet that has run elsewhere is an old copy, and must not look current.

@@ -5,7 +5,6 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use meshpay_base::Timestamp;
 use meshpay_ledger_server::{ReplicaId, Server, ServerConfig};
 use serde_json::json;
 use tracing::Level;
@@ -47,12 +46,9 @@ pub struct ServeArgs {
     /// Start even if the system clock is more than 7 days after the stored time
     #[arg(long)]
     accept_clock_jump: bool,
-    /// Start on an old database and give up its missing changes; the ledger's error names the value
-    #[arg(long, value_name = "NUMBER@TIME")]
-    accept_lost_revision: Option<meshpay_ledger_server::RevisionLoss>,
-    /// Accept a directory that was copied or restored before this Unix time; a withdrawal's or a node's error names it
-    #[arg(long, value_name = "TIME")]
-    accept_restore: Option<u64>,
+    /// The database is old or missing, and no newer copy exists: start a recovery. Remove the option afterwards
+    #[arg(long)]
+    recover: bool,
 }
 
 pub fn create_runtime_builder() -> tokio::runtime::Builder {
@@ -83,8 +79,7 @@ async fn run_server(args: ServeArgs) -> anyhow::Result<ExitCode> {
         listen_address: args.listen,
         has_test_controls: args.test_controls,
         accepts_clock_jump: args.accept_clock_jump,
-        accepted_lost_revision: args.accept_lost_revision,
-        accepted_restore_time: args.accept_restore.map(Timestamp),
+        has_old_database: args.recover,
         join_key_file: args.join,
         excluded_replicas: args.exclude_replica.into_iter().collect(),
         metrics_address: args.metrics_listen,

@@ -122,7 +122,7 @@ impl TransactionArgs {
     }
 }
 
-fn print_balance(
+pub fn print_balance(
     subject: &str,
     id: DepositId,
     account: NodeKey,

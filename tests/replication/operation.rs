@@ -32,7 +32,7 @@ fn fund_wallet(cluster: &Cluster) -> String {
 fn assert_pays_nothing(cluster: &Cluster, address: &str) {
     cluster.wait_until_healthy();
     assert_eq!(cluster.run_command(&["audit"]).expect_code(0).parse_json()["in_accounts"], 1000);
-    cluster.run_command(&["withdraw", address, "1.00"]).expect_error(1, "--accept-restore");
+    cluster.run_command(&["withdraw", address, "1.00"]).expect_error(1, "is recovering");
 }
 
 #[test]

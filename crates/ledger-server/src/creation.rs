@@ -25,14 +25,31 @@ pub(crate) fn create_if_missing(directory: &Path, seed: &[u8; 32]) -> Result<boo
     }
     if !has_database {
         key_file::stage(directory, seed)?;
-        let mut ledger = Ledger::new(Identity::from_seed(seed));
-        ledger.advance_time(read_system_time());
-        let database = Database::stage(directory)?;
-        database.write_records(RECORDS, &EncodedRecord::encode_all(&ledger.take_changes()))?;
-        database.publish()?;
+        create_empty_database(directory, Identity::from_seed(seed))?;
     }
     key_file::publish(directory)?;
     Ok(true)
+}
+
+/// Gives `directory`, which holds the key of `identity`, a database without accounts if it has none.
+pub(crate) fn create_database_if_missing(
+    directory: &Path,
+    identity: &Identity,
+) -> Result<(), ServerError> {
+    let _lock = lock_directory(directory)?;
+    if Database::exists(directory) {
+        Ok(())
+    } else {
+        create_empty_database(directory, identity.clone())
+    }
+}
+
+fn create_empty_database(directory: &Path, identity: Identity) -> Result<(), ServerError> {
+    let mut ledger = Ledger::new(identity);
+    ledger.advance_time(read_system_time());
+    let database = Database::stage(directory)?;
+    database.write_records(RECORDS, &EncodedRecord::encode_all(&ledger.take_changes()))?;
+    database.publish()
 }
 
 /// Gives `directory` the key in `key_path` and an empty database, if it lacks them.

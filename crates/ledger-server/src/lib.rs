@@ -59,10 +59,8 @@ pub struct ServerConfig {
     /// Whether to start when the system clock is further ahead of the stored time than
     /// [`MAX_CLOCK_JUMP`](meshpay_ledger::limits::MAX_CLOCK_JUMP).
     pub accepts_clock_jump: bool,
-    /// The loss in the [`ServerError::OldDatabase`] despite which the ledger starts.
-    pub accepted_lost_revision: Option<RevisionLoss>,
-    /// The operator accepts a restore up to this time, and the loss of changes that no revision shows.
-    pub accepted_restore_time: Option<Timestamp>,
+    /// Whether the operator states that the database is old or missing, so that it needs a recovery.
+    pub has_old_database: bool,
     /// Makes the server a member of a cluster: it never creates a ledger, and never serves alone. An
     /// empty `data_directory` gets the key in this file.
     pub join_key_file: Option<PathBuf>,
@@ -80,31 +78,11 @@ impl ServerConfig {
             listen_address,
             has_test_controls: false,
             accepts_clock_jump: false,
-            accepted_lost_revision: None,
-            accepted_restore_time: None,
+            has_old_database: false,
             join_key_file: None,
             excluded_replicas: BTreeSet::new(),
             metrics_address: None,
         }
-    }
-}
-
-/// A missing revision, and the time at which the ledger reported it. A later restore can lack the same
-/// revision, so only the time tells its loss from this one.
-#[derive(Clone, Copy, Debug)]
-pub struct RevisionLoss {
-    number: u64,
-    report_time: Timestamp,
-}
-
-impl std::str::FromStr for RevisionLoss {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let loss = text.split_once('@').and_then(|(number, time)| {
-            Some(Self { number: number.parse().ok()?, report_time: Timestamp(time.parse().ok()?) })
-        });
-        loss.ok_or("expected NUMBER@TIME, as in the ledger's error")
     }
 }
 
@@ -119,8 +97,8 @@ pub enum ServerError {
     Directory { path: PathBuf, cause: io::Error },
     /// The key file exists, and the database does not.
     #[error(
-        "{} is missing, although its key is there: every account would be lost. Put the file back, or \
-         pass a new --data-dir for a new ledger",
+        "{} is missing, although its key is there: every account would be lost. Put the file back, start \
+         once with --recover if every copy is lost, or pass a new --data-dir for a new ledger",
         path.display()
     )]
     MissingDatabase { path: PathBuf },
@@ -135,25 +113,11 @@ pub enum ServerError {
     ForeignDatabase { stored: NodeKey, loaded: NodeKey },
     /// The database lacks a change that the ledger has confirmed.
     #[error(
-        "ledger.redb is an old copy, or is damaged: it lacks revision {number}, which this ledger confirmed \
-         at Unix time {time} s. Put the newest file back. If that is lost, pass --accept-lost-revision \
-         {number}@{now_s}: the ledger then forgets the later deposits, withdrawals, channels and closes",
-        number = revision.number, time = revision.time.0, now_s = now.0
+        "ledger.redb is an old copy, or is damaged: it lacks revision {}, which this ledger confirmed at \
+         Unix time {} s. Put the newest file back. If that is lost, start once with --recover",
+        revision.number, revision.time.0
     )]
-    OldDatabase { revision: Revision, now: Timestamp },
-    /// [`ServerConfig::accepted_restore_time`] would also cover a later restore.
-    #[error(
-        "--accept-restore {} is after the ledger's time ({} s); pass the value that the error named",
-        accepted.0, now.0
-    )]
-    FutureRestore { accepted: Timestamp, now: Timestamp },
-    /// The time of [`ServerConfig::accepted_lost_revision`] would also cover a later loss.
-    #[error(
-        "TIME {} of --accept-lost-revision is after the ledger's time ({} s); start without the \
-         option, and pass the value that the error names",
-        accepted.0, now.0
-    )]
-    FutureLoss { accepted: Timestamp, now: Timestamp },
+    OldDatabase { revision: Revision },
     /// The stored amounts do not add up to the sum of all deposits.
     #[error("the stored money does not add up: {0:?}")]
     Unbalanced(meshpay_ledger::Audit),
@@ -202,7 +166,10 @@ impl Server {
             None => creation::create_if_missing(directory, &rand::random())?,
         };
         let identity = key_file::load(directory)?;
-        let storage = Storage::open(directory, identity.key())?;
+        if config.has_old_database {
+            creation::create_database_if_missing(directory, &identity)?;
+        }
+        let storage = Storage::open(directory, identity.key(), config.has_old_database)?;
         let bind = |address| {
             bind_listener(address).map_err(|cause| ServerError::Listen { address, cause })
         };

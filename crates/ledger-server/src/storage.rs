@@ -56,8 +56,8 @@ struct Shared {
 
 impl Storage {
     /// Opens and verifies the database in `directory`. One that has never been served becomes the only
-    /// replica of a new cluster.
-    pub fn open(directory: &Path, ledger_key: NodeKey) -> Result<Self, ServerError> {
+    /// replica of a new cluster. With `is_old` it counts as a copy.
+    pub fn open(directory: &Path, ledger_key: NodeKey, is_old: bool) -> Result<Self, ServerError> {
         let database = Database::open(directory)?;
         let stored = database.read(|transaction| read_metadata(&transaction))?;
         let birth_time = database.read_birth_time();
@@ -85,15 +85,17 @@ impl Storage {
             metadata.copy_marker_number,
         )
         .map_err(|cause| storage.wrap_directory_error(cause))?;
-        metadata.is_disk_suspect |= match metadata.copy_marker_digest {
-            Some(_) => marker.is_none(),
-            None if stored.is_some() => false,
-            // Release 0.3 had no copy marker. Only a copy of its database is younger than its last commit.
-            None => {
-                state.audit().supply > Amount::ZERO
-                    && birth_time.is_none_or(|time| time + BIRTH_TIME_MARGIN >= state.get_time())
-            }
-        };
+        metadata.is_disk_suspect |= is_old
+            || match metadata.copy_marker_digest {
+                Some(_) => marker.is_none(),
+                None if stored.is_some() => false,
+                // Release 0.3 had no copy marker. Only a copy of its database is younger than its last commit.
+                None => {
+                    state.audit().supply > Amount::ZERO
+                        && birth_time
+                            .is_none_or(|time| time + BIRTH_TIME_MARGIN >= state.get_time())
+                }
+            };
         *storage.0.copy_marker.lock().expect(POISONED) = marker;
         *storage.lock_standby() = Some(state);
         storage.write(Durability::Immediate, |transaction, target| {

@@ -10,7 +10,7 @@ use meshpay_ledger::{
     LedgerState, LogEntry, Operation, OperationResult, RequestError, VerifiedRequest,
 };
 use meshpay_protocol::codec::encode;
-use meshpay_protocol::ledger::{Revision, Signed, SyncRequest};
+use meshpay_protocol::ledger::{Epoch, Revision, Signed, SyncRequest};
 use meshpay_protocol::{Identity, NodeKey};
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::sync::oneshot;
@@ -51,6 +51,8 @@ pub(crate) struct Worker {
     pub is_reachable: bool,
     /// The keys without an account that have synced. Such a key is not mistyped.
     requesters: BTreeSet<NodeKey>,
+    /// The running recovery that the log has reported.
+    logged_epoch: Option<Epoch>,
 }
 
 impl Worker {
@@ -71,6 +73,7 @@ impl Worker {
             has_test_controls: config.has_test_controls,
             is_reachable: true,
             requesters: BTreeSet::new(),
+            logged_epoch: None,
         };
         worker.start_run(config, is_copy)?;
         if let lead_s @ MIN_REPORTED_LEAD_S.. =
@@ -85,36 +88,18 @@ impl Worker {
     }
 
     fn start_run(&mut self, config: &ServerConfig, is_copy: bool) -> Result<(), ServerError> {
-        let lost = self.open_revision_file()?.get_revision();
-        let ledger = &mut self.ledger;
-        let time = meshpay_ledger::LedgerTime {
-            now: ledger.get_time(),
-            step_total_s: ledger.get_step_total_s(),
-            is_lower_bound: false,
+        let lost =
+            self.open_revision_file()?.get_revision().filter(|it| !self.ledger.has_revision(it));
+        if let Some(revision) = lost.filter(|_| !config.has_old_database) {
+            return Err(ServerError::OldDatabase { revision });
+        }
+        let start = match is_copy {
+            true => Operation::StartRecovery { epoch: rand::random() },
+            false => Operation::StartRun { run_id: rand::random() },
         };
-        let entry = LogEntry { time, operation: Operation::StartRun { run_id: rand::random() } };
-        ledger.apply_entry(&entry, &self.identity).expect("StartRun cannot fail");
-        let lost = lost.filter(|it| ledger.lacks_revision(it));
-        let (now, accepted_loss) = (self.clock.read_time(), config.accepted_lost_revision);
-        if let Some(revision) =
-            lost.filter(|it| accepted_loss.is_none_or(|loss| loss.number != it.number))
-        {
-            return Err(ServerError::OldDatabase { revision, now });
+        for operation in std::iter::once(start).chain(lost.map(Operation::CheckRevision)) {
+            self.apply_operation(operation).expect("the start of a run cannot fail");
         }
-        if let Some(accepted) = config.accepted_restore_time.filter(|time| *time > now) {
-            return Err(ServerError::FutureRestore { accepted, now });
-        }
-        if let Some(accepted) = accepted_loss.map(|it| it.report_time).filter(|time| *time > now) {
-            return Err(ServerError::FutureLoss { accepted, now });
-        }
-        if is_copy || lost.is_some() {
-            ledger.mark_copied(now);
-        }
-        if let Some((revision, loss)) = lost.zip(accepted_loss) {
-            ledger.accept_loss(now, &revision, loss.report_time);
-        }
-        config.accepted_restore_time.inspect(|time| ledger.accept_restore(now, *time));
-        self.apply_operation(Operation::Tick).expect("Tick cannot fail");
         Ok(())
     }
 
@@ -145,7 +130,6 @@ impl Worker {
                 let next =
                     scheduler.run_job(|job| (job.responder, self.answer_request(&job.request)));
                 let Some(((responder, answer), job_duration)) = next else { break };
-                let answer = answer?;
                 byte_count += answer.count_bytes();
                 duration += job_duration;
                 answers.push((responder, answer));
@@ -162,11 +146,23 @@ impl Worker {
         scheduler.add_job(job, signer == self.identity.key() || self.ledger.is_enrolled(&signer));
     }
 
+    fn log_recovery(&mut self) {
+        let epoch = self.ledger.get_epoch().filter(|_| self.ledger.is_recovering());
+        if let Some(epoch) = epoch.filter(|_| self.logged_epoch != epoch) {
+            tracing::warn!(
+                "recovery {epoch} is running, because the records may be old. The ledger is paused \
+                 until its operator ends it; see `meshpay ledger recovery status`"
+            );
+        }
+        self.logged_epoch = epoch;
+    }
+
     /// Takes the changes since the previous batch.
     pub fn finish_batch(
         &mut self,
         answers: Vec<(oneshot::Sender<Answer>, Answer)>,
     ) -> ExecutedBatch {
+        self.log_recovery();
         let records = EncodedRecord::encode_all(&self.ledger.take_changes());
         ExecutedBatch {
             records,
@@ -176,10 +172,9 @@ impl Worker {
         }
     }
 
-    fn answer_request(&mut self, request: &AuthenticRequest) -> Result<Answer, ServerError> {
+    fn answer_request(&mut self, request: &AuthenticRequest) -> Answer {
         let answer = match request.decode() {
             Request::SyncRequest(sync_request) => {
-                self.check_revision(&sync_request.body)?;
                 let result = self.apply_sync(&sync_request);
                 result.unwrap_or_else(|error| Answer::Sealed(encode_response(&Err(error))))
             }
@@ -190,22 +185,7 @@ impl Worker {
             }),
         };
         let is_large = answer.count_bytes() > MAX_UNSEALED_BYTES;
-        Ok(if is_large { Answer::Sealed(answer.seal(&self.identity)) } else { answer })
-    }
-
-    /// Fails if `request` proves that the database is old.
-    fn check_revision(&mut self, request: &SyncRequest) -> Result<(), ServerError> {
-        if let Some(signed) = &request.revision
-            && self.ledger.lacks_revision(&signed.body)
-            && signed.signer == self.ledger.key()
-            && signed.verify()
-        {
-            return Err(ServerError::OldDatabase {
-                revision: signed.body,
-                now: self.clock.read_time(),
-            });
-        }
-        Ok(())
+        if is_large { Answer::Sealed(answer.seal(&self.identity)) } else { answer }
     }
 
     fn apply_sync(&mut self, request: &Signed<SyncRequest>) -> Result<Answer, RequestError> {

@@ -8,7 +8,8 @@ use std::time::Duration;
 use meshpay_base::{NodeKind, Timestamp};
 use meshpay_ledger::limits::MAX_REQUEST_BYTES;
 use meshpay_ledger::provision::{ChannelPlan, Town};
-use meshpay_ledger::wire::{Deposit, DepositId, Response, WIRE_VERSION};
+use meshpay_ledger::wire::recovery::{RecoveryCommand, RecoveryStep};
+use meshpay_ledger::wire::{Command, Deposit, DepositId, Reply, Response, WIRE_VERSION};
 use meshpay_ledger::{Client, ClientError, Ledger, RequestError};
 use meshpay_ledger_server::{Server, ServerConfig, ServerError, key_file};
 use meshpay_protocol::codec::{decode_versioned, encode, encode_versioned};
@@ -107,11 +108,27 @@ async fn answered_requests_and_the_time_survive_a_crash() {
     server.stop().await;
 
     let server = RunningServer::start(build_config(directories[1].path())).await;
+    let send_recovery_command =
+        |command| server.client.send_command(&server.operator, Command::Recovery(command));
+    let Ok(Reply::Recovery(Some(status))) = send_recovery_command(RecoveryCommand::GetStatus).await
+    else {
+        panic!("the copy has started no recovery")
+    };
+    send_recovery_command(RecoveryCommand::Apply {
+        epoch: status.epoch,
+        step: RecoveryStep::Dismiss,
+    })
+    .await
+    .unwrap();
     let after = server.client.sync(holder, sign_sync_request(holder, vec![])).await.unwrap().body;
-    assert_eq!(after.channels, before.channels);
+    let [old, new] = [&before, &after].map(|view| match view.channels[0].status.clone() {
+        LedgerStatus::Disputed(dispute) => dispute,
+        status => panic!("the channel is {status:?}"),
+    });
+    // The recovery has paused the window.
+    assert!(new.submitted == old.submitted && new.ends_at >= old.ends_at);
     assert!(after.time >= before.time && before.time >= later);
-    let LedgerStatus::Disputed(dispute) = &after.channels[0].status else { panic!() };
-    server.client.advance_clock(&server.operator, dispute.ends_at.unwrap()).await.unwrap();
+    server.client.advance_clock(&server.operator, new.ends_at.unwrap()).await.unwrap();
     let closed = server.client.sync(holder, sign_sync_request(holder, vec![])).await.unwrap().body;
     assert_eq!(closed.balance, Some(Amount(30)));
     server.stop().await;

@@ -1,6 +1,7 @@
 //! Why the ledger rejects a request or one action.
 
-use meshpay_base::{Address, Timestamp};
+use meshpay_base::Address;
+use meshpay_protocol::ledger::Epoch;
 use meshpay_protocol::limits::MAX_CHANNEL_COUNT;
 use meshpay_protocol::state::ListError;
 use meshpay_protocol::{Amount, ChannelId, NodeKey};
@@ -68,14 +69,6 @@ pub enum RequestError {
     /// The ledger has applied the same sync before, and no longer has the results of its actions.
     #[error("the visit was delivered twice, and the answer to its first delivery did not arrive")]
     RepeatedSync,
-    /// The ledger runs on a copy of its directory. The value is the ledger's time.
-    #[error(
-        "the ledger runs on a copy of its directory, which may lack later withdrawals. If it is the \
-         newest copy that exists, restart the ledger with --accept-restore {}, and then enter any missing \
-         withdrawals before new ones",
-        .0.0
-    )]
-    UnacceptedCopy(Timestamp),
     /// The replica has found no leader within [`LEADER_TIMEOUT`](crate::limits::LEADER_TIMEOUT).
     #[error(
         "too few of the ledger's replicas are running; retry later, or see `meshpay ledger status`"
@@ -84,6 +77,57 @@ pub enum RequestError {
     /// The request does not decrypt with the ledger's key.
     #[error("the request is encrypted for the key of another ledger")]
     OtherLedger,
+    /// The command would pay out money or confirm a channel list during a recovery.
+    #[error(
+        "the ledger is recovering lost records, which may include withdrawals; see `meshpay ledger recovery status`"
+    )]
+    Recovering,
+    /// The account's node has not returned its statements since the last loss of records.
+    #[error(
+        "account {0} has not synced since the ledger lost records, so its balance may be wrong; let its \
+         wallet sync, or see `meshpay ledger recovery status`"
+    )]
+    UnheardAccount(Address),
+    /// A statement about a channel of the account waits for the operator.
+    #[error(
+        "a statement about a channel of account {0} is undecided; see `meshpay ledger recovery status`"
+    )]
+    UndecidedStatement(Address),
+    /// A step of a recovery was rejected.
+    #[error(transparent)]
+    Recovery(RecoveryError),
+}
+
+/// Why a step of a recovery had no effect.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum RecoveryError {
+    /// The step is for another recovery than the last.
+    #[error("the ledger's last recovery is not {0}; check `meshpay ledger recovery status` again")]
+    OtherEpoch(Epoch),
+    /// The ledger has never recovered records.
+    #[error("the ledger has lost no records; if it has, run `meshpay ledger recovery start` first")]
+    NotStarted,
+    /// The step needs a running recovery.
+    #[error("the recovery has already finished in the other way")]
+    Finished,
+    /// The step needs a finished recovery.
+    #[error("the recovery is still running; end it first")]
+    NotFinished,
+    /// This many accounts have not returned their statements.
+    #[error("{0} accounts are unheard; let their wallets sync, or pass --without-unheard")]
+    UnheardAccounts(usize),
+    /// The status lists no such item.
+    #[error("{0} is not held; see `meshpay ledger recovery status`")]
+    UnknownItem(String),
+    /// Another channel has the id of a statement's channel, another key the address of a party, or the
+    /// supply would overflow.
+    #[error(
+        "channel {0} cannot exist beside the ledger's records; reject it, and correct the accounts"
+    )]
+    ImpossibleChannel(ChannelId),
+    /// Assigned payouts differ from the channel's total, which is the value.
+    #[error("the payouts must add up to the channel's deposits of {0}")]
+    WrongTotal(Amount),
 }
 
 /// Why an action had no effect.
@@ -158,7 +202,7 @@ pub enum ActionError {
     /// Forwarded actions are not the channel peer's, or are no part of a close.
     #[error("the forwarded actions are not the peer's part in the close of channel {0}")]
     InvalidForward(ChannelId),
-    /// The sync's sequence does not exceed that of an earlier one, or its revision precedes a loss of records.
+    /// The sync's sequence does not exceed that of an earlier one, or it lacks the report for the last recovery.
     #[error(
         "the ledger has seen a later request of this wallet, or was restored since its last visit; repeat the command"
     )]
@@ -175,4 +219,14 @@ pub enum ActionError {
     /// The proposal that the requester accepts is no longer there.
     #[error("proposal {0} was withdrawn or changed")]
     UnknownProposal(ChannelId),
+    /// A release or an end names a lock that lost records may have decided.
+    #[error(
+        "lock {0} is held until the ledger's operator decides it, since the ledger has lost records"
+    )]
+    LockHeld(u64),
+    /// A statement about a channel of a party waits for the operator.
+    #[error(
+        "account {0} cannot open channels until the ledger's operator has decided a lost record"
+    )]
+    AccountBlocked(Address),
 }

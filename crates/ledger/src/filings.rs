@@ -1,6 +1,5 @@
 //! Filed proofs and claims, and the pending locks that they pay.
 
-pub(crate) mod expiries;
 pub(crate) mod funding;
 pub(crate) mod quotas;
 pub(crate) mod voucher_claims;

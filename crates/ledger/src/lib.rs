@@ -21,7 +21,7 @@ mod view;
 pub mod wire;
 
 pub use client::{Client, ClientError};
-pub use error::{ActionError, RequestError};
+pub use error::{ActionError, RecoveryError, RequestError};
 pub use local::Ledger;
 pub use operation::{LedgerTime, LogEntry, Operation, OperationResult, VerifiedRequest};
 pub use records::{Record, RecordKey};

@@ -1,15 +1,16 @@
 //! A ledger inside its caller's process, for simulations, models and tests.
 
-use std::ops::{Deref, DerefMut};
+use std::ops::Deref;
 
 use meshpay_base::Timestamp;
 use meshpay_protocol::ledger::{AccountView, Agreement, Signed, SyncRequest};
 use meshpay_protocol::{Amount, Credential, Identity, NodeKey};
 
-use crate::error::RequestError;
+use crate::error::{RecoveryError, RequestError};
 use crate::operation::{LedgerTime, LogEntry, Operation, OperationResult, VerifiedRequest};
 use crate::records::{Record, RecordKey};
 use crate::state::LedgerState;
+use crate::wire::recovery::{LockResolution, RecoveryCommand, RecoveryStep};
 use crate::wire::{Command, CommandNonce, CommandRequest, Deposit, Provisioned, Reply, Response};
 
 /// A [`LedgerState`] with its signing key, on a virtual clock. A method that takes `now` first runs the
@@ -25,12 +26,6 @@ impl Deref for Ledger {
 
     fn deref(&self) -> &LedgerState {
         &self.state
-    }
-}
-
-impl DerefMut for Ledger {
-    fn deref_mut(&mut self) -> &mut LedgerState {
-        &mut self.state
     }
 }
 
@@ -79,6 +74,38 @@ impl Ledger {
     pub fn start_run(&mut self, run_id: u64) {
         let operation = Operation::StartRun { run_id };
         self.apply_operation(self.get_time(), operation).expect("StartRun cannot fail");
+    }
+
+    /// Applies [`Operation::StartRecovery`] at `now`.
+    pub fn start_recovery(&mut self, now: Timestamp, epoch: u64) {
+        self.apply_operation(now, Operation::StartRecovery { epoch })
+            .expect("StartRecovery cannot fail");
+    }
+
+    /// Applies `step` to the last recovery.
+    pub fn apply_recovery_step(&mut self, step: RecoveryStep) -> Result<(), RequestError> {
+        let epoch = self.get_epoch().ok_or(RequestError::Recovery(RecoveryError::NotStarted))?;
+        self.apply_command(Command::Recovery(RecoveryCommand::Apply { epoch, step })).map(drop)
+    }
+
+    /// Does what the operator does once every honest node is heard: ends a running recovery, adopts each
+    /// late statement, and resumes each held lock.
+    pub fn complete_recovery(&mut self) {
+        let mut steps = Vec::new();
+        if self.is_recovering() {
+            steps.push(RecoveryStep::End { skips_unheard: true });
+        } else {
+            steps.extend(
+                self.list_undecided_statements().into_iter().map(RecoveryStep::AdoptStatement),
+            );
+        }
+        // The adoption of one statement can decide another.
+        steps.into_iter().for_each(|step| _ = self.apply_recovery_step(step));
+        let ids = Vec::from_iter(self.list_held_locks().into_iter().map(|lock| lock.id));
+        if !ids.is_empty() {
+            let step = RecoveryStep::ResolveLocks { ids, resolution: LockResolution::Resume };
+            self.apply_recovery_step(step).expect("the locks are held");
+        }
     }
 
     /// Verifies and applies `request`, and returns the signed view.

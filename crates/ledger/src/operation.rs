@@ -1,7 +1,7 @@
 //! The entries of the ledger's log, and the one function that applies them.
 
 use meshpay_base::Timestamp;
-use meshpay_protocol::ledger::{Action, Rejection, Signed, SyncRequest};
+use meshpay_protocol::ledger::{Action, Epoch, Rejection, Revision, Signed, SyncRequest};
 use meshpay_protocol::{Identity, NodeKey};
 
 use crate::error::{ActionError, RequestError};
@@ -39,6 +39,10 @@ pub enum Operation<'a> {
     AdvanceTime,
     /// Gives the following changes revisions with `run_id`, which is random. It starts each process or term.
     StartRun { run_id: u64 },
+    /// As [`StartRun`](Self::StartRun) with the random `epoch`, on records that may be old. It starts a recovery.
+    StartRecovery { epoch: u64 },
+    /// Starts a recovery if the records lack this revision, which the ledger has confirmed.
+    CheckRevision(Revision),
     /// Applies an account holder's actions in order, and results in a view of the account.
     Sync(VerifiedRequest<'a>),
     /// Applies a command or answers a query. The caller has authenticated the operator.
@@ -80,15 +84,33 @@ impl LedgerState {
         identity: &Identity,
     ) -> Result<OperationResult, RequestError> {
         assert_eq!(identity.key(), self.key, "identity has the ledger's key");
-        if let Operation::StartRun { run_id } = entry.operation {
-            self.revisions.run_id = Some(run_id);
+        // No deadline may take effect on records that this entry shows to be old.
+        match entry.operation {
+            Operation::StartRun { run_id } => {
+                self.revisions.run_id = Some(run_id);
+                self.convert_legacy_repair();
+            }
+            Operation::StartRecovery { epoch } => {
+                self.revisions.run_id = Some(epoch);
+                self.convert_legacy_repair();
+                self.start_recovery(Epoch(epoch.to_le_bytes()), entry.time.now);
+            }
+            Operation::CheckRevision(revision) => self.check_revision(&revision, entry.time.now),
+            Operation::Sync(VerifiedRequest(request)) => {
+                self.check_records(request, entry.time.now)
+            }
+            Operation::Tick | Operation::AdvanceTime | Operation::Command(_) => {}
         }
         if !matches!(entry.operation, Operation::AdvanceTime) {
             self.record_downtime(entry.time.now);
         }
         self.set_time(entry.time);
         match entry.operation {
-            Operation::Tick | Operation::AdvanceTime | Operation::StartRun { .. } => {}
+            Operation::Tick
+            | Operation::AdvanceTime
+            | Operation::StartRun { .. }
+            | Operation::StartRecovery { .. }
+            | Operation::CheckRevision(_) => {}
             Operation::Sync(VerifiedRequest(request)) => {
                 let view = self.apply_sync(request, identity)?;
                 return Ok(OperationResult::View(Box::new(view)));
@@ -108,6 +130,17 @@ impl LedgerState {
         self.advance_time(time.now);
     }
 
+    /// Compares the records with the revision and the statements in `request` (X1).
+    fn check_records(&mut self, request: &Signed<SyncRequest>, now: Timestamp) {
+        if let Some(revision) = &request.body.revision
+            && !self.has_revision(&revision.body)
+            && self.has_signed(revision)
+        {
+            self.check_revision(&revision.body, now);
+        }
+        self.collect_statements(request.signer, &request.body.statements, now);
+    }
+
     fn apply_sync(
         &mut self,
         request: &Signed<SyncRequest>,
@@ -115,10 +148,15 @@ impl LedgerState {
     ) -> Result<UnsignedView, RequestError> {
         let is_outdated = self.check_sync_order(request)?;
         let (mut filed, mut rejections) = (Vec::new(), Vec::new());
-        for (action_index, action) in (0..).zip(&request.body.actions).take(MAX_ACTION_COUNT + 1) {
+        let is_unheard = self.get_epoch() != request.body.report.map(|it| it.epoch)
+            && self.get_epoch().is_some();
+        let actions = if self.is_recovering() { &[] } else { request.body.actions.as_slice() };
+        for (action_index, action) in (0..).zip(actions).take(MAX_ACTION_COUNT + 1) {
             let result = if action_index as usize == MAX_ACTION_COUNT {
                 Err(ActionError::TooManyActions)
-            } else if is_outdated && action.changes_proposal() {
+            } else if (is_outdated || is_unheard) && action.changes_proposal()
+                || is_unheard && matches!(action, Action::Answer { .. })
+            {
                 Err(ActionError::OutdatedSync)
             } else {
                 self.apply_action(request.signer, action, identity)
@@ -130,18 +168,27 @@ impl LedgerState {
                 }
             }
         }
-        Ok(self.build_view(request, filed, rejections, identity))
+        if let Some(report) = request.body.report {
+            self.insert_report(request.signer, report);
+        }
+        Ok(self.build_view(request, filed, rejections))
     }
 
     fn apply_command(&mut self, request: &CommandRequest, identity: &Identity) -> Response {
         match &request.command {
+            Command::Provision(_) | Command::GetChannelList(_) if self.is_recovering() => {
+                Err(RequestError::Recovering)
+            }
+            Command::Recovery(command) => {
+                self.apply_once(request.nonce, |state| state.apply_recovery_command(command))
+            }
             Command::Deposit(deposit) => self.apply_deposit(*deposit).map(Reply::Balance),
             Command::Provision(agreements) => {
                 self.provision_channels(agreements, identity).map(Reply::Provisioned)
             }
-            Command::Adjust(adjustment) => {
-                self.apply_adjustment_command(adjustment, request.nonce).map(Reply::Balance)
-            }
+            Command::Adjust(adjustment) => self
+                .apply_once(request.nonce, |state| state.apply_adjustment(adjustment))
+                .map(Reply::Balance),
             Command::CheckKey(key) => Ok(Reply::IsKnown(self.has_account(key))),
             Command::ListAccounts(after) => Ok(Reply::Accounts(self.list_accounts(*after))),
             Command::GetStatement(account, start_index) => {
@@ -177,7 +224,6 @@ impl LedgerState {
             Action::Refuse { channel, refusal } => {
                 self.refuse_proposal(requester, *channel, *refusal)
             }
-            Action::Reopen(reopening) => self.reopen_channel(requester, reopening),
             _ if !self.accounts.contains_key(&requester) => Err(ActionError::UnknownAccount),
             Action::Withdraw { channel } => self.withdraw_proposal(requester, *channel),
             Action::Submit { channel, submission } => self.submit(requester, *channel, submission),
@@ -204,11 +250,6 @@ impl LedgerState {
             Action::FileAllClaims { claims, last_hops } => {
                 self.file_all_claims(requester, claims, last_hops)
             }
-            Action::ConfirmRestore { restore_time, ends } => {
-                self.confirm_restore(requester, *restore_time, ends);
-                Ok(())
-            }
-            Action::RestoreExpiries(signed) => self.restore_expiries(signed),
             Action::Forward(signed) => self.apply_forwarded(requester, signed, identity),
             Action::Release { channel, index, boot_nonce } => {
                 self.release_lock(requester, *channel, *index, *boot_nonce)

@@ -8,9 +8,10 @@ use std::sync::Arc;
 
 use meshpay_base::Timestamp;
 use meshpay_protocol::codec::{DecodeError, Digest, decode_stored, embedded, encode_stored};
-use meshpay_protocol::funding::{FundingClaim, FundingClose, FundingCondition};
+use meshpay_protocol::funding::{FundingClaim, FundingClose, FundingCondition, get_claim_total};
 use meshpay_protocol::ledger::{
-    Certificate, Claim, Fences, LedgerStatus, Outcome, ProposalRefusal, Revision, SubmittedRanks,
+    Certificate, Claim, Fences, LedgerStatus, Outcome, ProposalRefusal, RecoveryReport, Revision,
+    SubmittedRanks,
 };
 use meshpay_protocol::message::VoucherCommit;
 use meshpay_protocol::migration;
@@ -22,6 +23,9 @@ use serde::{Deserialize, Serialize};
 use crate::accounts::replay::SyncPosition;
 use crate::disputes::dispute::Dispute;
 use crate::filings::voucher_claims::HeldClaims;
+use crate::recovery::Recovery;
+use crate::recovery::holds::LockDecision;
+use crate::recovery::statements::CollectedStatement;
 use crate::state::LedgerState;
 use crate::wire::{Adjustment, AdjustmentKind, Cause, CommandNonce, Deposit, DepositId, Entry};
 
@@ -152,6 +156,11 @@ pub enum RecordKey {
     TimeLowerBound,
     RestoredEnd(Digest),
     HeldClaims((ChannelId, FundingCondition)),
+    Recovery(u64),
+    Report(NodeKey),
+    Statement(Digest),
+    LockDecision(Digest),
+    Debt(NodeKey),
 }
 
 /// One stored part of a [`LedgerState`]. Records are replaced and never deleted.
@@ -237,6 +246,16 @@ pub enum Record {
     RestoredEnd(#[n(0)] Digest, #[cbor(n(1), with = "embedded")] Option<Arc<FundingClaim>>),
     #[n(90)]
     HeldClaims(#[n(0)] (ChannelId, FundingCondition), #[n(1)] HeldClaims),
+    #[n(80)]
+    Recovery(#[n(0)] u64, #[n(1)] Recovery),
+    #[n(81)]
+    Report(#[n(0)] NodeKey, #[n(1)] RecoveryReport),
+    #[n(82)]
+    Statement(#[n(0)] Digest, #[n(1)] Box<CollectedStatement>),
+    #[n(83)]
+    LockDecision(#[n(0)] Digest, #[n(1)] Box<LockDecision>),
+    #[n(84)]
+    Debt(#[n(0)] NodeKey, #[n(1)] Amount),
 }
 
 impl Record {
@@ -296,26 +315,36 @@ impl LedgerState {
                 Record::LastSync(key, position) => _ = ledger.last_syncs.insert(key, position),
                 Record::RejectedCommand(nonce) => _ = ledger.rejected_commands.insert(nonce),
                 Record::Revision(revision) => ledger.revisions.insert(revision),
-                Record::AcceptedLoss(time) => ledger.revisions.accepted_loss_time = time,
+                Record::Recovery(index, recovery) => _ = ledger.recoveries.insert(index, recovery),
+                Record::Report(key, report) => _ = ledger.reports.insert(key, report),
+                Record::Statement(id, statement) => ledger.insert_statement(id, *statement),
+                Record::LockDecision(id, it) => _ = ledger.lock_decisions.insert(id, *it),
+                Record::Debt(key, amount) => _ = ledger.debts.insert(key, amount),
+                // Format 4 repeated a lost decision from these. The operator now decides its lock (X6).
+                Record::RestoredExpiry(..)
+                | Record::RestoredEnd(..)
+                | Record::TimeLowerBound(_) => {}
+                Record::AcceptedLoss(time) | Record::DeclaredLoss(time) => {
+                    ledger.legacy_repair.loss_time = ledger.legacy_repair.loss_time.max(time);
+                }
                 Record::Downtime { start, end } => _ = ledger.downtimes.insert(start, end),
-                Record::DeclaredLoss(time) => ledger.revisions.declared_loss_time = time,
                 Record::CopyMarker { digest, copy_time } => {
-                    (ledger.revisions.copy_marker, ledger.revisions.copy_time) =
-                        (digest, copy_time);
+                    ledger.revisions.copy_marker = digest;
+                    ledger.legacy_repair.copy_time = copy_time;
                 }
                 Record::LostPeriod(start) => _ = ledger.lost_periods.insert(start),
-                Record::RestoredExpiry(key, it) => _ = ledger.restored_expiries.insert(key, it),
-                Record::DeferredClaim(key, claim) => _ = ledger.deferred_claims.insert(key, claim),
                 Record::FiledSecrets(_) => {}
-                Record::TimeLowerBound(it) => ledger.is_time_lower_bound = it,
-                Record::RestoredEnd(key, claim) => _ = ledger.restored_ends.insert(key, claim),
                 Record::StepTotal(total_s) => ledger.step_total_s = total_s,
                 Record::Enrollment(key) => drop(ledger.enrolled_keys.insert(key)),
                 Record::Deposit(deposit) => {
                     ledger.enrolled_keys.insert(deposit.account);
                     ledger.deposits.insert(deposit.id, deposit);
                 }
-                Record::Claim(condition, claim) => drop(ledger.claims.insert(condition, claim)),
+                Record::Claim(condition, claim) | Record::DeferredClaim((condition, _), claim) => {
+                    if claim.voucher.total > get_claim_total(ledger.claims.get(&condition)) {
+                        ledger.claims.insert(condition, claim);
+                    }
+                }
                 Record::Commit(condition, commit) => {
                     drop(ledger.commits.insert(condition, *commit))
                 }
@@ -339,7 +368,6 @@ impl LedgerState {
                 }
             }
         }
-        ledger.index_restore();
     }
 
     /// The header, and the records that changed since the last call or [`load`](Self::load).
@@ -364,25 +392,25 @@ impl LedgerState {
             RecordKey::LastSync(key) => Record::LastSync(key, self.last_syncs[&key]),
             RecordKey::RejectedCommand(nonce) => Record::RejectedCommand(nonce),
             RecordKey::Revision(run_id) => Record::Revision(self.revisions.by_run[&run_id]),
-            RecordKey::AcceptedLoss => Record::AcceptedLoss(self.revisions.accepted_loss_time),
             RecordKey::Downtime(start) => Record::Downtime { start, end: self.downtimes[&start] },
-            RecordKey::DeclaredLoss => Record::DeclaredLoss(self.revisions.declared_loss_time),
-            RecordKey::CopyMarker => Record::CopyMarker {
-                digest: self.revisions.copy_marker,
-                copy_time: self.revisions.copy_time,
-            },
+            RecordKey::Recovery(index) => Record::Recovery(index, self.recoveries[&index].clone()),
+            RecordKey::Report(key) => Record::Report(key, self.reports[&key]),
+            RecordKey::Statement(id) => {
+                Record::Statement(id, Box::new(self.statements[&id].clone()))
+            }
+            RecordKey::LockDecision(id) => {
+                Record::LockDecision(id, Box::new(self.lock_decisions[&id].clone()))
+            }
+            RecordKey::Debt(key) => Record::Debt(key, self.debts[&key]),
+            RecordKey::AcceptedLoss
+            | RecordKey::DeclaredLoss
+            | RecordKey::CopyMarker
+            | RecordKey::RestoredExpiry(_)
+            | RecordKey::DeferredClaim(_)
+            | RecordKey::TimeLowerBound
+            | RecordKey::RestoredEnd(_) => unreachable!("only format 4 wrote {key:?}"),
             RecordKey::LostPeriod(start) => Record::LostPeriod(start),
-            RecordKey::RestoredExpiry(key) => {
-                Record::RestoredExpiry(key, self.restored_expiries[&key])
-            }
-            RecordKey::TimeLowerBound => Record::TimeLowerBound(self.is_time_lower_bound),
-            RecordKey::RestoredEnd(key) => {
-                Record::RestoredEnd(key, self.restored_ends[&key].clone())
-            }
             RecordKey::StepTotal => Record::StepTotal(self.step_total_s),
-            RecordKey::DeferredClaim(key) => {
-                Record::DeferredClaim(key, self.deferred_claims[&key].clone())
-            }
             RecordKey::Enrollment(key) => Record::Enrollment(key),
             RecordKey::Deposit(id) => Record::Deposit(self.deposits[&id]),
             RecordKey::Claim(key) => Record::Claim(key, self.claims[&key].clone()),

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use meshpay_base::{Address, Timestamp};
 use meshpay_protocol::codec::Digest;
 use meshpay_protocol::funding::{FundingClaim, FundingClose, FundingCondition};
-use meshpay_protocol::ledger::{Fences, LedgerStatus, ListedChannel, SubmittedRanks};
+use meshpay_protocol::ledger::{
+    Fences, LedgerStatus, ListedChannel, RecoveryReport, SubmittedRanks,
+};
 use meshpay_protocol::message::VoucherCommit;
 use meshpay_protocol::state::{Opening, Side, SignedState};
 use meshpay_protocol::{Amount, ChannelId, Condition, NodeKey, Signature};
@@ -17,8 +19,11 @@ use crate::filings::quotas::Quotas;
 use crate::filings::voucher_claims::HeldClaims;
 use crate::records::RecordKey;
 use crate::records::{Account, Channel, Filing};
-use crate::recovery::lost_releases::RestoreConfirmations;
+use crate::recovery::Recovery;
+use crate::recovery::holds::LockDecision;
+use crate::recovery::legacy::LegacyRepair;
 use crate::recovery::revisions::Revisions;
+use crate::recovery::statements::CollectedStatement;
 use crate::wire::{Adjustment, CommandNonce, Deposit, DepositId, Entry};
 
 /// Accounts, channels and filed proofs. Only [`apply_entry`](Self::apply_entry) changes them.
@@ -61,18 +66,23 @@ pub struct LedgerState {
     /// such a key has no proposal to act on.
     pub(crate) last_stranger_syncs: BTreeMap<NodeKey, SyncPosition>,
     pub(crate) revisions: Revisions,
-    /// The end of each long downtime, by its start.
+    /// By index, oldest first.
+    pub(crate) recoveries: BTreeMap<u64, Recovery>,
+    pub(crate) legacy_repair: LegacyRepair,
+    /// The newest report of each account.
+    pub(crate) reports: BTreeMap<NodeKey, RecoveryReport>,
+    /// The statements that the records lacked, by their ids.
+    pub(crate) statements: BTreeMap<Digest, CollectedStatement>,
+    /// Index: the `statements` about each account's channels.
+    pub(crate) statement_ids: BTreeMap<NodeKey, BTreeSet<Digest>>,
+    /// By the hash of the condition.
+    pub(crate) lock_decisions: BTreeMap<Digest, LockDecision>,
+    /// What each account has spent beyond its money in lost records. Such an account has no balance.
+    pub(crate) debts: BTreeMap<NodeKey, Amount>,
+    /// The end of each downtime, by its start.
     pub(crate) downtimes: BTreeMap<Timestamp, Timestamp>,
     /// The starts of those `downtimes` in which a lost database may have served requests.
     pub(crate) lost_periods: BTreeSet<Timestamp>,
-    /// When each element of an [`Action::RestoreExpiries`] first arrived, and its total.
-    pub(crate) restored_expiries: BTreeMap<Digest, (Timestamp, Amount)>,
-    /// The claims that were filed after a lost period in which they may have expired, by their totals.
-    pub(crate) deferred_claims: BTreeMap<(FundingCondition, Amount), Arc<FundingClaim>>,
-    /// The claim with which each funding lock had ended in lost records, by its digest in `restored_expiries`.
-    pub(crate) restored_ends: BTreeMap<Digest, Option<Arc<FundingClaim>>>,
-    /// It is not stored, since a node repeats its confirmation at every sync.
-    pub(crate) confirmations: RestoreConfirmations,
     /// It is not stored: a loss only admits one more period's records.
     pub(crate) quotas: Quotas,
     /// The keys that get a credential.
@@ -106,8 +116,6 @@ pub(crate) enum Timer {
     /// The dispute window of a channel, or the claim expiry of one of its ordinary locks.
     Channel(ChannelId),
     FundingLock(FundingLocation),
-    /// The end of the wait for the confirmations of a restore.
-    Restore,
 }
 
 impl LedgerState {
@@ -136,12 +144,16 @@ impl LedgerState {
             last_syncs: BTreeMap::new(),
             last_stranger_syncs: BTreeMap::new(),
             revisions: Revisions::default(),
+            recoveries: BTreeMap::new(),
+            reports: BTreeMap::new(),
+            legacy_repair: LegacyRepair::default(),
+            statements: BTreeMap::new(),
+            statement_ids: BTreeMap::new(),
+            lock_decisions: BTreeMap::new(),
+            debts: BTreeMap::new(),
             downtimes: BTreeMap::new(),
+
             lost_periods: BTreeSet::new(),
-            restored_expiries: BTreeMap::new(),
-            deferred_claims: BTreeMap::new(),
-            restored_ends: BTreeMap::new(),
-            confirmations: RestoreConfirmations::default(),
             quotas: Quotas::default(),
             enrolled_keys: BTreeSet::new(),
             entries: BTreeMap::new(),
@@ -176,11 +188,11 @@ impl LedgerState {
         self.find_first_timer().map(|(time, _)| time)
     }
 
-    /// The timer that takes effect first, with that time.
+    /// The timer that takes effect first, with that time. None does during a recovery (X3).
     fn find_first_timer(&self) -> Option<(Timestamp, (Timestamp, Timer))> {
         let window = self.timers.first().map(|it| (self.postpone_deadline(it.0), *it));
         let claim = self.claim_timers.first().map(|it| (self.postpone_expiry(it.0), *it));
-        window.into_iter().chain(claim).min()
+        window.into_iter().chain(claim).min().filter(|_| !self.is_recovering())
     }
 
     /// The money of `account` outside channels.
@@ -211,7 +223,6 @@ impl LedgerState {
             match entry.1 {
                 Timer::Channel(id) => self.handle_timer(id),
                 Timer::FundingLock(location) => self.pay_funding_lock(location, true),
-                Timer::Restore => self.decide_all_pending_locks(),
             }
         }
     }

@@ -1,15 +1,16 @@
 //! What the ledger tells an account holder. The state builds it, and the caller signs it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use meshpay_base::{NodeKind, Timestamp};
 use meshpay_protocol::codec::Digest;
 use meshpay_protocol::ledger::{
-    AccountView, ChannelList, CloseResult, LedgerStatus, ListedChannel, Rejection, Revision,
-    Signed, SyncRequest,
+    AccountView, Attestation, ChannelList, CloseResult, LedgerStatus, ListedChannel, Rejection,
+    Revision, Signed, SyncRequest, hash_statement,
 };
-use meshpay_protocol::{Credential, Identity, NodeKey};
+use meshpay_protocol::{ChannelId, Credential, Identity, NodeKey};
 
+use crate::records::Stage;
 use crate::state::LedgerState;
 
 /// An [`AccountView`] before its signatures.
@@ -19,7 +20,8 @@ pub struct UnsignedView {
     view: AccountView,
     credential_kind: Option<NodeKind>,
     revision: Option<Revision>,
-    close_results: Vec<CloseResult>,
+    attestations: Vec<(ChannelId, Attestation)>,
+    close_results: Vec<(CloseResult, Attestation)>,
 }
 
 impl UnsignedView {
@@ -35,12 +37,17 @@ impl UnsignedView {
 
     /// Signs the view and its parts with the ledger's `identity`. This needs no state, so any thread can do it.
     pub fn sign(self, identity: &Identity) -> Signed<AccountView> {
-        let Self { mut view, credential_kind, revision, close_results } = self;
+        let Self { mut view, credential_kind, revision, attestations, close_results } = self;
         view.credential =
             credential_kind.map(|kind| Credential::issue(identity, view.account, kind));
         view.revision = revision.map(|revision| Signed::sign(identity, revision));
-        view.close_results =
-            close_results.into_iter().map(|it| Signed::sign(identity, it)).collect();
+        view.attestations =
+            attestations.into_iter().map(|(id, it)| (id, Signed::sign(identity, it))).collect();
+        let results = close_results.into_iter().map(|(result, attestation)| {
+            let attestation = Some(Signed::sign(identity, attestation));
+            Signed::sign(identity, CloseResult { attestation, ..result })
+        });
+        view.close_results = results.collect();
         Signed::sign(identity, view)
     }
 }
@@ -52,13 +59,12 @@ impl LedgerState {
         request: &Signed<SyncRequest>,
         filed: Vec<Digest>,
         rejections: Vec<Rejection>,
-        identity: &Identity,
     ) -> UnsignedView {
         let mut channels = self.list_channels(&request.signer);
         prune_funding(&mut channels, &request.body.known_funding);
         let ids = self.accounts.get(&request.signer).into_iter().flat_map(|it| &it.channels);
         let fences = ids.clone().filter_map(|id| Some((*id, *self.fences.get(id)?)));
-        let ranks = ids.filter_map(|id| Some((*id, *self.submitted_ranks.get(id)?)));
+        let ranks = ids.clone().filter_map(|id| Some((*id, *self.submitted_ranks.get(id)?)));
         let view = AccountView {
             account: request.signer,
             nonce: request.body.nonce,
@@ -73,26 +79,43 @@ impl LedgerState {
             filed,
             funding_filings: self.answer_filing_queries(&request.body.actions),
             rejections,
+            attestations: BTreeMap::new(),
+            epoch: self.get_epoch(),
+            is_recovering: self.is_recovering(),
+            statements: self.list_statement_statuses(&request.signer),
             sequence: self.get_last_sync(&request.signer).map_or(0, |it| it.sequence),
             revision: None,
-            loss_time: self.get_loss_time(),
             is_time_lower_bound: self.is_time_lower_bound,
             running_time: Timestamp(self.time.0.saturating_sub(self.step_total_s)),
-            expired_locks: self.sign_expired_locks(&request.signer, identity),
-            skipped_generations: self.sign_skipped_generations(&request.signer, identity),
-            closed_channels: self.sign_closed_channels(
-                &request.signer,
-                &request.body.actions,
-                identity,
-            ),
-            restore_time: self.get_restore_time(),
         };
+        let attested = BTreeSet::from_iter(&request.body.attested);
+        let attestations = ids.filter_map(|id| Some((*id, self.build_attestation(*id)?)));
+        let close_results =
+            self.list_close_results(&request.signer, &request.body.actions).into_iter();
+        let close_results = close_results.filter_map(|result| {
+            self.build_attestation(result.channel).map(|attestation| (result, attestation))
+        });
+        // Old records must not be confirmed.
+        let is_serving = !self.is_recovering();
         UnsignedView {
             view,
             credential_kind: self.find_credential_kind(request.signer),
             revision: self.get_revision(),
-            close_results: self.list_close_results(&request.signer, &request.body.actions),
+            attestations: attestations
+                .filter(|(_, it)| is_serving && !attested.contains(&it.statement_id))
+                .collect(),
+            close_results: close_results.filter(|_| is_serving).collect(),
         }
+    }
+
+    /// Builds the attestation of channel `id`, if it is closed.
+    fn build_attestation(&self, id: ChannelId) -> Option<Attestation> {
+        let channel = &self.channels[&id];
+        let Stage::Closed(outcome) = &channel.stage else { return None };
+        Some(Attestation {
+            statement_id: hash_statement(channel.get_opening(), Some(outcome)),
+            submitted_ranks: self.submitted_ranks.get(&id).copied(),
+        })
     }
 
     /// Builds the channel list with which a new node of `account` needs no sync.

@@ -1,6 +1,8 @@
 //! The requests and responses of the ledger process. One TCP connection carries one request, which
 //! ends where the client shuts down its write half, and then one response.
 
+pub mod recovery;
+
 use meshpay_base::{Timestamp, define_bytes};
 use meshpay_protocol::codec::{Digest, decode, encode, encode_versioned, hash};
 use meshpay_protocol::ledger::{
@@ -10,6 +12,7 @@ use meshpay_protocol::{Amount, ChannelId, Credential, Identity, NodeKey};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
+use self::recovery::{RecoveryCommand, RecoveryStatus};
 use crate::error::RequestError;
 
 /// The first byte of every request and response.
@@ -84,6 +87,8 @@ pub struct Audit {
     pub credited: Amount,
     /// The sum of the corrections that removed money.
     pub debited: Amount,
+    /// What accounts have spent beyond their money in lost records, and not repaid.
+    pub debts: Amount,
 }
 
 impl Audit {
@@ -96,7 +101,7 @@ impl Audit {
             self.in_pending_locks,
             self.withdrawn,
             self.debited,
-        ]) == sum(&[self.supply, self.credited])
+        ]) == sum(&[self.supply, self.credited, self.debts])
     }
 }
 
@@ -196,6 +201,8 @@ pub enum Command {
     GetStatement(NodeKey, u64),
     /// Asks for the channel list of a new node with this key.
     GetChannelList(NodeKey),
+    /// Shows or advances the recovery of lost records.
+    Recovery(RecoveryCommand),
 }
 
 /// One transmission of a command.
@@ -264,6 +271,8 @@ pub enum Reply {
     Signed(Box<Signed<CommandResponse>>),
     /// Wraps every other reply on the wire.
     Encrypted(EncryptedReply),
+    /// The last recovery, if there was one.
+    Recovery(Option<Box<RecoveryStatus>>),
 }
 
 impl Reply {

@@ -7,9 +7,7 @@ use meshpay_protocol::ledger::{
     AccountView, Action, ProposalRefusal, Signed, SyncNonce, SyncRequest,
 };
 use meshpay_protocol::state::Opening;
-use meshpay_protocol::{
-    Amount, Context, Engine, NodeKey, ProposalView, RequestError, StoreError, ViewError,
-};
+use meshpay_protocol::{Amount, Context, Engine, NodeKey, ProposalView, StoreError, ViewError};
 
 use crate::api::ApiError;
 use crate::api::io::{RequestId, SyncError};
@@ -156,18 +154,6 @@ impl LedgerSync {
                     .push((id, check_request(&request, action_index, &view).map(|()| request))),
             }
         }
-        // The view may have made a channel void since a waiting proposal was checked.
-        for (id, request) in std::mem::take(&mut self.waiting) {
-            let result = match &request {
-                LedgerRequest::Open(opening) => engine.check_proposal(context.store, opening),
-                _ => Ok(()),
-            };
-            match result {
-                Ok(()) => self.waiting.push((id, request)),
-                Err(RequestError::Refused(refusal)) => outcomes.push((id, Err(refusal.into()))),
-                Err(RequestError::Store(error)) => return Err(error),
-            }
-        }
         Ok(outcomes)
     }
 
@@ -188,8 +174,12 @@ impl LedgerSync {
                 Ok(signed.body)
             }
             Err(ViewError::Store(error)) => return Err(error),
-            Err(error @ (ViewError::OtherLedger { .. } | ViewError::OldDatabase { .. })) => {
+            Err(error @ (ViewError::OtherLedger { .. } | ViewError::OldDatabase(_))) => {
                 Err(ApiError::OtherLedger(self.mismatch.insert(error.to_string()).clone()))
+            }
+            Err(error @ ViewError::Recovering) => {
+                self.mismatch = None;
+                Err(ApiError::LedgerUnreachable(error.to_string()))
             }
             Err(error) => Err(ApiError::LedgerUnconfirmed(error.to_string())),
         })

@@ -1,9 +1,9 @@
 //! The messages between a node and the ledger, and the channel list that a node keeps from them.
 
 mod encrypted;
-mod reopening;
+mod recovery;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use meshpay_base::{Timestamp, define_bytes};
@@ -11,7 +11,9 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 pub use self::encrypted::EncryptedReply;
-pub use self::reopening::{ClosedChannel, Reopening, SkippedGenerations};
+pub use self::recovery::{
+    Attestation, ChannelStatement, Epoch, RecoveryReport, StatementStatus, hash_statement,
+};
 use crate::amount::Amount;
 use crate::codec::embedded;
 use crate::codec::{Digest, hash};
@@ -127,12 +129,27 @@ pub struct SyncRequest {
     pub sequence: Option<u64>,
     /// The [`AccountView::revision`] of the requester's last answer.
     pub revision: Option<Signed<Revision>>,
+    /// The [`Attestation::statement_id`]s that the requester holds. The answer attests every other outcome.
+    pub attested: Vec<Digest>,
+    /// The statements that the last answer lacked (X3).
+    pub statements: Vec<ChannelStatement>,
+    /// After a recovery, the ledger rejects the actions on proposals unless this has its epoch (X7).
+    pub report: Option<RecoveryReport>,
 }
 
 impl SyncRequest {
     /// A sync whose answer is complete.
     pub fn new(nonce: SyncNonce, actions: Vec<Action>) -> Self {
-        Self { nonce, actions, known_funding: Vec::new(), sequence: None, revision: None }
+        Self {
+            nonce,
+            actions,
+            known_funding: Vec::new(),
+            sequence: None,
+            revision: None,
+            attested: Vec::new(),
+            statements: Vec::new(),
+            report: None,
+        }
     }
 }
 
@@ -243,16 +260,6 @@ pub enum Action {
         claims: Vec<(FundingCondition, Arc<FundingClaim>)>,
         last_hops: Vec<ExpectedLock>,
     },
-    /// Funds a channel whose opening the ledger has lost from its parties' accounts again. It has no effect
-    /// until both hold their deposits, and every earlier generation of the pair is closed, or the [`Reopening`]
-    /// has a statement that lifts that condition.
-    Reopen(Box<Reopening>),
-    /// Refunds again the locks whose expiry the ledger has lost.
-    RestoreExpiries(Box<Signed<ExpiredLocks>>),
-    /// Ends again the account holder's outgoing funding locks in `ends`, each with the total of its restored
-    /// [`ExpiredLocks`] element. If `restore_time` is the [`AccountView::restore_time`], it also states that
-    /// the sync has returned every lost element, so the holder's other pending locks may pay.
-    ConfirmRestore { restore_time: Option<Timestamp>, ends: Vec<LostEnd> },
 }
 
 /// An incoming funding lock, as a store that may be old shows it: open, and with no claim above `total`.
@@ -262,51 +269,6 @@ pub struct ExpectedLock {
     pub location: LockReference,
     #[n(1)]
     pub total: Amount,
-}
-
-/// A funding lock that an outcome showed as ended with `claim`, before the ledger lost that end.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
-pub struct LostEnd {
-    #[n(0)]
-    pub channel: ChannelId,
-    #[n(1)]
-    pub offerer: Side,
-    #[n(2)]
-    pub index: u64,
-    #[n(3)]
-    pub condition: FundingCondition,
-    #[cbor(n(4), with = "embedded")]
-    pub claim: Option<Arc<FundingClaim>>,
-}
-
-/// The ledger's statement that some locks reached their claim expiry, each with the highest total
-/// that was claimed in time. An ordinary lock is listed only if it has no filed proof, with a total of zero.
-/// It also lists each lock that the account offered and that was refunded or ended on its own channel.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct ExpiredLocks(pub BTreeSet<(Digest, Amount)>);
-
-impl ExpiredLocks {
-    /// The digest of `lock`. It is the same on every hop of a payment.
-    pub fn hash_lock(lock: &Lock) -> Digest {
-        hash("expired-lock", &(lock.condition, lock.deadline))
-    }
-
-    /// The digest of the lock with `condition` that `offerer` offered at `index` on `channel` only.
-    pub fn hash_ended_lock(
-        (channel, offerer, index): (ChannelId, Side, u64),
-        condition: &impl Serialize,
-    ) -> Digest {
-        hash("ended-lock", &(channel, offerer, index, condition))
-    }
-
-    /// The digest of every funding lock with `condition`.
-    pub fn hash_funding_condition(condition: &FundingCondition) -> Digest {
-        hash("expired-funding-lock", condition)
-    }
-}
-
-impl Signable for ExpiredLocks {
-    const DOMAIN: &'static str = "expired-locks";
 }
 
 /// What one party does at the ledger for the close of `channel` (L9).
@@ -333,6 +295,7 @@ pub struct CloseResult {
     pub is_newest: bool,
     pub boot_nonce: BootNonce,
     pub fences: Fences,
+    pub attestation: Option<Signed<Attestation>>,
 }
 
 impl Signable for CloseResult {
@@ -402,7 +365,7 @@ pub enum ProposalRefusal {
     /// The proposer's account no longer holds its deposit.
     #[n(3)]
     InsufficientBalance,
-    /// The channel would replace a void one that may hold payments to the recipient, so only its user can agree.
+    /// Only in stored proposals of format 4: the channel would have replaced one that the ledger had lost.
     #[n(4)]
     VoidChannel,
 }
@@ -437,20 +400,19 @@ pub struct AccountView {
     pub sequence: u64,
     /// The last change that this view includes. Absent if the ledger has no database.
     pub revision: Option<Signed<Revision>>,
-    /// When the operator last accepted an old database. Changes up to then may be missing.
-    pub loss_time: Option<Timestamp>,
     /// Whether the ledger knows that `time` may be far behind, as after a boot with an unset clock.
     pub is_time_lower_bound: bool,
     /// `time` without its steps to the system clock. It never advances faster than real time.
     pub running_time: Timestamp,
-    /// The expired locks of the account's channels, if it has any.
-    pub expired_locks: Option<Signed<ExpiredLocks>>,
-    /// One for each of the newest channels that replaced a void one.
-    pub skipped_generations: Vec<Signed<SkippedGenerations>>,
-    /// The closed channels for which the sync held a submission or forwarded actions.
-    pub closed_channels: Vec<Signed<ClosedChannel>>,
-    /// Present while a pending lock pays only after its offerer's [`Action::ConfirmRestore`] with this time.
-    pub restore_time: Option<Timestamp>,
+    /// One for each closed channel whose outcome is not in [`SyncRequest::attested`].
+    pub attestations: BTreeMap<ChannelId, Signed<Attestation>>,
+    /// The ledger's last recovery. Filings and submissions from before it may be lost.
+    pub epoch: Option<Epoch>,
+    /// Whether that recovery is running. The ledger has then applied no action, and the view only shows which
+    /// statements it has (X3).
+    pub is_recovering: bool,
+    /// The statements about the account's channels that nodes have returned, by their ids.
+    pub statements: BTreeMap<Digest, StatementStatus>,
 }
 
 impl Signable for AccountView {
@@ -497,7 +459,15 @@ pub enum LedgerStatus {
 }
 
 impl LedgerStatus {
-    /// Whether this is a node's mark for a channel that its ledger does not fund (S9).
+    /// The outcome of a closed channel.
+    pub fn get_outcome(&self) -> Option<&Outcome> {
+        match self {
+            Self::Closed(outcome) => Some(outcome),
+            Self::Open | Self::Disputed(_) => None,
+        }
+    }
+
+    /// Whether this is a node's mark for a channel that its ledger does not fund (S9), or has rejected (X5).
     pub fn is_void(&self) -> bool {
         matches!(self, Self::Closed(outcome) if *outcome == Outcome::default())
     }
@@ -592,4 +562,7 @@ pub struct ChannelList {
     /// Whether a store has been written beside this list, so that an empty one is lost and not new (S10).
     #[n(9)]
     pub has_store: bool,
+    /// The ledger's attestation of each closed channel's outcome, for a recovery of its records (X2).
+    #[cbor(n(10), default)]
+    pub attestations: BTreeMap<ChannelId, Signed<Attestation>>,
 }

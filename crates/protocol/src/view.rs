@@ -140,20 +140,6 @@ pub enum Refusal {
     /// The opening equals that of a channel of another ledger, whose signed states would fit it.
     #[error("channel {0} of another ledger had the same deposits; change a deposit by one cent")]
     ChannelIdTaken(ChannelId),
-    /// The opening would replace a void channel on which the peer has paid or locked `gain` of its deposit.
-    #[error(
-        "the ledger has lost channel {id} with this peer, and a new one would forfeit the {gain} that \
-         the peer paid or locked on it; ask the operator to enter the lost roster or deposits again, or to give \
-         that money up, let the peer propose the channel and accept it"
-    )]
-    VoidChannel { id: ChannelId, gain: Amount },
-    /// The opening would replace a void channel of which the store may hold an old copy.
-    #[error(
-        "the ledger has lost channel {id} with this peer, and this wallet may have lost its payments. A new one \
-         would forfeit what the peer paid on it, up to {peer_deposit}; ask the operator to enter the lost roster \
-         or deposits again, or to give that money up, let the peer propose the channel and accept it"
-    )]
-    OutdatedVoidChannel { id: ChannelId, peer_deposit: Amount },
     /// The deposits are both zero or exceed [`Amount::MAX`] together.
     #[error("the deposits must total between 0.01 and {}", Amount::MAX)]
     InvalidDeposits,

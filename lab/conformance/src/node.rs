@@ -10,7 +10,8 @@ use meshpay_protocol::state::BootNonce;
 use meshpay_protocol::{
     Admission, Amount, ChannelId, Context, Effect, Engine, EngineConfig, IdUse, Identity,
     InvoiceId, InvoiceStatus, LockOffer, MemoryStore, Message, NodeKey, Order, PaymentId,
-    ReleaseCause, RequestError, ReservationId, ReservationOrder, RouteHop, Topic, WriteBatch,
+    ReleaseCause, RequestError, ReservationId, ReservationOrder, RouteHop, Topic, ViewError,
+    WriteBatch,
 };
 
 use crate::TIMEOUT;
@@ -54,8 +55,6 @@ pub(crate) struct Disk {
 
 #[derive(Clone, Debug, Hash)]
 pub(crate) enum Input {
-    /// Signs a sync in the engine itself, which then compares the next view with its current listings.
-    PrepareSync,
     Message {
         sender: NodeKey,
         nonce: BootNonce,
@@ -195,9 +194,13 @@ impl Node {
             Input::Close { channel, force } => engine.close_channel(channel, force).unwrap_or(()),
             Input::SyncFailure => engine.handle_sync_failure(context),
             Input::QueryChannel(peer) => engine.query_channel(peer),
-            Input::PrepareSync => _ = engine.prepare_sync(Vec::new()),
             Input::View(view) => {
-                engine.handle_account_view(context, view.body.nonce, &view).unwrap()
+                match engine.handle_account_view(context, view.body.nonce, &view) {
+                    Err(ViewError::Recovering | ViewError::OldDatabase(_)) => {
+                        engine.handle_sync_failure(context)
+                    }
+                    result => result.unwrap(),
+                }
             }
         }
         self.engine.take_lock_offers();

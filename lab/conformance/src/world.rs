@@ -7,6 +7,7 @@ mod closes;
 mod funding_adversary;
 mod holdings;
 mod ledger;
+mod ledger_recovery;
 mod network;
 mod oracle;
 mod payments;
@@ -131,6 +132,8 @@ pub struct World {
     /// Sorted by link, and within a link in the order of sending.
     network: Vec<Packet>,
     ledger: Shared<Ledger>,
+    /// What [`World::restore_ledger_backup`] restores.
+    ledger_backup: Option<Shared<Ledger>>,
     /// The ledger requests in flight. Their senders no longer wait for an answer.
     delayed_syncs: Vec<Shared<Signed<SyncRequest>>>,
     elapsed: Duration,
@@ -183,6 +186,7 @@ impl World {
             })),
             network: Vec::new(),
             ledger: Shared::new(ledger),
+            ledger_backup: None,
             delayed_syncs: Vec::new(),
             elapsed: Duration::ZERO,
             observations: Shared::new(Observations::default()),

@@ -19,7 +19,9 @@ use meshpay_history::{Entry, PaymentStatus, Record};
 use meshpay_report::{RunChecker, RunOptions};
 use meshpay_runner::{Setting, SettingError};
 
-pub use self::case::{ABSENCE_SEEDS, Case, INTERRUPTED_SEEDS, UNANSWERED_SEEDS, generate_case};
+pub use self::case::{
+    ABSENCE_SEEDS, Case, INTERRUPTED_SEEDS, LEDGER_RESTORE_SEEDS, UNANSWERED_SEEDS, generate_case,
+};
 use crate::town::{CrashPoint, DiskOptions, Observer, TownResult, run_town};
 
 /// Why a seed failed.
@@ -164,6 +166,7 @@ pub fn run_case(case: &Case) -> Outcome {
                 coverage.add_count(format!("crash aimed {point:?}"), count);
             }
             coverage.add_count("replay of a link".into(), result.replay_count);
+            coverage.add_count("ledger recovery".into(), result.has_ledger_recovered.into());
             for (fault, count) in &result.sync_fault_counts {
                 coverage.add_count(format!("fault {fault:?} of a visit"), *count);
             }

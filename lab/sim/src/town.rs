@@ -11,6 +11,7 @@ mod disk;
 mod disruptions;
 mod drain;
 mod faulty_backend;
+mod ledger_restore;
 mod machine;
 mod preparation;
 mod replay;
@@ -40,6 +41,7 @@ pub(crate) use self::crash::draw_log_uniform;
 pub use self::crash::{CrashCounts, CrashPlan, CrashPoint};
 pub use self::disk::DiskOptions;
 pub use self::disruptions::{Cancellation, Disruptions, ForcedClose, Misbehavior};
+pub use self::ledger_restore::LedgerRestore;
 use self::machine::{Machine, MachineSetup, Report};
 pub use self::reservations::ReservationRequest;
 pub use self::syncs::SyncFault;
@@ -115,6 +117,8 @@ pub struct TownResult {
     pub replay_count: u64,
     /// How many syncs had each fault.
     pub sync_fault_counts: BTreeMap<SyncFault, u64>,
+    /// Whether the ledger was restored.
+    pub has_ledger_recovered: bool,
     /// The nodes with a channel that was still not resumed, countersigned or free of locks when
     /// the drain gave up.
     pub busy_nodes: Vec<NodeId>,
@@ -181,6 +185,7 @@ pub fn run_town(
         forced_close_count: forced_indices.len(),
         stuck_channels: town.list_stuck_channels(&forced_indices),
         sync_fault_counts: town.sync_fault_counts,
+        has_ledger_recovered: town.ledger.get_epoch().is_some(),
     })
 }
 
@@ -198,6 +203,7 @@ struct Town<'a> {
     /// In the order of the scenario's channels.
     openings: Vec<Opening>,
     ledger: Ledger,
+    ledger_restore: Option<ledger_restore::RestoreProgress>,
     clients: Clients,
     invoices: Invoices,
     drain_pairs: DrainPairs,
@@ -223,6 +229,7 @@ impl<'a> Town<'a> {
         let mut ledger =
             Ledger::restore(Identity::from_seed(&provision::derive_ledger_seed(seed)), []);
         ledger.start_run(seed);
+        let empty_ledger = ledger.clone();
         let opening_us = -(scenario.settings.pre_storm_us + SECOND_US).cast_signed();
         let channel_lists = layout.provision(&mut ledger, get_wall_time(opening_us))?;
         let openings = layout.channels.iter().map(|plan| layout.build_opening(plan)).collect();
@@ -257,6 +264,10 @@ impl<'a> Town<'a> {
             nodes_by_key: keys.iter().copied().zip(0..).collect(),
             keys,
             openings,
+            ledger_restore: options
+                .disruptions
+                .ledger_restore
+                .map(|plan| ledger_restore::RestoreProgress::new(plan, empty_ledger)),
             ledger,
             clients: Clients::new(scenario, options.repeats_finished_payments),
             invoices: Invoices::default(),

@@ -61,6 +61,14 @@ fn promises_hold_if_a_split_payment_is_interrupted_at_its_commit() {
     assert!(summary.coverage.sum_counts("forced close") > 0, "no payment was interrupted");
 }
 
+#[test]
+fn promises_hold_if_the_ledger_is_restored() {
+    let start = meshpay_sim::fuzz::LEDGER_RESTORE_SEEDS.start;
+    let summary = search_seeds(start..start + 20, &[], 2, |_| {}).unwrap();
+    assert!(summary.failures.is_empty(), "{:?}", summary.failures);
+    assert!(summary.coverage.sum_counts("ledger recovery") >= 10, "the ledger was rarely restored");
+}
+
 /// The seeds cut the payee's links 1 µs after the arrival of the last accept. This cut drops that accept.
 #[test]
 fn promises_hold_if_a_split_payment_is_interrupted_at_its_last_accept() {
@@ -134,7 +142,7 @@ fn timeout_that_ignores_a_suspend_breaks_promise_4() {
 
 /// Each test gives every node one deliberate bug, and expects the checker to name the promise.
 mod defects {
-    use meshpay_sim::fuzz::{ABSENCE_SEEDS, Failure, UNANSWERED_SEEDS};
+    use meshpay_sim::fuzz::{ABSENCE_SEEDS, Failure, LEDGER_RESTORE_SEEDS, UNANSWERED_SEEDS};
     use meshpay_sim::town::Misbehavior;
 
     use super::{generate_case, run_case};
@@ -226,6 +234,11 @@ mod defects {
     #[test]
     fn filing_no_proof_for_a_wiped_relay_breaks_promise_2() {
         assert_caught_from(ABSENCE_SEEDS.start, "no_backup_filing", 2);
+    }
+
+    #[test]
+    fn returning_no_statement_to_a_restored_ledger_breaks_promise_3() {
+        assert_caught_from(LEDGER_RESTORE_SEEDS.start, "no_statements", 3);
     }
 
     #[test]

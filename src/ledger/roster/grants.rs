@@ -15,7 +15,6 @@ use meshpay_protocol::state::{Opening, Party};
 use meshpay_protocol::{Amount, ChannelId, Identity, NodeKey};
 
 use super::REQUEST_CONCURRENCY;
-use super::agreements::AgreementFile;
 use super::table::{Member, Roster};
 use super::wallets::Wallet;
 
@@ -100,19 +99,13 @@ impl Grants {
     }
 
     /// Returns the money that `roster` would create, or how it contradicts an earlier one.
-    pub fn sum_new_money(
-        &self,
-        roster: &Roster,
-        wallets: &[Wallet],
-        agreements: &AgreementFile,
-    ) -> anyhow::Result<Amount> {
+    pub fn sum_new_money(&self, roster: &Roster, wallets: &[Wallet]) -> anyhow::Result<Amount> {
         let members = roster.members.iter().zip(wallets);
-        let funds =
-            members.map(|(member, wallet)| self.compute_new_funds(member, wallet, agreements));
+        let funds = members.map(|(member, wallet)| self.compute_new_funds(member, wallet));
         let mut channel_counts =
             Vec::from_iter(wallets.iter().map(|it| self.list_channels(it.contact.key).len()));
         let deposits = roster.channels.iter().map(|plan| {
-            let deposits = self.compute_new_deposits(plan, roster, wallets, agreements)?;
+            let deposits = self.compute_new_deposits(plan, roster, wallets)?;
             for index in plan.nodes {
                 channel_counts[index] += usize::from(deposits > Amount::ZERO);
                 ensure!(
@@ -126,12 +119,7 @@ impl Grants {
         funds.chain(deposits).sum()
     }
 
-    fn compute_new_funds(
-        &self,
-        member: &Member,
-        wallet: &Wallet,
-        agreements: &AgreementFile,
-    ) -> anyhow::Result<Amount> {
+    fn compute_new_funds(&self, member: &Member, wallet: &Wallet) -> anyhow::Result<Amount> {
         let (Member { name, funds, key, .. }, grant) =
             (member, self.accounts.get(&wallet.contact.key));
         ensure!(
@@ -139,11 +127,7 @@ impl Grants {
             "the address of {name:?} belongs to another key; create a new wallet for that name"
         );
         ensure!(
-            *funds == Amount::ZERO
-                || grant.is_some()
-                || key.is_some()
-                || wallet.local.is_some()
-                || agreements.has_account(wallet.contact.key),
+            *funds == Amount::ZERO || grant.is_some() || key.is_some() || wallet.local.is_some(),
             "{name:?} is in addresses.csv, but has no home and no account at this ledger; give \
              its address in the roster, or remove it from that file for a new wallet"
         );
@@ -161,7 +145,6 @@ impl Grants {
         plan: &ChannelPlan,
         roster: &Roster,
         wallets: &[Wallet],
-        agreements: &AgreementFile,
     ) -> anyhow::Result<Amount> {
         let ends = plan.nodes.map(|index| &wallets[index]);
         let [name, peer] = plan.nodes.map(|index| &roster.members[index].name);
@@ -182,8 +165,7 @@ impl Grants {
             return Ok(Amount::ZERO);
         }
         ensure!(
-            ends.iter().all(|it| it.local.is_some())
-                || agreements.find_agreement(&opening).is_some(),
+            ends.iter().all(|it| it.local.is_some()),
             "the channel of {name:?} with {peer:?} is new, which needs the \
              keys in both homes; fund the wallets, and let them run `meshpay channel open`"
         );

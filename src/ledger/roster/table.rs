@@ -106,14 +106,13 @@ pub fn derive_directory_name(name: &str) -> String {
 }
 
 fn check_name(name: &str) -> Result<(), String> {
-    let reserved_names = [super::register::FILE_NAME, super::agreements::FILE_NAME];
     let cause = if name.contains(char::is_control) {
         "it has a line break or another control character; write it on one line".into()
     } else if !(1..=MAX_NAME_BYTES).contains(&derive_directory_name(name).len()) {
         format!("expected 1 to {MAX_NAME_BYTES} bytes")
     } else if name.starts_with('.') {
         "a leading dot would hide its home; remove the dot".into()
-    } else if reserved_names.iter().any(|reserved| fold_name(name).starts_with(reserved)) {
+    } else if fold_name(name).starts_with(super::register::FILE_NAME) {
         "a file in --homes has that name".into()
     } else {
         return Ok(());

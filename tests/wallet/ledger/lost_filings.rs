@@ -1,4 +1,4 @@
-//! A payer repeats the proof that both the ledger and its relay have lost.
+//! Nodes return the decisions of locks that both the ledger and another node have lost.
 
 use std::fs;
 use std::time::Duration;
@@ -8,13 +8,14 @@ use rustix::process::Signal;
 use crate::api::deadlines::pause_node;
 use crate::api::http::send_request;
 use crate::ledger::closes::{close_channel, find_channel};
-use crate::ledger::old_ledger::{accept_old_database, back_up_ledger};
+use crate::ledger::old_ledger::{back_up_ledger, restore_old_database};
+use crate::ledger::recovery::{end_recovery, get_recovery_status};
 use crate::recovery::disk_images::copy_as_image;
 use crate::support::committed_payment::{
     PAYEE, PAYER, RELAY, WHOLE_CENTS, commit_payment, find_payee_lock, link_payer_to_payee,
     visit_ledger,
 };
-use crate::support::network::{DEPOSIT_CENTS, FEE_CENTS, Network, PAYMENT_ID};
+use crate::support::network::{DEPOSIT_CENTS, FEE_CENTS, Network, PAYMENT_ID, get_text};
 use crate::support::process::wait_until;
 
 /// Lets node `own` sync with the ledger until its channel with `peer` has `phase` and, if closed, no lock.
@@ -63,9 +64,9 @@ fn saved_payment_stays_paid_after_a_restore_of_the_ledger_and_the_relay() {
     }
     network.nodes[RELAY].kill();
 
-    accept_old_database(&mut network, &backup);
+    restore_old_database(&mut network, &backup);
     network.nodes[PAYER].start();
-    wait_for_phase(&network, [PAYER, RELAY], "disputed");
+    end_recovery(&network);
     network.nodes[PAYER].kill();
     fs::remove_dir_all(&home).unwrap();
     fs::rename(image, home).unwrap();
@@ -104,11 +105,12 @@ fn relay_keeps_nothing_of_a_lock_that_a_restored_payee_had_released() {
     }
     [RELAY, PAYEE].into_iter().for_each(|node| network.nodes[node].kill());
 
-    accept_old_database(&mut network, &backup);
+    restore_old_database(&mut network, &backup);
     fs::remove_dir_all(&home).unwrap();
     fs::rename(image, home).unwrap();
     network.nodes[PAYEE].start();
     link_payer_to_payee(&mut network);
+    end_recovery(&network);
     wait_until("the payee has the secret", || {
         visit_ledger(&network.nodes[PAYEE]);
         find_payee_lock(&network, RELAY)["waits_for"] != "payer"
@@ -116,7 +118,15 @@ fn relay_keeps_nothing_of_a_lock_that_a_restored_payee_had_released() {
     for node in [PAYEE, PAYER] {
         (0..3).for_each(|_| visit_ledger(&network.nodes[node]));
     }
+    // The relay was unheard, so the restored payee's proof has paid nothing.
+    assert_eq!(get_recovery_status(&network)["held_locks"][0]["is_filed"], true);
     network.nodes[RELAY].start();
+    let list_statements =
+        || get_recovery_status(&network)["statements"].as_array().unwrap().clone();
+    wait_until("the relay has returned both outcomes", || list_statements().len() == 2);
+    for statement in list_statements() {
+        network.run_ledger_command(&["recovery", "adopt", &get_text(&statement["id"])]);
+    }
     for ends in [[RELAY, PAYEE], [RELAY, PAYER], [PAYER, RELAY], [PAYEE, RELAY]] {
         wait_for_phase(&network, ends, "closed");
     }

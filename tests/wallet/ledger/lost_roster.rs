@@ -1,10 +1,11 @@
-//! `ledger setup` repeats a roster that the ledger has lost, without the keys of its wallets.
+//! `ledger setup` repeats the funds of a lost roster, whose channels the wallets have returned.
 
 use std::fs;
 
 use meshpay_runtime::Home;
 
-use crate::ledger::old_ledger::{accept_old_database, back_up_ledger};
+use crate::ledger::old_ledger::{back_up_ledger, restore_old_database};
+use crate::ledger::recovery::collect_statements;
 use crate::support::network::{Network, Node};
 
 const ROSTER: &str = "market,kiosk,,,\nana,,10,market,50\n";
@@ -38,16 +39,15 @@ fn lost_roster_is_repeated_after_its_homes_have_moved() {
     let mut ana = Node { home: Home::new(directory.join("ana")), process: None };
     ana.edit_config(|config| config.udp_listen = "127.0.0.1:0".parse().ok());
     ana.start();
-    let get_owned_cents = || {
-        ana.run_json(&["channel", "sync"]);
-        crate::cli::owned::get_owned_cents(&ana)
-    };
-    accept_old_database(&mut network, &backup);
-    assert_eq!(get_owned_cents(), 0);
-    run_setup(&network, &ROSTER.replace("50", "60")).expect_error(1, "keys in both homes");
+    network.nodes.push(ana);
+    restore_old_database(&mut network, &backup);
+    collect_statements(&network);
+    network.run_ledger_command(&["recovery", "end", "--without-unheard"]);
+    run_setup(&network, &ROSTER.replace("50", "60")).expect_error(1, "with other deposits");
     for _ in 0..2 {
         run_setup(&network, ROSTER).expect_code(0);
-        assert_eq!(get_owned_cents(), 6000);
+        network.nodes[0].run_json(&["channel", "sync"]);
+        assert_eq!(network.nodes[0].run_json(&["balance"])["account_cents"], 1000);
         assert_eq!(network.run_ledger_command(&["audit"]).parse_json()["supply"], 6000);
     }
 
@@ -56,8 +56,4 @@ fn lost_roster_is_repeated_after_its_homes_have_moved() {
     network.start_ledger();
     run_setup(&network, ROSTER).expect_error(1, "no account at this ledger");
     run_setup(&network, &ROSTER.replace("10", "")).expect_error(1, "keys in both homes");
-    let mut bytes = fs::read(homes.join("agreements.bin")).unwrap();
-    bytes[100] ^= 1;
-    fs::write(homes.join("agreements.bin"), bytes).unwrap();
-    run_setup(&network, ROSTER).expect_error(1, "agreements.bin");
 }

@@ -1,4 +1,4 @@
-//! A ledger whose database lacks a confirmed change stops, until its operator accepts the loss.
+//! A ledger whose database may lack a confirmed change refuses to start, or starts a recovery.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -14,8 +14,9 @@ use redb::{ReadableTable, TableDefinition};
 
 use crate::api::runtime::build_clock_shim;
 use crate::cli::outcomes::wipe_store;
+use crate::ledger::recovery::{end_recovery, get_recovery_status};
 use crate::support::network::{Network, Node};
-use crate::support::process::{Exit, Process, assert_contains, wait_until};
+use crate::support::process::{Process, assert_contains, wait_until};
 use crate::upgrade::compatibility::unpack_town;
 
 const DATABASE: &str = "ledger.redb";
@@ -71,19 +72,14 @@ pub fn withdraw_after_backup() -> (Network, PathBuf) {
     (network, backup)
 }
 
-/// Expects the ledger to refuse its database, and returns the revision that it names.
+/// Expects the ledger to refuse its database.
 #[track_caller]
-fn read_lost_revision(network: &Network, arguments: &[&str]) -> String {
-    let arguments = [&["serve", "--listen=127.0.0.1:0"], arguments].concat();
-    let mut process = Process::spawn(network.create_ledger_command(&arguments));
-    wait_until("the ledger starts or fails", || {
-        ["error: ", "\"key\""].iter().any(|it| process.get_log().contains(it))
-    });
-    let log = process.get_log();
-    assert_contains(&log, "ledger.redb is an old copy, or is damaged");
+fn assert_database_refused(network: &Network) {
+    let mut process =
+        Process::spawn(network.create_ledger_command(&["serve", "--listen=127.0.0.1:0"]));
     assert_eq!(process.wait_for_exit(), Some(1));
-    let (_, rest) = log.split_once("--accept-lost-revision ").unwrap();
-    rest.split_once(':').unwrap().0.to_owned()
+    assert_contains(&process.get_log(), "ledger.redb is an old copy, or is damaged");
+    assert_contains(&process.get_log(), "--recover");
 }
 
 #[test]
@@ -91,7 +87,7 @@ fn old_database_file_is_refused_and_the_newest_one_starts() {
     let (mut network, old) = withdraw_after_backup();
     let newest = back_up_ledger(&mut network, "newest");
     fs::copy(old.join(DATABASE), get_path(&network, DATABASE)).unwrap();
-    read_lost_revision(&network, &[]);
+    assert_database_refused(&network);
     fs::copy(newest.join(DATABASE), get_path(&network, DATABASE)).unwrap();
     network.start_ledger();
     network.kill_ledger();
@@ -112,62 +108,51 @@ fn header_that_selects_the_previous_commit_is_refused() {
     let mut bytes = fs::read(get_path(&network, DATABASE)).unwrap();
     bytes[PRIMARY_SLOT_OFFSET] ^= 1;
     fs::write(get_path(&network, DATABASE), bytes).unwrap();
-    read_lost_revision(&network, &[]);
+    assert_database_refused(&network);
 }
 
-#[test]
-fn sync_exposes_an_old_directory_and_the_operator_can_accept_the_loss() {
-    let (mut network, old) = withdraw_after_backup();
-    network.nodes[1].run_json(&["channel", "sync"]);
-    network.open_channel([0, 1]);
-    let addresses = [0, 1].map(|index| network.nodes[index].get_address());
-    network.nodes.iter_mut().for_each(|node| node.kill());
-    restore_ledger(&mut network, &old);
-    network.start_ledger();
-    // The copy makes more changes than it has lost.
-    for cents in 1..=20 {
-        network.run_ledger_command(&["fund", &addresses[0], &format!("{cents}c")]);
-    }
-    network.nodes[0].start();
-    network.nodes[0].run(&["channel", "sync"]).expect_code(5);
-    network.kill_ledger();
-    let revision = read_lost_revision(&network, &[]);
-    let repeated = read_lost_revision(&network, &["--accept-lost-revision=0@0"]);
-    assert_eq!(repeated.split('@').next(), revision.split('@').next());
-
-    network.start_ledger_with(|command| _ = command.args(["--accept-lost-revision", &revision]));
-    network.start_ledger();
-    network.nodes[1].start();
-    for node in &network.nodes {
-        wait_until("the forgotten channel is void", || {
-            node.run(&["channel", "sync", "--json"]).parse_json()[0]["phase"] == "closed"
-        });
-    }
-    assert_eq!(crate::cli::owned::get_owned_cents(&network.nodes[0]), 10_210);
-    assert_ne!(network.nodes[0].run(&["pay", &addresses[1], "1.00", "--timeout=2"]).code, Some(0));
-}
-
-#[test]
-fn node_without_a_revision_rejects_a_view_that_lacks_its_channel() {
-    let (mut network, old) = withdraw_after_backup();
-    network.nodes[1].run_json(&["channel", "sync"]);
-    network.open_channel([0, 1]);
-    network.nodes.iter_mut().for_each(|node| node.kill());
-    fs::remove_dir_all(network.nodes[0].home.get_data_directory()).unwrap();
-    restore_ledger(&mut network, &old);
-    network.start_ledger();
-    network.nodes[0].start();
-    network.nodes[0].run(&["channel", "sync"]).expect_error(1, "its database is old");
-    let warnings = network.nodes[0].run_json(&["status"])["node"]["warnings"].to_string();
-    assert_contains(&warnings, "its database is old");
-}
-
-/// Starts the ledger on the database of `backup`, and accepts the loss of the later changes.
-pub fn accept_old_database(network: &mut Network, backup: &Path) {
+/// Starts the ledger on the database of `backup`, in a recovery.
+pub fn restore_old_database(network: &mut Network, backup: &Path) {
     network.kill_ledger();
     fs::copy(backup.join(DATABASE), get_path(network, DATABASE)).unwrap();
-    let revision = read_lost_revision(network, &[]);
-    network.start_ledger_with(|command| _ = command.args(["--accept-lost-revision", &revision]));
+    network.start_ledger_with(|command| _ = command.arg("--recover"));
+}
+
+#[test]
+fn sync_exposes_an_old_disk_image_that_has_made_more_changes_than_it_lost() {
+    let (mut network, old) = withdraw_after_backup();
+    let address = network.nodes[0].get_address();
+    network.nodes[0].run_json(&["channel", "sync"]);
+    network.nodes.iter_mut().for_each(Node::kill);
+    restore_disk_image(&mut network, &old);
+    network.start_ledger();
+    for cents in 1..=20 {
+        network.run_ledger_command(&["fund", &address, &format!("{cents}c")]);
+    }
+    network.nodes[0].start();
+    network.nodes[0].run(&["channel", "sync"]).expect_error(5, "recovering lost records");
+    for _ in 0..2 {
+        network
+            .try_ledger_command(&["withdraw", &address, "100.00"])
+            .expect_error(1, "is recovering");
+        network.start_ledger();
+    }
+}
+
+#[test]
+fn node_without_a_revision_exposes_an_old_disk_image_by_its_channel() {
+    let (mut network, old) = withdraw_after_backup();
+    network.nodes[1].run_json(&["channel", "sync"]);
+    network.open_channel([0, 1]);
+    network.nodes.iter_mut().for_each(Node::kill);
+    fs::remove_dir_all(network.nodes[0].home.get_data_directory()).unwrap();
+    restore_disk_image(&mut network, &old);
+    network.start_ledger();
+    network.nodes[0].start();
+    wait_until("the ledger recovers", || {
+        assert_ne!(network.nodes[0].run(&["channel", "sync"]).code, Some(0));
+        get_recovery_status(&network)["is_recovering"] == true
+    });
 }
 
 /// Lets the nodes sync until all channels are closed, and expects the accounts to hold `expected_cents`.
@@ -215,7 +200,7 @@ pub fn restart_nodes(network: &mut Network) {
 }
 
 #[test]
-fn forgotten_close_is_repeated() {
+fn forgotten_close_is_recovered_twice() {
     let (mut network, old) = start_pair_with_backup(&[[0, 1]]);
     network.pay_invoice(0, 1, "20.00");
     network.nodes[0].run_json(&["channel", "close", "--all"]);
@@ -224,102 +209,11 @@ fn forgotten_close_is_repeated() {
         if needs_restart {
             restart_nodes(&mut network);
         }
-        accept_old_database(&mut network, &old);
+        restore_old_database(&mut network, &old);
+        end_recovery(&network);
         wait_for_payouts(&network, [8000, 12_000]);
     }
     network.nodes.iter().for_each(|node| _ = node.export_history());
-}
-
-#[test]
-fn void_channel_that_is_funded_again_keeps_its_payments() {
-    for needs_restart in [false, true] {
-        let (mut network, old) = start_pair_with_backup(&[]);
-        provision_channel(&network, 5000);
-        network.pay_invoice(0, 1, "20.00");
-        network.wait_until_idle();
-        accept_old_database(&mut network, &old);
-        wait_for_payouts(&network, [0, 0]);
-        if needs_restart {
-            restart_nodes(&mut network);
-        }
-        provision_channel(&network, 5000);
-        assert_eq!(network.get_idle_balances(), [3000, 2000]);
-        network.pay_invoice(0, 1, "1.00");
-        network.nodes[0].run_json(&["channel", "close", "--all"]);
-        wait_for_payouts(&network, [2900, 2100]);
-    }
-}
-
-#[test]
-fn void_channel_does_not_hide_a_funded_one_of_its_generation() {
-    let (mut network, old) = start_pair_with_backup(&[]);
-    // Each of the two ids is the void one once, so their order does not matter.
-    for deposit_cents in [5000, 6000, 5000] {
-        provision_channel(&network, deposit_cents);
-        restart_nodes(&mut network);
-        network.wait_until_idle();
-        network.pay_invoice(0, 1, "1.00");
-        network.wait_until_idle();
-        accept_old_database(&mut network, &old);
-        wait_for_payouts(&network, [0, 0]);
-    }
-}
-
-#[test]
-fn ends_of_a_forgotten_channel_open_a_new_one() {
-    let (mut network, old) = withdraw_after_backup();
-    network.nodes[1].run_json(&["channel", "sync"]);
-    network.open_channel([0, 1]);
-    network.wait_until_idle();
-    accept_old_database(&mut network, &old);
-    wait_for_payouts(&network, [10_000, 0]);
-    for paid_cents in [100, 200] {
-        network.nodes[0].run_json(&["channel", "open", &network.nodes[1].get_address(), "40.00"]);
-        for index in [1, 1, 0] {
-            network.nodes[index].run_json(&["channel", "sync"]);
-        }
-        network.wait_until_idle();
-        network.pay_invoice(0, 1, "1.00");
-        network.nodes[0].run_json(&["channel", "close", "--all"]);
-        wait_for_payouts(&network, [10_000 - paid_cents, paid_cents]);
-    }
-}
-
-fn wait_for_next_second(network: &Network) {
-    let get_time = || network.run_ledger_command(&["audit"]).parse_json()["time"].as_u64();
-    let start_time = get_time();
-    wait_until("the ledger's time is after the accepted loss", || get_time() > start_time);
-}
-
-/// Expects `exit` to be a refusal, and returns the option that it names.
-#[track_caller]
-fn read_restore_option(exit: Exit) -> String {
-    let (_, rest) = exit.stderr.split_once("--accept-restore ").expect("the restore is reported");
-    assert_eq!(exit.code, Some(1));
-    format!("--accept-restore={}", String::from_iter(rest.chars().take_while(char::is_ascii_digit)))
-}
-
-#[test]
-fn operator_accepts_each_loss_that_only_nodes_without_a_revision_see() {
-    let (mut network, mut old) = start_pair_with_backup(&[]);
-    // It stays on the command line, as in a service file.
-    let mut option = None;
-    for deposit_cents in [5000, 6000] {
-        wait_for_next_second(&network);
-        provision_channel(&network, deposit_cents);
-        for node in &mut network.nodes {
-            node.kill();
-            fs::remove_dir_all(node.home.get_data_directory()).unwrap();
-        }
-        restore_ledger(&mut network, &old);
-        network.start_ledger_with(|command| _ = command.args(&option));
-        restart_nodes(&mut network);
-        option = Some(read_restore_option(network.nodes[0].run(&["channel", "sync"])));
-        network.start_ledger_with(|command| _ = command.args(&option));
-        old = back_up_ledger(&mut network, "accepted");
-        network.start_ledger();
-        wait_for_payouts(&network, [0, 0]);
-    }
 }
 
 #[test]
@@ -339,87 +233,26 @@ fn old_directory_refuses_a_withdrawal_before_any_sync() {
             copy_ledger_files(source, target);
         },
     ];
-    let (mut option, withdrawal) = (None, ["withdraw", &address, "50.00"]);
+    let withdrawal = ["withdraw", &address, "50.00"];
     for restore_files in restores {
-        wait_for_next_second(&network);
         network.kill_ledger();
         restore_files(&old, &get_path(&network, ""));
         for _ in 0..2 {
-            network.start_ledger_with(|command| _ = command.args(&option));
+            network.start_ledger();
         }
-        option = Some(read_restore_option(network.try_ledger_command(&withdrawal)));
-        network.start_ledger_with(|command| _ = command.args(&option));
-        network.run_ledger_command(&["withdraw", &address, "30.00"]);
+        network.try_ledger_command(&withdrawal).expect_error(1, "is recovering");
+        network.run_ledger_command(&["recovery", "enter", &address, "30.00"]);
+        network.run_ledger_command(&["recovery", "end", "--without-unheard"]);
+        network.try_ledger_command(&withdrawal).expect_error(1, "has not synced");
+        network.run_ledger_command(&["recovery", "skip", &address]);
         network.start_ledger();
         network.run_ledger_command(&withdrawal);
+        network.try_ledger_command(&withdrawal).expect_error(1, "holds 20.00");
     }
 }
 
 #[test]
-fn accepted_revision_does_not_cover_a_second_restore_of_the_same_backup() {
-    let (mut network, old) = withdraw_after_backup();
-    let address = network.nodes[0].get_address();
-    network.kill_ledger();
-    fs::copy(old.join(DATABASE), get_path(&network, DATABASE)).unwrap();
-    let backup = back_up_ledger(&mut network, "refused");
-    let option = format!("--accept-lost-revision={}", read_lost_revision(&network, &[]));
-    network.start_ledger_with(|command| _ = command.arg(&option));
-    wait_for_next_second(&network);
-    network.run_ledger_command(&["fund", &address, "1.00"]);
-    network.nodes[0].run_json(&["channel", "sync"]);
-    network.nodes.iter_mut().for_each(Node::kill);
-
-    restore_ledger(&mut network, &backup);
-    network.start_ledger_with(|command| _ = command.arg(&option));
-    let withdrawal = network.try_ledger_command(&["withdraw", &address, "30.00"]);
-    assert_ne!(withdrawal.code, Some(0), "the second restore pays a withdrawal");
-    read_restore_option(withdrawal);
-    network.nodes[0].start();
-    network.nodes[0].run(&["channel", "sync"]).expect_code(5);
-    network.kill_ledger();
-    read_lost_revision(&network, &[&option]);
-}
-
-#[test]
-fn accepted_revision_alone_allows_no_withdrawal_from_a_disk_image() {
-    let (mut network, old) = withdraw_after_backup();
-    network.nodes[0].run_json(&["channel", "sync"]);
-    network.nodes.iter_mut().for_each(Node::kill);
-    restore_disk_image(&mut network, &old);
-    network.start_ledger();
-    network.nodes[0].start();
-    network.nodes[0].run(&["channel", "sync"]).expect_code(5);
-    network.kill_ledger();
-    let revision = read_lost_revision(&network, &[]);
-    network.start_ledger_with(|command| _ = command.args(["--accept-lost-revision", &revision]));
-    let withdrawal =
-        network.try_ledger_command(&["withdraw", &network.nodes[0].get_address(), "100.00"]);
-    assert_ne!(withdrawal.code, Some(0), "an option in a service file allows a withdrawal");
-    read_restore_option(withdrawal);
-}
-
-#[test]
-fn accepted_revision_number_does_not_cover_a_later_loss() {
-    let (mut network, old) = withdraw_after_backup();
-    let address = network.nodes[0].get_address();
-    network.nodes.iter_mut().for_each(Node::kill);
-    for cents in 1..=5 {
-        network.run_ledger_command(&["fund", &address, &format!("{cents}c")]);
-    }
-    let numbers = [(); 2].map(|()| {
-        network.kill_ledger();
-        fs::copy(old.join(DATABASE), get_path(&network, DATABASE)).unwrap();
-        let number: u64 =
-            read_lost_revision(&network, &[]).split('@').next().unwrap().parse().unwrap();
-        accept_old_database(&mut network, &old);
-        network.run_ledger_command(&["audit"]);
-        number
-    });
-    assert!(numbers[0] < numbers[1], "later changes would reach the accepted number: {numbers:?}");
-}
-
-#[test]
-fn answer_to_a_close_is_repeated_although_its_window_ended_before_the_restore() {
+fn answer_to_a_close_is_recovered_although_its_window_ended_before_the_restore() {
     let mut network = Network::start_line(2);
     network.pay_invoice(0, 1, "10.00");
     network.wait_until_idle();
@@ -441,47 +274,14 @@ fn answer_to_a_close_is_repeated_although_its_window_ended_before_the_restore() 
 
     network.kill_ledger();
     fs::copy(old.join(DATABASE), get_path(&network, DATABASE)).unwrap();
-    let revision = read_lost_revision(&network, &[]);
     let library = build_clock_shim(network.directory.path());
     network.start_ledger_with(|command| {
-        command.args(["--accept-lost-revision", &revision]).env("LD_PRELOAD", &library);
+        command.arg("--recover").env("LD_PRELOAD", &library);
         command.env("WALL_OFFSET_S", (DISPUTE_WINDOW + 2 * DRAIN_PERIOD).as_secs().to_string());
     });
     restart_nodes(&mut network);
+    end_recovery(&network);
     wait_for_payouts(&network, [9000, 11_000]);
-}
-
-#[test]
-fn future_time_of_a_lost_revision_is_refused() {
-    let (mut network, old) = withdraw_after_backup();
-    network.kill_ledger();
-    fs::copy(old.join(DATABASE), get_path(&network, DATABASE)).unwrap();
-    let option = format!("--accept-lost-revision={}000", read_lost_revision(&network, &[]));
-    let command = network.create_ledger_command(&["serve", "--listen=127.0.0.1:0", &option]);
-    let mut process = Process::spawn(command);
-    process.wait_for_log("\n");
-    assert_contains(&process.get_log(), "of --accept-lost-revision is after the ledger's time");
-    assert_eq!(process.wait_for_exit(), Some(1));
-    read_lost_revision(&network, &[]);
-}
-
-#[test]
-fn future_time_of_an_accepted_restore_is_refused() {
-    let (mut network, old) = withdraw_after_backup();
-    let withdrawal = ["withdraw", &network.nodes[0].get_address(), "30.00"];
-    network.nodes.iter_mut().for_each(Node::kill);
-    restore_ledger(&mut network, &old);
-    network.start_ledger();
-    let option = read_restore_option(network.try_ledger_command(&withdrawal)) + "0";
-    network.kill_ledger();
-    let command = network.create_ledger_command(&["serve", "--listen=127.0.0.1:0", &option]);
-    let mut process = Process::spawn(command);
-    process.wait_for_log("\n");
-    let expected = format!("{} is after the ledger's time", option.replace('=', " "));
-    assert_contains(&process.get_log(), &expected);
-    assert_eq!(process.wait_for_exit(), Some(1));
-    network.start_ledger();
-    read_restore_option(network.try_ledger_command(&withdrawal));
 }
 
 /// Sets the time of the database's last commit to `offset_s` after its birth. That of an archive is a century ahead.
@@ -513,8 +313,8 @@ fn database_of_version_3_refuses_a_withdrawal_only_if_it_is_a_copy() {
         let withdrawal = ["withdraw", &address, "1.00"];
         let has_birth_time = get_path(&network, DATABASE).metadata().unwrap().created().is_ok();
         if is_copy || !has_birth_time {
-            let option = read_restore_option(network.try_ledger_command(&withdrawal));
-            network.start_ledger_with(|command| _ = command.arg(&option));
+            network.try_ledger_command(&withdrawal).expect_error(1, "is recovering");
+            network.run_ledger_command(&["recovery", "dismiss"]);
         }
         network.run_ledger_command(&withdrawal);
     }

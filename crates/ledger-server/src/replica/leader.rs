@@ -86,9 +86,6 @@ impl Replica {
         drop((jobs, slot_sender, commits));
         let result =
             thread.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));
-        if let Err(crate::ServerError::OldDatabase { revision, .. }) = &result {
-            revision_file.write_revision(*revision).map_err(io::Error::other)?;
-        }
         result.map_err(io::Error::other)
     }
 }

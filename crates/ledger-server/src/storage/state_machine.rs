@@ -134,7 +134,7 @@ mod tests {
     fn batch_whose_parent_was_not_applied_is_skipped() {
         let directory = tempfile::tempdir().unwrap();
         let identity = Server::initialize(directory.path(), &[1; 32]).unwrap();
-        let storage = Storage::open(directory.path(), identity.key()).unwrap();
+        let storage = Storage::open(directory.path(), identity.key(), false).unwrap();
         // Each batch sets the ledger's time to its id. Raft has refused batch 2.
         let entries = [(1, 0), (3, 2)].map(|(id, parent_id)| {
             let mut ledger = Ledger::new(identity.clone());

@@ -4,7 +4,7 @@ use std::ops::Bound;
 
 use meshpay_protocol::{Amount, NodeKey};
 
-use crate::error::RequestError;
+use crate::error::{RecoveryError, RequestError};
 use crate::limits::{MAX_NOTE_BYTES, PAGE_SIZE};
 use crate::records::{Channel, RecordKey, Stage};
 use crate::state::LedgerState;
@@ -34,42 +34,94 @@ impl LedgerState {
         Ok(self.get_balance(&deposit.account))
     }
 
-    /// Applies a withdrawal or a correction once per id, and returns the account's balance. The caller
-    /// authenticates the operator.
+    /// Applies a withdrawal or a correction once per id, and returns the account's balance.
     pub(crate) fn apply_adjustment(
         &mut self,
         adjustment: &Adjustment,
     ) -> Result<Amount, RequestError> {
+        let Adjustment { account, amount, kind, .. } = *adjustment;
+        if self.is_new_adjustment(adjustment)? {
+            if kind == AdjustmentKind::Withdrawal {
+                self.check_withdrawal(&account)?;
+            }
+            let balance = self.get_balance(&account);
+            if kind != AdjustmentKind::Credit && balance < amount {
+                return Err(RequestError::InsufficientBalance { balance, amount });
+            }
+            self.insert_adjustment(adjustment)?;
+        }
+        Ok(self.get_balance(&account))
+    }
+
+    /// As [`Self::apply_adjustment`], for one that lost records had confirmed (X3). It can cause a debt.
+    pub(crate) fn enter_past_adjustment(
+        &mut self,
+        adjustment: &Adjustment,
+    ) -> Result<Amount, RequestError> {
+        if self.recoveries.is_empty() {
+            return Err(RequestError::Recovery(RecoveryError::NotStarted));
+        }
+        let account = adjustment.account;
+        if self.statement_ids.contains_key(&account) && !self.is_address_taken(&account) {
+            self.edit_account(account);
+        }
+        if self.is_new_adjustment(adjustment)? {
+            if adjustment.kind != AdjustmentKind::Credit {
+                // A bounded debt keeps every sum of the audit in range.
+                let debt = [self.get_debt(&account), adjustment.amount].into_iter().sum();
+                check_amount(debt)?;
+            }
+            self.insert_adjustment(adjustment)?;
+        }
+        Ok(self.get_balance(&account))
+    }
+
+    fn is_new_adjustment(&self, adjustment: &Adjustment) -> Result<bool, RequestError> {
+        check_amount(adjustment.amount)?;
+        if adjustment.note.len() > MAX_NOTE_BYTES {
+            return Err(RequestError::NoteTooLong(adjustment.note.len()));
+        }
+        if !self.has_account(&adjustment.account) {
+            return Err(RequestError::UnknownAccount(adjustment.account));
+        }
+        match self.adjustments.get(&adjustment.id) {
+            Some(earlier) if earlier == adjustment => Ok(false),
+            None if !self.deposits.contains_key(&adjustment.id) => Ok(true),
+            _ => Err(RequestError::DepositIdReused),
+        }
+    }
+
+    /// Fails while lost records may have changed the balance of `account` (X3, X7).
+    fn check_withdrawal(&self, account: &NodeKey) -> Result<(), RequestError> {
+        if self.is_recovering() {
+            Err(RequestError::Recovering)
+        } else if !self.is_heard(account) {
+            Err(RequestError::UnheardAccount(account.to_address()))
+        } else if self.has_undecided_statement(account) {
+            Err(RequestError::UndecidedStatement(account.to_address()))
+        } else {
+            Ok(())
+        }
+    }
+
+    fn insert_adjustment(&mut self, adjustment: &Adjustment) -> Result<(), RequestError> {
         let Adjustment { id, account, amount, kind, ref note } = *adjustment;
-        check_amount(amount)?;
-        if note.len() > MAX_NOTE_BYTES {
-            return Err(RequestError::NoteTooLong(note.len()));
-        }
-        if !self.has_account(&account) {
-            return Err(RequestError::UnknownAccount(account));
-        }
-        match self.adjustments.get(&id) {
-            Some(earlier) if earlier == adjustment => return Ok(self.get_balance(&account)),
-            None if !self.deposits.contains_key(&id) => {}
-            _ => return Err(RequestError::DepositIdReused),
-        }
-        if kind == AdjustmentKind::Withdrawal && self.revisions.copy_time.is_some() {
-            return Err(RequestError::UnacceptedCopy(self.time));
-        }
-        let (balance, cause) =
-            (self.get_balance(&account), Cause::Adjustment(id, kind, note.clone()));
+        let cause = Cause::Adjustment(id, kind, note.clone());
         if kind == AdjustmentKind::Credit {
             self.check_inflow(amount)?;
             self.credited.0 += amount.0;
             self.credit_account(account, amount, cause);
-        } else if amount <= balance {
-            self.debit_account(account, amount, cause);
         } else {
-            return Err(RequestError::InsufficientBalance { balance, amount });
+            self.debit_account(account, amount, cause);
         }
         self.adjustments.insert(id, adjustment.clone());
         self.mark_changed(RecordKey::Adjustment(id));
-        Ok(self.get_balance(&account))
+        Ok(())
+    }
+
+    /// What `account` has spent beyond its money in lost records, and not repaid.
+    pub fn get_debt(&self, account: &NodeKey) -> Amount {
+        self.debts.get(account).copied().unwrap_or_default()
     }
 
     /// Sums all money. It takes time linear in the size of the ledger.
@@ -85,6 +137,7 @@ impl LedgerState {
             withdrawn: self.sum_adjustments(AdjustmentKind::Withdrawal),
             credited: self.credited,
             debited: self.sum_adjustments(AdjustmentKind::Debit),
+            debts: self.debts.values().copied().sum(),
         }
     }
 
@@ -142,15 +195,22 @@ impl LedgerState {
         self.change_balance(account, i128::from(amount.0), cause);
     }
 
-    /// The caller has checked that the balance covers `amount`.
+    /// What the balance lacks of `amount` becomes a debt. Outside a recovery, the caller has ruled that out.
     pub(crate) fn debit_account(&mut self, account: NodeKey, amount: Amount, cause: Cause) {
         self.change_balance(account, -i128::from(amount.0), cause);
     }
 
     fn change_balance(&mut self, account: NodeKey, change_cents: i128, cause: Cause) {
-        let balance = &mut self.edit_account(account).balance;
-        balance.0 =
-            u64::try_from(i128::from(balance.0) + change_cents).expect("a balance stays in range");
+        let old_debt = self.get_debt(&account);
+        let net_cents =
+            i128::from(self.get_balance(&account).0) - i128::from(old_debt.0) + change_cents;
+        let [balance, debt] = [net_cents, -net_cents]
+            .map(|cents| Amount(u64::try_from(cents.max(0)).expect("a balance stays in range")));
+        self.edit_account(account).balance = balance;
+        if debt != old_debt {
+            self.debts.insert(account, debt);
+            self.mark_changed(RecordKey::Debt(account));
+        }
         let mut entry =
             Entry { time: self.time, change_cents, balance: self.get_balance(&account), cause };
         // Only a ledger that is stored keeps statements.

@@ -1,14 +1,14 @@
 //! Keeps a recorded or delayed request from taking effect later. Only two kinds could: an action on a
-//! proposal, which a later one may have undone, and an adjustment that was rejected.
+//! proposal, which a later one may have undone, and a command that was rejected.
 
+use meshpay_protocol::NodeKey;
 use meshpay_protocol::ledger::{Action, Signed, SyncNonce, SyncRequest};
-use meshpay_protocol::{Amount, NodeKey};
 use minicbor::{Decode, Encode};
 
 use crate::error::RequestError;
 use crate::records::RecordKey;
 use crate::state::LedgerState;
-use crate::wire::{Adjustment, CommandNonce};
+use crate::wire::CommandNonce;
 
 const MAX_STRANGER_COUNT: usize = 65_536;
 
@@ -26,8 +26,7 @@ impl LedgerState {
         self.last_syncs.get(key).or_else(|| self.last_stranger_syncs.get(key)).copied()
     }
 
-    /// Records the sequence of `sync_request`, and returns whether an earlier request has reached it, or the
-    /// requester does not know yet which of its channels a loss has made void.
+    /// Records the sequence of `sync_request`, and returns whether an earlier request has reached it.
     pub(crate) fn check_sync_order(
         &mut self,
         sync_request: &Signed<SyncRequest>,
@@ -44,15 +43,7 @@ impl LedgerState {
             return Ok(true);
         }
         self.record_sync(sync_request.signer, position);
-        Ok(match sync_request.body.revision.as_ref().filter(|it| it.signer == self.key()) {
-            Some(revision) => self.precedes_loss(&revision.body),
-            // An upgraded or wiped node stores the revision of this answer, unless it has no account.
-            None => {
-                self.get_loss_time().is_some()
-                    && self.get_revision().is_some()
-                    && self.has_account(&sync_request.signer)
-            }
-        })
+        Ok(false)
     }
 
     pub(crate) fn record_sync(&mut self, key: NodeKey, position: SyncPosition) {
@@ -71,16 +62,16 @@ impl LedgerState {
         }
     }
 
-    /// As [`Self::apply_adjustment`], for the command with `nonce`. Once rejected, that command stays so.
-    pub(crate) fn apply_adjustment_command(
+    /// Runs `apply` for the command with `nonce`, unless that command has been rejected before.
+    pub(crate) fn apply_once<T>(
         &mut self,
-        adjustment: &Adjustment,
         nonce: CommandNonce,
-    ) -> Result<Amount, RequestError> {
+        apply: impl FnOnce(&mut Self) -> Result<T, RequestError>,
+    ) -> Result<T, RequestError> {
         if self.rejected_commands.contains(&nonce) {
             return Err(RequestError::Repeated);
         }
-        self.apply_adjustment(adjustment).inspect_err(|_| {
+        apply(self).inspect_err(|_| {
             self.rejected_commands.insert(nonce);
             self.mark_changed(RecordKey::RejectedCommand(nonce));
         })

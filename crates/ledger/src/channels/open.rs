@@ -34,14 +34,8 @@ impl LedgerState {
             let opening = &certificate.body.opening;
             if !self.has_channel(opening) {
                 self.check_opening(opening).map_err(reject)?;
-                self.increase_supply(opening.sum_deposits())?;
-                for party in &opening.parties {
-                    let id = opening.to_channel_id();
-                    self.enroll_key(party.key);
-                    self.credit_account(party.key, party.deposit, Cause::Provision(id));
-                    self.debit_account(party.key, party.deposit, Cause::Opening(id));
-                }
-                self.insert_channel(certificate.clone());
+                self.provision_deposits(opening)?;
+                self.fund_channel(certificate.clone());
             }
             certificates.push(self.channels[&opening.to_channel_id()].certificate.clone());
         }
@@ -50,6 +44,20 @@ impl LedgerState {
             .filter_map(|key| Some((key, self.issue_credential(key, identity)?)))
             .collect();
         Ok(Provisioned { time: self.time, certificates, credentials })
+    }
+
+    /// Credits each party of `opening` with its deposit, as the operator's new money.
+    pub(crate) fn provision_deposits(&mut self, opening: &Opening) -> Result<(), RequestError> {
+        self.increase_supply(opening.sum_deposits())?;
+        for party in &opening.parties {
+            self.enroll_key(party.key);
+            self.credit_account(
+                party.key,
+                party.deposit,
+                Cause::Provision(opening.to_channel_id()),
+            );
+        }
+        Ok(())
     }
 
     /// Records the requester's signature of `opening`, and opens the channel if it is the second.
@@ -156,7 +164,7 @@ impl LedgerState {
         Ok(())
     }
 
-    /// Moves the deposits of `certificate` from the accounts, which cover them, into its new channel.
+    /// Moves the deposits of `certificate` from the accounts into its new channel.
     pub(crate) fn fund_channel(&mut self, certificate: Certificate) {
         let opening = &certificate.body.opening;
         for party in &opening.parties {
@@ -249,6 +257,9 @@ impl LedgerState {
         {
             return Err(ActionError::AddressTaken(key.to_address()));
         }
+        if let Some(key) = keys.iter().find(|key| self.has_undecided_statement(key)) {
+            return Err(ActionError::AccountBlocked(key.to_address()));
+        }
         keys.sort_by_key(count_channels);
         if count_channels(&keys[1]) >= MAX_CHANNEL_COUNT {
             return Err(ActionError::TooManyChannels(keys[1].to_address()));
@@ -261,10 +272,10 @@ impl LedgerState {
             if !matches!(channel.stage, Stage::Closed(_)) {
                 return Err(ActionError::PairHasChannel(channel.get_opening().to_channel_id()));
             }
-            expected = channel.get_opening().generation + 1;
+            expected = expected.max(channel.get_opening().generation + 1);
         }
         // The pair may have signed states for generations whose records are lost.
-        let skips_lost_generations = self.get_loss_time().is_some()
+        let skips_lost_generations = self.get_epoch().is_some()
             && (expected..MAX_CHANNEL_COUNT as u32).contains(&opening.generation);
         if opening.generation != expected && !skips_lost_generations {
             return Err(ActionError::WrongGeneration { found: opening.generation, expected });

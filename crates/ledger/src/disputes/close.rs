@@ -1,10 +1,12 @@
 //! Closes, filed proofs and the claims on pending locks (C5, L1).
 
+use std::collections::btree_map::Entry;
+
 use meshpay_protocol::funding::FundingEntry;
 use meshpay_protocol::ledger::{Claim, Fences, LockOutcome, OfferedLocks, Outcome, Submission};
 use meshpay_protocol::limits::MAX_PART_COUNT;
 use meshpay_protocol::state::{BootNonce, ChannelState, Operation, Side, SignedState};
-use meshpay_protocol::{Amount, ChannelId, Condition, LockReference, NodeKey, Proof};
+use meshpay_protocol::{Amount, ChannelId, Condition, Lock, LockReference, NodeKey, Proof};
 
 use crate::disputes::dispute::{Dispute, check_evidence, iter_proofs};
 use crate::disputes::downtime::get_refund_time;
@@ -12,6 +14,7 @@ use crate::error::ActionError;
 use crate::filings::funding::list_claims;
 use crate::filings::quotas::{Filer, FilingSubject};
 use crate::records::{Channel, Filing, RecordKey, Stage};
+use crate::recovery::holds::LockRule;
 use crate::state::{LedgerState, Timer, remove_from_index};
 use crate::wire::Cause;
 
@@ -105,12 +108,18 @@ impl LedgerState {
             return Ok(());
         }
         self.charge_filing(filer, FilingSubject::Lock(&condition))?;
-        self.filings.insert(condition, Filing { proof: proof.clone(), time: self.time });
+        self.insert_filing(condition, proof);
+        Ok(())
+    }
+
+    /// As [`Self::file_proof`], without a quota.
+    pub(crate) fn insert_filing(&mut self, condition: Condition, proof: &Proof) {
+        let Entry::Vacant(entry) = self.filings.entry(condition) else { return };
+        entry.insert(Filing { proof: proof.clone(), time: self.time });
         self.mark_changed(RecordKey::Filing(condition));
         for id in self.claimants.remove(&condition).unwrap_or_default() {
             self.decide_claims(id);
         }
-        Ok(())
     }
 
     /// Replaces the requester's fence of the closed channel `id`, if it is `previous` (L10). A mismatch is
@@ -150,9 +159,8 @@ impl LedgerState {
         let fence = self.get_fences(id)[entry.offerer.opposite()];
         match entry.claim {
             _ if fence.is_some_and(|fence| fence != boot_nonce) => {}
-            // Only the payout waits for the offerer's confirmation of a restore. Other hops may have paid.
-            Claim::Pending if matches!(self.find_claim(&entry.lock), Some(Claim::Paid(_))) => {
-                return Err(ActionError::LockPaid(index));
+            Claim::Pending if matches!(self.find_lock_rule(&entry.lock), LockRule::Held) => {
+                return Err(ActionError::LockHeld(index));
             }
             Claim::Pending => self.set_claim(id, position, Claim::Refunded),
             Claim::Refunded => {}
@@ -217,6 +225,7 @@ impl LedgerState {
 
     pub(crate) fn handle_timer(&mut self, id: ChannelId) {
         match &self.channels[&id].stage {
+            Stage::Disputed(_) if self.is_close_lost(id) => {}
             Stage::Disputed(dispute) => self.end_dispute(id, &dispute.clone()),
             Stage::Open | Stage::Closed(_) => self.decide_claims(id),
         }
@@ -350,10 +359,26 @@ impl LedgerState {
         let Stage::Closed(outcome) = &self.channels[&id].stage else { return };
         let pending = outcome.locks.iter().enumerate().filter(|(_, e)| e.claim == Claim::Pending);
         let decided: Vec<_> = pending
-            .filter_map(|(position, entry)| Some((position, self.find_channel_claim(id, entry)?)))
+            .filter_map(|(position, entry)| Some((position, self.find_claim(&entry.lock)?)))
             .collect();
         for (position, claim) in decided {
             self.set_claim(id, position, claim);
+        }
+    }
+
+    /// Who gets the amount of `lock`, or `None` while it is pending. The result is the same on every hop.
+    fn find_claim(&self, lock: &Lock) -> Option<Claim> {
+        match self.find_lock_rule(lock) {
+            LockRule::Ordinary => {}
+            LockRule::Held => return None,
+            LockRule::Ended { proof, .. } => {
+                return Some(proof.cloned().map_or(Claim::Refunded, Claim::Paid));
+            }
+        }
+        let refund_time = self.postpone_expiry(get_refund_time(lock.get_claim_expiry()));
+        match self.filings.get(&lock.condition).filter(|filing| filing.time < refund_time) {
+            Some(filing) => Some(Claim::Paid(filing.proof.clone())),
+            None => (self.time >= refund_time).then_some(Claim::Refunded),
         }
     }
 

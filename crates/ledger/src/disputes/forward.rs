@@ -36,10 +36,16 @@ impl LedgerState {
                 && signed.verify()
         });
         let actions = actions.ok_or(ActionError::InvalidForward(id))?;
-        actions.iter().try_for_each(|action| self.apply_action(signed.signer, action, identity))
+        actions.iter().try_for_each(|action| {
+            match self.apply_action(signed.signer, action, identity) {
+                // The later actions may file proofs, which must not wait for the operator.
+                Err(ActionError::LockHeld(_)) => Ok(()),
+                result => result,
+            }
+        })
     }
 
-    /// The result of each closed channel of `requester` for which `actions` hold its peer's.
+    /// The result of each closed channel of `requester` for which `actions` hold its peer's, without its attestation.
     pub(crate) fn list_close_results(
         &self,
         requester: &NodeKey,
@@ -66,6 +72,7 @@ impl LedgerState {
                 is_newest,
                 boot_nonce,
                 fences,
+                attestation: None,
             })
         });
         results.collect()

@@ -19,6 +19,7 @@ use crate::error::ActionError;
 use crate::filings::quotas::{Filer, FilingSubject};
 use crate::limits::MAX_ACTION_COUNT;
 use crate::records::{RecordKey, Stage};
+use crate::recovery::holds::LockRule;
 use crate::state::{LedgerState, Timer, remove_from_index};
 
 /// The fewest claims that are worth a thread.
@@ -66,36 +67,25 @@ impl LedgerState {
         self.time >= self.postpone_expiry(get_refund_time(condition.get_claim_expiry()))
     }
 
-    /// Files the checked `claim`. After its expiry it has no effect, and if that may have passed in a lost
-    /// period, it is deferred. Each total is then kept, so that a late claim displaces none that was in time.
+    /// Files the checked `claim`. After its expiry it has no effect.
     pub(crate) fn store_claim(
         &mut self,
         filer: impl Into<Filer>,
         condition: &FundingCondition,
         claim: &Arc<FundingClaim>,
     ) -> Result<(), ActionError> {
-        let (filed, key) = (self.claims.get(condition), (*condition, claim.voucher.total));
-        if self.has_claim_expired(condition)
-            || claim.voucher.total <= get_claim_total(filed)
-            || self.deferred_claims.contains_key(&key)
-        {
+        let filed = self.claims.get(condition);
+        if self.has_claim_expired(condition) || claim.voucher.total <= get_claim_total(filed) {
             return Ok(());
         }
-        if self.is_expiry_in_lost_period(condition) {
+        if filed.is_none() {
             self.charge_filing(filer, FilingSubject::FundingLock(condition))?;
-            self.deferred_claims.insert(key, claim.clone());
-            self.mark_changed(RecordKey::DeferredClaim(key));
-            self.pay_funding_locks(condition);
-        } else {
-            if filed.is_none() {
-                self.charge_filing(filer, FilingSubject::FundingLock(condition))?;
-            }
-            self.insert_claim(condition, claim);
         }
+        self.insert_claim(condition, claim);
         Ok(())
     }
 
-    pub(super) fn insert_claim(&mut self, condition: &FundingCondition, claim: &Arc<FundingClaim>) {
+    pub(crate) fn insert_claim(&mut self, condition: &FundingCondition, claim: &Arc<FundingClaim>) {
         self.claims.insert(*condition, claim.clone());
         self.mark_changed(RecordKey::Claim(*condition));
         self.pay_funding_locks(condition);
@@ -152,7 +142,7 @@ impl LedgerState {
     pub(crate) fn answer_filing_queries(&self, actions: &[Action]) -> Vec<FundingFilings> {
         let answer_query = |action: &Action| {
             let Action::QueryFilings { condition } = *action else { return None };
-            let claim = self.find_payable_claim(&condition);
+            let claim = self.claims.get(&condition);
             let commit = self.commits.get(&condition);
             let commit = commit.filter(|it| it.offer.total > get_claim_total(claim)).cloned();
             let close = self.funding_closes.get(&condition).copied();
@@ -161,8 +151,7 @@ impl LedgerState {
         actions.iter().take(MAX_ACTION_COUNT).filter_map(answer_query).collect()
     }
 
-    /// Ends a funding lock at the request of its receiver (V7, V8). While a deferred claim is undecided, it
-    /// leaves the lock to its claim expiry.
+    /// Ends a funding lock at the request of its receiver (V7, V8). A held lock only has `claim` filed.
     pub(crate) fn end_funding_lock(
         &mut self,
         requester: NodeKey,
@@ -175,11 +164,15 @@ impl LedgerState {
             return Err(ActionError::ChannelNotClosed(id));
         };
         let entry = outcome.funding[side.opposite()].get(index);
-        let condition = entry.ok_or(ActionError::UnknownLock(index))?.lock.condition;
+        let entry = entry.ok_or(ActionError::UnknownLock(index))?;
+        let (condition, is_open) = (entry.lock.condition, !entry.is_ended);
         if let Some(claim) = claim {
             self.file_claim(requester, &condition, claim)?;
         }
-        self.pay_funding_lock((id, side.opposite(), index), !self.has_undecided_claim(&condition));
+        if is_open && matches!(self.find_funding_lock_rule(&condition), LockRule::Held) {
+            return Err(ActionError::LockHeld(index));
+        }
+        self.pay_funding_lock((id, side.opposite(), index), true);
         Ok(())
     }
 
@@ -215,14 +208,13 @@ impl LedgerState {
         let Stage::Closed(outcome) = &self.channels[&id].stage else { return };
         let Some(old) = outcome.funding[offerer].get_open(index).cloned() else { return };
         let condition = old.lock.condition;
-        let is_ended = self.confirmations.deferred_ends.remove(&location) || is_ended;
-        let claim =
-            self.find_payable_claim(&condition).filter(|it| it.voucher.total > old.get_total());
-        if let Some(ended) = self.find_restored_end(location, &old) {
-            self.replace_funding_entry(location, &old, ended);
-        } else if claim.is_some() && self.awaits_confirmation(id, offerer) {
-            self.confirmations.deferred_ends.extend(is_ended.then_some(location));
-        } else if claim.is_some() || is_ended {
+        let (claim, is_ended) = match self.find_funding_lock_rule(&condition) {
+            LockRule::Ordinary => (self.claims.get(&condition), is_ended),
+            LockRule::Held => return,
+            LockRule::Ended { claim, .. } => (claim, true),
+        };
+        let claim = claim.filter(|claim| claim.voucher.total > old.get_total());
+        if claim.is_some() || is_ended {
             self.replace_funding_entry(location, &old, old.to_redeemed(claim, is_ended));
         }
     }

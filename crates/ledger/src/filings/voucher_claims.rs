@@ -113,7 +113,7 @@ impl LedgerState {
     }
 
     fn has_any_claim_expired(&self, claims: &Claims) -> bool {
-        claims.iter().any(|(it, _)| self.has_claim_expired(it) || self.is_expiry_in_lost_period(it))
+        claims.iter().any(|(it, _)| self.has_claim_expired(it))
     }
 
     /// Whether the outcome of a paid-out channel has the lock `expected` of `offerer` pending.

@@ -9,4 +9,3 @@ mod funding;
 mod open;
 mod properties;
 mod quotas;
-mod reopen;

@@ -208,7 +208,6 @@ impl Node {
                 self.check_other_node(&peer)?;
                 let opening =
                     self.engine.make_opening((peer.key, peer.kind), deposit, peer_deposit)?;
-                self.engine.check_proposal(store, &opening).map_err(convert_request_error)?;
                 // The channel may open although the ledger's answer is lost.
                 self.transport.remember_key(peer.key);
                 self.ledger_sync.add_request(

@@ -37,7 +37,7 @@ pub(crate) use snapshot::SnapshotMerge;
 use crate::amount::Amount;
 use crate::funding::FundingSet;
 use crate::keys::Identity;
-use crate::ledger::{Action, Claim, Consent, LedgerStatus, ListedChannel, LockOutcome};
+use crate::ledger::{Claim, Consent, LedgerStatus, ListedChannel, LockOutcome};
 use crate::lock::{AttemptId, ChannelId, Lock, ReleaseCause};
 use crate::message::{Handshake, Message};
 use crate::route::{ReleaseReason, RoutedLock};
@@ -121,8 +121,6 @@ pub(crate) struct Channel {
     pub has_close_notice: bool,
     /// Whether a payer has committed to a lock that this end can enforce only with a full consent (L8).
     pub has_unenforceable_commit: bool,
-    /// The proofs and claims of outgoing locks that a lost outcome had paid, and the ledger has yet to pay again.
-    pub lost_filings: Vec<Action>,
     pub session: Session,
     pub is_resumed: bool,
     /// Whether the durable record is out of date.
@@ -183,7 +181,6 @@ impl Channel {
             consent_since: None,
             has_close_notice: false,
             has_unenforceable_commit: false,
-            lost_filings: Vec::new(),
             session,
             is_resumed: false,
             is_dirty: false,

@@ -24,7 +24,7 @@ use super::virtual_channel::{FundingIndex, QueryCursor};
 use super::{Context, Defect, Effect, Services};
 use crate::channel::{Channel, ChannelCopy, ChannelCopyRecord, CloseIntent, Session, Transmission};
 use crate::keys::NodeKey;
-use crate::ledger::{Action, Consent, ListedChannel};
+use crate::ledger::{Consent, ListedChannel};
 use crate::lock::ChannelId;
 use crate::message::{ChannelSummary, Message};
 use crate::records::Activity;
@@ -206,20 +206,15 @@ impl ChannelSet {
         let (was_closed, was_void) = (channel.is_closed(), channel.listing.status.is_void());
         channel.listing = Arc::new(listing);
         if was_void {
-            // The ledger funds the channel again. This end has ignored its peer meanwhile.
+            // The pair has signed a rejected opening again. This end has ignored its peer meanwhile.
             channel.request_transmission(Transmission::Snapshot);
         } else if was_closed && !channel.is_closed() {
-            // The ledger has lost the close. The channel stays frozen, and this end submits again.
+            // The ledger has lost a close that no statement proves, or has rejected it. The channel stays frozen, and this end submits again.
             channel.consent = Some(Consent::Full);
         }
         services.outbox.push(Effect::ChannelChanged(channel.peer_address));
         self.funding_index.update(&self.channels[&id]);
         self.index_generation(id);
-    }
-
-    /// Replaces [`Channel::lost_filings`] of channel `id`.
-    pub fn set_lost_filings(&mut self, id: ChannelId, filings: Vec<Action>) {
-        self.channels.entry(id).and_modify(|channel| channel.lost_filings = filings);
     }
 
     /// Sends this end's update, resume or close notice again. Returns `false` if the peer has answered.

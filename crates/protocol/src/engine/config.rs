@@ -91,6 +91,8 @@ pub enum Defect {
     FileAfterRelease,
     /// A node sets no ledger fence, and signs receipts for recovered locks on a frozen channel.
     NoLedgerFence,
+    /// A node returns no statement to a ledger that has lost records, and takes over its listings.
+    NoStatements,
     /// An end never answers the peer's pending list.
     NoCountersignature,
     /// A relay ends its incoming funding lock at the first claim, while the outgoing one is open.

@@ -12,7 +12,7 @@ use crate::amount::Amount;
 use crate::channel::{Channel, Resolution};
 use crate::codec::{Digest, encode};
 use crate::funding::{FundingClaim, FundingLock};
-use crate::ledger::{AccountView, Action, SyncNonce, SyncRequest};
+use crate::ledger::{AccountView, Action, Epoch, SyncNonce, SyncRequest};
 use crate::limits::{MAX_SYNC_REQUEST_BYTES, OFF_LEDGER_MARGIN};
 use crate::lock::Lock;
 use crate::route::RoutedLock;
@@ -24,8 +24,8 @@ use crate::terms::Proof;
 pub(super) struct SyncProgress {
     /// The filings that the ledger has confirmed and that a channel would otherwise repeat.
     filed: BTreeSet<Digest>,
-    /// The [`AccountView::loss_time`] of those confirmations. A later loss may include the filings.
-    loss_time: Option<Timestamp>,
+    /// The [`AccountView::epoch`] of those confirmations. A later recovery may have lost the filings.
+    epoch: Option<Epoch>,
     /// Whether the last sync had no room for some action.
     has_backlog: bool,
 }
@@ -81,6 +81,11 @@ impl SyncProgress {
         SyncRequest { known_funding, ..SyncRequest::new(nonce, actions) }
     }
 
+    /// Whether `view` is this boot's first since a recovery of the ledger.
+    pub fn is_new_epoch(&self, view: &AccountView) -> bool {
+        self.epoch != view.epoch
+    }
+
     /// Notes what the sync that `view` answers has filed, and asks for another if work is left.
     pub fn finish_sync(
         &mut self,
@@ -88,7 +93,7 @@ impl SyncProgress {
         channels: &ChannelSet,
         view: &AccountView,
     ) {
-        if std::mem::replace(&mut self.loss_time, view.loss_time) != view.loss_time
+        if std::mem::replace(&mut self.epoch, view.epoch) != view.epoch
             && !std::mem::take(&mut self.filed).is_empty()
         {
             services.outbox.push(Effect::LedgerSyncNeeded);
@@ -136,12 +141,8 @@ fn iter_channel_groups(
     channel: &Channel,
 ) -> impl Iterator<Item = ActionGroup> {
     let resolutions = list_resolutions(services, channel).chain(list_funding_ends(channel));
-    // They precede the submission, after which the peer can release their locks.
-    let stake = channel.copy.opening.sum_deposits();
-    let filings =
-        channel.lost_filings.iter().map(move |it| ActionGroup::new(stake, it.clone(), false));
-    filings
-        .chain(prepare_close(services, channel))
+    prepare_close(services, channel)
+        .into_iter()
         .chain(prepare_fence(services, channel))
         .chain(resolutions)
 }

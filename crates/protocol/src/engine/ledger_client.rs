@@ -3,12 +3,11 @@
 mod order;
 mod proposals;
 mod proxy;
-mod reverted;
+mod statements;
 mod unused;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use meshpay_base::Timestamp;
 pub(super) use proposals::{make_opening, sign_opening};
 
 use super::channel_set::ChannelSet;
@@ -20,14 +19,14 @@ use crate::amount::Amount;
 use crate::credential::Credential;
 use crate::keys::NodeKey;
 use crate::ledger::{
-    AccountView, Action, Certificate, ChannelList, LedgerStatus, ListedChannel, Outcome, Proposal,
-    Signed, SyncNonce, SyncRequest,
+    AccountView, Action, Certificate, ChannelList, Consent, Fences, LedgerStatus, ListedChannel,
+    Outcome, Proposal, RecoveryReport, Signed, SyncNonce, SyncRequest,
 };
 use crate::lock::ChannelId;
 use crate::records::Activity;
 use crate::route::RoutedLock;
 use crate::state::Side;
-use crate::store::StoreError;
+use crate::store::{Key, StoreError};
 
 /// Why the ledger's answer was not applied.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -38,17 +37,23 @@ pub enum ViewError {
     /// The signature is invalid, or the answer is for another account or sync.
     #[error("the answer has an invalid signature or belongs to another request")]
     Invalid,
-    /// The answer lacks a channel or a close that the same ledger has confirmed.
+    /// The answer lacks a step of a channel that the same ledger has confirmed.
     #[error(
-        "the ledger has forgotten what it confirmed of channel {channel}, so its database is old \
-         (if the newest one is lost, its operator restarts it with --accept-restore {})",
-        time.0
+        "the ledger has forgotten what it confirmed of channel {0}, so its database is old; if the next \
+         sync fails too, its operator runs `meshpay ledger recovery start`"
     )]
-    OldDatabase { channel: ChannelId, time: Timestamp },
+    OldDatabase(ChannelId),
+    /// The ledger has applied no action, since it only collects statements.
+    #[error("it is recovering lost records, and serves again when its operator ends the recovery")]
+    Recovering,
     /// The engine must be dropped.
     #[error(transparent)]
     Store(#[from] StoreError),
 }
+
+/// Decodes a record without reading its fields.
+#[derive(minicbor::Encode, minicbor::Decode)]
+struct AnyRecord {}
 
 /// What the node knows of the ledger, and its requests there.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -68,6 +73,7 @@ pub(super) struct LedgerClient {
     has_store: bool,
     syncs: SyncProgress,
     order: order::SyncOrder,
+    statements: statements::Statements,
     pub proxy: proxy::CloseProxy,
 }
 
@@ -86,6 +92,7 @@ impl LedgerClient {
             is_restored,
             copy_nonce,
             has_store,
+            attestations,
             ..
         } = list;
         scope.channels.ledger_key = key;
@@ -95,6 +102,12 @@ impl LedgerClient {
             list.consents
                 .get(&id)
                 .inspect(|consent| scope.channels.set_consent(id, **consent, list.ledger_time));
+            if !scope.channels[id].is_closed()
+                && scope.load::<AnyRecord>(Key::RevertedClaims(id))?.is_some()
+            {
+                // The lost close may have decided locks, so only the ledger may decide them again (X6).
+                scope.channels.set_consent(id, Consent::Full, list.ledger_time);
+            }
             scope.channels.announce_close(scope.services, id);
             if !has_store && !is_restored {
                 unused::record_opening(scope, id);
@@ -116,7 +129,8 @@ impl LedgerClient {
                 copy_nonce,
                 has_store,
                 syncs,
-                order: order::SyncOrder::load(scope)?,
+                order: scope.load(Key::SyncOrder)?.unwrap_or_default(),
+                statements: statements::Statements::new(attestations),
                 proxy,
             },
             ids,
@@ -157,7 +171,9 @@ impl LedgerClient {
     ) -> Signed<SyncRequest> {
         actions.extend(self.proxy.iter_forwards());
         let sync_request = self.syncs.prepare_sync(services, channels, actions);
-        self.order.sign_sync_request(services, channels, sync_request)
+        let attested = self.statements.list_attested();
+        let statements = self.statements.start_sync(channels);
+        self.order.sign_sync_request(services, SyncRequest { attested, statements, ..sync_request })
     }
 
     /// Applies the ledger's answer to the sync with `nonce`.
@@ -176,13 +192,13 @@ impl LedgerClient {
         {
             return Err(ViewError::Invalid);
         }
+        let (listings, kept_ids) = self.check_records(scope, signed)?;
         self.proposals.clone_from(&view.proposals);
         if self.key.is_none() && view.balance.is_none() {
             // Any ledger gives this answer, so it does not show which one is the node's.
             return Ok(());
         }
-        let forgotten = self.order.accept_view(scope, signed)?;
-        let listings = list_current_channels(scope.channels, signed, &forgotten)?;
+        self.order.accept_view(scope.services, view);
         let was_restored = self.is_restored;
         let is_first_view = scope.channels.mark_complete();
         (self.key, self.is_restored) = (Some(signed.signer), false);
@@ -208,17 +224,24 @@ impl LedgerClient {
             if !was_restored && scope.channels.get(id).is_none() {
                 unused::record_opening(scope, id);
             }
-            let known = scope.channels.get(id).filter(|it| {
-                it.listing.certificate.signer == signed.signer && !forgotten.contains(&id)
-            });
-            match known.filter(|it| it.listing.status.is_newer_than(&listing.status)) {
-                // An outcome that the peer passed on has overtaken this answer (L9).
+            match scope.channels.get(id).filter(|_| kept_ids.contains(&id)) {
                 Some(channel) => self.record_later_payout(
                     channel.copy.side,
                     &listing.status,
                     &channel.listing.status,
                 ),
                 None => changed.extend(update_listing(scope, listing)?),
+            }
+        }
+        for (id, attestation) in &view.attestations {
+            if let Some(channel) = scope.channels.get(*id) {
+                self.statements.insert_attestation(channel, attestation);
+            }
+        }
+        if self.syncs.is_new_epoch(view) {
+            // The recovery may have lost a fence.
+            for id in Vec::from_iter(scope.channels.iter().map(|channel| channel.id)) {
+                scope.channels.set_ledger_fence(scope.services, id, Fences::default());
             }
         }
         for (id, fences) in &view.fences {
@@ -254,6 +277,42 @@ impl LedgerClient {
         self.is_account_current = false;
     }
 
+    /// Fails unless the ledger serves, and has collected every statement that its answer `signed` lacks (X3).
+    /// Returns the listings to take over, and the channels that keep a later one.
+    fn check_records(
+        &mut self,
+        scope: &mut Scope<'_>,
+        signed: &Signed<AccountView>,
+    ) -> Result<(Vec<ListedChannel>, BTreeSet<ChannelId>), ViewError> {
+        let mut listings = complete_listings(scope.channels, &signed.body)?;
+        let statuses = BTreeMap::from_iter(
+            listings.iter().map(|it| (it.certificate.body.opening.to_channel_id(), &it.status)),
+        );
+        let comparison = self.statements.compare_view(scope, signed, &statuses);
+        if self.statements.has_lost_statements() {
+            scope.services.outbox.push(Effect::LedgerSyncNeeded);
+        }
+        if let Some(epoch) = signed.body.epoch.filter(|_| comparison.is_complete) {
+            let known_balance = (!self.is_restored).then_some(self.account_balance);
+            self.order.set_report(scope.services, RecoveryReport { epoch, known_balance });
+        }
+        if signed.body.is_recovering {
+            return Err(ViewError::Recovering);
+        }
+        if let Some(id) = comparison.lost_id {
+            return Err(ViewError::OldDatabase(id));
+        }
+        // The certificate of such a channel is not this ledger's, or its operator has rejected it.
+        let unfunded = (scope.channels.iter())
+            .filter(|it| !statuses.contains_key(&it.id) && !comparison.kept_ids.contains(&it.id));
+        let void = Vec::from_iter(unfunded.map(|channel| ListedChannel {
+            certificate: channel.listing.certificate.clone(),
+            status: LedgerStatus::Closed(Outcome::default()),
+        }));
+        listings.extend(void);
+        Ok((listings, comparison.kept_ids))
+    }
+
     /// Sets [`ChannelList::has_store`] after the store's first commit. A commit writes the list first.
     pub fn record_store(&mut self, scope: &mut Scope<'_>) {
         if !self.has_store && scope.services.outbox.has_committed() {
@@ -277,6 +336,7 @@ impl LedgerClient {
             credential: self.credential,
             copy_nonce: self.copy_nonce,
             has_store: self.has_store,
+            attestations: self.statements.attestations.clone(),
         });
     }
 
@@ -305,6 +365,7 @@ impl LedgerClient {
         }
         let id = load_channel(scope, ListedChannel { certificate, status: LedgerStatus::Open })?;
         self.is_account_current = false;
+        self.statements.mark_overtaken(id);
         let peer = scope.channels[id].peer().key;
         self.proposals.retain(|proposal| proposal.opening.find_side(&peer).is_none());
         self.store_channel_list(scope);
@@ -313,35 +374,20 @@ impl LedgerClient {
     }
 }
 
-/// The channels in `signed` with their pruned funding sets filled in, and as closed without a payout
-/// each channel whose certificate turns out not to be the ledger's, or that the ledger has `forgotten`.
-fn list_current_channels(
+/// The channels in `view`, with their pruned funding sets filled in.
+fn complete_listings(
     channels: &ChannelSet,
-    signed: &Signed<AccountView>,
-    forgotten: &BTreeSet<ChannelId>,
+    view: &AccountView,
 ) -> Result<Vec<ListedChannel>, ViewError> {
-    let mut listings = signed.body.channels.clone();
-    let get_id = |listing: &ListedChannel| listing.certificate.body.opening.to_channel_id();
+    let mut listings = view.channels.clone();
     for listing in &mut listings {
-        let known = channels.get(get_id(listing));
+        let known = channels.get(listing.certificate.body.opening.to_channel_id());
         let LedgerStatus::Closed(outcome) = &mut listing.status else { continue };
         for side in Side::BOTH {
             known.inspect(|channel| outcome.funding[side].fill_from(channel.get_funding_set(side)));
             if !outcome.funding[side].is_complete() {
                 return Err(ViewError::Invalid);
             }
-        }
-    }
-    for channel in channels
-        .iter()
-        .filter(|it| it.listing.certificate.signer != signed.signer || forgotten.contains(&it.id))
-    {
-        if !listings.iter().any(|listing| get_id(listing) == channel.id) {
-            let certificate = channel.listing.certificate.clone();
-            listings.push(ListedChannel {
-                certificate,
-                status: LedgerStatus::Closed(Outcome::default()),
-            });
         }
     }
     Ok(listings)
@@ -365,9 +411,6 @@ fn update_listing(
             if channel.listing.status.is_void() {
                 // No submissions have been compared with the store yet (S10).
                 scope.services.edit_channel_metadata(id, |it| it.is_end_verified = false);
-            }
-            if channel.listing.status.is_newer_than(&listing.status) {
-                scope.store_reverted_claims(id)?;
             }
             scope.channels.set_listing(scope.services, id, listing);
             scope.channels.announce_close(scope.services, id);
@@ -407,8 +450,10 @@ fn record_payout(scope: &mut Scope<'_>, id: ChannelId) -> Result<(), StoreError>
 }
 
 impl LedgerStatus {
-    /// Whether this is an outcome that follows `other`.
+    /// Whether this is an outcome that follows `other`. Every decision of the ledger pays something.
     fn is_newer_than(&self, other: &Self) -> bool {
-        matches!(self, Self::Closed(_)) && order::Progress::from(self) > other.into()
+        let sum_payouts =
+            |status: &Self| status.get_outcome().map(|it| it.payouts.into_iter().sum::<Amount>());
+        sum_payouts(self) > sum_payouts(other)
     }
 }

@@ -180,14 +180,8 @@ impl Roles {
         ids: &[ChannelId],
     ) -> Result<(), StoreError> {
         for id in ids {
-            scope.repeat_reverted_claims(*id)?;
             self.reconcile_own_locks(scope, *id)?;
             self.payee.handle_deferred_secrets(scope, *id)?;
-        }
-        // One of `ids` may have replaced a void channel, which decides the locks on that.
-        let void = scope.channels.iter().filter(|it| it.listing.status.is_void());
-        for id in Vec::from_iter(void.map(|it| it.id)) {
-            self.payee.recover_locks(scope, id)?;
         }
         self.payee.invoices.expire_unpayable(scope);
         let peers = self.relay.reconcile_locks(scope, ids);

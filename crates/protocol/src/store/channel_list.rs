@@ -2,7 +2,7 @@
 
 use super::migration::convert_channel_list;
 use crate::codec::{DecodeError, Digest, decode_stored, encode_stored, hash_encoding};
-use crate::ledger::ChannelList;
+use crate::ledger::{ChannelList, LedgerStatus};
 
 fn compute_checksum(content: &[u8]) -> Digest {
     hash_encoding("channel-list", content.get(1..).unwrap_or_default())
@@ -35,10 +35,31 @@ impl ChannelList {
         };
         // Decoding comes first, so that the error for a later format names its version.
         let converted = convert_channel_list(content).transpose()?;
-        let list = decode_stored(converted.as_deref().unwrap_or(content))?;
+        let (mut list, copy_marker): (Self, _) =
+            decode_stored(converted.as_deref().unwrap_or(content))?;
         if compute_checksum(content) != Digest(*checksum) {
             return Err(DecodeError::Malformed("the checksum does not match".to_owned()));
         }
-        Ok(list)
+        if converted.is_some() {
+            list.restore_void_channels();
+        }
+        Ok((list, copy_marker))
+    }
+
+    /// Lists as open each channel that a node of format 4 had marked as void until its ledger would fund it
+    /// again. The node then returns its certificate (X3). A void channel of format 5 is final.
+    fn restore_void_channels(&mut self) {
+        let funded = self.channels.iter().filter(|listing| !listing.status.is_void());
+        let funded = Vec::from_iter(funded.map(|listing| listing.certificate.body.opening.clone()));
+        for listing in self.channels.iter_mut().filter(|listing| listing.status.is_void()) {
+            let opening = &listing.certificate.body.opening;
+            let is_replaced = funded.iter().any(|other| {
+                other.parties.map(|it| it.key) == opening.parties.map(|it| it.key)
+                    && other.generation >= opening.generation
+            });
+            if Some(listing.certificate.signer) == self.ledger_key && !is_replaced {
+                listing.status = LedgerStatus::Open;
+            }
+        }
     }
 }

@@ -92,7 +92,7 @@ define_keys! {
     UnknownClosureCount = 38,
     /// The latest possible time of some history entries, by the big-endian sequence of the first.
     HistoryPeriod(sequence: [u8; 8]) = 39,
-    /// The decisions on a channel's incoming locks that the ledger has lost.
+    /// Only from format 4: the ledger has lost a close of the channel. Its content is no longer read.
     RevertedClaims(channel_id: ChannelId) = 42,
     /// The amount and the token of a sale whose refund was prepared, by its payer and the refund's series (P14).
     RefundToken(payee: NodeKey, series: PaymentId) = 70,
@@ -104,10 +104,6 @@ define_keys! {
     UnacknowledgedReceipt(payment_id: PaymentId) = 49,
     /// The running time in the ledger's last view.
     LedgerRunningTime = 51,
-    /// The ledger's statement for each channel that replaced a void one.
-    SkippedGenerations = 53,
-    /// The ledger's statement of a channel's close, until it lists the channel as not closed.
-    ClosedChannel(channel_id: ChannelId) = 54,
     ChannelMetadata(channel_id: ChannelId) = 56,
     ReservationMetadata(reservation: ReservationKey) = 57,
     PaymentMetadata(payment_id: PaymentId) = 58,

@@ -153,9 +153,7 @@ fn explain_proposal(proposal: &Proposal) -> String {
             format!("Cannot open: {proposer} account no longer holds the deposit.")
         }
         Some(ProposalRefusal::VoidChannel) => format!(
-            "Refused: the ledger has lost an earlier channel of this pair. It returns once the \
-             operator enters the lost roster or deposits again. The owner of {recipient} can still \
-             accept, which reverses every payment on that channel."
+            "Refused before the ledger's upgrade. The owner of {recipient} can still accept."
         ),
     }
 }

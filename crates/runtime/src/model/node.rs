@@ -279,8 +279,6 @@ impl From<api::ApiError> for ErrorBody {
                 | InvoiceBeingPaid(_)
                 | ChannelExists(_)
                 | ChannelIdTaken(_)
-                | VoidChannel { .. }
-                | OutdatedVoidChannel { .. }
                 | UnconfirmedState { .. },
             ) => ErrorCode::Conflict,
             Refused(LimitReached { .. }) => ErrorCode::LimitReached,

@@ -65,6 +65,7 @@ pub fn list_models() -> Vec<Model> {
         super::series_catalog::list_series_models(),
         super::split_catalog::list_split_models(),
         list_ledger_models(),
+        super::recovery_catalog::list_recovery_models(),
         super::absence_catalog::list_absence_models(),
         list_dishonest_models(),
         super::virtual_channels::list_models(),

@@ -51,6 +51,8 @@ pub(super) enum Request {
     SyncOnce(NodeIndex),
     /// A sync that does not reach the ledger.
     FailSync(NodeIndex),
+    /// The dishonest node sends the ledger this action.
+    SubmitAction(NodeIndex, Box<Action>),
     /// Lets 29 days pass. Every honest node then has to sync with the ledger.
     PassSyncInterval,
 }
@@ -78,6 +80,8 @@ pub(super) enum Fault {
     KeyRestore(&'static [NodeIndex]),
     /// This node is restored from a backup that its host detects as a copy.
     FileRestore(NodeIndex),
+    /// The ledger starts on its backup. Its operator ends the recovery at any time, also with unheard nodes.
+    LedgerRestore,
     /// A dishonest node signs a list that its engine did not, or lies to the ledger.
     Forgery,
     /// The dishonest first node of the path offers, commits or aborts its own locks along it.
@@ -131,6 +135,8 @@ pub(super) enum Step {
     },
     Stall(NodeIndex),
     SetClock(NodeIndex, i64),
+    RestoreLedger,
+    EndRecovery,
 
     ForgeList([NodeIndex; 2], Forgery, Vec<Operation>),
     ForgeMessage([NodeIndex; 2], Box<Message>),
@@ -163,6 +169,7 @@ impl Search {
         }
         steps.extend(world.iter_nodes().filter(|node| world.is_stalled(*node)).map(Step::Unstall));
         steps.extend((0..world.count_delayed_syncs()).map(Step::DeliverSync));
+        steps.extend(world.get_ledger().is_recovering().then_some(Step::EndRecovery));
         let requesters = state.due_nodes.iter().filter(|node| !world.is_stalled(**node));
         steps.extend(requesters.copied().map(Step::DueSync));
         // Each refused repeat returns a receipt, so the messages in flight would have no bound.
@@ -226,6 +233,7 @@ impl Search {
                 nodes.for_each(|node| list_boots(world, *node, BootDisk::Key, steps));
             }
             Fault::FileRestore(node) => list_boots(world, *node, BootDisk::BackupFiles, steps),
+            Fault::LedgerRestore => steps.push(Step::RestoreLedger),
             Fault::Forgery => {
                 for node in world.iter_nodes().filter(|node| !world.is_honest(*node)) {
                     list_forgeries(world, node, steps);
@@ -252,10 +260,16 @@ fn list_boots(world: &World, node: NodeIndex, disk: BootDisk, steps: &mut Vec<St
 
 impl Step {
     pub fn is_fault(&self) -> bool {
-        use Step::{Deliver, DeliverSync, DueSync, Repeat, Request, Unstall};
+        use Step::{Deliver, DeliverSync, DueSync, EndRecovery, Repeat, Request, Unstall};
         !matches!(
             self,
-            Request { .. } | Deliver(_) | Unstall(_) | Repeat(_) | DueSync(_) | DeliverSync(_)
+            Request { .. }
+                | Deliver(_)
+                | Unstall(_)
+                | Repeat(_)
+                | DueSync(_)
+                | DeliverSync(_)
+                | EndRecovery
         )
     }
 
@@ -313,6 +327,12 @@ impl Step {
                 }
                 state.damaged_node = Some(node);
             }
+            Self::RestoreLedger => {
+                world.restore_ledger_backup();
+                state.due_nodes =
+                    world.iter_nodes().filter(|node| world.is_honest(*node)).collect();
+            }
+            Self::EndRecovery => world.end_recovery(),
             Self::SetClock(node, offset_s) => world.set_clock_offset(node, offset_s),
 
             Self::ForgeList(ends, forgery, list) => world.deliver_forged_list(ends, forgery, &list),
@@ -360,6 +380,7 @@ impl Request {
             Self::BackUp(node) => world.back_up(node),
             Self::Close { ends: [node, peer], force } => world.close_channel(node, peer, force),
             Self::SyncLedger(node) => world.sync_ledger(node),
+            Self::SubmitAction(node, action) => drop(world.submit_actions(node, vec![*action])),
             Self::FailSync(node) => world.fail_sync(node),
             Self::SyncOnce(node) => world.send_one_sync(node, true),
             Self::PassSyncInterval => {

@@ -25,6 +25,10 @@ impl World {
             return Ok(());
         }
         self.clone().resolve_with_ledger()?;
+        if self.ledger.get_epoch().is_some() {
+            // A recovery needs the nodes at the ledger, and its operator.
+            return Ok(());
+        }
         let frozen = self.iter_honest_ends().filter(|(_, channel)| channel.is_frozen);
         if self.check_no_locks().is_err() {
             for node in std::collections::BTreeSet::from_iter(frozen.flat_map(|(ends, _)| ends)) {
@@ -65,6 +69,7 @@ impl World {
     fn resolve_with_ledger(&mut self) -> Result<(), Violation> {
         self.pass_deadlines();
         for _ in 0..ROUND_COUNT {
+            self.complete_recovery();
             self.sync_with_honest_nodes();
             self.advance_time(TIMEOUT / ROUND_COUNT as u32);
             let cut = Vec::from_iter(

@@ -2,10 +2,9 @@
 
 use meshpay_base::NodeKind;
 use meshpay_ledger::Ledger;
-use meshpay_ledger::provision::{ChannelPlan, Town};
 use meshpay_ledger::wire::{Deposit, DepositId};
 use meshpay_protocol::ledger::{
-    AccountView, Action, Agreement, Certificate, Revision, Signed, SyncNonce, SyncRequest,
+    AccountView, Action, Agreement, Certificate, Signed, SyncNonce, SyncRequest,
 };
 use meshpay_protocol::state::{Opening, Party};
 use meshpay_protocol::{Amount, Identity};
@@ -30,47 +29,6 @@ impl World {
     pub fn resume_ledger(&mut self) {
         let time = self.get_time();
         self.ledger.edit(|ledger| ledger.resume_at(time));
-    }
-
-    /// Replaces the ledger's records with the first openings of `channels`, between kiosks, and declares the loss.
-    pub fn reset_ledger(&mut self, channels: &[[NodeIndex; 2]]) {
-        let mut ledger = Ledger::new(Identity::from_seed(&[255; 32]));
-        self.provision_ledger(&mut ledger, channels);
-        ledger.declare_loss(self.get_time());
-        self.ledger = Shared::new(ledger);
-        self.iter_nodes().for_each(|node| self.apply_input(node, Input::PrepareSync));
-    }
-
-    /// Replaces the ledger of a new world with one that keeps revisions and account entries, as a server's
-    /// does. Only such a ledger reopens void channels.
-    pub fn start_stored_ledger(&mut self, channels: &[[NodeIndex; 2]]) {
-        let mut ledger = Ledger::restore(Identity::from_seed(&[255; 32]), []);
-        self.provision_ledger(&mut ledger, channels);
-        ledger.start_run(1);
-        self.ledger = Shared::new(ledger);
-    }
-
-    fn provision_ledger(&self, ledger: &mut Ledger, channels: &[[NodeIndex; 2]]) {
-        let deposits = [Amount(DEPOSIT); 2];
-        let nodes = self.iter_nodes().map(|it| (self.get_identity(it).clone(), NodeKind::Kiosk));
-        let channels = channels.iter().map(|&nodes| ChannelPlan { nodes, deposits }).collect();
-        Town { nodes: nodes.collect(), channels }.provision(ledger, super::START).unwrap();
-    }
-
-    /// Replaces the ledger's records with those of `earlier`, and accepts the restore.
-    pub fn restore_ledger(&mut self, earlier: &Self) {
-        let time = self.get_time();
-        self.ledger = earlier.ledger.clone();
-        self.ledger.edit(|ledger| ledger.accept_restore(time, time));
-        self.iter_nodes().for_each(|node| self.apply_input(node, Input::PrepareSync));
-    }
-
-    /// As [`restore_ledger`](Self::restore_ledger), for records that are known to lack a revision.
-    pub fn accept_lost_revision(&mut self, earlier: &Self) {
-        let time = self.get_time();
-        self.restore_ledger(earlier);
-        let revision = Revision { run_id: 0, number: 1, time };
-        self.ledger.edit(|ledger| ledger.accept_loss(time, &revision, time));
     }
 
     /// Asks `node` to close its channel with `peer`: cooperatively, or with `force` unilaterally.

@@ -85,6 +85,7 @@ impl World {
         for node in self.iter_nodes() {
             self.set_stalled(node, false);
         }
+        self.complete_recovery();
         self.run_honest_nodes()?;
         self.advance_time(TIMEOUT);
         for payment in self.iter_payments() {
@@ -177,6 +178,7 @@ impl World {
     /// dishonest peers, so that only the ledger's payouts count.
     fn settle_on_ledger(&mut self) -> Result<(), Violation> {
         for _ in 0..HEALING_INTERVAL_COUNT {
+            self.complete_recovery();
             self.sync_with_honest_nodes();
             self.run_honest_nodes()?;
             self.pass_sync_interval();
@@ -190,6 +192,7 @@ impl World {
         }
         for _ in 0..2 {
             self.pass_sync_interval();
+            self.complete_recovery();
         }
         self.run_honest_nodes()
     }

@@ -1,4 +1,6 @@
-//! The offerer of a lock repeats the filing that both the ledger and the lock's receiver have lost.
+//! The offerer of a lock returns the payout that both the ledger and the lock's receiver have lost.
+
+use meshpay_conformance::DEPOSIT;
 
 use crate::funding::{CAPACITY, is_direct};
 use crate::*;
@@ -31,10 +33,11 @@ fn restore_after_payout(world: &mut World, relay: NodeIndex) {
     world.retransmit(relay);
     world.exchange(relay, receiver);
     run_ledger_syncs(world, &[offerer, relay]);
+    world.complete_recovery();
 }
 
 #[test]
-fn payer_repeats_the_proof_that_a_restored_relay_has_lost() {
+fn payer_returns_the_proof_that_a_restored_relay_has_lost() {
     let mut world = create_started();
     world.back_up(RELAY_1);
     world.deliver_channel_messages();
@@ -46,7 +49,7 @@ fn payer_repeats_the_proof_that_a_restored_relay_has_lost() {
 }
 
 #[test]
-fn relay_repeats_the_claim_that_the_restored_next_relay_has_lost() {
+fn relay_returns_the_claim_that_the_restored_next_relay_has_lost() {
     let mut world = create_line();
     world.reserve(&PATH, CAPACITY);
     world.deliver_all();
@@ -60,10 +63,8 @@ fn relay_repeats_the_claim_that_the_restored_next_relay_has_lost() {
 }
 
 #[test]
-fn payer_repeats_the_proof_before_its_void_channel_returns_as_closed() {
+fn payer_returns_the_proof_of_a_channel_that_the_ledger_has_lost() {
     let mut world = create_line();
-    world.start_stored_ledger(&[[PAYER, RELAY_1], [RELAY_1, RELAY_2], [RELAY_2, PAYEE]]);
-    // After this payment, the payer's account in `backup` lacks the deposit of the next channel.
     world.pay(&[PAYER, RELAY_1], 1);
     world.deliver_all();
     world.close_channel(PAYER, RELAY_1, false);
@@ -96,17 +97,23 @@ fn payer_repeats_the_proof_before_its_void_channel_returns_as_closed() {
     let lock_amount = PAID[PAYER].unsigned_abs();
     world.restore(RELAY_1);
     world.drop_packets();
-    world.accept_lost_revision(&backup);
-    // The first sync finds the channel void, and the second one returns it.
-    (0..2).for_each(|_| world.send_one_sync(PAYER, true));
+    world.restore_ledger(&backup);
+    world.sync_ledger(PAYER);
+    world.end_recovery();
+    // The books have both deposits of the channel.
+    [PAYER, RELAY_1].into_iter().for_each(|node| world.fund_account(node, DEPOSIT, 0));
     assert_eq!(
         get_balance(&world, PAYER),
-        payer_balance - lock_amount,
-        "the channel is still void"
+        payer_balance + DEPOSIT - lock_amount,
+        "the channel is missing"
     );
     world.retransmit(RELAY_1);
     world.exchange(RELAY_1, RELAY_2);
     run_ledger_syncs(&mut world, &[RELAY_1, PAYER]);
     let balance = get_balance(&world, RELAY_1);
-    assert_eq!(balance, relay_balance + lock_amount, "the relay has released a paid lock");
+    assert_eq!(
+        balance,
+        relay_balance + DEPOSIT + lock_amount,
+        "the relay has released a paid lock"
+    );
 }

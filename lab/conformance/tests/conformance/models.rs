@@ -85,6 +85,8 @@ mod defects {
         keeping_the_secret_of_an_aborted_set_is_found: KeepAbortedSecret, "split-dishonest-first-hop", Violation::WrongBalance { node: 0, .. },
         undeclared_release_of_a_replaced_part_is_found: NoDeclaredRelease, "split-released-by-relay", Violation::WrongBalance { node: 1, .. },
         dropping_the_proof_of_an_open_part_is_found: DropSetProof, "split-absence", Violation::WrongBalance { .. },
+        voided_lost_channel_is_found: NoStatements, "ledger-loses-opening", Violation::WrongBalance { .. } | Violation::WrongHoldings { .. },
+        repeated_lost_release_is_found: NoStatements, "ledger-loses-release-of-dishonest-payee", Violation::WrongBalance { .. },
         missing_countersignature_is_found: NoCountersignature, "crossing-payments", Violation::Wedged(_),
     }
 }

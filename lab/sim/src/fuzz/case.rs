@@ -30,6 +30,8 @@ pub const UNANSWERED_SEEDS: Range<u64> = 2_000_000_000..3_000_000_000;
 /// The seeds in which a relay loses its disk before it is paid, and the nodes then stay apart for months.
 /// The even ones have no other fault of a node.
 pub const ABSENCE_SEEDS: Range<u64> = 3_000_000_000..4_000_000_000;
+/// The seeds in which the ledger is restored from a backup. The odd ones also interrupt a split payment.
+pub const LEDGER_RESTORE_SEEDS: Range<u64> = 4_000_000_000..5_000_000_000;
 
 /// One run of the fault search.
 #[derive(Clone, Debug)]
@@ -69,7 +71,9 @@ pub fn generate_case(seed: u64, settings: &[Setting]) -> Result<Case, SettingErr
     let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
     let node_count = random.random_range(3..=10);
     let duration_us = random.random_range(200..=600) * SECOND_US;
-    let is_interrupted = INTERRUPTED_SEEDS.contains(&seed) || UNANSWERED_SEEDS.contains(&seed);
+    let is_interrupted = INTERRUPTED_SEEDS.contains(&seed)
+        || UNANSWERED_SEEDS.contains(&seed)
+        || LEDGER_RESTORE_SEEDS.contains(&seed) && !seed.is_multiple_of(2);
     let has_absence = ABSENCE_SEEDS.contains(&seed);
     let may_exceed_guarantee = seed % 8 == 7 && !is_interrupted && !has_absence;
     let mut generator = Generator { random, node_count, duration_us, may_exceed_guarantee };
@@ -134,6 +138,9 @@ pub fn generate_case(seed: u64, settings: &[Setting]) -> Result<Case, SettingErr
         generator.interrupt_split_payment(&mut case, contacts, &can_lose_disk);
     }
     generator.draw_sync_faults(&mut case);
+    if LEDGER_RESTORE_SEEDS.contains(&seed) {
+        generator.draw_ledger_restore(&mut case);
+    }
     Ok(case)
 }
 

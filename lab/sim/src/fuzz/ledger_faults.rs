@@ -1,4 +1,4 @@
-//! Lost and delayed ledger messages, and a payee that reboots while the ledger holds its locks.
+//! Lost and delayed ledger messages, a restore of the ledger, and a payee that reboots while the ledger holds its locks.
 
 use std::collections::BTreeSet;
 
@@ -8,7 +8,7 @@ use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::case::{Case, Generator, UNANSWERED_SEEDS, cut_between_sides};
-use crate::town::{Cancellation, ForcedClose, Observer};
+use crate::town::{Cancellation, ForcedClose, LedgerRestore, Observer};
 
 /// From the commit of an interrupted payment to the end of its payee's next contact with the payer.
 const INTERRUPTION_US: u64 = 100 * SECOND_US;
@@ -60,6 +60,15 @@ impl Generator {
         } else if case.options.disruptions.ledger_return_us.is_some() {
             case.options.disruptions.sync_fault_rate = self.choose_value(&[0.2, 0.6, 0.9, 0.9]);
         }
+    }
+
+    /// Restores the ledger during the storm's closes or the final ones.
+    pub(super) fn draw_ledger_restore(&mut self, case: &mut Case) {
+        let channel_count = case.scenario.channels.len() as u32;
+        case.options.disruptions.ledger_restore = Some(LedgerRestore {
+            kept_change_count: self.choose_value(&[0, 1, 2, channel_count / 2]),
+            lost_change_count: self.random.random_range(1..=channel_count),
+        });
     }
 
     /// Cuts the `contacts` of a split payment's payee at the commit, which random times almost never hit.

@@ -55,6 +55,7 @@ impl Town<'_> {
             self.request_closes(&forced_indices, true);
             self.pass_claim_expiries(&forced_indices)?;
         }
+        self.finish_ledger_recovery()?;
         self.record_payouts();
         Ok(forced_indices)
     }
@@ -105,7 +106,21 @@ impl Town<'_> {
                 self.request_syncs(indices);
                 self.run_for(ROUND_US)?;
             }
+            self.finish_ledger_recovery()?;
             self.ledger.advance_time(self.ledger.get_time() + LEDGER_STEP);
+        }
+        Ok(())
+    }
+
+    /// Runs until the operator has ended a running recovery, and has decided what it holds.
+    fn finish_ledger_recovery(&mut self) -> Result<(), TownError> {
+        for _ in 0..MAX_COOPERATIVE_ROUND_COUNT {
+            self.operate_ledger();
+            if !self.ledger.is_recovering() {
+                break;
+            }
+            self.request_statements();
+            self.run_for(ROUND_US)?;
         }
         Ok(())
     }
@@ -129,6 +144,7 @@ impl Town<'_> {
     }
 
     fn request_syncs(&mut self, indices: &[usize]) {
+        self.request_statements();
         let channels = indices.iter().map(|&index| self.scenario.channels[index]);
         let nodes: BTreeSet<_> =
             channels.flat_map(|channel| [channel.node_a, channel.node_b]).collect();

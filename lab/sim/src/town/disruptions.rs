@@ -72,6 +72,8 @@ pub struct Disruptions {
     /// Whether the storm is followed by months of the ledger's time, in which the nodes reach only the
     /// ledger. `ledger_return_us` must be within the storm.
     pub has_absence: bool,
+    /// The restore of the ledger, if there is one.
+    pub ledger_restore: Option<super::LedgerRestore>,
 }
 
 impl Disruptions {

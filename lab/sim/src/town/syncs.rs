@@ -66,7 +66,12 @@ impl Town<'_> {
         time_us: i64,
         sync_request: &Signed<SyncRequest>,
     ) -> Result<Box<Signed<AccountView>>, String> {
+        let revision = self.ledger.get_revision();
         let view = self.ledger.handle_sync_request(get_wall_time(time_us), sync_request);
+        if self.ledger.get_revision() != revision {
+            self.count_ledger_change();
+        }
+        self.operate_ledger();
         view.map(Box::new).map_err(|error| error.to_string())
     }
 

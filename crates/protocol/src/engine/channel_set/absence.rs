@@ -2,7 +2,6 @@
 //! ledger can know (P8, S5, S9).
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use meshpay_base::Address;
 
@@ -10,9 +9,8 @@ use super::ChannelSet;
 use crate::channel::Channel;
 use crate::engine::{Services, Topic};
 use crate::keys::NodeKey;
-use crate::lock::{ChannelId, Lock};
 use crate::message::{ChannelSummary, LockFingerprint, Message};
-use crate::state::{BootNonce, Operation};
+use crate::state::BootNonce;
 
 /// Generations and fingerprints in one [`ChannelSummary`], so that it crosses a short contact.
 const MAX_SUMMARY_ENTRY_COUNT: usize = 1024;
@@ -37,9 +35,6 @@ impl ChannelSet {
         peer: Address,
         fingerprint: LockFingerprint,
     ) -> bool {
-        if self.has_void_lock(peer, fingerprint) {
-            return false;
-        }
         match self.classify_absence(peer, Some(fingerprint)) {
             Absence::Proven => true,
             Absence::NeedsChannel => {
@@ -52,65 +47,15 @@ impl ChannelSet {
         }
     }
 
-    /// Whether `channel` is void, and the ledger with `ledger_key` can fund it again. A funded channel
-    /// of the same or a later generation rules that out.
-    pub fn can_be_funded_again(&self, ledger_key: NodeKey, channel: &Channel) -> bool {
-        let is_replacement = |other: &Channel| {
-            !other.listing.status.is_void()
-                && other.copy.opening.generation >= channel.copy.opening.generation
-        };
-        channel.listing.status.is_void()
-            && channel.listing.certificate.signer == ledger_key
-            && !self.iter_with(channel.peer_address).any(is_replacement)
-    }
-
-    /// The void channels that the ledger with `ledger_key` can fund again.
-    pub fn iter_fundable(&self, ledger_key: Option<NodeKey>) -> impl Iterator<Item = &Channel> {
-        self.iter()
-            .filter(move |it| ledger_key.is_some_and(|key| self.can_be_funded_again(key, it)))
-    }
-
-    /// Whether channel `id` is void, and this node's ledger can fund it again. It then shows no lock,
-    /// but decides none.
-    pub fn is_fundable(&self, id: ChannelId) -> bool {
-        self.ledger_key.zip(self.get(id)).is_some_and(|(key, it)| self.can_be_funded_again(key, it))
-    }
-
-    /// Every outgoing lock that is or may become open, also on a void channel that can be funded again.
-    pub fn iter_unresolved_locks(&self) -> impl Iterator<Item = &Arc<Lock>> {
-        let void = self.iter_fundable(self.ledger_key).flat_map(|channel| {
-            let committed = channel.own_state().locks.values().map(|entry| &entry.lock);
-            committed.chain(channel.copy.iter_pending_adds().map(|(_, lock)| lock))
-        });
-        self.iter().flat_map(Channel::iter_unresolved_locks).chain(void)
-    }
-
-    /// Whether this node has offered `peer` the lock with `fingerprint` on a void channel that can be
-    /// funded again.
-    fn has_void_lock(&self, peer: Address, fingerprint: LockFingerprint) -> bool {
-        self.iter_with(peer).filter(|it| self.is_fundable(it.id)).any(|channel| {
-            let state = channel.own_state();
-            let ordinary = state.locks.values().map(|it| LockFingerprint::new(&it.lock));
-            let funding = state.funding.iter().map(|(_, it)| (&it.lock.condition).into());
-            let pending = channel.copy.get_pending_operations().iter().filter_map(|it| match it {
-                Operation::Add(lock) => Some(LockFingerprint::new(lock)),
-                Operation::AddFunding(lock) => Some((&lock.condition).into()),
-                _ => None,
-            });
-            ordinary.chain(funding).chain(pending).any(|it| it == fingerprint)
-        })
-    }
-
     /// Without a `fingerprint`, the answer is for a lock that no summary lists.
     fn classify_absence(&self, peer: Address, fingerprint: Option<LockFingerprint>) -> Absence {
         let newest = self.get_newest(peer);
         let is_fenced = |channel: &Channel| channel.is_resumed && !channel.needs_fence;
         let is_decided = |generation: &u32| {
             let id = self.generations.get(&peer).and_then(|ids| ids.get(generation));
-            // A ledger that has lost records can lack a generation.
+            // A pair skips a generation that the operator has rejected (X5).
             id.map_or(self.is_complete, |id| {
-                self[*id].is_closed() && (!self.is_fundable(*id) || is_fenced(&self[*id]))
-                    || newest.is_some_and(|it| it.id == *id && is_fenced(it))
+                self[*id].is_closed() || newest.is_some_and(|it| it.id == *id && is_fenced(it))
             })
         };
         let mut undecided = (0..self.count_generations(peer)).filter(|it| !is_decided(it));
@@ -170,7 +115,6 @@ impl ChannelSet {
             |summary: &ChannelSummary| summary.count_generations() <= self.count_generations(peer);
         match self.get_newest(peer).filter(|channel| !channel.is_closed()) {
             Some(channel) => channel.is_resumed,
-            None if self.iter_with(peer).any(|it| self.is_fundable(it.id)) => false,
             None if self.knows_channels_with(peer) => true,
             None if self.summaries.get(&peer).is_some_and(has_no_later_channel) => true,
             None => {
@@ -184,8 +128,7 @@ impl ChannelSet {
     pub fn check_open_locks_known(&self, services: &mut Services, peer: Address) -> bool {
         let are_later_channels_resolved = (self.summaries.get(&peer))
             .is_some_and(|it| it.first_resolved_generation <= self.count_generations(peer));
-        are_later_channels_resolved
-            && self.iter_with(peer).all(|it| it.is_closed() && !self.is_fundable(it.id))
+        are_later_channels_resolved && self.iter_with(peer).all(|it| it.is_closed())
             || self.check_up_to_date(services, peer)
     }
 
@@ -201,7 +144,7 @@ impl ChannelSet {
         if channels.iter().all(|it| it.accepts_locks()) && !(channels.is_empty() && is_restored) {
             return;
         }
-        let closed = channels.iter().filter(|it| it.is_closed() && !self.is_fundable(it.id));
+        let closed = channels.iter().filter(|it| it.is_closed());
         let closed = closed.map(|channel| {
             let ordinary = channel.iter_locks(channel.peer_side());
             let funding = channel.get_funding_set(channel.peer_side()).iter();
@@ -209,8 +152,7 @@ impl ChannelSet {
                 .chain(funding.map(|(_, entry)| LockFingerprint::from(&entry.lock.condition)));
             (channel.copy.opening.generation, locks.collect())
         });
-        let unresolved = (channels.iter())
-            .rfind(|it| !it.is_closed() || it.listing.status.is_void() || it.awaits_ledger());
+        let unresolved = (channels.iter()).rfind(|it| !it.is_closed() || it.awaits_ledger());
         let summary = ChannelSummary {
             first_resolved_generation: unresolved
                 .map_or(0, |it| it.copy.opening.generation.saturating_add(1)),

@@ -152,7 +152,7 @@ impl ChannelSet {
             Some(channel) if !channel.is_frozen() => return Some(channel.id),
             Some(channel) if !channel.is_closed() => self.send_close_notice(services, channel.id),
             closed => {
-                // The ledger may fund a void channel again, and a notice would then close it.
+                // The ledger has no close of a void channel.
                 let closed = closed.filter(|channel| !channel.listing.status.is_void());
                 closed.inspect(|channel| self.send_close_notice(services, channel.id));
                 services.send_to(sender, &[], Message::ChannelQuery, None);

@@ -140,7 +140,6 @@ impl ChannelSet {
             !self.channels.get(&reference.channel).is_some_and(|upstream| {
                 (upstream.is_resumed || upstream.is_closed())
                     && upstream.is_resolution_countersigned(reference.index)
-                    && !self.can_be_funded_again(channel.listing.certificate.signer, upstream)
             })
         })
     }

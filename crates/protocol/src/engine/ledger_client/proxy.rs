@@ -168,14 +168,27 @@ impl LedgerClient {
             scope.services.reject_message("the close result is not signed by the ledger");
             return Ok(());
         }
-        let CloseResult { channel: id, outcome, submitted_ranks, is_newest, boot_nonce, fences } =
-            signed.body;
+        let CloseResult {
+            channel: id,
+            outcome,
+            submitted_ranks,
+            is_newest,
+            boot_nonce,
+            fences,
+            attestation,
+        } = signed.body;
         let Some(channel) = scope.channels.get(id) else { return Ok(()) };
         let (peer, certificate) = (channel.peer_address, channel.listing.certificate.clone());
         let status = LedgerStatus::Closed(outcome);
         if status.is_newer_than(&channel.listing.status) {
             self.record_later_payout(channel.copy.side, &channel.listing.status, &status);
             update_listing(scope, ListedChannel { certificate, status })?;
+            self.statements.mark_overtaken(id);
+            self.store_channel_list(scope);
+        }
+        if attestation
+            .is_some_and(|it| self.statements.insert_attestation(&scope.channels[id], &it))
+        {
             self.store_channel_list(scope);
         }
         if boot_nonce == scope.services.boot_nonce {

@@ -44,8 +44,6 @@ pub(in crate::engine) struct Invoices {
 pub(super) enum Hold {
     Lock(LockReference),
     Voucher(SecretHash),
-    /// An untracked lock on a void channel that can be funded again.
-    VoidLock(LockReference),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -392,18 +390,6 @@ impl Invoices {
         if holds.is_empty() {
             self.holds.remove(&id);
         }
-    }
-
-    /// Removes every [`Hold::VoidLock`] on `channel`.
-    pub(super) fn remove_void_holds(&mut self, channel: ChannelId) {
-        self.holds.retain(|id, holds| {
-            let is_selected =
-                |hold: &Hold| matches!(hold, Hold::VoidLock(it) if it.channel == channel);
-            if holds.extract_if(.., |hold, _| is_selected(hold)).count() > 0 {
-                self.changed.insert(*id);
-            }
-            !holds.is_empty()
-        });
     }
 
     /// Marks the invoice of `terms` as taken by their payment, and returns its memo. A record that

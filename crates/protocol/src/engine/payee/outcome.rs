@@ -94,9 +94,6 @@ impl Payee {
         locator: &[u8],
     ) -> Result<bool, StoreError> {
         let mut is_settling = false;
-        let is_unresolved = |scope: &Scope<'_>, reference: &LockReference| {
-            self.locks.contains_key(reference) || scope.channels.is_fundable(reference.channel)
-        };
         for record in load_series_records(scope, (payer, id))? {
             is_settling |= match record {
                 IncomingRecord::Paid(receipt) => {
@@ -104,9 +101,9 @@ impl Payee {
                     scope.services.send_to(payer, locator, message, None);
                     return Ok(true);
                 }
-                IncomingRecord::Settling { reference, .. } => is_unresolved(scope, &reference),
+                IncomingRecord::Settling { reference, .. } => self.locks.contains_key(&reference),
                 IncomingRecord::Parts(parts) => {
-                    parts.iter().any(|part| is_unresolved(scope, &part.reference))
+                    parts.iter().any(|part| self.locks.contains_key(&part.reference))
                 }
                 IncomingRecord::Closed => false,
             };
@@ -218,5 +215,4 @@ fn build_receipt_message(scope: &Scope<'_>, receipt: &Receipt) -> Result<Message
 /// Whether channel `id` is known, and shows every lock that is open on it.
 fn is_current(scope: &Scope<'_>, id: ChannelId) -> bool {
     scope.channels.get(id).is_some_and(|channel| channel.is_resumed || channel.is_closed())
-        && !scope.channels.is_fundable(id)
 }

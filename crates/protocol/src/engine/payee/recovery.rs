@@ -1,6 +1,5 @@
 //! Rebuilds the payee's payments from the channels' states, after a boot or a close (S4).
 
-use super::invoices::Hold;
 use super::{IncomingLock, IncomingRecord, Payee, Phase};
 use crate::channel::Resolution;
 use crate::engine::Scope;
@@ -15,11 +14,6 @@ impl Payee {
         scope: &mut Scope<'_>,
         id: ChannelId,
     ) -> Result<(), StoreError> {
-        if scope.channels.is_fundable(id) {
-            self.suspend_void_locks(scope, id)?;
-        } else {
-            self.invoices.remove_void_holds(id);
-        }
         let channel = &scope.channels[id];
         let last_hop = channel
             .iter_locks(channel.peer_side())
@@ -45,32 +39,6 @@ impl Payee {
         }
         self.confirm_dropped_locks(scope, id)?;
         self.settle_proven_parts(scope)
-    }
-
-    /// Stops tracking the locks of the void channel `id` without deciding them. They hold their invoices
-    /// until the channel is forfeited, or is funded again and they are recovered.
-    fn suspend_void_locks(
-        &mut self,
-        scope: &mut Scope<'_>,
-        id: ChannelId,
-    ) -> Result<(), StoreError> {
-        for reference in self.list_locks_on(id) {
-            self.forget_lock(scope, reference)?;
-        }
-        let channel = &scope.channels[id];
-        for (index, entry) in &channel.peer_state().locks {
-            let Some((terms, _)) = entry.lock.open_terms(&channel.identity) else { continue };
-            let cause = match channel.get_resolution(*index, &entry.lock) {
-                Some(Resolution::Release(reason)) => {
-                    entry.lock.as_reports().read_own_report(&channel.identity, reason)
-                }
-                _ => None,
-            };
-            let is_held = cause.is_none_or(|cause| Phase::Releasing(cause).holds_invoice());
-            let hold = Hold::VoidLock(LockReference { channel: id, index: *index });
-            self.invoices.set_hold(&terms, hold, is_held);
-        }
-        Ok(())
     }
 
     /// Shows as paid the settled locks that the peer's lists in the resume dropped from channel `id`.

@@ -215,11 +215,8 @@ impl Payer {
         committed: &CommittedLock,
     ) -> bool {
         let (attempt, peer) = (committed.to_id(), committed.first_hop);
-        let lacks_lock = |it: &Channel| {
-            (it.is_resumed || it.is_closed())
-                && !scope.channels.is_fundable(it.id)
-                && !has_own_lock(it, attempt)
-        };
+        let lacks_lock =
+            |it: &Channel| (it.is_resumed || it.is_closed()) && !has_own_lock(it, attempt);
         match self.active[&id].channels.get(&attempt) {
             Some(channel) => scope.channels.get(*channel).is_some_and(lacks_lock),
             None => {

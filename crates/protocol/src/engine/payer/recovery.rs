@@ -279,7 +279,7 @@ fn load_provenance(scope: &Scope<'_>, payment: &Payment) -> Provenance {
 
 /// The payments of this node of which a channel holds an open or signed lock.
 fn list_locked(scope: &Scope<'_>) -> BTreeSet<PaymentId> {
-    let locks = scope.channels.iter_unresolved_locks();
+    let locks = scope.channels.iter().flat_map(|channel| channel.iter_unresolved_locks());
     let own = locks.filter(|lock| lock.is_own(&scope.services.identity));
     own.filter_map(|lock| Some(lock.open_own_terms(&scope.services.identity, |_| None)?.payment_id))
         .collect()

@@ -203,10 +203,7 @@ impl IncomingReservation {
     }
 
     fn has_closing_channel(&self, channels: &ChannelSet) -> bool {
-        channels.is_fundable(self.last_hop)
-            || self
-                .iter_locks(channels)
-                .any(|known| !channels[known.location.channel].accepts_locks())
+        self.iter_locks(channels).any(|known| !channels[known.location.channel].accepts_locks())
     }
 
     /// Asks for the close from the expiry on, or when a last hop closes (V7).
@@ -214,8 +211,7 @@ impl IncomingReservation {
         let (clock, expiry) = (&scope.services.clock, self.condition.expiry);
         // An old channel list may lack the last hop (S9).
         let is_gone = self.iter_locks(scope.channels).next().is_none()
-            && scope.channels.get(self.last_hop).is_some()
-            && !scope.channels.is_fundable(self.last_hop);
+            && scope.channels.get(self.last_hop).is_some();
         self.is_last_hop_closing = self.has_closing_channel(scope.channels);
         if is_gone {
             self.advance_status(BeneficiaryStatus::Closed);
@@ -244,7 +240,6 @@ impl IncomingReservation {
             (*self.condition, self.condition.funder);
         let entries = Vec::from_iter(self.iter_locks(channels).map(|known| known.entry));
         let phase = match self.status {
-            _ if channels.is_fundable(self.last_hop) => ReservationPhase::Closing,
             _ if entries.iter().all(|entry| entry.is_ended) => ReservationPhase::Closed,
             BeneficiaryStatus::Accepted | BeneficiaryStatus::Open => ReservationPhase::Open,
             _ => ReservationPhase::Closing,
@@ -580,8 +575,7 @@ impl Beneficiary {
         }
         let has_open_lock = new.redeem_locks(scope.channels);
         let was_finished = old.is_some() && self.reservations.get(new.get_key()).is_none();
-        let may_have_void_lock = !was_finished && scope.channels.is_fundable(new.last_hop);
-        let has_ended = is_closed && !has_open_lock && !may_have_void_lock;
+        let has_ended = is_closed && !has_open_lock;
         let is_finished = has_ended && !self.queries.contains_key(&new.get_key());
         let had_ended = self.ended.remove(&new.get_key()) || was_finished;
         self.ended.extend((has_ended && !is_finished).then(|| new.get_key()));

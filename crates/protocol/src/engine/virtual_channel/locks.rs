@@ -246,7 +246,6 @@ impl ChannelSet {
             !self.get(reference.channel).is_some_and(|upstream| {
                 !self.is_old_copy(upstream.id)
                     && upstream.is_total_countersigned(reference.index, outgoing.get_total())
-                    && !self.can_be_funded_again(channel.listing.certificate.signer, upstream)
             })
         })
     }

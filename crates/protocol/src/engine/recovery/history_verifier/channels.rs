@@ -180,8 +180,6 @@ impl Scope<'_> {
         }
         let is_complete = match ranks {
             Some(ranks) => !channel.has_newer_signature(ranks) && !has_unknown_offer(channel),
-            // Only the resume after its funding can show what a lost copy of the store did on it.
-            None if self.channels.is_fundable(id) => return,
             // A forfeited channel has no history.
             None if channel.listing.status.is_void() => true,
             // A ledger of format 2 kept no ranks. Payments that cancel out leave no trace in the outcome,

@@ -1,38 +1,47 @@
-//! Locks that are open again after the ledger has lost records.
+//! Locks that the ledger had decided in records which it has lost (X4, X6).
 
 use std::time::Duration;
 
 use meshpay_conformance::{DAY, TIMEOUT};
+use meshpay_ledger::wire::recovery::{LockResolution, RecoveryStep};
 use meshpay_protocol::ledger::Action;
 
 use crate::funding::{BENEFICIARY, FUNDER, RELAY, create_open, is_direct, save_voucher};
 use crate::*;
 
-const CHANNELS: [[NodeIndex; 2]; 3] = [[PAYER, RELAY_1], [RELAY_1, RELAY_2], [RELAY_2, PAYEE]];
+pub const CHANNELS: [[NodeIndex; 2]; 3] = [[PAYER, RELAY_1], [RELAY_1, RELAY_2], [RELAY_2, PAYEE]];
+
+/// Lets 29 days pass `count` times, and the operator resume every held lock before each.
+fn pass_intervals(world: &mut World, count: usize) {
+    for _ in 0..count {
+        world.complete_recovery();
+        world.pass_sync_interval();
+    }
+    world.complete_recovery();
+}
+
+/// Lets the honest nodes return their statements, and ends the recovery. It decides no held lock.
+fn collect_statements(world: &mut World) {
+    run_ledger_syncs(world);
+    world.end_recovery();
+}
+
+/// Ends the one held lock as its recovered hops show.
+fn end_held_lock(world: &mut World) {
+    let ids = Vec::from_iter(world.get_recovery_status().held_locks.iter().map(|lock| lock.id));
+    assert_eq!(ids.len(), 1);
+    let step = RecoveryStep::ResolveLocks { ids, resolution: LockResolution::End };
+    world.apply_recovery_step(step).unwrap();
+}
 
 fn run_ledger_syncs(world: &mut World) {
     (0..3).for_each(|_| world.sync_with_honest_nodes());
 }
 
-fn close_last_hop(world: &mut World) {
+pub fn close_last_hop(world: &mut World) {
     world.close_channel(PAYEE, RELAY_2, true);
     world.close_channel(RELAY_2, PAYEE, true);
     run_ledger_syncs(world);
-}
-
-#[test]
-fn relay_keeps_its_incoming_lock_while_a_void_channel_can_be_funded_again() {
-    let mut world = create_committed();
-    let secret = world.take_packet(PAYER, Kind::Secret);
-    world.reset_ledger(&CHANNELS[..2]);
-    world.sync_ledger(RELAY_2);
-    assert_eq!(count_locks(&world, RELAY_2, PAYEE), 0, "the channel is not void");
-    world.deliver_matching(|packet| !packet.involves(PAYEE));
-    world.reset_ledger(&CHANNELS);
-    run_ledger_syncs(&mut world);
-    world.deliver(&secret);
-    world.run_until_stable(|_| true).unwrap();
-    assert_eq!(PATH.map(|node| world.compute_gain(node)), PAID);
 }
 
 #[test]
@@ -48,7 +57,7 @@ fn repeated_close_refunds_a_refunded_lock() {
     world.reset_ledger(&CHANNELS);
     world.sync_ledger(PAYEE);
     world.reboot(PAYEE);
-    run_ledger_syncs(&mut world);
+    world.complete_recovery();
     world.deliver(&secret);
     run_ledger_syncs(&mut world);
     assert_eq!(PATH.map(|node| world.compute_gain(node)), REFUNDED);
@@ -66,7 +75,7 @@ fn repeated_close_pays_a_paid_lock() {
     world.reset_ledger(&CHANNELS);
     world.sync_ledger(PAYEE);
     world.reboot(PAYEE);
-    run_ledger_syncs(&mut world);
+    world.complete_recovery();
     assert_eq!(PATH.map(|node| world.compute_gain(node)), PAID);
     assert_eq!(world.count_sales(PAYMENT), 1);
 }
@@ -99,50 +108,8 @@ fn repeated_close_pays_a_funding_lock_whose_next_hop_was_dropped() {
     world.reset_ledger(&[[FUNDER, RELAY], [RELAY, BENEFICIARY]]);
     world.sync_ledger(RELAY);
     world.reboot(RELAY);
+    world.end_recovery();
     close_without_funder(&mut world);
-    assert_eq!([RELAY, BENEFICIARY].map(|node| world.compute_gain(node)), [0, 4]);
-}
-
-/// Reboots `relay`. Its fence takes along every drop that it allows on its channel with `peer`.
-fn send_drops(world: &mut World, relay: NodeIndex, peer: NodeIndex) {
-    world.reboot(relay);
-    world.sync_ledger(relay);
-    world.exchange(relay, peer);
-}
-
-#[test]
-fn relay_keeps_the_proof_for_a_void_incoming_channel() {
-    let mut world = create_settling();
-    world.reset_ledger(&[CHANNELS[0], CHANNELS[2]]);
-    run_ledger_syncs(&mut world);
-    world.exchange(RELAY_2, PAYEE);
-    (0..2).for_each(|_| send_drops(&mut world, RELAY_2, PAYEE));
-    world.reset_ledger(&CHANNELS);
-    run_ledger_syncs(&mut world);
-    world.run_until_stable(|_| true).unwrap();
-    assert_eq!(PATH.map(|node| world.compute_gain(node)), PAID);
-}
-
-#[test]
-fn relay_keeps_the_claim_for_a_void_incoming_channel() {
-    let mut world = create_open(3);
-    save_voucher(&mut world, 4);
-    world.close_reservation(FUNDER, 0);
-    world.deliver_matching(is_direct);
-    world.reset_ledger(&[[RELAY, BENEFICIARY]]);
-    world.sync_ledger(RELAY);
-    world.exchange(RELAY, BENEFICIARY);
-    (0..2).for_each(|_| send_drops(&mut world, RELAY, BENEFICIARY));
-
-    let mut closing = world.clone();
-    closing.close_channel(BENEFICIARY, RELAY, false);
-    closing.exchange(RELAY, BENEFICIARY);
-    run_ledger_syncs(&mut closing);
-    assert_eq!(closing.get_ledger().audit().in_channels.0, 0, "the kept claim delays a close");
-
-    world.reset_ledger(&[[FUNDER, RELAY], [RELAY, BENEFICIARY]]);
-    run_ledger_syncs(&mut world);
-    world.run_until_stable(|_| true).unwrap();
     assert_eq!([RELAY, BENEFICIARY].map(|node| world.compute_gain(node)), [0, 4]);
 }
 
@@ -154,11 +121,16 @@ fn relay_repeats_a_filing_that_the_ledger_has_lost() {
     world.drop_packets();
     world.sync_ledger(RELAY_2);
     world.restore_ledger(&backup);
+    world.sync_ledger(RELAY_2);
+    world.end_recovery();
     // The relay forces the close on day 87, so it ends after the claim expiry.
     for _ in 0..6 {
         world.advance_time(29 * DAY);
         world.sync_ledger(RELAY_2);
     }
+    let ids = Vec::from_iter(world.get_recovery_status().held_locks.iter().map(|lock| lock.id));
+    let step = RecoveryStep::ResolveLocks { ids, resolution: LockResolution::Resume };
+    world.apply_recovery_step(step).unwrap();
     assert_eq!(world.compute_gain(RELAY_2), PAID[RELAY_2]);
 }
 
@@ -186,11 +158,12 @@ fn lock_that_expired_before_a_restore_costs_the_relay_nothing() {
         world.restore_ledger(&backup);
         if is_filing_first {
             PATH.into_iter().for_each(|node| world.reboot(node));
+            world.end_recovery();
         } else {
-            run_ledger_syncs(&mut world);
+            collect_statements(&mut world);
         }
         world.submit_actions(PAYEE, vec![filing]);
-        (0..2).for_each(|_| world.pass_sync_interval());
+        pass_intervals(&mut world, 2);
         let gains = PATH.map(|node| world.compute_gain(node));
         assert_eq!(gains, REFUNDED, "the relay pays a lock that it has refunded upstream");
     }
@@ -204,7 +177,7 @@ fn lost_filing_is_paid_although_its_claim_expiry_preceded_the_restore() {
     world.advance_time(5 * DAY);
     run_ledger_syncs(&mut world);
     world.restore_ledger(&backup);
-    (0..2).for_each(|_| world.pass_sync_interval());
+    pass_intervals(&mut world, 2);
     assert_eq!(PATH.map(|node| world.compute_gain(node)), PAID);
 }
 
@@ -239,8 +212,9 @@ fn funding_lock_that_expired_before_a_restore_costs_the_relay_nothing() {
             world.reboot(RELAY);
             run_ledger_syncs(&mut world);
         }
+        world.end_recovery();
         world.submit_actions(BENEFICIARY, vec![filing]);
-        (0..3).for_each(|_| world.pass_sync_interval());
+        pass_intervals(&mut world, 3);
         let gain = world.compute_gain(RELAY);
         assert_eq!(gain, 0, "the relay pays a claim after it has ended the lock upstream");
     }
@@ -256,27 +230,29 @@ fn late_claim_does_not_displace_one_that_was_paid_before_a_restore() {
     run_ledger_syncs(&mut world);
     world.exchange(RELAY, FUNDER);
     world.restore_ledger(&backup);
+    collect_statements(&mut world);
     world.submit_actions(BENEFICIARY, vec![late_filing, timely_filing]);
-    (0..3).for_each(|_| world.pass_sync_interval());
+    pass_intervals(&mut world, 3);
     assert_eq!([RELAY, BENEFICIARY].map(|node| world.compute_gain(node)), [0, 2]);
 }
 
 #[test]
-fn deferred_claim_is_paid_if_no_node_saw_the_expiry() {
+fn claim_is_paid_after_a_restore_if_no_node_saw_the_expiry() {
     let (mut world, [_, filing]) = withhold_claims();
     let Action::FileClaim { claim, .. } = filing else { unreachable!() };
     let channel = world.get_channel(BENEFICIARY, RELAY).id;
     let backup = world.clone();
     world.advance_time(10 * DAY);
     world.restore_ledger(&backup);
+    collect_statements(&mut world);
     world.submit_actions(BENEFICIARY, vec![Action::End { channel, index: 0, claim: Some(claim) }]);
-    (0..3).for_each(|_| world.pass_sync_interval());
+    pass_intervals(&mut world, 3);
     world.exchange(RELAY, FUNDER);
     assert_eq!([RELAY, BENEFICIARY].map(|node| world.compute_gain(node)), [0, 4]);
 }
 
 /// The payee's lock is open, and the payee withholds the returned filing.
-fn withhold_proof_of_open_lock() -> (World, Action) {
+pub fn withhold_proof_of_open_lock() -> (World, Action) {
     let mut world = create_committed();
     let secret = world.take_packet(PAYER, Kind::Secret);
     let mut settled = world.clone();
@@ -303,14 +279,15 @@ fn lock_that_was_released_before_a_restore_costs_the_relay_nothing() {
         assert_eq!(count_locks(&world, PAYER, RELAY_1), 0);
         world.drop_packets();
         world.make_dishonest(PAYEE);
-        world.accept_lost_revision(&backup);
+        world.restore_ledger(&backup);
         world.send_one_sync(RELAY_2, true);
         world.reboot(RELAY_2);
         if !is_filing_first {
             run_ledger_syncs(&mut world);
         }
+        world.end_recovery();
         world.submit_actions(PAYEE, vec![filing]);
-        (0..3).for_each(|_| world.pass_sync_interval());
+        pass_intervals(&mut world, 3);
         let gains = PATH.map(|node| world.compute_gain(node));
         assert_eq!(gains, REFUNDED, "the relay pays a lock that it has refunded upstream");
     }
@@ -338,49 +315,92 @@ fn funding_lock_that_was_ended_before_a_restore_pays_no_higher_claim() {
         run_ledger_syncs(&mut world);
         world.exchange(RELAY, FUNDER);
         assert_eq!([RELAY, BENEFICIARY].map(|node| world.compute_gain(node)), [0, 2]);
-        world.accept_lost_revision(&backup);
+        world.restore_ledger(&backup);
         world.send_one_sync(RELAY, true);
         world.reboot(RELAY);
         if !is_filing_first {
             run_ledger_syncs(&mut world);
         }
+        world.end_recovery();
         let end = Action::End { channel, index: 0, claim: Some(higher.clone()) };
         let filing = Action::FileClaim { condition: *condition, claim: higher };
         world.submit_actions(BENEFICIARY, vec![filing, end]);
-        (0..4).for_each(|_| world.pass_sync_interval());
+        pass_intervals(&mut world, 4);
         let gains = [RELAY, BENEFICIARY].map(|node| world.compute_gain(node));
         assert_eq!(gains, [0, 2], "the relay pays a claim after it has ended the lock upstream");
     }
 }
 
 #[test]
-fn pending_lock_pays_after_a_restore_once_its_offerer_has_synced_or_30_days_have_passed() {
-    let (mut world, filing) = withhold_proof_of_open_lock();
-    close_last_hop(&mut world);
-    world.make_dishonest(PAYEE);
-    world.accept_lost_revision(&world.clone());
-    let get_pending_cents = |world: &World| world.get_ledger().audit().in_pending_locks.0;
-    world.submit_actions(PAYEE, vec![filing]);
-    let channel = world.get_channel(PAYEE, RELAY_2).id;
-    let boot_nonce = world.submit_actions(PAYEE, Vec::new()).fences[&channel]
-        .into_iter()
-        .flatten()
-        .next()
-        .unwrap();
-    let release = Action::Release { channel, index: 0, boot_nonce };
-    assert_eq!(world.submit_actions(PAYEE, vec![release]).rejections.len(), 1);
-    assert_eq!(get_pending_cents(&world), AMOUNT);
-    let (key, mut absent) = (world.get_identity(PAYEE).key(), world.clone());
-    let balance = world.get_ledger().get_balance(&key).0;
-    world.sync_ledger(RELAY_2);
-    absent.advance_ledger_time(30 * DAY);
-    for world in [world, absent] {
-        assert_eq!(world.get_ledger().get_balance(&key).0, balance + AMOUNT);
+fn held_lock_is_decided_by_no_proof_release_or_expiry() {
+    for is_close_lost in [false, true] {
+        let (mut world, filing) = withhold_proof_of_open_lock();
+        let before_close = world.clone();
+        close_last_hop(&mut world);
+        if is_close_lost {
+            world = before_close;
+        }
+        world.restore_ledger(&world.clone());
+        collect_statements(&mut world);
+        close_last_hop(&mut world);
+        world.make_dishonest(PAYEE);
+        let channel = world.get_channel(PAYEE, RELAY_2).id;
+        let fences = world.submit_actions(PAYEE, Vec::new()).fences[&channel];
+        let boot_nonce = fences.into_iter().flatten().next().unwrap();
+        let release = Action::Release { channel, index: 0, boot_nonce };
+        let rejections = world.submit_actions(PAYEE, vec![release]).rejections;
+        assert!(rejections[0].message.contains("lock 0 is held"), "{rejections:?}");
+        let key = world.get_identity(PAYEE).key();
+        let balance = world.get_ledger().get_balance(&key).0;
+        let mut expired = world.clone();
+        world.submit_actions(PAYEE, vec![filing]);
+        expired.advance_ledger_time(200 * DAY);
+        for (mut world, expected_gain) in [(world, AMOUNT), (expired, 0)] {
+            assert_eq!(world.get_ledger().audit().in_pending_locks.0, AMOUNT);
+            let held = world.get_recovery_status().held_locks.remove(0);
+            assert_eq!((held.is_filed, held.hops[0].channel), (expected_gain > 0, channel));
+            let step = RecoveryStep::ResolveLocks {
+                ids: vec![held.id],
+                resolution: LockResolution::Resume,
+            };
+            world.apply_recovery_step(step).unwrap();
+            assert_eq!(world.get_ledger().audit().in_pending_locks.0, 0);
+            assert_eq!(world.get_ledger().get_balance(&key).0, balance + expected_gain);
+        }
     }
 }
 
 #[test]
-#[should_panic(expected = "the wiped relay pays a lock that it has refunded upstream")]
+fn lock_that_is_younger_than_the_recovery_is_not_held() {
+    let mut world = create_line();
+    world.reset_ledger(&CHANNELS);
+    collect_statements(&mut world);
+    world.advance_time(18 * DAY);
+    run_ledger_syncs(&mut world);
+    world.pay(&PATH, AMOUNT);
+    world.deliver_channel_messages();
+    world.deliver_one(PAYEE, Kind::Accept);
+    let secret = world.take_packet(PAYER, Kind::Secret);
+    close_last_hop(&mut world);
+    assert_eq!(world.get_ledger().audit().in_pending_locks.0, AMOUNT);
+    world.deliver(&secret);
+    run_ledger_syncs(&mut world);
+    assert_eq!(world.compute_gain(PAYEE), PAID[PAYEE]);
+}
+
+#[test]
+fn second_recovery_holds_a_resumed_lock_again() {
+    let (mut world, _) = withhold_proof_of_open_lock();
+    close_last_hop(&mut world);
+    world.restore_ledger(&world.clone());
+    world.complete_recovery();
+    assert_eq!(world.get_recovery_status().held_locks, []);
+    world.restore_ledger(&world.clone());
+    collect_statements(&mut world);
+    assert_eq!(world.get_recovery_status().held_locks.len(), 1);
+}
+
+#[test]
 fn lock_that_was_released_before_a_restore_costs_a_wiped_relay_nothing() {
     let (mut world, filing) = withhold_proof_of_open_lock();
     close_last_hop(&mut world);
@@ -392,15 +412,15 @@ fn lock_that_was_released_before_a_restore_costs_a_wiped_relay_nothing() {
     world.drop_packets();
     world.make_dishonest(PAYEE);
     world.wipe(RELAY_2);
-    world.accept_lost_revision(&backup);
+    world.restore_ledger(&backup);
+    world.end_recovery();
     world.submit_actions(PAYEE, vec![filing]);
-    (0..3).for_each(|_| world.pass_sync_interval());
+    pass_intervals(&mut world, 3);
     let gain = world.compute_gain(PAYEE);
     assert_eq!(gain, 0, "the wiped relay pays a lock that it has refunded upstream");
 }
 
 #[test]
-#[should_panic(expected = "the relay pays a lock whose release only its peer has shown")]
 fn release_that_only_the_peer_passed_on_before_a_restore_costs_the_relay_nothing() {
     let (mut world, filing) = withhold_proof_of_open_lock();
     close_last_hop(&mut world);
@@ -414,10 +434,10 @@ fn release_that_only_the_peer_passed_on_before_a_restore_costs_the_relay_nothing
     assert_eq!(count_locks(&world, PAYER, RELAY_1), 0);
     world.drop_packets();
     world.make_dishonest(PAYEE);
-    world.accept_lost_revision(&backup);
-    run_ledger_syncs(&mut world);
+    world.restore_ledger(&backup);
+    collect_statements(&mut world);
     world.submit_actions(PAYEE, vec![filing]);
-    (0..3).for_each(|_| world.pass_sync_interval());
+    pass_intervals(&mut world, 3);
     let gains = PATH.map(|node| world.compute_gain(node));
     assert_eq!(gains, REFUNDED, "the relay pays a lock whose release only its peer has shown");
 }
@@ -437,13 +457,14 @@ fn file_proof_after_lost_release(requesters: &[NodeIndex]) -> World {
     requesters.iter().for_each(|node| world.sync_ledger(*node));
     world.drop_packets();
     world.make_dishonest(PAYEE);
-    world.accept_lost_revision(&backup);
+    world.restore_ledger(&backup);
+    collect_statements(&mut world);
     world.submit_actions(PAYEE, vec![filing]);
     world
 }
 
 #[test]
-fn relays_repeat_their_lost_releases_before_the_payer_pays() {
+fn releases_that_both_relays_saw_are_recovered() {
     for order in [[PAYER, RELAY_1, RELAY_2], [RELAY_2, RELAY_1, PAYER]] {
         let mut world = file_proof_after_lost_release(&[RELAY_2, RELAY_1]);
         order.into_iter().for_each(|node| world.sync_ledger(node));
@@ -456,17 +477,17 @@ fn relays_repeat_their_lost_releases_before_the_payer_pays() {
 #[test]
 fn every_hop_pays_if_no_relay_saw_the_lost_release() {
     let mut world = file_proof_after_lost_release(&[]);
-    run_ledger_syncs(&mut world);
+    world.complete_recovery();
     assert_eq!(PATH.map(|node| world.compute_gain(node)), PAID);
 }
 
 #[test]
-#[should_panic(expected = "a relay keeps the amount of a refunded lock")]
 fn hops_agree_if_only_the_last_relay_saw_the_lost_release() {
     let mut world = file_proof_after_lost_release(&[RELAY_2]);
     (0..2).for_each(|_| world.pass_sync_interval());
+    end_held_lock(&mut world);
     let gains = PATH.map(|node| world.compute_gain(node));
-    assert!([PAID, REFUNDED].contains(&gains), "a relay keeps the amount of a refunded lock");
+    assert_eq!(gains, REFUNDED, "a relay keeps the amount of a refunded lock");
 }
 
 /// The ledger loses a release twice, `interval` apart, and the relay repeats it in between.
@@ -480,12 +501,13 @@ fn assert_release_survives_two_restores(interval: Duration) {
     assert_eq!(count_locks(&world, PAYER, RELAY_1), 0);
     world.drop_packets();
     world.make_dishonest(PAYEE);
-    world.accept_lost_revision(&backup);
-    run_ledger_syncs(&mut world);
+    world.restore_ledger(&backup);
+    world.complete_recovery();
     world.advance_time(interval);
-    world.accept_lost_revision(&backup);
+    world.restore_ledger(&backup);
+    world.end_recovery();
     world.submit_actions(PAYEE, vec![filing]);
-    (0..3).for_each(|_| world.pass_sync_interval());
+    pass_intervals(&mut world, 3);
     let gains = PATH.map(|node| world.compute_gain(node));
     assert_eq!(gains, REFUNDED, "the relay pays a lock whose release was lost twice");
 }
@@ -495,16 +517,14 @@ fn release_survives_two_restores_one_second_apart() {
     assert_release_survives_two_restores(Duration::from_secs(1));
 }
 
-/// A known issue (`journal/bugs/two-restores-in-one-second.md`).
 #[test]
-#[should_panic(expected = "the relay pays a lock whose release was lost twice")]
 fn release_survives_two_restores_in_the_same_second() {
     assert_release_survives_two_restores(Duration::ZERO);
 }
 
 /// Both hops of a funding lock are pending at the ledger, and the beneficiary ends the last with a total of 2.
 /// Only `requesters` then sync, before the ledger loses the ends and the beneficiary files a total of 4.
-fn assert_funding_hops_agree_after_lost_end(requesters: &[NodeIndex]) {
+fn assert_funding_hops_agree_after_lost_end(requesters: &[NodeIndex], sync_count: usize) {
     let mut world = create_open(3);
     crate::voucher::commit_voucher(&mut world, 4, None);
     world.drop_packets();
@@ -518,25 +538,57 @@ fn assert_funding_hops_agree_after_lost_end(requesters: &[NodeIndex]) {
     let backup = world.clone();
     let end = Action::End { channel, index: 0, claim: Some(lower) };
     assert_eq!(world.submit_actions(BENEFICIARY, vec![end]).rejections, []);
-    requesters.iter().for_each(|node| (0..3).for_each(|_| world.sync_ledger(*node)));
+    requesters
+        .iter()
+        .for_each(|node| (0..sync_count).for_each(|_| world.send_one_sync(*node, true)));
     world.drop_packets();
-    world.accept_lost_revision(&backup);
+    world.restore_ledger(&backup);
+    collect_statements(&mut world);
     let filing = Action::FileClaim { condition: *condition, claim: higher };
     world.submit_actions(BENEFICIARY, vec![filing]);
     (0..3).for_each(|_| world.sync_ledger(FUNDER));
-    (0..5).for_each(|_| world.pass_sync_interval());
+    // The relay ends the first hop in its second sync.
+    if sync_count == 1 {
+        end_held_lock(&mut world);
+    }
+    pass_intervals(&mut world, 5);
     let gains = [FUNDER, RELAY, BENEFICIARY].map(|node| world.compute_gain(node));
-    assert!([[-2, 0, 2], [-4, 0, 4]].contains(&gains), "the hops pay different totals: {gains:?}");
+    assert_eq!(gains, [-2, 0, 2], "the hops pay different totals");
 }
 
 #[test]
 fn funding_hops_agree_if_the_funder_saw_the_lost_end() {
-    assert_funding_hops_agree_after_lost_end(&[RELAY, FUNDER]);
+    assert_funding_hops_agree_after_lost_end(&[RELAY, FUNDER], 3);
 }
 
-/// A known issue (`journal/bugs/restored-end-on-one-funding-hop.md`).
 #[test]
-#[should_panic(expected = "the hops pay different totals: [-4, 2, 2]")]
 fn funding_hops_agree_if_only_the_relay_saw_the_lost_end() {
-    assert_funding_hops_agree_after_lost_end(&[RELAY]);
+    [1, 3]
+        .into_iter()
+        .for_each(|sync_count| assert_funding_hops_agree_after_lost_end(&[RELAY], sync_count));
+}
+
+#[test]
+fn restored_relay_is_paid_although_it_syncs_with_the_restored_ledger_first() {
+    let mut world = create_settling();
+    world.close_channel(RELAY_1, RELAY_2, true);
+    world.close_channel(RELAY_2, RELAY_1, true);
+    (0..3).for_each(|_| [RELAY_1, RELAY_2].into_iter().for_each(|it| world.sync_ledger(it)));
+    world.back_up(RELAY_2);
+    let backup = world.clone();
+    world.exchange(RELAY_2, PAYEE);
+    for _ in 0..3 {
+        world.reboot(RELAY_2);
+        [RELAY_2, RELAY_1].into_iter().for_each(|node| world.sync_ledger(node));
+        world.exchange(RELAY_2, PAYEE);
+    }
+    assert_eq!(world.compute_gain(RELAY_2), 1);
+    world.restore(RELAY_2);
+    world.drop_packets();
+    world.restore_ledger(&backup);
+    world.retransmit(RELAY_2);
+    world.exchange(RELAY_2, PAYEE);
+    (0..3).for_each(|_| world.sync_ledger(RELAY_2));
+    world.complete_recovery();
+    assert_eq!(world.compute_gain(RELAY_2), 1, "the relay has released a lock that it was paid");
 }

@@ -1,0 +1,227 @@
+//! The statements that nodes return, and how the ledger adopts them (X3 to X5, X7).
+
+use std::collections::BTreeMap;
+
+use meshpay_base::Timestamp;
+use meshpay_protocol::codec::Digest;
+use meshpay_protocol::funding::get_claim_total;
+use meshpay_protocol::ledger::{
+    ChannelStatement, Claim, Outcome, Signable, Signed, StatementStatus, SubmittedRanks,
+};
+use meshpay_protocol::limits::MAX_CHANNEL_COUNT;
+use meshpay_protocol::state::{Opening, Side};
+use meshpay_protocol::{Amount, ChannelId, NodeKey};
+use minicbor::{Decode, Encode};
+
+use crate::error::RecoveryError;
+use crate::records::{Channel, RecordKey, Stage};
+use crate::state::LedgerState;
+use crate::wire::Cause;
+use crate::wire::recovery::StatementEffect;
+
+/// A statement that the records lacked when `reporter` returned it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
+pub struct CollectedStatement {
+    #[n(0)]
+    pub(crate) statement: ChannelStatement,
+    #[n(1)]
+    pub(crate) reporter: NodeKey,
+    #[n(2)]
+    pub(crate) status: StatementStatus,
+}
+
+impl LedgerState {
+    /// Stores each valid one of `statements` that the records lack. The first loss that one shows starts a
+    /// recovery (X1). After a recovery it waits for the operator, and starts no other (X7).
+    pub(crate) fn collect_statements(
+        &mut self,
+        reporter: NodeKey,
+        statements: &[ChannelStatement],
+        now: Timestamp,
+    ) {
+        for statement in statements.iter().take(MAX_CHANNEL_COUNT) {
+            let id = statement.to_id();
+            if self.statements.contains_key(&id)
+                || statement.get_opening().find_side(&reporter).is_none()
+                || self.find_effect(statement).is_none()
+                || !self.is_genuine(statement, id)
+            {
+                continue;
+            }
+            if self.recoveries.is_empty() {
+                self.start_detected_recovery(now);
+            }
+            let (statement, status) = (statement.clone(), StatementStatus::Undecided);
+            self.insert_statement(id, CollectedStatement { statement, reporter, status });
+            self.mark_changed(RecordKey::Statement(id));
+        }
+    }
+
+    pub(crate) fn insert_statement(&mut self, id: Digest, collected: CollectedStatement) {
+        for party in &collected.statement.get_opening().parties {
+            self.statement_ids.entry(party.key).or_default().insert(id);
+        }
+        self.statements.insert(id, collected);
+    }
+
+    fn is_genuine(&self, statement: &ChannelStatement, id: Digest) -> bool {
+        self.has_signed(&statement.certificate)
+            && statement.close.as_ref().is_none_or(|(outcome, attestation)| {
+                attestation.body.statement_id == id
+                    && outcome.funding.iter().all(|set| set.is_complete())
+                    && self.has_signed(attestation)
+            })
+    }
+
+    pub(crate) fn has_signed<T: Signable>(&self, signed: &Signed<T>) -> bool {
+        signed.signer == self.key && signed.verify()
+    }
+
+    /// The status of each collected statement about a channel of `account`.
+    pub(crate) fn list_statement_statuses(
+        &self,
+        account: &NodeKey,
+    ) -> BTreeMap<Digest, StatementStatus> {
+        let ids = self.statement_ids.get(account).into_iter().flatten();
+        ids.map(|id| (*id, self.statements[id].status)).collect()
+    }
+
+    /// Whether a statement about a channel of `account` waits for a decision.
+    pub(crate) fn has_undecided_statement(&self, account: &NodeKey) -> bool {
+        self.list_statement_statuses(account).values().any(|it| *it == StatementStatus::Undecided)
+    }
+
+    /// Lists the undecided statements, each pair's earlier channels and each channel's earlier outcomes first.
+    pub(crate) fn list_undecided_statements(&self) -> Vec<Digest> {
+        let undecided =
+            self.statements.iter().filter(|it| it.1.status == StatementStatus::Undecided);
+        let mut ranked = Vec::from_iter(undecided.map(|(id, collected)| {
+            let paid: Option<Amount> =
+                collected.statement.get_outcome().map(|it| it.payouts.into_iter().sum());
+            (collected.statement.get_opening().generation, paid, *id)
+        }));
+        ranked.sort_unstable();
+        ranked.into_iter().map(|(.., id)| id).collect()
+    }
+
+    /// What the adoption of `statement` would do, or `None` if the records include it.
+    pub(crate) fn find_effect(&self, statement: &ChannelStatement) -> Option<StatementEffect> {
+        let opening = statement.get_opening();
+        let Some(channel) = self.channels.get(&opening.to_channel_id()) else {
+            let has_rival = self.is_opening_impossible(opening)
+                || self.iter_pair_channels(opening).any(|it| it.generation == opening.generation);
+            return Some(if has_rival {
+                StatementEffect::Contradicts
+            } else {
+                StatementEffect::Opens
+            });
+        };
+        match (&channel.stage, statement.get_outcome()) {
+            _ if channel.get_opening() != opening => Some(StatementEffect::Contradicts),
+            (_, None) => None,
+            (Stage::Closed(recorded), Some(stated)) if recorded.includes(stated) => None,
+            (Stage::Closed(recorded), Some(stated)) if !stated.includes(recorded) => {
+                Some(StatementEffect::Contradicts)
+            }
+            (_, Some(_)) => Some(StatementEffect::Pays),
+        }
+    }
+
+    /// Whether another channel has the id of `opening`, or another key the address of one of its parties.
+    fn is_opening_impossible(&self, opening: &Opening) -> bool {
+        self.channels.get(&opening.to_channel_id()).is_some_and(|it| it.get_opening() != opening)
+            || opening.parties.iter().any(|party| self.is_address_taken(&party.key))
+    }
+
+    /// The openings of all channels between the parties of `opening`.
+    pub(crate) fn iter_pair_channels<'a>(
+        &'a self,
+        opening: &'a Opening,
+    ) -> impl Iterator<Item = &'a Opening> {
+        let mut keys = opening.parties.each_ref().map(|party| &party.key);
+        keys.sort_by_key(|key| self.accounts.get(key).map_or(0, |it| it.channels.len()));
+        let openings = self.iter_channels(keys[0]).map(Channel::get_opening);
+        openings.filter(move |it| it.find_side(keys[1]).is_some())
+    }
+
+    /// Adopts every undecided statement that contradicts neither the records nor an adopted one (X4).
+    pub(crate) fn adopt_consistent_statements(&mut self) {
+        for id in self.list_undecided_statements() {
+            if self.find_effect(&self.statements[&id].statement)
+                != Some(StatementEffect::Contradicts)
+            {
+                // A statement that cannot be adopted stays undecided, and is listed.
+                self.adopt_statement(id).ok();
+            }
+        }
+    }
+
+    /// Makes the records agree with the collected statement `id`. An account that lacks a deposit, or a
+    /// payout that is taken back, gets a debt.
+    pub(crate) fn adopt_statement(&mut self, id: Digest) -> Result<(), RecoveryError> {
+        let statement = self.statements[&id].statement.clone();
+        let (opening, channel) = (statement.get_opening(), statement.get_opening().to_channel_id());
+        if self.is_opening_impossible(opening) {
+            return Err(RecoveryError::ImpossibleChannel(channel));
+        }
+        if self.find_effect(&statement).is_some() {
+            if !self.channels.contains_key(&channel) {
+                if statement.certificate.is_provisioned() {
+                    self.provision_deposits(opening)
+                        .map_err(|_| RecoveryError::ImpossibleChannel(channel))?;
+                }
+                self.fund_channel(statement.certificate.clone());
+            }
+            if let Some((outcome, attestation)) = &statement.close {
+                self.replace_outcome(channel, outcome, attestation.body.submitted_ranks);
+            }
+        }
+        self.decide_statement(id);
+        Ok(())
+    }
+
+    pub(crate) fn decide_statement(&mut self, id: Digest) {
+        self.statements.entry(id).and_modify(|it| it.status = StatementStatus::Decided);
+        self.mark_changed(RecordKey::Statement(id));
+    }
+
+    /// Closes channel `id` with `outcome`, and books the difference from its payouts so far.
+    pub(crate) fn replace_outcome(
+        &mut self,
+        id: ChannelId,
+        outcome: &Outcome,
+        ranks: Option<SubmittedRanks>,
+    ) {
+        self.unindex_channel(id);
+        let old_payouts =
+            match std::mem::replace(self.edit_stage(id), Stage::Closed(outcome.clone())) {
+                Stage::Closed(old) => old.payouts,
+                Stage::Open | Stage::Disputed(_) => [Amount::ZERO; 2],
+            };
+        for side in Side::BOTH {
+            let account = self.channels[&id].get_opening().parties[side].key;
+            self.credit_account(account, outcome.payouts[side], Cause::Payout(id));
+            self.debit_account(account, old_payouts[side], Cause::Payout(id));
+        }
+        if let Some(ranks) = ranks {
+            self.submitted_ranks.insert(id, ranks);
+            self.mark_changed(RecordKey::SubmittedRanks(id));
+        }
+        self.index_channel(id);
+        // The lost records had filed these, and the other hops of their payments need them.
+        for entry in &outcome.locks {
+            if let Claim::Paid(proof) = &entry.claim {
+                self.insert_filing(entry.lock.condition, proof);
+            }
+        }
+        for (_, entry) in outcome.funding.iter().flat_map(|set| set.iter()) {
+            let filed_total = get_claim_total(self.claims.get(&entry.lock.condition));
+            if let Some(claim) = entry.claim.as_ref().filter(|it| it.voucher.total > filed_total) {
+                self.insert_claim(&entry.lock.condition, claim);
+            }
+        }
+        self.release_held_claims(id);
+        self.decide_claims(id);
+        self.decide_funding_locks(id);
+    }
+}
