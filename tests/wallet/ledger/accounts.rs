@@ -153,7 +153,9 @@ fn proposal_is_listed_at_both_ends_until_it_is_withdrawn_declined_or_accepted() 
     );
     wait_until("the channel is open", || find_channel(&network, 0, 1)["phase"] == "open");
     let balance = network.nodes[0].run_json(&["balance"]);
-    assert_eq!([&balance["account_cents"], &balance["proposed_cents"]], [7000, 0]);
+    assert_eq!([&balance["channel_funds_cents"], &balance["proposed_cents"]], [3000, 0]);
+    network.nodes[0].run_json(&["channel", "sync"]);
+    assert_eq!(network.nodes[0].run_json(&["balance"])["account_cents"], 7000);
 }
 
 #[tokio::test]

@@ -66,7 +66,20 @@ fn rebooted_payer_does_not_own_the_open_part_of_its_saved_payment() {
 fn wiped_payer_does_not_own_the_open_part_of_its_saved_payment() {
     let [earlier, later] = restart_payer_with_open_part(World::wipe);
     assert_eq!(later.sum_channel_funds(), earlier.sum_channel_funds());
-    assert!(later.undecided > Amount::ZERO && later.sum_owned().is_none(), "{later:?}");
+}
+
+#[test]
+fn locks_of_a_lost_payment_without_a_receipt_are_undecided() {
+    let (mut world, _) = split::create_committed_parts();
+    let earlier = world.compute_holdings(PAYER);
+    world.drop_packets();
+    world.wipe(PAYER);
+    [RELAY_1, RELAY_2].into_iter().for_each(|relay| world.exchange(PAYER, relay));
+    world.sync_ledger(PAYER);
+    let later = world.compute_holdings(PAYER);
+    assert!(earlier.unsettled > Amount::ZERO);
+    assert_eq!((later.undecided, later.unsettled), (earlier.unsettled, Amount::ZERO));
+    assert_eq!(later.sum_owned(), None);
 }
 
 #[test]
