@@ -145,6 +145,7 @@ fn create_closing_with_lost_receipt() -> (World, InvoiceId) {
 #[test]
 fn lost_receipt_is_returned_although_the_funder_has_closed_the_reservation() {
     let (mut world, invoice) = create_closing_with_lost_receipt();
+    world.deliver_all();
     world.run_until_stable(|_| true).unwrap();
     assert_eq!(get_invoice_status(&world, invoice), "paid", "the vendor shows the sale");
 }
