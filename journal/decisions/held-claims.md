@@ -52,4 +52,5 @@ No model fails without the ledger's condition: with one lost disk and honest, pu
 - The vendor takes a commit *after* an exchange that follows the expiry, loses a store that knew the lock, and never meets its relay again. It then does not know the lock, and the exchange has suppressed the early close.
   Expected to fail: `lost_commit_is_paid_although_it_arrived_after_the_last_exchange`. Closing for every commit lets any customer close a vendor's channel.
   The complete fix, not built: the offerer leaves the lock itself at the ledger for its peer. That would also replace the early close and its exchange times.
-- A voucher with draws on two last hops waits for both payouts. If their expiries differ, the later close can miss the earlier claim expiry. This is by reading.
+- A voucher with draws on two last hops waits for both payouts. If their expiries differ, the later close can miss the earlier claim expiry.
+  Expected to fail: `lost_commit_is_paid_although_its_draws_expire_on_different_days`.

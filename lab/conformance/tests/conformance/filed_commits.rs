@@ -1,6 +1,6 @@
 //! A commit at the ledger: the early close of its last hop, and the claim that the ledger holds (V14).
 
-use meshpay_conformance::{DAY, NodeIndex, Setup, Status, World};
+use meshpay_conformance::{DAY, Kind, NodeIndex, Setup, Status, World};
 use meshpay_protocol::ledger::Action;
 use meshpay_protocol::{Activity, ChannelPhase, FundingLimits, Identity};
 
@@ -249,6 +249,34 @@ fn lost_commit_is_paid_although_it_arrived_after_the_last_exchange() {
     world.deliver(&commit);
     world.drop_packets();
     world.wipe(BENEFICIARY);
+    run_partition(&mut world, [28, 27, 26]);
+    world.assert_heals();
+}
+
+/// A known issue (`journal/decisions/held-claims.md`).
+#[test]
+#[should_panic(expected = "FailedButPaid")]
+fn lost_commit_is_paid_although_its_draws_expire_on_different_days() {
+    let mut world = World::new(&Setup::build_graph(&[[0, 1], [1, 2], ENDS]));
+    // The funder's clock makes the direct reservation expire six days after the other.
+    for (path, offset_days) in [(&ENDS[..], 6), (&FUNDING_PATH, 0)] {
+        world.set_clock_offset(FUNDER, offset_days * DAY.as_secs().cast_signed());
+        world.reserve(path, CAPACITY);
+        world.deliver_all();
+    }
+    let payment = world.pay_by_voucher(ENDS, CAPACITY + 3, None);
+    world.deliver_one(FUNDER, Kind::Funder);
+    world.deliver_one(BENEFICIARY, Kind::Beneficiary);
+    world.deliver_matching(|packet| packet.sender == FUNDER);
+    assert_eq!(world.count_sales(payment), 1);
+    world.drop_packets();
+    world.wipe(BENEFICIARY);
+    world.advance_time(7 * DAY);
+    for offerer in [FUNDER, RELAY] {
+        world.sync_ledger(offerer);
+        world.exchange(offerer, BENEFICIARY);
+    }
+    world.reboot(BENEFICIARY);
     run_partition(&mut world, [28, 27, 26]);
     world.assert_heals();
 }
