@@ -73,7 +73,12 @@ impl OperatorArgs {
     }
 
     fn load_client(&self) -> anyhow::Result<(Client, Identity)> {
-        Ok((Client::new(self.get_address()), key_file::load(&self.data_directory)?))
+        let (mut client, directory) = (Client::new(self.get_address()), &self.data_directory);
+        // A replica's own directory would be rolled back together with its database.
+        if !directory.join("ledger.redb").exists() {
+            client = client.with_revision_file(directory.join("operator.revision"));
+        }
+        Ok((client, key_file::load(directory)?))
     }
 }
 

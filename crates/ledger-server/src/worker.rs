@@ -182,6 +182,7 @@ impl Worker {
             Request::Command(command) => Answer::Command(CommandResponse {
                 request_digest: command.body.to_digest(),
                 encoded_response: encode(&self.apply_command(&command.body)),
+                revision: self.ledger.get_revision(),
             }),
         };
         let is_large = answer.count_bytes() > MAX_UNSEALED_BYTES;

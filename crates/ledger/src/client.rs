@@ -1,6 +1,9 @@
 //! The asynchronous client of a ledger's replicas.
 
+mod revision_file;
+
 use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -17,6 +20,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
+use self::revision_file::RevisionFile;
 use crate::limits::{MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, PAGE_SIZE, TRANSFER_BYTES};
 use crate::wire::{
     AccountSummary, Adjustment, Command, CommandNonce, CommandRequest, Deposit, Provisioned, Reply,
@@ -80,6 +84,7 @@ pub struct Client {
     preferred_index: Arc<AtomicUsize>,
     timeout: Duration,
     ledger_key: Option<NodeKey>,
+    revision_file: Option<RevisionFile>,
 }
 
 impl Client {
@@ -92,12 +97,20 @@ impl Client {
             preferred_index: Arc::default(),
             timeout: DEFAULT_TIMEOUT,
             ledger_key: None,
+            revision_file: None,
         }
     }
 
     /// The addresses of the replicas, as given.
     pub fn get_addresses(&self) -> &[String] {
         &self.addresses
+    }
+
+    /// Keeps the revision of each command's response in the file at `path`, and presents it with the next
+    /// command. A ledger that was rolled back since then starts a recovery.
+    #[must_use]
+    pub fn with_revision_file(self, path: PathBuf) -> Self {
+        Self { revision_file: Some(RevisionFile(path)), ..self }
     }
 
     /// Sets the timeout of each call.
@@ -288,7 +301,9 @@ impl Client {
         operator: &Identity,
         command: Command,
     ) -> Result<Reply, ClientError> {
-        let request = CommandRequest { command, nonce: CommandNonce(rand::random()) };
+        let revision =
+            self.revision_file.as_ref().and_then(|file| file.read_revision(operator.key()));
+        let request = CommandRequest { command, nonce: CommandNonce(rand::random()), revision };
         let expected = (operator.key(), request.to_digest());
         let request = Request::Command(Signed::sign(operator, request));
         let response =
@@ -306,6 +321,10 @@ impl Client {
             }
             error => error,
         })?;
+        if let Some((file, revision)) = self.revision_file.as_ref().zip(response.revision) {
+            // The command has taken effect, so a read-only directory must not fail it.
+            file.write_revision(operator.key(), revision).ok();
+        }
         Ok(decode::<Response>(&response.encoded_response).map_err(ClientError::Malformed)??)
     }
 

@@ -125,7 +125,7 @@ impl Ledger {
     /// Applies `command` at the ledger's time, with a nonce that no rejected command has.
     pub fn apply_command(&mut self, command: Command) -> Response {
         let nonce = CommandNonce((self.rejected_commands.len() as u128).to_le_bytes());
-        let request = CommandRequest { command, nonce };
+        let request = CommandRequest { command, nonce, revision: None };
         match self.apply_operation(self.get_time(), Operation::Command(&request))? {
             OperationResult::Reply(reply) => Ok(reply),
             result => unreachable!("a command results in a reply, not {result:?}"),

@@ -99,6 +99,9 @@ impl LedgerState {
             Operation::Sync(VerifiedRequest(request)) => {
                 self.check_records(request, entry.time.now)
             }
+            Operation::Command(CommandRequest { revision: Some(revision), .. }) => {
+                self.check_revision(revision, entry.time.now)
+            }
             Operation::Tick | Operation::AdvanceTime | Operation::Command(_) => {}
         }
         if !matches!(entry.operation, Operation::AdvanceTime) {

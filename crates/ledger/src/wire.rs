@@ -6,7 +6,8 @@ pub mod recovery;
 use meshpay_base::{Timestamp, define_bytes};
 use meshpay_protocol::codec::{Digest, decode, encode, encode_versioned, hash};
 use meshpay_protocol::ledger::{
-    AccountView, Agreement, Certificate, ChannelList, EncryptedReply, Signable, Signed, SyncRequest,
+    AccountView, Agreement, Certificate, ChannelList, EncryptedReply, Revision, Signable, Signed,
+    SyncRequest,
 };
 use meshpay_protocol::{Amount, ChannelId, Credential, Identity, NodeKey};
 use minicbor::{Decode, Encode};
@@ -210,6 +211,8 @@ pub enum Command {
 pub struct CommandRequest {
     pub command: Command,
     pub nonce: CommandNonce,
+    /// The last [`CommandResponse::revision`] that the operator has kept. A ledger that lacks it recovers (X1).
+    pub revision: Option<Revision>,
 }
 
 impl Signable for CommandRequest {
@@ -229,6 +232,8 @@ pub struct CommandResponse {
     pub request_digest: Digest,
     /// A [`Response`]. It is encoded, so that the decoder does not recurse.
     pub encoded_response: Vec<u8>,
+    /// The last change up to this response.
+    pub revision: Option<Revision>,
 }
 
 impl Signable for CommandResponse {

@@ -1,4 +1,4 @@
-//! What a single replica with an old disk image gets wrong (`journal/bugs/copied-ledger-directory.md`).
+//! What a single replica gets wrong if an old disk image also holds its operator's directory (`journal/bugs/copied-ledger-directory.md`).
 
 use crate::ledger::old_ledger::{restore_disk_image, withdraw_after_backup};
 

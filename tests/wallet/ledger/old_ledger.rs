@@ -16,7 +16,7 @@ use crate::api::runtime::build_clock_shim;
 use crate::cli::outcomes::wipe_store;
 use crate::ledger::recovery::{end_recovery, get_recovery_status};
 use crate::support::network::{Network, Node};
-use crate::support::process::{Process, assert_contains, wait_until};
+use crate::support::process::{Exit, Process, assert_contains, create_command, wait_until};
 use crate::upgrade::compatibility::unpack_town;
 
 const DATABASE: &str = "ledger.redb";
@@ -137,6 +137,26 @@ fn sync_exposes_an_old_disk_image_that_has_made_more_changes_than_it_lost() {
             .expect_error(1, "is recovering");
         network.start_ledger();
     }
+}
+
+#[test]
+fn operator_with_a_directory_of_its_own_exposes_an_old_disk_image_before_any_sync() {
+    let (mut network, old) = withdraw_after_backup();
+    let (address, directory) =
+        (network.nodes[0].get_address(), network.directory.path().join("operator"));
+    network.nodes.iter_mut().for_each(Node::kill);
+    fs::create_dir(&directory).unwrap();
+    fs::copy(get_path(&network, "ledger.key"), directory.join("ledger.key")).unwrap();
+    let ledger_address = network.nodes[0].get_ledger_address().to_string();
+    let withdraw = |amount| {
+        let mut command =
+            create_command(&["ledger", "withdraw", &address, amount, "--ledger", &ledger_address]);
+        Exit::run(command.arg("--data-dir").arg(&directory))
+    };
+    withdraw("1.00").expect_code(0);
+    restore_disk_image(&mut network, &old);
+    network.start_ledger();
+    withdraw("100.00").expect_error(1, "is recovering");
 }
 
 #[test]

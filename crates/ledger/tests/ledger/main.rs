@@ -9,3 +9,4 @@ mod funding;
 mod open;
 mod properties;
 mod quotas;
+mod recovery;
