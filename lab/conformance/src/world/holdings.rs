@@ -6,7 +6,7 @@ use meshpay_protocol::ledger::LedgerStatus;
 use meshpay_protocol::{ChannelPhase, Holdings};
 
 use super::oracle::require;
-use super::{NodeIndex, Status, Violation, World};
+use super::{DEPOSIT, NodeIndex, Status, Violation, World};
 
 impl World {
     /// The money of `node`, as its wallet shows it.
@@ -44,7 +44,15 @@ impl World {
             };
             Some(payout as i64 - opening.parties[side].deposit.0 as i64)
         });
-        changes.sum()
+        // A restored ledger lacks the openings that it has not adopted yet.
+        let lost = engine.iter_channels().filter(|channel| {
+            self.ledger.get_epoch().is_some() && self.ledger.get_status(channel.id).is_none()
+        });
+        let lost_changes = lost.map(|channel| match channel.phase {
+            ChannelPhase::Closed { own_payout, .. } => own_payout.0 as i64 - DEPOSIT as i64,
+            _ => -(DEPOSIT as i64),
+        });
+        changes.chain(lost_changes).sum()
     }
 
     /// Judges each node that has kept its disk. A stalled one shows its clients nothing.
