@@ -25,3 +25,5 @@ No message of the mesh changes, and the towns were not run again.
 
 **Tests.** `rebooted_relay_submits_for_filed_secrets_in_its_second_exchange` in `tests/wallet`, and `wiped_payee_is_paid_whole_although_its_relay_has_two_exchanges_per_contact` in `lab/conformance`.
 There, `two_exchanges_per_contact_suffice_among_more_filings_than_one_answer_holds` and `relay_keeps_its_channel_among_more_proofs_than_one_answer_holds` are expected to fail.
+
+**Later.** [One condition per set](../decisions/one-condition-per-set.md) replaced the secrets and receipts per part, and their filing (M5).

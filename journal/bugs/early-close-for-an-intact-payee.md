@@ -17,3 +17,5 @@ A payee that filed as soon as it saw the secrets would narrow this, but would [n
 **Cost.** At first one more exchange before such a close, which [could lose the part](close-for-secrets-in-a-short-contact.md). The answer with the filing now shows the proof too.
 
 **Tests.** `relay_keeps_its_channel_with_a_payee_that_holds_the_proof` in `filed_secrets.rs` of `tests/wallet` and of `lab/conformance`. There, `relay_keeps_its_channel_although_it_visits_before_the_payee_files` is expected to fail.
+
+**Later.** [One condition per set](../decisions/one-condition-per-set.md) replaced the secrets and receipts per part, and their filing (M5).

@@ -25,3 +25,5 @@ The models excused every split payment whose payee had lost its disk; they now d
 **Tests.** `split_sale_is_shown_after_a_disk_loss_between_its_parts` in `tests/wallet`, and `lost_part.rs` in `lab/conformance`.
 
 The on-time shares of three towns are in [the cost of the fixes](../measurements/cost-of-the-fixes.md).
+
+**Later.** [One condition per set](../decisions/one-condition-per-set.md) replaced the secrets and receipts per part, and their filing (M5).

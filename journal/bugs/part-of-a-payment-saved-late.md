@@ -22,3 +22,5 @@ The payee would also have to sign on the condition that the other proof is filed
 A filing has up to 270 more bytes per other part, and a visit holds those of at most 64 parts. No message of the mesh changes, and the towns were not run again.
 
 **Tests.** In `part_proofs.rs` of `lab/conformance`, the two `payment_that_is_saved_late_is_paid_whole_although_*`. `payment_whose_first_part_settles_late_is_paid_whole_although_its_payee_is_wiped` is expected to fail.
+
+**Later.** [One condition per set](../decisions/one-condition-per-set.md) replaced the secrets and receipts per part, and their filing (M5).

@@ -27,3 +27,5 @@ That leaves a new kind of lock, which [another part's proof pays](relay-loses-pr
 **Tests.** `part_proofs::saved_payment_is_paid_whole_although_its_wiped_payee_reaches_only_the_ledger` and `wiped_payee_settles_on_its_open_channel_with_the_filed_secrets` in `lab/conformance`. The tester's run was not repeated.
 
 The on-time shares of three towns are in [the cost of the fixes](../measurements/cost-of-the-fixes.md).
+
+**Later.** [One condition per set](../decisions/one-condition-per-set.md) replaced the secrets and receipts per part, and their filing (M5).

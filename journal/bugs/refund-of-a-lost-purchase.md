@@ -24,3 +24,5 @@ with a random id, and in another it buys for the same amount with a random id of
 The tag is also not read if the wallet learns of its loss only after the refund, or completes the refund without its secret, as from a returned receipt.
 
 **Expected to fail:** `unmarked_refund_of_a_lost_purchase_is_no_sale` and the two `refund_of_a_lost_purchase_is_no_sale_although_*` in `tests/wallet/known_issues/takings.rs`.
+
+**Later.** A [token in the terms](../decisions/refund-token.md) replaced the tag. Only the refund of a sale without a token still counts as a sale.

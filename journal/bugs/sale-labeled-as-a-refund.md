@@ -15,3 +15,5 @@ Undoing the tag was rejected: that bug needs only a lost disk and an honest refu
 The wallet has the same disk and gets the same messages as after a real purchase that it lost, so no rule is right in both.
 
 **Expected to fail:** `refund_of_a_forged_receipt_is_a_sale` in `tests/wallet/known_issues/takings.rs`.
+
+**Later.** A [token in the terms](../decisions/refund-token.md) replaced the tag. Only the refund of a sale without a token still counts as a sale.

@@ -13,3 +13,5 @@
 **Cost.** Two key derivations for each due lock and visit.
 
 **Test.** `relay_closes_for_filed_secrets_behind_1024_older_locks` in `lab/conformance`. No test in CI has that many locks on real processes.
+
+**Later.** [One condition per set](../decisions/one-condition-per-set.md) replaced the secrets and receipts per part, and their filing (M5).

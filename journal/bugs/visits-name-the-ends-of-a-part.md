@@ -29,3 +29,5 @@ No message of the mesh changes, and the towns were not run again.
 
 **Tests.** `filed_secrets.rs` in `tests/wallet` and in `lab/conformance`, where `ledger_cannot_match_a_filing_to_a_submitted_lock`,
 `payee_visit_does_not_name_a_lock_that_is_open_for_31_days` and `relay_of_a_committed_part_learns_no_condition_of_another_part` are expected to fail.
+
+**Later.** [One condition per set](../decisions/one-condition-per-set.md) replaced the secrets and receipts per part, and their filing (M5).

@@ -20,7 +20,8 @@ use meshpay_report::{RunChecker, RunOptions};
 use meshpay_runner::{Setting, SettingError};
 
 pub use self::case::{
-    ABSENCE_SEEDS, Case, INTERRUPTED_SEEDS, LEDGER_RESTORE_SEEDS, UNANSWERED_SEEDS, generate_case,
+    ABSENCE_SEEDS, Case, INTERRUPTED_SEEDS, LEDGER_RESTORE_SEEDS, SPLIT_ABSENCE_SEEDS,
+    UNANSWERED_SEEDS, generate_case,
 };
 use crate::town::{CrashPoint, DiskOptions, Observer, TownResult, run_town};
 

@@ -142,7 +142,9 @@ fn timeout_that_ignores_a_suspend_breaks_promise_4() {
 
 /// Each test gives every node one deliberate bug, and expects the checker to name the promise.
 mod defects {
-    use meshpay_sim::fuzz::{ABSENCE_SEEDS, Failure, LEDGER_RESTORE_SEEDS, UNANSWERED_SEEDS};
+    use meshpay_sim::fuzz::{
+        ABSENCE_SEEDS, Failure, LEDGER_RESTORE_SEEDS, SPLIT_ABSENCE_SEEDS, UNANSWERED_SEEDS,
+    };
     use meshpay_sim::town::Misbehavior;
 
     use super::{generate_case, run_case};
@@ -239,6 +241,11 @@ mod defects {
     #[test]
     fn returning_no_statement_to_a_restored_ledger_breaks_promise_3() {
         assert_caught_from(LEDGER_RESTORE_SEEDS.start, "no_statements", 3);
+    }
+
+    #[test]
+    fn filing_no_proof_for_the_wiped_payee_of_a_split_payment_breaks_promise_2() {
+        assert_caught_from(SPLIT_ABSENCE_SEEDS.start, "no_backup_filing", 2);
     }
 
     #[test]

@@ -3,7 +3,9 @@
 use meshpay_conformance::{Packet, Status};
 use meshpay_protocol::{LockSalt, Message, PartLabel};
 
-use crate::split::{PAYMENT_ID, create_half_settled, drop_first_part_and_wipe, get_part_id};
+use crate::split::{
+    PAYMENT_ID, create_committed_parts, create_half_settled, drop_first_part_and_wipe, get_part_id,
+};
 use crate::*;
 
 /// Both parts are settled, and the payee has lost the first. Returns the payer's answer to the query.
@@ -92,6 +94,30 @@ fn payer_that_aborts_a_part_between_two_disk_losses_gets_no_sale_for_its_receipt
     world.deliver_forged(PAYER, PAYEE, Message::ReturnedParts(forged));
     world.deliver_forged(PAYER, PAYEE, Message::ReturnedReceipt(receipt.clone()));
     assert_eq!((world.compute_gain(PAYEE), world.count_sales(PAYMENT)), (4, 0));
+}
+
+/// A known issue (`journal/decisions/one-condition-per-set.md`).
+#[test]
+#[should_panic(expected = "the payee shows the sale")]
+fn split_payment_is_shown_although_the_ledger_paid_the_lost_part_by_another_signature() {
+    let (mut world, secrets) = create_committed_parts();
+    world.close_channel(PAYER, RELAY_1, false);
+    world.close_channel(RELAY_2, PAYEE, false);
+    [PAYER, RELAY_1, PAYER, RELAY_2, PAYEE].into_iter().for_each(|node| world.sync_ledger(node));
+    world.drop_packets();
+    world.deliver(&secrets);
+    world.sync_ledger(PAYEE);
+    world.exchange(RELAY_1, PAYEE);
+    world.sync_ledger(RELAY_1);
+    world.reboot(RELAY_1);
+    world.exchange(RELAY_1, PAYEE);
+    world.wipe(PAYEE);
+    for _ in 0..3 {
+        world.sync_with_honest_nodes();
+        world.run_until_stable(|_| true).unwrap();
+    }
+    assert_eq!(PATH.map(|node| world.compute_gain(node)), PAID);
+    assert_eq!(world.count_sales(PAYMENT), 1, "the payee shows the sale");
 }
 
 #[test]

@@ -1,8 +1,9 @@
-//! A relay that loses its disk between the settlements of its two hops, and then meets nobody for months.
+//! A node that loses its disk between two settlements, and then meets nobody for months: a relay between
+//! its two hops, or a payee between two parts.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meshpay_history::{Entry, Fingerprint, LockChange, NodeEvent, Record};
+use meshpay_history::{Entry, Fingerprint, LockChange, NodeEvent, PaymentName, Record};
 use meshpay_scenario::{Contact, Contacts, FaultKind, NodeId, merge_contacts};
 use rand::seq::IndexedRandom;
 
@@ -17,6 +18,37 @@ struct SettlementObserver {
     /// The receivers of the settled locks.
     paid_nodes: BTreeSet<(NodeId, Fingerprint)>,
     unpaid_relays: Vec<(u64, NodeId)>,
+}
+
+/// Collects the times at which the last hop of one part has settled, and that of another part has not.
+#[derive(Default)]
+struct PartObserver {
+    /// The payment of each lock whose secret its payee has taken, with that payee.
+    payments: BTreeMap<Fingerprint, (NodeId, PaymentName)>,
+    /// The number of those locks that their last relay has yet to see settled.
+    open_counts: BTreeMap<(NodeId, PaymentName), usize>,
+    unpaid_payees: Vec<(u64, NodeId)>,
+}
+
+impl Observer for PartObserver {
+    fn handle_record(&mut self, record: Record) {
+        let Entry::Node { node, event } = record.entry else { return };
+        match event {
+            NodeEvent::SecretReceived { payment, hash, .. } => {
+                self.payments.insert(hash, (node, payment));
+                *self.open_counts.entry((node, payment)).or_default() += 1;
+            }
+            NodeEvent::Lock { hash, outgoing: true, change: LockChange::Settled, .. } => {
+                let Some(key @ (payee, _)) = self.payments.remove(&hash) else { return };
+                let open_count = self.open_counts.entry(key).or_default();
+                *open_count -= 1;
+                if *open_count > 0 {
+                    self.unpaid_payees.push((record.time.0.unsigned_abs(), payee));
+                }
+            }
+            _ => {}
+        }
+    }
 }
 
 impl Observer for SettlementObserver {
@@ -37,22 +69,27 @@ impl Observer for SettlementObserver {
 }
 
 impl Generator {
-    /// Wipes a relay that is not paid yet, and cuts its `contacts` for the rest of the storm. Only a proof
-    /// that another node files during the absence then pays it (L3).
-    pub(super) fn isolate_unpaid_relay(
+    /// Wipes a relay, or with `is_payee` the payee of a split payment, that is not paid in full yet, and cuts its
+    /// `contacts` for the rest of the storm. Only a proof that another node files then pays it (L3, M3).
+    pub(super) fn isolate_unpaid_node(
         &mut self,
         case: &mut Case,
         contacts: Vec<Contact>,
         can_lose_disk: &[bool],
+        is_payee: bool,
     ) {
         let disruptions = &mut case.options.disruptions;
         (disruptions.has_absence, disruptions.ledger_return_us) = (true, Some(self.duration_us));
-        let mut candidates = case.observe_storm::<SettlementObserver>().unpaid_relays;
-        candidates.retain(|(_, relay)| can_lose_disk[*relay as usize]);
-        let Some(&(time_us, relay)) = candidates.choose(&mut self.random) else { return };
-        let sides = Vec::from_iter((0..self.node_count).map(|node| node == relay));
+        let mut candidates = if is_payee {
+            case.observe_storm::<PartObserver>().unpaid_payees
+        } else {
+            case.observe_storm::<SettlementObserver>().unpaid_relays
+        };
+        candidates.retain(|(_, node)| can_lose_disk[*node as usize]);
+        let Some(&(time_us, unpaid_node)) = candidates.choose(&mut self.random) else { return };
+        let sides = Vec::from_iter((0..self.node_count).map(|node| node == unpaid_node));
         let contacts = cut_between_sides(contacts, &sides, time_us..self.duration_us);
         case.scenario.contacts = Contacts::Stored(merge_contacts(contacts));
-        case.insert_boot(time_us, relay, FaultKind::EmptyDisk);
+        case.insert_boot(time_us, unpaid_node, FaultKind::EmptyDisk);
     }
 }

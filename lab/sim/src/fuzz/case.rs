@@ -32,6 +32,8 @@ pub const UNANSWERED_SEEDS: Range<u64> = 2_000_000_000..3_000_000_000;
 pub const ABSENCE_SEEDS: Range<u64> = 3_000_000_000..4_000_000_000;
 /// The seeds in which the ledger is restored from a backup. The odd ones also interrupt a split payment.
 pub const LEDGER_RESTORE_SEEDS: Range<u64> = 4_000_000_000..5_000_000_000;
+/// As [`ABSENCE_SEEDS`], but the payee of a split payment loses its disk between two parts.
+pub const SPLIT_ABSENCE_SEEDS: Range<u64> = 5_000_000_000..6_000_000_000;
 
 /// One run of the fault search.
 #[derive(Clone, Debug)]
@@ -74,13 +76,14 @@ pub fn generate_case(seed: u64, settings: &[Setting]) -> Result<Case, SettingErr
     let is_interrupted = INTERRUPTED_SEEDS.contains(&seed)
         || UNANSWERED_SEEDS.contains(&seed)
         || LEDGER_RESTORE_SEEDS.contains(&seed) && !seed.is_multiple_of(2);
-    let has_absence = ABSENCE_SEEDS.contains(&seed);
+    let has_absent_payee = SPLIT_ABSENCE_SEEDS.contains(&seed);
+    let has_absence = ABSENCE_SEEDS.contains(&seed) || has_absent_payee;
     let may_exceed_guarantee = seed % 8 == 7 && !is_interrupted && !has_absence;
     let mut generator = Generator { random, node_count, duration_us, may_exceed_guarantee };
 
     let mut scenario = Scenario::new(generator.draw_settings(seed), generator.draw_nodes());
     scenario.channels = generator.draw_channels();
-    let has_splits = seed % 5 == 4 || is_interrupted;
+    let has_splits = seed % 5 == 4 || is_interrupted || has_absent_payee;
     if has_splits {
         generator.add_parallel_routes(&mut scenario.channels);
     }
@@ -130,7 +133,7 @@ pub fn generate_case(seed: u64, settings: &[Setting]) -> Result<Case, SettingErr
     }
     if has_absence {
         (case.options.disruptions, case.options.forces_closes) = (Disruptions::default(), true);
-        generator.isolate_unpaid_relay(&mut case, contacts, &can_lose_disk);
+        generator.isolate_unpaid_node(&mut case, contacts, &can_lose_disk, has_absent_payee);
         return Ok(case);
     }
     if is_interrupted {
