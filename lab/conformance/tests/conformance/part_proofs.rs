@@ -1,6 +1,6 @@
 //! One proof pays every part of a split payment, whoever loses a disk (M3, L3).
 
-use meshpay_conformance::{DAY, Forgery, Packet, Status};
+use meshpay_conformance::{DAY, Forgery, HOLD_DURATION, Packet, Status};
 use meshpay_protocol::ChannelPhase;
 use meshpay_protocol::ledger::Action;
 
@@ -278,6 +278,29 @@ fn filed_proof_does_not_pay_a_released_part_whose_relay_has_lost_the_release() {
     world.close_channel(RELAY_2, RELAY_1, true);
     pass_intervals(&mut world, 3, &PATH);
     assert_eq!(world.assert_heals(), [-10, 0, 0, 10]);
+}
+
+#[test]
+fn release_that_follows_the_first_submission_precedes_a_filed_proof() {
+    let mut settled = create_settling();
+    settled.exchange(RELAY_2, PAYEE);
+    let (state, side) = settled.get_state(RELAY_2, PAYEE);
+    let entry = &state.sides[side].locks[&0];
+    let filing =
+        Action::FileProof { condition: entry.lock.condition, proof: entry.proof.clone().unwrap() };
+    let mut world = create_committed();
+    world.close_channel(PAYEE, RELAY_2, false);
+    world.exchange(RELAY_2, PAYEE);
+    world.sync_ledger(PAYEE);
+    world.drop_packets();
+    world.advance_time(HOLD_DURATION);
+    world.deliver_matching(|packet| packet.is_channel_message() && packet.receiver != PAYEE);
+    assert_eq!(count_locks(&world, RELAY_1, RELAY_2), 0);
+    world.wipe(RELAY_2);
+    assert_eq!(world.submit_actions(PAYER, vec![filing]).rejections, []);
+    pass_intervals(&mut world, 3, &PATH);
+    world.run_until_stable(Packet::is_channel_message).unwrap();
+    assert_eq!(PATH.map(|node| world.compute_gain(node)), REFUNDED);
 }
 
 #[test]
