@@ -17,7 +17,7 @@ fn close_last_hop(world: &mut World) {
     world.deliver_matching(|packet| packet.get_kind() != Kind::Secret);
     world.close_channel(1, 2, true);
     [1, 2, 1, 2].into_iter().for_each(|node| world.sync_ledger(node));
-    world.take_packets(|packet| packet.is_channel_message());
+    world.take_packets(|packet| packet.get_kind() != Kind::Secret);
     world.back_up_ledger();
 }
 
