@@ -269,7 +269,7 @@ impl Lock {
             api::LockWait::Ledger => (
                 LockWait::Ledger,
                 "Waits at the ledger, which pays or refunds this amount once its receiver knows the \
-                 outcome, and at the latest 90 days after the payment's deadline."
+                 outcome, and at the latest once it has run for 90 days after the payment's deadline."
                     .into(),
             ),
         };
