@@ -81,7 +81,7 @@ pub async fn fund_account(FundArgs { transaction, cents }: FundArgs) -> anyhow::
     let (Account { key, has_checksum }, id) = (transaction.account, transaction.choose_id());
     ensure!(
         has_checksum || client.check_key(&operator, key).await?,
-        "no wallet with key {key} has an account or has visited this ledger, so the key may be \
+        "no wallet with key {key} has an account or has synced with this ledger, so the key may be \
          mistyped. Pass the address that `meshpay address` prints, which has a checksum"
     );
     let result =

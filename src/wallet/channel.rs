@@ -181,7 +181,7 @@ fn describe_close(channel: &Channel, force: bool) -> String {
         (ChannelPhase::Disputed, _) => "is in its dispute window",
         (_, true) => {
             "is closing; the ledger pays it out once the peer has agreed, or else 30 days after \
-             the node's next visit (31 if a lock is open)"
+             the node's next ledger sync (31 if a lock is open)"
         }
         (_, false) => "is closing; the ledger pays it out once the peer has agreed",
     };

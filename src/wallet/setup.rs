@@ -138,7 +138,7 @@ pub(super) async fn restore_wallet(
     );
     ensure!(
         args.settings.ledger.is_some() || args.no_ledger,
-        "pass --ledger IP:PORT: a wallet that never visits the ledger cannot contest a close, and can \
+        "pass --ledger IP:PORT: a wallet that never reaches the ledger cannot contest a close, and can \
          lose money. Other wallets have the address in config.toml. To set it later, pass --no-ledger"
     );
     let kind = match (find_listed_kind(&list, key), &args.settings.ledger) {

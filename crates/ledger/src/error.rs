@@ -67,7 +67,7 @@ pub enum RequestError {
     #[error("the request was delivered twice; its first delivery has decided it")]
     Repeated,
     /// The ledger has applied the same sync before, and no longer has the results of its actions.
-    #[error("the visit was delivered twice, and the answer to its first delivery did not arrive")]
+    #[error("the request was delivered twice, and the answer to its first delivery did not arrive")]
     RepeatedSync,
     /// The replica has found no leader within [`LEADER_TIMEOUT`](crate::limits::LEADER_TIMEOUT).
     #[error(
@@ -134,7 +134,7 @@ pub enum RecoveryError {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
 pub enum ActionError {
     /// The sync has more than [`MAX_ACTION_COUNT`] actions. This one and all later ones failed.
-    #[error("a visit holds at most {MAX_ACTION_COUNT} actions; the rest were not applied")]
+    #[error("a request holds at most {MAX_ACTION_COUNT} actions; the rest were not applied")]
     TooManyActions,
     /// The requester never had a deposit or a channel.
     #[error("the ledger has no account for this key; ask its operator to fund one")]
@@ -204,7 +204,7 @@ pub enum ActionError {
     InvalidForward(ChannelId),
     /// The sync's sequence does not exceed that of an earlier one, or it lacks the report for the last recovery.
     #[error(
-        "the ledger has seen a later request of this wallet, or was restored since its last visit; repeat the command"
+        "the ledger has seen a later request of this wallet, or was restored since its last sync; repeat the command"
     )]
     OutdatedSync,
     /// The account has added as many filings today as its channels justify.

@@ -401,9 +401,7 @@ pub enum ApiError {
     #[error("the ledger is unreachable: {0}")]
     LedgerUnreachable(String),
     /// The request was sent to the ledger, and no valid answer arrived.
-    #[error(
-        "the ledger may have carried out the request: {0}; visit it again, and check the channels"
-    )]
+    #[error("the ledger may have carried out the request: {0}; sync again, and check the channels")]
     LedgerUnconfirmed(String),
     /// Another ledger answered than the one whose key the wallet holds.
     #[error(

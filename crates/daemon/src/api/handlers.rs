@@ -31,7 +31,7 @@ pub(super) async fn get_funds(State(wallet): State<Wallet>) -> Answer<Funds> {
 
 /// Syncs with the ledger now: opens agreed channels, submits closes and reads the account.
 #[utoipa::path(post, path = "/v1/ledger/visit",
-    responses((status = OK, description = "The node after the visit", body = Info)))]
+    responses((status = OK, description = "The node after the sync", body = Info)))]
 pub(super) async fn visit_ledger(State(wallet): State<Wallet>) -> Answer<Info> {
     Ok(Json(wallet.visit_ledger().await?))
 }

@@ -45,7 +45,7 @@ type Explanation = (Option<Party>, String, &'static str);
 
 const NEW_INVOICE_REMEDY: &str = "Ask the payee for a new invoice.";
 const FEE_REMEDY: &str = "Pay again with a higher maximum fee.";
-const CLOCK_REMEDY: &str = "Check the date and time on this device and on the payee's, or let both visit the ledger. Then \
+const CLOCK_REMEDY: &str = "Check the date and time on this device and on the payee's, or let both sync with the ledger. Then \
      pay again.";
 const RELAY_FUNDS_REMEDY: &str = "Pay a smaller amount, or pay again later.";
 

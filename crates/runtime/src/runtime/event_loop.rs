@@ -266,7 +266,7 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
             if matches!(cause, meshpay_ledger::ClientError::OtherVersion(_)) {
                 tracing::warn!(%cause, "the ledger runs another release");
             }
-            tracing::debug!(%cause, "ledger visit failed");
+            tracing::debug!(%cause, "ledger sync failed");
             Ok(if cause.is_ambiguous() {
                 Input::Ledger(Err(SyncError::Unconfirmed(cause.to_string())))
             } else {

@@ -215,7 +215,7 @@ impl Wallet {
             HistoryState::Unverified => Some(
                 "If this wallet's data is from a backup, it may have refunded this payment already: a \
                  channel peer has not answered since it started, it has restarted with a reservation at \
-                 the payer, or it has not visited the ledger since its home was copied.",
+                 the payer, or it has not synced with the ledger since its home was copied.",
             ),
         };
         let mut warnings = Vec::new();
