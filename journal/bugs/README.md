@@ -147,6 +147,7 @@
 - [A batch paid again under a mistyped name](mistyped-batch-name.md)
 - [A mistyped receipt had the wrong exit code](mistyped-receipt-exit-code.md)
 - [A mistyped invoice id let a sale be paid twice](mistyped-replacement.md)
+- [A batch reports no route to running recipients](no-route-to-unpublished-phone.md)
 - [An ordinary close moved a committed lock to the ledger after 5 s (L9)](notice-after-the-grace-period.md)
 - [A payable invoice failed as `invalid_invoice` beside a reservation](offer-on-an-excluded-channel.md)
 - [A ledger on an old database paid the same money out again](old-ledger-database.md)

@@ -57,7 +57,7 @@ pub fn diagnose_routes(
         .or_else(|| find_blocked_hop(step, plan));
     match failed_hop {
         Some((hop, cause)) => step.describe_hop_failure(hop, cause),
-        None if plan.is_connected() || awaits_payee(step, plan) => FailureReason::Timeout,
+        None if plan.is_connected() => FailureReason::Timeout,
         None => FailureReason::NoRoute,
     }
 }
@@ -116,11 +116,7 @@ pub fn diagnose_shortfall(
         return FailureReason::InsufficientFunds { fee, balance, channel_balance: balance };
     }
     if !plan.is_connected() {
-        return if awaits_payee(step, plan) {
-            FailureReason::Timeout
-        } else {
-            FailureReason::NoRoute
-        };
+        return FailureReason::NoRoute;
     }
     let inbound = plan.iter_last_hops().map(|hop| flow.residual[hop.edge][hop.side]);
     let is_payee_full = inbound.sum::<Amount>() < missing && plan.has_all_last_hops();

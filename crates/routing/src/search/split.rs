@@ -10,7 +10,9 @@ use meshpay_base::{Address, Instant};
 use meshpay_protocol::{Amount, FailureReason, ReleaseCause};
 
 use super::attempts::MAX_ATTEMPT_COUNT;
-use super::diagnosis::{diagnose_carried_hop, diagnose_own_channels, diagnose_shortfall};
+use super::diagnosis::{
+    awaits_payee, diagnose_carried_hop, diagnose_own_channels, diagnose_shortfall,
+};
 use super::flow::{Capacities, Division, Flow};
 use super::knowledge::SearchCache;
 use super::plan::Plan;
@@ -214,7 +216,15 @@ impl Split {
             // Low estimates do not show that a channel is full, only that no probe could check it.
             let lacks_reports = !can_probe
                 && self.compute_flow(step, plan, amount, Estimate::High).sum_amounts() >= amount;
-            if self.wait_for_routes(step, knowledge, (&flow, needed), reason, lacks_reports) {
+            let awaits_answer = self.purpose != Purpose::Payment && awaits_payee(step, plan);
+            if self.wait_for_routes(
+                step,
+                knowledge,
+                (&flow, needed),
+                reason,
+                lacks_reports,
+                awaits_answer,
+            ) {
                 ask_for_routes(step, knowledge, plan, &flow, missing);
                 return Ok(Vec::new());
             }
@@ -320,6 +330,7 @@ impl Split {
         (flow, missing): (&Flow, Amount),
         reason: FailureReason,
         lacks_reports: bool,
+        awaits_answer: bool,
     ) -> bool {
         let retry_at = knowledge.failures.get_next_expiry(step.now);
         let is_resuming = step.iter_open_channels().any(|own| own.is_resuming);
@@ -335,10 +346,9 @@ impl Split {
             FailureReason::InsufficientFunds { .. } if !is_resuming && !expects_refund => {
                 return false;
             }
+            FailureReason::NoRoute if awaits_answer => step.schedule.give_up_delay,
             FailureReason::NoRoute => step.schedule.idle_timeout,
-            FailureReason::Timeout if self.purpose != Purpose::Payment => {
-                step.schedule.give_up_delay
-            }
+
             _ if is_resuming || awaits_live_path || retry_at.is_some() => {
                 step.schedule.idle_timeout
             }

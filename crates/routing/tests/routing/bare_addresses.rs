@@ -81,10 +81,10 @@ fn run_search(is_quote: bool) -> (Duration, FailureReason) {
 }
 
 #[test]
-fn search_asks_its_payee_until_the_timeout_and_reports_no_missing_route() {
+fn search_asks_its_payee_until_the_timeout() {
     for is_quote in [false, true] {
         let (last_query_time, reason) = run_search(is_quote);
         assert!(last_query_time > TIMEOUT / 2, "the last query was at {last_query_time:?}");
-        assert_eq!(reason, FailureReason::Timeout);
+        assert_eq!(reason, FailureReason::NoRoute);
     }
 }
