@@ -47,6 +47,7 @@
 - [Model checks that run the real code](model-checks.md)
 - [No clock refunds a lock](no-clock-refunds.md)
 - [One balance, and one verdict](one-balance.md)
+- [One planner for payments, quotes and the balance](one-planner.md)
 - [A compact onion, and one-time keys](onion.md)
 - [The payee times out, and nobody else (P11, P12)](payee-timeout.md)
 - [Finding phones, and knowing when they are gone](phone-location.md)
