@@ -1,5 +1,6 @@
 //! One replica's disk, and the copy of the ledger's state that it keeps in memory.
 
+mod checkpoint;
 mod copy_marker_file;
 pub(crate) mod database;
 mod log;
@@ -18,6 +19,7 @@ use meshpay_protocol::{Amount, NodeKey};
 use openraft::BasicNode;
 use redb::{Durability, ReadTransaction, ReadableTable, WriteTransaction};
 
+use self::checkpoint::Checkpoint;
 use self::copy_marker_file::CopyMarkerFile;
 use self::database::{Database, LOG, RECORDS, read_metadata, write_metadata};
 use self::metadata::{AppliedState, Metadata, ReplicaIdentity};
@@ -41,8 +43,8 @@ struct Shared {
     boot_log_id: Option<LogId>,
     /// Absent after [`Storage::close`].
     database: RwLock<Option<Database>>,
-    /// Held from the start of a write until `metadata` shows its result.
-    write_lock: Mutex<()>,
+    /// Also held from the start of any change of `metadata` until its end.
+    checkpoint: Mutex<Checkpoint>,
     metadata: Mutex<Metadata>,
     /// Absent while the disk is suspect.
     copy_marker: Mutex<Option<CopyMarkerFile>>,
@@ -66,7 +68,7 @@ impl Storage {
             ledger_key,
             boot_log_id: stored.as_ref().and_then(|metadata| metadata.last_log_id),
             database: RwLock::new(Some(database)),
-            write_lock: Mutex::default(),
+            checkpoint: Mutex::new(Checkpoint::new(AppliedState::default())),
             metadata: Mutex::default(),
             copy_marker: Mutex::default(),
             standby: Mutex::default(),
@@ -98,6 +100,7 @@ impl Storage {
             };
         *storage.0.copy_marker.lock().expect(POISONED) = marker;
         *storage.lock_standby() = Some(state);
+        *storage.0.checkpoint.lock().expect(POISONED) = Checkpoint::new(metadata.applied.clone());
         storage.write(Durability::Immediate, |transaction, target| {
             transaction.open_table(LOG)?;
             *target = metadata;
@@ -191,6 +194,7 @@ impl Storage {
 
     /// Builds the state from the records, and checks its key and its sums.
     fn read_state(&self) -> Result<LedgerState, ServerError> {
+        self.save_checkpoint()?;
         let loaded = self.0.ledger_key;
         let mut failure = None;
         let state = self.read(|transaction| {
@@ -246,12 +250,21 @@ impl Storage {
         durability: Durability,
         write: impl FnOnce(&WriteTransaction, &mut Metadata) -> Result<T, redb::Error>,
     ) -> Result<T, ServerError> {
-        let _guard = self.0.write_lock.lock().expect(POISONED);
+        self.write_at(&self.0.checkpoint.lock().expect(POISONED).applied, durability, write)
+    }
+
+    /// Commits `write`, after which the table of records reflects `applied`. The caller holds `checkpoint`.
+    fn write_at<T>(
+        &self,
+        applied: &AppliedState,
+        durability: Durability,
+        write: impl FnOnce(&WriteTransaction, &mut Metadata) -> Result<T, redb::Error>,
+    ) -> Result<T, ServerError> {
         let mut metadata = self.get_metadata();
         let result = self.use_database(|database| {
             database.write(durability, |transaction| {
                 let result = write(transaction, &mut metadata)?;
-                write_metadata(transaction, &metadata).map(|()| result)
+                write_metadata(transaction, &metadata.rewind_to(applied)).map(|()| result)
             })
         })?;
         *self.0.metadata.lock().expect(POISONED) = metadata;

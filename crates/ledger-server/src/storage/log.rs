@@ -74,6 +74,7 @@ impl Storage {
     }
 
     fn purge_log(&self, log_id: LogId) -> Result<(), ServerError> {
+        self.save_checkpoint()?;
         self.write(Durability::None, |transaction, metadata| {
             transaction.open_table(LOG)?.retain_in(..=log_id.index, |_, _| false)?;
             metadata.purged_log_id = Some(log_id);

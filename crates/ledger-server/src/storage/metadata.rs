@@ -65,6 +65,16 @@ impl Metadata {
         self.loss_log_id.is_some() && self.applied.batch_log_id <= self.loss_log_id
     }
 
+    /// The metadata for a database whose records are at the earlier position `applied`.
+    pub(super) fn rewind_to(&self, applied: &AppliedState) -> Self {
+        let mut metadata = self.clone();
+        let newer = std::mem::replace(&mut metadata.applied, applied.clone()).membership;
+        if *newer.log_id() > applied.log_id {
+            metadata.pending_memberships.insert(0, newer);
+        }
+        metadata
+    }
+
     pub(super) fn set_applied(&mut self, applied: AppliedState) {
         self.pending_memberships.retain(|membership| *membership.log_id() > applied.log_id);
         self.applied = applied;

@@ -7,9 +7,10 @@ use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf};
 use redb::{Durability, ReadOnlyTable, ReadableTable, TableDefinition};
 use tokio::sync::OwnedMutexGuard;
 
-use super::Storage;
+use super::checkpoint::Checkpoint;
 use super::database::{RECORDS, RecordTable, insert_records, read_metadata};
 use super::metadata::AppliedState;
+use super::{POISONED, Storage};
 use crate::ServerError;
 use crate::raft_types::{EncodedRecord, Types};
 
@@ -67,6 +68,7 @@ impl Snapshot {
 
 impl Storage {
     pub fn open_snapshot(&self) -> Result<Snapshot, ServerError> {
+        self.save_checkpoint()?;
         self.read(|transaction| {
             let applied = read_metadata(&transaction)?.unwrap_or_default().applied;
             let table = transaction.open_table(RECORDS)?;
@@ -99,13 +101,16 @@ impl Storage {
 
     pub(super) fn install_staged_snapshot(&self, snapshot: Snapshot) -> Result<(), ServerError> {
         let mut standby = self.lock_standby();
-        self.write(Durability::Immediate, |transaction, metadata| {
+        let mut checkpoint = self.0.checkpoint.lock().expect(POISONED);
+        self.write_at(&snapshot.applied, Durability::Immediate, |transaction, metadata| {
             transaction.delete_table(RECORDS)?;
             transaction.rename_table(STAGED_RECORDS, RECORDS)?;
             metadata.set_applied(snapshot.applied.clone());
             metadata.copy_marker_number += 1;
             Ok(())
         })?;
+        *checkpoint = Checkpoint::new(snapshot.applied.clone());
+        drop(checkpoint);
         *standby = None;
         self.rename_copy_marker()
     }

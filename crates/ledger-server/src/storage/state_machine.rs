@@ -1,4 +1,4 @@
-//! Applies committed batches to the records. The log holds them durably, so that needs no sync.
+//! Applies committed batches to the records.
 
 use std::io;
 
@@ -8,43 +8,41 @@ use meshpay_protocol::codec::DecodeError;
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf};
 use openraft::{EntryPayload, RaftSnapshotBuilder};
-use redb::Durability;
 
-use super::database::{RECORDS, insert_records};
-use super::{Snapshot, Storage};
+use super::{POISONED, Snapshot, Storage};
 use crate::ServerError;
 use crate::money_log::log_movement;
 use crate::raft_types::{Batch, Entry, LogId, Membership, Types};
 
-/// The most entries in one transaction.
+/// The most entries between two checks for a checkpoint.
 const APPLY_ENTRY_COUNT: usize = 32;
 
 impl Storage {
     /// Returns for each entry whether it is a batch that was applied.
     fn apply_entries(&self, entries: &[Entry]) -> Result<Vec<bool>, ServerError> {
         let mut standby = self.lock_standby();
-        let results = self.write(Durability::None, |transaction, metadata| {
-            let (mut applied, mut results) = (metadata.applied.clone(), Vec::new());
-            for entry in entries {
-                applied.log_id = Some(entry.log_id);
-                results.push(match &entry.payload {
-                    EntryPayload::Normal(batch) if batch.parent_id == applied.batch_id => {
-                        insert_records(transaction, RECORDS, &batch.records)?;
-                        applied.batch_id = batch.id;
-                        applied.is_cut_off = batch.is_cut_off;
-                        applied.batch_log_id = applied.log_id;
-                        true
-                    }
-                    EntryPayload::Membership(membership) => {
-                        applied.membership = Membership::new(applied.log_id, membership.clone());
-                        false
-                    }
-                    _ => false,
-                });
-            }
-            metadata.set_applied(applied);
-            Ok(results)
-        })?;
+        let mut checkpoint = self.0.checkpoint.lock().expect(POISONED);
+        let (mut applied, mut results) = (self.get_metadata().applied, Vec::new());
+        for entry in entries {
+            applied.log_id = Some(entry.log_id);
+            results.push(match &entry.payload {
+                EntryPayload::Normal(batch) if batch.parent_id == applied.batch_id => {
+                    let records = batch.records.iter().cloned();
+                    checkpoint.unsaved_records.extend(records.map(|it| (it.key, it.value)));
+                    applied.batch_id = batch.id;
+                    applied.is_cut_off = batch.is_cut_off;
+                    applied.batch_log_id = applied.log_id;
+                    true
+                }
+                EntryPayload::Membership(membership) => {
+                    applied.membership = Membership::new(applied.log_id, membership.clone());
+                    false
+                }
+                _ => false,
+            });
+        }
+        self.0.metadata.lock().expect(POISONED).set_applied(applied);
+        drop(checkpoint);
         for (entry, is_applied) in entries.iter().zip(&results) {
             let (EntryPayload::Normal(batch), true) = (&entry.payload, is_applied) else {
                 continue;
@@ -99,6 +97,7 @@ impl RaftStateMachine<Types> for Storage {
                     responder.send(is_applied);
                 }
             }
+            self.run_blocking(Self::save_checkpoint_if_due).await?;
         }
         Ok(())
     }
