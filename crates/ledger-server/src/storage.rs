@@ -118,6 +118,11 @@ impl Storage {
         self.0.metadata.lock().expect(POISONED).clone()
     }
 
+    /// Whether the log reached `log_id` when the database was opened.
+    pub fn is_from_before_boot(&self, log_id: Option<LogId>) -> bool {
+        log_id <= self.0.boot_log_id
+    }
+
     /// Changes the metadata durably.
     pub async fn update_metadata(
         &self,
@@ -184,6 +189,7 @@ impl Storage {
     /// Returns the applied state as the leader's working copy, with the metadata that matches it.
     pub fn take_standby(&self) -> Result<(LedgerState, Metadata), ServerError> {
         let mut standby = self.lock_standby();
+        self.save_checkpoint()?;
         let state = standby.take().map_or_else(|| self.read_state(), Ok)?;
         Ok((state, self.get_metadata()))
     }

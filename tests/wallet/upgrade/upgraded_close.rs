@@ -33,6 +33,8 @@ fn close_without_ranks_leaves_an_intact_history_complete() {
         network.advance_ledger_clock(meshpay_protocol::limits::DISPUTE_WINDOW);
         network.nodes[0].run_json(&["channel", "sync"])[0]["phase"] == "closed"
     });
+    // A start moves the last changes from the log into the table of records.
+    network.start_ledger();
     network.kill_ledger();
     remove_submitted_ranks(&network);
 

@@ -36,7 +36,9 @@ impl Replica {
         }
         let (state, metadata) = self.storage.run_blocking(Storage::take_standby).await?;
         // The option is for the downtime before this boot, and not for a clock that fails later.
-        let accepts_jump = self.config.accepts_clock_jump && state.get_time() <= self.boot_time;
+        let accepts_jump = self.config.accepts_clock_jump
+            && (state.get_time() <= self.boot_time
+                || self.storage.is_from_before_boot(metadata.applied.batch_log_id));
         let is_copy = metadata.has_unhandled_loss();
         let worker = Worker::start(&self.config, &self.identity, state, is_copy, accepts_jump);
         let mut worker = worker.map_err(io::Error::other)?;

@@ -48,7 +48,7 @@ impl Storage {
                 continue;
             };
             let records = decode_records(batch).map_err(|cause| self.wrap_decode_error(cause))?;
-            let is_replayed = Some(entry.log_id) <= self.0.boot_log_id;
+            let is_replayed = self.is_from_before_boot(Some(entry.log_id));
             records.iter().for_each(|record| log_movement(record, is_replayed));
             if let Some(state) = &mut *standby {
                 state.apply_changes(records);
