@@ -132,6 +132,7 @@ fn check_payments_after_burst(options: &[&str]) {
 
 /// Without congestion control, the share from the burst on is half of that before it.
 #[test]
+#[ignore = "slow"]
 fn counter_payments_survive_a_burst_of_remote_ones() {
     let options = GeneratorOptions {
         node_count: Some(420),

@@ -24,6 +24,7 @@
 - [A channel list from before the first boot rejected every peer](channel-list-from-init.md)
 - [The checker expected a second signature for a lock that was closed](checker-reopened-lock.md)
 - [A long downtime left too little time for three visits in sequence](claim-period-after-a-downtime.md)
+- [A short contact redeemed nothing, and a restored vendor closed its reservations](claims-wait-for-a-poll.md)
 - [`prepare` reserved nothing after a close that the payee had not asked for](close-blocks-payee.md)
 - [A peer visits the ledger for the other end (L9)](close-by-proxy.md)
 - [A payment without a route closed a prepared reservation](close-for-a-payment-without-a-route.md)
@@ -65,6 +66,7 @@
 - [A wallet restored after two refills counted spent money](estimate-after-two-refills.md)
 - [A failed payment called a channel full that had room](estimate-reported-as-a-full-channel.md)
 - [The account of a restored or outdated wallet is only an estimate](estimate-without-the-ledger.md)
+- [An exchange is late on a radio that many links share (open)](exchange-on-a-shared-radio.md)
 - [A quote called an excluded channel full](excluded-channel-shown-as-full.md)
 - [A full disk under standard output turned an effect into exit code 1](exit-code-on-a-full-output.md)
 - [Open: a paid invoice expired after both ends of its reservation lost their disks](expired-after-both-ends-lose-a-voucher.md)
@@ -129,6 +131,7 @@
 - [A large visit never crossed a slow uplink](ledger-slow-uplink.md)
 - [One socket could take all links of a node](link-exhaustion.md)
 - [A lock waits for the ledger between two restored channel lists](lock-between-two-restored-lists.md)
+- [The checker misdated a lock that only an old disk reported](lock-reported-by-an-old-disk.md)
 - [Locks of absent nodes took every slot of a channel](lock-slots-of-absent-nodes.md)
 - [A rebooted relay froze locks until it reached the ledger](lock-toward-closed-channel.md)
 - [A longer latency was taken for a queue](longer-link-latency.md)
@@ -313,6 +316,7 @@
 - [Two full segments of one network got no link](two-full-segments.md)
 - [Open: two live processes with one key](two-processes-with-one-key.md)
 - [Two restores in the same second lose a release](two-restores-in-one-second.md)
+- [Five faults of UDP links](udp-links-on-real-networks.md)
 - [A paused node closed a connection without reading its request](unanswered-request-after-a-pause.md)
 - [A busy vendor without a credential failed payments](uncertified-vendor-quota.md)
 - [A saved ledger clock and an unset payer let a payout be paid twice](unconfirmed-ledger-time-ages-a-payment.md)

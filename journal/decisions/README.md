@@ -2,8 +2,10 @@
 
 - [A vendor that never returns](absent-beneficiary.md)
 - [Authenticating the mesh](authenticated-mesh.md)
+- [The balance states only signed figures](balance-without-estimates.md)
 - [Paying a spreadsheet without paying twice](batch-payments.md)
 - [A payment follows its quote](binding-quotes.md)
+- [Bridges of any length, between any number of components](borders.md)
 - [Lock only on a live path, or store and carry locks](carried-locks.md)
 - [What a carried route costs](carried-route-costs.md)
 - [One signature per channel message](channel-messages.md)
@@ -33,11 +35,15 @@
 - [Funding locks at a close (V9)](funding-locks-at-the-ledger.md)
 - [Funding locks in the channel state](funding-locks.md)
 - [Hedged attempts, or one at a time](hedged-attempts.md)
+- [The ledger holds a claim until its last hop is paid out (V14f)](held-claims.md)
 - [Why the checks missed hidden old disks](hidden-old-disks.md)
 - [Parts that wait for other parts (M1, M2, P5)](incomplete-sets.md)
 - [Floods of packets, replicas and locks](jamming.md)
 - [Routes between kiosks](kiosk-routing.md)
 - [How the ledger decides a close](ledger-disputes.md)
+- [Recovery by statements, instead of an incremental repair](ledger-recovery.md)
+- [The ledger runs on Raft, and catches up after every boot](ledger-replication.md)
+- [One entry point for the ledger](ledger-state-machine.md)
 - [The link layer](link-layer.md)
 - [Checking the lock bound without false alarms](lock-bound-check.md)
 - [Why no check saw the lost proofs and claims](long-absences.md)
@@ -46,18 +52,23 @@
 - [Migration from format version 1](migration.md)
 - [Model checks that run the real code](model-checks.md)
 - [No clock refunds a lock](no-clock-refunds.md)
+- [Stored records have numbered fields (format 5)](numbered-fields.md)
 - [One balance, and one verdict](one-balance.md)
+- [One condition for all parts of a split payment (M1 to M4, L7)](one-condition-per-set.md)
 - [One planner for payments, quotes and the balance](one-planner.md)
 - [A compact onion, and one-time keys](onion.md)
 - [The payee times out, and nobody else (P11, P12)](payee-timeout.md)
+- [The payment ids of release 0.2 stay](payment-ids-of-0-2.md)
 - [Finding phones, and knowing when they are gone](phone-location.md)
 - [Preparing for an outage](preparation.md)
 - [Messages that name neither end](private-messages.md)
 - [Probe before locking, or lock at once](probe-before-lock.md)
 - [Quotes that the payment contradicted](quote-verdicts.md)
+- [A radio with hundreds of links](radio-overload.md)
 - [Routes without a connected backbone](reachability-routing.md)
 - [Resumes after a reboot](reboot-storms.md)
 - [A recovered accept asks for no commit](recovered-accepts.md)
+- [A refund proves that it is one (P14)](refund-token.md)
 - [Replication along an age gradient](replication.md)
 - [Where the wallet reserves money](reservation-policy.md)
 - [Finding channel paths without a global map](route-discovery.md)
@@ -65,6 +76,7 @@
 - [How a payer slows down](source-control.md)
 - [Split payments (M1 to M3)](split-payments.md)
 - [Reading tables that spreadsheets saved](spreadsheet-input.md)
+- [The operator states what the product used to guess](stated-intent.md)
 - [Stop-and-wait channels across a partition](stop-and-wait.md)
 - [A log in front of redb](store-log.md)
 - [One strict reader for rosters and payout lists](strict-money-tables.md)

@@ -5,6 +5,7 @@
 - [The first working commit is a97a1bb](first-working-commit.md)
 - [The independent check](independent-check.md)
 - [Making the comparison with LDK fair](ldk-benchmark.md)
+- [What three changes of the mesh cost](mesh-fixes.md)
 - [Payments per second through one relay](node-throughput.md)
 - [Computing the bound](omniscient-bound.md)
 - [What else fills the links in a burst](overload-traffic.md)

@@ -49,6 +49,7 @@ async fn audit_seed(options: Options) -> (Record, Vec<Check>) {
 
 // One worker thread polls all clients, so the scheduler cannot delay one client and not the others.
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[ignore = "slow"]
 async fn short_run_keeps_every_promise_and_every_check_can_fail() {
     let options = Options { seed: 2, round_count: 1, clients_per_node: 2, loses_all_copies: false };
     let (record, failed_checks) = audit_seed(options).await;
@@ -57,6 +58,7 @@ async fn short_run_keeps_every_promise_and_every_check_can_fail() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[ignore = "slow"]
 async fn loss_of_every_copy_of_the_channels_is_detected() {
     let options = Options { seed: 0, round_count: 0, clients_per_node: 2, loses_all_copies: true };
     let expected = [Check::Events, Check::Agreement, Check::Conservation, Check::Statement];

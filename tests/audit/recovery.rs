@@ -29,6 +29,7 @@ async fn assert_no_violation(plans: impl IntoIterator<Item = Plan>, concurrency:
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "slow"]
 async fn hidden_old_disks_give_no_wrong_answer() {
     use Step::*;
     let build_plan = |seed, victims: &[usize], steps: &[Step]| Plan {

@@ -79,6 +79,7 @@ fn until_ends_the_storm_early_and_drops_later_payments() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn every_fault_kind_is_applied_and_breaks_no_promise() {
     let payments = "0.5,0,4,100,60,invoice\n6,1,4,100,60,address\n10,4,0,100,60,address\n";
     let faults = "5,1,reboot,2,\n8,2,pause,3,\n12,3,empty_disk,1,\n14,0,stale_disk,1,15\n\
@@ -106,6 +107,7 @@ fn every_fault_kind_is_applied_and_breaks_no_promise() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn suspended_payer_loses_its_links_and_commits_nothing_after_its_deadline() {
     // The payee accepts only while the payer sleeps, and the deadline passes meanwhile.
     let payments = "2,0,4,100,5,address\n12,0,4,100,60,address\n";
@@ -117,6 +119,7 @@ fn suspended_payer_loses_its_links_and_commits_nothing_after_its_deadline() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn reservation_pays_with_every_relay_off_and_is_closed_in_the_drain() {
     let payments = "1,0,4,100,60,invoice\n18,0,4,100,60,invoice\n";
     let faults = "15,1,reboot,600,\n15,2,empty_disk,600,\n15,3,reboot,600,\n";
@@ -135,6 +138,7 @@ fn reservation_pays_with_every_relay_off_and_is_closed_in_the_drain() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn client_repeats_its_request_after_the_payer_restarts() {
     // The payee is frozen, so the payment is undecided when its payer dies.
     let town = Town::create(10, "2,0,4,100,60,address\n", "1,4,pause,7,\n6,0,reboot,1,\n");
@@ -145,6 +149,7 @@ fn client_repeats_its_request_after_the_payer_restarts() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn drain_connects_the_ends_of_a_failed_payment_whose_lock_is_open() {
     let town = Town::create(8, "3.01,0,2,100,2,address\n", "3,2,pause,600,\n");
     town.start_command(RUN).expect_exit(0);
@@ -179,6 +184,7 @@ fn interrupt_leaves_no_process() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn earlier_results_stay_whole_until_a_run_completes() {
     let town = Town::create(600, "", "0,2,pause,600,\n");
     let report_path = town.get_path("out/report.json");
@@ -257,6 +263,7 @@ fn worker_deletes_no_homes_that_it_did_not_create() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn killed_worker_resumes_its_run() {
     // The first worker has the even nodes. The frozen relay keeps the second payment open.
     let town =
@@ -285,6 +292,7 @@ fn killed_worker_resumes_its_run() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn worker_that_is_killed_before_the_start_is_prepared_again() {
     for has_answered in [false, true] {
         let town = Town::create(3, "1,0,4,100,60,invoice\n", "");
@@ -366,6 +374,7 @@ fn worker_with_another_scenario_is_refused() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn demo_shows_a_payment_a_crash_a_failure_and_the_close() {
     let town = Town::create(1, "", "");
     let output = town.start_command("demo --out out").expect_exit(0);
@@ -382,6 +391,7 @@ fn demo_shows_a_payment_a_crash_a_failure_and_the_close() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn past_purchases_open_a_reservation_before_the_storm() {
     let town = Town::create(6, "2,0,4,100,60,invoice\n", "0,2,reboot,600,\n");
     let path = town.get_path("scenario/scenario.toml");

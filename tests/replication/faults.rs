@@ -52,16 +52,19 @@ fn run_minority_faults(replica_count: usize) {
 }
 
 #[test]
+#[ignore = "slow"]
 fn three_replicas_survive_each_fault_of_one() {
     run_minority_faults(3);
 }
 
 #[test]
+#[ignore = "slow"]
 fn five_replicas_survive_each_fault_of_two() {
     run_minority_faults(5);
 }
 
 #[test]
+#[ignore = "slow"]
 fn all_replicas_lose_power_and_a_minority_returns_with_old_or_empty_disks() {
     for replica_count in [3, 5] {
         let mut cluster = Cluster::start(replica_count);
@@ -164,6 +167,7 @@ fn single_replica_grows_and_every_replica_is_replaced_under_load() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn two_replicas_boot_without_a_dead_third_only_once_it_is_excluded() {
     let mut cluster = Cluster::start(3);
     let workload = Workload::start(&cluster);

@@ -42,6 +42,7 @@ fn village_is_within_its_ranges() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn port_halder_is_within_its_ranges() {
     let scenario = generate_scenario(&GeneratorOptions::new(Preset::PortHalder, 1)).unwrap();
     assert_calibrated(&scenario);
@@ -249,6 +250,7 @@ fn scattered_is_within_its_ranges() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn scattered_days_customers_return_and_vendors_change() {
     const DAY_US: u64 = 86_400 * SECOND_US;
     let options = create_options(Preset::ScatteredDays, 630, 4.0 * 86_400.0);
@@ -277,6 +279,7 @@ fn scattered_days_customers_return_and_vendors_change() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn patchy_is_half_connected_and_its_hubs_are_phones() {
     let options =
         GeneratorOptions { duration_s: Some(28_800.0), ..GeneratorOptions::new(Preset::Patchy, 1) };

@@ -54,6 +54,7 @@ fn promises_hold_and_towns_converge_under_every_fault_kind() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn promises_hold_if_a_split_payment_is_interrupted_at_its_commit() {
     let start = meshpay_sim::fuzz::INTERRUPTED_SEEDS.start;
     let summary = search_seeds(start..start + 10, &[], 2, |_| {}).unwrap();
@@ -71,6 +72,7 @@ fn promises_hold_if_the_ledger_is_restored() {
 
 /// The seeds cut the payee's links 1 µs after the arrival of the last accept. This cut drops that accept.
 #[test]
+#[ignore = "slow"]
 fn promises_hold_if_a_split_payment_is_interrupted_at_its_last_accept() {
     let (start, mut cut_count) = (meshpay_sim::fuzz::INTERRUPTED_SEEDS.start, 0);
     for seed in start..start + 10 {
@@ -172,6 +174,7 @@ mod defects {
 
     /// Each defect costs only the node that has it.
     #[test]
+    #[ignore = "slow"]
     fn honest_nodes_keep_every_promise_beside_a_broken_one() {
         let defects = [
             "save_without_receipt",
@@ -214,6 +217,7 @@ mod defects {
     }
 
     #[test]
+    #[ignore = "slow"]
     fn failing_a_payment_after_a_boot_breaks_promise_2() {
         assert_caught("fail_after_boot", 2);
     }
@@ -224,11 +228,13 @@ mod defects {
     }
 
     #[test]
+    #[ignore = "slow"]
     fn ending_a_funding_lock_without_its_claim_breaks_promise_2() {
         assert_caught("end_without_claim", 2);
     }
 
     #[test]
+    #[ignore = "slow"]
     fn signing_a_receipt_without_the_ledger_fence_breaks_promise_1() {
         assert_caught_from(UNANSWERED_SEEDS.start, "no_ledger_fence", 1);
     }

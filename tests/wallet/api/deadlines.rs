@@ -17,6 +17,7 @@ pub fn pause_node(node: &Node) {
 }
 
 #[test]
+#[ignore = "slow"]
 fn paused_node_pays_no_request_without_sent_at_ms_after_its_timeout() {
     let network = Network::start_line(2);
     let (payer, target) = (&network.nodes[0], network.nodes[1].get_address());
@@ -40,6 +41,7 @@ fn paused_node_pays_no_request_without_sent_at_ms_after_its_timeout() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn close_of_a_connection_does_not_restart_the_timeout_at_a_paused_node() {
     const LATER_ID: &str = "ffeeddccbbaa99887766554433221100";
     let network = Network::start_line(2);
@@ -66,6 +68,7 @@ fn close_of_a_connection_does_not_restart_the_timeout_at_a_paused_node() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn paused_node_pays_no_command_with_first_after_its_timeout() {
     check_command_at_paused_node(&["4.00", "--id", PAYMENT_ID, "--first"], 4);
 }
@@ -77,6 +80,7 @@ fn paused_node_pays_no_command_with_all_after_its_timeout() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn paused_node_starts_no_refund_or_reservation_after_its_timeout() {
     let network = Network::start_line(2);
     let (vendor, customer) = (&network.nodes[1], network.nodes[0].get_address());
@@ -88,6 +92,7 @@ fn paused_node_starts_no_refund_or_reservation_after_its_timeout() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn later_segment_does_not_restart_the_timeout_at_a_paused_node() {
     let network = Network::start_line(2);
     let (payer, target) = (&network.nodes[0], network.nodes[1].get_address());

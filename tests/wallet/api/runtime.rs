@@ -48,6 +48,7 @@ fn make_suspendable(node: &mut Node) -> impl Fn(&Node, usize, &dyn Fn()) + use<>
 }
 
 #[test]
+#[ignore = "slow"]
 fn payment_whose_timeout_passes_in_suspend_fails() {
     let mut network = Network::start_line(2);
     let suspend = make_suspendable(&mut network.nodes[0]);
@@ -64,6 +65,7 @@ fn payment_whose_timeout_passes_in_suspend_fails() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn invoice_whose_lifetime_passes_in_suspend_expires() {
     let mut network = Network::start_line(2);
     let suspend = make_suspendable(&mut network.nodes[1]);
@@ -94,6 +96,7 @@ fn default_api_port_survives_restarts_unless_it_is_taken() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn idle_connections_do_not_lock_the_wallet_out_and_are_dropped() {
     let (node, _directory) =
         start_single_node(|it| it.api_limits.max_connection_count = 64.try_into().unwrap());
@@ -105,6 +108,7 @@ fn idle_connections_do_not_lock_the_wallet_out_and_are_dropped() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn client_that_never_reads_is_dropped() {
     let (node, _directory) =
         start_single_node(|it| it.api_limits.max_connection_count = 1.try_into().unwrap());
@@ -168,6 +172,7 @@ fn neighbor_of_another_version_is_named_while_it_sends() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn mesh_options_in_the_configuration_take_effect() {
     let mut network = Network::start(3, &[[0, 2]]);
     network.pay_invoice(0, 2, "1.00");

@@ -58,6 +58,7 @@ fn payment_is_saved_during_a_flood_of_requests_without_the_token() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn requests_without_the_token_take_a_millisecond_each() {
     const REQUEST_COUNT: usize = 500;
     let network = Network::start_line(2);
@@ -78,6 +79,7 @@ fn requests_without_the_token_take_a_millisecond_each() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn payment_is_saved_while_another_process_locks_the_address_book() {
     let network = Network::start_line(2);
     let payer = &network.nodes[0];

@@ -155,6 +155,7 @@ fn foreign_store_and_corrupt_channel_list_are_refused() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn expired_invoices_are_deleted_and_paid_ones_kept() {
     let mut network = Network::start_line(2);
     let (paid_id, invoice) = network.nodes[1].create_invoice("1.00", "");

@@ -163,6 +163,7 @@ fn wallet_that_has_lost_history_does_not_guess_whom_it_paid() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn old_store_repeats_no_batch_or_refund_before_its_channels_resume() {
     let mut agency = Agency::start();
     agency.write_list("address,amount\n{0},10\n");

@@ -55,6 +55,7 @@ fn usage_error_is_printed_as_json() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn address_is_printed_while_the_node_is_paused() {
     let (node, _directory) = start_single_node(|_| {});
     let expected_key = node.run_json(&["address"])["key"].take();

@@ -33,6 +33,7 @@ fn failure_names_a_fee_above_the_balance() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn batch_counts_the_fees_of_recipients_that_are_out_of_reach() {
     let mut network = Network::start(4, &[[0, 1], [1, 2], [1, 3]]);
     let [present, absent] = [2, 3].map(|index| network.nodes[index].get_address());

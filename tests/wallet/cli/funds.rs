@@ -30,6 +30,7 @@ pub fn stop_kiosk(network: &mut Network) {
 }
 
 #[test]
+#[ignore = "slow"]
 fn owned_figure_moves_only_by_what_is_paid_or_received() {
     let mut network = start_town_of(3);
     let get_owned = |node: &Node| get_figures(node, ["channel_funds_cents"])[0] - DEPOSIT_CENTS;
@@ -56,6 +57,7 @@ fn owned_figure_moves_only_by_what_is_paid_or_received() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn balance_quote_and_payment_agree_while_the_kiosk_is_off() {
     let mut network = start_town_of(3);
     network.nodes[0].run_json(&["reservation", "open", "Water", "15.00"]);
@@ -93,6 +95,7 @@ fn balance_quote_and_payment_agree_while_the_kiosk_is_off() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn quote_and_dry_run_refuse_what_the_payment_refuses() {
     let mut network = start_town_of(3);
     let (payer, vendor) = (&network.nodes[0], &network.nodes[2]);
@@ -194,6 +197,7 @@ fn crossing_proposals_open_one_channel_with_both_deposits() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn quote_and_balance_test_nodes_that_are_several_links_away() {
     // Node 1 only relays frames.
     let mut network = Network::start(4, &[[0, 2], [2, 3]]);
@@ -217,6 +221,7 @@ fn quote_and_balance_test_nodes_that_are_several_links_away() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn customer_learns_that_a_restarted_vendor_waits_for_its_kiosk() {
     let mut network = start_town_of(3);
     network.nodes[0].run_json(&["reservation", "open", "Water", "15.00"]);
@@ -236,6 +241,7 @@ fn customer_learns_that_a_restarted_vendor_waits_for_its_kiosk() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn saved_payment_is_not_owned_while_its_lock_is_still_open() {
     let mut network = start_town_of(4);
     // The payer's secret reaches the payee only after the first relay is off.

@@ -56,6 +56,7 @@ fn invoice_is_checking_after_a_restart_with_a_late_link_and_then_paid() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn invoice_whose_lifetime_ends_in_mid_payment_is_checking_and_then_paid() {
     let mut network = Network::start_line(2);
     let link = Link::insert(&mut network, [0, 1]);

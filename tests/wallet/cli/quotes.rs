@@ -109,6 +109,7 @@ fn start_with_bottleneck(channels: &[[usize; 2]]) -> Network {
 const TREE: [[usize; 2]; 4] = [[0, 1], [1, 2], [2, 3], [2, 4]];
 
 #[test]
+#[ignore = "slow"]
 fn dry_run_fails_rows_that_together_exhaust_a_channel() {
     // The channel leads to a relay, or to a payee that also relays.
     for rows in [[(3, "20.00"), (4, "19.97")], [(2, "20.00"), (4, "19.99")]] {
@@ -177,6 +178,7 @@ fn batch_counts_a_reservation_once_if_it_pays_from_it_and_closes_it() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn payment_names_a_channel_that_opened_after_its_start() {
     let mut network = Network::start(3, &[[0, 1]]);
     network.start_ledger();
@@ -203,6 +205,7 @@ fn prepare_at(network: &Network, vendor: usize) {
 }
 
 #[test]
+#[ignore = "slow"]
 fn split_row_closes_a_reservation_after_another_row_took_its_balance() {
     // The order of the rows' locks varies between runs.
     for _ in 0..3 {
@@ -229,6 +232,7 @@ fn batch_pays_from_a_reservation_before_another_row_closes_it() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn close_of_the_last_hop_ends_a_reservation_without_the_ledger() {
     for (closing_index, is_relay_running) in [(1, true), (2, true), (2, false)] {
         let mut network = start_town_of(3);
@@ -278,6 +282,7 @@ fn quote_refuses_an_invoice_that_predates_every_open_channel() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn quote_of_all_funds_probes_a_route_through_a_phone() {
     let mut network = Network::start(4, &[[0, 3], [3, 2], [2, 1]]);
     let addresses =

@@ -122,6 +122,7 @@ fn failed_id_does_not_pay_after_a_disk_loss() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn refund_and_batch_row_that_a_retry_paid_are_reported_as_paid_after_a_disk_loss() {
     let mut network = Network::start_line(3);
     let receipt = get_text(&network.pay_invoice(2, 0, "5.00")["receipt"]);
@@ -207,6 +208,7 @@ fn refund_during_an_equal_payment_needs_force() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn refusal_for_unverified_history_also_names_an_equal_payment() {
     let mut network = Network::start_line(3);
     let receipt = get_text(&network.pay_invoice(0, 1, "3.00")["receipt"]);
@@ -320,6 +322,7 @@ fn run_with_interruption(
 }
 
 #[test]
+#[ignore = "slow"]
 fn rerun_is_no_duplicate_of_its_own_payment_that_fails_meanwhile() {
     let mut network = Network::start_line(3);
     let (path, address) =

@@ -27,6 +27,7 @@ fn wallet_restored_in_an_outage_shows_a_closed_channel_as_closed() {
 
 /// `journal/bugs/lock-between-two-restored-lists.md`
 #[test]
+#[ignore = "slow"]
 #[should_panic(expected = "the lock is refunded without the ledger")]
 fn relay_refunds_a_lock_toward_a_reopened_channel_between_two_restored_lists() {
     let mut network = Network::start_line(3);

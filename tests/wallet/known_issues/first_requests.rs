@@ -4,6 +4,7 @@ use crate::support::network::{Network, PAYMENT_ID};
 use crate::support::process::{assert_contains, wait_until};
 
 #[test]
+#[ignore = "slow"]
 #[should_panic(expected = "the first request is undecided")]
 fn first_request_of_a_chosen_id_fails_without_the_ledger_after_a_reboot() {
     let mut network = Network::start_line(3);

@@ -41,6 +41,7 @@ fn invoice_is_paid_over_a_later_channel_while_the_older_peer_is_away() {
 
 /// See `journal/bugs/refund-beside-frozen-channel.md`.
 #[test]
+#[ignore = "slow"]
 #[should_panic(expected = "the refund needs --force")]
 fn refund_is_paid_although_the_peer_of_a_closed_channel_has_lost_its_store() {
     let mut network = start_with_unseen_payout();

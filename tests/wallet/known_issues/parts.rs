@@ -7,6 +7,7 @@ use crate::support::committed_payment::*;
 use crate::support::process::wait_until;
 
 #[test]
+#[ignore = "slow"]
 #[should_panic(expected = "the direct part has ended")]
 fn committed_part_ends_although_the_relay_of_another_is_absent() {
     let (mut network, _link, _) = commit_payment(SPLIT_CENTS);

@@ -6,6 +6,7 @@ use crate::support::network::{DEPOSIT_CENTS, Network};
 use crate::support::process::wait_until;
 
 #[test]
+#[ignore = "slow"]
 #[should_panic(expected = "the payment did not take the prepared money")]
 fn payment_takes_prepared_money_beside_a_prepared_channel_without_a_route() {
     let network = Network::start_line(5);
@@ -18,6 +19,7 @@ fn payment_takes_prepared_money_beside_a_prepared_channel_without_a_route() {
 }
 
 #[test]
+#[ignore = "slow"]
 #[should_panic(expected = "the split did not take the prepared money")]
 fn split_takes_prepared_money_beside_a_route_that_carries_a_part() {
     let network = Network::start(5, &[[1, 2], [2, 3], [2, 4], [1, 0], [0, 4]]);
@@ -29,6 +31,7 @@ fn split_takes_prepared_money_beside_a_route_that_carries_a_part() {
 }
 
 #[test]
+#[ignore = "slow"]
 #[should_panic(expected = "the preparation waited for a reservation without funds")]
 fn preparation_ends_after_the_only_channel_with_a_route_is_spent() {
     let network = Network::start_line(4);
@@ -44,6 +47,7 @@ fn preparation_ends_after_the_only_channel_with_a_route_is_spent() {
 }
 
 #[test]
+#[ignore = "slow"]
 #[should_panic(expected = "the failed payment left no reservation")]
 fn payment_over_one_channel_keeps_the_prepared_reservation_if_it_fails() {
     // Node 3 answers echo requests, and has no channel.

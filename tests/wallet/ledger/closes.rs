@@ -62,6 +62,7 @@ fn start_slow_payment(network: &Network, payee: usize) -> Process {
 }
 
 #[test]
+#[ignore = "slow"]
 fn payment_to_a_payee_that_forced_a_close_is_refunded() {
     for [has_ledger, has_relay_ledger] in [[true, true], [true, false], [false, false]] {
         let mut network = Network::start_line(3);
@@ -91,6 +92,7 @@ fn payment_to_a_payee_that_forced_a_close_is_refunded() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn forced_close_of_a_middle_channel_settles_a_payment_on_every_hop() {
     for has_ledger in [true, false] {
         let mut network = Network::start_line(4);

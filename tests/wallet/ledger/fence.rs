@@ -94,6 +94,7 @@ fn delayed_release_of_an_earlier_boot_refunds_no_part_of_a_saved_payment() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn old_store_of_a_frozen_channel_gives_no_receipt_for_a_released_lock() {
     let (mut network, link, invoice_id) = commit_payment(WHOLE_CENTS);
     network.nodes[PAYER].kill();

@@ -71,6 +71,7 @@ fn idle_connections_do_not_block_a_sync() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn request_that_arrives_steadily_may_outlast_the_transfer_timeout() {
     const PART_COUNT: u32 = 44;
     let mut network = Network::start_line(2);

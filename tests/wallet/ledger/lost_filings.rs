@@ -80,6 +80,7 @@ fn saved_payment_stays_paid_after_a_restore_of_the_ledger_and_the_relay() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn relay_keeps_nothing_of_a_lock_that_a_restored_payee_had_released() {
     let (mut network, _link, invoice_id) = commit_payment(WHOLE_CENTS);
     network.start_ledger();

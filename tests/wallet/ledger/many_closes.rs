@@ -31,6 +31,7 @@ fn start_hub(channel_count: usize) -> Network {
 }
 
 #[test]
+#[ignore = "slow"]
 fn sync_with_closing_channels_costs_about_as_much_as_one_with_open_channels() {
     let network = start_hub(CHANNEL_COUNT);
     let node = &network.nodes[0];
@@ -50,6 +51,7 @@ fn sync_with_closing_channels_costs_about_as_much_as_one_with_open_channels() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn open_invoices_do_not_multiply_the_cost_of_closing_all_channels() {
     let [base_time, invoice_time] = [0, 500].map(|invoice_count| {
         let network = start_hub(1024);

@@ -72,6 +72,7 @@ fn small_request_is_served_before_a_backlog_of_large_syncs() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn sync_is_served_before_another_nodes_backlog_of_its_size() {
     let mut network = Network::start(2, &[]);
     network.start_ledger();

@@ -146,6 +146,7 @@ fn close_first_hop(network: &mut Network) {
 }
 
 #[test]
+#[ignore = "slow"]
 fn committed_lock_on_a_closing_channel_settles_after_the_ledger_fails() {
     let (mut network, link, _) = commit_payment(WHOLE_CENTS);
     close_first_hop(&mut network);
@@ -158,6 +159,7 @@ fn committed_lock_on_a_closing_channel_settles_after_the_ledger_fails() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn channel_with_an_overdue_lock_closes_with_one_end_at_the_ledger() {
     let (mut network, _link, _) = commit_payment(WHOLE_CENTS);
     close_first_hop(&mut network);

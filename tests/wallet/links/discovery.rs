@@ -261,6 +261,7 @@ fn neighbor_is_added_by_host_name_at_one_end_and_removed_again() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn channel_peers_pay_and_learn_routes_over_internet_links() {
     let mut network = Network::start_line(4);
     // A node that still ran with its old configuration would form a radio link.

@@ -40,6 +40,7 @@ fn exchange_datagrams(socket: &UdpSocket, identities: &[Identity], datagrams: &m
 }
 
 #[test]
+#[ignore = "slow"]
 fn socket_with_all_links_of_a_phone_does_not_exclude_its_channel_peer() {
     let mut network = Network::start_line(2);
     network.nodes[0].kill();

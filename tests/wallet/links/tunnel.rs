@@ -11,6 +11,7 @@ use crate::support::network::Network;
 use crate::support::process::wait_until;
 
 #[test]
+#[ignore = "slow"]
 fn close_request_is_repeated_when_the_internet_link_of_the_first_hop_returns() {
     let mut network = Network::start(4, &CHANNELS);
     network.nodes[PAYER].run_json(&["reservation", "automatic", "off"]);

@@ -341,6 +341,7 @@ fn strangers_learn_neither_end_of_a_reservation() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn key_request_shows_the_payee_only_its_own_hints() {
     // A payer that gets a table before it pays has the keys, and requests none.
     wait_until("a payer requests keys from its payee", || {

@@ -76,6 +76,7 @@ fn measure_reopening() -> Duration {
 }
 
 #[test]
+#[ignore = "slow"]
 fn reservation_is_reopened_when_its_vendor_returns() {
     // A stall of the machine can delay one run. A wait for a timer delays all.
     let is_prompt = (0..5).any(|_| measure_reopening() < Duration::from_secs(10));

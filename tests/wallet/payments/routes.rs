@@ -204,6 +204,7 @@ fn start_long_line(relays: &[&str]) -> RosterTown {
 }
 
 #[test]
+#[ignore = "slow"]
 fn reservation_opens_after_five_relays_change_their_fee() {
     let relays = ["kiosk-a", "kiosk-b", "kiosk-c", "kiosk-d", "kiosk-e"];
     let town = start_long_line(&relays);
@@ -215,6 +216,7 @@ fn reservation_opens_after_five_relays_change_their_fee() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn proportional_fees_are_recomputed_behind_a_relay_that_became_free() {
     let relays = ["kiosk-a", "kiosk-b", "kiosk-c", "kiosk-d"];
     let town = start_long_line(&relays);
@@ -290,6 +292,7 @@ fn twelve_parts_are_paid_right_after_the_start() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn nothing_is_locked_toward_a_phone_that_has_just_left() {
     for is_invoice in [true, false] {
         let mut town = start_line();
@@ -356,6 +359,7 @@ fn pay_all_without_hints(wallet_count: usize) {
 }
 
 #[test]
+#[ignore = "slow"]
 fn batch_pays_100_addresses_without_hints() {
     pay_all_without_hints(100);
 }

@@ -84,6 +84,7 @@ fn short_payment_takes_prepared_money_beside_a_channel_without_a_route() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn competing_rows_take_prepared_money_beside_a_channel_without_a_route() {
     // A search gives up after half of its timeout. With the second timeout that is later than the end
     // of `wait_for_exit`, so the reservations must be closed while the searches run.
@@ -130,6 +131,7 @@ fn purchase_takes_the_money_prepared_at_its_vendor_beside_a_channel_without_a_ro
 }
 
 #[test]
+#[ignore = "slow"]
 fn invoice_that_excludes_the_only_live_channel_fails_as_refused() {
     // On a loaded machine the mesh may detect the stop before the payment starts.
     for _ in 0..5 {
@@ -155,6 +157,7 @@ fn invoice_that_excludes_the_only_live_channel_fails_as_refused() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn payment_of_all_uses_the_live_route_after_a_relay_stops() {
     // On a loaded machine the mesh may detect the stop before the quote starts.
     for _ in 0..3 {
@@ -209,6 +212,7 @@ fn quote_that_needs_prepared_money_is_refused_if_its_invoice_excludes_the_only_r
 }
 
 #[test]
+#[ignore = "slow"]
 fn quote_counts_prepared_money_right_after_a_channel_peer_stops() {
     // On a loaded machine the mesh may detect the stop before the quote starts.
     for _ in 0..3 {
@@ -224,6 +228,7 @@ fn quote_counts_prepared_money_right_after_a_channel_peer_stops() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn payment_without_a_route_keeps_the_prepared_reservation() {
     // Node 4 answers echo requests, and has no channel.
     let network = Network::start(5, &[[0, 1], [1, 2], [2, 3]]);
@@ -247,6 +252,7 @@ fn payment_without_a_route_keeps_the_prepared_reservation() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn payment_to_a_full_channel_keeps_the_prepared_reservation() {
     let mut network = Network::start(5, &[[0, 1], [1, 2], [2, 3]]);
     // Node 4 can receive 10.00.

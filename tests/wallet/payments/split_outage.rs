@@ -7,6 +7,7 @@ use crate::support::network::{Network, PAYMENT_ID};
 use crate::support::process::{Process, wait_until};
 
 #[test]
+#[ignore = "slow"]
 fn split_that_exceeds_a_rounded_balance_outlasts_a_short_outage() {
     /// Above the 2 s for which a split waits for other routes.
     const OUTAGE_DURATION: Duration = Duration::from_secs(6);

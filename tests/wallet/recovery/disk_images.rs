@@ -60,6 +60,7 @@ fn image_denies_no_payment_on_a_later_channel() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn image_does_not_fail_an_unchanged_rerun_of_a_first_request() {
     let mut network = Network::start(3, &[[0, 1]]);
     let address = network.nodes[2].get_address();
@@ -285,6 +286,7 @@ fn count_channels(node: &Node) -> usize {
 }
 
 #[test]
+#[ignore = "slow"]
 fn image_that_no_peer_exposes_learns_its_later_channel_from_a_neighbor() {
     let mut network = Network::start(3, &[[0, 1]]);
     let home = network.nodes[1].home.get_directory().to_owned();

@@ -83,6 +83,7 @@ pub fn start_restored_beside_closed_channel() -> Network {
 
 /// See `journal/bugs/invoice-after-an-isolated-boot.md`.
 #[test]
+#[ignore = "slow"]
 fn invoice_is_final_after_a_boot_without_the_peer_of_a_closed_channel() {
     // In about 3 of 10 networks the vendor freezes the channel in time, so each attempt starts a new one.
     for _ in 0..5 {

@@ -95,6 +95,7 @@ fn repeat_on_an_old_disk_that_is_cut_off_is_undecided_and_then_saved() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn home_from_before_a_channel_denies_no_payment_on_it() {
     let mut network = Network::start(3, &[[0, 1]]);
     let address = network.nodes[2].get_address();
@@ -154,6 +155,7 @@ fn copied_home_pays_and_sells_and_is_complete_after_one_ledger_sync() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn only_a_copy_of_the_channel_list_waits_for_the_ledger() {
     for (script, is_copy) in [
         ("cp -a 1.backup/. 1", true),

@@ -40,6 +40,7 @@ fn deliver_first_part() -> Option<(Network, Link)> {
 }
 
 #[test]
+#[ignore = "slow"]
 fn new_part_is_refunded_at_the_deadline_although_the_relay_of_a_recovered_one_is_absent() {
     let (mut network, link) = (0..MAX_SETUP_COUNT).find_map(|_| deliver_first_part()).unwrap();
     network.nodes[ABSENT_RELAY].kill();

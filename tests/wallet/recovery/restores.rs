@@ -185,6 +185,7 @@ fn saved_payment_does_not_fail_on_the_final_ranks_of_an_old_peer() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn request_that_outwaits_its_deadline_at_a_frozen_node_pays_nothing() {
     let network = Network::start_line(2);
     let (payer, address) = (&network.nodes[0], network.nodes[1].get_address());

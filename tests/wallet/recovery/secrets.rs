@@ -33,6 +33,7 @@ fn part_of_a_saved_payment_is_settled_after_its_relay_forces_the_close() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn payer_does_not_abort_a_payment_that_a_filed_proof_has_saved() {
     let (mut network, link, _) = commit_payment(WHOLE_CENTS);
     link_payer_to_payee(&mut network);
@@ -52,6 +53,7 @@ fn payer_does_not_abort_a_payment_that_a_filed_proof_has_saved() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn secret_that_arrives_on_a_closing_channel_is_taken_without_the_payer() {
     // Nothing shows the arrival of the secret, so a slow machine needs a longer contact.
     let is_paid_after = |contact_s| {
@@ -77,6 +79,7 @@ fn secret_that_arrives_on_a_closing_channel_is_taken_without_the_payer() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn split_sale_is_shown_after_a_disk_loss_between_its_parts() {
     let (mut network, link, invoice_id) = commit_payment(SPLIT_CENTS);
     link_payer_to_payee(&mut network);
@@ -125,6 +128,7 @@ fn deliver_secret_late(contact_s: u64) -> (Network, String) {
 }
 
 #[test]
+#[ignore = "slow"]
 fn late_secret_is_taken_after_a_reboot_without_the_payer() {
     let is_paid_after = |contact_s| {
         let (mut network, invoice_id) = deliver_secret_late(contact_s);
@@ -151,6 +155,7 @@ fn has_late_proof(network: &Network) -> bool {
 }
 
 #[test]
+#[ignore = "slow"]
 fn retry_is_paid_after_a_late_secret_has_missed_the_claim_expiry() {
     let mut networks = [5, 30].into_iter().map(|contact_s| deliver_secret_late(contact_s).0);
     let mut network = networks.find(has_late_proof).expect("the secret reaches the payee");

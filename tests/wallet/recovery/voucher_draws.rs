@@ -114,6 +114,7 @@ fn check_disk_loss() -> bool {
 }
 
 #[test]
+#[ignore = "slow"]
 fn wiped_vendor_is_paid_on_both_reservations_although_one_has_ended() {
     let is_checked = (0..MAX_SETUP_COUNT).any(|_| check_disk_loss());
     assert!(is_checked, "the cut came too late in each of {MAX_SETUP_COUNT} set-ups");

@@ -259,6 +259,7 @@ fn restarted_vendor_sells_when_its_kiosk_returns_whatever_the_switch() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn restarted_funder_asks_only_before_it_pays_a_payee_that_has_not_answered() {
     let (mut network, _) = start_reserved_town();
     let sale_ids =

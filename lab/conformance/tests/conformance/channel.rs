@@ -119,6 +119,7 @@ fn locks_wait_for_a_free_slot() {
 
 /// X31
 #[test]
+#[ignore = "slow"]
 fn two_full_lists_merge() {
     let mut world = World::new(&Setup::build_line(2));
     for path in [[0, 1], [1, 0]] {

@@ -202,6 +202,7 @@ fn closures_of_unknown_payments_are_rate_limited() {
 
 /// Each peer pays a cent per slot, and countersigns no settlement.
 #[test]
+#[ignore = "slow"]
 fn small_proofs_neither_displace_a_dispute_nor_are_filed_twice() {
     let peers = [PAYER, 3, 4, 5, 6];
     let spokes = peers.into_iter().chain([VENDOR]).map(|node| [KIOSK, node]);

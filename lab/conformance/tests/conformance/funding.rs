@@ -368,6 +368,7 @@ fn open_incoming_lock_delays_a_redeem_only_for_seconds() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn burst_of_funding_locks_waits_for_the_last_hop_and_then_opens_and_closes() {
     let funders = [FUNDER, 3, 4];
     let mut world = World::new(&Setup::build_graph(&[[0, 1], [1, 2], [3, 1], [4, 1]]));

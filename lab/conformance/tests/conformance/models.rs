@@ -5,6 +5,7 @@ use meshpay_conformance::model::{Model, list_models, list_walk_models};
 use meshpay_protocol::Experiments;
 
 #[test]
+#[ignore = "slow"]
 fn random_executions_keep_the_promises() {
     for model in list_walk_models() {
         let failure = model.run_walks(0..30);

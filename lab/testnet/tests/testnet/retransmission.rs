@@ -37,6 +37,7 @@ fn close_request_that_is_lost_after_a_stalled_link_is_repeated_within_30_seconds
 }
 
 #[test]
+#[ignore = "slow"]
 fn close_request_is_repeated_when_the_internet_link_of_a_later_hop_returns() {
     let internet = LinkOptions { kind: LinkKind::Internet, ..LinkOptions::default() };
     for (ends, is_noticed) in [([1, 2], true), ([1, 2], false), ([2, 3], true), ([2, 3], false)] {

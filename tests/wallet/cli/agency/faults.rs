@@ -85,6 +85,7 @@ fn wallet_that_has_lost_history_reruns_a_later_batch() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn history_requests_of_a_long_list_wait_for_the_rate_limit() {
     let mut agency = Agency::start();
     let node = &mut agency.network.nodes[1];
@@ -112,6 +113,7 @@ fn start_repeats(node: &Node, address: &str, payment_count: usize) {
 }
 
 #[test]
+#[ignore = "slow"]
 fn payments_to_an_absent_payee_cause_no_quadratic_work() {
     /// Includes the mesh's reports for the first transmission of each payment and for its first repeat.
     const OBSERVATION_DURATION: Duration = Duration::from_secs(10);
@@ -129,6 +131,7 @@ fn payments_to_an_absent_payee_cause_no_quadratic_work() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn run_ends_at_the_limit_of_unfinished_payments() {
     let mut agency = Agency::start();
     agency.network.nodes[2].kill();

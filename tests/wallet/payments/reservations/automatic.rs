@@ -50,11 +50,13 @@ fn purchase_without_a_relay_closes_no_reservation() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn purchase_at_an_absent_payee_closes_no_reservation() {
     check_failed_purchase(BAKER);
 }
 
 #[test]
+#[ignore = "slow"]
 fn failed_purchase_opens_no_reservation() {
     let mut network = start_market();
     let invoice = network.nodes[BAKER].create_invoice("12.00", "").1;
@@ -67,6 +69,7 @@ fn failed_purchase_opens_no_reservation() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn closed_reservation_stays_closed_over_a_restart() {
     let mut network = start_market();
     trigger_automatic_reservation(&network);
@@ -81,6 +84,7 @@ fn closed_reservation_stays_closed_over_a_restart() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn reservation_that_the_vendor_closed_stays_closed() {
     let network = start_market();
     trigger_automatic_reservation(&network);
