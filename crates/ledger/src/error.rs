@@ -1,6 +1,7 @@
 //! Why the ledger rejects a request or one action.
 
 use meshpay_base::Address;
+use meshpay_protocol::codec::Digest;
 use meshpay_protocol::ledger::Epoch;
 use meshpay_protocol::limits::MAX_CHANNEL_COUNT;
 use meshpay_protocol::state::ListError;
@@ -128,6 +129,9 @@ pub enum RecoveryError {
     /// Assigned payouts differ from the channel's total, which is the value.
     #[error("the payouts must add up to the channel's deposits of {0}")]
     WrongTotal(Amount),
+    /// A statement that may decide the held `lock` waits for the operator.
+    #[error("lock {lock} is in the undecided statement {statement}; adopt or reject that first")]
+    LockInUndecidedStatement { lock: Digest, statement: Digest },
 }
 
 /// Why an action had no effect.

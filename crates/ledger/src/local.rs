@@ -91,16 +91,14 @@ impl Ledger {
     /// Does what the operator does once every honest node is heard: ends a running recovery, adopts each
     /// late statement, and resumes each held lock.
     pub fn complete_recovery(&mut self) {
-        let mut steps = Vec::new();
         if self.is_recovering() {
-            steps.push(RecoveryStep::End { skips_unheard: true });
-        } else {
-            steps.extend(
-                self.list_undecided_statements().into_iter().map(RecoveryStep::AdoptStatement),
-            );
+            let step = RecoveryStep::End { skips_unheard: true };
+            self.apply_recovery_step(step).expect("the recovery is running");
         }
-        // The adoption of one statement can decide another.
-        steps.into_iter().for_each(|step| _ = self.apply_recovery_step(step));
+        for id in self.list_undecided_statements() {
+            // The adoption of one statement can decide another.
+            self.apply_recovery_step(RecoveryStep::AdoptStatement(id)).ok();
+        }
         let ids = Vec::from_iter(self.list_held_locks().into_iter().map(|lock| lock.id));
         if !ids.is_empty() {
             let step = RecoveryStep::ResolveLocks { ids, resolution: LockResolution::Resume };

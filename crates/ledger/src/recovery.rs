@@ -30,8 +30,11 @@ pub struct Recovery {
     pub(crate) epoch: Epoch,
     #[n(1)]
     pub(crate) phase: Phase,
-    /// The ledger's time in the records on which it started.
+    /// The ledger's time in the records on which it started. No deadline after it has taken effect.
     #[n(2)]
+    pub(crate) pause_time: Timestamp,
+    /// The time of the last change that these records share with the lost ones, or 0 if there is none.
+    #[n(6)]
     pub(crate) records_time: Timestamp,
     #[n(3)]
     pub(crate) start_time: Timestamp,
@@ -86,10 +89,12 @@ impl LedgerState {
     /// Starts the recovery `epoch` at `now` (X1). One that is running takes the new epoch, and starts over.
     pub(crate) fn start_recovery(&mut self, epoch: Epoch, now: Timestamp) {
         let running = self.is_recovering().then(|| self.recoveries.pop_last()).flatten();
+        let last_change_time = self.get_revision().map(|it| it.time).unwrap_or_default();
         let recovery = Recovery {
             epoch,
             phase: Phase::Collecting,
-            records_time: running.as_ref().map_or(self.time, |(_, it)| it.records_time),
+            pause_time: running.as_ref().map_or(self.time, |(_, it)| it.pause_time),
+            records_time: running.as_ref().map_or(last_change_time, |(_, it)| it.records_time),
             start_time: now.max(self.time),
             last_revision_number: self.get_revision_number(),
             lost_run_ids: running.map(|(_, it)| it.lost_run_ids).unwrap_or_default(),
@@ -122,20 +127,33 @@ impl LedgerState {
         if !self.is_loss_known(revision) {
             self.start_detected_recovery(now);
         }
-        let is_new = |recovery: &Recovery| !recovery.lost_run_ids.contains(&revision.run_id);
-        if self.is_recovering() && self.get_recovery().is_some_and(is_new) {
+        let Some(running) = self.get_recovery().filter(|_| self.is_recovering()) else { return };
+        // A ledger that was rolled back may have served for long before this revision exposed it.
+        let fork_time = self.revisions.find_fork_time(revision);
+        let mut ended = self.recoveries.values().filter(|it| it.phase == Phase::Ended);
+        let is_earlier = fork_time < running.records_time
+            && !ended.any(|loss| {
+                loss.lost_run_ids.contains(&revision.run_id) || self.precedes_loss(revision, loss)
+            });
+        if !running.lost_run_ids.contains(&revision.run_id) {
             self.edit_recovery().lost_run_ids.insert(revision.run_id);
+        }
+        if is_earlier {
+            self.edit_recovery().records_time = fork_time;
         }
     }
 
     fn is_loss_known(&self, revision: &Revision) -> bool {
         self.recoveries.values().any(|recovery| recovery.lost_run_ids.contains(&revision.run_id))
-            || self.get_last_loss().is_some_and(|loss| {
-                match self.revisions.by_run.get(&revision.run_id) {
-                    Some(last) => last.number <= loss.last_revision_number,
-                    None => revision.time <= loss.start_time,
-                }
-            })
+            || self.get_last_loss().is_some_and(|loss| self.precedes_loss(revision, loss))
+    }
+
+    /// Whether the missing `revision` is of a run from before the start of `loss`.
+    fn precedes_loss(&self, revision: &Revision, loss: &Recovery) -> bool {
+        match self.revisions.by_run.get(&revision.run_id) {
+            Some(last) => last.number <= loss.last_revision_number,
+            None => revision.time <= loss.start_time,
+        }
     }
 
     /// Whether the ledger has all statements of `account` since its last loss of records (X7).
@@ -158,11 +176,11 @@ impl LedgerState {
     pub(crate) fn finish_recovery(&mut self, phase: Phase) {
         let recovery = self.edit_recovery();
         recovery.phase = phase;
-        let records_time = recovery.records_time;
-        self.insert_downtime(records_time, self.time);
+        let pause_time = recovery.pause_time;
+        self.insert_downtime(pause_time, self.time);
         if phase == Phase::Ended {
-            self.lost_periods.insert(records_time);
-            self.mark_changed(RecordKey::LostPeriod(records_time));
+            self.lost_periods.insert(pause_time);
+            self.mark_changed(RecordKey::LostPeriod(pause_time));
         }
     }
 }

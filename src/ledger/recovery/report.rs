@@ -12,7 +12,7 @@ pub fn format_status(status: &RecoveryStatus) -> String {
     let mut lines = vec![
         format!("Recovery {epoch} {phase}."),
         format!(
-            "It started at Unix time {}, on records from Unix time {}.",
+            "It started at Unix time {}, on records that may lack any change from Unix time {} on.",
             start_time.0, records_time.0
         ),
     ];

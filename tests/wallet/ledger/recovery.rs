@@ -116,6 +116,7 @@ fn ledger_with_only_its_key_recovers_the_channels_of_a_roster() {
         }
     }
     network.start_ledger_with(|command| _ = command.arg("--recover"));
+    assert_eq!(get_recovery_status(&network)["records_time"], 0);
     end_recovery(&network);
     assert_eq!(get_audit(&network)["supply"], 5000);
     network.nodes[0].run_json(&["channel", "close", "--all"]);

@@ -1,7 +1,6 @@
 //! Closes, filed proofs and the claims on pending locks (C5, L1).
 
-use std::collections::btree_map::Entry;
-
+use meshpay_base::Timestamp;
 use meshpay_protocol::funding::FundingEntry;
 use meshpay_protocol::ledger::{Claim, Fences, LockOutcome, OfferedLocks, Outcome, Submission};
 use meshpay_protocol::limits::MAX_PART_COUNT;
@@ -108,14 +107,16 @@ impl LedgerState {
             return Ok(());
         }
         self.charge_filing(filer, FilingSubject::Lock(&condition))?;
-        self.insert_filing(condition, proof);
+        self.insert_filing(condition, proof, self.time);
         Ok(())
     }
 
-    /// As [`Self::file_proof`], without a quota.
-    pub(crate) fn insert_filing(&mut self, condition: Condition, proof: &Proof) {
-        let Entry::Vacant(entry) = self.filings.entry(condition) else { return };
-        entry.insert(Filing { proof: proof.clone(), time: self.time });
+    /// As [`Self::file_proof`], without a quota and as of `time`. The earliest filing counts.
+    pub(crate) fn insert_filing(&mut self, condition: Condition, proof: &Proof, time: Timestamp) {
+        if self.filings.get(&condition).is_some_and(|filing| filing.time <= time) {
+            return;
+        }
+        self.filings.insert(condition, Filing { proof: proof.clone(), time });
         self.mark_changed(RecordKey::Filing(condition));
         for id in self.claimants.remove(&condition).unwrap_or_default() {
             self.decide_claims(id);

@@ -98,6 +98,28 @@ impl LedgerState {
         }
     }
 
+    /// When a proof of `lock` that a statement returns counts as filed. While the lock is held no expiry has
+    /// refunded a hop, so a late statement pays the same hops as one that the end has adopted (X6).
+    pub(crate) fn get_lost_filing_time(&self, lock: &Lock) -> Timestamp {
+        match (self.find_lock_rule(lock), self.get_last_loss()) {
+            (LockRule::Held, Some(loss)) => loss.start_time,
+            _ => self.time,
+        }
+    }
+
+    /// Maps the id of each condition in an undecided statement to the id of such a statement.
+    fn index_undecided_conditions(&self) -> BTreeMap<Digest, Digest> {
+        let mut statement_ids = BTreeMap::new();
+        for id in self.list_undecided_statements() {
+            let Some(outcome) = self.statements[&id].statement.get_outcome() else { continue };
+            let ordinary = outcome.locks.iter().map(|it| hash_condition(&it.lock.condition));
+            let funding = outcome.funding.iter().flat_map(|set| set.iter());
+            let funding = funding.map(|(_, it)| hash_funding_condition(&it.lock.condition));
+            statement_ids.extend(ordinary.chain(funding).map(|condition_id| (condition_id, id)));
+        }
+        statement_ids
+    }
+
     /// Lists each condition with a held lock. It takes time linear in the size of the ledger.
     pub(crate) fn list_held_locks(&self) -> Vec<HeldLock> {
         let groups = self.group_held_locks().into_iter();
@@ -146,7 +168,8 @@ impl LedgerState {
         groups
     }
 
-    /// Decides all hops of each held condition in `ids`, or none if one is not held.
+    /// Decides all hops of each held condition in `ids`, or none if one is not held or is in an undecided
+    /// statement, which may show how the lost records had decided it.
     pub(crate) fn resolve_locks(
         &mut self,
         epoch: Epoch,
@@ -154,8 +177,12 @@ impl LedgerState {
         resolution: LockResolution,
     ) -> Result<(), RecoveryError> {
         let (groups, mut decisions) = (self.group_held_locks(), Vec::new());
+        let statement_ids = self.index_undecided_conditions();
         for id in ids {
             let group = groups.get(id).ok_or_else(|| RecoveryError::UnknownItem(id.to_string()))?;
+            if let Some(&statement) = statement_ids.get(id) {
+                return Err(RecoveryError::LockInUndecidedStatement { lock: *id, statement });
+            }
             let decision = match resolution {
                 LockResolution::Resume => LockDecision::Resumed(epoch),
                 LockResolution::End => LockDecision::Ended {

@@ -29,6 +29,7 @@ impl LedgerState {
         if copy_time.is_none() {
             let recovery = self.edit_recovery();
             recovery.phase = Phase::Ended;
+            recovery.pause_time = time;
             recovery.records_time = time;
             recovery.start_time = time;
         } else if loss_time.is_some() {

@@ -28,6 +28,14 @@ impl Revisions {
         }
     }
 
+    /// The time of the last change that can precede the `missing` revision, or 0 if there is none. A rollback
+    /// ends a run, so that change is the last of its run.
+    pub fn find_fork_time(&self, missing: &Revision) -> Timestamp {
+        let earlier =
+            self.by_run.values().filter(|it| it.number < missing.number && it.time <= missing.time);
+        earlier.map(|it| it.time).max().unwrap_or_default()
+    }
+
     /// Counts a change at `time`, and returns the key of the record that holds its revision.
     pub fn count_change(&mut self, time: Timestamp) -> Option<RecordKey> {
         let (run_id, number) = (self.run_id?, self.latest.map_or(0, |it| it.number) + 1);

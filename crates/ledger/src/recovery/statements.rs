@@ -211,7 +211,8 @@ impl LedgerState {
         // The lost records had filed these, and the other hops of their payments need them.
         for entry in &outcome.locks {
             if let Claim::Paid(proof) = &entry.claim {
-                self.insert_filing(entry.lock.condition, proof);
+                let time = self.get_lost_filing_time(&entry.lock);
+                self.insert_filing(entry.lock.condition, proof, time);
             }
         }
         for (_, entry) in outcome.funding.iter().flat_map(|set| set.iter()) {

@@ -59,7 +59,7 @@ pub enum LockResolution {
 pub struct RecoveryStatus {
     pub epoch: Epoch,
     pub is_recovering: bool,
-    /// The ledger's time in the records on which the recovery started. Any later change may be lost.
+    /// Any change from this time on may be lost. A missing revision can move it back.
     pub records_time: Timestamp,
     pub start_time: Timestamp,
     /// The runs of the ledger that have confirmed changes which the records lack.

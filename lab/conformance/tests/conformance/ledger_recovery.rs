@@ -254,3 +254,45 @@ fn recovery_pauses_a_dispute_window_and_its_end_restarts_it() {
     };
     assert_eq!(dispute.ends_at, Some(world.get_time() + 30 * DAY));
 }
+
+#[test]
+fn status_names_the_last_change_before_a_rollback_that_is_exposed_later() {
+    for is_lost_run_new in [false, true] {
+        let mut world = create_paid_pair();
+        world.advance_time(DAY);
+        world.sync_ledger(1);
+        world.fund_account(0, 50, 1);
+        let (image, image_time) = (world.clone(), world.get_time());
+        if is_lost_run_new {
+            world.replace_ledger(&image, 2);
+        }
+        world.advance_time(DAY);
+        world.sync_ledger(1);
+        world.withdraw(0, 30).unwrap();
+        world.sync_ledger(0);
+        world.advance_time(DAY);
+        world.replace_ledger(&image, 3);
+        world.advance_ledger_time(DAY);
+        world.fund_account(1, 5, 1);
+        world.sync_ledger(0);
+        assert_eq!(world.get_recovery_status().records_time, image_time);
+    }
+}
+
+#[test]
+fn revision_of_an_ended_recovery_does_not_move_the_time_of_the_next_one_back() {
+    let mut world = create_paid_pair();
+    let backup = world.clone();
+    world.advance_time(DAY);
+    world.fund_account(0, 5, 1);
+    world.sync_ledger(0);
+    world.restore_ledger(&backup);
+    world.advance_time(DAY);
+    world.end_recovery();
+    let end_time = world.get_time();
+    world.advance_time(DAY);
+    world.restore_ledger(&world.clone());
+    world.sync_ledger(0);
+    let status = world.get_recovery_status();
+    assert_eq!((status.lost_run_count, status.records_time), (1, end_time));
+}

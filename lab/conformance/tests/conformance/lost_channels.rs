@@ -193,3 +193,47 @@ fn old_store_of_a_beneficiary_keeps_a_voucher_on_a_lost_last_hop() {
     run_rounds(&mut world);
     assert_paid(&world, BENEFICIARY, invoice, 4);
 }
+
+/// Restores a ledger with only `channels`. With `is_ended`, the recovery ends before any node is heard.
+fn lose_channels(world: &mut World, channels: &[[NodeIndex; 2]], is_ended: bool) {
+    world.reset_ledger(channels);
+    if is_ended {
+        world.end_recovery();
+    }
+    world.sync_with_honest_nodes();
+}
+
+/// Lets `relay` pay `peer`, and reboots it twice. Each fence includes every drop that the relay allows.
+fn settle_and_drop(world: &mut World, relay: NodeIndex, peer: NodeIndex) {
+    world.exchange(relay, peer);
+    for _ in 0..2 {
+        world.reboot(relay);
+        world.sync_ledger(relay);
+        world.exchange(relay, peer);
+    }
+}
+
+#[test]
+fn relay_keeps_the_proof_for_a_lost_incoming_channel() {
+    for is_ended in [false, true] {
+        let mut world = create_settling();
+        lose_channels(&mut world, &[CHANNELS[0], CHANNELS[2]], is_ended);
+        settle_and_drop(&mut world, RELAY_2, PAYEE);
+        finish_recovery(&mut world);
+        assert_eq!(PATH.map(|node| world.compute_gain(node)), PAID);
+    }
+}
+
+#[test]
+fn relay_keeps_the_claim_for_a_lost_incoming_channel() {
+    for is_ended in [false, true] {
+        let mut world = create_open(3);
+        save_voucher(&mut world, 4);
+        world.close_reservation(FUNDER, 0);
+        world.deliver_matching(is_direct);
+        lose_channels(&mut world, &LINE[1..], is_ended);
+        settle_and_drop(&mut world, RELAY, BENEFICIARY);
+        finish_recovery(&mut world);
+        assert_eq!([RELAY, BENEFICIARY].map(|node| world.compute_gain(node)), [0, 4]);
+    }
+}

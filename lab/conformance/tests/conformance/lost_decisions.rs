@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use meshpay_conformance::{DAY, TIMEOUT};
 use meshpay_ledger::wire::recovery::{LockResolution, RecoveryStep};
+use meshpay_ledger::{RecoveryError, RequestError};
 use meshpay_protocol::ledger::Action;
 
 use crate::funding::{BENEFICIARY, FUNDER, RELAY, create_open, is_direct, save_voucher};
@@ -591,4 +592,49 @@ fn restored_relay_is_paid_although_it_syncs_with_the_restored_ledger_first() {
     (0..3).for_each(|_| world.sync_ledger(RELAY_2));
     world.complete_recovery();
     assert_eq!(world.compute_gain(RELAY_2), 1, "the relay has released a lock that it was paid");
+}
+
+#[test]
+fn proof_in_a_statement_that_is_adopted_after_the_claim_expiry_pays_every_held_hop() {
+    for is_refiled_late in [false, true] {
+        let (mut world, filing) = withhold_proof();
+        let backup = world.clone();
+        world.submit_actions(PAYEE, vec![filing.clone()]);
+        // Only the payee learns that its hop is paid.
+        world.sync_ledger(PAYEE);
+        world.restore_ledger(&backup);
+        collect_statements(&mut world);
+        (0..2).for_each(|_| world.pass_sync_interval());
+        if is_refiled_late {
+            world.submit_actions(PAYEE, vec![filing]);
+        }
+        world.sync_ledger(PAYEE);
+        let id = world.get_recovery_status().statements[0].id;
+        world.apply_recovery_step(RecoveryStep::AdoptStatement(id)).unwrap();
+        pass_intervals(&mut world, 3);
+        let gains = PATH.map(|node| world.compute_gain(node));
+        assert_eq!(gains, PAID, "the relay has paid a lock that is refunded upstream");
+    }
+}
+
+#[test]
+fn held_lock_is_not_decided_before_the_statement_that_shows_its_lost_payout() {
+    let (mut world, filing) = withhold_proof();
+    let backup = world.clone();
+    world.submit_actions(PAYEE, vec![filing]);
+    world.sync_ledger(PAYEE);
+    world.restore_ledger(&backup);
+    collect_statements(&mut world);
+    (0..2).for_each(|_| world.pass_sync_interval());
+    world.sync_ledger(PAYEE);
+    let status = world.get_recovery_status();
+    let (lock, statement) = (status.held_locks[0].id, status.statements[0].id);
+    for resolution in [LockResolution::Resume, LockResolution::End] {
+        let result =
+            world.apply_recovery_step(RecoveryStep::ResolveLocks { ids: vec![lock], resolution });
+        let error = RecoveryError::LockInUndecidedStatement { lock, statement };
+        assert_eq!(result, Err(RequestError::Recovery(error)));
+    }
+    pass_intervals(&mut world, 3);
+    assert_eq!(PATH.map(|node| world.compute_gain(node)), PAID);
 }
