@@ -207,3 +207,23 @@ fn relay_between_two_colluding_relays_earns_its_fee() {
     assert_eq!([first, last].map(|peer| count_locks(&world, honest, peer)), [0, 0]);
     assert_eq!(world.compute_gain(honest), 1, "the honest relay has no fee");
 }
+
+/// The last relay has only its key, and the ledger has lost its channel with the payee, which is unheard.
+#[test]
+#[should_panic(expected = "the relay has refunded a lock that it pays")]
+fn relay_without_a_channel_list_is_paid_although_the_recovery_ends_without_its_payee() {
+    let mut world = create_settling();
+    world.drop_packets();
+    world.restore_key(RELAY_2);
+    world.reset_ledger(&crate::lost_decisions::CHANNELS[..2]);
+    world.end_recovery();
+    for _ in 0..3 {
+        world.sync_ledger(RELAY_2);
+        world.retransmit(RELAY_2);
+        world.deliver_matching(|packet| !packet.involves(PAYEE));
+    }
+    world.complete_recovery();
+    world.run_until_stable(|_| true).unwrap();
+    assert_eq!(world.compute_gain(PAYEE), PAID[PAYEE]);
+    assert_eq!(world.compute_gain(RELAY_2), 1, "the relay has refunded a lock that it pays");
+}
