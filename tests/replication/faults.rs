@@ -2,10 +2,11 @@
 
 use std::time::{Duration, Instant};
 
+use meshpay_ledger::{Client, ClientError, RequestError};
 use rustix::process::Signal;
 
 use crate::cluster::Cluster;
-use crate::process::wait_until;
+use crate::process::{TIMEOUT, wait_until};
 use crate::workload::Workload;
 
 /// Several election timeouts.
@@ -89,6 +90,24 @@ fn all_replicas_lose_power_and_a_minority_returns_with_old_or_empty_disks() {
         }
         workload.check_record(&cluster);
     }
+}
+
+/// Requests that it kept would take all its connections, and no other replica could catch up again.
+#[test]
+fn leader_without_a_majority_fails_its_requests_and_serves_again_with_one() {
+    let mut cluster = Cluster::start(3);
+    let workload = Workload::start(&cluster);
+    workload.wait_for_progress();
+    let leader = cluster.wait_until_healthy();
+    let followers = [1, 2].map(|offset| (leader + offset) % 3);
+    followers.iter().for_each(|index| cluster.kill(*index));
+    let client = Client::new(cluster.get_address(leader)).with_timeout(TIMEOUT);
+    let result = cluster.runtime.block_on(client.audit(&cluster.operator));
+    assert!(matches!(result, Err(ClientError::Unsigned(RequestError::NoLeader))), "{result:?}");
+    cluster.run_command(&["status"]).expect_code(5);
+    followers.iter().for_each(|index| cluster.restart(*index));
+    workload.wait_for_progress();
+    workload.check_record(&cluster);
 }
 
 /// Two replicas acknowledge commands while the third is cut off. One of the two dies, and the other

@@ -6,7 +6,7 @@ use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
 
-use meshpay_ledger_server::admin::fetch_status;
+use meshpay_ledger_server::admin::{ClusterStatus, fetch_status};
 use meshpay_protocol::Identity;
 use rustix::process::{Signal, kill_process_group};
 use serde_json::Value;
@@ -181,6 +181,40 @@ fn wrong_replicas_are_refused_and_change_nothing() {
     let mut command = cluster.create_serve_command(1);
     command.arg("--join").arg(foreign.get_directory(0).join("ledger.key"));
     Exit::run(&mut command).expect_error(1, "--join names ledger key");
+}
+
+#[test]
+fn replicas_of_which_a_majority_is_dead_are_refused() {
+    let mut cluster = Cluster::start(5);
+    let leader = cluster.wait_until_healthy();
+    let indexes = [0, 1, 2, 3, 4].map(|offset| (leader + offset) % 5);
+    indexes[1..3].iter().for_each(|index| cluster.kill(*index));
+    let addresses = indexes.map(|index| cluster.get_peer_address(index).to_string());
+    // An election can fail the command before the check.
+    wait_until("the command names the dead replicas", || {
+        let exit = cluster.run_command(&["set-replicas", &addresses[..3].join(",")]);
+        assert_ne!(exit.code, Some(0));
+        exit.stderr.contains(&format!("{} do not serve", addresses[1..3].join(", ")))
+    });
+    cluster.set_replicas(&[indexes[0], indexes[3], indexes[4]]);
+    cluster.wait_until_healthy();
+}
+
+#[test]
+fn status_finds_a_moved_replica_beside_its_old_address() {
+    let mut cluster = Cluster::start(3);
+    cluster.wait_until_healthy();
+    let id = cluster.get_status(2).unwrap().get_id();
+    cluster.kill(2);
+    std::fs::rename(cluster.get_directory(2), cluster.get_directory(3)).unwrap();
+    cluster.restart(3);
+    let addresses = [cluster.get_peer_address(2), cluster.get_address(3)].map(|it| it.to_string());
+    wait_until("the status has the moved replica under its id", || {
+        let status = cluster.runtime.block_on(ClusterStatus::fetch(&addresses, &cluster.operator));
+        status.members.iter().any(|it| it.id == id && it.address == addresses[1])
+    });
+    cluster.set_replicas(&[0, 1, 3]);
+    cluster.wait_until_healthy();
 }
 
 #[test]

@@ -51,12 +51,13 @@ impl ClusterStatus {
         let (mut members, mut unasked) = (Vec::new(), BTreeMap::new());
         for (&id, address) in &newest.members {
             let identity = newest.identity.map(|it| (it.cluster_id, id));
-            let is_member = |member: &Member| {
+            let has_identity = |member: &Member| {
                 let own = member.status.as_ref().ok().and_then(|it| it.identity);
                 own.map(|it| (it.cluster_id, it.replica_id)) == identity
-                    || member.address == *address
             };
-            match given.iter().position(is_member) {
+            // A replica that has moved answers at another address than its stored one.
+            let index = given.iter().position(has_identity);
+            match index.or_else(|| given.iter().position(|member| member.address == *address)) {
                 Some(index) => members.push(Member { id: Some(id), ..given.remove(index) }),
                 None => _ = unasked.insert(id, address),
             }

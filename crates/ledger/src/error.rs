@@ -65,7 +65,9 @@ pub enum RequestError {
     #[error("the note has {0} bytes; the limit is {MAX_NOTE_BYTES}")]
     NoteTooLong(usize),
     /// The ledger has rejected the same command before, and must not apply it now.
-    #[error("the request was delivered twice; its first delivery has decided it")]
+    #[error(
+        "the command was delivered twice, and its first delivery was rejected; run it again to see why"
+    )]
     Repeated,
     /// The ledger has applied the same sync before, and no longer has the results of its actions.
     #[error("the request was delivered twice, and the answer to its first delivery did not arrive")]

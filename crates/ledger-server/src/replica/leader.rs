@@ -7,6 +7,8 @@ use std::time::Instant;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesOrdered;
+use meshpay_ledger::limits::LEADER_TIMEOUT;
+use openraft::Instant as _;
 use openraft::impls::ProgressResponder;
 use tokio::time::sleep;
 
@@ -19,20 +21,29 @@ use crate::worker::{ExecutedBatch, Worker};
 const PIPELINE_DEPTH: usize = 2;
 
 impl Replica {
-    /// Serves until this replica stops leading or a commit fails. The working copy is then discarded.
+    /// Serves until this replica stops leading, loses its majority or fails a commit. The working copy
+    /// is then discarded.
     pub(super) async fn lead(self: &Arc<Self>, session: &Session) -> io::Result<()> {
         let get_leader_id = || session.raft.as_leader().ok().map(|it| it.to_committed_leader_id());
         let Some(leader_id) = get_leader_id() else { return Ok(()) };
-        let replacement = async {
-            while get_leader_id() == Some(leader_id) {
+        // Raft keeps a leader without a majority, and its commits never end. The requests behind them
+        // would take all connections, which the other replicas need to catch up.
+        let start = Instant::now();
+        let has_majority = || {
+            let acknowledged_at = session.get_raft_metrics().last_quorum_acked;
+            self.is_single()
+                || acknowledged_at.map_or(start.elapsed(), |it| it.elapsed()) < LEADER_TIMEOUT
+        };
+        let leadership_end = async {
+            while get_leader_id() == Some(leader_id) && has_majority() {
                 sleep(POLL_INTERVAL).await;
             }
         };
-        tokio::pin!(replacement);
+        tokio::pin!(leadership_end);
         tokio::select! {
             // After this entry, the applied state includes everything that any leader has committed.
             result = session.raft.write_blank() => if result.is_err() { return Ok(()) },
-            () = &mut replacement => return Ok(()),
+            () = &mut leadership_end => return Ok(()),
         }
         let (state, metadata) = self.storage.run_blocking(Storage::take_standby).await?;
         // The option is for the downtime before this boot, and not for a clock that fails later.
@@ -48,7 +59,7 @@ impl Replica {
         let commit = log.append(worker.finish_batch(Vec::new())).await;
         tokio::select! {
             batch = commit => if batch.is_none() { return Ok(()) },
-            () = &mut replacement => return Ok(()),
+            () = &mut leadership_end => return Ok(()),
         }
         self.storage.run_blocking(Storage::confirm_disk).await?;
         self.metrics.leader_terms.inc();
@@ -82,7 +93,7 @@ impl Replica {
                     }
                     let _ = slot_sender.send(());
                 }
-                () = &mut replacement => break,
+                () = &mut leadership_end => break,
             }
         }
         drop((jobs, slot_sender, commits));

@@ -60,6 +60,7 @@ impl Replica {
         let mut next_id = membership.nodes().map(|(id, _)| id + 1).fold(first_new_id, u64::max);
         let statuses = join_all(addresses.iter().map(|it| fetch_status(it, &self.identity))).await;
         let (mut nodes, mut boot_ids) = (BTreeMap::new(), BTreeSet::new());
+        let mut absent_voters = Vec::new();
         for (address, status) in addresses.iter().zip(statuses) {
             let fail = |reason: &str| {
                 Err(io::Error::other(format!("{address} {reason}; nothing was changed")))
@@ -67,6 +68,8 @@ impl Replica {
             let member_id =
                 membership.nodes().find(|(_, node)| node.addr == *address).map(|(id, _)| *id);
             let is_repeated = status.as_ref().is_ok_and(|it| !boot_ids.insert(it.boot_id));
+            let is_serving =
+                status.as_ref().is_ok_and(|it| matches!(it.role, Role::Leader | Role::Follower));
             let id = match (status.map(|it| it.identity), member_id) {
                 (Ok(Some(it)), _)
                     if Some(it.cluster_id) == cluster_id
@@ -89,6 +92,16 @@ impl Replica {
             if is_repeated || nodes.insert(id, BasicNode::new(address)).is_some() {
                 return fail("names a replica that is already listed");
             }
+            if !is_serving && membership.voter_ids().any(|it| it == id) {
+                absent_voters.push(address.as_str());
+            }
+        }
+        // The change needs a majority of the new voters, and so would any change that undoes it.
+        if 2 * absent_voters.len() > addresses.len() {
+            return Err(io::Error::other(format!(
+                "{} do not serve, so these replicas would have no majority; nothing was changed",
+                absent_voters.join(", ")
+            )));
         }
         if membership.nodes().any(|(id, node)| node.addr.is_empty() && !nodes.contains_key(id)) {
             return Err(io::Error::other(
