@@ -208,3 +208,17 @@ fn two_replicas_boot_without_a_dead_third_only_once_it_is_excluded() {
     cluster.wait_until_healthy();
     workload.check_record(&cluster);
 }
+
+#[test]
+fn new_replica_at_the_address_of_an_excluded_one_gets_a_new_id() {
+    let mut cluster = Cluster::start(3);
+    cluster.wait_until_healthy();
+    let dead_id = cluster.get_status(2).unwrap().get_id().unwrap();
+    cluster.erase_disk(2);
+    (0..2)
+        .for_each(|index| cluster.restart_with(index, &[&format!("--exclude-replica={dead_id}")]));
+    cluster.restart(2);
+    cluster.set_replicas(&[0, 1, 2]);
+    assert!(cluster.get_status(2).unwrap().get_id() > Some(dead_id));
+    cluster.wait_until_healthy();
+}

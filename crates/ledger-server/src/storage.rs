@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, RwLock};
 use std::time::Duration;
 
-use meshpay_ledger::{LedgerState, Record};
+use meshpay_ledger::{LedgerState, Record, RecordKey};
 use meshpay_protocol::codec::DecodeError;
 use meshpay_protocol::{Amount, NodeKey};
 use openraft::BasicNode;
@@ -21,11 +21,11 @@ use redb::{Durability, ReadTransaction, ReadableTable, WriteTransaction};
 
 use self::checkpoint::Checkpoint;
 use self::copy_marker_file::CopyMarkerFile;
-use self::database::{Database, LOG, RECORDS, read_metadata, write_metadata};
+use self::database::{Database, LOG, RECORDS, insert_records, read_metadata, write_metadata};
 use self::metadata::{AppliedState, Metadata, ReplicaIdentity};
 pub(crate) use self::snapshot::Snapshot;
 use crate::ServerError;
-use crate::raft_types::{LeaderId, LogId, Membership, ReplicaId, Vote};
+use crate::raft_types::{EncodedRecord, LeaderId, LogId, Membership, ReplicaId, Vote};
 
 const FIRST_REPLICA_ID: ReplicaId = 1;
 /// How far the last commit in a copy may follow its birth time: both are rounded, and the ledger may be running.
@@ -98,11 +98,17 @@ impl Storage {
                             .is_none_or(|time| time + BIRTH_TIME_MARGIN >= state.get_time())
                 }
             };
+        // Earlier releases do not know the log, and refuse a header in the current format.
+        let header = stored.is_none().then(|| {
+            let (time, supply) = (state.get_time(), state.audit().supply);
+            (RecordKey::Header, Record::Header { key: ledger_key, time, supply })
+        });
         *storage.0.copy_marker.lock().expect(POISONED) = marker;
         *storage.lock_standby() = Some(state);
         *storage.0.checkpoint.lock().expect(POISONED) = Checkpoint::new(metadata.applied.clone());
         storage.write(Durability::Immediate, |transaction, target| {
             transaction.open_table(LOG)?;
+            insert_records(transaction, RECORDS, &EncodedRecord::encode_all(header.as_slice()))?;
             *target = metadata;
             Ok(())
         })?;

@@ -16,6 +16,7 @@ use meshpay_protocol::codec::{decode_versioned, encode, encode_versioned};
 use meshpay_protocol::ledger::{Action, LedgerStatus, Signed, Submission, SyncNonce, SyncRequest};
 use meshpay_protocol::state::SignedState;
 use meshpay_protocol::{Amount, Identity};
+use redb::{ReadableDatabase, ReadableTable};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::oneshot;
 use tokio::task::{JoinHandle, JoinSet};
@@ -240,6 +241,30 @@ async fn start_after_a_clock_jump_needs_the_flag() {
     let config = build_config(directory.path());
     assert!(matches!(Server::bind(config.clone()).await, Err(ServerError::ClockJump { .. })));
     assert!(Server::bind(ServerConfig { accepts_clock_jump: true, ..config }).await.is_ok());
+}
+
+/// An earlier release does not know the log, whose entries would later overwrite its changes.
+#[tokio::test]
+async fn first_start_gives_the_header_a_format_that_earlier_releases_refuse() {
+    const RECORDS: redb::TableDefinition<&[u8], &[u8]> = redb::TableDefinition::new("records");
+    const FORMAT_4: u8 = 4;
+    let directory = tempfile::tempdir().unwrap();
+    let identity = Server::initialize(directory.path(), &[1; 32]).unwrap();
+    // Format 4 has the variant's index, the key, the time and the supply.
+    let old_header = encode_versioned(FORMAT_4, &(0u8, identity.key(), Timestamp(0), Amount::ZERO));
+    let (key, header) = Ledger::new(identity).take_changes().remove(0);
+    let open_database = || redb::Database::open(directory.path().join("ledger.redb")).unwrap();
+    let database = open_database();
+    let transaction = database.begin_write().unwrap();
+    transaction.open_table(RECORDS).unwrap().insert(&encode(&key)[..], &old_header[..]).unwrap();
+    transaction.commit().unwrap();
+    drop(database);
+
+    let config = ServerConfig { accepts_clock_jump: true, ..build_config(directory.path()) };
+    RunningServer::start(config).await.stop().await;
+    let database = open_database();
+    let table = database.begin_read().unwrap().open_table(RECORDS).unwrap();
+    assert_eq!(table.get(&encode(&key)[..]).unwrap().unwrap().value()[0], header.encode()[0]);
 }
 
 /// The damaged records still decode and add up, but the money would belong to another key.

@@ -65,8 +65,10 @@ impl Replica {
             let fail = |reason: &str| {
                 Err(io::Error::other(format!("{address} {reason}; nothing was changed")))
             };
-            let member_id =
-                membership.nodes().find(|(_, node)| node.addr == *address).map(|(id, _)| *id);
+            // An excluded id is never used again, so an empty replica at its address is a new one.
+            let mut members =
+                membership.nodes().filter(|(id, _)| !self.config.excluded_replicas.contains(id));
+            let member_id = members.find(|(_, node)| node.addr == *address).map(|(id, _)| *id);
             let is_repeated = status.as_ref().is_ok_and(|it| !boot_ids.insert(it.boot_id));
             let is_serving =
                 status.as_ref().is_ok_and(|it| matches!(it.role, Role::Leader | Role::Follower));
