@@ -11,7 +11,7 @@ use meshpay_protocol::Amount;
 use meshpay_table::{Row, Table, quote_text, read_text};
 
 use self::currencies::Currencies;
-use self::survey::{ColumnKind, Survey, is_integer};
+use self::survey::{ColumnKind, Survey};
 use crate::amount::{is_split_number, parse_spreadsheet_amount};
 
 /// The columns of one kind of table.
@@ -146,22 +146,27 @@ impl Layout<'_> {
     /// Whether the delimiter after the cell at `index` may be a comma within an amount.
     fn may_be_split_amount(&self, cells: &[&str], index: usize) -> bool {
         let [left, right, ..] = cells[index..] else { return false };
-        if self.delimiter != ',' || !self.is_amount_column(index) || !is_split_number(left, right) {
+        // In free text, a later number does not make the first word a date.
+        let number = match self.survey.kinds.get(index + 1) {
+            Some(ColumnKind::Text) => right.split_whitespace().next().unwrap_or(right),
+            _ => right,
+        };
+        if self.delimiter != ',' || !self.is_amount_column(index) || !is_split_number(left, number)
+        {
             return false;
         }
         if self.survey.has_short_row || cells.len() != self.names.len() {
             return true;
         }
-        // In a file of full rows, a split needs a row that also omits its last cell. Numbers that
-        // suit the next column are read as its own.
+        // In a file of full rows, a split needs a row that also omits its last cell. Two amounts
+        // are read as such, since a roster's total exposes a split.
         let is_regular = if self.is_amount_column(index + 1) {
             !right.contains('.') && (right == "0" || !right.starts_with('0'))
         } else {
-            // After a split, the count would be one cell further right.
-            let is_shifted = cells.get(index + 2).is_some_and(|cell| is_integer(cell.trim()));
-            let digit_count = right.trim().len();
-            self.survey.kinds[index + 1] == ColumnKind::Count
-                && (digit_count == 1 || digit_count == 2 && !is_shifted)
+            // A split would move each later cell one column left, and so a word into a count.
+            let shifted = self.survey.kinds[index + 1..].iter().zip(&cells[index + 2..]);
+            let mut counts = shifted.take_while(|(kind, _)| **kind == ColumnKind::Count);
+            right.trim().len() <= 2 && counts.any(|(_, cell)| cell.contains(char::is_alphabetic))
         };
         !is_regular
     }
@@ -192,6 +197,9 @@ mod tests {
             ("Aid;;\n\nA;B;Note\n12,50 €;;4\n;;\n", [1250, 0]),
             ("name,a\n\"#4\",12\n", [1200, 0]),
             ("a,size,b\n12.00,4,\n", [1200, 0]),
+            ("a,b,currency\nUS$12,,USD\n", [1200, 0]),
+            ("a,b,currency\nUSD 12,,$\n", [1200, 0]),
+            ("a,b,currency\nKES 12,,shillings\n", [1200, 0]),
             ("name,a,,\n6\" pipe,12,,\n", [1200, 0]),
         ] {
             assert_eq!(read_cents(text), Ok(vec![expected]), "{text}");
@@ -203,8 +211,8 @@ mod tests {
         for (column, first, second) in [
             ("date", "09/01/2027", "10/01/2027"),
             ("date", "9.1.2027", "9 Jan 2027"),
-            ("household size", "4", "12"),
-            ("children", "0", ""),
+            ("household size,village", "4,Kitui", "12,Voi"),
+            ("adults,children,village", "2,0,Kitui", ",3,Voi"),
             ("currency", "KES", "kes"),
             ("first name", "Bob", "Ron"),
         ] {
@@ -223,6 +231,8 @@ mod tests {
             ",a,b\n$,2.00,\n€,26.00,\n",
             "a\nUSD 2.00\nKES 26.00\n",
             "a\nUS$2.00\nR$26.00\n",
+            "b,a,currency\n,26.00,KES\n,USD 2.00,KES\n",
+            "b,a,currency\n,26.00,kes\n,$2.00,kes\n",
         ] {
             let message = read_cents(text).expect_err(text);
             assert!(message.contains("line 3") && message.contains("mixes the"), "{message}");
@@ -243,7 +253,13 @@ mod tests {
             ("a,b\n12,50,\n", "could be 12 or 12,50"),
             ("a,b\n7\n12,50\n", "line 3: a could be 12 or 12,50"),
             ("b,a,size\n,12,50\n,13,75\n", "could be 12 or 12,50"),
-            ("b,a,size\n,15,4\n,1,250\n", "could be 1 or 1,250"),
+            ("b,a,size\n,15.00,4\n,1,250\n", "could be 1 or 1,250"),
+            ("b,a,size\n,15.00,4\n,12,5\n", "could be 12 or 12,5"),
+            ("b,a,\n,12,50\n,3,5\n", "could be 12 or 12,50"),
+            ("b,a,size,note\n,15,4,new\n,12,5,4\n", "could be 12 or 12,5"),
+            ("b,a,size,note\n,15,4,new\n,12,5,\n", "could be 12 or 12,5"),
+            ("b,a,note\n,12,50 for week 2\n", "could be 12 or 12,50 for week 2"),
+            ("a,name\n1,250 Ana 2\n", "could be 1 or 1,250 Ana 2"),
             ("b,a,size,note\n,15,4,new\n,12,50,4\n", "could be 12 or 12,50"),
             ("b,a,date,note\n,15,9/1/27,new\n,12,50,9/1/27\n", "could be 12 or 12,50"),
             ("b,a,note\n,12,5\n", "could be 12 or 12,5"),

@@ -1,5 +1,6 @@
 //! A ledger has one currency, so a table that names two has amounts in the wrong unit.
 
+use iso_currency::Currency;
 use meshpay_table::quote_text;
 
 use super::survey::{ColumnKind, Survey};
@@ -24,8 +25,8 @@ impl Currencies {
         check_equal(first, currency)
     }
 
-    /// Fails if a currency column of `cells` differs from that of an earlier row. An empty cell
-    /// differs from any currency, since it may stand for a default one.
+    /// Fails if a currency column of `cells` differs from that of an earlier row, or contradicts the
+    /// amounts. An empty cell differs from any currency, since it may stand for a default one.
     pub fn check_row(&mut self, survey: &Survey, cells: &[&str]) -> Result<(), String> {
         self.in_columns.resize(survey.kinds.len(), None);
         for (index, first) in self.in_columns.iter_mut().enumerate() {
@@ -33,10 +34,26 @@ impl Currencies {
                 let currency = cells.get(index).map_or("", |cell| cell.trim_matches([' ', '"']));
                 let currency = currency.to_uppercase();
                 check_equal(first.get_or_insert_with(|| currency.clone()), &currency)
+                    .and_then(|()| check_compatible(&currency, self.in_amounts.as_deref()))
                     .map_err(|cause| format!("in column {}, {cause}", index + 1))?;
             }
         }
         Ok(())
+    }
+}
+
+/// Fails if `in_column` is a code, and `in_amounts` is neither that code nor its symbol.
+fn check_compatible(in_column: &str, in_amounts: Option<&str>) -> Result<(), String> {
+    match (Currency::from_code(in_column), in_amounts) {
+        (Some(currency), Some(label))
+            if !currency
+                .symbol()
+                .symbol
+                .ends_with(|last: char| !last.is_ascii_alphabetic() && label.ends_with(last)) =>
+        {
+            check_equal(in_column, label)
+        }
+        _ => Ok(()),
     }
 }
 

@@ -16,6 +16,8 @@ pub enum ColumnKind {
     Currency,
     /// Only integers without a leading zero, at least one of them below 10.
     Count,
+    /// A note, or a column that the command reads.
+    Text,
     Other,
 }
 
@@ -51,7 +53,7 @@ impl Survey {
         })?;
         let classify = |(name, counts): (&String, &CellCounts)| {
             let is_known = [required, optional].iter().any(|it| it.contains(&name.as_str()));
-            if is_known { ColumnKind::Other } else { counts.classify_column(name) }
+            if is_known { ColumnKind::Text } else { counts.classify_column(name) }
         };
         Ok(Self {
             row_count,
@@ -76,8 +78,9 @@ impl CellCounts {
         let has_word = |words: &[&str]| name.split('_').any(|word| words.contains(&word));
         if has_word(CURRENCY_HEADERS) || 2 * self.currencies > self.filled {
             ColumnKind::Currency
-        } else if self.integers == self.filled && self.single_digits > 0 && !has_word(TEXT_HEADERS)
-        {
+        } else if has_word(TEXT_HEADERS) {
+            ColumnKind::Text
+        } else if self.integers == self.filled && self.single_digits > 0 {
             ColumnKind::Count
         } else {
             ColumnKind::Other
@@ -86,6 +89,6 @@ impl CellCounts {
 }
 
 /// Whether `cell` is an integer without a leading zero.
-pub fn is_integer(cell: &str) -> bool {
+fn is_integer(cell: &str) -> bool {
     cell == "0" || cell.starts_with(|it| it != '0') && cell.bytes().all(|it| it.is_ascii_digit())
 }
