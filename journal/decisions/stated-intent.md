@@ -31,6 +31,7 @@ These were reasoned on histories of two batches, and the unit tests of `batch/re
 The check applies to every run, not only to a new batch: a mistyped name can be that of an old batch with other recipients.
 `--force` does not override it, because a wallet that has lost history passes `--force` in every run.
 A single equal payment counts like a batch, and is named by its id. Dropping that case would have paid a row that was settled by hand, which the 24 hours used to catch.
+A tester later showed that [every equal payment must count](../bugs/batch-repeats-that-the-check-missed.md), not only the newest.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 //! `pay-all`: pays every recipient of a spreadsheet once.
 //!
-//! The command keeps no state. Each payment's id follows from the batch's name, the recipient's
+//! The command keeps no state between runs. Each payment's id follows from the batch's name, the recipient's
 //! key and the number of failures before it, so the node's history says who has been paid.
 
 mod forecast;
@@ -8,6 +8,7 @@ mod name;
 mod recipients;
 mod repeats;
 mod results;
+mod runs;
 mod status;
 
 use std::cell::Cell;
@@ -25,6 +26,7 @@ use self::forecast::{Failures, Forecast, forecast_payments, uses_releasable_rese
 use self::name::BatchName;
 use self::recipients::{Recipient, read_recipients};
 use self::results::{ResultFile, Summary};
+use self::runs::RunRegistry;
 use self::status::{Status, check_due_rows, find_statuses, verify_histories};
 use super::output::escape_text;
 use super::payment::{PaymentLimits, send_payment, send_unverified_payment};
@@ -68,7 +70,10 @@ pub(super) async fn pay_batch(context: &Context, args: BatchArgs) -> anyhow::Res
     let client = args.limits.create_client(context)?;
     let histories = verify_histories(&client, &recipients).await?;
     let info = client.get_info().await?;
-    let (mut statuses, repeats) = find_statuses(&client, &args.batch, &recipients).await?;
+    let registry = RunRegistry::lock_home(&context.home.locate_home()?)?;
+    let planned = registry.list_planned_payments().context("nothing was paid")?;
+    let (mut statuses, repeats) =
+        find_statuses(&client, &args.batch, &recipients, &planned).await?;
     let doubt = repeats.describe_refusal(&args.after);
     if !args.force {
         check_due_rows(&statuses, &histories).map_err(|error| match &doubt {
@@ -91,6 +96,13 @@ pub(super) async fn pay_batch(context: &Context, args: BatchArgs) -> anyhow::Res
         "nothing was paid: {} lists this wallet's own address",
         args.file.display()
     );
+    let run_file = if args.dry_run {
+        drop(registry);
+        None
+    } else {
+        Some(registry.register_run(&args.batch, &recipients, &statuses))
+    };
+    let _run_file = run_file.transpose().context("nothing was paid")?;
     let rows = recipients.iter().zip(&statuses);
     let due = Vec::from_iter(rows.filter(|it| matches!(it.1, Status::Due { .. })).map(|it| it.0));
     let query_client = context.create_client(Duration::ZERO)?;
@@ -166,7 +178,7 @@ async fn pay_recipients(
         Status::Paid { .. } => false,
     };
     if statuses.iter().zip(histories).any(|(status, history)| is_doubtful(status, history))
-        && let Ok((current, _)) = find_statuses(client, &args.batch, recipients).await
+        && let Ok((current, _)) = find_statuses(client, &args.batch, recipients, &[]).await
     {
         for ((status, history), current) in statuses.iter_mut().zip(histories).zip(current) {
             if is_doubtful(status, history) && !matches!(current, Status::Due { .. }) {

@@ -204,9 +204,14 @@ impl Home {
         write_durably(&target, key_file::encode_key_file(&*self.read_seed()?).as_bytes())
     }
 
+    /// The file with the bearer token of the API.
+    pub fn get_token_path(&self) -> PathBuf {
+        self.directory.join(TOKEN_FILE)
+    }
+
     /// Reads the bearer token of the API.
     pub fn read_token(&self) -> Result<String, HomeError> {
-        let path = self.directory.join(TOKEN_FILE);
+        let path = self.get_token_path();
         let token = self.read_secret(&path)?.trim().to_owned();
         if token.len() < 32 || !token.bytes().all(|byte| byte.is_ascii_alphanumeric()) {
             let cause = "expected a token of at least 32 ASCII letters and digits";

@@ -3,7 +3,7 @@
 //! Both have the same file, so a new round names its predecessor with `--after`. A mistyped rerun
 //! still names the round before, which is no longer the newest.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use meshpay_protocol::{NodeKey, PaymentId};
 
@@ -15,7 +15,7 @@ pub struct EarlierPayment<'a> {
     pub payee: NodeKey,
     pub amount_cents: u64,
     pub memo: &'a str,
-    /// Its position in the history. A running payment follows all entries.
+    /// Its position in the history. A running or planned payment follows all entries.
     pub sequence: u64,
     pub has_failed: bool,
 }
@@ -29,10 +29,10 @@ impl EarlierPayment<'_> {
     }
 }
 
-/// The newest equal payment to each due row, and the start of each batch.
+/// The payments that equal a due row, and the start of each batch.
 pub struct Repeats {
-    /// The sequence and the origin of each, newest first.
-    payments: Vec<(u64, BatchName)>,
+    /// The sequence, the payee and the origin of each, newest first.
+    payments: Vec<(u64, NodeKey, BatchName)>,
     /// The first sequence of each origin, by its canonical slug.
     starts: HashMap<String, u64>,
 }
@@ -43,41 +43,37 @@ impl Repeats {
         due_cents: &HashMap<NodeKey, u64>,
         earlier_payments: impl Iterator<Item = EarlierPayment<'a>>,
     ) -> Self {
-        let (mut newest, mut starts) = (HashMap::new(), HashMap::new());
+        let (mut payments, mut starts) = (Vec::new(), HashMap::new());
         for payment in earlier_payments {
             let origin = payment.get_origin();
             let start = starts.entry(origin.to_canonical_slug()).or_insert(payment.sequence);
             *start = payment.sequence.min(*start);
-            if !payment.has_failed
-                && due_cents.get(&payment.payee) == Some(&payment.amount_cents)
-                && newest.get(&payment.payee).is_none_or(|(other, _)| *other < payment.sequence)
-            {
-                newest.insert(payment.payee, (payment.sequence, origin));
+            if !payment.has_failed && due_cents.get(&payment.payee) == Some(&payment.amount_cents) {
+                payments.push((payment.sequence, payment.payee, origin));
             }
         }
-        let mut payments = Vec::from_iter(newest.into_values());
-        payments.sort_by_key(|(sequence, _)| std::cmp::Reverse(*sequence));
+        payments.sort_by_key(|(sequence, ..)| std::cmp::Reverse(*sequence));
         Self { payments, starts }
     }
 
-    /// Returns the origins of the equal payments that `predecessors` do not account for, newest
-    /// first. A predecessor accounts for its own payments, and for all that precede its first.
-    fn list_unconfirmed(&self, predecessors: &[BatchName]) -> Vec<&BatchName> {
+    /// Returns the payee and the origin of each equal payment that `predecessors` do not account for,
+    /// newest first. A predecessor accounts for its own payments, and for all that precede its first.
+    fn list_unconfirmed(&self, predecessors: &[BatchName]) -> Vec<(NodeKey, &BatchName)> {
         let slugs = Vec::from_iter(predecessors.iter().map(BatchName::to_canonical_slug));
         let start = slugs.iter().filter_map(|slug| self.starts.get(slug)).max();
-        let later = self.payments.iter().filter(|(sequence, _)| Some(sequence) >= start);
+        let later = self.payments.iter().filter(|(sequence, ..)| Some(sequence) >= start);
         later
-            .map(|(_, origin)| origin)
-            .filter(|it| !slugs.contains(&it.to_canonical_slug()))
+            .map(|(_, payee, origin)| (*payee, origin))
+            .filter(|(_, origin)| !slugs.contains(&origin.to_canonical_slug()))
             .collect()
     }
 
     /// Returns why the run must not start, unless `predecessors` account for every equal payment.
     pub fn describe_refusal(&self, predecessors: &[BatchName]) -> Option<String> {
         let unconfirmed = self.list_unconfirmed(predecessors);
-        let newest = unconfirmed.first()?.to_string();
+        let newest = unconfirmed.first()?.1.to_string();
         let mut required = Vec::new();
-        while let Some(&origin) = self.list_unconfirmed(&required).first() {
+        while let Some(&(_, origin)) = self.list_unconfirmed(&required).first() {
             required.push(origin.clone());
         }
         let options =
@@ -95,7 +91,7 @@ impl Repeats {
         Some(format!(
             "{} of the recipients already got the same amount, last from {source}. {first_remedy}. \
              To pay them once more, pass{options}",
-            unconfirmed.len()
+            unconfirmed.iter().map(|(payee, _)| payee).collect::<HashSet<_>>().len()
         ))
     }
 }

@@ -13,6 +13,7 @@ use meshpay_runtime::model::{
 use super::name::BatchName;
 use super::recipients::Recipient;
 use super::repeats::{EarlierPayment, Repeats};
+use super::runs::PlannedPayment;
 use crate::wallet::history::{for_each_entry, wait_for_verification};
 
 /// Where one recipient of a batch stands.
@@ -155,11 +156,12 @@ fn find_status(
     }
 }
 
-/// Returns the status of each recipient, and the equal payments to those that are due.
+/// Returns the status of each recipient, and the equal payments to those that are due, `planned` included.
 pub async fn find_statuses(
     client: &Client,
     batch: &BatchName,
     recipients: &[Recipient],
+    planned: &[PlannedPayment],
 ) -> anyhow::Result<(Vec<Status>, Repeats)> {
     // Read first, so that a payment that ends meanwhile is in the history.
     let payments = client.list_active_payments().await?;
@@ -195,14 +197,16 @@ pub async fn find_statuses(
             has_failed: entry.kind == HistoryKind::Failed,
         })
     });
-    let running = payments.iter().map(|payment| EarlierPayment {
-        id: payment.id,
-        payee: payment.payee_key,
-        amount_cents: payment.amount_cents,
-        memo: &payment.memo,
-        sequence: u64::MAX,
-        has_failed: false,
-    });
+    let running = (payments.iter().map(|it| (it.id, it.payee_key, it.amount_cents, &it.memo)))
+        .chain(planned.iter().map(|it| (it.id, it.payee, it.amount_cents, &it.memo)))
+        .map(|(id, payee, amount_cents, memo)| EarlierPayment {
+            id,
+            payee,
+            amount_cents,
+            memo,
+            sequence: u64::MAX,
+            has_failed: false,
+        });
     // The batch's own running payment may fail before the history is read, and is then no duplicate.
     let others = (finished.chain(running))
         .filter(|payment| batch.match_payment(payment.payee, payment.id, payment.memo).is_none());

@@ -116,6 +116,44 @@ fn interrupted_and_concurrent_runs_pay_once() {
 }
 
 #[test]
+fn run_under_another_name_does_not_pay_a_row_that_a_running_batch_has_yet_to_start() {
+    let agency = Agency::start();
+    agency.write_list("address,amount\n{2},12.5\n{0},10\n");
+    let nodes = &agency.network.nodes;
+    nodes[2].get_process().send_signal(Signal::STOP);
+    let options = ["--timeout", "80", "--parallel", "1"];
+    let mut run = Process::spawn(agency.create_command("Week 1", &options));
+    wait_until("the first row is running", || {
+        nodes[1].run_json(&["status"])["node"]["statistics"]["active_payment_count"] == 1
+    });
+    agency.write_list("address,amount\n{0},10\n");
+    agency.run("Weak 1", &[]).expect_error(1, "pass --after \"Week 1\"");
+    agency.write_list("address,amount\n{0},1\n");
+    agency.run("Bonus", &[]).expect_code(0);
+
+    // A killed run pays no further row.
+    run.send_signal(Signal::KILL);
+    run.wait_for_exit();
+    agency.write_list("address,amount\n{0},10\n");
+    agency.run("First week", &[]).expect_code(0);
+    wait_until("node 0 has 11.00 more", || nodes[0].get_balance() == DEPOSIT_CENTS + 1100);
+}
+
+#[test]
+fn mistyped_rerun_pays_nothing_after_a_late_retry_of_its_predecessor() {
+    let mut agency = Agency::start();
+    agency.write_list("address,amount\n{2},10\n");
+    agency.network.nodes[2].kill();
+    agency.run("Week 1", &["--timeout", "1"]).expect_code(3);
+    agency.network.nodes[2].start();
+    agency.network.wait_until_idle();
+    agency.run("Week 2", &["--after", "Week 1"]).expect_code(0);
+    agency.run("Week 1", &["--after", "Week 2"]).expect_code(0);
+    agency.run("Weak 2", &["--after", "Week 1"]).expect_error(1, "from the batch \"Week 2\"");
+    agency.expect_received([0, 2000]);
+}
+
+#[test]
 fn invalid_list_names_the_cause_and_pays_nobody() {
     let agency = Agency::start();
     for (template, expected_message) in [
@@ -127,6 +165,7 @@ fn invalid_list_names_the_cause_and_pays_nobody() {
         ("{2},1\naddress,amount\n{0},1\n", "move the header to the top"),
         ("address,amount,name\n{0},12,50\n", "line 2: amount could be 12 or 12,50"),
         ("address,amount,name\n{0},1,250.00\n", "line 2: amount could be 1 or 1,250.00"),
+        ("address,amount,size\n{0},12,5\n{2},3,4\n", "line 2: amount could be 12 or 12,5"),
         ("address,amount\n{0},25¢\n", "line 2: amount is \"25¢\""),
         ("address,amount\n{0},₹.50\n", "write 50 or 0.50"),
         ("address,amount,currency\n{0},2,USD\n{2},26,KES\n", "mixes the currencies"),
