@@ -17,6 +17,7 @@
 - [A compressed list skipped the check for stray addresses](batch-compressed-list.md)
 - [Two batch names that differed in a symbol were one batch](batch-name-symbols.md)
 - [A payout never ended at the limit of unfinished payments](batch-payment-limit.md)
+- [Two mistyped batches passed the check for repeats](batch-repeats-that-the-check-missed.md)
 - [A long payout exceeded its own node's request rate](batch-request-rate.md)
 - [A wallet that had lost history could rerun no batch](batch-rerun-after-loss.md)
 - [A killed payout left a result file with paid rows as failed](batch-stale-result-file.md)
@@ -62,6 +63,7 @@
 - [`sim` reported a broken promise on a slow disk](drain-with-a-slow-disk.md)
 - [A payee dropped a secret that had arrived in time (P12, L8)](dropped-secret.md)
 - [A dry run failed, and its batch was paid (partly fixed)](dry-run-in-another-order.md)
+- [A return to the earlier release damaged the ledger's database](earlier-release-after-a-first-start.md)
 - [A relay closed after 30 days although the payee had lost nothing](early-close-for-an-intact-payee.md)
 - [A wallet restored after two refills counted spent money](estimate-after-two-refills.md)
 - [A failed payment called a channel full that had room](estimate-reported-as-a-full-channel.md)
@@ -117,6 +119,8 @@
 - [The documented repeat of a saved payment answered `expired`](late-repeat-of-a-saved-payment.md)
 - [A payee forgot a late secret at a reboot (P12, L5)](late-secret-and-reboot.md)
 - [Some requests started after their timeout at a paused node](late-start-after-a-pause.md)
+- [A late statement paid one hop, and the expiry refunded the others](late-statement-refunds-a-held-hop.md)
+- [A leader without a majority kept the cluster down](leader-without-a-majority.md)
 - [`ledger_unreachable` followed a proposal that the ledger had stored](ledger-answer-lost.md)
 - [A ledger that started before its clock was set stayed behind](ledger-clock-set-after-start.md)
 - [Setting the ledger's clock let a payout be paid twice](ledger-clock-step-ages-a-payment.md)
@@ -212,6 +216,7 @@
 - [A test's set-up raced a receipt](receipt-before-the-cut.md)
 - [A restored vendor's paid invoice stays unknown after the reservation's close](receipt-of-a-closed-reservation.md)
 - [New records had the format version of 0.3](record-version-4.md)
+- [A recovery named the wrong time for the operator's books](recovery-names-the-time-of-detection.md)
 - [One refund after many equal sales stalled the node](refund-after-many-equal-sales.md)
 - [`refund` returned a sale that was already paid back](refund-after-repayment.md)
 - [A refund that was recorded before its sale was never linked](refund-before-its-sale.md)
@@ -271,6 +276,7 @@
 - [A second channel without a route kept a payment from prepared money](second-channel-without-a-route.md)
 - [The second search of a quote could exceed the quote's time](second-search-without-a-limit.md)
 - [A relay with over 1,024 older locks overlooked a part's filed secrets](secrets-behind-older-locks.md)
+- [`set-replicas` stopped the ledger, or left a replica empty](set-replicas-without-a-majority.md)
 - [A repeated `ledger setup` made a restored wallet deny a payment](setup-clears-restored-mark.md)
 - [Concurrent runs of `ledger setup` lost addresses](setup-concurrent-runs.md)
 - [A later roster erased the time, balance and credential of its homes](setup-erases-time-and-balance.md)
@@ -287,6 +293,7 @@
 - [The checker dated a lock after the disk loss that erased it](signed-lock-in-no-state.md)
 - [A payee settled a lock that it had released, at its relay's cost (L10)](signed-release.md)
 - [Upgraded commands blamed the Bearer header](signed-request-to-an-old-node.md)
+- [An amount with a decimal comma was read as a whole amount and a count](split-amount-before-a-count.md)
 - [A split does not take prepared money beside a route that carries a part (open)](split-beside-a-partial-route.md)
 - [A split row of a batch never took back prepared money](split-row-without-release.md)
 - [A node's own answers to proposals overruled its user](stale-answers-to-proposals.md)
