@@ -175,6 +175,12 @@ impl Cluster {
         *self.partition.lock().unwrap() = partition;
     }
 
+    /// Cuts only the connections that the replica at `index` opens. It still answers the others.
+    pub fn cut_outgoing_connections(&self, index: usize) {
+        self.cut_off(&[index]);
+        self.partition.lock().unwrap().indexes.clear();
+    }
+
     pub fn get_status(&self, index: usize) -> Option<ReplicaStatus> {
         self.processes[index].as_ref()?;
         self.runtime

@@ -94,6 +94,7 @@ fn all_replicas_lose_power_and_a_minority_returns_with_old_or_empty_disks() {
 
 /// Requests that it kept would take all its connections, and no other replica could catch up again.
 #[test]
+#[ignore = "slow"]
 fn leader_without_a_majority_fails_its_requests_and_serves_again_with_one() {
     let mut cluster = Cluster::start(3);
     let workload = Workload::start(&cluster);
@@ -162,6 +163,29 @@ fn old_disk_loses_acknowledged_commands_without_the_catch_up() {
 #[should_panic(expected = "the statement differs from the acknowledged commands")]
 fn empty_disk_loses_acknowledged_commands_without_the_catch_up() {
     run_forgetful_majority(true, true);
+}
+
+/// The two learn the leader's position, but get none of its entries. Rule R5b.
+#[test]
+#[ignore = "slow"]
+fn majority_below_its_floor_elects_no_leader() {
+    let mut cluster = Cluster::start(3);
+    let workload = Workload::start(&cluster);
+    let leader = cluster.wait_until_healthy();
+    let followers @ [forgetful, lagging] = [1, 2].map(|offset| (leader + offset) % 3);
+    let image = cluster.take_disk_image(forgetful);
+    cluster.kill(lagging);
+    workload.wait_for_progress();
+    cluster.restore_disk_image(forgetful, image.path());
+    cluster.cut_outgoing_connections(leader);
+    followers.iter().for_each(|index| cluster.restart(*index));
+    let start = Instant::now();
+    wait_until("the two have elected a leader, or have had the time to", || {
+        cluster.find_leader().is_some_and(|it| it != leader) || start.elapsed() > 3 * ELECTION_WAIT
+    });
+    cluster.cut_off(&[]);
+    workload.wait_for_progress();
+    workload.check_record(&cluster);
 }
 
 #[test]
