@@ -51,6 +51,7 @@ That costs no byte, and the returned parts work as before. The payer also uses i
 
 **A clause that was not needed.** The proposal kept a part in the sum if its release came on a closing channel. A payer with an open lock drains or freezes that channel (L8),
 and so submits the release in time. `split-replaced-part` passes without the clause, against a first hop that releases a part and then closes with the state that held it.
+That reasoning missed an offerer with an old disk, on any hop. A tester [found the loss](../bugs/release-after-the-last-submission.md), and M1e restores the clause in a narrower form.
 
 ## Cost, and what remains
 

@@ -123,7 +123,11 @@ impl Relay {
                 scope.channels.resolve_lock(reference, lock, Resolution::Settle(proof))
             }
             None if prove_absence(scope, reference.channel, peer, LockFingerprint::new(lock)) => {
-                scope.channels.release_lock(reference, lock, ReleaseCause::Restarted)
+                let cause = match scope.channels[reference.channel].is_refund_only() {
+                    true => ReleaseCause::Closing,
+                    false => ReleaseCause::Restarted,
+                };
+                scope.channels.release_lock(reference, lock, cause)
             }
             _ => {}
         }

@@ -128,7 +128,7 @@ impl Roles {
             (false, LockStep::Added)
                 if !is_recovery && scope.channels[channel].is_refund_only() =>
             {
-                scope.channels.release_lock(reference, &lock, ReleaseCause::UnknownPeer);
+                scope.channels.release_lock(reference, &lock, ReleaseCause::Closing);
             }
             (false, LockStep::Added) if !is_recovery => {
                 let lock_hints = find_hints(hints_by_id, &scope.services.clock, scope.now, &lock);

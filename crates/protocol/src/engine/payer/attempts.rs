@@ -150,12 +150,7 @@ impl Payer {
                     HistoryState::Complete => ReleaseCause::InvalidInvoice,
                     _ => ReleaseCause::InvoiceUnknown,
                 };
-                let is_part = self.attempts[&attempt_id].part.is_some();
-                self.fail_attempt(scope, attempt_id, MAX_HOP_COUNT, cause);
-                if is_part {
-                    // Its lock is still open, so no other part may replace it under this secret (M1b).
-                    self.abort_parts(scope, id);
-                }
+                self.abandon_attempt(scope, attempt_id, MAX_HOP_COUNT, cause);
             } else if !self.abandon_if_forgotten(scope, id, payee_history) {
                 match self.attempts[&attempt_id].part {
                     Some(_) => self.accept_part(scope, id, attempt_id, payee_boot),
@@ -209,8 +204,8 @@ impl Payer {
         }
     }
 
-    /// Acts on the own `lock` that was never signed, or that its first hop has released. Nothing can pay it,
-    /// so another part may replace it under the same secret (M1b).
+    /// Acts on the own `lock` that was never signed, or that its first hop has released. Another part may
+    /// replace it under the same secret (M1b), unless a payout may lack the release (M1e).
     pub fn handle_attempt_released(
         &mut self,
         scope: &mut Scope<'_>,
@@ -224,9 +219,35 @@ impl Payer {
                 &attempt.hop_secrets,
                 reason,
             );
-            self.fail_attempt(scope, attempt.to_id(), hop_index, cause);
+            match cause {
+                // For the router, a closing channel is one that is not open.
+                ReleaseCause::Closing => self.abandon_attempt(
+                    scope,
+                    attempt.to_id(),
+                    hop_index,
+                    ReleaseCause::UnknownPeer,
+                ),
+                _ => self.fail_attempt(scope, attempt.to_id(), hop_index, cause),
+            }
         }
         self.fail_refused_payments(scope);
+    }
+
+    /// Fails an attempt whose lock a proof could still pay. A part ends its set, so that no other part
+    /// replaces it under the same secret (M1b).
+    fn abandon_attempt(
+        &mut self,
+        scope: &mut Scope<'_>,
+        attempt_id: AttemptId,
+        hop_index: usize,
+        cause: ReleaseCause,
+    ) {
+        let attempt = &self.attempts[&attempt_id];
+        let (id, is_part) = (attempt.terms.payment_id, attempt.part.is_some());
+        self.fail_attempt(scope, attempt_id, hop_index, cause);
+        if is_part {
+            self.abort_parts(scope, id);
+        }
     }
 
     /// Forgets the secret of an attempt, and its lock if that is not signed yet.
