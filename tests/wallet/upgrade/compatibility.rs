@@ -23,6 +23,8 @@ const VERSION_2: &[u8] = include_bytes!("releases/version-2.tar.gz");
 const VERSION_3: &[u8] = include_bytes!("releases/version-3.tar.gz");
 const VERSION_4: &[u8] = include_bytes!("releases/version-4.tar.gz");
 const VERSION_4_PARTS: &[u8] = include_bytes!("releases/version-4-parts.tar.gz");
+/// The stored status, the payer and the payee of each payment of [`VERSION_4_PARTS`].
+const SPLIT_PAYMENTS: [(&str, usize, usize); 2] = [("committed", 0, 2), ("saved", 3, 4)];
 const ARCHIVE_IP: &str = "127.77.77.77";
 const NODE_COUNT: usize = 5;
 
@@ -346,8 +348,7 @@ fn assert_town_with_proposal_pays_out(archive: &[u8]) {
 #[test]
 fn town_of_version_4_finishes_the_open_parts_of_its_split_payments() {
     let (mut network, manifest) = unpack_town(VERSION_4_PARTS);
-    let payments = [("committed", 0, 2), ("saved", 3, 4)];
-    for (status, payer, _) in payments {
+    for (status, payer, _) in SPLIT_PAYMENTS {
         let node = &mut network.nodes[payer];
         node.start();
         assert_history_starts_with(node, &manifest["histories"][payer]);
@@ -355,7 +356,25 @@ fn town_of_version_4_finishes_the_open_parts_of_its_split_payments() {
     }
     network.start_ledger();
     [1, 2, 4].into_iter().for_each(|index| network.nodes[index].start());
-    for (name, payer, payee) in payments {
+    assert_parts_are_paid(&network, &manifest);
+}
+
+#[test]
+fn open_parts_of_version_4_are_paid_although_the_payees_or_the_relay_lose_their_stores() {
+    for wiped_indices in [&[2, 4][..], &[1]] {
+        let (mut network, manifest) = unpack_town(VERSION_4_PARTS);
+        for &index in wiped_indices {
+            fs::remove_dir_all(network.nodes[index].home.get_data_directory()).unwrap();
+        }
+        network.start_ledger();
+        network.nodes.iter_mut().for_each(|node| node.start());
+        assert_parts_are_paid(&network, &manifest);
+    }
+}
+
+/// Waits until both payments of [`VERSION_4_PARTS`] are paid, and checks each account after the closes.
+fn assert_parts_are_paid(network: &Network, manifest: &Value) {
+    for (name, payer, payee) in SPLIT_PAYMENTS {
         let payment = &manifest["payments"][name];
         wait_for_status(&network.nodes[payer], &payment["id"], &["saved"]);
         wait_for_status(&network.nodes[payee], &payment["invoice"]["id"], &["paid"]);
@@ -363,5 +382,5 @@ fn town_of_version_4_finishes_the_open_parts_of_its_split_payments() {
     network.wait_until_idle();
     let (payer_cents, payee_cents) = (20_000 - 15_002, 20_000 + 15_000);
     let expected = [payer_cents, 40_000 + 2 * 2, payee_cents, payer_cents, payee_cents];
-    assert_eq!(close_all_channels(&network), expected);
+    assert_eq!(close_all_channels(network), expected);
 }

@@ -1,8 +1,9 @@
 //! A payee that has lost the record of a settled lock gets its receipt back (M4, V15).
 
-use meshpay_conformance::{Packet, Status};
+use meshpay_conformance::{DAY, Packet, Status};
 use meshpay_protocol::{LockSalt, Message, PartLabel};
 
+use crate::filings::pass_intervals;
 use crate::split::{
     PAYMENT_ID, create_committed_parts, create_half_settled, drop_first_part_and_wipe, get_part_id,
 };
@@ -111,6 +112,33 @@ fn split_payment_is_shown_although_the_ledger_paid_the_lost_part_by_another_sign
     world.sync_ledger(RELAY_1);
     world.reboot(RELAY_1);
     world.exchange(RELAY_1, PAYEE);
+    world.wipe(PAYEE);
+    for _ in 0..3 {
+        world.sync_with_honest_nodes();
+        world.run_until_stable(|_| true).unwrap();
+    }
+    assert_eq!(PATH.map(|node| world.compute_gain(node)), PAID);
+    assert_eq!(world.count_sales(PAYMENT), 1, "the payee shows the sale");
+}
+
+/// The same known issue with one close: the payer files the other part's signature after 30 days (M3c).
+#[test]
+#[should_panic(expected = "the payee shows the sale")]
+fn split_payment_is_shown_although_the_payers_filing_paid_the_lost_part() {
+    let (mut world, secrets) = create_committed_parts();
+    world.close_channel(PAYER, RELAY_1, false);
+    [PAYER, RELAY_1, PAYER].into_iter().for_each(|node| world.sync_ledger(node));
+    world.drop_packets();
+    world.deliver(&secrets);
+    world.deliver_matching(|packet| packet.involves(RELAY_2) && packet.receiver != PAYEE);
+    world.drop_packets();
+    pass_intervals(&mut world, 1, &PATH);
+    world.advance_time(2 * DAY);
+    [PAYER, PAYER, RELAY_1].into_iter().for_each(|node| world.sync_ledger(node));
+    for _ in 0..2 {
+        world.exchange(RELAY_1, PAYEE);
+        world.reboot(RELAY_1);
+    }
     world.wipe(PAYEE);
     for _ in 0..3 {
         world.sync_with_honest_nodes();
