@@ -106,7 +106,9 @@ impl RedbStore {
         create: impl FnOnce(FileBackend) -> Result<Self, DatabaseError>,
     ) -> Result<Self, DatabaseError> {
         let temporary_path = path.with_added_extension("tmp");
-        let store = create(FileBackend::new(create_private_file(&temporary_path)?))?;
+        // A partial file can hold the last free space of the disk.
+        let store = create(FileBackend::new(create_private_file(&temporary_path)?))
+            .inspect_err(|_| _ = fs::remove_file(&temporary_path))?;
         fs::rename(&temporary_path, path)?;
         sync_parent_directory(path)?;
         Ok(store)

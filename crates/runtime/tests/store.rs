@@ -159,6 +159,17 @@ fn store_of_a_later_version_is_refused_and_keeps_its_version() {
     }
 }
 
+#[test]
+fn failed_migration_leaves_only_the_old_file() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("store.redb");
+    let bytes = read_bytes(&load_version_2_device());
+    std::fs::write(&path, &bytes[..bytes.len() / 2]).unwrap();
+    RedbStore::open_file(&path).unwrap_err();
+    let paths = directory.path().read_dir().unwrap().map(|entry| entry.unwrap().path());
+    assert_eq!(Vec::from_iter(paths), [path]);
+}
+
 fn read_bytes(device: &Device) -> Vec<u8> {
     let mut bytes = vec![0; device.len().unwrap() as usize];
     device.read(0, &mut bytes).unwrap();

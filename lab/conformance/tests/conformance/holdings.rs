@@ -103,6 +103,11 @@ fn wallet_states_no_total_between_a_forwarded_payout_and_its_next_ledger_sync() 
     world.drop_packets();
     let holdings = world.compute_holdings(1);
     assert_eq!((holdings.sum_owned(), holdings.account), (None, Amount::ZERO));
+    assert_eq!(holdings.later_payouts, Amount(DEPOSIT));
+    let mut rebooted = world.clone();
+    rebooted.reboot(1);
+    rebooted.deliver_all();
+    assert_eq!(rebooted.compute_holdings(1).later_payouts, Amount(DEPOSIT));
     world.open_without_answer(1, 0, Amount(1));
     assert_eq!(world.get_engine(0).iter_channels().count(), 2);
     assert_eq!(world.compute_owned_gain(1), 0);
@@ -114,4 +119,5 @@ fn wallet_states_no_total_between_a_forwarded_payout_and_its_next_ledger_sync() 
     world.sync_ledger(1);
     world.deliver_all();
     assert_eq!(world.compute_holdings(1).sum_owned(), Some(Amount(DEPOSIT)));
+    assert_eq!(world.compute_holdings(1).later_payouts, Amount::ZERO);
 }
