@@ -17,8 +17,9 @@ fn set_delay(network: &mut TestNetwork, ends: [usize; 2], delay_ms: u64) {
     );
 }
 
-#[test]
-fn restarted_vendor_and_its_customer_count_only_the_reservation_that_has_resumed() {
+/// Reserves 21.00 at node 3 through node 1, and 20.00 through node 2. Then restarts node 3 while
+/// `stopped_kiosk` is off.
+fn restart_vendor_without_kiosk(stopped_kiosk: usize) -> TestNetwork {
     let [kiosk_a, kiosk_b, vendor] = [1, 2, 3];
     let channels = [[PAYER, kiosk_a], [kiosk_a, vendor], [kiosk_a, kiosk_b], [kiosk_b, vendor]];
     let links = [&channels[..], &[[PAYER, vendor]]].concat();
@@ -28,10 +29,22 @@ fn restarted_vendor_and_its_customer_count_only_the_reservation_that_has_resumed
         network.open_reservation(PAYER, vendor, cents);
     }
     network.advance_time(Duration::from_secs(10));
-    network.stop_node(kiosk_a);
+    network.stop_node(stopped_kiosk);
     network.restart_node(vendor, DiskState::Intact);
     network.advance_time(Duration::from_secs(10));
+    network
+}
 
+#[test]
+fn payment_takes_a_route_if_only_the_second_draw_of_its_voucher_is_suspended() {
+    let (mut network, vendor) = (restart_vendor_without_kiosk(2), 3);
+    let (_, invoice) = network.create_invoice(vendor, 3000);
+    assert_eq!(quote_and_pay(&mut network, &invoice), [true, true]);
+}
+
+#[test]
+fn restarted_vendor_and_its_customer_count_only_the_reservation_that_has_resumed() {
+    let (mut network, vendor) = (restart_vendor_without_kiosk(1), 3);
     let funds = network.get_info(vendor).funds;
     assert_eq!([funds.reserved.receivable, funds.reserved.suspended], [4100, 2100].map(Amount));
     let (key, funds) = (network.get_info(vendor).key, network.probe_funds(PAYER));

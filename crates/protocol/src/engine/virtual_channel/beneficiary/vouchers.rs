@@ -117,8 +117,10 @@ impl Beneficiary {
         let result = match (payee_cause, self.check_coverage(scope, reservation, offer)?) {
             (Some(cause), _) | (_, Coverage::Refused(cause)) => Err(cause),
             (_, Coverage::Undecided) => {
+                let awaits_other_draw =
+                    !offer.other_draws.is_empty() && reservation.is_caught_up(scope.channels);
                 let has_usable_channel = scope.channels.iter().any(|channel| {
-                    channel.id != reservation.last_hop
+                    (channel.id != reservation.last_hop || awaits_other_draw)
                         && channel.is_resumed
                         && channel.accepts_locks()
                 });
