@@ -54,3 +54,5 @@ No model fails without the ledger's condition: with one lost disk and honest, pu
   The complete fix, not built: the offerer leaves the lock itself at the ledger for its peer. That would also replace the early close and its exchange times.
 - A voucher with draws on two last hops waits for both payouts. If their expiries differ, the later close can miss the earlier claim expiry.
   Expected to fail: `lost_commit_is_paid_although_its_draws_expire_on_different_days`.
+
+**Later.** The first case is fixed by [filed locks](filed-locks.md), which also records an attempt at the second. A test of this rule found [two bugs with several draws](../bugs/voucher-beside-held-claim.md).

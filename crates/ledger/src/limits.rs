@@ -45,3 +45,5 @@ pub const BASE_FILING_QUOTA: u64 = 256;
 pub const FILING_QUOTA_PER_LOCK: u64 = 3;
 /// New channels per period, over the whole ledger, of which the operator has funded neither party.
 pub const UNENROLLED_OPENING_QUOTA: u64 = 256;
+/// The funding locks from filed states in one view (V14).
+pub const MAX_FILED_LOCK_COUNT: usize = 1024;

@@ -78,6 +78,7 @@ impl LedgerState {
             proposals: self.list_proposals(&request.signer),
             filed,
             funding_filings: self.answer_filing_queries(&request.body.actions),
+            filed_locks: self.list_filed_locks(&request.signer),
             rejections,
             attestations: BTreeMap::new(),
             epoch: self.get_epoch(),

@@ -18,7 +18,9 @@ use crate::amount::Amount;
 use crate::codec::embedded;
 use crate::codec::{Digest, hash};
 use crate::credential::Credential;
-use crate::funding::{FundingClaim, FundingClose, FundingCondition, FundingSet, OpenedCondition};
+use crate::funding::{
+    FundingClaim, FundingClose, FundingCondition, FundingEntry, FundingSet, OpenedCondition,
+};
 use crate::keys::{Identity, NodeKey, Signature};
 use crate::lock::{ChannelId, Lock, LockReference};
 use crate::message::VoucherCommit;
@@ -239,8 +241,8 @@ pub enum Action {
     /// Applies the actions of a channel peer that does not reach the ledger (L9).
     Forward(Box<Signed<CloseActions>>),
     /// Leaves a state of an open channel, which replaces any older one that the account holder submits
-    /// later (V9). A node files one for each `lock_index`, which the ledger ignores.
-    FileState { channel: ChannelId, lock_index: u64, evidence: Box<SignedState> },
+    /// later (V9). A node files one for each `lock`, an offerer and an index, which the ledger ignores.
+    FileState { channel: ChannelId, lock: (Side, u64), evidence: Box<SignedState> },
     /// Sets the account holder's fence of a closed channel to `boot_nonce`, if it is `previous` (L10).
     /// No boot knows the nonce of a later one, so a delayed request cannot replace that one's fence.
     Fence { channel: ChannelId, previous: Option<BootNonce>, boot_nonce: BootNonce },
@@ -311,6 +313,15 @@ pub struct FundingFilings {
     pub close: Option<FundingClose>,
 }
 
+/// A funding lock that is open in a state which its offerer has filed. A later state may have ended it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FiledLock {
+    pub location: LockReference,
+    /// Whether the account holder is its offerer.
+    pub is_outgoing: bool,
+    pub entry: FundingEntry,
+}
+
 impl Action {
     /// Whether the action changes a proposal. A later action can undo only these.
     pub fn changes_proposal(&self) -> bool {
@@ -328,9 +339,7 @@ impl Action {
             | Self::FileClaim { .. }
             | Self::Settle { .. }
             | Self::End { .. } => Some(hash("filing", self)),
-            Self::FileState { channel, lock_index, .. } => {
-                Some(hash("state-filing", &(channel, lock_index)))
-            }
+            Self::FileState { channel, lock, .. } => Some(hash("state-filing", &(channel, lock))),
             _ => None,
         }
     }
@@ -394,6 +403,8 @@ pub struct AccountView {
     pub filed: Vec<Digest>,
     /// The answers to the sync's [`Action::QueryFilings`].
     pub funding_filings: Vec<FundingFilings>,
+    /// The funding locks with an undecided commit, in the states that their offerers have filed (V14).
+    pub filed_locks: Vec<FiledLock>,
     /// The actions that had no effect.
     pub rejections: Vec<Rejection>,
     /// The highest [`SyncRequest::sequence`] of the account so far.

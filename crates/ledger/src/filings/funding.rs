@@ -3,21 +3,22 @@
 //! A pending funding lock pays each higher claim as it is filed. That adds up to paying the highest
 //! one at the end, and the receiver does not wait for its money.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 
 use meshpay_protocol::funding::{
     FundingClaim, FundingClose, FundingCondition, FundingEntry, OpenedCondition, get_claim_total,
 };
-use meshpay_protocol::ledger::{Action, FundingFilings};
+use meshpay_protocol::ledger::{Action, FiledLock, FundingFilings};
 use meshpay_protocol::message::VoucherCommit;
 use meshpay_protocol::state::{Side, SignedState};
-use meshpay_protocol::{Amount, ChannelId, NodeKey};
+use meshpay_protocol::{Amount, ChannelId, LockReference, NodeKey};
 use rayon::prelude::*;
 
 use crate::disputes::downtime::get_refund_time;
 use crate::error::ActionError;
 use crate::filings::quotas::{Filer, FilingSubject};
-use crate::limits::MAX_ACTION_COUNT;
+use crate::limits::{MAX_ACTION_COUNT, MAX_FILED_LOCK_COUNT};
 use crate::records::{RecordKey, Stage};
 use crate::recovery::holds::LockRule;
 use crate::state::{LedgerState, Timer, remove_from_index};
@@ -149,6 +150,30 @@ impl LedgerState {
             Some(FundingFilings { condition, claim: claim.cloned(), commit, close })
         };
         actions.iter().take(MAX_ACTION_COUNT).filter_map(answer_query).collect()
+    }
+
+    /// The locks with an undecided commit that are open in their offerer's filed state, on the unclosed
+    /// channels of `account` (V14). Above [`MAX_FILED_LOCK_COUNT`], it lists those whose commit adds the most.
+    pub(crate) fn list_filed_locks(&self, account: &NodeKey) -> Vec<FiledLock> {
+        let ids = self.accounts.get(account).into_iter().flat_map(|it| &it.channels);
+        let unclosed = ids.filter(|id| !matches!(self.channels[id].stage, Stage::Closed(_)));
+        let mut locks = Vec::new();
+        for (id, offerer) in unclosed.flat_map(|id| Side::BOTH.map(|side| (*id, side))) {
+            let Some(filed) = self.filed_states.get(&(id, offerer)) else { continue };
+            let is_outgoing = self.channels[&id].get_opening().parties[offerer].key == *account;
+            for (index, entry) in filed.state.sides[offerer].funding.iter() {
+                let condition = &entry.lock.condition;
+                let Some(commit) = self.commits.get(condition) else { continue };
+                let paid = entry.get_total().max(get_claim_total(self.claims.get(condition)));
+                let amount = commit.offer.total.min(condition.capacity).saturating_sub(paid);
+                if amount > Amount::ZERO && !entry.is_ended && !self.has_claim_expired(condition) {
+                    let location = LockReference { channel: id, index };
+                    locks.push((amount, FiledLock { location, is_outgoing, entry: entry.clone() }));
+                }
+            }
+        }
+        locks.sort_by_key(|(amount, _)| Reverse(*amount));
+        locks.into_iter().take(MAX_FILED_LOCK_COUNT).map(|(_, lock)| lock).collect()
     }
 
     /// Ends a funding lock at the request of its receiver (V7, V8). A held lock only has `claim` filed.

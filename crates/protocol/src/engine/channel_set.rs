@@ -14,7 +14,7 @@ use std::ops::Index;
 use std::sync::Arc;
 
 pub(super) use exchange::ChannelChange;
-use meshpay_base::{Address, Deadlines, Timestamp};
+use meshpay_base::{Address, Deadlines};
 use meshpay_history::StateCause;
 pub(super) use storage::prune_record;
 use storage::{load_record, report_corruption, store_channel};
@@ -53,9 +53,8 @@ pub(super) struct ChannelSet {
     /// For a channel that is new in this boot, the one that was fenced for it, and the last version
     /// that this node had signed there.
     fences_for_new: BTreeMap<ChannelId, (ChannelId, u64)>,
-    /// The stored time of the first exchange after an expiry, on each channel with an open outgoing
-    /// funding lock (V14).
-    pub(super) exchange_times: BTreeMap<ChannelId, Timestamp>,
+    /// For each channel whose state is due at the ledger, the highest outgoing funding lock with a filed commit (V14).
+    pub(super) committed_lock_indices: BTreeMap<ChannelId, u64>,
     pub(super) commit_queries: QueryCursor,
     /// What peers have answered this boot.
     summaries: BTreeMap<Address, ChannelSummary>,
@@ -121,9 +120,6 @@ impl ChannelSet {
         let id = opening.to_channel_id();
         let stored = load_record(&services.outbox, context.store, id)?;
         let is_new = stored.is_none();
-        if let Some(time) = services.get_channel_metadata(id).exchange_time {
-            self.exchange_times.insert(id, time);
-        }
         let (record, close_intent) =
             stored.unwrap_or_else(|| (ChannelCopyRecord::new(&opening), CloseIntent::None));
         let copy = ChannelCopy::new(opening, side, record)

@@ -115,6 +115,10 @@ pub enum Defect {
     FailOnFirstDraw,
     /// A beneficiary signs no claim until it has heard from its last hop, although the claim expiry is near.
     NoConditionalClaim,
+    /// A beneficiary takes a voucher, although the ledger may hold the claim of another on that virtual channel.
+    VoucherBesideHeldClaim,
+    /// A beneficiary ignores the locks that the ledger shows it from its peers' filed states.
+    IgnoreFiledLocks,
     /// A payer keeps the secret of a set whose open parts it has given up.
     KeepAbortedSecret,
     /// A node does not declare its uncountersigned releases in a close.

@@ -11,7 +11,7 @@ use super::{Defect, Effect, Services};
 use crate::amount::Amount;
 use crate::channel::{Channel, Resolution};
 use crate::codec::{Digest, encode};
-use crate::funding::{FundingClaim, FundingLock};
+use crate::funding::{FundingClaim, FundingEntry, FundingLock};
 use crate::ledger::{AccountView, Action, Epoch, SyncNonce, SyncRequest};
 use crate::limits::{MAX_SYNC_REQUEST_BYTES, OFF_LEDGER_MARGIN};
 use crate::lock::Lock;
@@ -123,6 +123,7 @@ fn list_groups(services: &Services, channels: &ChannelSet) -> Vec<ActionGroup> {
     for channel in channels.iter() {
         groups.extend(iter_channel_groups(services, channel));
         groups.extend(prepare_state_filing(services, channel));
+        groups.extend(prepare_lock_filing(channels, channel));
         groups.extend(iter_backup_filings(services, channel));
         // The incoming lock of such a proof may be missing from an old copy of its channel.
         groups.extend(channels.iter_needed_proofs(channel).map(|(lock, proof)| {
@@ -196,9 +197,20 @@ fn prepare_state_filing(services: &Services, channel: &Channel) -> Option<Action
     let due =
         incoming.filter(|(_, it)| !it.is_ended && it.lock.condition.get_claim_expiry() <= due_time);
     let (lock_index, entry) = due.last()?;
-    let action =
-        Action::FileState { channel: channel.id, lock_index, evidence: Box::new(evidence.clone()) };
-    Some(ActionGroup::new(entry.get_locked_amount(), action, true))
+    Some(make_state_filing(channel, (channel.peer_side(), lock_index), entry))
+}
+
+/// The state of `channel`, if a commit is filed for an outgoing funding lock that the peer may have lost (V14).
+fn prepare_lock_filing(channels: &ChannelSet, channel: &Channel) -> Option<ActionGroup> {
+    let index = *channels.committed_lock_indices.get(&channel.id)?;
+    let entry = channel.get_funding_set(channel.copy.side).get_open(index)?;
+    (!channel.is_frozen()).then(|| make_state_filing(channel, (channel.copy.side, index), entry))
+}
+
+fn make_state_filing(channel: &Channel, lock: (Side, u64), entry: &FundingEntry) -> ActionGroup {
+    let evidence = Box::new(channel.copy.record.evidence.clone());
+    let action = Action::FileState { channel: channel.id, lock, evidence };
+    ActionGroup::new(entry.get_locked_amount(), action, true)
 }
 
 /// The proofs and claims of the paid incoming locks that the peer has not dropped (C4). A peer that has

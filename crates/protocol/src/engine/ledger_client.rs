@@ -254,7 +254,9 @@ impl LedgerClient {
         scope.verify_store_by_ledger(view);
         let ledger_time = scope.services.clock.get_signed_time();
         unused::close_unused_channels(scope);
-        scope.channels.advance_closes(scope.services, ledger_time, &view.funding_filings);
+        let mut due_ids = roles.virtual_channels.list_expiring_last_hops(scope);
+        due_ids.extend(scope.channels.handle_filed_commits(scope.services, ledger_time, view));
+        scope.channels.advance_closes(scope.services, ledger_time, &due_ids);
         self.store_channel_list(scope);
         if !changed.is_empty() || is_first_view {
             roles.reconcile_channels(scope, &changed)?;

@@ -3,7 +3,6 @@
 
 use std::collections::BTreeMap;
 
-use meshpay_base::Timestamp;
 use minicbor::{Decode, Encode};
 use serde::de::DeserializeOwned;
 
@@ -33,9 +32,6 @@ pub(crate) struct ChannelMetadata {
     /// The boot from which the superseded or closing channel has taken no lock or offer for an invoice (V15).
     #[n(3)]
     pub superseded_boot: Option<BootIndex>,
-    /// The signed time of the first exchange after the latest expiry of an outgoing funding lock (V14).
-    #[n(4)]
-    pub exchange_time: Option<Timestamp>,
     /// The total payout that the history shows for the closed channel, and the fees among it.
     #[n(5)]
     pub recorded_payout: Option<(Amount, Amount)>,

@@ -143,7 +143,10 @@ impl VirtualChannels {
                 Some(incoming) => relay::refuse_lock(scope, incoming, &lock, cause),
                 None => funder.handle_withdrawal(scope, &mut outcomes, &lock.condition, cause),
             },
-            Event::LedgerView(view) => beneficiary.handle_filings(scope, payee, view)?,
+            Event::LedgerView(view) => {
+                beneficiary.handle_filings(scope, payee, view)?;
+                beneficiary.recover_filed_locks(scope, payee, view)?;
+            }
             Event::Timeout => {
                 funder.handle_timeout(scope, &mut outcomes);
                 beneficiary.handle_timeout(scope, payee);
@@ -218,6 +221,11 @@ impl VirtualChannels {
             scope.services.send_to(receipt.terms.payee, locator, message, None);
         }
         Ok(())
+    }
+
+    /// The channels that L4 closes for a funding lock which their stored copy lacks (V14).
+    pub fn list_expiring_last_hops(&self, scope: &Scope<'_>) -> BTreeSet<ChannelId> {
+        self.beneficiary.list_expiring_last_hops(scope)
     }
 
     /// The filings and queries of all three roles for the next ledger sync (V14).

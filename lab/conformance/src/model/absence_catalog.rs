@@ -1,13 +1,16 @@
 //! The models in which the nodes stay apart for months after a disk loss.
 
+use std::time::Duration;
+
 use super::Model;
 use super::steps::Fault::{
     DelayedSync, DiskLoss, ForgedVouchers, Forgery, LostAnswer, Network, Reboot,
 };
 use super::steps::Request::{BackUp, CloseReservation, Pay, PayByVoucher, SyncLedger};
-use crate::{DAY, Kind, World};
+use crate::{DAY, Kind, LEDGER_SYNC_INTERVAL, World};
 
 const PATH: &[usize] = &[0, 1, 2];
+const DIRECT_PATH: &[usize] = &[0, 2];
 
 fn back_up_all(world: &mut World) {
     world.iter_nodes().for_each(|node| world.back_up(node));
@@ -35,6 +38,18 @@ pub(super) fn list_absence_models() -> Vec<Model> {
         Model::new("lost-commit-direct", 2, 1, &[Reboot, Network])
             .with_absences()
             .with_preparation(|world| lose_paid_commit(world, &[0, 1])),
+        // The commit may arrive at any time after an exchange that follows the expiry.
+        Model::new("late-lost-commit", 3, 1, &[DiskLoss(&[2])])
+            .with_absences()
+            .with_preparation(delay_commit_past_expiry),
+        hold_claim("filed-lock", &[Reboot, LostAnswer, DelayedSync(&[2])])
+            .with_preparation(approach_claim_expiry_without_lock),
+        hold_claim("filed-lock-dishonest-funder", &[ForgedVouchers(PATH)]).with_preparation(
+            |world| {
+                approach_claim_expiry_without_lock(world);
+                world.make_dishonest(0);
+            },
+        ),
         hold_claim("held-claim", &[Reboot, LostAnswer, DelayedSync(&[2]), DiskLoss(&[1, 2])])
             .with_preparation(approach_claim_expiry),
         hold_claim("held-claim-dishonest-funder", &[ForgedVouchers(PATH)]).with_preparation(
@@ -43,6 +58,13 @@ pub(super) fn list_absence_models() -> Vec<Model> {
                 world.make_dishonest(0);
             },
         ),
+        Model::new("held-claim-two-draws", 3, 1, &[ForgedVouchers(DIRECT_PATH)])
+            .with_channels(&[[0, 1], [1, 2], [0, 2]])
+            .with_script(&[SyncLedger(1), SyncLedger(0)])
+            .with_preparation(|world| {
+                hold_claim_of_two_draws(world);
+                world.make_dishonest(0);
+            }),
         hold_claim("held-claim-dishonest-relay", &[Forgery]).with_preparation(|world| {
             approach_claim_expiry(world);
             world.make_dishonest(1);
@@ -68,6 +90,61 @@ fn approach_claim_expiry(world: &mut World) {
     world.pass_sync_interval();
     world.advance_time(3 * DAY);
     world.back_up(2);
+    world.drop_packets();
+}
+
+/// The ledger holds the claim of a voucher with two draws. The direct one expires six days later, and its
+/// channel has resumed since. The beneficiary has consented to both payouts.
+fn hold_claim_of_two_draws(world: &mut World) {
+    for (path, offset) in [(DIRECT_PATH, 6 * DAY), (PATH, Duration::ZERO)] {
+        world.set_clock_offset(0, offset.as_secs().cast_signed());
+        world.reserve(path, 10);
+        world.deliver_all();
+    }
+    world.pay_by_voucher([0, 2], 13, None);
+    world.deliver_one(0, Kind::Funder);
+    world.deliver_one(2, Kind::Beneficiary);
+    world.reboot(2);
+    world.pass_sync_interval();
+    world.pass_sync_interval();
+    world.advance_time(3 * DAY);
+    world.sync_ledger(2);
+    world.drop_packets();
+    world.exchange(0, 2);
+    world.close_channel(0, 2, true);
+    world.sync_ledger(0);
+    world.sync_ledger(2);
+    world.drop_packets();
+}
+
+/// The commit is in flight, and the last hop has had an exchange since the expiry.
+fn delay_commit_past_expiry(world: &mut World) {
+    world.reserve(PATH, 10);
+    world.deliver_all();
+    world.back_up(2);
+    world.pay_by_voucher([0, 2], 3, None);
+    world.deliver_one(0, Kind::Funder);
+    world.deliver_one(2, Kind::Beneficiary);
+    let commit = world.take_packet(0, Kind::Funder);
+    world.pass_expiry();
+    world.sync_ledger(1);
+    world.pay(&[1, 2], 1);
+    world.deliver_matching(|packet| !packet.involves(0));
+    world.drop_packets();
+    world.send(commit);
+}
+
+/// As [`approach_claim_expiry`], for a beneficiary that has lost its disk. Only the relay's filed state
+/// shows it the lock.
+fn approach_claim_expiry_without_lock(world: &mut World) {
+    delay_commit_past_expiry(world);
+    world.drop_packets();
+    world.wipe(2);
+    for _ in 0..2 {
+        world.advance_time(LEDGER_SYNC_INTERVAL);
+        [2, 0, 1].into_iter().for_each(|node| world.sync_ledger(node));
+    }
+    world.advance_time(3 * DAY);
     world.drop_packets();
 }
 

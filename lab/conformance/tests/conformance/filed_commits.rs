@@ -1,7 +1,8 @@
-//! A commit at the ledger: the early close of its last hop, and the claim that the ledger holds (V14).
+//! A commit at the ledger: the lock that its last hop shows, and the claim that the ledger holds (V14).
 
 use meshpay_conformance::{DAY, Kind, NodeIndex, Setup, Status, World};
 use meshpay_protocol::ledger::Action;
+use meshpay_protocol::message::FunderRequest;
 use meshpay_protocol::{Activity, ChannelPhase, FundingLimits, Identity};
 
 use crate::PAYMENT;
@@ -212,6 +213,66 @@ fn funder_without_a_record_cannot_abort_a_held_claim() {
     assert_eq!(world.list_activities(BENEFICIARY).iter().filter(|it| is_sale(it)).count(), 1);
 }
 
+/// The ledger holds the claim of a voucher with two draws. The direct one expires six days later.
+fn create_with_held_draws() -> World {
+    let mut world = World::new(&Setup::build_graph(&[[0, 1], [1, 2], ENDS]));
+    for (path, offset_days) in [(&ENDS[..], 6), (&FUNDING_PATH, 0)] {
+        world.set_clock_offset(FUNDER, offset_days * DAY.as_secs().cast_signed());
+        world.reserve(path, CAPACITY);
+        world.deliver_all();
+    }
+    world.pay_by_voucher(ENDS, CAPACITY + 3, None);
+    world.deliver_one(FUNDER, Kind::Funder);
+    world.deliver_one(BENEFICIARY, Kind::Beneficiary);
+    world.reboot(BENEFICIARY);
+    world.pass_sync_interval();
+    world.pass_sync_interval();
+    world.advance_time(3 * DAY);
+    world.sync_ledger(BENEFICIARY);
+    world.drop_packets();
+    world
+}
+
+#[test]
+fn funder_without_a_record_cannot_close_the_paid_out_draw_of_a_held_claim() {
+    let mut world = create_with_held_draws();
+    world.sync_ledger(RELAY);
+    world.sync_ledger(BENEFICIARY);
+    world.wipe(FUNDER);
+    world.run_until_stable(|packet| is_direct(packet) && !packet.involves(RELAY)).unwrap();
+    world.advance_time(7 * DAY);
+    for node in [BENEFICIARY, FUNDER, BENEFICIARY] {
+        world.sync_ledger(node);
+    }
+    assert_eq!(world.count_sales(PAYMENT), 1);
+    assert_eq!(world.assert_heals(), [-14, 1, 13]);
+}
+
+#[test]
+fn second_voucher_on_a_draw_of_a_held_claim_is_not_paid() {
+    let mut world = create_with_held_draws();
+    let later_condition = world.get_condition(&ENDS);
+    // The later draw is not within the margin yet. Its channel resumes, and the funder closes it.
+    world.exchange(FUNDER, BENEFICIARY);
+    world.close_channel(FUNDER, BENEFICIARY, true);
+    world.sync_ledger(FUNDER);
+    world.sync_ledger(BENEFICIARY);
+    let commit = FunderRequest::Commit(world.forge_commit(&later_condition, [3, 3], 7));
+    let message = world.forge_request(&later_condition, FUNDER, commit);
+    world.deliver_forged(FUNDER, BENEFICIARY, message);
+    world.drop_packets();
+    for node in [RELAY, FUNDER, BENEFICIARY] {
+        world.sync_ledger(node);
+    }
+    assert_eq!(world.get_status(PAYMENT), Some(Status::Saved));
+    let amounts = world.list_activities(BENEFICIARY).into_iter().filter_map(|it| match it {
+        Activity::Received { receipt, .. } => Some(receipt.terms.amount.0),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(amounts), [CAPACITY + 3]);
+    assert_eq!(world.assert_heals(), [-14, 1, 13]);
+}
+
 fn is_sale(activity: &Activity) -> bool {
     matches!(activity, Activity::Received { .. })
 }
@@ -236,24 +297,117 @@ fn image_shows_no_sale_for_a_commit_whose_lock_a_lost_copy_has_ended() {
     assert_ne!(world.get_status(PAYMENT), Some(Status::Saved));
 }
 
-/// A known issue (`journal/decisions/held-claims.md`).
 #[test]
-#[should_panic(expected = "FailedButPaid")]
 fn lost_commit_is_paid_although_it_arrived_after_the_last_exchange() {
-    let mut world = create_open(3);
-    let [_, commit] = commit_voucher(&mut world, 4, None);
-    world.advance_time(DAY);
-    world.sync_ledger(RELAY);
-    world.pay(&[RELAY, BENEFICIARY], 1);
-    world.deliver_matching(|packet| !packet.involves(FUNDER));
-    world.deliver(&commit);
-    world.drop_packets();
-    world.wipe(BENEFICIARY);
-    run_partition(&mut world, [28, 27, 26]);
-    world.assert_heals();
+    let disk_losses: [fn(&mut World, NodeIndex); 3] =
+        [World::wipe, World::restore, World::restore_key];
+    for path in [&FUNDING_PATH[..], &ENDS] {
+        for lose_disk in disk_losses {
+            for offset_days in [[28, 27, 26], [0, 1, 0], [28, 0, 28], [0, 28, 27]] {
+                let mut world = World::new(&Setup::build_graph(&[[0, 1], [1, 2], ENDS]));
+                world.reserve(path, CAPACITY);
+                world.deliver_all();
+                // The image lacks the claim that the commit follows.
+                world.back_up(BENEFICIARY);
+                world.pay_by_voucher(ENDS, 2, None);
+                world.deliver_all();
+                let [_, commit] = commit_voucher(&mut world, 4, None);
+                world.advance_time(DAY);
+                let offerer = path[path.len() - 2];
+                world.sync_ledger(offerer);
+                world.pay(&[BENEFICIARY, offerer], 1);
+                world.deliver_matching(|packet| !matches!(packet.get_kind(), Kind::Funder));
+                world.deliver(&commit);
+                world.drop_packets();
+                assert_eq!(world.count_sales(1), 1);
+                lose_disk(&mut world, BENEFICIARY);
+                run_partition(&mut world, offset_days);
+                assert_eq!(world.assert_heals()[BENEFICIARY], 2 + 4 - 1);
+            }
+        }
+    }
 }
 
-/// A known issue (`journal/decisions/held-claims.md`).
+#[test]
+fn lost_commit_is_paid_although_the_offerer_lacks_the_countersignature_of_the_lock() {
+    for offset_days in [[28, 27, 26], [0, 1, 0], [28, 0, 28], [0, 28, 27]] {
+        let mut world = World::new(&Setup::build_line(3));
+        world.reserve(&FUNDING_PATH, CAPACITY);
+        world.deliver_matching(|packet| (packet.sender, packet.receiver) != (BENEFICIARY, RELAY));
+        world.drop_packets();
+        let [_, commit] = commit_voucher(&mut world, 4, None);
+        world.deliver(&commit);
+        assert_eq!(world.count_sales(PAYMENT), 1);
+        world.wipe(BENEFICIARY);
+        run_partition(&mut world, offset_days);
+        assert_eq!(world.assert_heals(), [-4, 0, 4]);
+    }
+}
+
+/// The beneficiary has lost its disk and a commit. The relay has filed its state, which the beneficiary has seen.
+fn create_with_filed_lock() -> World {
+    let mut world = create_open(3);
+    let [_, commit] = commit_voucher(&mut world, 4, None);
+    world.deliver(&commit);
+    world.wipe(BENEFICIARY);
+    for day_count in [29, 3] {
+        world.advance_time(day_count * DAY);
+        FUNDING_PATH.into_iter().for_each(|node| world.sync_ledger(node));
+    }
+    world.drop_packets();
+    world
+}
+
+#[test]
+fn filed_lock_closes_no_channel_if_its_ends_meet_before_the_margin() {
+    let mut world = create_with_filed_lock();
+    world.reboot(BENEFICIARY);
+    assert!(world.get_reservation(BENEFICIARY, 0).is_some());
+    world.run_until_stable(|packet| !packet.involves(FUNDER)).unwrap();
+    world.sync_ledger(BENEFICIARY);
+    assert_eq!(world.assert_heals(), [-4, 0, 4]);
+    assert_eq!(world.get_channel(RELAY, BENEFICIARY).phase, ChannelPhase::Open);
+}
+
+#[test]
+fn commit_is_paid_although_the_offerer_loses_its_disk_after_it_has_filed_the_lock() {
+    for offset_days in [[28, 24, 26], [0, 1, 0], [28, 0, 28], [0, 28, 27]] {
+        let mut world = create_open(3);
+        commit_voucher(&mut world, 4, None);
+        world.reboot(BENEFICIARY);
+        for day_count in [29, 3] {
+            world.advance_time(day_count * DAY);
+            world.sync_with_honest_nodes();
+        }
+        world.wipe(RELAY);
+        run_partition(&mut world, offset_days);
+        assert_eq!(world.assert_heals(), [-4, 0, 4]);
+    }
+}
+
+#[test]
+fn filed_state_shows_no_sale_for_a_lock_that_a_lost_copy_has_ended() {
+    let mut world = create_open(3);
+    commit_voucher(&mut world, 4, None);
+    for day_count in [29, 3] {
+        world.advance_time(day_count * DAY);
+        world.drop_packets();
+        world.sync_ledger(BENEFICIARY);
+        world.sync_ledger(RELAY);
+    }
+    // The funder files late. The relay files its state while the end of the lock is in flight.
+    world.sync_ledger(FUNDER);
+    world.sync_ledger(RELAY);
+    world.deliver_matching(|packet| !packet.involves(FUNDER));
+    assert!(world.list_funding_locks(RELAY, BENEFICIARY).iter().all(|entry| entry.is_ended));
+    world.wipe(BENEFICIARY);
+    assert_eq!(world.submit_actions(BENEFICIARY, Vec::new()).filed_locks.len(), 1);
+    run_partition(&mut world, [28, 27, 26]);
+    assert_eq!(world.count_sales(PAYMENT), 0);
+    assert_ne!(world.get_status(PAYMENT), Some(Status::Saved));
+}
+
+/// A known issue (`journal/decisions/filed-locks.md`).
 #[test]
 #[should_panic(expected = "FailedButPaid")]
 fn lost_commit_is_paid_although_its_draws_expire_on_different_days() {
@@ -278,5 +432,17 @@ fn lost_commit_is_paid_although_its_draws_expire_on_different_days() {
     }
     world.reboot(BENEFICIARY);
     run_partition(&mut world, [28, 27, 26]);
+    world.assert_heals();
+}
+
+/// A known issue (`journal/decisions/filed-locks.md`).
+#[test]
+#[should_panic(expected = "CommittedButUnpaid")]
+fn commit_is_paid_although_the_offerer_loses_its_disk_before_it_files_the_lock() {
+    let mut world = create_open(3);
+    commit_voucher(&mut world, 4, None);
+    world.reboot(BENEFICIARY);
+    world.wipe(RELAY);
+    run_partition(&mut world, [28, 26, 27]);
     world.assert_heals();
 }

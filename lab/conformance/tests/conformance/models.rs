@@ -75,6 +75,8 @@ mod defects {
         end_without_the_funder_is_found: EndWithoutFunder, "absence-after-voucher", Violation::WrongBalance { .. } | Violation::FailedButPaid(_),
         missing_conditional_claim_is_found: NoConditionalClaim, "lost-commit", Violation::FailedButPaid(_),
         missing_conditional_claim_on_a_direct_channel_is_found: NoConditionalClaim, "lost-commit-direct", Violation::FailedButPaid(_),
+        ignoring_a_filed_lock_is_found: IgnoreFiledLocks, "late-lost-commit", Violation::FailedButPaid(_) | Violation::CommittedButUnpaid(_),
+        voucher_beside_a_held_claim_is_found: VoucherBesideHeldClaim, "held-claim-two-draws", Violation::WrongBalance { node: 2, .. } | Violation::WrongHistoryState(2),
         failing_on_the_first_draw_is_found: FailOnFirstDraw, "top-up-dishonest-beneficiary", Violation::WrongBalance { node: 0, .. },
         trusting_an_unmarked_id_is_found: TrustUnmarkedId, "resent-id", Violation::FailedButPaid(_),
         trusting_a_closed_channel_is_found: TrustClosedChannel, "resent-id-after-close", Violation::FailedButPaid(_),

@@ -8,7 +8,7 @@ use super::ChannelSet;
 use crate::channel::{Channel, CloseIntent, Transmission, adds_funding_lock};
 use crate::engine::{Effect, Services, Topic};
 use crate::keys::NodeKey;
-use crate::ledger::{Consent, Fences, FundingFilings};
+use crate::ledger::{Consent, Fences};
 use crate::limits::{GRACE_PERIOD_RANGE, OFF_LEDGER_MARGIN};
 use crate::lock::ChannelId;
 use crate::message::{Message, Snapshot, Update};
@@ -62,16 +62,13 @@ impl ChannelSet {
     }
 
     /// Advances every close after a sync at `ledger_time`, and forces that of each channel with a lock
-    /// that nears its claim expiry or with a due commit in `filings`. The caller stores the
-    /// consents before the next sync.
+    /// that nears its claim expiry, and of each in `due_ids`. The caller stores the consents before the next sync.
     pub fn advance_closes(
         &mut self,
         services: &mut Services,
         ledger_time: Timestamp,
-        filings: &[FundingFilings],
+        due_ids: &BTreeSet<ChannelId>,
     ) {
-        let due_ids = self.find_channels_with_due_commit(ledger_time, filings);
-        self.advance_commit_queries(services, ledger_time, filings);
         let mut next_hops = None;
         for id in Vec::from_iter(self.iter().filter(|it| !it.is_closed()).map(|it| it.id)) {
             let channel = &self[id];

@@ -225,20 +225,6 @@ impl ChannelSet {
         {
             services.outbox.push(Effect::LedgerSyncNeeded);
         }
-        let funding = &self.channels[&id].own_state().funding;
-        let previous_time = self.exchange_times.get(&id).copied().unwrap_or_default();
-        let time = services.clock.get_signed_time();
-        let has_new_expiry = funding.iter().any(|(_, entry)| {
-            let expiry = entry.lock.condition.expiry;
-            !entry.is_ended && previous_time < expiry && expiry <= time
-        });
-        // A resume that changes nothing does not show that the peer has received the funding locks.
-        if has_new_expiry && merge.is_changed {
-            self.exchange_times.insert(id, time);
-            services.edit_channel_metadata(id, |it| it.exchange_time = Some(time));
-        } else if funding.count_open() == 0 && self.exchange_times.remove(&id).is_some() {
-            services.edit_channel_metadata(id, |it| it.exchange_time = None);
-        }
         self.funding_index.update(&self.channels[&id]);
         let Merge { events, funding_events, is_adopted, .. } = merge;
         Some(ChannelChange { id, events, funding_events, is_adopted, is_recovery, has_new_fence })

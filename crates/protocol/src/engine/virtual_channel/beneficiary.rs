@@ -81,6 +81,12 @@ struct IncomingReservation {
     /// The vouchers since `claim` that were aborted or refused.
     #[n(7)]
     refused: Vec<SecretHash>,
+    /// The voucher since `claim` whose claim this node has signed for the ledger (V14).
+    #[n(8)]
+    provisional_voucher: Option<SecretHash>,
+    /// The index of the lock on `last_hop`, if this store has it from a state that the offerer filed (V14).
+    #[n(9)]
+    filed_index: Option<u64>,
     /// Whether the channel of a funding lock takes no more locks. Each boot derives it anew.
     #[cbor(skip)]
     is_last_hop_closing: bool,
@@ -132,7 +138,17 @@ impl IncomingReservation {
     }
 
     fn find_open_lock(&self, channels: &ChannelSet) -> Option<LockReference> {
-        self.iter_locks(channels).find(|known| !known.entry.is_ended).map(|known| known.location)
+        let open = self.iter_locks(channels).find(|known| !known.entry.is_ended);
+        open.map(|known| known.location).or_else(|| self.find_filed_lock(channels))
+    }
+
+    /// The lock that only a filed state shows, until a resume or the outcome replaces that state (V14).
+    fn find_filed_lock(&self, channels: &ChannelSet) -> Option<LockReference> {
+        let location = LockReference { channel: self.last_hop, index: self.filed_index? };
+        let is_replaced = channels.get(self.last_hop).is_none()
+            || channels.is_caught_up(self.last_hop)
+            || self.iter_locks(channels).next().is_some();
+        (!is_replaced).then_some(location)
     }
 
     /// Whether the claim expiry may precede the next ledger sync.
@@ -140,11 +156,14 @@ impl IncomingReservation {
         self.condition.get_claim_expiry() <= services.clock.get_signed_time() + OFF_LEDGER_MARGIN
     }
 
-    /// Whether the ledger may hold the claim of an accepted voucher until the last hop is paid out (V14).
+    /// Whether the ledger may hold the claim of an accepted voucher until a last hop is paid out (V14).
+    /// That may be the last hop of another draw, whatever this one's state.
     fn may_have_held_claim(&self, scope: &Scope<'_>) -> bool {
-        !self.holds.is_empty()
-            && self.is_expiring(scope.services)
-            && !self.is_caught_up(scope.channels)
+        let is_unknown = self.is_expiring(scope.services) && !self.is_caught_up(scope.channels);
+        self.holds.iter().any(|offer| {
+            is_unknown
+                || self.provisional_voucher == Some(offer.hash) && !offer.other_draws.is_empty()
+        })
     }
 
     /// Whether the ledger may hold the claim of the accepted voucher with `hash`.
@@ -182,6 +201,7 @@ impl IncomingReservation {
         // The total of each earlier voucher is now too low for a commit to pass (V5).
         self.release_holds(payee, |_| true);
         self.refused.clear();
+        self.provisional_voucher = None;
     }
 
     /// Makes sure that no commit of the voucher `hash` is ever paid (V13).
@@ -211,6 +231,7 @@ impl IncomingReservation {
         let (clock, expiry) = (&scope.services.clock, self.condition.expiry);
         // An old channel list may lack the last hop (S9).
         let is_gone = self.iter_locks(scope.channels).next().is_none()
+            && self.find_filed_lock(scope.channels).is_none()
             && scope.channels.get(self.last_hop).is_some();
         self.is_last_hop_closing = self.has_closing_channel(scope.channels);
         if is_gone {
@@ -240,7 +261,7 @@ impl IncomingReservation {
             (*self.condition, self.condition.funder);
         let entries = Vec::from_iter(self.iter_locks(channels).map(|known| known.entry));
         let phase = match self.status {
-            _ if entries.iter().all(|entry| entry.is_ended) => ReservationPhase::Closed,
+            _ if self.find_open_lock(channels).is_none() => ReservationPhase::Closed,
             BeneficiaryStatus::Accepted | BeneficiaryStatus::Open => ReservationPhase::Open,
             _ => ReservationPhase::Closing,
         };
@@ -360,6 +381,8 @@ impl Beneficiary {
             return Ok(());
         };
         let old = self.reservations.find(scope, ReservationKey::at_beneficiary(&condition))?;
+        let channel = &scope.channels[location.channel];
+        let is_in_copy = channel.get_funding_set(channel.peer_side()).get(location.index).is_some();
         let mut new = old.clone().unwrap_or_else(|| IncomingReservation {
             condition,
             funder_locator,
@@ -369,6 +392,8 @@ impl Beneficiary {
             claim: None,
             holds: Vec::new(),
             refused: Vec::new(),
+            provisional_voucher: None,
+            filed_index: (step == FundingStep::Recovered && !is_in_copy).then_some(location.index),
             is_last_hop_closing: false,
         });
         let (funder, mut sources) = (condition.funder.to_address(), Vec::new());

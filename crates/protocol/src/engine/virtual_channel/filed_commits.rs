@@ -1,22 +1,27 @@
-//! Finds the channels whose peer may have lost a funding lock for which a commit is filed (V14). Without
-//! a resume only the close shows it that lock, and after that of L4 its next sync may be too late.
+//! Shows a funding lock with a filed commit to a peer that may have lost it: by a filed state, or else by
+//! a close (V14). After the close of L4, the peer's next sync may be too late.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use meshpay_base::Timestamp;
 
+use crate::amount::Amount;
 use crate::channel::Channel;
 use crate::engine::channel_set::ChannelSet;
 use crate::engine::{Effect, Services};
-use crate::funding::{FundingCondition, FundingEntry, FundingLock};
-use crate::ledger::{Action, FundingFilings};
+use crate::funding::{FundingCondition, FundingLock};
+use crate::ledger::{AccountView, Action, FiledLock, FundingFilings};
 use crate::limits::{CLAIM_PERIOD, OFF_LEDGER_MARGIN};
 use crate::lock::ChannelId;
 use crate::route::RoutedLock;
 
 /// The conditions that one role asks for in one sync. Each has about 90 bytes.
 pub(in crate::engine) const MAX_QUERY_COUNT: usize = 1024;
+
+/// From the expiry of a lock until its offerer shows it. That sync and the beneficiary's take a margin each.
+const LOCK_FILING_DELAY: Duration =
+    Duration::from_secs(CLAIM_PERIOD.as_secs() - 2 * OFF_LEDGER_MARGIN.as_secs());
 
 /// A pass that is interrupted for longer than this starts again at the oldest condition.
 const PASS_TIMEOUT: Duration = Duration::from_secs(60 * 60);
@@ -75,36 +80,41 @@ impl QueryCursor {
     }
 }
 
+/// An open outgoing funding lock that has expired, and whose receiver may be its beneficiary.
+struct WatchedLock<'a> {
+    channel: &'a Channel,
+    lock: &'a FundingLock,
+    total: Amount,
+    /// Its index, if the newest state that the peer has signed holds it.
+    signed_index: Option<u64>,
+}
+
 impl ChannelSet {
-    /// The open outgoing funding locks that have expired by `time`, and whose channel a filed commit closes
-    /// earlier than L4 would. Each comes with that channel, and the time of that close.
-    fn iter_watched_locks(
-        &self,
-        time: Timestamp,
-    ) -> impl Iterator<Item = (ChannelId, &FundingEntry, Timestamp)> {
-        self.iter().filter(|channel| !channel.is_frozen()).flat_map(move |channel| {
-            let exchange_time = self.exchange_times.get(&channel.id).copied().unwrap_or_default();
-            let entries = channel.get_funding_set(channel.copy.side).iter().map(|(_, entry)| entry);
-            let expired =
-                entries.filter(move |it| !it.is_ended && it.lock.condition.expiry <= time);
-            expired.filter_map(move |entry| {
-                let expiry = entry.lock.condition.expiry;
-                // A peer that may not know the lock needs a sync after the close. One that knows it leaves
-                // its claim at the ledger, so a relay's close by L4 is in time. A funder's would be later.
-                let margin_count = match exchange_time < expiry {
-                    true => 2,
-                    false => entry.lock.is_own(&channel.identity).then_some(1)?,
-                };
-                let close_time = expiry + (CLAIM_PERIOD - margin_count * OFF_LEDGER_MARGIN);
-                may_be_last_hop(channel, &entry.lock).then_some((channel.id, entry, close_time))
-            })
+    /// The watched locks at `time`. The peer may have taken vouchers on one whose countersignature is lost.
+    fn iter_watched_locks(&self, time: Timestamp) -> impl Iterator<Item = WatchedLock<'_>> {
+        let locks = self.iter().filter(|channel| !channel.is_frozen()).flat_map(|channel| {
+            let signed = &channel.copy.record.evidence.state.sides[channel.copy.side].funding;
+            let entries = channel.get_funding_set(channel.copy.side).iter();
+            let committed = entries.filter(|(_, it)| !it.is_ended).map(move |(index, entry)| {
+                let signed_index = signed.get_open(index).map(|_| index);
+                WatchedLock { channel, lock: &entry.lock, total: entry.get_total(), signed_index }
+            });
+            committed.chain(channel.iter_signed_funding_locks().map(move |(_, lock)| WatchedLock {
+                channel,
+                lock,
+                total: Amount::ZERO,
+                signed_index: None,
+            }))
+        });
+        locks.filter(move |it| {
+            it.lock.condition.expiry <= time && may_be_last_hop(it.channel, it.lock)
         })
     }
 
     /// The conditions of those locks, the oldest first.
     fn list_watched_conditions(&self, time: Timestamp) -> Vec<FundingCondition> {
-        let locks = self.iter_watched_locks(time);
-        let mut conditions = Vec::from_iter(locks.map(|(_, entry, _)| entry.lock.condition));
+        let mut conditions =
+            Vec::from_iter(self.iter_watched_locks(time).map(|it| it.lock.condition));
         conditions.sort_by_key(|condition| condition.expiry);
         conditions
     }
@@ -114,34 +124,52 @@ impl ChannelSet {
         self.commit_queries.list_queries(self.list_watched_conditions(time))
     }
 
-    /// Requests another sync if `filings` lack one of those locks for which a commit would be due at `time`.
-    pub(in crate::engine) fn advance_commit_queries(
+    /// Acts on the commits in `view` at `time`, and requests another sync if a lock is missing there.
+    /// Returns the channels that must close.
+    pub(in crate::engine) fn handle_filed_commits(
         &mut self,
         services: &mut Services,
         time: Timestamp,
-        filings: &[FundingFilings],
-    ) {
-        let (conditions, min_age) =
-            (self.list_watched_conditions(time), CLAIM_PERIOD - 2 * OFF_LEDGER_MARGIN);
-        if self.commit_queries.advance(&conditions, filings, (time, min_age)) {
+        view: &AccountView,
+    ) -> BTreeSet<ChannelId> {
+        let (filings, conditions) = (&view.funding_filings, self.list_watched_conditions(time));
+        if self.commit_queries.advance(&conditions, filings, (time, LOCK_FILING_DELAY)) {
             services.outbox.push(Effect::LedgerSyncNeeded);
         }
-    }
-
-    /// The channels that must close at `time` for a commit in `filings`.
-    pub(in crate::engine) fn find_channels_with_due_commit(
-        &self,
-        time: Timestamp,
-        filings: &[FundingFilings],
-    ) -> BTreeSet<ChannelId> {
         let totals =
             filings.iter().filter_map(|it| Some((it.condition, it.commit.as_ref()?.offer.total)));
         let totals = BTreeMap::from_iter(totals);
-        let due = self.iter_watched_locks(time).filter(|(_, entry, close_time)| {
-            let total = totals.get(&entry.lock.condition);
-            *close_time <= time && total.is_some_and(|total| *total > entry.get_total())
+        let mut indices = std::mem::take(&mut self.committed_lock_indices);
+        indices.retain(|id, index| {
+            self.get(*id).is_some_and(|it| it.own_state().funding.get_open(*index).is_some())
         });
-        due.map(|(id, ..)| id).collect()
+        let mut due_ids = BTreeSet::new();
+        for WatchedLock { channel, lock, total, signed_index } in self.iter_watched_locks(time) {
+            let condition = lock.condition;
+            if totals.get(&condition).is_none_or(|it| *it <= total)
+                || time < condition.expiry + LOCK_FILING_DELAY
+            {
+                continue;
+            }
+            // A held claim needs the payout by the claim expiry. L4 would close a funder's channel later.
+            match signed_index {
+                Some(index) if time + OFF_LEDGER_MARGIN < condition.get_claim_expiry() => {
+                    let highest = indices.entry(channel.id).or_default();
+                    *highest = index.max(*highest);
+                }
+                _ => _ = due_ids.insert(channel.id),
+            }
+        }
+        self.committed_lock_indices = indices;
+        // An offerer that has lost its store knows such a lock only from the state that it had filed.
+        let lost = view.filed_locks.iter().filter(|FiledLock { location, is_outgoing, entry }| {
+            *is_outgoing
+                && entry.lock.condition.get_claim_expiry() <= time + OFF_LEDGER_MARGIN
+                && (self.get(location.channel))
+                    .is_some_and(|it| it.own_state().next_lock_index <= location.index)
+        });
+        due_ids.extend(lost.map(|it| it.location.channel));
+        due_ids
     }
 }
 

@@ -77,7 +77,6 @@ fn extra_keys_are_merged_into_one_record_for_each_id() {
         is_end_verified: false,
         resumed_boot: to_boot(11),
         superseded_boot: to_boot(12),
-        exchange_time: Some(Timestamp(13)),
         recorded_payout: Some((Amount(14), Amount(15))),
     };
     assert_eq!(decode_stored(get_value(Key::ChannelMetadata(channel))), Ok(expected));

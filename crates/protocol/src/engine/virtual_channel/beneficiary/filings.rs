@@ -1,24 +1,27 @@
 //! Asks the ledger for what absent funders have filed, and ends their locks with its answer (V14).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use meshpay_base::Timestamp;
 
 use super::{Beneficiary, IncomingReservation};
 use crate::amount::Amount;
+use crate::channel::FundingStep;
 use crate::engine::channel_set::ChannelSet;
 use crate::engine::payee::Payee;
 use crate::engine::virtual_channel::MAX_QUERY_COUNT;
 use crate::engine::virtual_channel::table::ReservationRecord;
 use crate::engine::{Defect, Effect, Scope, Services};
 use crate::funding::{FundingClose, FundingCondition, get_claim_total};
-use crate::ledger::{AccountView, Action, ExpectedLock, FundingFilings};
+use crate::ledger::{AccountView, Action, ExpectedLock, FiledLock, FundingFilings};
 use crate::limits::UNVERIFIED_END_DELAY;
+use crate::lock::ChannelId;
 use crate::message::{
     BeneficiaryStatus, CompactCondition, FunderMessage, FunderRequest, HighestClaim,
 };
 use crate::reservation::ReservationKey;
+use crate::route::RoutedLock;
 use crate::store::StoreError;
 
 impl Beneficiary {
@@ -87,6 +90,44 @@ impl Beneficiary {
     pub fn list_ledger_queries(&self, services: &Services, channels: &ChannelSet) -> Vec<Action> {
         let conditions = self.list_queried_conditions(services.clock.get_signed_time());
         self.iter_filings(channels).chain(self.filing_queries.list_queries(conditions)).collect()
+    }
+
+    /// Creates the records of the locks in `view` that this store has lost, and requests the sync that asks for their commits.
+    pub fn recover_filed_locks(
+        &mut self,
+        scope: &mut Scope<'_>,
+        payee: &mut Payee,
+        view: &AccountView,
+    ) -> Result<(), StoreError> {
+        if scope.services.config.has_defect(Defect::IgnoreFiledLocks) {
+            return Ok(());
+        }
+        for FiledLock { location, is_outgoing, entry } in &view.filed_locks {
+            let identity = &scope.services.identity;
+            if *is_outgoing
+                || scope.channels.get(location.channel).is_none()
+                || scope.channels.is_caught_up(location.channel)
+                || entry.lock.get_next_hop(identity).is_some()
+            {
+                continue;
+            }
+            let Some((condition, _)) = entry.lock.open_terms(identity) else { continue };
+            if self.reservations.find(scope, ReservationKey::at_beneficiary(&condition))?.is_none()
+            {
+                self.handle_lock_change(scope, payee, *location, (entry, FundingStep::Recovered))?;
+                scope.services.outbox.push(Effect::LedgerSyncNeeded);
+            }
+        }
+        Ok(())
+    }
+
+    /// The last hops that L4 closes for a lock which only a filed state shows.
+    pub fn list_expiring_last_hops(&self, scope: &Scope<'_>) -> BTreeSet<ChannelId> {
+        let expiring = self
+            .reservations
+            .iter()
+            .filter(|it| it.status != BeneficiaryStatus::Closed && it.is_expiring(scope.services));
+        expiring.filter_map(|it| Some(it.find_filed_lock(scope.channels)?.channel)).collect()
     }
 
     /// Takes the filings in `view` as if each funder had sent them, with its close request if that is due.

@@ -23,7 +23,7 @@ enum Coverage {
     Covered(BeneficiaryStatus),
     /// They do by this store, and a claim expiry may precede the next sync. So the ledger decides (V14).
     Expiring,
-    /// This node lacks a last hop's answer, a record or a claim.
+    /// This node lacks a last hop's answer, a record, a claim, or the ledger's decision on another voucher.
     Undecided,
     /// Another of them has closed, and a lost copy of the store may have paid the voucher there. The
     /// funder learns that from its first hop (V16).
@@ -76,6 +76,10 @@ impl Beneficiary {
             && sum == offer.amount
             && !scope.services.config.has_defect(Defect::NoConditionalClaim);
         let is_decidable = others.len() == offer.other_draws.len()
+            && !draws.iter().any(|(it, _)| {
+                it.provisional_voucher.is_some_and(|hash| hash != offer.hash)
+                    && !scope.services.config.has_defect(Defect::VoucherBesideHeldClaim)
+            })
             && draws.iter().all(|(it, _)| {
                 it.is_caught_up(scope.channels)
                     || can_ledger_decide && it.find_open_lock(scope.channels).is_some()
@@ -238,6 +242,7 @@ impl Beneficiary {
             payee.set_voucher_hold(&terms, true);
             reservation.holds.push(commit.offer.clone());
         }
+        reservation.provisional_voucher = Some(terms.hash);
         scope.services.trace_secret((terms.payer, terms.payment_id), terms.hash);
         let signature = Receipt::sign(&scope.services.identity, terms).signature;
         let claim = Arc::new(commit.to_claim(&reservation.condition, signature));
