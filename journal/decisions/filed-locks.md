@@ -32,6 +32,26 @@ The oracle objected to two kinds of history. In 24, the vendor lost its disk aft
 
 **Cost.** An idle channel with a filed commit closes from day 60 instead of day 30, so that commit may be paid a month later. A busy one files its state once in each boot, for each new such lock.
 
+## Rejected: count from the earliest draw
+
+A held claim with draws on two last hops waits for both payouts, and the later close can miss the earlier claim expiry. The rule that was tried:
+for a commit with several draws, the days of V14d count from 14 days before the expiry, and the beneficiary closes every last hop of a held claim.
+It is [a patch](filed-locks-earliest-draw.patch) on 7969f46d.
+
+The expected-to-fail test passed with it, and no payment that was shown as paid failed in 1,200 random walks with such draws. No model was run.
+But a commit with two draws then closes a busy channel from day 46, unless its vendor has synced since day 31. Any customer can file one, and
+`commit_with_two_draws_closes_no_busy_channel_before_the_beneficiarys_sync` fails. Each sync also asks for every open lock instead of the expired ones.
+
+A better rule of this kind does not exist. Let the expiries differ by 6 days, and let the later offerer sync on days 60.5 and 90.5 of the earlier draw, and the vendor first on day 61.
+The payout by day 90 needs that offerer's consent on day 60.5, which is day 54.5 of its own lock, and it has seen only the funder's filings. So one of these must change:
+
+| change | cost |
+| --- | --- |
+| A commit alone closes a channel before day 60. | The patch. |
+| The ledger postpones the earlier claim expiry while it holds the claim. | A payee can freeze a reservation for up to 14 more days, which weakens a promise. Not built. |
+| A voucher draws on two last hops only if their expiries are equal. | Such payments need a route. Not built. |
+| The offerer binds itself at the ledger to keep the one lock open, and that replaces the payout in V14f. | A new stored promise that must survive its lost disk. It would close no channel at all. Not built. |
+
 ## Still open
 
 - Draws with different expiries on two last hops: `lost_commit_is_paid_although_its_draws_expire_on_different_days`.

@@ -446,3 +446,24 @@ fn commit_is_paid_although_the_offerer_loses_its_disk_before_it_files_the_lock()
     run_partition(&mut world, [28, 26, 27]);
     world.assert_heals();
 }
+
+#[test]
+fn commit_with_two_draws_closes_no_busy_channel_before_the_beneficiarys_sync() {
+    let mut world = create_open(3);
+    world.reserve(&FUNDING_PATH, CAPACITY);
+    world.deliver_all();
+    world.pay_by_voucher(ENDS, CAPACITY + 3, None);
+    world.deliver_one(FUNDER, Kind::Funder);
+    world.deliver_one(BENEFICIARY, Kind::Beneficiary);
+    world.drop_packets();
+    world.advance_time(25 * DAY);
+    world.sync_ledger(BENEFICIARY);
+    for day_count in [1, 22] {
+        world.advance_time(day_count * DAY);
+        world.pay(&[RELAY, BENEFICIARY], 1);
+        world.deliver_matching(|packet| !packet.involves(FUNDER));
+        world.sync_ledger(FUNDER);
+        world.sync_ledger(RELAY);
+    }
+    assert_eq!(world.get_channel(RELAY, BENEFICIARY).phase, ChannelPhase::Open);
+}
