@@ -236,3 +236,32 @@ fn quote_passes_a_relay_that_drops_packets_where_its_payment_does() {
         assert!(is_quoted || !is_paid, "the quote refuses a payment that succeeds");
     }
 }
+
+/// A known issue (`journal/bugs/quote-with-one-hint.md`).
+#[test]
+#[should_panic(expected = "the quote refuses a payment that succeeds")]
+fn quote_finds_a_kiosk_that_the_address_omits_while_the_other_is_silent() {
+    let (seller, channels) = (3, [[PAYER, 1], [1, 3], [PAYER, 2], [2, 3]]);
+    for silent_kiosk in [1, 2] {
+        let start_network = || {
+            let links = [&channels[..], &[[PAYER, seller]]].concat();
+            let mut setup = Setup { links, ..Setup::create(4, &channels) };
+            setup.channels.iter_mut().for_each(|plan| plan.deposits[1] = Amount::ZERO);
+            let mut network = setup.start();
+            // Only one channel can receive when the address is made.
+            network.pay_invoice(PAYER, seller, 9900);
+            let address = network.get_address(PAYER);
+            network.pay_invoice(PAYER, seller, 7500);
+            network.advance_time(Duration::from_secs(3));
+            network.set_overloaded(silent_kiosk, true);
+            (network, address)
+        };
+        let (mut network, address) = start_network();
+        let request = network.build_pay_request(&address, Some(1000));
+        let status = network.send_payment(seller, request).status;
+        assert!(matches!(status, PaymentStatus::Saved { .. }), "{status:?}");
+        let (mut network, address) = start_network();
+        let result = network.request_quote(seller, &address, Some(1000), None);
+        assert!(result.is_ok(), "the quote refuses a payment that succeeds");
+    }
+}
