@@ -134,6 +134,11 @@ pub enum RecoveryError {
     /// A statement that may decide the held `lock` waits for the operator.
     #[error("lock {lock} is in the undecided statement {statement}; adopt or reject that first")]
     LockInUndecidedStatement { lock: Digest, statement: Digest },
+    /// Neither the records nor a statement name an account.
+    #[error(
+        "the ledger has no account, and no wallet has returned a statement; let the wallets sync, or pass --without-unheard"
+    )]
+    NoAccounts,
 }
 
 /// Why an action had no effect.

@@ -44,12 +44,19 @@ impl LedgerState {
                 if unheard_count > 0 && !skips_unheard {
                     return Err(RecoveryError::UnheardAccounts(unheard_count));
                 }
+                // Such a ledger cannot name the accounts that are unheard.
+                if self.accounts.is_empty() && self.statements.is_empty() && !skips_unheard {
+                    return Err(RecoveryError::NoAccounts);
+                }
                 self.end_recovery();
             }
             (RecoveryStep::Dismiss, Phase::Collecting) => self.finish_recovery(Phase::Dismissed),
             (RecoveryStep::End { .. } | RecoveryStep::Dismiss, _) => {
                 return Err(RecoveryError::Finished);
             }
+            // A failover can deliver a command twice.
+            (RecoveryStep::RejectStatement(id), _) if self.is_adopted(id) == Some(false) => {}
+            (RecoveryStep::AdoptStatement(id), _) if self.is_adopted(id) == Some(true) => {}
             (RecoveryStep::RejectStatement(id), _) => {
                 self.check_undecided(id)?;
                 self.decide_statement(*id);
@@ -80,6 +87,12 @@ impl LedgerState {
     pub(crate) fn end_recovery(&mut self) {
         self.finish_recovery(Phase::Ended);
         self.adopt_consistent_statements();
+    }
+
+    /// Whether the records include the statement `id`, or `None` if it is unknown or undecided.
+    fn is_adopted(&self, id: &Digest) -> Option<bool> {
+        let decided = self.statements.get(id).filter(|it| it.status == StatementStatus::Decided)?;
+        Some(self.find_effect(&decided.statement).is_none())
     }
 
     fn check_undecided(&self, id: &Digest) -> Result<(), RecoveryError> {

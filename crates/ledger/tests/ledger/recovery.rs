@@ -4,6 +4,7 @@ use meshpay_ledger::wire::recovery::{LockResolution, RecoveryCommand, RecoverySt
 use meshpay_ledger::wire::{Adjustment, AdjustmentKind, Command, DepositId};
 use meshpay_ledger::{Ledger, LedgerState, Record, RequestError};
 use meshpay_protocol::Amount;
+use meshpay_protocol::codec::Digest;
 use meshpay_protocol::ledger::{
     AccountView, Action, ChannelList, ChannelStatement, LedgerStatus, Outcome, RecoveryReport,
     Signed, SyncNonce, SyncRequest,
@@ -80,6 +81,50 @@ fn every_step_of_a_recovery_is_stored() {
     assert_eq!(assert_stored(&mut fixture).held_locks, []);
     fixture.set_time(START + 5 * DISPUTE_WINDOW);
     assert_eq!(assert_stored(&mut fixture).debts, [], "the refund repays the debt");
+}
+
+/// A ledger without the statement's channel, whose recovery has ended. Returns the id of the late statement.
+fn collect_late_statement() -> (Fixture, Digest) {
+    let statement = get_statement(&mut close_with_pending_lock());
+    let mut fixture = Fixture::fund();
+    fixture.ledger.start_recovery(START, 1);
+    fixture.ledger.apply_recovery_step(RecoveryStep::End { skips_unheard: true }).unwrap();
+    return_statements(&mut fixture, vec![statement.clone()]);
+    (fixture, statement.to_id())
+}
+
+#[test]
+fn repeated_decision_of_a_statement_succeeds_and_the_opposite_one_fails() {
+    for index in 0..2 {
+        let (mut fixture, id) = collect_late_statement();
+        let steps = [RecoveryStep::AdoptStatement(id), RecoveryStep::RejectStatement(id)];
+        fixture.ledger.apply_recovery_step(steps[index].clone()).unwrap();
+        let state = (fixture.get_balances(), fixture.ledger.build_recovery_status());
+        assert_eq!(fixture.ledger.apply_recovery_step(steps[index].clone()), Ok(()));
+        assert!(fixture.ledger.apply_recovery_step(steps[1 - index].clone()).is_err());
+        assert_eq!((fixture.get_balances(), fixture.ledger.build_recovery_status()), state);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the second delivery is rejected")]
+fn repeated_decision_of_a_held_lock_succeeds() {
+    let (mut fixture, id) = collect_late_statement();
+    fixture.ledger.apply_recovery_step(RecoveryStep::AdoptStatement(id)).unwrap();
+    let ids = vec![fixture.ledger.build_recovery_status().unwrap().held_locks[0].id];
+    let step = RecoveryStep::ResolveLocks { ids, resolution: LockResolution::End };
+    fixture.ledger.apply_recovery_step(step.clone()).unwrap();
+    assert!(fixture.ledger.apply_recovery_step(step).is_ok(), "the second delivery is rejected");
+}
+
+#[test]
+fn recovery_without_any_account_or_statement_ends_only_without_the_unheard() {
+    let mut ledger = Ledger::restore(create_identity(0), []);
+    ledger.start_recovery(START, 1);
+    let result = ledger.apply_recovery_step(RecoveryStep::End { skips_unheard: false });
+    assert!(result.unwrap_err().to_string().contains("no wallet has returned a statement"));
+    assert!(ledger.is_recovering());
+    ledger.apply_recovery_step(RecoveryStep::End { skips_unheard: true }).unwrap();
 }
 
 #[test]
