@@ -8,3 +8,5 @@
   It now gets a new id. Test: `faults::new_replica_at_the_address_of_an_excluded_one_gets_a_new_id`.
 - With a moved leader's old and new address in `--ledger`, the command found no leader: the old address matched the member first.
   A replica's own id now comes first. Test: `operation::status_finds_a_moved_replica_beside_its_old_address`.
+- A new replica with a leftover `--exclude-replica 1` refused the leader of a restored backup, whose id is 1, and the command did not name that cause.
+  Each replica now reports its exclusions, and a list in which one excludes another is refused. Test: `operation::replica_that_excludes_a_listed_one_is_refused`.

@@ -201,6 +201,21 @@ fn replicas_of_which_a_majority_is_dead_are_refused() {
 }
 
 #[test]
+fn replica_that_excludes_a_listed_one_is_refused() {
+    let mut cluster = Cluster::start_single();
+    cluster.wait_until_healthy();
+    cluster.restart_with(1, &["--exclude-replica=1"]);
+    cluster.restart(2);
+    let addresses = [0, 1, 2].map(|index| cluster.get_peer_address(index).to_string());
+    let exit = cluster.run_command(&["set-replicas", &addresses.join(",")]);
+    assert_ne!(exit.code, Some(0));
+    assert_contains(&exit.stderr, &format!("{} runs with --exclude-replica 1", addresses[1]));
+    cluster.restart(1);
+    cluster.set_replicas(&[0, 1, 2]);
+    cluster.wait_until_healthy();
+}
+
+#[test]
 fn status_finds_a_moved_replica_beside_its_old_address() {
     let mut cluster = Cluster::start(3);
     cluster.wait_until_healthy();

@@ -285,6 +285,7 @@ impl Replica {
             term: metadata.vote.map_or(0, |vote| vote.leader_id.term),
             applied_index: metadata.applied.log_id.map_or(0, |log_id| log_id.index),
             members: membership.nodes().map(|(id, node)| (*id, node.addr.clone())).collect(),
+            excluded_replicas: self.config.excluded_replicas.clone(),
         }
     }
 }

@@ -1,6 +1,6 @@
 //! The messages on a [`Channel`](super::channel::Channel). Each request gets one [`Reply`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, VoteRequest, VoteResponse,
@@ -138,6 +138,8 @@ pub struct ReplicaStatus {
     pub applied_index: u64,
     /// The address of each member that it knows. It is empty for a single replica.
     pub members: BTreeMap<ReplicaId, String>,
+    /// The values of its `--exclude-replica`.
+    pub(crate) excluded_replicas: BTreeSet<ReplicaId>,
 }
 
 impl ReplicaStatus {

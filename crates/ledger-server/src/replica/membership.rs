@@ -60,7 +60,7 @@ impl Replica {
         let mut next_id = membership.nodes().map(|(id, _)| id + 1).fold(first_new_id, u64::max);
         let statuses = join_all(addresses.iter().map(|it| fetch_status(it, &self.identity))).await;
         let (mut nodes, mut boot_ids) = (BTreeMap::new(), BTreeSet::new());
-        let mut absent_voters = Vec::new();
+        let (mut absent_voters, mut exclusions) = (Vec::new(), Vec::new());
         for (address, status) in addresses.iter().zip(statuses) {
             let fail = |reason: &str| {
                 Err(io::Error::other(format!("{address} {reason}; nothing was changed")))
@@ -72,6 +72,8 @@ impl Replica {
             let is_repeated = status.as_ref().is_ok_and(|it| !boot_ids.insert(it.boot_id));
             let is_serving =
                 status.as_ref().is_ok_and(|it| matches!(it.role, Role::Leader | Role::Follower));
+            let excluded_ids = status.iter().flat_map(|it| &it.excluded_replicas);
+            exclusions.extend(excluded_ids.map(|id| (address, *id)));
             let id = match (status.map(|it| it.identity), member_id) {
                 (Ok(Some(it)), _)
                     if Some(it.cluster_id) == cluster_id
@@ -97,6 +99,12 @@ impl Replica {
             if !is_serving && membership.voter_ids().any(|it| it == id) {
                 absent_voters.push(address.as_str());
             }
+        }
+        if let Some((address, id)) = exclusions.iter().find(|(_, id)| nodes.contains_key(id)) {
+            return Err(io::Error::other(format!(
+                "{address} runs with --exclude-replica {id}, which is the id of {}: restart it without that option; nothing was changed",
+                nodes[id].addr
+            )));
         }
         // The change needs a majority of the new voters, and so would any change that undoes it.
         if 2 * absent_voters.len() > addresses.len() {
