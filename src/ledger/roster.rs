@@ -18,14 +18,16 @@ use meshpay_ledger::Client;
 use meshpay_ledger::limits::MAX_AGREEMENT_COUNT;
 use meshpay_ledger::provision::{ChannelPlan, Town};
 use meshpay_ledger::wire::Deposit;
-use meshpay_platform::directory::{check_owner, restrict_homes_directory};
+use meshpay_platform::directory::{
+    check_owner, create_private_directory, restrict_homes_directory,
+};
 use meshpay_protocol::ledger::ChannelList;
 use meshpay_protocol::{Amount, Identity};
 use meshpay_runtime::Config;
 use rayon::prelude::*;
 
 use self::grants::{Grants, derive_deposit_id};
-use self::lock::{create_locked_homes, lock_homes, lock_ledger_key};
+use self::lock::{create_homes_lock, lock_homes, lock_ledger_key};
 use self::register::Register;
 use self::table::{Roster, read_roster};
 use self::wallets::{Wallet, find_wallets};
@@ -114,12 +116,14 @@ pub async fn set_up_town(args: SetupArgs) -> anyhow::Result<ExitCode> {
 
     let udp_listen = Some((Ipv4Addr::UNSPECIFIED, 0).into());
     let config = Config { ledger, udp_listen, ..Config::default() };
-    let _homes_lock = match homes_lock {
-        None => create_locked_homes(&args.homes)?,
-        lock => lock,
-    };
+    create_private_directory(&args.homes)
+        .with_context(|| format!("cannot create {}", args.homes.display()))?;
     restrict_homes_directory(&args.homes)
         .with_context(|| format!("--homes {}", args.homes.display()))?;
+    let _homes_lock = match homes_lock {
+        None => create_homes_lock(&args.homes)?,
+        lock => lock,
+    };
     let apply_roster = async {
         wallets.par_iter().try_for_each(|wallet| create_home(wallet, &config, &operator))?;
         for (member, wallet) in roster.members.iter().zip(&wallets) {

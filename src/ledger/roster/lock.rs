@@ -1,13 +1,17 @@
 //! Serializes the runs of `ledger setup`, since each acts on what its checks have read.
 
 use std::fs::{File, TryLockError};
+use std::io::ErrorKind;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use meshpay_ledger_server::key_file;
-use meshpay_platform::directory::create_private_directory;
 
 use crate::console::print_diagnostic;
+
+/// The file in `--homes` that a run locks. Another user could lock the directory itself.
+const LOCK_FILE: &str = ".setup.lock";
 
 /// Waits for any other run that uses the key in `data_directory`. Dropping the file unlocks it.
 pub fn lock_ledger_key(data_directory: &Path) -> anyhow::Result<File> {
@@ -22,13 +26,14 @@ pub fn lock_ledger_key(data_directory: &Path) -> anyhow::Result<File> {
     result.with_context(|| path.display().to_string())
 }
 
-/// Locks the directory `homes`, if it exists.
+/// Locks the lock file in `homes`, if it exists.
 pub fn lock_homes(homes: &Path) -> anyhow::Result<Option<File>> {
-    let describe_failure = || format!("cannot lock --homes {}", homes.display());
-    if !homes.try_exists().with_context(describe_failure)? {
+    let path = homes.join(LOCK_FILE);
+    if !path.is_file() {
         return Ok(None);
     }
-    let file = File::open(homes).with_context(describe_failure)?;
+    let describe_failure = || format!("cannot lock {}", path.display());
+    let file = File::open(&path).with_context(describe_failure)?;
     let result = file.try_lock();
     ensure!(
         !matches!(result, Err(TryLockError::WouldBlock)),
@@ -38,15 +43,15 @@ pub fn lock_homes(homes: &Path) -> anyhow::Result<Option<File>> {
     result.map(|()| Some(file)).with_context(describe_failure)
 }
 
-/// Creates and locks `homes`, which did not exist during the checks.
-pub fn create_locked_homes(homes: &Path) -> anyhow::Result<Option<File>> {
-    create_private_directory(homes)
-        .with_context(|| format!("cannot create {}", homes.display()))?;
-    let lock = lock_homes(homes)?;
-    ensure!(
-        homes.read_dir()?.next().is_none(),
-        "nothing was changed: another process has created --homes {}; run the command again",
-        homes.display()
-    );
-    Ok(lock)
+/// Creates and locks the lock file in `homes`, which did not exist during the checks.
+pub fn create_homes_lock(homes: &Path) -> anyhow::Result<Option<File>> {
+    let path = homes.join(LOCK_FILE);
+    match File::options().write(true).create_new(true).mode(0o600).open(&path) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => bail!(
+            "nothing was changed: another process has created {}; run the command again",
+            path.display()
+        ),
+        result => result.with_context(|| format!("cannot create {}", path.display()))?,
+    };
+    lock_homes(homes)
 }

@@ -1,6 +1,7 @@
 //! `ledger setup` checks a whole roster before its first change, and keeps what a home knows.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 use meshpay_protocol::Amount;
@@ -187,6 +188,20 @@ fn concurrent_runs_keep_every_address() {
         .iter()
         .for_each(|name| assert_contains(&operator.read_addresses(), &format!("\n{name},")));
     assert_eq!(operator.get_supply(), 6000);
+}
+
+/// Whoever can open the directory can lock it, so that lock must not stop a run.
+#[test]
+fn only_the_private_lock_file_in_homes_stops_a_run() {
+    let (operator, rows) = (Operator::start(), "ana,,,10,,,\n");
+    fs::create_dir(operator.get_path("homes")).unwrap();
+    let directory = fs::File::open(operator.get_path("homes")).unwrap();
+    directory.lock().unwrap();
+    operator.run_setup(rows, &[]).expect_code(0);
+    let lock_file = fs::File::open(operator.get_path("homes/.setup.lock")).unwrap();
+    assert_eq!(lock_file.metadata().unwrap().mode() & 0o777, 0o600);
+    lock_file.lock().unwrap();
+    operator.run_setup(rows, &[]).expect_error(1, "is in use by another meshpay process");
 }
 
 #[test]
