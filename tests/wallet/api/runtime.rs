@@ -3,8 +3,6 @@
 use std::fs;
 use std::io::{ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpListener, UdpSocket};
-use std::path::{Path, PathBuf};
-use std::process::Command;
 use std::time::{Duration, Instant};
 
 use meshpay_protocol::codec::{encode, hash};
@@ -17,17 +15,8 @@ use crate::support::network::{
     DEPOSIT_CENTS, Network, Node, PAYMENT_ID, draw_loopback_address, get_text, start_single_node,
 };
 use crate::support::process::{
-    Exit, Process, TIMEOUT, assert_contains, retry_interrupted, wait_until,
+    Process, TIMEOUT, assert_contains, build_clock_shim, retry_interrupted, wait_until,
 };
-
-/// Compiles `suspend.c` into `directory`, and returns the library's path.
-pub fn build_clock_shim(directory: &Path) -> PathBuf {
-    let library = directory.join("suspend.so");
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/wallet/api/suspend.c");
-    Exit::run(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library))
-        .expect_code(0);
-    library
-}
 
 /// Restarts `node` with `suspend.c`. Returns a function that suspends it for some seconds, and
 /// calls its last argument just before the resume.

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use crate::api::runtime::build_clock_shim;
 use crate::cli::repeats::count_recent_payments;
 use crate::support::network::{Network, Node};
+use crate::support::process::build_clock_shim;
 
 pub const DAY_S: i64 = 86_400;
 /// The offset of a clock that was never set.

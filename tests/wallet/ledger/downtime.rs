@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use meshpay_protocol::limits::{CLAIM_PERIOD, DISPUTE_WINDOW};
 
-use crate::api::runtime::build_clock_shim;
 use crate::cli::outcomes::wipe_store;
 use crate::ledger::clock::DAY_S;
 use crate::ledger::old_ledger::get_path;
@@ -12,7 +11,7 @@ use crate::recovery::filings::{
     AMOUNT_CENTS, PAYER, RELAY, VENDOR, get_account_gain, pass_intervals, try_losing_settlement,
 };
 use crate::support::network::{DEPOSIT_CENTS, FEE_CENTS, Network, Node};
-use crate::support::process::wait_until;
+use crate::support::process::{build_clock_shim, wait_until};
 
 #[test]
 fn close_with_an_old_state_is_answered_after_a_downtime_longer_than_its_window() {

@@ -12,11 +12,12 @@ use meshpay_protocol::limits::{DISPUTE_WINDOW, DRAIN_PERIOD};
 use meshpay_protocol::{Amount, Identity};
 use redb::{ReadableTable, TableDefinition};
 
-use crate::api::runtime::build_clock_shim;
 use crate::cli::outcomes::wipe_store;
 use crate::ledger::recovery::{end_recovery, get_recovery_status};
 use crate::support::network::{Network, Node};
-use crate::support::process::{Exit, Process, assert_contains, create_command, wait_until};
+use crate::support::process::{
+    Exit, Process, assert_contains, build_clock_shim, create_command, wait_until,
+};
 use crate::upgrade::compatibility::unpack_town;
 
 const DATABASE: &str = "ledger.redb";

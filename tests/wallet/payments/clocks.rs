@@ -2,9 +2,8 @@
 
 use rustix::process::Signal;
 
-use crate::api::runtime::build_clock_shim;
 use crate::support::network::{DEPOSIT_CENTS, FEE_CENTS, Network, Node};
-use crate::support::process::{assert_contains, wait_until};
+use crate::support::process::{assert_contains, build_clock_shim, wait_until};
 
 const HOUR_S: i64 = 3600;
 const DAY_S: i64 = 24 * HOUR_S;

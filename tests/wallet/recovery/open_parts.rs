@@ -3,12 +3,11 @@
 use std::fs;
 use std::time::Duration;
 
-use crate::api::runtime::build_clock_shim;
 use crate::ledger::closes::find_channel;
 use crate::support::committed_payment::*;
 use crate::support::link::Link;
 use crate::support::network::{DEPOSIT_CENTS, Network, PAYMENT_ID};
-use crate::support::process::wait_until;
+use crate::support::process::{build_clock_shim, wait_until};
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 

@@ -1,6 +1,7 @@
 //! Child processes and their results.
 
 use std::io::{BufRead, BufReader};
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -162,4 +163,13 @@ impl Drop for Process {
             eprintln!("--- log of process {}:\n{}", self.child.id(), self.get_log());
         }
     }
+}
+
+/// Compiles `suspend.c` into `directory`, and returns the library's path.
+pub fn build_clock_shim(directory: &Path) -> PathBuf {
+    let library = directory.join("suspend.so");
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/wallet/api/suspend.c");
+    Exit::run(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library))
+        .expect_code(0);
+    library
 }

@@ -141,6 +141,11 @@ impl World {
         self.delayed_syncs.len()
     }
 
+    /// The delayed sync at `index`, as the ledger would receive it.
+    pub fn get_delayed_sync(&self, index: usize) -> &Signed<SyncRequest> {
+        &self.delayed_syncs[index]
+    }
+
     /// Gives the ledger the delayed sync at `index`, and drops the answer.
     pub fn deliver_sync(&mut self, index: usize) {
         let sync_request = self.delayed_syncs.remove(index);

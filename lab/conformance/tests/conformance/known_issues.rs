@@ -2,6 +2,8 @@
 //! limit exists.
 
 use meshpay_conformance::{DAY, DEPOSIT, Forgery, Kind, Setup, Status, TIMEOUT, World};
+use meshpay_ledger::wire::recovery::RecoveryStep;
+use meshpay_protocol::ledger::Action;
 use meshpay_protocol::state::Operation::{Add, Settle};
 use meshpay_protocol::{Amount, InvoiceStatus};
 
@@ -226,4 +228,39 @@ fn relay_without_a_channel_list_is_paid_although_the_recovery_ends_without_its_p
     world.run_until_stable(|_| true).unwrap();
     assert_eq!(world.compute_gain(PAYEE), PAID[PAYEE]);
     assert_eq!(world.compute_gain(RELAY_2), 1, "the relay has refunded a lock that it pays");
+}
+
+#[test]
+#[should_panic(expected = "the first opening is rejected")]
+fn first_opening_after_a_dismissed_recovery_succeeds() {
+    let mut world = World::new(&Setup::build_line(2));
+    let closed_id = world.get_channel(0, 1).id;
+    world.close_channel(0, 1, false);
+    world.deliver_all();
+    (0..2).for_each(|_| world.sync_with_honest_nodes());
+    let mut control = world.clone();
+    control.open_channel([0, 1]);
+    assert_ne!(control.get_channel(0, 1).id, closed_id);
+    world.back_up_ledger();
+    world.restore_ledger_backup();
+    world.apply_recovery_step(RecoveryStep::Dismiss).unwrap();
+    world.open_channel([0, 1]);
+    assert_ne!(world.get_channel(0, 1).id, closed_id, "the first opening is rejected");
+}
+
+#[test]
+#[should_panic(expected = "the filing is signed by the payee's account")]
+fn filing_of_a_proof_does_not_identify_its_account() {
+    let mut world = create_settling();
+    world.drop_packets();
+    let filing_sync = (0..90).find_map(|_| {
+        world.advance_time(DAY);
+        world.delay_sync(PAYEE);
+        let sync = world.get_delayed_sync(world.count_delayed_syncs() - 1).clone();
+        world.send_one_sync(PAYEE, true);
+        sync.body.actions.iter().any(|it| matches!(it, Action::FileProof { .. })).then_some(sync)
+    });
+    let signer = filing_sync.expect("the payee files its proof within 90 days").signer;
+    let account = world.get_identity(PAYEE).key();
+    assert_ne!(signer, account, "the filing is signed by the payee's account");
 }
