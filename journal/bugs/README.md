@@ -55,6 +55,7 @@
 - [A damaged last commit was dropped as a torn write](damaged-last-commit.md)
 - [A restored ledger paid out an old state that had been answered](deadline-in-a-lost-period.md)
 - [The offer of a failed payment took its invoice](deferred-offer.md)
+- [A payment waited for a suspended second draw although a route was free](deferred-second-draw.md)
 - [A usable reservation was never tried](deferred-voucher-alternatives.md)
 - ["You own" deducted deposits that the known balance never held](deposit-that-left-no-known-balance.md)
 - [A vendor acknowledged a returned receipt that it discarded (V15)](discarded-receipt-acknowledged.md)
@@ -208,6 +209,7 @@
 - [A quote missed its payee in the first seconds of a network](quote-in-a-new-network.md)
 - [A quote priced a channel that its invoice could not use](quote-of-an-excluded-channel.md)
 - [A quote failed right after a channel peer stopped, and its payment succeeded](quote-right-after-a-channel-peer-stops.md)
+- [Open: a quote does not look for a route around a kiosk that has just stopped](quote-with-one-hint.md)
 - [A payment cost ten times its quoted fee](quoted-fee-limit.md)
 - [A quote and its payment disagreed on the reservations to close](quotes-and-released-reservations.md)
 - [One read error on a 0.1 store was reported as corruption](read-error-before-migration.md)
@@ -216,6 +218,7 @@
 - [A test's set-up raced a receipt](receipt-before-the-cut.md)
 - [A restored vendor's paid invoice stays unknown after the reservation's close](receipt-of-a-closed-reservation.md)
 - [New records had the format version of 0.3](record-version-4.md)
+- [A recovery command that took effect exited with 1](recovery-command-delivered-twice.md)
 - [A recovery named the wrong time for the operator's books](recovery-names-the-time-of-detection.md)
 - [One refund after many equal sales stalled the node](refund-after-many-equal-sales.md)
 - [`refund` returned a sale that was already paid back](refund-after-repayment.md)
@@ -349,6 +352,7 @@
 - [Ledger visits named the payer and the payee of an open part](visits-name-the-ends-of-a-part.md)
 - [A void channel stayed void when the ledger funded it again](void-channel-funded-again.md)
 - [A relay dropped the proof for a void incoming channel](void-incoming-channel.md)
+- [A vendor took a second voucher while the ledger held the claim of the first](voucher-beside-held-claim.md)
 - [A voucher on two reservations was paid on only one](voucher-on-ended-reservation.md)
 - [A batch closed the reservation that was to pay one of its rows](voucher-row-after-release.md)
 - [A new channel forfeited unredeemed vouchers](vouchers-on-a-void-channel.md)

@@ -31,6 +31,7 @@
 - [One link model, gateway threads and reliable sessions](emulator-process.md)
 - [One cause per failure, and advertised fees](failure-causes.md)
 - [The fault search](fault-search.md)
+- [The ledger shows a lost funding lock from its offerer's filed state (V14d)](filed-locks.md)
 - [What a new user ran into](first-use.md)
 - [Funding locks at a close (V9)](funding-locks-at-the-ledger.md)
 - [Funding locks in the channel state](funding-locks.md)
