@@ -1,6 +1,7 @@
 # Measurements
 
 - [What the fixes after 0.3 cost in three towns](cost-of-the-fixes.md)
+- [What the redesign after 0.4 cost in eight towns](cost-of-the-redesign.md)
 - [The record of the final build](final-record.md)
 - [The first working commit is a97a1bb](first-working-commit.md)
 - [The independent check](independent-check.md)
