@@ -238,7 +238,7 @@
 - [A relay that lost its store was never paid](relay-loses-proof.md)
 - [A relay refunded a lock whose next channel was void, and paid it later](relay-refunded-a-void-lock.md)
 - [A quoted payment failed beside a channel without a route](release-after-a-search-without-time.md)
-- [A replaced part was paid although its receiver had released it (M1e)](release-after-the-last-submission.md)
+- [A replaced part was paid although its receiver had released it (M1b)](release-after-the-last-submission.md)
 - [A payment after a reboot closed a reservation that it did not need](release-during-a-resume.md)
 - [A lock paid although its receiver had released it before a restore](release-lost-by-a-restore.md)
 - [A reload of the page was reported as a restart](reload-reported-as-restart.md)

@@ -12,8 +12,8 @@ The parts share one secret, terms and condition, so L1 lets one filed proof pay 
 
 | option | verdict |
 | --- | --- |
-| One condition, and a released part may be replaced under it | Chosen. It needs M1b and the declared releases below. |
-| One condition, and any failed part aborts the set | It needs neither rule, but each retry would wait for the refund of every other part. Not measured. |
+| One condition, and a released part may be replaced under it | Chosen first, and [withdrawn](../bugs/release-after-the-last-submission.md): a released part stayed payable. |
+| One condition, and any failed part aborts the set | Chosen (M1b). A retry waits for the refund of the other parts, which that entry measures. |
 | A secret per part, and one signature for all | A surplus part is never payable. But only the payer can complete the other proofs, so a first part that settles late still loses the second. |
 | A proof that lists its parts, as a bitmap in the secret | It excludes a released part by itself. It changes what every relay and the ledger verify, shows each settlement as a split, and still needs M1b against a dishonest payee. |
 
@@ -35,6 +35,7 @@ Each new rule has a deliberate defect that a model finds:
 | defect | model | counterexample |
 | --- | --- | --- |
 | `KeepAbortedSecret` (M1b) | `split-dishonest-first-hop` | The first hop keeps an abandoned part of 5, and the payer loses 17 for a payment of 10. |
+| `ReplaceReleasedPart` (M1b) | `split-released-after-submission` | An honest relay with an old disk loses the amount of a released part. |
 | `NoDeclaredRelease` (L7) | `split-released-by-relay` | An honest relay loses the amount of a released part. |
 | `DropSetProof` (M3c) | `split-absence` | A wiped payee gets one of two parts of a saved payment. |
 
@@ -51,7 +52,7 @@ That costs no byte, and the returned parts work as before. The payer also uses i
 
 **A clause that was not needed.** The proposal kept a part in the sum if its release came on a closing channel. A payer with an open lock drains or freezes that channel (L8),
 and so submits the release in time. `split-replaced-part` passes without the clause, against a first hop that releases a part and then closes with the state that held it.
-That reasoning missed an offerer with an old disk, on any hop. A tester [found the loss](../bugs/release-after-the-last-submission.md), and M1e restores the clause in a narrower form.
+That reasoning missed an offerer with an old disk, on any hop. A tester [found the loss](../bugs/release-after-the-last-submission.md), and now every signed part stays in the sum. The declared releases remain, against a payer and a payee who collude.
 
 ## Cost, and what remains
 

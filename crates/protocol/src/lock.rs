@@ -160,9 +160,6 @@ pub enum ReleaseCause {
     /// The payee cannot tell whether the invoice was paid before its boot (S10).
     #[n(15)]
     InvoiceUnknown,
-    /// The lock arrived after its receiver's consent to close, so the payout may lack this release (L8, M1e).
-    #[n(16)]
-    Closing,
 }
 
 impl ReleaseCause {
@@ -188,7 +185,6 @@ impl ReleaseCause {
             Self::InvoiceCancelled => "invoice_cancelled",
             Self::InvoiceUnknown => "invoice_unknown",
             Self::FundingLimit => "funding_limit",
-            Self::Closing => "closing",
         }
     }
 }

@@ -121,6 +121,8 @@ pub enum Defect {
     IgnoreFiledLocks,
     /// A payer keeps the secret of a set whose open parts it has given up.
     KeepAbortedSecret,
+    /// A payer replaces a released part under the same secret.
+    ReplaceReleasedPart,
     /// A node does not declare its uncountersigned releases in a close.
     NoDeclaredRelease,
     /// A saved payer deletes its proof when the first part of a set settles.

@@ -53,6 +53,8 @@ pub(super) struct Payer {
     active: BTreeMap<PaymentId, ActivePayment>,
     /// The attempts that may still be committed. They are never stored (P2).
     attempts: BTreeMap<AttemptId, Attempt>,
+    /// The signed parts of the pending payments' aborted sets, until their release. None is ever committed.
+    aborted_parts: BTreeMap<AttemptId, Attempt>,
     /// Of the pending payments, and of those whose refusal waits for a verified history.
     deadlines: Deadlines<PaymentId>,
     /// When the open parts of each pending payment are aborted, while they fall short of its amount.
@@ -366,6 +368,7 @@ impl Payer {
         for attempt in std::mem::take(&mut active.attempts) {
             self.cancel_attempt(scope, attempt);
         }
+        self.aborted_parts.retain(|_, part| part.terms.payment_id != id);
         if is_commit {
             self.store_committed_channels(scope, id);
         }

@@ -123,11 +123,7 @@ impl Relay {
                 scope.channels.resolve_lock(reference, lock, Resolution::Settle(proof))
             }
             None if prove_absence(scope, reference.channel, peer, LockFingerprint::new(lock)) => {
-                let cause = match scope.channels[reference.channel].is_refund_only() {
-                    true => ReleaseCause::Closing,
-                    false => ReleaseCause::Restarted,
-                };
-                scope.channels.release_lock(reference, lock, cause)
+                scope.channels.release_lock(reference, lock, ReleaseCause::Restarted)
             }
             _ => {}
         }

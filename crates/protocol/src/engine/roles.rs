@@ -123,12 +123,12 @@ impl Roles {
             }
             (true, LockStep::Released(reason)) => {
                 let reason = lock.as_reports().wrap_report(&scope.services.identity, reason);
-                self.handle_release(scope, &lock, reason)
+                self.handle_release(scope, &lock, reason, true)
             }
             (false, LockStep::Added)
                 if !is_recovery && scope.channels[channel].is_refund_only() =>
             {
-                scope.channels.release_lock(reference, &lock, ReleaseCause::Closing);
+                scope.channels.release_lock(reference, &lock, ReleaseCause::UnknownPeer);
             }
             (false, LockStep::Added) if !is_recovery => {
                 let lock_hints = find_hints(hints_by_id, &scope.services.clock, scope.now, &lock);
@@ -150,13 +150,19 @@ impl Roles {
         Ok(())
     }
 
-    /// Acts on the end of the outgoing `lock`, which the peer released or which was never signed.
-    fn handle_release(&mut self, scope: &mut Scope<'_>, lock: &Lock, reason: ReleaseReason) {
+    /// Acts on the end of the outgoing `lock`, which the peer released if it `was_signed`.
+    fn handle_release(
+        &mut self,
+        scope: &mut Scope<'_>,
+        lock: &Lock,
+        reason: ReleaseReason,
+        was_signed: bool,
+    ) {
         match lock.get_reference(&scope.services.identity) {
             Some(incoming) => {
                 scope.channels.resolve_lock(incoming, lock, Resolution::Release(reason))
             }
-            None => self.payer.handle_attempt_released(scope, lock, reason),
+            None => self.payer.handle_attempt_released(scope, lock, reason, was_signed),
         }
     }
 
@@ -165,7 +171,7 @@ impl Roles {
         scope.channels.touch_due_channels(scope.now.monotonic);
         for (lock, cause) in scope.channels.take_unviable_locks(scope.now.monotonic) {
             let reason = lock.as_reports().create_report(&scope.services.identity, cause);
-            self.handle_release(scope, &lock, reason);
+            self.handle_release(scope, &lock, reason, false);
         }
         for (lock, cause) in scope.channels.take_unviable_funding_locks(scope.now.monotonic) {
             let event = Event::LockWithdrawn(lock, cause);

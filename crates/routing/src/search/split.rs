@@ -49,6 +49,8 @@ pub struct Split {
     quoted_parts: Vec<Part>,
     open_parts: Vec<Part>,
     started_count: u32,
+    /// How many of the started parts were aborted with their set, and so count as no attempt.
+    aborted_count: u32,
     /// The balance of each reported hop, as it would be without `open_parts`.
     reported: BTreeMap<[Address; 2], Amount>,
     /// Since when probes have been sent and none has returned.
@@ -66,6 +68,7 @@ impl Split {
             quoted_parts,
             open_parts: Vec::new(),
             started_count: 0,
+            aborted_count: 0,
             reported: BTreeMap::new(),
             silent_since: None,
             shortfall: None,
@@ -114,6 +117,8 @@ impl Split {
         let Some(position) = self.open_parts.iter().position(is_released) else { return false };
         self.open_parts.remove(position);
         match failure {
+            // The payer has aborted the set for the failure of another part (M1b).
+            (0, ReleaseCause::Aborted) => self.aborted_count += 1,
             (index @ 1.., ReleaseCause::Fee(policy)) => {
                 step.shared.fee_demands.insert_policy(step.now, route[index - 1], policy);
             }
@@ -404,7 +409,7 @@ impl Split {
             step.shared.cache.record_quote(step.now, step.order.payee, parts);
             return Ok(None);
         }
-        if self.started_count >= MAX_ATTEMPT_COUNT {
+        if self.started_count - self.aborted_count >= MAX_ATTEMPT_COUNT {
             return Err(FailureReason::NoLiquidity);
         }
         let whole = parts.pop_if(|part| part.amount == step.order.amount);

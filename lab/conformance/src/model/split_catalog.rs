@@ -6,8 +6,8 @@ use super::steps::Fault::{
     self, DelayedSync, DiskLoss, ForgedSet, Forgery, LostAnswer, Network, OldChannelList, Reboot,
 };
 use super::steps::Request::{
-    AbortParts, Attempt, BackUp, CancelInvoice, Close, FailSync, Part, PassDeadline, SyncLedger,
-    SyncOnce,
+    AbortParts, Attempt, BackUp, CancelInvoice, Close, FailSync, Part, PassDeadline,
+    PassSyncInterval, SyncLedger, SyncOnce,
 };
 use crate::{Kind, World};
 
@@ -56,19 +56,45 @@ fn time_out_part_at_ledger(world: &mut World) {
 }
 
 /// Node 3 has released a part, for lack of a channel to the payee, and the release has reached the payer.
-/// Node 3 lacks the countersignature. A second direct part has replaced it, and its proof is filed.
-fn replace_released_part(world: &mut World, path: &[usize]) {
+/// Node 3 lacks the countersignature. Another set has paid, and the payee has filed a proof of the first one (L7).
+fn prove_released_part(world: &mut World, path: &[usize]) {
     start_payment(world);
     world.start_part(0, DIRECT, 5);
     world.deliver_all();
+    let filing = world.forge_set_filing([0, 2], 5);
     world.start_part(0, path, 5);
     world.deliver_matching(|packet| packet.receiver != 3);
     world.deliver_one(path[path.len() - 3], Kind::Update);
     world.deliver_matching(|packet| packet.receiver != 3);
     world.drop_packets();
+    (0..2).for_each(|_| world.start_part(0, DIRECT, 5));
+    world.deliver_all();
+    assert_eq!(world.submit_actions(2, vec![filing]).rejections, []);
+    (0..2).for_each(|_| world.pass_sync_interval());
+    world.drop_packets();
+}
+
+/// Node 3 has forced the close of its idle channel with the node before it on `path`, and has then released
+/// a part of that node, whose backup holds the unanswered add. Direct parts have paid the payment.
+fn release_part_after_submission(world: &mut World, path: &[usize]) {
+    let offerer = path[path.len() - 3];
+    world.close_channel(3, offerer, true);
+    world.sync_ledger(3);
+    world.advance_time(20 * crate::DAY);
+    world.iter_nodes().filter(|node| *node != offerer).for_each(|node| world.sync_ledger(node));
+    world.drop_packets();
+    start_payment(world);
     world.start_part(0, DIRECT, 5);
     world.deliver_all();
-    (0..2).for_each(|_| world.pass_sync_interval());
+    world.start_part(0, path, 5);
+    world.deliver_matching(|packet| packet.receiver != 3);
+    world.back_up(offerer);
+    world.deliver_all();
+    // The second call fails unless the payer has aborted the first direct part.
+    (0..2).for_each(|_| world.start_part(0, DIRECT, 5));
+    world.deliver_all();
+    world.close_channel(2, 0, true);
+    world.sync_ledger(2);
     world.drop_packets();
 }
 
@@ -189,7 +215,7 @@ pub(super) fn list_split_models() -> Vec<Model> {
                 accept_first_part(world);
             })
             .with_script(&[AbortParts, Part(RELAYED, 10)]),
-        // It may release a part, get the proof by the replacement, and close with the state that held both.
+        // It may release a part, get the proof of a replacement, and close with the state that held both.
         create_model("split-replaced-part", 2, &[Forgery])
             .with_preparation(|world| {
                 world.make_dishonest(1);
@@ -197,17 +223,22 @@ pub(super) fn list_split_models() -> Vec<Model> {
                 world.start_part(0, DIRECT, 2);
                 world.deliver_all();
             })
-            .with_script(&[Part(RELAYED, 8)]),
+            .with_script(&[Part(RELAYED, 8), Part(DIRECT, 2)]),
         create_model("split-released-by-relay", 1, &[DiskLoss(&[0, 1, 3])])
             .with_channels(&[[0, 1], [1, 3], [0, 2]])
             .with_absences()
-            .with_preparation(|world| replace_released_part(world, &[0, 1, 3, 2]))
+            .with_preparation(|world| prove_released_part(world, &[0, 1, 3, 2]))
             .with_script(&[Close { ends: [3, 1], force: true }, SyncLedger(3)]),
         create_model("split-released-by-first-hop", 1, &[DiskLoss(&[0, 3])])
             .with_channels(&[[0, 1], [0, 3], [0, 2]])
             .with_absences()
-            .with_preparation(|world| replace_released_part(world, &[0, 3, 2]))
+            .with_preparation(|world| prove_released_part(world, &[0, 3, 2]))
             .with_script(&[Close { ends: [3, 0], force: true }, SyncLedger(3)]),
+        // The window ends before the next sync of node 3, so the payout lacks its release (M1b).
+        create_model("split-released-after-submission", 1, &[DiskLoss(&[1])])
+            .with_channels(&[[0, 1], [1, 3], [0, 2]])
+            .with_preparation(|world| release_part_after_submission(world, &[0, 1, 3, 2]))
+            .with_script(&[SyncLedger(1), PassSyncInterval]),
         create_model("split-absence", 1, &[DiskLoss(&[0, 1, 2])])
             .with_absences()
             .with_preparation(commit_parts),

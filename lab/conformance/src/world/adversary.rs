@@ -87,6 +87,19 @@ impl World {
         entries.filter_map(|entry| Some((entry.lock.condition, entry.proof?))).collect()
     }
 
+    /// The filing of the proof that `payer` and `payee` can make together for the open set of the first payment.
+    /// The set has the first lock of their channel, and lacks `missing_cents`.
+    pub fn forge_set_filing(&self, [payer, payee]: [NodeIndex; 2], missing_cents: u64) -> Action {
+        let mut world = self.clone();
+        world.start_part(0, &[payer, payee], missing_cents);
+        world.deliver_matching(|packet| packet.get_kind() != crate::Kind::Secret);
+        world.deliver_one(payer, crate::Kind::Secret);
+        world.deliver_one(payee, crate::Kind::Update);
+        let (state, side) = world.get_state(payer, payee);
+        let LockEntry { lock, proof, .. } = state.sides[side].locks[&0].clone();
+        Action::FileProof { condition: lock.condition, proof: proof.expect("the part is settled") }
+    }
+
     /// Every lock that was open in a state or list that the dishonest `node` was sent.
     pub fn list_known_locks(&self, node: NodeIndex) -> Vec<Arc<Lock>> {
         let entries = self.list_known_entries(node).into_iter();

@@ -36,6 +36,7 @@ mod part_proofs;
 mod payment;
 mod pruning;
 mod recovered_reservation;
+mod released_parts;
 mod replacement;
 mod restart;
 mod reverted_settlement;

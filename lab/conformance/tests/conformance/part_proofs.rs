@@ -262,16 +262,18 @@ fn filed_proof_does_not_pay_a_released_part_whose_relay_has_lost_the_release() {
     world.start_payment([PAYER, PAYEE], AMOUNT, None);
     world.start_part(PAYMENT, &[PAYER, PAYEE], 5);
     world.deliver_all();
+    let filing = world.forge_set_filing([PAYER, PAYEE], 5);
     // The second relay has no channel with the payee. It gets no countersignature for its release.
     world.start_part(PAYMENT, &PATH, 5);
     world.deliver_matching(|packet| packet.receiver != RELAY_2);
     world.deliver_one(RELAY_1, Kind::Update);
     world.deliver_matching(|packet| packet.receiver != RELAY_2);
     world.drop_packets();
-    assert_eq!(world.get_causes(PAYMENT), [ReleaseCause::UnknownPeer]);
+    assert_eq!(world.get_causes(PAYMENT), [ReleaseCause::UnknownPeer, ReleaseCause::Aborted]);
     assert_eq!(count_locks(&world, RELAY_2, RELAY_1), 1);
-    world.start_part(PAYMENT, &[PAYER, PAYEE], 5);
+    (0..2).for_each(|_| world.start_part(PAYMENT, &[PAYER, PAYEE], 5));
     world.deliver_all();
+    assert_eq!(world.submit_actions(PAYEE, vec![filing]).rejections, []);
     assert_eq!(world.get_status(PAYMENT), Some(Status::Saved));
     world.wipe(RELAY_1);
     pass_intervals(&mut world, 2, &PATH);
@@ -301,49 +303,6 @@ fn release_that_follows_the_first_submission_precedes_a_filed_proof() {
     pass_intervals(&mut world, 3, &PATH);
     world.run_until_stable(Packet::is_channel_message).unwrap();
     assert_eq!(PATH.map(|node| world.compute_gain(node)), REFUNDED);
-}
-
-/// The releasing end has submitted before the part arrived, and its window ends before its next sync. The
-/// payout therefore has the add that the old disk declares, and no release.
-#[test]
-fn filed_proof_does_not_pay_a_part_that_was_released_after_the_last_submission() {
-    let channels = [[PAYER, RELAY_1], [RELAY_1, RELAY_2], [RELAY_2, PAYEE], [PAYER, PAYEE]];
-    let cases = [PAYER, RELAY_1].into_iter().flat_map(|node| [(node, false), (node, true)]);
-    for (offerer, is_rebooted) in cases {
-        let receiver = PATH[offerer + 1];
-        let mut world = World::new(&Setup::build_graph(&channels));
-        world.close_channel(receiver, offerer, true);
-        world.sync_ledger(receiver);
-        world.advance_time(20 * DAY);
-        PATH.into_iter().filter(|it| *it != offerer).for_each(|node| world.sync_ledger(node));
-        world.drop_packets();
-        world.start_payment([PAYER, PAYEE], AMOUNT, None);
-        world.start_part(PAYMENT, &[PAYER, PAYEE], 5);
-        world.deliver_all();
-        world.start_part(PAYMENT, &PATH, 5);
-        world.deliver_matching(|packet| packet.receiver != receiver);
-        world.back_up(offerer);
-        if is_rebooted {
-            world.reboot(receiver);
-        }
-        world.deliver_all();
-        // The second call fails unless the payer has aborted the first direct part.
-        (0..2).for_each(|_| world.start_part(PAYMENT, &[PAYER, PAYEE], 5));
-        world.deliver_all();
-        assert_eq!(world.get_status(PAYMENT), Some(Status::Saved));
-        world.restore(offerer);
-        world.sync_ledger(offerer);
-        world.close_channel(PAYEE, PAYER, true);
-        world.sync_ledger(PAYEE);
-        world.drop_packets();
-        pass_intervals(&mut world, 3, &PATH);
-        world.run_until_stable(|_| true).unwrap();
-        assert_eq!(
-            PATH.map(|node| world.compute_gain(node)),
-            [-10, 0, 0, 10],
-            "offerer: {offerer}, is_rebooted: {is_rebooted}"
-        );
-    }
 }
 
 #[test]

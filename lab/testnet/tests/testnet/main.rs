@@ -7,3 +7,4 @@ mod quotes;
 
 mod reachability;
 mod retransmission;
+mod split_retries;

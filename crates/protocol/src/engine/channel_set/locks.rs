@@ -94,11 +94,14 @@ impl ChannelSet {
     }
 
     /// Withdraws this node's own lock of `attempt` from the channel with `peer`, unless it is signed.
-    pub fn cancel_own_lock(&mut self, peer: Address, attempt: AttemptId) {
-        let Some(id) = self.get_newest(peer).map(|channel| channel.id) else { return };
+    /// Returns whether the lock was still queued.
+    pub fn cancel_own_lock(&mut self, peer: Address, attempt: AttemptId) -> bool {
+        let Some(id) = self.get_newest(peer).map(|channel| channel.id) else { return false };
         let Channel { identity, queued_locks, .. } = self.touch(id);
         let is_cancelled = |lock: &Lock| lock.is_own(identity) && lock.has_id(attempt);
+        let queued_count = queued_locks.len();
         queued_locks.retain(|queued| !is_cancelled(&queued.lock));
+        queued_locks.len() < queued_count
     }
 }
 

@@ -204,37 +204,38 @@ impl Payer {
         }
     }
 
-    /// Acts on the own `lock` that was never signed, or that its first hop has released. Another part may
-    /// replace it under the same secret (M1b), unless a payout may lack the release (M1e).
+    /// Acts on the own `lock` that its first hop has released if it `was_signed`, or else that left the queue.
     pub fn handle_attempt_released(
         &mut self,
         scope: &mut Scope<'_>,
         lock: &Lock,
         reason: ReleaseReason,
+        was_signed: bool,
     ) {
+        let open_report = |attempt: &Attempt| {
+            lock.as_reports().open_report(&scope.services.identity, &attempt.hop_secrets, reason)
+        };
         let ids = [lock.to_salted_id(), lock.condition.hash.into()];
         if let Some(attempt) = ids.iter().find_map(|id| self.attempts.get(id)) {
-            let (hop_index, cause) = lock.as_reports().open_report(
-                &scope.services.identity,
-                &attempt.hop_secrets,
-                reason,
-            );
-            match cause {
-                // For the router, a closing channel is one that is not open.
-                ReleaseCause::Closing => self.abandon_attempt(
-                    scope,
-                    attempt.to_id(),
-                    hop_index,
-                    ReleaseCause::UnknownPeer,
-                ),
-                _ => self.fail_attempt(scope, attempt.to_id(), hop_index, cause),
+            let (hop_index, cause) = open_report(attempt);
+            if was_signed && !scope.services.config.has_defect(Defect::ReplaceReleasedPart) {
+                self.abandon_attempt(scope, attempt.to_id(), hop_index, cause);
+            } else {
+                self.fail_attempt(scope, attempt.to_id(), hop_index, cause);
             }
+        } else if let Some(part) = self.aborted_parts.remove(&lock.to_salted_id()) {
+            // The payee's answer to the abort is no failure of the route.
+            let (hop_index, cause) = match open_report(&part) {
+                (_, ReleaseCause::Aborted) => (0, ReleaseCause::Aborted),
+                (hop_index, cause) => (hop_index.min(part.path.nodes.len()), cause),
+            };
+            report_failed_attempt(scope, part, hop_index, cause);
         }
         self.fail_refused_payments(scope);
     }
 
-    /// Fails an attempt whose lock a proof could still pay. A part ends its set, so that no other part
-    /// replaces it under the same secret (M1b).
+    /// Fails a signed attempt. A part aborts its set, since the set's proof could pay it on some hop (M1b).
+    /// Each other part is reported after its refund, so that the next set can use the same balances.
     fn abandon_attempt(
         &mut self,
         scope: &mut Scope<'_>,
@@ -246,14 +247,19 @@ impl Payer {
         let (id, is_part) = (attempt.terms.payment_id, attempt.part.is_some());
         self.fail_attempt(scope, attempt_id, hop_index, cause);
         if is_part {
-            self.abort_parts(scope, id);
+            for (part, was_queued) in self.cancel_parts(scope, id) {
+                match was_queued {
+                    true => report_failed_attempt(scope, part, 0, ReleaseCause::Aborted),
+                    false => _ = self.aborted_parts.insert(part.to_id(), part),
+                }
+            }
         }
     }
 
-    /// Forgets the secret of an attempt, and its lock if that is not signed yet.
-    pub(super) fn cancel_attempt(&mut self, scope: &mut Scope<'_>, attempt_id: AttemptId) {
-        let Some(attempt) = self.attempts.remove(&attempt_id) else { return };
-        scope.channels.cancel_own_lock(attempt.path.nodes[0], attempt_id);
+    /// Forgets the secret of an attempt, and its lock if that is not signed yet. Returns whether it was not.
+    pub(super) fn cancel_attempt(&mut self, scope: &mut Scope<'_>, attempt_id: AttemptId) -> bool {
+        let Some(attempt) = self.attempts.remove(&attempt_id) else { return false };
+        let was_queued = scope.channels.cancel_own_lock(attempt.path.nodes[0], attempt_id);
         let Terms { payee, payment_id, .. } = attempt.terms;
         if attempt.accepting_boot.is_some() && !self.is_committed_attempt(payment_id, attempt_id) {
             let locator = &self.active[&payment_id].payment.order.payee_locator;
@@ -264,6 +270,7 @@ impl Payer {
                 None,
             );
         }
+        was_queued
     }
 
     fn fail_attempt(

@@ -91,13 +91,29 @@ impl Payer {
         if self.get_active_status(id) != Some(&PaymentStatus::Pending) {
             return;
         }
-        self.incomplete_sets.set(id, None);
-        for part in Vec::from_iter(self.iter_parts(id).map(|(attempt, _)| attempt.clone())) {
-            self.active.entry(id).and_modify(|it| _ = it.attempts.remove(&part.to_id()));
-            self.cancel_attempt(scope, part.to_id());
+        let mut parts = Vec::from_iter(self.cancel_parts(scope, id).into_iter().map(|it| it.0));
+        let earlier_parts = self.aborted_parts.extract_if(.., |_, it| it.terms.payment_id == id);
+        parts.extend(earlier_parts.map(|(_, part)| part));
+        for part in parts {
             let hop_index = part.path.nodes.len();
             report_failed_attempt(scope, part, hop_index, ReleaseCause::Expired);
         }
+    }
+
+    /// Ends the set of the pending payment `id`. Returns each part, and whether its lock was still queued.
+    pub(super) fn cancel_parts(
+        &mut self,
+        scope: &mut Scope<'_>,
+        id: PaymentId,
+    ) -> Vec<(Attempt, bool)> {
+        self.incomplete_sets.set(id, None);
+        let parts = Vec::from_iter(self.iter_parts(id).map(|(attempt, _)| attempt.clone()));
+        let cancel_part = |part: Attempt| {
+            self.active.entry(id).and_modify(|it| _ = it.attempts.remove(&part.to_id()));
+            let was_queued = self.cancel_attempt(scope, part.to_id());
+            (part, was_queued)
+        };
+        parts.into_iter().map(cancel_part).collect()
     }
 
     /// Notes the accept of the part `attempt_id`, and commits the set if `payee_boot` has accepted all of it.
