@@ -4,12 +4,12 @@ use curve25519_dalek::{EdwardsPoint, Scalar};
 use ed25519_dalek::{Signature, VerifyingKey};
 use sha2::{Digest, Sha256, Sha512};
 
-const VERSION: u8 = 3;
-const PART_VERSION: u8 = 4;
+const VERSION: u8 = 5;
+const TAG: u8 = 6;
 
-const VOUCHER_TAG: u8 = 2;
-const ATTEMPT_TAG: u8 = 3;
-const PART_TAG: u8 = 5;
+const VOUCHER_KIND: u8 = 0;
+const ATTEMPT_KIND: u8 = 1;
+const SPLIT_KIND: u8 = 2;
 
 /// What a payee signed.
 #[derive(Debug)]
@@ -47,19 +47,17 @@ pub fn verify_receipt(text: &str) -> Option<Terms> {
     let (payer, payee, payment_id) = (take_array(rest)?, take_array(rest)?, take_array(rest)?);
     let [tag] = take_array(rest)?;
     let invoice_id = if take_array(rest)? == [0] { None } else { Some(take_array(rest)?) };
-    let blinding = take_array::<16>(rest)?;
-    if tag == PART_TAG {
-        let _part_cents = take_number(rest)?;
-    }
+    let [1, kind] = take_array(rest)? else { return None };
+    let (blinding, _refund_token) = (take_array::<16>(rest)?, take_array::<8>(rest)?);
     let secret_hash = take_array::<20>(rest)?;
     let (amount_cents, _deadline_s) = (take_number(rest)?, take_number(rest)?);
 
-    let (key, field) = match tag {
-        VOUCHER_TAG => (
+    let (key, field) = match kind {
+        VOUCHER_KIND => (
             derive_one_time_key(b"payee", &payee, &blinding)?,
             Sha256::digest([b"meshpay/1/terms\0", encoded_terms].concat()).into(),
         ),
-        ATTEMPT_TAG | PART_TAG => {
+        ATTEMPT_KIND | SPLIT_KIND => {
             let contract = [&payer, &[0; 32], &encoded_terms[64..]].concat();
             (
                 derive_one_time_key(b"payee", &payee, &contract)?,
@@ -71,6 +69,6 @@ pub fn verify_receipt(text: &str) -> Option<Terms> {
     let digest = Sha256::digest([b"meshpay/1/receipt\0", &secret_hash[..], &field].concat());
     key.verify_strict(&digest, &Signature::from_bytes(signature)).ok()?;
     let terms = Terms { payer, payee, payment_id, invoice_id, amount_cents };
-    let expected_version = if tag == PART_TAG { PART_VERSION } else { VERSION };
-    (prefix.as_str() == "mpr" && *version == expected_version && rest.is_empty()).then_some(terms)
+    (prefix.as_str() == "mpr" && (*version, tag) == (VERSION, TAG) && rest.is_empty())
+        .then_some(terms)
 }
