@@ -24,7 +24,6 @@ fn fetch_ledger_time(cluster: &Cluster) -> Timestamp {
 }
 
 #[test]
-#[ignore = "slow"]
 #[should_panic(expected = "the ledger has the time of the one wrong clock")]
 fn election_of_a_replica_whose_clock_is_ahead_keeps_the_ledgers_time() {
     const SKEWED_INDEX: usize = 2;
@@ -35,15 +34,15 @@ fn election_of_a_replica_whose_clock_is_ahead_keeps_the_ledgers_time() {
     command.env("LD_PRELOAD", build_clock_shim(cluster.directory.path()));
     command.env("WALL_OFFSET_S", (3 * DAY).as_secs().to_string());
     cluster.spawn(SKEWED_INDEX, command);
-    // Each restart of the leader elects one of the two other replicas.
-    let is_elected = (0..40).any(|_| {
-        let leader = cluster.wait_until_healthy();
-        if leader != SKEWED_INDEX {
-            cluster.restart(leader);
-        }
-        leader == SKEWED_INDEX
+    cluster.wait_until_healthy();
+    wait_until("all replicas have the same log", || {
+        let indexes = [0, 1, 2].map(|index| cluster.get_status(index).map(|it| it.applied_index));
+        indexes.iter().all(|index| index.is_some() && *index == indexes[0])
     });
-    assert!(is_elected, "replica {SKEWED_INDEX} has lost 40 elections");
+    // Replica 1 still grants its vote but cannot request one, so only the skewed replica can win.
+    cluster.cut_outgoing_connections(1);
+    cluster.kill(0);
+    wait_until("the skewed replica leads", || cluster.find_leader() == Some(SKEWED_INDEX));
     let elapsed = fetch_ledger_time(&cluster) - start_time;
     assert!(elapsed < DAY, "the ledger has the time of the one wrong clock");
 }
