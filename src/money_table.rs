@@ -206,6 +206,14 @@ mod tests {
         }
     }
 
+    /// A known issue.
+    #[test]
+    #[should_panic(expected = "the units are ignored")]
+    fn units_that_are_given_in_words_are_refused() {
+        let result = read_cents("a,unit\n12.00,dollars\n12.00,shillings\n");
+        assert!(result.is_err(), "the units are ignored");
+    }
+
     #[test]
     fn whole_amount_before_a_date_or_a_count_is_read() {
         for (column, first, second) in [
