@@ -98,11 +98,11 @@ impl LedgerState {
         }
     }
 
-    /// When a proof of `lock` that a statement returns counts as filed. While the lock is held no expiry has
-    /// refunded a hop, so a late statement pays the same hops as one that the end has adopted (X6).
-    pub(crate) fn get_lost_filing_time(&self, lock: &Lock) -> Timestamp {
-        match (self.find_lock_rule(lock), self.get_last_loss()) {
-            (LockRule::Held, Some(loss)) => loss.start_time,
+    /// When a proof of `lock` counts as filed, if a statement with `loss_time` returns it. While the lock is held
+    /// no expiry has refunded a hop, so a late statement pays the same hops as one that the end has adopted (X6).
+    pub(crate) fn get_lost_filing_time(&self, lock: &Lock, loss_time: Timestamp) -> Timestamp {
+        match self.find_lock_rule(lock) {
+            LockRule::Held => loss_time,
             _ => self.time,
         }
     }

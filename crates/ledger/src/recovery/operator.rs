@@ -115,7 +115,7 @@ impl LedgerState {
         if payouts[0].0.checked_add(payouts[1].0) != Some(total.0) {
             return Err(RecoveryError::WrongTotal(total));
         }
-        self.replace_outcome(id, &Outcome { payouts, ..Outcome::default() }, None);
+        self.replace_outcome(id, &Outcome { payouts, ..Outcome::default() }, None, self.time);
         Ok(())
     }
 }

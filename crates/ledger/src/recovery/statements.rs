@@ -28,6 +28,9 @@ pub struct CollectedStatement {
     pub(crate) reporter: NodeKey,
     #[n(2)]
     pub(crate) status: StatementStatus,
+    /// The start of the last loss of records before its collection. The ledger had signed it by then.
+    #[n(3)]
+    pub(crate) loss_time: Timestamp,
 }
 
 impl LedgerState {
@@ -52,7 +55,11 @@ impl LedgerState {
                 self.start_detected_recovery(now);
             }
             let (statement, status) = (statement.clone(), StatementStatus::Undecided);
-            self.insert_statement(id, CollectedStatement { statement, reporter, status });
+            let loss_time = self.get_last_loss().map_or(now, |loss| loss.start_time);
+            self.insert_statement(
+                id,
+                CollectedStatement { statement, reporter, status, loss_time },
+            );
             self.mark_changed(RecordKey::Statement(id));
         }
     }
@@ -159,7 +166,7 @@ impl LedgerState {
     /// Makes the records agree with the collected statement `id`. An account that lacks a deposit, or a
     /// payout that is taken back, gets a debt.
     pub(crate) fn adopt_statement(&mut self, id: Digest) -> Result<(), RecoveryError> {
-        let statement = self.statements[&id].statement.clone();
+        let CollectedStatement { statement, loss_time, .. } = self.statements[&id].clone();
         let (opening, channel) = (statement.get_opening(), statement.get_opening().to_channel_id());
         if self.is_opening_impossible(opening) {
             return Err(RecoveryError::ImpossibleChannel(channel));
@@ -173,7 +180,7 @@ impl LedgerState {
                 self.fund_channel(statement.certificate.clone());
             }
             if let Some((outcome, attestation)) = &statement.close {
-                self.replace_outcome(channel, outcome, attestation.body.submitted_ranks);
+                self.replace_outcome(channel, outcome, attestation.body.submitted_ranks, loss_time);
             }
         }
         self.decide_statement(id);
@@ -191,6 +198,7 @@ impl LedgerState {
         id: ChannelId,
         outcome: &Outcome,
         ranks: Option<SubmittedRanks>,
+        loss_time: Timestamp,
     ) {
         self.unindex_channel(id);
         let old_payouts =
@@ -211,7 +219,7 @@ impl LedgerState {
         // The lost records had filed these, and the other hops of their payments need them.
         for entry in &outcome.locks {
             if let Claim::Paid(proof) = &entry.claim {
-                let time = self.get_lost_filing_time(&entry.lock);
+                let time = self.get_lost_filing_time(&entry.lock, loss_time);
                 self.insert_filing(entry.lock.condition, proof, time);
             }
         }

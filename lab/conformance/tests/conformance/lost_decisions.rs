@@ -638,3 +638,21 @@ fn held_lock_is_not_decided_before_the_statement_that_shows_its_lost_payout() {
     pass_intervals(&mut world, 3);
     assert_eq!(PATH.map(|node| world.compute_gain(node)), PAID);
 }
+
+#[test]
+fn proof_in_a_statement_that_a_second_recovery_adopts_pays_every_held_hop() {
+    let (mut world, filing) = withhold_proof();
+    let backup = world.clone();
+    world.submit_actions(PAYEE, vec![filing]);
+    world.sync_ledger(PAYEE);
+    world.restore_ledger(&backup);
+    collect_statements(&mut world);
+    world.sync_ledger(PAYEE);
+    assert_eq!(world.get_recovery_status().statements.len(), 1);
+    (0..2).for_each(|_| world.pass_sync_interval());
+    world.restore_ledger(&world.clone());
+    collect_statements(&mut world);
+    pass_intervals(&mut world, 3);
+    let gains = PATH.map(|node| world.compute_gain(node));
+    assert_eq!(gains, PAID, "the relay has paid a lock that is refunded upstream");
+}
