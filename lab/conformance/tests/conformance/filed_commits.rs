@@ -467,3 +467,25 @@ fn commit_with_two_draws_closes_no_busy_channel_before_the_beneficiarys_sync() {
     }
     assert_eq!(world.get_channel(RELAY, BENEFICIARY).phase, ChannelPhase::Open);
 }
+
+/// A known issue (`journal/decisions/filed-locks.md`).
+#[test]
+#[should_panic(expected = "WrongBalance")]
+fn lost_commit_is_paid_whole_although_only_one_of_its_draws_was_redeemed() {
+    let mut world = World::new(&Setup::build_graph(&[[0, 1], [1, 2], ENDS]));
+    for path in [&FUNDING_PATH[..], &ENDS] {
+        world.reserve(path, CAPACITY);
+        world.deliver_all();
+    }
+    let payment = world.pay_by_voucher(ENDS, CAPACITY + 3, None);
+    world.deliver_one(FUNDER, Kind::Funder);
+    world.deliver_one(BENEFICIARY, Kind::Beneficiary);
+    world.deliver_matching(|packet| packet.sender == FUNDER);
+    assert_eq!(world.count_sales(payment), 1);
+    world.drop_packets();
+    world.exchange(RELAY, BENEFICIARY);
+    world.drop_packets();
+    world.wipe(BENEFICIARY);
+    run_partition(&mut world, [25, 22, 21]);
+    world.assert_heals();
+}
