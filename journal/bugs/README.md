@@ -278,6 +278,7 @@
 - [A ledger with a saved clock stopped payments between correct clocks](saved-ledger-time.md)
 - [A saved payment later answered `failed` (S6)](saved-then-failed.md)
 - [A second channel without a route kept a payment from prepared money](second-channel-without-a-route.md)
+- [A second recovery dated a returned proof too late](second-recovery-dates-a-proof-too-late.md)
 - [The second search of a quote could exceed the quote's time](second-search-without-a-limit.md)
 - [A relay with over 1,024 older locks overlooked a part's filed secrets](secrets-behind-older-locks.md)
 - [`set-replicas` stopped the ledger, or left a replica empty](set-replicas-without-a-majority.md)
