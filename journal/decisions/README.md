@@ -45,6 +45,7 @@
 - [Recovery by statements, instead of an incremental repair](ledger-recovery.md)
 - [The ledger runs on Raft, and catches up after every boot](ledger-replication.md)
 - [One entry point for the ledger](ledger-state-machine.md)
+- [Limits are not bugs](limits-and-bugs.md)
 - [The link layer](link-layer.md)
 - [Checking the lock bound without false alarms](lock-bound-check.md)
 - [Why no check saw the lost proofs and claims](long-absences.md)
@@ -82,6 +83,7 @@
 - [A log in front of redb](store-log.md)
 - [One strict reader for rosters and payout lists](strict-money-tables.md)
 - [The node's timers, port and connections](suspend-and-connections.md)
+- [Which tests a newcomer runs](test-tiers.md)
 - [The town generator](town-generator.md)
 - [Checking virtual channels on the real code](virtual-channel-checks.md)
 - [One receipt, one total, several reservations](voucher-binding.md)
