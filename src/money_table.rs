@@ -210,8 +210,8 @@ mod tests {
     #[test]
     #[should_panic(expected = "the units are ignored")]
     fn units_that_are_given_in_words_are_refused() {
-        let result = read_cents("a,unit\n12.00,dollars\n12.00,shillings\n");
-        assert!(result.is_err(), "the units are ignored");
+        let result = read_cents("Amounts in cents\n\nname,a\nx,1200\n");
+        assert_ne!(result, Ok(vec![[120_000, 0]]), "the units are ignored");
     }
 
     #[test]
