@@ -341,7 +341,7 @@ impl LedgerState {
                     ledger.deposits.insert(deposit.id, deposit);
                 }
                 Record::Claim(condition, claim) | Record::DeferredClaim((condition, _), claim) => {
-                    if claim.voucher.total > get_claim_total(ledger.claims.get(&condition)) {
+                    if claim.get_total() > get_claim_total(ledger.claims.get(&condition)) {
                         ledger.claims.insert(condition, claim);
                     }
                 }

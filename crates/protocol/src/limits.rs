@@ -45,6 +45,8 @@ pub const MAX_PARALLEL_ATTEMPT_COUNT: usize = 8;
 pub const MAX_RESERVATION_COUNT: usize = 256;
 /// Virtual channels that one voucher draws on (V16).
 pub const MAX_DRAW_COUNT: usize = 8;
+/// Open and pending locks of a hub channel, which one voucher lists (H1).
+pub const MAX_HUB_LOCK_COUNT: usize = 8;
 /// Parts of one split payment (M1).
 pub const MAX_PART_COUNT: usize = 12;
 /// Invoices of one payee that are neither paid nor expired.

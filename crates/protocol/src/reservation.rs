@@ -30,6 +30,8 @@ impl ReservationId {
 /// Ends the id of every virtual channel whose vouchers must be bound (V12). Format version 2 drew
 /// these bytes at random.
 pub(crate) const BINDING_TAG: [u8; 4] = *b"bnd3";
+/// Ends the id of a routable condition instead (H1). Signatures cover the id, so no relay can change it.
+const ROUTABLE_TAG: [u8; 4] = *b"hub5";
 
 impl FundingId {
     /// The reservation that this id belongs to.
@@ -39,7 +41,21 @@ impl FundingId {
 
     /// The id of the route `suffix` of `reservation`.
     pub fn new(reservation: ReservationId, suffix: [u8; 4]) -> Self {
-        let bytes = [&reservation.0[..], &suffix, &BINDING_TAG].concat();
+        Self::from_parts(reservation, suffix, BINDING_TAG)
+    }
+
+    /// Builds the id of the route `suffix` of a `reservation` that carries a hub channel (H1).
+    pub fn new_routable(reservation: ReservationId, suffix: [u8; 4]) -> Self {
+        Self::from_parts(reservation, suffix, ROUTABLE_TAG)
+    }
+
+    /// Returns whether [`new_routable`](Self::new_routable) built this id.
+    pub fn is_routable(&self) -> bool {
+        self.0.ends_with(&ROUTABLE_TAG)
+    }
+
+    fn from_parts(reservation: ReservationId, suffix: [u8; 4], tag: [u8; 4]) -> Self {
+        let bytes = [&reservation.0[..], &suffix, &tag].concat();
         Self(std::array::from_fn(|index| bytes[index]))
     }
 }

@@ -224,7 +224,11 @@ impl Town {
                 Operation::AddFunding(lock) => hops.push(lock.get_next_hop(identity)),
                 Operation::Settle { proof, .. } => proofs.push(proof),
                 Operation::Release { reason, .. } => reasons.push(reason),
-                _ => proofs.extend(operation.get_redeemed_claim().map(|(_, claim)| &claim.proof)),
+                _ => proofs.extend(
+                    operation
+                        .get_redeemed_claim()
+                        .and_then(|(_, claim)| Some(&claim.as_direct()?.proof)),
+                ),
             }
         }
         let own_hop = Hop { node: self.identities[next].address(), fee: Amount(FEE_CENTS) };

@@ -76,7 +76,7 @@ impl LedgerState {
         claim: &Arc<FundingClaim>,
     ) -> Result<(), ActionError> {
         let filed = self.claims.get(condition);
-        if self.has_claim_expired(condition) || claim.voucher.total <= get_claim_total(filed) {
+        if self.has_claim_expired(condition) || claim.get_total() <= get_claim_total(filed) {
             return Ok(());
         }
         if filed.is_none() {
@@ -238,7 +238,7 @@ impl LedgerState {
             LockRule::Held => return,
             LockRule::Ended { claim, .. } => (claim, true),
         };
-        let claim = claim.filter(|claim| claim.voucher.total > old.get_total());
+        let claim = claim.filter(|claim| claim.get_total() > old.get_total());
         if claim.is_some() || is_ended {
             self.replace_funding_entry(location, &old, old.to_redeemed(claim, is_ended));
         }

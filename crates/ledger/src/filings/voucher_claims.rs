@@ -30,7 +30,7 @@ pub struct HeldClaims {
 
 impl HeldClaims {
     fn get_first_total(&self) -> Amount {
-        self.claims[0].1.voucher.total
+        self.claims[0].1.get_total()
     }
 }
 
@@ -106,7 +106,7 @@ impl LedgerState {
             return;
         }
         for (condition, claim) in &held.claims {
-            if claim.voucher.total > get_claim_total(self.claims.get(condition)) {
+            if claim.get_total() > get_claim_total(self.claims.get(condition)) {
                 self.insert_claim(condition, claim);
             }
         }

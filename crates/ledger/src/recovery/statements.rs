@@ -225,7 +225,7 @@ impl LedgerState {
         }
         for (_, entry) in outcome.funding.iter().flat_map(|set| set.iter()) {
             let filed_total = get_claim_total(self.claims.get(&entry.lock.condition));
-            if let Some(claim) = entry.claim.as_ref().filter(|it| it.voucher.total > filed_total) {
+            if let Some(claim) = entry.claim.as_ref().filter(|it| it.get_total() > filed_total) {
                 self.insert_claim(&entry.lock.condition, claim);
             }
         }

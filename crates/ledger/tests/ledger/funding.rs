@@ -6,7 +6,8 @@ use std::time::Duration;
 use meshpay_ledger::{ActionError, Ledger};
 use meshpay_protocol::codec::encode;
 use meshpay_protocol::funding::{
-    Draw, FundingClaim, FundingCondition, FundingEntry, FundingId, FundingLock, Voucher,
+    DirectClaim, Draw, FundingClaim, FundingCondition, FundingEntry, FundingId, FundingLock,
+    Voucher,
 };
 use meshpay_protocol::ledger::{Action, Consent, Signed, SyncNonce, SyncRequest};
 use meshpay_protocol::limits::{CLAIM_PERIOD, DISPUTE_WINDOW};
@@ -47,7 +48,7 @@ fn build_claim(lock: &FundingLock, total: u64) -> Arc<FundingClaim> {
     };
     let voucher = Voucher::sign(&funder, &lock.condition, &draws, &terms);
     let proof = Proof { secret, receipt: Receipt::sign(&beneficiary, terms).signature };
-    Arc::new(FundingClaim { voucher, proof })
+    Arc::new(FundingClaim::Direct(DirectClaim { voucher, proof }))
 }
 
 pub fn build_filing(lock: &FundingLock, total: u64) -> Action {

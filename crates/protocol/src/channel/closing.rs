@@ -198,7 +198,7 @@ impl Channel {
         });
         let ordinary = incoming.map(|known| known.lock).chain(self.iter_unresolved_locks());
         let incoming = self.get_funding_set(self.peer_side()).iter().filter(|(index, entry)| {
-            let total = self.find_highest_claim(*index, entry).map(|claim| claim.voucher.total);
+            let total = self.find_highest_claim(*index, entry).map(|claim| claim.get_total());
             !entry.is_ended && !self.is_ending(*index, &entry.lock.condition)
                 || total.is_some_and(|total| !self.is_total_countersigned(*index, total))
         });

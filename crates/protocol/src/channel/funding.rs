@@ -53,7 +53,7 @@ impl FundingQueue {
     }
 
     fn insert_claim(&mut self, key: LockKey, claim: Arc<FundingClaim>) {
-        if get_claim_total(self.claims.get(&key)) < claim.voucher.total {
+        if get_claim_total(self.claims.get(&key)) < claim.get_total() {
             self.claims.insert(key, claim);
         }
     }
@@ -113,7 +113,7 @@ impl Channel {
     ) {
         let is_redeemed = self.get_funding_set(self.peer_side()).get(index).is_some_and(|entry| {
             entry.lock.condition == *condition
-                && (entry.is_ended || entry.get_total() >= claim.voucher.total)
+                && (entry.is_ended || entry.get_total() >= claim.get_total())
         });
         if !is_redeemed {
             self.funding_queue.insert_claim((index, *condition), claim);
@@ -162,7 +162,7 @@ impl Channel {
         let signed = signed.filter_map(Operation::get_redeemed_claim);
         let signed = signed.filter(|(other, _)| *other == index).map(|(_, claim)| claim);
         let queued = self.funding_queue.get_claim(index, &entry.lock.condition);
-        signed.chain(queued).chain(&entry.claim).max_by_key(|claim| claim.voucher.total)
+        signed.chain(queued).chain(&entry.claim).max_by_key(|claim| claim.get_total())
     }
 
     /// Moves up to `max_count` queued funding locks to `list`.
@@ -203,7 +203,7 @@ impl Channel {
         {
             let claim = queue.claims.remove(&key);
             if let Some(total) = get_total(&key) {
-                let claim = claim.filter(|claim| claim.voucher.total > total);
+                let claim = claim.filter(|claim| claim.get_total() > total);
                 list.push(Operation::End { index: key.0, claim, reason });
             }
         }
@@ -216,7 +216,7 @@ impl Channel {
             && list.len() < max_length
             && let Some((key, claim)) = queue.pop_claim()
         {
-            if get_total(&key).is_some_and(|total| claim.voucher.total > total) {
+            if get_total(&key).is_some_and(|total| claim.get_total() > total) {
                 list.push(Operation::Redeem { index: key.0, claim });
             }
         }

@@ -131,7 +131,7 @@ fn list_groups(services: &Services, channels: &ChannelSet) -> Vec<ActionGroup> {
         }));
     }
     groups.extend(channels.iter_unconfirmed_claims().map(|(lock, claim)| {
-        let stake = lock.compute_payout(claim.voucher.total);
+        let stake = lock.compute_payout(claim.get_total());
         ActionGroup::new(stake, make_claim_filing(lock, claim), false)
     }));
     groups
@@ -274,7 +274,7 @@ fn list_funding_ends(channel: &Channel) -> impl Iterator<Item = ActionGroup> {
     });
     ending.map(|(index, entry)| {
         let claim = channel.find_highest_claim(index, entry);
-        let claim = claim.filter(|claim| claim.voucher.total > entry.get_total()).cloned();
+        let claim = claim.filter(|claim| claim.get_total() > entry.get_total()).cloned();
         let action = Action::End { channel: channel.id, index, claim };
         ActionGroup::new(entry.get_locked_amount(), action, true)
     })

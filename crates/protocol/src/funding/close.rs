@@ -18,12 +18,7 @@ pub struct FundingClose {
 impl FundingClose {
     /// Signs the close of `condition` at `total`, with the one-time key of its `funder`.
     pub fn sign(funder: &Identity, condition: &OpenedCondition, total: Amount) -> Self {
-        let digest = hash_close(condition, total);
-        let signature = match condition.blinding {
-            Some(blinding) => blinding.blind_identity(End::Payer, funder).sign(&digest),
-            None => funder.sign(&digest),
-        };
-        Self { total, signature }
+        Self { total, signature: condition.sign(End::Payer, funder, &hash_close(condition, total)) }
     }
 
     /// Whether the funder of `condition` signed this close.

@@ -6,8 +6,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{FundingCondition, FundingLock};
 use crate::blinding::{Blinding, End};
-use crate::codec::{decode, decode_padded, encode, encode_padded, hash};
-use crate::keys::{Cipher, Identity, NodeKey, SharedSecret};
+use crate::codec::{Digest, decode, decode_padded, encode, encode_padded, hash};
+use crate::keys::{Cipher, Identity, NodeKey, SharedSecret, Signature};
 use crate::message::CompactCondition;
 use crate::onion::{Onion, RouteHop, add_route_fees};
 use crate::route::Route;
@@ -58,6 +58,14 @@ impl OpenedCondition {
         public.funder = blinding.blind_key(End::Payer, &funder)?;
         public.beneficiary = blinding.blind_key(End::Payee, &beneficiary)?;
         Some(Self { public, funder, beneficiary, blinding: Some(blinding) })
+    }
+
+    /// Signs `digest` with the one-time key of `identity`, which must be that `end` of this condition.
+    pub fn sign(&self, end: End, identity: &Identity, digest: &Digest) -> Signature {
+        let Some(blinding) = self.blinding else { return identity.sign(digest) };
+        let key = if end == End::Payer { self.public.funder } else { self.public.beneficiary };
+        let key_pair = blinding.to_offset(end).restore_key_pair(identity, &key);
+        key_pair.expect("an opened condition has valid one-time keys").sign(digest)
     }
 }
 

@@ -1,7 +1,9 @@
 //! Funding locks and their conditions (V1, V6).
 
+mod claim;
 mod close;
 mod ends;
+mod hub;
 mod set;
 #[cfg(test)]
 mod tests;
@@ -10,12 +12,14 @@ mod voucher;
 
 use std::sync::Arc;
 
+pub use claim::{FundingClaim, get_claim_total};
 pub use close::FundingClose;
 pub use ends::OpenedCondition;
+pub use hub::{HubClaim, HubFiling, HubLock, HubVoucher, HubVoucherBody};
 use meshpay_base::{Timestamp, define_bytes};
 use serde::{Deserialize, Serialize};
 pub use set::{FundingChange, FundingSet};
-pub use voucher::{Draw, FundingClaim, Voucher, get_claim_total};
+pub use voucher::{DirectClaim, Draw, Voucher};
 
 use crate::amount::Amount;
 use crate::codec::{Digest, hash};
@@ -45,6 +49,11 @@ impl FundingCondition {
     /// The hash that vouchers cover.
     pub fn to_digest(&self) -> Digest {
         hash("funding-condition", self)
+    }
+
+    /// Returns whether the two ends run a hub channel on this condition (H1).
+    pub fn is_routable(&self) -> bool {
+        self.id.is_routable()
     }
 
     /// The time until which the ledger takes claims for this condition (V9).

@@ -1,7 +1,5 @@
 //! Vouchers and claims, and how a receipt is bound to their totals (V12, V16).
 
-use std::sync::Arc;
-
 use serde::{Deserialize, Serialize};
 
 use super::FundingCondition;
@@ -96,43 +94,44 @@ fn hash_voucher(draws: &[Draw], secret_hash: &SecretHash, terms_hash: &Digest) -
     }
 }
 
-/// A voucher with its secret and the beneficiary's receipt. Of two claims the higher total wins.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct FundingClaim {
+/// A voucher with its secret and the beneficiary's receipt.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct DirectClaim {
     pub voucher: Voucher,
     /// Its secret is the one before [`Secret::bind_to_draws`].
     pub proof: Proof,
 }
 
-impl FundingClaim {
-    /// This claim on `condition` as a claim on `other`, if its voucher draws on that too (V16).
-    pub fn convert_to_condition(
+impl DirectClaim {
+    pub(super) fn convert_to_condition(
         &self,
         condition: &FundingCondition,
         other: &FundingCondition,
-    ) -> Option<Arc<Self>> {
+    ) -> Option<Self> {
         let (total, other_draws) = Draw::split_draws(self.voucher.list_draws(condition), other)?;
         let voucher = Voucher { total, other_draws, ..self.voucher };
-        Some(Arc::new(Self { voucher, proof: self.proof.clone() }))
+        Some(Self { voucher, proof: self.proof.clone() })
     }
 
-    /// Whether the receipt of this valid claim proves its total. One of format version 2 does not.
-    pub fn is_bound(&self) -> bool {
-        self.proof.secret.to_hash() != self.voucher.hash
+    /// Returns whether this holds a valid voucher on `condition`, its secret and the beneficiary's receipt (P7, V12).
+    pub(super) fn verify(&self, condition: &FundingCondition) -> bool {
+        let Voucher { hash, terms_hash, .. } = self.voucher;
+        condition.verify_voucher(&self.voucher)
+            && condition.derive_preimage(&self.voucher, self.proof.secret).is_some_and(|secret| {
+                let proof = Proof { secret, receipt: self.proof.receipt };
+                Condition { hash, terms_hash, payee: condition.beneficiary }.is_met_by(&proof)
+            })
     }
-}
-
-/// The total of `claim`, which is zero without one.
-pub fn get_claim_total(claim: Option<&Arc<FundingClaim>>) -> Amount {
-    claim.map_or(Amount::ZERO, |claim| claim.voucher.total)
 }
 
 impl FundingCondition {
-    /// Whether the funder signed `voucher` for this condition, with one total of 1 to the capacity.
+    /// Whether the funder signed `voucher` for this condition, with one total of 1 to the capacity. A routable
+    /// condition takes only the vouchers of its hub channel (H1).
     #[must_use]
     pub fn verify_voucher(&self, voucher: &Voucher) -> bool {
         let draws = voucher.list_draws(self);
-        (Amount(1)..=self.capacity).contains(&voucher.total)
+        !self.is_routable()
+            && (Amount(1)..=self.capacity).contains(&voucher.total)
             && draws.len() <= MAX_DRAW_COUNT
             && voucher.other_draws.is_sorted()
             && draws.is_sorted_by(|left, right| left.condition < right.condition)
@@ -147,17 +146,6 @@ impl FundingCondition {
         let bound = secret.bind_to_draws(&voucher.list_draws(self));
         let unbound = self.admit_unbound_secret(secret);
         [bound].into_iter().chain(unbound).find(|secret| secret.to_hash() == voucher.hash)
-    }
-
-    /// Whether `claim` holds a valid voucher, its secret and the beneficiary's receipt (P7, V12).
-    #[must_use]
-    pub fn is_met_by(&self, claim: &FundingClaim) -> bool {
-        let Voucher { hash, terms_hash, .. } = claim.voucher;
-        self.verify_voucher(&claim.voucher)
-            && self.derive_preimage(&claim.voucher, claim.proof.secret).is_some_and(|secret| {
-                let proof = Proof { secret, receipt: claim.proof.receipt };
-                Condition { hash, terms_hash, payee: self.beneficiary }.is_met_by(&proof)
-            })
     }
 }
 

@@ -10,7 +10,7 @@ use crate::{Hop, Identity, Secret};
 impl FundingId {
     /// Whether only a bound claim is valid (V12). Not so if format 2 made the id.
     pub fn requires_binding(&self) -> bool {
-        self.0.ends_with(&BINDING_TAG)
+        self.0.ends_with(&BINDING_TAG) || self.is_routable()
     }
 }
 

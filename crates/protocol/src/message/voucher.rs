@@ -9,7 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use super::CompactReceipt;
 use crate::amount::Amount;
-use crate::funding::{Draw, FundingClaim, FundingCondition, FundingId, OpenedCondition, Voucher};
+use crate::funding::{
+    DirectClaim, Draw, FundingClaim, FundingCondition, FundingId, OpenedCondition, Voucher,
+};
 use crate::keys::{Identity, Signature};
 use crate::legacy::extended::Extended;
 use crate::lock::ReleaseCause;
@@ -165,8 +167,8 @@ impl HighestClaim {
     /// Describes `claim` to a receiver whose total is at least `known_total`.
     pub fn new(claim: Option<&Arc<FundingClaim>>, known_total: Amount) -> Self {
         match claim {
-            Some(claim) if claim.voucher.total > known_total => Self::Whole(claim.clone()),
-            Some(claim) => Self::Total(claim.voucher.total),
+            Some(claim) if claim.get_total() > known_total => Self::Whole(claim.clone()),
+            Some(claim) => Self::Total(claim.get_total()),
             None => Self::Total(Amount::ZERO),
         }
     }
@@ -175,7 +177,7 @@ impl HighestClaim {
     pub fn get_total(&self) -> Amount {
         match self {
             Self::Total(total) => *total,
-            Self::Whole(claim) => claim.voucher.total,
+            Self::Whole(claim) => claim.get_total(),
         }
     }
 
@@ -186,7 +188,7 @@ impl HighestClaim {
         total: Amount,
     ) -> Option<Arc<FundingClaim>> {
         let Self::Whole(claim) = self else { return None };
-        (claim.voucher.total > total && condition.is_met_by(claim)).then(|| claim.clone())
+        (claim.get_total() > total && condition.is_met_by(claim)).then(|| claim.clone())
     }
 }
 
@@ -348,6 +350,6 @@ impl VoucherCommit {
     /// The claim that the signature `receipt` completes. It is not verified.
     pub fn to_claim(&self, condition: &OpenedCondition, receipt: Signature) -> FundingClaim {
         let proof = crate::terms::Proof { secret: self.secret, receipt };
-        FundingClaim { voucher: self.offer.to_voucher(condition), proof }
+        FundingClaim::Direct(DirectClaim { voucher: self.offer.to_voucher(condition), proof })
     }
 }

@@ -49,7 +49,7 @@ impl ChannelState {
         if self.sides[offerer].funding.get(index) != Some(old) {
             return Err(ListError::RepeatedOperation(index));
         }
-        if claim.is_some_and(|claim| claim.voucher.total <= old.get_total()) {
+        if claim.is_some_and(|claim| claim.get_total() <= old.get_total()) {
             return Err(ListError::ClaimNotHigher(index));
         }
         let new = old.to_redeemed(claim, is_ended);

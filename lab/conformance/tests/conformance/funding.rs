@@ -6,6 +6,7 @@ use std::time::Duration;
 use meshpay_conformance::{DAY, Forgery, Kind, NodeIndex, Packet, Setup, Status, World};
 use meshpay_protocol::codec::encode;
 use meshpay_protocol::funding::FundingLock;
+use meshpay_protocol::funding::{DirectClaim, FundingClaim};
 use meshpay_protocol::limits::{FUNDING_BATCH_SIZE, MAX_LOCK_COUNT};
 use meshpay_protocol::state::{ListError, Operation};
 use meshpay_protocol::{Amount, FundingLimits, ReservationPhase};
@@ -209,10 +210,13 @@ fn invalid_redeem_is_rejected() {
     let condition = world.get_condition(&FUNDING_PATH);
     let redeem = |claim| Operation::Redeem { index: 0, claim };
     let forge = |total| world.forge_claim(&condition, total);
-    let mut raised = forge(4);
-    Arc::make_mut(&mut raised).voucher.total = Amount(5);
-    let mut without_receipt = forge(4);
-    Arc::make_mut(&mut without_receipt).proof.receipt = without_receipt.voucher.signature;
+    let forge_edited = |edit: fn(&mut DirectClaim)| {
+        let mut claim = forge(4).as_direct().unwrap().clone();
+        edit(&mut claim);
+        Arc::new(FundingClaim::Direct(claim))
+    };
+    let raised = forge_edited(|claim| claim.voucher.total = Amount(5));
+    let without_receipt = forge_edited(|claim| claim.proof.receipt = claim.voucher.signature);
     let mut fields = meshpay_protocol::message::CompactCondition::new(&condition);
     fields.id.0[0] ^= 1;
     let other_condition = meshpay_protocol::funding::OpenedCondition::new(

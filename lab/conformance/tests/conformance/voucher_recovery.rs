@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use chacha20poly1305::{ChaCha20Poly1305, KeyInit, aead::Aead};
 use meshpay_conformance::{DAY, Forgery, Kind, Setup, Status, World};
-use meshpay_protocol::funding::{Draw, FundingClaim, FundingId, FundingLock, Voucher};
+use meshpay_protocol::funding::{DirectClaim, Draw, FundingClaim, FundingId, FundingLock, Voucher};
 use meshpay_protocol::ledger::Action;
 use meshpay_protocol::message::{FunderRequest, HighestClaim};
 use meshpay_protocol::state::Operation;
@@ -108,13 +108,17 @@ fn receipt_proves_no_other_total_or_condition() {
         (commit.offer.to_terms(&conditions[0]), commit.derive_preimage(&conditions[0]));
     deliver_commit(&mut world, commit);
     world.deliver_all();
-    let proof = world.list_funding_locks(FUNDER, RELAY)[0].claim.clone().unwrap().proof.clone();
+    let claim = world.list_funding_locks(FUNDER, RELAY)[0].claim.clone().unwrap();
+    let proof = claim.as_direct().unwrap().proof.clone();
     for (index, total) in [(0, CAPACITY), (1, 1)] {
         for secret in [proof.secret, preimage.unwrap()] {
             let (mut world, condition) = (world.clone(), conditions[index]);
             let draws = [Draw::new(&condition, Amount(total))];
             let voucher = Voucher::sign(world.get_identity(FUNDER), &condition, &draws, &terms);
-            let claim = Arc::new(FundingClaim { voucher, proof: Proof { secret, ..proof } });
+            let claim = Arc::new(FundingClaim::Direct(DirectClaim {
+                voucher,
+                proof: Proof { secret, ..proof },
+            }));
             assert!(!condition.is_met_by(&claim));
 
             let filing = Action::FileClaim { condition: *condition, claim: claim.clone() };

@@ -179,14 +179,18 @@ impl IncomingReservation {
         payee: &mut Payee,
         claim: Arc<FundingClaim>,
     ) -> Result<(), StoreError> {
-        if claim.voucher.total <= self.get_total() {
+        if claim.get_total() <= self.get_total() {
             return Ok(());
         }
         let condition = &self.condition;
-        match self.holds.iter().find(|offer| offer.to_voucher(condition) == claim.voucher) {
-            Some(offer) => {
+        let accepted = claim.as_direct().and_then(|claim| {
+            let offer = self.holds.iter().find(|it| it.to_voucher(condition) == claim.voucher)?;
+            Some((offer, claim.proof.receipt))
+        });
+        match accepted {
+            Some((offer, signature)) => {
                 let terms = offer.to_terms(condition);
-                payee.confirm_payment(scope, Receipt { terms, signature: claim.proof.receipt })?;
+                payee.confirm_payment(scope, Receipt { terms, signature })?;
             }
             // The funder alone can make such a claim from any receipt, and none follows a bound one.
             None if !claim.is_bound() && self.claim.as_ref().is_some_and(|it| it.is_bound()) => {}
@@ -584,9 +588,9 @@ impl Beneficiary {
                 .services
                 .edit_reservation_metadata(new.get_key(), |it| it.queried_total = Some(*total));
         }
-        if (self.provisional_claims.get(&new.get_key()))
-            .is_some_and(|claim| new.holds.iter().all(|offer| offer.hash != claim.voucher.hash))
-        {
+        if (self.provisional_claims.get(&new.get_key())).is_some_and(|claim| {
+            new.holds.iter().all(|offer| Some(offer.hash) != claim.get_voucher_hash())
+        }) {
             self.provisional_claims.remove(&new.get_key());
         }
         assert!(new.get_total() <= new.condition.capacity, "no claim exceeds the capacity");

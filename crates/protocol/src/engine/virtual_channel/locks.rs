@@ -230,7 +230,7 @@ impl ChannelSet {
             let incoming = channel.get_funding_set(channel.peer_side()).iter();
             let incoming = incoming.filter_map(|(index, entry)| {
                 let claim = channel.find_highest_claim(index, entry)?;
-                let is_confirmed = channel.is_total_countersigned(index, claim.voucher.total);
+                let is_confirmed = channel.is_total_countersigned(index, claim.get_total());
                 (!is_confirmed).then_some((&entry.lock, claim))
             });
             // The incoming lock of such a claim may be missing from an old copy of its channel.

@@ -98,7 +98,7 @@ impl<R: ReservationRecord> ReservationTable<R> {
     ) -> Option<(R, Arc<FundingClaim>)> {
         self.iter_with(peer).chain(sources).find_map(|source| {
             let claim = source.get_claim()?;
-            let lagging = claim.voucher.other_draws.iter().find_map(|draw| {
+            let lagging = claim.get_other_draws().iter().find_map(|draw| {
                 let other = self.get(ReservationKey { peer, digest: draw.condition })?;
                 (get_claim_total(other.get_claim()) < draw.total).then_some(other)
             })?;

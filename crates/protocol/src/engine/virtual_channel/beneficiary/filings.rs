@@ -54,11 +54,12 @@ impl Beneficiary {
     /// commit by itself (V16), and the one with the lowest key files for all once they have.
     fn iter_filings(&self, channels: &ChannelSet) -> impl Iterator<Item = Action> {
         self.provisional_claims.iter().filter_map(move |(key, claim)| {
-            let others = claim.voucher.other_draws.iter().map(|draw| draw.condition);
+            let others = claim.get_other_draws().iter().map(|draw| draw.condition);
             let draws = others.chain([key.digest]).map(|digest| {
                 let drawn = ReservationKey { digest, ..*key };
-                let drawn_claim = (self.provisional_claims.get(&drawn))
-                    .filter(|it| it.voucher.hash == claim.voucher.hash && *key <= drawn)?;
+                let drawn_claim = (self.provisional_claims.get(&drawn)).filter(|it| {
+                    it.get_voucher_hash() == claim.get_voucher_hash() && *key <= drawn
+                })?;
                 Some((self.reservations.get(drawn)?, drawn_claim))
             });
             let draws = draws.collect::<Option<Vec<_>>>()?;

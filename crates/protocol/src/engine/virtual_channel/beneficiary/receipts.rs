@@ -62,7 +62,7 @@ impl Beneficiary {
                 continue;
             }
             let mut new = old.clone();
-            is_funded &= new.check_redeemable(scope, payee, claim.voucher.total);
+            is_funded &= new.check_redeemable(scope, payee, claim.get_total());
             new.adopt_claim(scope, payee, claim)?;
             self.apply_and_announce(scope, payee, Some(&old), new);
         }

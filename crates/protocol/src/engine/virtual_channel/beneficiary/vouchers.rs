@@ -162,7 +162,8 @@ impl Beneficiary {
         let (offer, condition) = (&commit.offer, reservation.condition);
         let (terms, voucher) = (offer.to_terms(&condition), offer.to_voucher(&condition));
         // An earlier boot paid it, and the claim came back from the last hop or the ledger.
-        if let Some(claim) = reservation.claim.as_ref().filter(|claim| claim.voucher == voucher) {
+        let claim = reservation.claim.as_deref().and_then(FundingClaim::as_direct);
+        if let Some(claim) = claim.filter(|claim| claim.voucher == voucher) {
             let signature = claim.proof.receipt;
             payee.confirm_payment(scope, Receipt { terms, signature })?;
             return Ok(Some(VoucherDecision::Paid(signature)));
@@ -268,7 +269,8 @@ impl Beneficiary {
         reservation: &IncomingReservation,
         claim: &Arc<FundingClaim>,
     ) -> bool {
-        let is_deferred = reservation.awaits_payout_of(scope, claim.voucher.hash);
+        let is_deferred =
+            claim.get_voucher_hash().is_some_and(|hash| reservation.awaits_payout_of(scope, hash));
         if is_deferred {
             self.queue_provisional_claim(scope, reservation.get_key(), claim.clone());
         }
@@ -283,7 +285,7 @@ impl Beneficiary {
         reservation: &mut IncomingReservation,
         claim: FundingClaim,
     ) {
-        for draw in &claim.voucher.other_draws {
+        for draw in claim.get_other_draws() {
             let key = ReservationKey { digest: draw.condition, ..reservation.get_key() };
             let old = self.reservations.get(key).expect("a covered draw is active").clone();
             let claim = claim.convert_to_condition(&reservation.condition, &old.condition);

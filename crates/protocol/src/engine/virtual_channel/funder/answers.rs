@@ -31,15 +31,16 @@ impl Reservation {
         outcomes: &mut Vec<VoucherOutcome>,
         claim: &Arc<FundingClaim>,
     ) {
-        let paid = self.commit.take_if(|commit| commit.offer.hash == claim.voucher.hash);
-        let is_higher = claim.voucher.total > self.get_total();
+        let paid =
+            self.commit.take_if(|commit| Some(commit.offer.hash) == claim.get_voucher_hash());
+        let is_higher = claim.get_total() > self.get_total();
         // A dishonest beneficiary may show the claim of a commit that has failed here (V10).
         let is_failed = self.is_commit_refused && self.has_lock_ended && self.commit.is_none();
-        if let Some(commit) = paid {
+        if let Some((commit, direct)) = paid.zip(claim.as_direct()) {
             let terms = commit.offer.to_terms(&self.condition);
             outcomes.push(VoucherOutcome::Paid(Box::new(Receipt {
                 terms,
-                signature: claim.proof.receipt,
+                signature: direct.proof.receipt,
             })));
         } else if is_higher && !is_failed {
             scope.services.record_history_loss(Source::Beneficiary(ReservationKey::at_funder(
@@ -219,7 +220,8 @@ impl Funder {
             self.handle_rejection(scope, payer, &new, status, decision);
         }
         let aborted = Vec::from_iter(accepted.iter().copied().filter(|hash| {
-            let is_saved = new.claim.as_ref().is_some_and(|claim| claim.voucher.hash == *hash);
+            let is_saved =
+                new.claim.as_ref().is_some_and(|claim| claim.get_voucher_hash() == Some(*hash));
             !is_saved && new.commit.as_ref().is_none_or(|commit| commit.offer.hash != *hash)
         }));
         // The beneficiary now holds no accept whose commit a lost copy of the store may have sent.

@@ -43,7 +43,7 @@ impl Reservation {
     /// The highest claim, unless the first hop shows it.
     pub(super) fn find_unpaid_claim(&self, channels: &ChannelSet) -> Option<Arc<FundingClaim>> {
         let redeemed = self.find_lock(channels).map_or(Amount::ZERO, |it| it.get_total());
-        self.claim.clone().filter(|claim| claim.voucher.total > redeemed)
+        self.claim.clone().filter(|claim| claim.get_total() > redeemed)
     }
 }
 
