@@ -137,6 +137,12 @@ impl<'a> LinkModel<'a> {
         self.schedule_change(end_us.max(start_us + 1), Change::SuspendEnd(node));
     }
 
+    /// Turns the radio of `node` off at `time_us` as [`Self::suspend_node`] does, or ends that.
+    pub fn set_radio_enabled(&mut self, time_us: i64, node: NodeId, is_enabled: bool) {
+        let change = if is_enabled { Change::SuspendEnd(node) } else { Change::SuspendStart(node) };
+        self.schedule_change(time_us, change);
+    }
+
     /// Returns the shortest time from a call of [`Self::send_frame`] to the frame's arrival.
     pub fn get_min_delay_us(&self) -> i64 {
         let delays_us = self.settings.iter().map(|settings| {

@@ -200,6 +200,10 @@ impl<'a, D: Device> Engine<'a, D> {
             let _ =
                 self.model.send_frame(time_us, frame.node, frame.link, frame.bytes, payment_bytes);
         }
+        self.outputs.radio_changes.sort_by_key(|&(time_us, node, _)| (time_us, node));
+        for (time_us, node, is_enabled) in self.outputs.radio_changes.drain(..) {
+            self.model.set_radio_enabled(time_us, node, is_enabled);
+        }
         self.outputs.events.sort_by_key(|event| (event.time_us, event.node));
         for event in self.outputs.events.drain(..) {
             let is_running = match &event.kind {

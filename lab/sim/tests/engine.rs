@@ -55,6 +55,7 @@ impl Device for Probe {
             Input::Command(Command::CountLinks) => {
                 context.send_report(format!("{} links", self.links.len()));
             }
+            Input::Suspend | Input::Resume => {}
             Input::PowerOn => context.send_report("on".into()),
             Input::PowerLoss(_) => *self = Self { is_relay: self.is_relay, ..Self::default() },
             Input::Link(link, LinkEventKind::Up { .. }) => {

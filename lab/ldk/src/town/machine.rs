@@ -238,7 +238,7 @@ impl Process {
 
     fn apply_input(&mut self, now: Instant, input: Input<Command>) -> anyhow::Result<()> {
         match input {
-            Input::PowerOn | Input::PowerLoss(_) => {}
+            Input::PowerOn | Input::PowerLoss(_) | Input::Suspend | Input::Resume => {}
             Input::Link(link, LinkEventKind::Up { kind, mtu_bytes }) => {
                 self.mesh.handle_link_up(now, link, kind, mtu_bytes as usize);
             }

@@ -119,7 +119,7 @@ impl Device for MeshDevice {
                     .into_iter()
                     .for_each(|m| mesh.send(now, m));
             }
-            Input::PowerOn | Input::PowerLoss(_) => {}
+            Input::PowerOn | Input::PowerLoss(_) | Input::Suspend | Input::Resume => {}
         }
         while let Some(event) = mesh.poll_event() {
             let Event::Delivered { source, payload, arrival, .. } = event else { continue };

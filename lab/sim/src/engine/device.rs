@@ -43,6 +43,10 @@ pub enum Input<C> {
     PowerOn,
     /// A `reboot`, `stale_disk` or `empty_disk` fault starts. The device may already be off.
     PowerLoss(Fault),
+    /// A `suspend` fault starts. It is the last input before the process freezes.
+    Suspend,
+    /// That fault has ended. It follows the inputs that have waited.
+    Resume,
     /// A link came up, ended, delivered a frame or drained one.
     Link(LinkId, LinkEventKind),
     /// The deadline of [`Device::get_next_deadline`] has come.
@@ -111,6 +115,12 @@ impl<C, R> Context<'_, C, R> {
         let payment_byte_count = u32::try_from(payment_byte_count).unwrap_or(u32::MAX);
         let (time_us, node) = (self.time_us, self.node);
         self.outputs.frames.push(SentFrame { time_us, node, link, bytes, payment_byte_count });
+    }
+
+    /// Turns the radio off, which ends its links as a suspend does, or on again. Calls must alternate,
+    /// also across a power loss.
+    pub fn set_radio_enabled(&mut self, is_enabled: bool) {
+        self.outputs.radio_changes.push((self.time_us, self.node, is_enabled));
     }
 
     /// Passes `report` to the driver.

@@ -28,11 +28,13 @@ pub(super) struct SentFrame {
 pub(super) struct Outputs<R> {
     pub frames: Vec<SentFrame>,
     pub events: Vec<Event<R>>,
+    /// The time, the node, and whether its radio is on from then.
+    pub radio_changes: Vec<(i64, NodeId, bool)>,
 }
 
 impl<R> Default for Outputs<R> {
     fn default() -> Self {
-        Self { frames: Vec::new(), events: Vec::new() }
+        Self { frames: Vec::new(), events: Vec::new(), radio_changes: Vec::new() }
     }
 }
 
@@ -202,6 +204,7 @@ impl<D: Device> Host<D> {
             FaultKind::Suspend => {
                 if self.suspend_count == 0 {
                     self.suspend_start_us = time_us;
+                    self.offer_input(agenda, time_us, Input::Suspend);
                 }
                 self.suspend_count += 1;
                 self.pause_count += 1;
@@ -229,6 +232,9 @@ impl<D: Device> Host<D> {
                     let stopped_us = time_us - self.suspend_start_us.max(self.boot_us);
                     self.boot_us += stopped_us;
                     self.deadline_us = self.deadline_us.saturating_add(stopped_us);
+                }
+                if self.suspend_count == 0 {
+                    self.offer_input(agenda, time_us, Input::Resume);
                 }
                 self.end_fault(agenda, time_us, FaultKind::Pause);
             }

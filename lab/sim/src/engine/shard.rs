@@ -64,6 +64,7 @@ impl<D: Device> Shard<D> {
     pub fn finish_window(&mut self, outputs: &mut Outputs<D::Report>) -> i64 {
         self.run_window();
         outputs.frames.append(&mut self.agenda.outputs.frames);
+        outputs.radio_changes.append(&mut self.agenda.outputs.radio_changes);
         outputs.events.append(&mut self.agenda.outputs.events);
         self.get_next_timer_us().min(self.agenda.actions.peek_key().unwrap_or(i64::MAX))
     }

@@ -149,6 +149,7 @@ impl Machine {
                 }
                 Input::LinkDrained { link, frame_count: 1 }
             }
+            engine::Input::Suspend | engine::Input::Resume => return Ok(()),
             engine::Input::Timeout => Input::Timeout,
             engine::Input::Command(Command::Input(input)) => *input,
             engine::Input::Command(Command::Pay { id, mut request, sent_us }) => {
