@@ -81,6 +81,7 @@
 - [The operator states what the product used to guess](stated-intent.md)
 - [Stop-and-wait channels across a partition](stop-and-wait.md)
 - [A log in front of redb](store-log.md)
+- [The preset `storm`](storm-preset.md)
 - [One strict reader for rosters and payout lists](strict-money-tables.md)
 - [The node's timers, port and connections](suspend-and-connections.md)
 - [Which tests a newcomer runs](test-tiers.md)

@@ -1,6 +1,7 @@
 //! Turns the records of a run into its result files. A runner starts a [`Recorder`], pushes records
 //! and finishes it. `docs/reference/results.md` describes the files and defines each figure.
 
+mod affordability;
 mod causes;
 mod connectivity;
 mod error;

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 /// Part of every cache key. Raise it when the bound, the roofline or the generator changes.
-const CACHE_VERSION: u32 = 3;
+const CACHE_VERSION: u32 = 4;
 /// A quicker computation is not worth a file.
 const MIN_CACHED_DURATION: Duration = Duration::from_secs(1);
 /// The most payments of each method whose roofline is computed.

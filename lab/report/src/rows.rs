@@ -27,6 +27,8 @@ pub(crate) struct Row<'a> {
     /// Whether a voucher paid it. `path` is then that of the funding lock.
     pub is_virtual: bool,
     pub fee: Option<u64>,
+    /// Whether the payer owned the amount at the time of the offer; see `affordability`.
+    pub is_affordable: bool,
     storm_end: Time,
 }
 
@@ -46,6 +48,7 @@ impl<'a> Row<'a> {
             parts: saved.and(payment).map(|it| list_parts(run, it)).unwrap_or_default(),
             is_virtual: saved.and(payment).is_some_and(|it| run.find_paid_voucher(it).is_some()),
             fee: saved.and_then(|answer| answer.fee).or(lock_fee),
+            is_affordable: true,
             storm_end: run.header.duration,
         }
     }
@@ -157,7 +160,7 @@ fn format_time(time: Option<Time>) -> String {
 pub(crate) fn write_results(analysis: &Analysis, file: impl Write) -> io::Result<()> {
     let mut writer = csv::Writer::from_writer(file);
     let header = "index,status,reason,decided_s,finished_s,payee_confirmed_s,hop_count,fee,path,\
-                  on_time,cause,stage,is_virtual";
+                  on_time,cause,stage,is_virtual,is_affordable";
     writer.write_record(header.split(','))?;
     for (index, (row, diagnosis)) in analysis.rows.iter().zip(&analysis.diagnoses).enumerate() {
         writer.write_record([
@@ -174,6 +177,7 @@ pub(crate) fn write_results(analysis: &Analysis, file: impl Write) -> io::Result
             format_cell(diagnosis.map(|diagnosis| diagnosis.cause)),
             format_cell(diagnosis.and_then(|diagnosis| diagnosis.stage)),
             u8::from(row.is_virtual).to_string(),
+            u8::from(row.is_affordable).to_string(),
         ])?;
     }
     writer.flush()

@@ -24,10 +24,11 @@ fn format_times(times: &Distribution) -> String {
 pub(crate) type TableRow = (&'static str, fn(&GroupFigures) -> String);
 
 /// The payment table of the summary and of the HTML report.
-pub(crate) const TABLE_ROWS: [TableRow; 17] = [
+pub(crate) const TABLE_ROWS: [TableRow; 18] = [
     ("Offered", |group| group.offered_count.to_string()),
     ("On time", |group| format_percent(group.shares.on_time)),
     ("  on a virtual channel", |group| format_percent(group.virtual_channels.on_time)),
+    ("On time, of the affordable", |group| format_percent(group.on_time_of_affordable)),
     ("Bound", |group| format_percent(group.bound.on_time)),
     ("Liquidity replay", |group| format_percent(group.liquidity_replay)),
     ("Ceiling", |group| format_percent(group.ceiling.on_time)),
@@ -67,10 +68,11 @@ fn format_on_time(group: &GroupFigures) -> String {
 type DayColumn = (&'static str, fn(&Day) -> String);
 pub(crate) type DayRow = [String; DAY_COLUMNS.len()];
 
-pub(crate) const DAY_COLUMNS: [DayColumn; 7] = [
+pub(crate) const DAY_COLUMNS: [DayColumn; 8] = [
     ("Day", |day| (day.period.start_s as u64 / 86_400 + 1).to_string()),
     ("Offered", |day| day.payments.all.offered_count.to_string()),
     ("Counter on time (bound)", |day| format_on_time(&day.payments.counter)),
+    ("Of the affordable", |day| format_percent(day.payments.counter.on_time_of_affordable)),
     ("Virtual", |day| format_percent(day.payments.counter.virtual_channels.on_time)),
     ("Remote on time (bound)", |day| format_on_time(&day.payments.remote)),
     ("Committed", |day| format_percent(day.payments.all.committed_by_deadline)),

@@ -204,8 +204,29 @@ fn on_time_share_needs_both_clients_and_excludes_the_drain() {
     assert!(lines[0].starts_with(
         "index,status,reason,decided_s,finished_s,payee_confirmed_s,hop_count,fee,path,"
     ));
-    assert_eq!(lines[4], "3,failed,no_liquidity,70.25,70.25,,,,,false,liquidity,search,0");
-    assert_eq!(lines[5], "4,saved,,101,130,102,,0,,true,,,0");
+    assert_eq!(lines[4], "3,failed,no_liquidity,70.25,70.25,,,,,false,liquidity,search,0,1");
+    assert_eq!(lines[5], "4,saved,,101,130,102,,0,,true,,,0,1");
+}
+
+#[test]
+fn payment_is_affordable_unless_earlier_saved_payments_have_spent_the_money() {
+    let mut fixture = Fixture::new(&ALWAYS_LINKED);
+    fixture.scenario.channels[0].balance_a_cents = 2 * AMOUNT;
+    for (time_s, is_saved) in [(10.0, true), (20.0, false), (30.0, true), (40.0, false)] {
+        let index = fixture.offer_payment(time_s, Method::Invoice);
+        if is_saved {
+            fixture.save_payment(index, time_s + 1.0, time_s + 1.0);
+        } else {
+            fixture.push_reply(time_s + 1.0, index, Failed, Some("no_liquidity"));
+        }
+    }
+    let counter = fixture.record_run().unwrap().payments.counter;
+
+    assert_eq!((counter.shares.on_time, counter.affordable_count), (0.5, 3));
+    assert_eq!(counter.on_time_of_affordable, Some(2.0 / 3.0));
+    let results = fixture.read_file("results.csv");
+    let flags: Vec<_> = results.lines().filter_map(|line| line.rsplit(',').next()).collect();
+    assert_eq!(flags, ["is_affordable", "1", "1", "1", "0"]);
 }
 
 #[test]
@@ -225,7 +246,7 @@ fn cause_follows_the_radio_during_the_longest_wait() {
         fixture.push_reply(130.0, 0, Failed, Some("timeout"));
         let report = fixture.record_run().unwrap();
         assert_eq!(report.payments.counter.not_on_time_by_cause, BTreeMap::from([(expected, 1)]));
-        assert!(fixture.read_file("results.csv").ends_with(&format!("{expected},lock,0\n")));
+        assert!(fixture.read_file("results.csv").ends_with(&format!("{expected},lock,0,1\n")));
     }
 }
 
@@ -355,7 +376,7 @@ fn voucher_payment_has_its_funding_path_and_frees_what_is_redeemed() {
         (report.load.peak_funding_share, report.load.locked_cent_seconds),
         (Some(0.01), 0.0)
     );
-    assert!(fixture.read_file("results.csv").contains(",1,0,0-1,true,,,1\n"));
+    assert!(fixture.read_file("results.csv").contains(",1,0,0-1,true,,,1,1\n"));
 }
 
 #[test]

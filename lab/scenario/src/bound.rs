@@ -94,8 +94,8 @@ pub fn compute_partial_bound(scenario: &Scenario, indices: Vec<usize>) -> Bound 
 }
 
 fn build_bound_flow(scenario: &Scenario) -> Flow {
-    let latency_us = scenario.settings.list_radios().map(|link| link.latency_us);
-    Flow { lock_flight_us: latency_us, replies: vec![(Role::Payer, latency_us)], commit_us: 0 }
+    let delay_us = scenario.settings.list_radios().map(|link| link.get_mean_delay_us());
+    Flow { lock_flight_us: delay_us, replies: vec![(Role::Payer, delay_us)], commit_us: 0 }
 }
 
 impl Bound {

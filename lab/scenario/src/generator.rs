@@ -18,6 +18,8 @@ mod payments;
 mod preset;
 mod profiles;
 mod radio;
+mod sleep;
+mod spending;
 
 use clap::ValueEnum;
 
@@ -34,6 +36,9 @@ use crate::{
     Channel, Contact, Contacts, Error, Node, NodeId, NodeKind, SECOND_US, Scenario, Settings,
     merge_contacts,
 };
+
+/// How long the wallets of `storm` have the internet to prepare.
+const STORM_PREPARATION_S: f64 = 600.0;
 
 /// What contacts and payments are derived from.
 struct Town {
@@ -60,6 +65,11 @@ impl Town {
     fn is_vendor(&self, node: NodeId) -> bool {
         self.vendors.iter().any(|vendor| vendor.node == node)
     }
+
+    /// Returns whether `node` is a phone, and no vendor.
+    fn is_resident(&self, node: NodeId) -> bool {
+        self.layout.get_phone_ids().contains(&node) && !self.is_vendor(node)
+    }
 }
 
 /// Generates the scenario that `options` describe.
@@ -75,26 +85,36 @@ fn build_scenario(options: &GeneratorOptions) -> Scenario {
     let settings = build_settings(options);
     let town = Town::generate(options);
     let mut nodes = build_nodes(&town);
-    let is_streamed = options.preset == Preset::TenDays;
-    let mut contacts = Vec::new();
-    if !is_streamed {
+    let duration_us = settings.duration_us;
+    let list_contacts = |movement, suspensions| {
+        let stream = ContactStream::new(options, &town.layout, movement, suspensions, duration_us);
+        merge_contacts(stream.collect())
+    };
+    let mut suspensions = Vec::new();
+    let (contacts, payments) = if options.preset == Preset::TenDays {
+        let streamed_options = GeneratorOptions { has_past_purchases: false, ..options.clone() };
+        (Contacts::Generated(streamed_options), payments::generate_payments(options, &town, &[]))
+    } else if options.preset.get_parameters().has_sleeping_phones() {
+        // The payments decide when a phone is awake, and only then does it have contacts.
+        let payments = payments::generate_payments(options, &town, &[]);
+        suspensions = sleep::generate_suspensions(options, &town, &payments, duration_us);
+        let mut movement = town.movement.clone();
+        movement.visits.extend(payments::iter_resident_visits(&town, &payments));
+        movement.visits.sort_unstable();
+        (Contacts::Stored(list_contacts(movement, suspensions.clone())), payments)
+    } else {
         let phones = &mut nodes[town.layout.kiosks.len()..];
         for (node, waypoints) in phones.iter_mut().zip(&town.movement.waypoints) {
             node.waypoints.clone_from(waypoints);
         }
-        let movement = town.movement.clone();
-        let stream = ContactStream::new(options, &town.layout, movement, settings.duration_us);
-        contacts = merge_contacts(stream.collect());
-    }
-    let payments = payments::generate_payments(options, &town, &contacts);
-    let faults = faults::generate_faults(options, &town.layout, &payments, settings.duration_us);
-    let contacts = if is_streamed {
-        Contacts::Generated(GeneratorOptions { has_past_purchases: false, ..options.clone() })
-    } else {
-        Contacts::Stored(contacts)
+        let contacts = list_contacts(town.movement.clone(), Vec::new());
+        let payments = payments::generate_payments(options, &town, &contacts);
+        (Contacts::Stored(contacts), payments)
     };
+    let faults =
+        faults::generate_faults(options, &town.layout, &payments, &suspensions, duration_us);
     let mut past_purchases = Vec::new();
-    if options.has_past_purchases {
+    if options.has_past_purchases || options.preset == Preset::Storm {
         past_purchases = past_purchases::generate_past_purchases(options, &town);
     }
     let channels = town.channels;
@@ -107,7 +127,7 @@ pub(crate) fn stream_contacts(
     end_us: u64,
 ) -> impl Iterator<Item = Contact> + Send + use<> {
     let Town { layout, movement, .. } = Town::generate(options);
-    ContactStream::new(options, &layout, movement, end_us.min(get_duration_us(options)))
+    ContactStream::new(options, &layout, movement, Vec::new(), end_us.min(get_duration_us(options)))
 }
 
 fn get_duration_us(options: &GeneratorOptions) -> u64 {
@@ -119,7 +139,8 @@ fn build_settings(options: &GeneratorOptions) -> Settings {
     let mut settings = Settings::new(name.unwrap_or_default(), get_duration_us(options));
     settings.seed = options.seed;
     settings.max_hop_count = profiles::MAX_HOP_COUNT;
-    if let Some(pre_storm_s) = options.pre_storm_s {
+    let preset_pre_storm_s = (options.preset == Preset::Storm).then_some(STORM_PREPARATION_S);
+    if let Some(pre_storm_s) = options.pre_storm_s.or(preset_pre_storm_s) {
         settings.pre_storm_us = (pre_storm_s * SECOND_US as f64) as u64;
     }
     settings.link = link_settings::select_link(options);

@@ -223,6 +223,11 @@ impl LinkSettings {
         self.rate_bps.min(self.device_rate_bps.unwrap_or(u64::MAX))
     }
 
+    /// Returns a frame's latency, with its mean wait for a connection event.
+    pub fn get_mean_delay_us(&self) -> u64 {
+        self.latency_us + self.connection_interval_us / 2
+    }
+
     fn validate(&self) -> Result<(), String> {
         check_positive([
             ("rate_bps", self.rate_bps),

@@ -212,9 +212,10 @@ proptest! {
     fn roofline_matches_brute_force(mut scenario in draw_scenario(10_000)) {
         for link in [&mut scenario.settings.link].into_iter().chain(&mut scenario.settings.backbone_link) {
             (link.rate_bps, link.mtu_bytes, link.frame_overhead_bytes) = (80_000, 200, 10);
+            link.connection_interval_us = 30_000;
         }
         let radios = scenario.settings.list_radios();
-        let [lock_us, short_us, settlement_us] = [42_000, 14_000, 24_000].map(|us| radios.map(|link| us + link.latency_us));
+        let [lock_us, short_us, settlement_us] = [42_000, 14_000, 24_000].map(|us| radios.map(|link| us + link.latency_us + 15_000));
         let solver = BruteForce::new(&scenario, 10_000);
         let optima = compute_roofline(&scenario, &list_indices(&scenario));
         for (payment, optimum) in scenario.payments.iter().zip(optima) {

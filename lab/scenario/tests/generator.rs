@@ -316,8 +316,7 @@ fn bluetooth_options_select_the_radios_and_the_backbone_inherits_other_keys() {
     assert_market(&typical);
     let options = GeneratorOptions { is_crowded: true, has_wifi_backbone: true, ..options };
     let crowded = generate_scenario(&options).unwrap();
-    let describe_link =
-        |link: LinkSettings| (link.rate_bps, link.latency_us + link.connection_interval_us / 2);
+    let describe_link = |link: LinkSettings| (link.rate_bps, link.get_mean_delay_us());
     assert_eq!(typical.settings.list_radios().map(describe_link), [(90_000, 30_000); 2]);
     assert_eq!(
         crowded.settings.list_radios().map(describe_link),

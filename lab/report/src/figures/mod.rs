@@ -27,6 +27,7 @@ pub use self::statistics::Distribution;
 pub use self::traffic::{TrafficFigures, TrafficPoint};
 pub use self::virtual_channels::VirtualFigures;
 use crate::RunMeasurements;
+use crate::affordability::mark_affordable_rows;
 use crate::causes::Diagnosis;
 use crate::connectivity::{Probe, run_probes};
 use crate::limits::Limits;
@@ -92,7 +93,8 @@ pub(crate) struct Analysis<'a> {
 impl<'a> Analysis<'a> {
     pub fn new(scenario: &'a Scenario, run: &'a Run, limits: &'a Limits) -> Self {
         let offers = scenario.payments.iter().enumerate();
-        let rows: Vec<_> = offers.map(|(index, offer)| Row::new(run, index, offer)).collect();
+        let mut rows: Vec<_> = offers.map(|(index, offer)| Row::new(run, index, offer)).collect();
+        mark_affordable_rows(scenario, &mut rows);
         let overdue_attempts = list_overdue_attempts(run);
         let mut probes = Vec::new();
         for OverdueAttempt { channels, deadline, .. } in &overdue_attempts {

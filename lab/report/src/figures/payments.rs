@@ -49,6 +49,10 @@ pub struct GroupFigures {
     pub saved_count: usize,
     /// What the run finished.
     pub shares: Shares,
+    /// The payments whose payer owned the amount at the time of the offer, in all its channels.
+    pub affordable_count: usize,
+    /// The share of those that were on time.
+    pub on_time_of_affordable: Option<f64>,
     /// What an omniscient router could finish.
     pub bound: Shares,
     /// The funded share of the payments that have a channel path.
@@ -117,7 +121,12 @@ impl GroupFigures {
         let receipt_time_s: Distribution = receipt_times.clone().collect();
         let hop_counts = rows.iter().filter_map(|row| row.path.len().checked_sub(1));
         let attempt_count = rows.iter().filter_map(|row| Some(row.payment?.attempts.len())).sum();
+        let affordable_rows = rows.iter().filter(|row| row.is_affordable);
+        let affordable_count = affordable_rows.clone().count();
+        let on_time_count = affordable_rows.filter(|row| row.is_on_time()).count();
         let mut figures = Self {
+            affordable_count,
+            on_time_of_affordable: compute_ratio(on_time_count as f64, affordable_count as f64),
             offered_count: rows.len(),
             saved_count: rows.iter().filter(|row| row.get_saved_time().is_some()).count(),
             shares: Shares {

@@ -27,7 +27,7 @@ pub struct Optimum {
 /// time to the receipt on the best channel path, with idle, lossless links.
 ///
 /// The messages are lock (per channel hop), accept, secret, settlement, countersignature (P10) and
-/// receipt. Each takes latency and serialization time per radio link, and each is preceded by one
+/// receipt. Each takes the mean delay and the serialization time per radio link, and follows one
 /// commit. One more commit stores the receipt. On a direct channel the settlement brings the
 /// receipt. A payment costs several times as much CPU as in the bound, so pass a sample.
 pub fn compute_roofline(scenario: &Scenario, indices: &[usize]) -> Vec<Option<Optimum>> {
@@ -87,5 +87,6 @@ fn compute_flight_us(link: &LinkSettings, byte_count: u64) -> u64 {
     let frame_count = byte_count.div_ceil(link.mtu_bytes.into());
     let bit_count = 8 * (byte_count + frame_count * u64::from(link.frame_overhead_bytes));
     let rate_bps = link.get_max_rate_bps();
-    link.latency_us + bit_count.saturating_mul(SECOND_US).div_ceil(rate_bps).min(crate::MAX_TIME_US)
+    link.get_mean_delay_us()
+        + bit_count.saturating_mul(SECOND_US).div_ceil(rate_bps).min(crate::MAX_TIME_US)
 }

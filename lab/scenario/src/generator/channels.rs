@@ -60,7 +60,7 @@ pub(super) fn generate_channels(
     let hubs =
         if parameters.has_phone_hubs { connect_phone_hubs(layout, &mut set, rng) } else { vec![] };
     for vendor in vendors.iter().filter(|vendor| layout.get_phone_ids().contains(&vendor.node)) {
-        connect_vendor(layout, vendor, &hubs, &mut set, rng);
+        connect_vendor(layout, vendor, parameters.stall_funding_factor, &hubs, &mut set, rng);
     }
     for (phone, resident) in layout.get_phone_ids().zip(&layout.residents) {
         let has_work_channel =
@@ -95,6 +95,7 @@ fn connect_phone_hubs(layout: &Layout, set: &mut ChannelSet, rng: &mut impl Rng)
 fn connect_vendor(
     layout: &Layout,
     vendor: &Vendor,
+    stall_funding_factor: f64,
     hubs: &[NodeId],
     set: &mut ChannelSet,
     rng: &mut impl Rng,
@@ -105,7 +106,8 @@ fn connect_vendor(
         }
         return;
     }
-    let balances_cents = [STALL_BALANCES_CENTS[0], STALL_BALANCES_CENTS[1] * vendor.popularity];
+    let inbound_cents = STALL_BALANCES_CENTS[1] * vendor.popularity * stall_funding_factor;
+    let balances_cents = [STALL_BALANCES_CENTS[0], inbound_cents];
     for _ in 0..STALL_CHANNEL_COUNT {
         if let Some(partner) = draw_partner(layout, vendor.sites[0].position, hubs, rng) {
             set.add_channel([vendor.node, partner], balances_cents, rng);

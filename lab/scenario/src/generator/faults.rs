@@ -11,6 +11,7 @@ use super::movement::NIGHT_S;
 use super::options::{DAY_S, FaultClass, GeneratorOptions, HOUR_S, Stream};
 use super::payments::draw_time_us;
 use super::preset::DailyCycle;
+use super::sleep::{Suspensions, iter_suspend_faults};
 use crate::{Fault, FaultKind, NodeId, Payment, SECOND_US};
 
 /// The share of phones and small kiosks that are flat at any time. Large vendors have generators.
@@ -32,6 +33,7 @@ pub(super) fn generate_faults(
     options: &GeneratorOptions,
     layout: &Layout,
     payments: &[Payment],
+    suspensions: &Suspensions,
     duration_us: u64,
 ) -> Vec<Fault> {
     let node_count = layout.get_node_count() as NodeId;
@@ -67,6 +69,7 @@ pub(super) fn generate_faults(
         let offset_us = rng.random_range(-max_error_s..=max_error_s) * SECOND_US as i64;
         Fault { time_us: 0, node, kind: FaultKind::ClockSkew { offset_us }, duration_us }
     }));
+    faults.extend(iter_suspend_faults(suspensions));
     faults.sort_by_key(|fault| fault.time_us);
     faults
 }

@@ -20,10 +20,10 @@ impl Grid {
         Self { cell_m, column_count, row_count, offsets, nodes: Vec::new() }
     }
 
-    /// Replaces the contents with `positions`, which belong to the ids from `first_id` on.
-    pub fn fill_cells(&mut self, first_id: NodeId, positions: &[Position]) {
+    /// Replaces the contents with `nodes`.
+    pub fn fill_cells(&mut self, nodes: &[(NodeId, Position)]) {
         self.offsets.fill(0);
-        for position in positions {
+        for (_, position) in nodes {
             let cell = self.get_cell(*position);
             self.offsets[cell] += 1;
         }
@@ -32,11 +32,11 @@ impl Grid {
             total += *offset;
             *offset = total;
         }
-        self.nodes.resize(positions.len(), (0, Position::default()));
-        for (id, position) in (first_id..).zip(positions) {
+        self.nodes.resize(nodes.len(), (0, Position::default()));
+        for (id, position) in nodes {
             let cell = self.get_cell(*position);
             self.offsets[cell] -= 1;
-            self.nodes[self.offsets[cell] as usize] = (id, *position);
+            self.nodes[self.offsets[cell] as usize] = (*id, *position);
         }
     }
 

@@ -7,7 +7,8 @@ use rand::{Rng, RngExt};
 use rand_distr::StandardNormal;
 
 use super::layout::{Layout, scatter_position};
-use super::options::{GeneratorOptions, Stream};
+use super::movement::NIGHT_S;
+use super::options::{DAY_S, GeneratorOptions, HOUR_S, Stream};
 use super::preset::Preset;
 use super::profiles::is_payable;
 use crate::graph::PathFinder;
@@ -24,6 +25,8 @@ const POPULARITY_SIGMA: f64 = 0.8;
 const KIOSK_POPULARITY: f64 = 2.0;
 /// One stall in this many closes, one opens and one moves, each at a random time.
 const STALLS_PER_CHANGE: usize = 10;
+/// With closing hours, the range of a stall's, in seconds after 07:00, when all stalls open.
+const CLOSING_S: Range<f64> = 9.0 * HOUR_S..NIGHT_S.start;
 /// A new vendor's weight falls by the factor e with each such distance from the customer's home.
 const DISTANCE_SCALE_M: f64 = 200.0;
 /// A customer with `n` past visits tries a new vendor with the probability
@@ -94,7 +97,25 @@ pub(super) fn generate_vendors(options: &GeneratorOptions, layout: &Layout) -> V
         let popularity = if is_agency { 0.0 } else { popularity };
         vendors.push(Vendor { node, popularity, sites: sites.collect() });
     }
+    if options.preset.get_parameters().has_closing_hours {
+        let rng = &mut options.create_rng(Stream::ClosingHours);
+        for stall in &mut vendors[layout.vendor_count..] {
+            stall.sites = limit_to_opening_hours(&stall.sites, rng.random_range(CLOSING_S), end_us);
+        }
+    }
     vendors
+}
+
+/// Returns the parts of `sites` from 07:00 until `closing_s` of each day that starts by `end_us`.
+fn limit_to_opening_hours(sites: &[Site], closing_s: f64, end_us: u64) -> Vec<Site> {
+    let [day_us, closing_us] = [DAY_S, closing_s].map(|s| s as u64 * SECOND_US);
+    let daily_sites = sites.iter().flat_map(|Site { period_us, position }| {
+        (0..=end_us).step_by(day_us as usize).map(move |start_us| Site {
+            period_us: period_us.start.max(start_us)..period_us.end.min(start_us + closing_us),
+            position: *position,
+        })
+    });
+    daily_sites.filter(|site| !site.period_us.is_empty()).collect()
 }
 
 /// One resident's choice of vendors: a Chinese restaurant process.

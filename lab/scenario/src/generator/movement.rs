@@ -53,6 +53,8 @@ pub(super) struct Movement {
     pub visits: Vec<Visit>,
     /// The residents who attend no stall.
     pub customers: Vec<Customer>,
+    /// The vendors, with only the periods in which a stall's owner stands at it.
+    pub attended_vendors: Vec<Vendor>,
 }
 
 impl Movement {
@@ -71,6 +73,7 @@ impl Movement {
             waypoints: vec![Vec::new(); layout.residents.len()],
             visits: Vec::new(),
             customers: Vec::new(),
+            attended_vendors: Vec::new(),
         };
         let mut attended_vendors = vendors.to_vec();
         for vendor in attended_vendors.iter_mut().filter(|vendor| vendor.node >= first_phone) {
@@ -110,7 +113,16 @@ impl Movement {
         }
         movement.visits.sort_unstable();
         limit_customers(&mut movement.visits, layout);
-        movement
+        Self { attended_vendors, ..movement }
+    }
+
+    /// Returns where resident number `index` stands throughout `period_us`, unless it moves.
+    pub fn find_stay(&self, index: usize, period_us: &Range<u64>) -> Option<Position> {
+        let waypoints = &self.waypoints[index];
+        let next_index = waypoints.partition_point(|it| it.time_us <= period_us.start);
+        let (previous, next) = (waypoints[next_index.checked_sub(1)?], waypoints.get(next_index)?);
+        (previous.position == next.position && next.time_us >= period_us.end)
+            .then_some(next.position)
     }
 }
 

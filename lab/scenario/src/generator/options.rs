@@ -28,9 +28,10 @@ const MAX_NODE_HOUR_COUNT: f64 = 5e6;
 /// Keeps `contacts.csv` below the size that can be loaded.
 const MAX_STORED_CONTACT_COUNT: f64 = 1e8;
 /// The cost of generating, measured on one core of an AMD EPYC: contacts, which are fewer with
-/// nights, and the search for every resident's nearest kiosks.
+/// nights and sleeping phones, and the search for every resident's nearest kiosks.
 const CONTACTS_PER_NODE_HOUR: f64 = 190.0;
 const CONTACTS_PER_NODE_HOUR_WITH_NIGHTS: f64 = 90.0;
+const CONTACTS_PER_NODE_HOUR_WITH_SLEEP: f64 = 11.0;
 const SECONDS_PER_CONTACT: f64 = 6e-6;
 const SECONDS_PER_SQUARED_NODE_COUNT: f64 = 3e-9;
 const MAX_EVENT_COUNT: f64 = 5e7;
@@ -68,10 +69,10 @@ pub struct GeneratorOptions {
     /// How long payments are offered; contacts continue for another 60 s (islands, scattered: 1 hour)
     #[arg(long)]
     pub duration_s: Option<f64>,
-    /// Offered payments per hour in the whole town (ten-days: in the peak hour)
+    /// Offered payments per hour in the whole town (ten-days, storm: in the peak hour)
     #[arg(long, alias = "rate")]
     pub payments_per_hour: Option<f64>,
-    /// How long channel peers can exchange messages before the storm [default: 60]
+    /// How long channel peers can exchange messages before the storm [default: 60; storm: 600]
     #[arg(long)]
     pub pre_storm_s: Option<f64>,
     /// Multiplies every channel balance
@@ -98,7 +99,7 @@ pub struct GeneratorOptions {
     #[arg(long, default_value_t = 0.0)]
     #[serde(default)]
     pub max_clock_error_s: f64,
-    /// Also write past_purchases.csv, with which the wallets prepare for the outage
+    /// Also write past_purchases.csv, with which the wallets prepare for the outage (storm: always)
     #[arg(long = "past-purchases", alias = "prepared")]
     #[serde(skip)]
     pub has_past_purchases: bool,
@@ -122,6 +123,9 @@ pub(super) enum Stream {
     Market,
     Clocks,
     PastPurchases,
+    Sleep,
+    Spending,
+    ClosingHours,
 }
 
 impl GeneratorOptions {
@@ -190,6 +194,7 @@ impl GeneratorOptions {
     pub fn estimate_contact_count(&self) -> f64 {
         let rate = match self.preset.get_parameters().daily_cycle {
             _ if self.preset == Preset::TenDays => 0.0,
+            _ if self.preset == Preset::Storm => CONTACTS_PER_NODE_HOUR_WITH_SLEEP,
             DailyCycle::Constant => CONTACTS_PER_NODE_HOUR,
             DailyCycle::MorningPeak | DailyCycle::EvenDay => CONTACTS_PER_NODE_HOUR_WITH_NIGHTS,
         };

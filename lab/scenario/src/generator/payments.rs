@@ -3,18 +3,20 @@
 use std::collections::HashSet;
 use std::ops::{Range, RangeInclusive};
 
-use rand::seq::{IndexedRandom, SliceRandom};
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use rand::{Rng, RngExt};
 
 use super::Town;
+use super::layout::Layout;
 use super::movement::{NIGHT_S, PEAK_S, TRADING_S, Visit};
 use super::options::{DAY_S, GeneratorOptions, HOUR_S, Stream};
 use super::preset::{DailyCycle, Preset};
 use super::profiles::is_payable;
 use super::radio::ROUND_US;
+use super::spending::draw_vendor_payments;
 use crate::economy::{COUNTER_SHARE, COUNTER_TIMEOUT_US, REMOTE_TIMEOUT_S, draw_amount_cents};
 use crate::graph::PathFinder;
-use crate::{Contact, Method, NodeId, Payment, SECOND_US};
+use crate::{Contact, Method, NodeId, Payment, Position, SECOND_US};
 
 /// The time from a customer's arrival at a counter to the first possible payment: two scan rounds
 /// and the slowest set-up of any preset. So the link is up.
@@ -22,6 +24,8 @@ const LINK_DELAY_US: u64 = 2 * ROUND_US + 5 * SECOND_US;
 /// Customers pay at least this long before they leave the counter.
 const DEPARTURE_MARGIN_US: u64 = 5 * SECOND_US;
 const LONG_TIMEOUT_S: RangeInclusive<u64> = 1200..=3600;
+/// Where phones sleep, a remote payment to a resident may wait this long.
+pub(super) const DAY_TIMEOUT_US: u64 = DAY_S as u64 * SECOND_US;
 /// Payments of `ten-days` in one day, relative to those of its peak hour.
 const DAY_TO_PEAK_RATIO: f64 = 1.5;
 /// How far wages and supplier payments move up in the ranking by amount, which spans 1.
@@ -76,7 +80,8 @@ const MARKET_REMOTE_SHARES: [(RemotePurpose, f64); 4] = [
     (RemotePurpose::Supply, 0.03),
 ];
 
-/// Returns the payments in time order. Only a market needs `contacts`, in order of start.
+/// Returns the payments in time order. Only a market whose phones are all awake needs `contacts`, in
+/// order of start.
 pub(super) fn generate_payments(
     options: &GeneratorOptions,
     town: &Town,
@@ -96,7 +101,11 @@ pub(super) fn generate_payments(
         let mut purchase_count = counter_count;
         if parameters.has_market {
             let count = (counter_count as f64 * NEIGHBOR_SHARE + rng.random::<f64>()) as usize;
-            let meetings = draw_neighbor_meetings(town, contacts, &period_us, count, rng);
+            let meetings = if parameters.has_sleeping_phones() {
+                draw_indoor_meetings(town, parameters.ranges.phone_m, &period_us, count, rng)
+            } else {
+                draw_neighbor_meetings(town, contacts, &period_us, count, rng)
+            };
             payments.extend(draw_purchases(&meetings, &period_us, meetings.len(), rng));
             purchase_count -= meetings.len();
         }
@@ -111,6 +120,13 @@ pub(super) fn generate_payments(
             payment.timeout_us = rng.random_range(LONG_TIMEOUT_S) * SECOND_US;
         }
     }
+    if parameters.has_sleeping_phones() {
+        let remote_payments = payments.iter_mut().filter(|it| it.method == Method::Address);
+        for payment in remote_payments.filter(|it| town.is_resident(it.payee)) {
+            payment.timeout_us = DAY_TIMEOUT_US;
+        }
+    }
+    payments.extend(draw_vendor_payments(options, town, &payments));
     payments.extend(draw_burst(options, town, &payments));
     payments.extend(draw_disbursements(options, town));
     payments.sort_by_key(|payment| payment.time_us);
@@ -141,14 +157,13 @@ fn draw_neighbor_meetings(
     let [first, end] = [period_us.start, period_us.end]
         .map(|time_us| contacts.partition_point(|contact| contact.start_us < time_us));
     let finder = &mut PathFinder::new(&town.graph);
-    let is_resident = |node| town.layout.get_phone_ids().contains(&node) && !town.is_vendor(node);
     let draws = (0..count * MAX_DRAWS_PER_PAYMENT).filter_map(|_| {
         let &Contact { start_us, end_us, node_a, node_b } = contacts[first..end].choose(rng)?;
         let [phone, vendor] = if rng.random() { [node_a, node_b] } else { [node_b, node_a] };
         let get_home = |node| town.layout.get_resident(node).home;
         let is_suitable = end_us.min(period_us.end) - start_us >= MIN_MEETING_US
-            && is_resident(phone)
-            && is_resident(vendor)
+            && town.is_resident(phone)
+            && town.is_resident(vendor)
             && get_home(phone).get_distance_m(get_home(vendor)) <= NEIGHBOR_DISTANCE_M
             && is_payable(finder, [phone, vendor]);
         is_suitable.then_some(Visit { start_us, end_us, phone, vendor })
@@ -156,6 +171,57 @@ fn draw_neighbor_meetings(
     let mut meetings: Vec<_> = draws.take(count).collect();
     meetings.sort_unstable();
     meetings
+}
+
+/// Draws up to `count` meetings in `period_us`, in order of start, of two residents who are at home
+/// or at work within `range_m` of each other. The contacts of sleeping phones follow from these.
+fn draw_indoor_meetings(
+    town: &Town,
+    range_m: f64,
+    period_us: &Range<u64>,
+    count: usize,
+    rng: &mut impl Rng,
+) -> Vec<Visit> {
+    let finder = &mut PathFinder::new(&town.graph);
+    let Layout { residents, .. } = &town.layout;
+    let to_node = |index: usize| town.layout.get_phone_ids().start + index as NodeId;
+    let draws = (0..count * MAX_DRAWS_PER_PAYMENT).filter_map(|_| {
+        let start_us = draw_time_us(period_us.clone(), rng);
+        let meeting_us = start_us..start_us + MIN_MEETING_US;
+        let get_sites = |index: usize| [residents[index].home, residents[index].workplace];
+        let find_site = |index: usize| {
+            let position = town.movement.find_stay(index, &meeting_us)?;
+            let is_indoors = get_sites(index).contains(&position);
+            (is_indoors && town.is_resident(to_node(index))).then_some(position)
+        };
+        let payer_index = rng.random_range(0..residents.len());
+        let site = find_site(payer_index).filter(|_| meeting_us.end <= period_us.end)?;
+        let is_near = |other: Position| other.get_distance_m(site) <= range_m;
+        let payee_index = (0..residents.len())
+            .filter(|&index| get_sites(index).into_iter().any(is_near))
+            .filter(|&index| find_site(index).is_some_and(is_near))
+            .choose(rng)?;
+        let [phone, vendor] = [payer_index, payee_index].map(to_node);
+        let meeting = Visit { start_us, end_us: meeting_us.end, phone, vendor };
+        is_payable(finder, [phone, vendor]).then_some(meeting)
+    });
+    let mut meetings: Vec<_> = draws.take(count).collect();
+    meetings.sort_unstable();
+    meetings
+}
+
+/// Iterates over a visit for each counter payment to a resident, during which the two have a link.
+pub(super) fn iter_resident_visits(
+    town: &Town,
+    payments: &[Payment],
+) -> impl Iterator<Item = Visit> {
+    let counter_payments = payments.iter().filter(|it| it.method == Method::Invoice);
+    counter_payments.filter(|it| town.is_resident(it.payee)).map(|payment| Visit {
+        start_us: payment.time_us.saturating_sub(LINK_DELAY_US),
+        end_us: payment.time_us + DEPARTURE_MARGIN_US,
+        phone: payment.payer,
+        vendor: payment.payee,
+    })
 }
 
 /// Draws `count` counter payments in `period_us`. A visit gets a second payment only after every

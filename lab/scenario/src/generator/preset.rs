@@ -37,6 +37,8 @@ pub enum Preset {
     Disbursement,
     /// Port Halder on 100 kbit/s links, with 8,000 remote payments within 2 minutes at half time
     Payday,
+    /// 6,300 nodes for ten days, partly connected and prepared, with little money; 85% of the phones sleep
+    Storm,
 }
 
 /// How activity depends on the time of day.
@@ -72,6 +74,20 @@ pub(super) struct PresetParameters {
     pub has_market: bool,
     /// Whether most customers have their channel with a phone instead of a kiosk.
     pub has_phone_hubs: bool,
+    /// The share of the phones that are suspended except while in use; see the module `sleep`.
+    pub sleeping_share: f64,
+    /// Whether each stall closes at an hour of its own. Otherwise all trade until the night.
+    pub has_closing_hours: bool,
+    /// What a stall can receive, relative to the other balances.
+    pub stall_funding_factor: f64,
+    /// The share of their takings that vendors pass on; see the module `spending`.
+    pub spent_takings_share: f64,
+}
+
+impl PresetParameters {
+    pub fn has_sleeping_phones(&self) -> bool {
+        self.sleeping_share > 0.0
+    }
 }
 
 const PORT_HALDER: PresetParameters = PresetParameters {
@@ -86,6 +102,10 @@ const PORT_HALDER: PresetParameters = PresetParameters {
     has_long_timeouts: false,
     has_market: false,
     has_phone_hubs: false,
+    sleeping_share: 0.0,
+    has_closing_hours: false,
+    stall_funding_factor: 1.0,
+    spent_takings_share: 0.0,
 };
 
 const SCATTERED: PresetParameters = PresetParameters {
@@ -147,6 +167,17 @@ impl Preset {
                 payment_duration_s: 1500.0,
                 funding_factor: 2.0,
                 has_market: true,
+                ..PORT_HALDER
+            },
+            Self::Storm => PresetParameters {
+                payment_duration_s: 10.0 * DAY_S,
+                funding_factor: 2.8,
+                daily_cycle: DailyCycle::MorningPeak,
+                has_market: true,
+                sleeping_share: 0.85,
+                has_closing_hours: true,
+                stall_funding_factor: 4.0,
+                spent_takings_share: 0.6,
                 ..PORT_HALDER
             },
             Self::Bluetooth | Self::Disbursement => {

@@ -14,6 +14,7 @@ use super::layout::Layout;
 use super::links::LinkTable;
 use super::movement::Movement;
 use super::options::{GeneratorOptions, Stream};
+use super::sleep::Suspensions;
 use crate::{Contact, NodeId, Position, SECOND_US};
 
 /// The time between two scans of one node.
@@ -25,6 +26,11 @@ const MIN_CELL_M: f64 = 25.0;
 /// the oldest open one.
 pub(super) struct ContactStream {
     movement: Movement,
+    /// Per node, the periods that have not ended, the earliest last.
+    suspensions: Suspensions,
+    /// The phones that run during some of this round. The others hold none of their peers' links.
+    awake_phones: Vec<(NodeId, Position)>,
+    is_awake: Vec<bool>,
     fading: Fading,
     rng: ChaCha8Rng,
     time_us: u64,
@@ -48,6 +54,7 @@ impl ContactStream {
         options: &GeneratorOptions,
         layout: &Layout,
         movement: Movement,
+        mut suspensions: Suspensions,
         end_us: u64,
     ) -> Self {
         let mut rng = options.create_rng(Stream::Radio);
@@ -60,11 +67,16 @@ impl ContactStream {
         });
         let ranges = options.preset.get_parameters().ranges;
         let mut kiosk_grid = Grid::new(corner, 2.0 * ranges.phone_kiosk_m);
-        kiosk_grid.fill_cells(0, &layout.kiosks);
+        kiosk_grid.fill_cells(&Vec::from_iter((0..).zip(layout.kiosks.iter().copied())));
+        suspensions.resize(node_count, Vec::new());
+        suspensions.iter_mut().for_each(|periods| periods.reverse());
         let mut positions = layout.kiosks.clone();
         positions.resize(node_count, Position::default());
         Self {
             movement,
+            suspensions,
+            awake_phones: Vec::new(),
+            is_awake: vec![true; node_count],
             fading: Fading { seed: rng.random(), kiosk_count, ranges },
             rng,
             time_us: 0,
@@ -88,8 +100,10 @@ impl ContactStream {
         let step_us = if self.time_us == 0 { 0 } else { ROUND_US / node_count as u64 };
         for index in 0..node_count {
             let time_us = self.time_us + index as u64 * step_us;
-            if time_us < self.end_us {
-                self.scan_node(self.scan_order[index], time_us);
+            let node = self.scan_order[index];
+            let is_active = self.is_awake[node as usize] || !self.table.get_links(node).is_empty();
+            if time_us < self.end_us && is_active {
+                self.scan_node(node, time_us);
             }
         }
         self.time_us += ROUND_US;
@@ -102,13 +116,24 @@ impl ContactStream {
         let (time_us, kiosk_count) = (self.time_us, self.fading.kiosk_count);
         let phone_positions = &mut self.positions[kiosk_count as usize..];
         let itineraries = self.movement.waypoints.iter().zip(&mut self.waypoint_indices);
-        for (position, (waypoints, index)) in phone_positions.iter_mut().zip(itineraries) {
+        self.awake_phones.clear();
+        for ((phone, position), (waypoints, index)) in
+            (kiosk_count..).zip(phone_positions).zip(itineraries)
+        {
+            let periods = &mut self.suspensions[phone as usize];
+            while periods.pop_if(|period| period.end_us < time_us + ROUND_US).is_some() {}
+            let is_awake = periods.last().is_none_or(|period| period.start_us > time_us);
+            self.is_awake[phone as usize] = is_awake;
+            if !is_awake {
+                continue;
+            }
             while waypoints[*index + 1].time_us <= time_us {
                 *index += 1;
             }
             *position = waypoints[*index].interpolate_position(&waypoints[*index + 1], time_us);
+            self.awake_phones.push((phone, *position));
         }
-        self.phone_grid.fill_cells(kiosk_count, phone_positions);
+        self.phone_grid.fill_cells(&self.awake_phones);
         let visits = self.movement.visits[self.visit_count..].iter();
         for visit in visits.take_while(|visit| visit.start_us <= time_us) {
             self.counters[visit.phone as usize] = (visit.vendor, visit.end_us);
@@ -123,8 +148,12 @@ impl ContactStream {
                 self.table.close_link(node, link, time_us);
             }
         }
+        if !self.is_awake[node as usize] {
+            return;
+        }
         let (vendor, end_us) = self.counters[node as usize];
-        if time_us < end_us && !self.table.has_link(node, vendor) {
+        if time_us < end_us && self.is_awake[vendor as usize] && !self.table.has_link(node, vendor)
+        {
             self.connect_customer(node, vendor, time_us);
         }
         let Fading { kiosk_count, ranges, .. } = self.fading;
@@ -186,8 +215,10 @@ impl ContactStream {
     fn is_in_range(&self, node: NodeId, peer: NodeId, time_us: u64) -> bool {
         let distance_m =
             self.positions[node as usize].get_distance_m(self.positions[peer as usize]);
-        self.fading.is_in_range([node, peer], distance_m, time_us)
-            || self.is_at_counter(node, peer, time_us)
+        self.is_awake[node as usize]
+            && self.is_awake[peer as usize]
+            && (self.fading.is_in_range([node, peer], distance_m, time_us)
+                || self.is_at_counter(node, peer, time_us))
     }
 }
 
