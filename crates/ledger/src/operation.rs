@@ -235,6 +235,9 @@ impl LedgerState {
             Action::FileCommit { condition, commit } => {
                 self.file_commit(requester, condition, commit)
             }
+            Action::FileHubVoucher { condition, filing } => {
+                self.file_hub_voucher(requester, condition, filing)
+            }
             Action::FileState { channel, evidence, .. } => {
                 self.file_state(requester, *channel, evidence)
             }

@@ -8,7 +8,9 @@ use std::sync::Arc;
 
 use meshpay_base::Timestamp;
 use meshpay_protocol::codec::{DecodeError, Digest, decode_stored, embedded, encode_stored};
-use meshpay_protocol::funding::{FundingClaim, FundingClose, FundingCondition, get_claim_total};
+use meshpay_protocol::funding::{
+    FundingClaim, FundingClose, FundingCondition, HubFiling, get_claim_total,
+};
 use meshpay_protocol::ledger::{
     Certificate, Claim, Fences, LedgerStatus, Outcome, ProposalRefusal, RecoveryReport, Revision,
     SubmittedRanks,
@@ -16,7 +18,7 @@ use meshpay_protocol::ledger::{
 use meshpay_protocol::message::VoucherCommit;
 use meshpay_protocol::migration;
 use meshpay_protocol::state::{Opening, Side, SignedState};
-use meshpay_protocol::{Amount, ChannelId, Condition, Lock, NodeKey, Proof, Signature};
+use meshpay_protocol::{Amount, ChannelId, Condition, End, Lock, NodeKey, Proof, Signature};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
@@ -161,6 +163,7 @@ pub enum RecordKey {
     Statement(Digest),
     LockDecision(Digest),
     Debt(NodeKey),
+    HubFiling((FundingCondition, End)),
 }
 
 /// One stored part of a [`LedgerState`]. Records are replaced and never deleted.
@@ -256,6 +259,8 @@ pub enum Record {
     LockDecision(#[n(0)] Digest, #[n(1)] Box<LockDecision>),
     #[n(84)]
     Debt(#[n(0)] NodeKey, #[n(1)] Amount),
+    #[n(91)]
+    HubFiling(#[n(0)] FundingCondition, #[cbor(n(1), with = "embedded")] Box<HubFiling>),
 }
 
 impl Record {
@@ -352,6 +357,9 @@ impl LedgerState {
                     _ = ledger.held_claims.entry(id).or_default().insert(condition, held)
                 }
                 Record::FundingClose(key, close) => _ = ledger.funding_closes.insert(key, close),
+                Record::HubFiling(condition, filing) => {
+                    ledger.insert_hub_filing((condition, filing.end), *filing);
+                }
                 Record::Adjustment(it) => {
                     if it.kind == AdjustmentKind::Credit && !ledger.adjustments.contains_key(&it.id)
                     {
@@ -419,6 +427,9 @@ impl LedgerState {
                 Record::HeldClaims(key, self.held_claims[&key.0][&key.1].clone())
             }
             RecordKey::FundingClose(key) => Record::FundingClose(key, self.funding_closes[&key]),
+            RecordKey::HubFiling(key) => {
+                Record::HubFiling(key.0, Box::new(self.hub_filings[&key].clone()))
+            }
             RecordKey::Adjustment(id) => Record::Adjustment(self.adjustments[&id].clone()),
             RecordKey::Entry(key, index) => {
                 Record::Entry(key, index, self.entries[&(key, index)].clone())

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use meshpay_base::{Address, Timestamp};
 use meshpay_protocol::codec::Digest;
-use meshpay_protocol::funding::{FundingClaim, FundingClose, FundingCondition};
+use meshpay_protocol::funding::{FundingClaim, FundingClose, FundingCondition, HubFiling};
 use meshpay_protocol::ledger::{
     Fences, LedgerStatus, ListedChannel, RecoveryReport, SubmittedRanks,
 };
@@ -15,6 +15,7 @@ use meshpay_protocol::{Amount, ChannelId, Condition, NodeKey, Signature};
 
 use crate::accounts::replay::SyncPosition;
 use crate::filings::funding::FundingLocation;
+use crate::filings::hub::HubFilingKey;
 use crate::filings::quotas::Quotas;
 use crate::filings::voucher_claims::HeldClaims;
 use crate::records::RecordKey;
@@ -52,10 +53,14 @@ pub struct LedgerState {
     pub(crate) claims: BTreeMap<FundingCondition, Arc<FundingClaim>>,
     /// The filed commit with the highest total of each condition (V14).
     pub(crate) commits: BTreeMap<FundingCondition, VoucherCommit>,
-    /// The filed close request with the highest total of each condition (V14).
     /// By the channel whose payout they wait for, and their first condition.
     pub(crate) held_claims: BTreeMap<ChannelId, BTreeMap<FundingCondition, HeldClaims>>,
+    /// The filed close request with the highest total of each condition (V14).
     pub(crate) funding_closes: BTreeMap<FundingCondition, FundingClose>,
+    /// The newest voucher that each end of a hub channel has filed (H9).
+    pub(crate) hub_filings: BTreeMap<HubFilingKey, HubFiling>,
+    /// Index: the `hub_filings` that list a lock with each condition.
+    pub(crate) hub_filings_by_lock: BTreeMap<Condition, BTreeSet<HubFilingKey>>,
     pub(crate) deposits: BTreeMap<DepositId, Deposit>,
     pub(crate) adjustments: BTreeMap<DepositId, Adjustment>,
     /// The commands with an adjustment that was rejected.
@@ -137,6 +142,8 @@ impl LedgerState {
             commits: BTreeMap::new(),
             held_claims: BTreeMap::new(),
             funding_closes: BTreeMap::new(),
+            hub_filings: BTreeMap::new(),
+            hub_filings_by_lock: BTreeMap::new(),
             deposits: BTreeMap::new(),
             funding_locks: BTreeMap::new(),
             adjustments: BTreeMap::new(),

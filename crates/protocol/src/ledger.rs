@@ -19,7 +19,8 @@ use crate::codec::embedded;
 use crate::codec::{Digest, hash};
 use crate::credential::Credential;
 use crate::funding::{
-    FundingClaim, FundingClose, FundingCondition, FundingEntry, FundingSet, OpenedCondition,
+    FundingClaim, FundingClose, FundingCondition, FundingEntry, FundingSet, HubFiling,
+    OpenedCondition,
 };
 use crate::keys::{Identity, NodeKey, Signature};
 use crate::lock::{ChannelId, Lock, LockReference};
@@ -262,6 +263,9 @@ pub enum Action {
         claims: Vec<(FundingCondition, Arc<FundingClaim>)>,
         last_hops: Vec<ExpectedLock>,
     },
+    /// Files one end's newest voucher of a hub channel. Until the claim expiry, the ledger completes it with the
+    /// filed proofs of its locks, and files the resulting claim (H9).
+    FileHubVoucher { condition: FundingCondition, filing: Box<HubFiling> },
 }
 
 /// An incoming funding lock, as a store that may be old shows it: open, and with no claim above `total`.
@@ -311,6 +315,8 @@ pub struct FundingFilings {
     pub claim: Option<Arc<FundingClaim>>,
     pub commit: Option<VoucherCommit>,
     pub close: Option<FundingClose>,
+    /// The funder's newest voucher of a hub channel, which is also its close request (H8).
+    pub hub_close: Option<Box<HubFiling>>,
 }
 
 /// A funding lock that is open in a state which its offerer has filed. A later state may have ended it.
@@ -331,12 +337,13 @@ impl Action {
         )
     }
 
-    /// The hash by which [`AccountView::filed`] confirms this action, if it files a proof, a claim or a state,
-    /// or ends a funding lock.
+    /// The hash by which [`AccountView::filed`] confirms this action, if it files a proof, a claim, a hub
+    /// voucher or a state, or ends a funding lock.
     pub fn to_filing_digest(&self) -> Option<Digest> {
         match self {
             Self::FileProof { .. }
             | Self::FileClaim { .. }
+            | Self::FileHubVoucher { .. }
             | Self::Settle { .. }
             | Self::End { .. } => Some(hash("filing", self)),
             Self::FileState { channel, lock, .. } => Some(hash("state-filing", &(channel, lock))),

@@ -121,6 +121,7 @@ impl LedgerState {
         for id in self.claimants.remove(&condition).unwrap_or_default() {
             self.decide_claims(id);
         }
+        self.complete_hub_vouchers(&condition);
     }
 
     /// Replaces the requester's fence of the closed channel `id`, if it is `previous` (L10). A mismatch is

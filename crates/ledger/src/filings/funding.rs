@@ -12,7 +12,7 @@ use meshpay_protocol::funding::{
 use meshpay_protocol::ledger::{Action, FiledLock, FundingFilings};
 use meshpay_protocol::message::VoucherCommit;
 use meshpay_protocol::state::{Side, SignedState};
-use meshpay_protocol::{Amount, ChannelId, LockReference, NodeKey};
+use meshpay_protocol::{Amount, ChannelId, End, LockReference, NodeKey};
 use rayon::prelude::*;
 
 use crate::disputes::downtime::get_refund_time;
@@ -147,7 +147,8 @@ impl LedgerState {
             let commit = self.commits.get(&condition);
             let commit = commit.filter(|it| it.offer.total > get_claim_total(claim)).cloned();
             let close = self.funding_closes.get(&condition).copied();
-            Some(FundingFilings { condition, claim: claim.cloned(), commit, close })
+            let hub_close = self.hub_filings.get(&(condition, End::Payer)).cloned().map(Box::new);
+            Some(FundingFilings { condition, claim: claim.cloned(), commit, close, hub_close })
         };
         actions.iter().take(MAX_ACTION_COUNT).filter_map(answer_query).collect()
     }

@@ -6,6 +6,7 @@ mod downtime;
 mod fixture;
 mod forward;
 mod funding;
+mod hub;
 mod open;
 mod properties;
 mod quotas;

@@ -14,11 +14,11 @@ use meshpay_protocol::state::SignedState;
 use crate::fixture::*;
 use crate::funding::{build_filing, build_funding_lock};
 
-const CHANNEL_QUOTA: u64 = BASE_FILING_QUOTA + FILING_QUOTA_PER_LOCK * 2 * DEPOSIT;
+pub const CHANNEL_QUOTA: u64 = BASE_FILING_QUOTA + FILING_QUOTA_PER_LOCK * 2 * DEPOSIT;
 
 /// Side B files more claims than `quota` for locks that no channel holds.
 #[track_caller]
-fn exhaust_quota(fixture: &mut Fixture, quota: u64) {
+pub fn exhaust_quota(fixture: &mut Fixture, quota: u64) {
     let first_id = fixture.now.0;
     let actions =
         (first_id..first_id + quota + 10).map(|id| build_filing(&build_funding_lock(id, 5), 1));

@@ -146,7 +146,7 @@ impl Beneficiary {
         );
         let mut waiting_count = 0;
         let keys = BTreeMap::from_iter(self.reservations.iter_keys().map(|key| (key.digest, key)));
-        for FundingFilings { condition, claim, commit, close } in &view.funding_filings {
+        for FundingFilings { condition, claim, commit, close, .. } in &view.funding_filings {
             let Some(&key) = keys.get(&condition.to_digest()) else { continue };
             let Some(old) = self.reservations.get(key).cloned() else { continue };
             let commit = commit.clone().filter(|it| it.offer.total > old.get_total());
