@@ -15,3 +15,4 @@
 - [Measurements of release 0.3.0](release-measurements.md)
 - [1,000 reservations at once](reservation-bursts.md)
 - [The simulator's speed](simulator-speed.md)
+- [Where the time of a counter payment goes](where-the-time-goes.md)

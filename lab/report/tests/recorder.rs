@@ -197,6 +197,8 @@ fn on_time_share_needs_both_clients_and_excludes_the_drain() {
     assert_eq!((remote.shares.on_time, remote.committed_by_deadline), (0.5, 1.0));
     assert_eq!((counter.receipt_time_s.p50, counter.receipt_time_s.max), (Some(5.0), None));
     assert_eq!(counter.decision_time_s.max, Some(5.5));
+    let (paid_s, receipt_s) = (counter.phases.paid_s, counter.phases.receipt_s);
+    assert_eq!((paid_s.p50, paid_s.max, receipt_s.max), (Some(1.0), Some(5.1), Some(5.5)));
     let minutes = report.series.minutes.iter().map(|period| period.counter.offered_count);
     assert_eq!(minutes.take(3).collect::<Vec<_>>(), [3, 1, 0]);
     let results = fixture.read_file("results.csv");

@@ -4,6 +4,7 @@
 mod attack;
 mod load;
 mod payments;
+mod phases;
 mod series;
 mod state;
 mod statistics;
@@ -20,6 +21,7 @@ use serde::Serialize;
 pub use self::attack::{AttackFigures, PaymentSubset};
 pub use self::load::{LoadFigures, LoadPoint, LockBoundShares};
 pub use self::payments::{GroupFigures, PaymentFigures, RooflineFigures};
+pub use self::phases::PhaseFigures;
 pub use self::series::{BurstFigures, Day, OnTime, OutageFigures, Period, SeriesFigures};
 pub(crate) use self::state::StateSamples;
 pub use self::state::{StateFigures, StatePoint};

@@ -8,7 +8,7 @@ use meshpay_scenario::{BOUND_LIMITS_US, Method, Payment, SECOND_US, Shares};
 use serde::Serialize;
 
 use super::statistics::{compute_ratio, compute_share, to_seconds};
-use super::{Analysis, Distribution, VirtualFigures};
+use super::{Analysis, Distribution, PhaseFigures, VirtualFigures};
 use crate::Cause;
 use crate::rows::Row;
 
@@ -75,6 +75,8 @@ pub struct GroupFigures {
     pub receipt_time_s: Distribution,
     /// The time to the receipt, of the saved payments only.
     pub saved_receipt_time_s: Distribution,
+    /// When the saved payments had passed each step.
+    pub phases: PhaseFigures,
     /// The distance from the fastest possible run.
     pub roofline: RooflineFigures,
     /// The payments that vouchers paid.
@@ -150,6 +152,7 @@ impl GroupFigures {
             decision_time_s: rows.iter().map(|row| compute_decision_seconds(row)).collect(),
             receipt_time_s,
             saved_receipt_time_s: receipt_times.filter(|seconds| seconds.is_finite()).collect(),
+            phases: PhaseFigures::new(analysis, &rows),
             roofline: RooflineFigures::new(analysis, &is_selected),
             virtual_channels: VirtualFigures::new(analysis, &rows),
             mean_hop_count: compute_ratio(
