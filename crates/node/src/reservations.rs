@@ -127,6 +127,7 @@ impl Reservations {
             return Err(Refusal::LimitReached { subject: "reservations", limit });
         }
         let order = ReservationOrder {
+            is_routable: false,
             id,
             beneficiary: beneficiary.key,
             beneficiary_locator: beneficiary.locator.clone(),
@@ -137,6 +138,7 @@ impl Reservations {
         let view = ReservationView {
             id: order.id,
             is_outgoing: true,
+            is_routable: order.is_routable,
             peer: beneficiary.key,
             capacity,
             paid: Amount::ZERO,

@@ -95,6 +95,46 @@ pub enum Message {
     FinalRanks(FinalRanks),
     /// To a channel peer that has become a neighbor. One that lacks the channel sends [`Message::ChannelQuery`].
     ChannelAnnouncement(ChannelId),
+    /// [`Message::Update`] on the hub channel with the name `channel`, of which a pair may have several (H1).
+    HubUpdate { channel: ChannelId, echo: Token, update: Update },
+    /// [`Message::Handshake`] on a hub channel.
+    HubHandshake(Handshake),
+}
+
+impl Message {
+    /// Returns the update that this message is, on a channel of either kind.
+    pub fn get_update(&self) -> Option<&Update> {
+        match self {
+            Self::Update { update, .. } | Self::HubUpdate { update, .. } => Some(update),
+            _ => None,
+        }
+    }
+
+    /// As [`get_update`](Self::get_update), for a change.
+    pub fn get_update_mut(&mut self) -> Option<&mut Update> {
+        match self {
+            Self::Update { update, .. } | Self::HubUpdate { update, .. } => Some(update),
+            _ => None,
+        }
+    }
+
+    /// Returns the handshake that this message is, on a channel of either kind.
+    pub fn get_handshake(&self) -> Option<&Handshake> {
+        match self {
+            Self::Handshake(handshake) | Self::HubHandshake(handshake) => Some(handshake),
+            _ => None,
+        }
+    }
+
+    /// Returns the name of the hub channel that this message belongs to.
+    pub fn get_hub_channel(&self) -> Option<ChannelId> {
+        match self {
+            Self::HubUpdate { channel, .. } | Self::HubHandshake(Handshake { channel, .. }) => {
+                Some(*channel)
+            }
+            _ => None,
+        }
+    }
 }
 
 /// How far the two ends of a frozen channel have signed, by the sender's store.

@@ -62,6 +62,9 @@ pub struct Path {
     /// Every part, if there are several. Format version 2 did not keep them.
     #[n(4)]
     pub parts: Vec<PaymentPart>,
+    /// Present if the first hop is the hub channel of this reservation. `fee` includes its relays' share.
+    #[n(5)]
+    pub hub_reservation: Option<ReservationId>,
 }
 
 /// What one route or one reservation contributes to a payment.
@@ -76,12 +79,15 @@ pub struct PaymentPart {
     pub nodes: Vec<Address>,
     #[n(3)]
     pub reservation: Option<ReservationId>,
+    #[n(4)]
+    pub hub_reservation: Option<ReservationId>,
 }
 
 impl Path {
     /// This route as a part of `amount` that costs `fee`.
     pub fn to_part(&self, amount: Amount, fee: Amount) -> PaymentPart {
-        PaymentPart { amount, fee, nodes: self.nodes.clone(), reservation: self.reservation }
+        let Self { reservation, hub_reservation, .. } = *self;
+        PaymentPart { amount, fee, nodes: self.nodes.clone(), reservation, hub_reservation }
     }
 
     /// The path of a payment with `parts`, of which there is at least one.
@@ -92,6 +98,7 @@ impl Path {
             fee: parts.iter().map(|part| part.fee).sum(),
             part_count: parts.len() as u8,
             reservation: largest.reservation,
+            hub_reservation: largest.hub_reservation,
             parts: if parts.len() > 1 { parts } else { Vec::new() },
         }
     }

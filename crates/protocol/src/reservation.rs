@@ -96,6 +96,8 @@ pub struct ReservationOrder {
     pub capacity: Amount,
     /// From now to the expiry.
     pub lifetime: Duration,
+    /// Whether the beneficiary is a hub, which relays locks and takes no voucher for itself (H1).
+    pub is_routable: bool,
 }
 
 /// A reservation as one end sees it.
@@ -104,6 +106,8 @@ pub struct ReservationView {
     pub id: ReservationId,
     /// Whether this node is the funder.
     pub is_outgoing: bool,
+    /// Whether it funds a hub channel. It then pays other nodes than `peer`, and takes no voucher.
+    pub is_routable: bool,
     pub peer: NodeKey,
     pub capacity: Amount,
     /// The total of the highest claim.
@@ -137,7 +141,7 @@ impl ReservationView {
     /// What vouchers can still pay.
     pub fn get_available(&self) -> Amount {
         match self.phase {
-            ReservationPhase::Open => self.capacity.saturating_sub(self.paid),
+            ReservationPhase::Open if !self.is_routable => self.capacity.saturating_sub(self.paid),
             _ => Amount::ZERO,
         }
     }

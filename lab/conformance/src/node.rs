@@ -86,6 +86,12 @@ pub(crate) enum Input {
         id: PaymentId,
         route: Vec<RouteHop>,
     },
+    HubAttempt {
+        id: PaymentId,
+        reservation: ReservationId,
+        route: Vec<RouteHop>,
+        part: Option<Amount>,
+    },
     Reserve {
         order: ReservationOrder,
         route: Vec<RouteHop>,
@@ -184,6 +190,9 @@ impl Node {
             Input::Part { id, route, amount } => engine.start_part(context, id, &route, amount),
             Input::AbortParts(id) => engine.abort_parts(context, id),
             Input::Attempt { id, route } => engine.start_attempt(context, id, &route),
+            Input::HubAttempt { id, reservation, route, part } => {
+                engine.start_hub_attempt(context, id, reservation, &route, part)
+            }
             // A refusal shows in that the reservation does not exist.
             Input::Reserve { order, route } => {
                 engine.start_reservation(context, &order, &route).unwrap_or(())

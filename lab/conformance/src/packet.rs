@@ -11,6 +11,8 @@ use crate::cache::Shared;
 pub enum Kind {
     Update,
     Handshake,
+    /// An update or a handshake on a hub channel.
+    Hub,
     ChannelQuery,
     Certificate,
     Accept,
@@ -46,6 +48,7 @@ impl Packet {
         match *self.message {
             Message::Update { .. } => Kind::Update,
             Message::Handshake(_) => Kind::Handshake,
+            Message::HubUpdate { .. } | Message::HubHandshake(_) => Kind::Hub,
             Message::ChannelQuery => Kind::ChannelQuery,
             Message::Certificate(_)
             | Message::ChannelSummary(_)
@@ -72,8 +75,11 @@ impl Packet {
 
     /// Whether it goes between channel peers, as opposed to between payer and payee.
     pub fn is_channel_message(&self) -> bool {
-        use Kind::{Certificate, ChannelQuery, CloseNotice, Handshake, Update};
-        matches!(self.get_kind(), Update | Handshake | ChannelQuery | Certificate | CloseNotice)
+        use Kind::{Certificate, ChannelQuery, CloseNotice, Handshake, Hub, Update};
+        matches!(
+            self.get_kind(),
+            Update | Handshake | Hub | ChannelQuery | Certificate | CloseNotice
+        )
     }
 
     /// Whether `node` sends or receives it.
@@ -89,7 +95,7 @@ impl Packet {
 impl std::fmt::Debug for Packet {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(formatter, "{:?} {}->{}", self.get_kind(), self.sender, self.receiver)?;
-        if let Message::Update { update, .. } = &*self.message {
+        if let Some(update) = self.message.get_update() {
             let operation_count = update.pending_list.as_ref().map_or(0, Vec::len);
             write!(formatter, " v{}+{operation_count}", update.version)?;
         }

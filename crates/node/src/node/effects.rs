@@ -78,6 +78,7 @@ impl Node {
                 }
                 Effect::Invoice(id) => self.outputs.push(Output::Wallet(WalletEvent::Invoice(id))),
                 Effect::ChannelChanged(peer) => self.announce_channel(instant, peer),
+                Effect::HubChannelChanged(_) => {}
                 Effect::PeerResumed(peer) => {
                     self.pathfinder.router.handle_peer_restarted(instant, peer)
                 }

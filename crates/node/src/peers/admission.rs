@@ -78,6 +78,7 @@ mod tests {
 
     const RELAYED: LockOffer = LockOffer {
         peer: Address([1; 6]),
+        channel: meshpay_protocol::ChannelId([1; 8]),
         hash: meshpay_protocol::SecretHash([0; 20]),
         amount: Amount(100),
         is_own: false,

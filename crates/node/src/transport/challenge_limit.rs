@@ -50,13 +50,8 @@ impl ChallengeLimit {
 
     /// Whether to send `outgoing`.
     pub fn admit(&mut self, now: Instant, outgoing: &Outgoing) -> bool {
-        let Message::Handshake(Handshake {
-            token: Some(issued),
-            echo,
-            snapshot: None,
-            pages: None,
-            ..
-        }) = &outgoing.message
+        let Some(Handshake { token: Some(issued), echo, snapshot: None, pages: None, .. }) =
+            outgoing.message.get_handshake()
         else {
             return true;
         };

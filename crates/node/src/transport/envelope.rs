@@ -525,7 +525,8 @@ fn is_worth_carrying(message: &Message) -> bool {
     match message {
         Message::Funder(message) => !message.is_bare_query(),
         Message::Beneficiary(message) => !message.is_bare_query(),
-        Message::ChannelAnnouncement(_) => false,
+        // A hub channel is for payments over a live path, and its resume can wait for one.
+        Message::ChannelAnnouncement(_) | Message::HubHandshake(_) => false,
         _ => true,
     }
 }
@@ -555,7 +556,7 @@ fn get_transfer_kind(message: &Message) -> Option<TransferKind> {
 }
 
 fn has_urgent_lock(message: &Message) -> bool {
-    let Message::Update { update, .. } = message else { return false };
+    let Some(update) = message.get_update() else { return false };
     let mut times_left = update.timing.iter().flat_map(|timing| &timing.times_left);
     times_left.any(|ticks| {
         (Duration::from_millis(1)..=MAX_URGENT_TIME_LEFT).contains(&ticks.to_duration())
@@ -583,6 +584,10 @@ fn get_mesh_topic(message: &Message) -> Option<u32> {
         }
         // Equal challenges have one effect, and those for different boots must all arrive.
         Message::Handshake(handshake) => derive(&encode(&(handshake.token, handshake.echo))),
+        Message::HubUpdate { channel, .. } => derive(&channel.0),
+        Message::HubHandshake(handshake) => {
+            derive(&encode(&(handshake.channel, handshake.token, handshake.echo)))
+        }
         Message::Funder(message) => derive(&message.condition.id.0),
         Message::Beneficiary(message) => derive(&message.condition.id.0),
         Message::Accept { attempt, .. }

@@ -285,6 +285,11 @@ impl Transport {
                 if engine.get_peer_key(source) == Some(sender) {
                     self.envelopes.record_urgency(now, source, &message);
                     self.sender.handle_received(now, source, &message);
+                } else if message.get_hub_channel().is_some()
+                    && engine.find_reservation_peer_key(source) == Some(sender)
+                {
+                    self.envelopes.record_urgency(now, source, &message);
+                    self.sender.urgency.handle_received(source, &message);
                 }
                 return Content::Protocol { sender, boot_nonce, message };
             }

@@ -80,7 +80,12 @@ impl MessageSender {
         is_urgent: bool,
     ) {
         let is_urgent = self.urgency.handle_offer(offer.hash, is_urgent);
-        if !offer.is_resumed {
+        if !offer.is_resumed
+            && engine.get_channel_with(offer.peer).is_none_or(|it| it.id != offer.channel)
+        {
+            // The resume of a hub channel is never carried, and its timer may have backed off.
+            engine.retransmit(Topic::Channel(offer.channel));
+        } else if !offer.is_resumed {
             self.expedite_resume(engine, now, offer.peer, is_urgent);
         } else if is_urgent
             && !offer.pending_duration.is_zero()

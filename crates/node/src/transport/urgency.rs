@@ -37,7 +37,7 @@ pub(crate) struct Urgency {
 impl Urgency {
     /// Notes the urgent locks in a `message` from the channel peer `sender`.
     pub fn handle_received(&mut self, sender: Address, message: &Message) {
-        let Message::Update { update, .. } = message else { return };
+        let Some(update) = message.get_update() else { return };
         let bits = update.timing.as_ref().map_or(0, |timing| timing.urgency_bits);
         if bits & URGENT_ANSWER_BIT != 0 {
             self.exchanges.insert(sender, Exchange::Promoted { is_waiting: false });
@@ -88,7 +88,7 @@ impl Urgency {
         outgoing: &'a Outgoing,
     ) -> (Priority, Cow<'a, Outgoing>) {
         let mut marked = Cow::Borrowed(outgoing);
-        let Message::Update { update, .. } = &outgoing.message else {
+        let Some(update) = outgoing.message.get_update() else {
             return (Priority::Resolve, marked);
         };
         let (is_promoted, mut bits) = match self.exchanges.get(&outgoing.receiver) {
@@ -113,7 +113,7 @@ impl Urgency {
         self.exchanges
             .insert(outgoing.receiver, topic.map_or(Exchange::Ordinary, Exchange::Deferred));
         if bits != 0
-            && let Message::Update { update, .. } = &mut marked.to_mut().message
+            && let Some(update) = marked.to_mut().message.get_update_mut()
             && let Some(timing) = &mut update.timing
         {
             timing.urgency_bits = bits;

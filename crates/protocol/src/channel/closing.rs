@@ -21,7 +21,7 @@ const DIRECT_RESOLUTION_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Channel {
     pub fn is_closed(&self) -> bool {
-        matches!(self.listing.status, LedgerStatus::Closed(_))
+        matches!(self.get_status(), LedgerStatus::Closed(_))
     }
 
     /// Whether either end has asked for a close.
@@ -29,7 +29,7 @@ impl Channel {
         self.close_intent != CloseIntent::None
             || self.has_close_notice
             || self.consent.is_some()
-            || self.listing.status != LedgerStatus::Open
+            || *self.get_status() != LedgerStatus::Open
             || self.copy.state.sides.iter().any(|side| side.is_closing)
     }
 
@@ -37,7 +37,7 @@ impl Channel {
     pub fn is_frozen(&self) -> bool {
         match self.consent {
             Some(consent) => consent == Consent::Full || self.is_closed(),
-            None => self.listing.status != LedgerStatus::Open,
+            None => *self.get_status() != LedgerStatus::Open,
         }
     }
 
@@ -71,7 +71,7 @@ impl Channel {
     }
 
     pub fn get_dispute(&self) -> Option<&DisputeStatus> {
-        match &self.listing.status {
+        match self.get_status() {
             LedgerStatus::Disputed(dispute) => Some(dispute),
             LedgerStatus::Open | LedgerStatus::Closed(_) => None,
         }

@@ -16,10 +16,12 @@ use minicbor::{Decode, Encode};
 use super::events::{
     FundingEvent, FundingStep, LockEvent, LockStep, iter_funding_events, iter_lock_events,
 };
+use crate::blinding::End;
 use crate::codec::Digest;
-use crate::funding::FundingSet;
+use crate::funding::{FundingSet, HubVoucher, HubVoucherBody, OpenedCondition};
 use crate::keys::{Identity, Signature};
 use crate::ledger::OfferedLocks;
+use crate::limits::MAX_HUB_LOCK_COUNT;
 use crate::lock::Lock;
 use crate::message::{Snapshot, Update};
 use crate::route::RoutedLock;
@@ -56,6 +58,9 @@ pub enum UpdateError {
     /// A list breaks the rules.
     #[error(transparent)]
     InvalidList(#[from] ListError),
+    /// A list on a hub channel adds a lock that H1 forbids.
+    #[error("only the funder adds locks to a hub channel: ordinary ones, and at most 8 at a time")]
+    ForbiddenHubLock,
 }
 
 /// The result of merging a peer's message.
@@ -91,6 +96,8 @@ pub(crate) struct ChannelCopy {
     pub incomplete_snapshot: Option<Box<Snapshot>>,
     /// The peer's locks in the state from which an adopted copy follows, until the next merge.
     pub skipped_locks: BTreeMap<u64, LockEntry>,
+    /// The condition of the funding locks, if this is a hub channel.
+    hub_condition: Option<Arc<OpenedCondition>>,
     opening_hash: Digest,
 }
 
@@ -127,8 +134,77 @@ impl ChannelCopy {
             download,
             incomplete_snapshot: None,
             skipped_locks: BTreeMap::new(),
+            hub_condition: None,
             opening_hash,
         })
+    }
+
+    /// Makes this the copy of the hub channel over `condition`, whose signatures fit no other channel.
+    pub fn with_hub_condition(self, condition: OpenedCondition) -> Self {
+        let opening_hash = condition.to_digest();
+        Self { hub_condition: Some(Arc::new(condition)), opening_hash, ..self }
+    }
+
+    /// Returns the condition of the hub channel, if `side` is its funder.
+    fn get_funded_condition(&self, side: Side) -> Option<&OpenedCondition> {
+        self.hub_condition.as_deref().filter(|it| it.funder == self.opening.parties[side].key)
+    }
+
+    /// Returns whether `signer` has signed `state`, whose digest is `state_hash`, and `list`.
+    pub(super) fn verify_signature(
+        &self,
+        signer: Side,
+        (state, state_hash): (&ChannelState, &Digest),
+        list: Option<&OperationList>,
+        signature: &Signature,
+    ) -> bool {
+        let digest = hash_signed_state(&self.opening_hash, signer, state_hash, list);
+        match self.get_funded_condition(signer) {
+            Some(condition) => {
+                let body = HubVoucherBody::new(signer, state, list, digest);
+                HubVoucher { body, signature: *signature }.verify(condition)
+            }
+            None => self.opening.parties[signer].key.verify(&digest, signature),
+        }
+    }
+
+    /// Returns the funder's newest signature on this hub channel that this end holds, with its rank (H2).
+    pub fn to_hub_voucher(&self) -> Option<(HubVoucher, (u64, bool))> {
+        let ChannelCopyRecord { evidence, pending_list, signature, .. } = &self.record;
+        if self.get_funded_condition(self.side).is_none() {
+            let voucher =
+                HubVoucher::from_evidence(&self.opening_hash, self.side.opposite(), evidence)?;
+            return Some((voucher, evidence.get_rank()));
+        }
+        let list = pending_list.as_ref();
+        let digest = hash_signed_state(&self.opening_hash, self.side, &self.state_hash, list);
+        let body = HubVoucherBody::new(self.side, &self.state, list, digest);
+        Some((HubVoucher { body, signature: (*signature)? }, self.get_signed_rank()))
+    }
+
+    /// Checks the peer's `list` against `base` (C2, H1).
+    fn validate_peer_list(
+        &self,
+        base: &ChannelState,
+        list: &[Operation],
+    ) -> Result<(), UpdateError> {
+        let peer = self.side.opposite();
+        base.validate(peer, list)?;
+        if self.hub_condition.is_none() || !list.iter().any(Operation::is_add) {
+            return Ok(());
+        }
+        let mut lock_count = base.sides[peer].locks.len();
+        for operation in list {
+            match operation {
+                Operation::Add(_) => lock_count += 1,
+                Operation::Drop { .. } => lock_count -= 1,
+                Operation::AddFunding(_) => return Err(UpdateError::ForbiddenHubLock),
+                _ => {}
+            }
+        }
+        let is_allowed =
+            self.get_funded_condition(peer).is_some() && lock_count <= MAX_HUB_LOCK_COUNT;
+        is_allowed.then_some(()).ok_or(UpdateError::ForbiddenHubLock)
     }
 
     /// A replica of the same channel end whose committed state is `state`.
@@ -142,6 +218,7 @@ impl ChannelCopy {
             download: Default::default(),
             incomplete_snapshot: None,
             skipped_locks: BTreeMap::new(),
+            hub_condition: self.hub_condition.clone(),
             ..*self
         }
     }
@@ -170,7 +247,13 @@ impl ChannelCopy {
         let list = self.record.pending_list.as_ref();
         if self.record.signature.is_none() && (self.state.version > 0 || list.is_some()) {
             let digest = hash_signed_state(&self.opening_hash, self.side, &self.state_hash, list);
-            self.record.signature = Some(identity.sign(&digest));
+            self.record.signature = Some(match self.get_funded_condition(self.side) {
+                Some(condition) => {
+                    let body = HubVoucherBody::new(self.side, &self.state, list, digest);
+                    condition.sign(End::Payer, identity, &body.to_digest(condition))
+                }
+                None => identity.sign(&digest),
+            });
         }
     }
 
@@ -205,7 +288,7 @@ impl ChannelCopy {
                 (self.state.clone(), self.state_hash, self.record.pending_list.clone())
             }
             (Some(list), Some(peer_list)) if update.version - 1 == held => {
-                self.state.validate(peer, peer_list)?;
+                self.validate_peer_list(&self.state, peer_list)?;
                 let next = self.advance(&self.state, list, peer_list, &mut merge)?;
                 let next_hash = next.to_digest();
                 (next, next_hash, None)
@@ -213,12 +296,11 @@ impl ChannelCopy {
             _ => return Err(UpdateError::UnexpectedVersion { received: update.version, held }),
         };
         let peer_list = update.pending_list.as_ref();
-        let digest = hash_signed_state(&self.opening_hash, peer, &base_hash, peer_list);
-        let peer_key = self.opening.parties[peer].key;
-        if !update.signature.is_some_and(|signature| peer_key.verify(&digest, &signature)) {
+        let is_valid = |it| self.verify_signature(peer, (&base, &base_hash), peer_list, &it);
+        if !update.signature.is_some_and(is_valid) {
             return Err(UpdateError::InvalidSignature);
         }
-        peer_list.map_or(Ok(()), |list| base.validate(peer, list))?;
+        peer_list.map_or(Ok(()), |list| self.validate_peer_list(&base, list))?;
         merge.funding_events.extend(self.list_countersigned(update.version));
         (self.state, self.state_hash) = (base.clone(), base_hash);
         (self.record.last_list, self.record.pending_list) = (None, own_list);

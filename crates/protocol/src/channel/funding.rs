@@ -70,7 +70,7 @@ impl FundingQueue {
 impl Channel {
     /// The funding locks of `offerer`: by the ledger's outcome if there is one (L6).
     pub fn get_funding_set(&self, offerer: Side) -> &FundingSet {
-        match &self.listing.status {
+        match self.get_status() {
             LedgerStatus::Closed(outcome) => &outcome.funding[offerer],
             _ => &self.copy.state.sides[offerer].funding,
         }

@@ -15,6 +15,7 @@ mod closing;
 mod copy;
 mod events;
 mod funding;
+mod hub;
 mod queue;
 mod session;
 mod snapshot;
@@ -27,6 +28,7 @@ pub use copy::UpdateError;
 pub(crate) use copy::{ChannelCopy, ChannelCopyRecord, Merge};
 pub(crate) use events::{FundingEvent, FundingStep, LockEvent, LockStep};
 use funding::FundingQueue;
+pub(crate) use hub::{HubBacking, HubRecord};
 use meshpay_base::{Address, Instant, Timestamp};
 use minicbor::{Decode, Encode};
 pub use queue::exceeds_share;
@@ -104,13 +106,22 @@ pub(crate) struct KnownLock<'a> {
     pub proof: Option<&'a Proof>,
 }
 
+/// What pays a channel out.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Backing {
+    /// The deposits at the ledger.
+    Ledger(Arc<ListedChannel>),
+    /// The funding locks of a reservation (H1).
+    Hub(Box<HubBacking>),
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Channel {
     pub id: ChannelId,
     /// Of this end, which needs it to read the routes of its locks.
     pub identity: Identity,
     pub peer_address: Address,
-    pub listing: Arc<ListedChannel>,
+    pub backing: Backing,
     pub copy: ChannelCopy,
     pub close_intent: CloseIntent,
     /// What this end tells the ledger in a close. The channel list holds it (L8).
@@ -158,14 +169,17 @@ pub(crate) struct Channel {
 impl Channel {
     pub fn new(
         identity: Identity,
-        listing: Arc<ListedChannel>,
+        backing: Backing,
         copy: ChannelCopy,
         close_intent: CloseIntent,
         session: Session,
     ) -> Self {
         Self {
+            id: match &backing {
+                Backing::Ledger(_) => copy.opening.to_channel_id(),
+                Backing::Hub(hub) => identity.derive_hub_channel_id(&hub.record.condition),
+            },
             identity,
-            id: copy.opening.to_channel_id(),
             peer_address: copy.opening.parties[copy.side.opposite()].key.to_address(),
             stored_funding: copy
                 .record
@@ -174,7 +188,7 @@ impl Channel {
                 .sides
                 .each_ref()
                 .map(|side| side.funding.clone()),
-            listing,
+            backing,
             copy,
             close_intent,
             consent: None,
@@ -197,6 +211,22 @@ impl Channel {
             repeats_fence: false,
             funding_queue: FundingQueue::default(),
             requested_indices: [None; 2],
+        }
+    }
+
+    /// Returns the ledger's entry. A hub channel has none, and the ledger client never sees one.
+    pub fn get_listing(&self) -> &ListedChannel {
+        match &self.backing {
+            Backing::Ledger(listing) => listing,
+            Backing::Hub(_) => unreachable!("hub channel {} has no listing", self.id),
+        }
+    }
+
+    /// Returns the stage at the ledger. A hub channel is closed once its funding lock has ended.
+    pub fn get_status(&self) -> &LedgerStatus {
+        match &self.backing {
+            Backing::Ledger(listing) => &listing.status,
+            Backing::Hub(hub) => &hub.record.status,
         }
     }
 
@@ -223,13 +253,14 @@ impl Channel {
 
     /// Whether the peer owes this end a message.
     pub fn expects_reply(&self) -> bool {
-        !self.is_frozen() && (!self.is_resumed || self.copy.is_pending())
+        !self.is_frozen()
+            && if self.is_resumed { self.copy.is_pending() } else { self.needs_resume() }
     }
 
     /// The locks of `offerer` that are open or paid: by the ledger's outcome if there is one (L6),
     /// else by the committed state.
     pub fn iter_locks(&self, offerer: Side) -> impl Iterator<Item = KnownLock<'_>> {
-        let (outcome, state) = match &self.listing.status {
+        let (outcome, state) = match self.get_status() {
             LedgerStatus::Closed(outcome) => (&outcome.locks[..], None),
             _ => (&[][..], Some(&self.copy.state.sides[offerer].locks)),
         };
@@ -337,7 +368,7 @@ impl Channel {
 
     /// The incoming locks that the ledger refunded.
     pub fn iter_refunded_locks(&self) -> impl Iterator<Item = &LockOutcome> {
-        let locks = match &self.listing.status {
+        let locks = match self.get_status() {
             LedgerStatus::Closed(outcome) => &outcome.locks[..],
             LedgerStatus::Open | LedgerStatus::Disputed(_) => &[],
         };
@@ -359,6 +390,14 @@ impl Channel {
         self.transmission = self.transmission.max(transmission);
     }
 
+    /// Returns the message that carries `handshake` on this kind of channel.
+    pub fn wrap_handshake(&self, handshake: Handshake) -> Message {
+        match self.backing {
+            Backing::Ledger(_) => Message::Handshake(handshake),
+            Backing::Hub(_) => Message::HubHandshake(handshake),
+        }
+    }
+
     /// The message that this end owes its peer. The replica must be signed.
     ///
     /// The first reply after two lists crossed omits this end's list if `is_reachable`. Elsewhere
@@ -377,10 +416,15 @@ impl Channel {
             Some((_, echo)) if self.is_resumed && transmission == Transmission::Update => {
                 let mut update = self.copy.to_update();
                 update.last_list.take_if(|_| has_crossed && is_reachable());
-                Message::Update { echo, update }
+                match self.backing {
+                    Backing::Ledger(_) => Message::Update { echo, update },
+                    Backing::Hub(_) => {
+                        Message::HubUpdate { channel: self.get_name(), echo, update }
+                    }
+                }
             }
-            _ => Message::Handshake(Handshake {
-                channel: self.id,
+            _ => self.wrap_handshake(Handshake {
+                channel: self.get_name(),
                 token: tokens.map(|(token, _)| token),
                 echo: tokens.map(|(_, echo)| echo),
                 snapshot: tokens

@@ -39,7 +39,7 @@ impl Channel {
         {
             list.push(Operation::Fence(nonce));
         }
-        if self.is_closing() && !self.own_state().is_closing {
+        if self.is_closing() && !self.own_state().is_closing && !self.is_hub_end() {
             list.push(Operation::Close);
         }
         list

@@ -60,7 +60,14 @@ impl ChannelCopy {
             self.download = Default::default();
             return Ok(SnapshotMerge::Complete(merge));
         }
-        if !evidence.verify(&self.opening, self.side) {
+        let is_own = match &evidence.signature {
+            Some(signature) => {
+                let state = (&evidence.state, &evidence.state.to_digest());
+                self.verify_signature(self.side, state, evidence.list.as_ref(), signature)
+            }
+            None => *evidence == SignedState::new(&self.opening),
+        };
+        if !is_own {
             return Err(UpdateError::InvalidSignature);
         }
         if update.version != evidence.state.version + u64::from(evidence.list.is_some()) {

@@ -5,6 +5,7 @@ mod absence;
 mod closing;
 mod exchange;
 mod flush;
+mod hubs;
 mod locks;
 mod storage;
 mod timing;
@@ -14,6 +15,8 @@ use std::ops::Index;
 use std::sync::Arc;
 
 pub(super) use exchange::ChannelChange;
+use hubs::HubChannels;
+pub(super) use hubs::HubFunding;
 use meshpay_base::{Address, Deadlines};
 use meshpay_history::StateCause;
 pub(super) use storage::prune_record;
@@ -22,7 +25,9 @@ pub(super) use timing::{HintsById, MessageTimes, find_hints};
 
 use super::virtual_channel::{FundingIndex, QueryCursor};
 use super::{Context, Defect, Effect, Services};
-use crate::channel::{Channel, ChannelCopy, ChannelCopyRecord, CloseIntent, Session, Transmission};
+use crate::channel::{
+    Backing, Channel, ChannelCopy, ChannelCopyRecord, CloseIntent, Session, Transmission,
+};
 use crate::keys::NodeKey;
 use crate::ledger::{Consent, ListedChannel};
 use crate::lock::ChannelId;
@@ -32,7 +37,9 @@ use crate::store::StoreError;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct ChannelSet {
+    /// The ledger channels.
     channels: BTreeMap<ChannelId, Channel>,
+    hubs: HubChannels,
     /// The channels with each peer, by generation.
     generations: BTreeMap<Address, BTreeMap<u32, ChannelId>>,
     /// The channels that the next flush looks at. A channel whose queued locks wait for a slot stays
@@ -71,23 +78,24 @@ impl Index<ChannelId> for ChannelSet {
     type Output = Channel;
 
     fn index(&self, id: ChannelId) -> &Channel {
-        &self.channels[&id]
+        self.get(id).expect("the channel is known")
     }
 }
 
 impl ChannelSet {
+    /// The ledger channel or hub channel `id`.
     pub fn get(&self, id: ChannelId) -> Option<&Channel> {
-        self.channels.get(&id)
+        self.channels.get(&id).or_else(|| self.hubs.channels.get(&id))
     }
 
-    /// Every channel, closed ones too.
+    /// Every ledger channel, closed ones too.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &Channel> {
         self.channels.values()
     }
 
-    /// At least the channels with an unresolved ordinary lock, and no idle one after a flush.
+    /// At least the channels of both kinds with an unresolved ordinary lock, and no idle one after a flush.
     pub fn iter_busy(&self) -> impl Iterator<Item = &Channel> {
-        self.busy.iter().map(|id| &self.channels[id])
+        self.busy.iter().map(|id| &self[*id])
     }
 
     /// Whether any channel takes new locks.
@@ -95,7 +103,7 @@ impl ChannelSet {
         self.iter().any(Channel::accepts_locks)
     }
 
-    /// The channels with `peer`, oldest first.
+    /// The ledger channels with `peer`, oldest first.
     pub fn iter_with(&self, peer: Address) -> impl DoubleEndedIterator<Item = &Channel> {
         let ids = self.generations.get(&peer).into_iter().flat_map(BTreeMap::values);
         ids.map(|id| &self.channels[id])
@@ -103,7 +111,7 @@ impl ChannelSet {
 
     /// The channel of the highest generation with `peer`. A void one does not hide one that is in use.
     pub fn get_newest(&self, peer: Address) -> Option<&Channel> {
-        let funded = self.iter_with(peer).rfind(|it| !it.listing.status.is_void());
+        let funded = self.iter_with(peer).rfind(|it| !it.get_status().is_void());
         funded.filter(|it| !it.is_closed()).or_else(|| self.iter_with(peer).next_back())
     }
 
@@ -125,8 +133,13 @@ impl ChannelSet {
         let copy = ChannelCopy::new(opening, side, record)
             .map_err(|error| report_corruption(id, error))?;
         let session = Session::new(services.derive_session_key(id));
-        let mut channel =
-            Channel::new(services.identity.clone(), Arc::new(listing), copy, close_intent, session);
+        let mut channel = Channel::new(
+            services.identity.clone(),
+            Backing::Ledger(Arc::new(listing)),
+            copy,
+            close_intent,
+            session,
+        );
         channel.request_transmission(Transmission::Snapshot);
         channel.pending_since = Some(context.now.monotonic);
         channel.needs_fence = !services.config.has_defect(Defect::NoFence);
@@ -152,7 +165,7 @@ impl ChannelSet {
         let channel = &self.channels[&id];
         let ids = self.generations.entry(channel.peer_address).or_default();
         let indexed_id = ids.entry(channel.copy.opening.generation).or_insert(id);
-        if !channel.listing.status.is_void() {
+        if !channel.get_status().is_void() {
             *indexed_id = id;
         }
     }
@@ -199,8 +212,8 @@ impl ChannelSet {
     /// Replaces what the ledger says of the known channel `id`.
     pub fn set_listing(&mut self, services: &mut Services, id: ChannelId, listing: ListedChannel) {
         let channel = self.touch(id);
-        let (was_closed, was_void) = (channel.is_closed(), channel.listing.status.is_void());
-        channel.listing = Arc::new(listing);
+        let (was_closed, was_void) = (channel.is_closed(), channel.get_status().is_void());
+        channel.backing = Backing::Ledger(Arc::new(listing));
         if was_void {
             // The pair has signed a rejected opening again. This end has ignored its peer meanwhile.
             channel.request_transmission(Transmission::Snapshot);
@@ -236,6 +249,7 @@ impl ChannelSet {
         peer: Address,
         is_neighbor: bool,
     ) {
+        self.remind_hub(peer);
         let in_use = self.get_newest(peer).filter(|it| it.is_resumed && !it.is_frozen());
         let Some(id) = in_use.map(|channel| channel.id) else { return };
         let channel = self.touch(id);
@@ -248,6 +262,7 @@ impl ChannelSet {
     pub(super) fn touch(&mut self, id: ChannelId) -> &mut Channel {
         self.touched.insert(id);
         self.busy.insert(id);
-        self.channels.get_mut(&id).expect("channels are never removed")
+        let channel = self.channels.get_mut(&id).or_else(|| self.hubs.channels.get_mut(&id));
+        channel.expect("the channel is known")
     }
 }

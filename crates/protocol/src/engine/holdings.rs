@@ -110,7 +110,11 @@ impl Engine {
             unverified_channel_count: unverified.count(),
             ..Holdings::default()
         };
-        let own = BTreeMap::from_iter(self.iter_reservations().map(|view| (view.id, view)));
+        holdings.has_unverified_reservation = self.channels.has_unverified_hub_channel();
+        let mut own = BTreeMap::from_iter(self.iter_reservations().map(|view| (view.id, view)));
+        for channel in self.channels.iter_funded_hub_channels().filter(|it| !it.is_closed()) {
+            self.add_hub_locks(&mut holdings, store, channel, &mut own);
+        }
         let mut unredeemed = BTreeMap::new();
         for view in self.iter_incoming_reservations() {
             let amount = view.paid.saturating_sub(view.redeemed);
@@ -171,6 +175,29 @@ impl Engine {
                 add_amount(&mut holdings.unsettled, known.lock.amount);
             }
         }
+    }
+
+    /// Counts as paid the open locks on the hub channel `channel` whose payment is saved or undecided. The
+    /// others are still part of the reservation.
+    fn add_hub_locks(
+        &self,
+        holdings: &mut Holdings,
+        store: &dyn Store,
+        channel: &Channel,
+        reservations: &mut BTreeMap<ReservationId, ReservationView>,
+    ) {
+        let id = channel.get_hub().map(|hub| hub.record.condition.id.to_reservation_id());
+        let Some(view) = id.and_then(|id| reservations.get_mut(&id)) else { return };
+        let mut total = channel.compute_hub_total();
+        for lock in channel.iter_unresolved_locks() {
+            match self.is_payment_saved(store, lock) {
+                Some(false) => continue,
+                Some(true) => {}
+                None => add_amount(&mut holdings.undecided, lock.amount),
+            }
+            add_amount(&mut total, lock.amount);
+        }
+        view.paid = view.paid.max(total);
     }
 
     /// Whether this node's own `lock` carries a saved payment, or a part of one. Returns `None` if the

@@ -45,6 +45,7 @@ pub trait Admission {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct LockOffer {
     pub peer: Address,
+    pub channel: ChannelId,
     pub hash: crate::terms::SecretHash,
     pub amount: Amount,
     /// Whether this node is the payer.
@@ -127,6 +128,8 @@ pub enum Effect {
     Invoice(InvoiceId),
     /// The balances or the phase of the channel with this peer changed.
     ChannelChanged(Address),
+    /// The [view](crate::HubChannelView) of a hub channel that this node funds at this hub may have changed.
+    HubChannelChanged(Address),
     /// A channel was resumed with a boot of the peer that this boot had not talked to.
     PeerResumed(Address),
     /// [`Engine::prepare_sync`](crate::Engine::prepare_visit) has an action that should not wait.

@@ -217,7 +217,7 @@ impl LedgerClient {
         );
         // A peer's certificate may have overtaken this answer.
         self.is_account_current = (scope.channels.iter())
-            .all(|channel| listed_ids.contains(&channel.id) || channel.listing.status.is_void());
+            .all(|channel| listed_ids.contains(&channel.id) || channel.get_status().is_void());
         let mut changed = Vec::new();
         for listing in listings {
             let id = listing.certificate.body.opening.to_channel_id();
@@ -228,7 +228,7 @@ impl LedgerClient {
                 Some(channel) => self.record_later_payout(
                     channel.copy.side,
                     &listing.status,
-                    &channel.listing.status,
+                    channel.get_status(),
                 ),
                 None => changed.extend(update_listing(scope, listing)?),
             }
@@ -308,7 +308,7 @@ impl LedgerClient {
         let unfunded = (scope.channels.iter())
             .filter(|it| !statuses.contains_key(&it.id) && !comparison.kept_ids.contains(&it.id));
         let void = Vec::from_iter(unfunded.map(|channel| ListedChannel {
-            certificate: channel.listing.certificate.clone(),
+            certificate: channel.get_listing().certificate.clone(),
             status: LedgerStatus::Closed(Outcome::default()),
         }));
         listings.extend(void);
@@ -329,7 +329,11 @@ impl LedgerClient {
             ledger_time: scope.services.clock.get_signed_time(),
             account_balance: self.account_balance,
             later_payouts: self.later_payouts,
-            channels: scope.channels.iter().map(|channel| (*channel.listing).clone()).collect(),
+            channels: scope
+                .channels
+                .iter()
+                .map(|channel| (*channel.get_listing()).clone())
+                .collect(),
             proposals: self.proposals.clone(),
             consents: (scope.channels.iter().filter(|channel| !channel.is_closed()))
                 .filter_map(|channel| Some((channel.id, channel.consent?)))
@@ -408,9 +412,9 @@ fn update_listing(
 ) -> Result<Option<ChannelId>, StoreError> {
     let id = listing.certificate.body.opening.to_channel_id();
     match scope.channels.get(id) {
-        Some(channel) if *channel.listing == listing => Ok(None),
+        Some(channel) if *channel.get_listing() == listing => Ok(None),
         Some(channel) => {
-            if channel.listing.status.is_void() {
+            if channel.get_status().is_void() {
                 // No submissions have been compared with the store yet (S10).
                 scope.services.edit_channel_metadata(id, |it| it.is_end_verified = false);
             }
@@ -426,7 +430,7 @@ fn update_listing(
 /// store keeps the sum, because the channel list may be older or newer than the history.
 fn record_payout(scope: &mut Scope<'_>, id: ChannelId) -> Result<(), StoreError> {
     let channel = &scope.channels[id];
-    let LedgerStatus::Closed(outcome) = &channel.listing.status else { return Ok(()) };
+    let LedgerStatus::Closed(outcome) = channel.get_status() else { return Ok(()) };
     let (total, peer) = (outcome.payouts[channel.copy.side], channel.peer().key);
     let paid_by_ledger = channel.iter_locks(channel.peer_side()).filter(|known| {
         known.proof.is_some() && channel.peer_state().get_open_lock(known.index).is_some()

@@ -7,6 +7,7 @@
 mod channel_set;
 mod config;
 pub(crate) mod holdings;
+mod hub_channels;
 mod io;
 mod ledger_actions;
 mod ledger_client;
@@ -27,6 +28,7 @@ mod virtual_channel;
 
 use channel_set::{ChannelSet, MessageTimes};
 pub use config::{Defect, EngineConfig, Experiments, FundingLimits};
+pub use hub_channels::HubChannelView;
 pub use io::{Admission, Context, Effect, LockOffer, Outgoing, RequestError, Topic};
 use ledger_client::LedgerClient;
 pub use ledger_client::ViewError;
@@ -86,11 +88,13 @@ impl Engine {
         }
         let (ledger_client, channel_ids) = LedgerClient::load(scope, list)?;
         scope.exclude_frozen_channels();
+        scope.channels.load_hub_channels(scope.store, scope.services)?;
         roles.virtual_channels.load_outgoing(scope)?;
         roles.payer.load_payments(scope)?;
         roles.virtual_channels.load_incoming(scope, &mut roles.payee)?;
         roles.payee.invoices.load(scope)?;
         roles.payee.load_receipt_queries(scope)?;
+        roles.recover_hub_payments(scope)?;
         roles.reconcile_channels(scope, &channel_ids)?;
         roles.payee.recover_provisional_payments(scope)?;
         Ok(Self { services, channels, roles, ledger_client })
@@ -109,18 +113,46 @@ impl Engine {
         let (mut change, times) = (None, MessageTimes::take(&mut message));
         match message {
             Message::Update { echo, update } => {
-                change = scope.channels.handle_update(
-                    scope.services,
-                    context,
-                    sender,
-                    nonce,
-                    echo,
-                    &update,
-                );
+                let newest = scope.channels.get_newest(sender.to_address()).map(|it| it.id);
+                if let Some(id) = scope.channels.select_channel(scope.services, sender, newest) {
+                    change = scope.channels.handle_update(
+                        scope.services,
+                        context,
+                        id,
+                        nonce,
+                        echo,
+                        &update,
+                    );
+                }
+            }
+            Message::HubUpdate { channel, echo, update } => {
+                if let Some(id) =
+                    scope.channels.find_named_hub_channel(sender, channel).map(|it| it.id)
+                {
+                    change = scope.channels.handle_update(
+                        scope.services,
+                        context,
+                        id,
+                        nonce,
+                        echo,
+                        &update,
+                    );
+                }
             }
             Message::Handshake(handshake) => {
                 scope.send_final_ranks((sender, nonce), handshake.channel)?;
-                change = scope.channels.handle_handshake(scope.services, sender, nonce, handshake);
+                if let Some(id) =
+                    scope.channels.select_channel(scope.services, sender, Some(handshake.channel))
+                {
+                    change = scope.channels.handle_handshake(scope.services, id, nonce, handshake);
+                }
+            }
+            Message::HubHandshake(handshake) => {
+                if let Some(id) =
+                    scope.channels.find_named_hub_channel(sender, handshake.channel).map(|it| it.id)
+                {
+                    change = scope.channels.handle_handshake(scope.services, id, nonce, handshake);
+                }
             }
             Message::ChannelAnnouncement(id) => {
                 if scope.channels.get(id).is_none() {
@@ -299,8 +331,10 @@ impl Engine {
         }
         let Self { services, channels, roles, ledger_client } = self;
         let scope = &mut Scope::new(context, services, channels);
+        scope.channels.suspend_hub_channels_after_loss(scope.services);
         // A withdrawn lock releases its incoming lock, which touches another channel.
         roles.withdraw_unviable_locks(scope);
+        roles.follow_hub_channels(scope);
         // A close starts by a request, a notice or a close flag, and each ends the reservations (V7).
         for id in scope.channels.list_touched_closing_channels() {
             roles

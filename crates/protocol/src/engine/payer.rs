@@ -108,6 +108,8 @@ struct Attempt {
     secret: Secret,
     salt: LockSalt,
     path: Path,
+    /// The channel of its first hop, unless there is none.
+    channel: Option<ChannelId>,
     /// Those of its onion, which open the report of a release.
     hop_secrets: Vec<SharedSecret>,
     /// Its amount, if it is a part.

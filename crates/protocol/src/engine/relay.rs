@@ -49,12 +49,15 @@ impl Relay {
             let forward = incoming.to_forward(&scope.services.identity, Some(reference));
             let (hop, outgoing) = forward.ok_or(ReleaseCause::InvalidTerms)?;
             check_forward(scope, reference.channel, hop, outgoing.amount)?;
+            let time = scope.services.clock.get_time(scope.now);
+            scope.channels.check_hub_forward(scope.services, reference.channel, incoming, time)?;
             let key = (incoming.condition, incoming.route.get_salt());
             if self.forwarded.contains_key(&key) {
                 return Err(ReleaseCause::InvalidTerms);
             }
             let rank = self.raise_rank(reference.channel, lock_hints.rank);
-            scope.offer_lock(hop.node, Arc::new(outgoing), LockHints { rank, ..lock_hints })?;
+            let next = scope.channels.get_newest(hop.node).ok_or(ReleaseCause::UnknownPeer)?;
+            scope.offer_lock(next.id, Arc::new(outgoing), LockHints { rank, ..lock_hints })?;
             self.incoming_ranks.insert((reference.channel, reference.index), lock_hints.rank);
             self.forwarded.insert(key, reference);
             Ok(())
@@ -89,8 +92,9 @@ impl Relay {
         ids: &[ChannelId],
     ) -> BTreeSet<Address> {
         let is_open = |id, index| {
-            let channel = &scope.channels[id];
-            !channel.is_closed() && channel.peer_state().get_open_lock(index).is_some()
+            scope.channels.get(id).is_some_and(|channel| {
+                !channel.is_closed() && channel.peer_state().get_open_lock(index).is_some()
+            })
         };
         self.forwarded.retain(|_, reference| is_open(reference.channel, reference.index));
         self.incoming_ranks.retain(|&(id, index), _| is_open(id, index));

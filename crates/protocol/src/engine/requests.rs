@@ -60,7 +60,7 @@ impl Engine {
     /// the attempt cannot start, [`Effect::AttemptFailed`](super::Effect::AttemptFailed) follows.
     pub fn start_attempt(&mut self, context: Context<'_>, id: PaymentId, route: &[RouteHop]) {
         let (scope, roles) = &mut self.enter_scope(context);
-        roles.payer.start_attempt(scope, id, route, None);
+        roles.payer.start_attempt(scope, id, route, None, None);
     }
 
     /// As [`start_attempt`](Self::start_attempt), for a part of the payment that gives the payee
@@ -73,7 +73,7 @@ impl Engine {
         amount: Amount,
     ) {
         let (scope, roles) = &mut self.enter_scope(context);
-        roles.payer.start_attempt(scope, id, route, Some(amount));
+        roles.payer.start_attempt(scope, id, route, Some(amount), None);
     }
 
     /// This node's estimate of the ledger's time.

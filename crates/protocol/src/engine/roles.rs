@@ -33,10 +33,14 @@ impl Roles {
         change: ChannelChange,
         hints_by_id: &HintsById,
     ) -> Result<(), StoreError> {
+        if scope.channels[change.id].get_hub().is_some() {
+            return self.handle_hub_change(scope, change, hints_by_id);
+        }
         let ChannelChange { id, events, funding_events, is_adopted, is_recovery, has_new_fence } =
             change;
         if is_adopted {
             scope.services.record_history_loss(Source::Channel(id));
+            scope.channels.suspend_hub_channels_after_loss(scope.services);
             self.payee.forget_locks(scope, id)?;
             if scope.channels[id].own_state().is_closing {
                 // The lost copy may have been the only one that asked the ledger for the close.
@@ -87,7 +91,8 @@ impl Roles {
         scope: &mut Scope<'_>,
         event: Event<'_>,
     ) -> Result<(), StoreError> {
-        self.virtual_channels.handle_event(scope, &mut self.payer, &mut self.payee, event)
+        self.virtual_channels.handle_event(scope, &mut self.payer, &mut self.payee, event)?;
+        self.finish_ended_hub_channels(scope)
     }
 
     pub fn reconcile_virtual_channels(
@@ -95,10 +100,11 @@ impl Roles {
         scope: &mut Scope<'_>,
         change: Change<'_>,
     ) -> Result<(), StoreError> {
-        self.virtual_channels.reconcile(scope, &mut self.payer, &mut self.payee, change)
+        self.virtual_channels.reconcile(scope, &mut self.payer, &mut self.payee, change)?;
+        self.finish_ended_hub_channels(scope)
     }
 
-    fn handle_lock_event(
+    pub(super) fn handle_lock_event(
         &mut self,
         scope: &mut Scope<'_>,
         channel: ChannelId,
@@ -134,6 +140,8 @@ impl Roles {
                 let lock_hints = find_hints(hints_by_id, &scope.services.clock, scope.now, &lock);
                 match lock.get_next_hop(&scope.services.identity) {
                     Some(_) => self.relay.forward_lock(scope, reference, &lock, lock_hints),
+                    // `follow_hub_channels` releases it.
+                    None if scope.channels[channel].is_hub_end() => {}
                     None => {
                         self.payee.track_lock(scope, reference, &lock, Some(lock_hints.deadline))?
                     }

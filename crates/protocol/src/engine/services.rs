@@ -1,5 +1,6 @@
 //! What every component of the engine uses: the identity, randomness, the outbox and the history.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use meshpay_base::{Address, Instant, Now, Timestamp};
@@ -9,6 +10,7 @@ use super::metadata::Metadata;
 use super::outbox::Outbox;
 use super::recovery::history_verifier::HistoryVerifier;
 use super::{Admission, Context, Effect, EngineConfig, Outgoing, Topic};
+use crate::channel::Channel;
 use crate::channel::LockHints;
 use crate::clock::{Anchor, Clock};
 use crate::codec::{Digest, Stored, hash};
@@ -40,6 +42,8 @@ pub(super) struct Services {
     /// The running time in the ledger's last view of this boot.
     pub ledger_running_time: Option<Anchor>,
     rejected_message_count: u64,
+    /// The name of each hub channel by this node's id, if the engine records a history.
+    pub hub_channel_names: BTreeMap<ChannelId, ChannelId>,
 }
 
 impl Services {
@@ -67,6 +71,7 @@ impl Services {
             history_period_end: None,
             ledger_running_time: None,
             rejected_message_count: 0,
+            hub_channel_names: BTreeMap::new(),
         }
     }
 
@@ -116,6 +121,21 @@ impl Services {
         self.outbox.push(Effect::Send(Box::new(outgoing)));
     }
 
+    /// Sends `message` to the other end of `channel`.
+    pub fn send_on_channel(&mut self, channel: &Channel, message: Message, topic: Option<Topic>) {
+        let locator = channel.get_hub().map_or(&[][..], |hub| &hub.record.peer_locator);
+        self.send_to(channel.peer().key, locator, message, topic);
+    }
+
+    /// Tells the caller that `channel` has changed, unless this node is its hub.
+    pub fn announce_channel(&mut self, channel: &Channel) {
+        if channel.get_hub().is_none() {
+            self.outbox.push(Effect::ChannelChanged(channel.peer_address));
+        } else if channel.is_funder_end() {
+            self.outbox.push(Effect::HubChannelChanged(channel.peer_address));
+        }
+    }
+
     /// Asks `peer` for its channels with this node (S9).
     pub fn send_channel_query(&mut self, peer: Address, topic: Option<Topic>) {
         let query = Outgoing { topic, ..Outgoing::new(peer, None, Message::ChannelQuery) };
@@ -161,10 +181,10 @@ impl<'a> Scope<'a> {
         self.services.append_dated_history(self.now, self.now.wall.min(deadline), activity);
     }
 
-    /// Queues `lock` for the next list on the channel with `peer`.
+    /// Queues `lock` for the next list on channel `id`.
     pub fn offer_lock(
         &mut self,
-        peer: Address,
+        id: ChannelId,
         lock: Arc<Lock>,
         lock_hints: LockHints,
     ) -> Result<(), ReleaseCause> {
@@ -173,7 +193,7 @@ impl<'a> Scope<'a> {
         self.channels.offer_lock(
             self.to_context(),
             self.services.config.kind,
-            peer,
+            id,
             lock,
             (lock_hints, max_expiry),
         )

@@ -106,7 +106,7 @@ impl Engine {
 
 pub(super) fn describe_channel(channel: &Channel) -> ChannelView {
     let side = channel.copy.side;
-    let phase = match &channel.listing.status {
+    let phase = match channel.get_status() {
         LedgerStatus::Closed(outcome) => ChannelPhase::Closed {
             own_payout: outcome.payouts[side],
             peer_payout: outcome.payouts[side.opposite()],

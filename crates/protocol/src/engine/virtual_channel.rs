@@ -34,11 +34,13 @@ use super::payer::Payer;
 use super::{Scope, Services, Topic};
 use crate::channel::{FundingEvent, FundingStep};
 use crate::funding::FundingLock;
+use crate::funding::OpenedCondition;
 use crate::keys::NodeKey;
 use crate::ledger::{AccountView, Action};
 use crate::lock::{ChannelId, LockReference, ReleaseCause};
 use crate::message::{BeneficiaryMessage, FunderMessage, ReturnedVoucher};
 use crate::records::Path;
+use crate::reservation::ReservationKey;
 use crate::route::RoutedLock;
 use crate::state::BootNonce;
 use crate::store::StoreError;
@@ -182,6 +184,31 @@ impl VirtualChannels {
             self.beneficiary.handle_deferred_requests(scope, payee, None)?;
         }
         Ok(())
+    }
+
+    /// Draws the consequences of a change of the hub channel over `condition` for its reservation.
+    pub fn follow_hub_channel(
+        &mut self,
+        scope: &mut Scope<'_>,
+        payer: &mut Payer,
+        payee: &mut Payee,
+        condition: &OpenedCondition,
+    ) {
+        if condition.funder == scope.services.identity.key() {
+            let mut outcomes = Vec::new();
+            self.funder.reconcile_reservation(
+                scope,
+                &mut outcomes,
+                ReservationKey::at_funder(condition),
+            );
+            payer.handle_voucher_outcomes(scope, outcomes);
+        } else {
+            self.beneficiary.reconcile_reservation(
+                scope,
+                payee,
+                ReservationKey::at_beneficiary(condition),
+            );
+        }
     }
 
     /// Offers the vouchers that are next in turn. Call it before each commit.

@@ -107,6 +107,8 @@ define_keys! {
     ChannelMetadata(channel_id: ChannelId) = 56,
     ReservationMetadata(reservation: ReservationKey) = 57,
     PaymentMetadata(payment_id: PaymentId) = 58,
+    /// A hub channel at either end, by this node's id of it.
+    HubChannel(channel_id: ChannelId) = 80,
 }
 
 impl Key {

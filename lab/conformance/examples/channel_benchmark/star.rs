@@ -162,6 +162,7 @@ impl Star {
         let (key, route) = (self.get_identity(beneficiary).key(), self.build_route(beneficiary));
         self.call_engine(funder, |engine, context| {
             let order = ReservationOrder {
+                is_routable: false,
                 id: engine.draw_reservation_id(),
                 beneficiary: key,
                 beneficiary_locator: Vec::new(),

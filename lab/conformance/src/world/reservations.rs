@@ -29,9 +29,24 @@ fn convert_to_reservation_id(reservation: ReservationIndex) -> ReservationId {
 impl World {
     /// Makes the first node of `path` reserve `cents` at the last one, along `path`.
     pub fn reserve(&mut self, path: &[NodeIndex], cents: u64) -> ReservationIndex {
+        self.start_reservation(path, cents, false)
+    }
+
+    /// As [`reserve`](Self::reserve), for a hub channel.
+    pub fn reserve_at_hub(&mut self, path: &[NodeIndex], cents: u64) -> ReservationIndex {
+        self.start_reservation(path, cents, true)
+    }
+
+    fn start_reservation(
+        &mut self,
+        path: &[NodeIndex],
+        cents: u64,
+        is_routable: bool,
+    ) -> ReservationIndex {
         let reservation = self.observations.reservation_paths.len();
         self.observations.edit(|all| all.reservation_paths.push(path.to_vec()));
         let order = ReservationOrder {
+            is_routable,
             id: convert_to_reservation_id(reservation),
             beneficiary: self.get_identity(path[path.len() - 1]).key(),
             beneficiary_locator: Vec::new(),
@@ -87,6 +102,44 @@ impl World {
         let max_fee = fees.fold(observed.max_fee, u64::max);
         self.observations.edit(|all| all.payments[payment].max_fee = max_fee);
         self.apply_input(payer, Input::Voucher(self.get_payment_id(payment)));
+    }
+
+    /// Starts an attempt of `payment`, or a part of `part_cents`, along `path`. Its first hop is the hub channel of
+    /// the newest reservation between the first two nodes.
+    pub fn start_hub_attempt(
+        &mut self,
+        payment: PaymentIndex,
+        path: &[NodeIndex],
+        part_cents: Option<u64>,
+    ) {
+        let paths = &self.observations.reservation_paths;
+        let reservation = paths.iter().rposition(|it| [it[0], it[it.len() - 1]] == path[..2]);
+        let reservation = reservation.expect("the payer has reserved at the hub");
+        let fee = FEE * (path.len() + paths[reservation].len() - 4) as u64;
+        self.observations.edit(|all| {
+            let observed = &mut all.payments[payment];
+            observed.is_split |= part_cents.is_some();
+            observed.max_fee = if part_cents.is_some() {
+                observed.max_fee + fee
+            } else {
+                observed.max_fee.max(fee)
+            };
+        });
+        let input = Input::HubAttempt {
+            id: self.get_payment_id(payment),
+            reservation: convert_to_reservation_id(reservation),
+            route: self.build_route(&path[1..]),
+            part: part_cents.map(Amount),
+        };
+        self.apply_input(path[0], input);
+    }
+
+    /// Starts a payment of the payee's newest invoice, or else to its address, and one attempt over a hub channel.
+    pub fn pay_through_hub(&mut self, path: &[NodeIndex], cents: u64) -> PaymentIndex {
+        let payee = path[path.len() - 1];
+        let payment = self.start_payment([path[0], payee], cents, self.get_newest_invoice(payee));
+        self.start_hub_attempt(payment, path, None);
+        payment
     }
 
     /// Lets every reservation expire.

@@ -18,6 +18,7 @@ mod fuzz;
 mod hidden_channels;
 mod history;
 mod holdings;
+mod hub_channels;
 mod indistinguishable;
 mod invoice;
 mod invoice_paging;

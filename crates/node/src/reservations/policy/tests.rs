@@ -80,6 +80,7 @@ impl Wallet {
         let id = ReservationId(self.id_count.to_be_bytes());
         self.balance = self.balance.checked_sub(capacity).unwrap();
         self.reservations.push(ReservationView {
+            is_routable: false,
             id: origin.map_or(id, |origin| origin.tag_id(id)),
             is_outgoing: true,
             peer: payee.key,

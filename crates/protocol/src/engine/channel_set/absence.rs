@@ -158,7 +158,7 @@ impl ChannelSet {
                 .map_or(0, |it| it.copy.opening.generation.saturating_add(1)),
             nonce,
             is_restored,
-            newest: channels.last().map(|channel| channel.listing.certificate.clone()),
+            newest: channels.last().map(|channel| channel.get_listing().certificate.clone()),
             closed: closed.collect(),
         };
         if summary.count_entries() <= MAX_SUMMARY_ENTRY_COUNT {

@@ -32,7 +32,8 @@ impl ChannelSet {
 
     /// The closing channels that have changed since the last flush.
     pub fn list_touched_closing_channels(&self) -> Vec<ChannelId> {
-        self.touched.iter().copied().filter(|id| self[*id].is_closing()).collect()
+        let is_closing = |id: &ChannelId| self.channels.get(id).is_some_and(Channel::is_closing);
+        self.touched.iter().copied().filter(is_closing).collect()
     }
 
     pub fn set_consent(&mut self, id: ChannelId, consent: Consent, ledger_time: Timestamp) {
@@ -127,7 +128,7 @@ impl ChannelSet {
 
     /// The nodes to which the incoming locks without a proof continue.
     fn list_next_hops(&self) -> BTreeSet<Address> {
-        let hops = self.iter().flat_map(|channel| {
+        let hops = self.iter_busy().flat_map(|channel| {
             let open = channel.iter_locks(channel.peer_side()).filter(|it| it.proof.is_none());
             open.filter_map(|known| known.lock.get_next_hop(&channel.identity))
         });
@@ -146,7 +147,7 @@ impl ChannelSet {
     pub fn handle_close_notice(&mut self, services: &mut Services, sender: NodeKey, id: ChannelId) {
         let is_new =
             |it: &&Channel| it.peer().key == sender && !it.has_close_notice && !it.is_closed();
-        if self.get(id).filter(is_new).is_some() {
+        if self.channels.get(&id).filter(is_new).is_some() {
             self.touch(id).has_close_notice = true;
             self.has_ledger_work = true;
             services.outbox.push(Effect::ChannelChanged(sender.to_address()));
@@ -161,7 +162,7 @@ impl ChannelSet {
 
     /// Whether the payout of channel `id`, or a lock on it, waits for a peer that may not know of the close (L9).
     pub(super) fn repeats_close_notice(&self, id: ChannelId) -> bool {
-        self.get(id).is_some_and(|channel| {
+        self.channels.get(&id).is_some_and(|channel| {
             channel.consent == Some(Consent::Full) && !channel.is_closed()
                 || channel.holds_up_lock()
         })

@@ -26,13 +26,11 @@ impl ChannelSet {
         &mut self,
         services: &mut Services,
         context: Context<'_>,
-        sender: NodeKey,
+        id: ChannelId,
         nonce: BootNonce,
         echo: Token,
         update: &Update,
     ) -> Option<ChannelChange> {
-        let newest = self.get_newest(sender.to_address());
-        let id = self.select_channel(services, sender, newest.map(|channel| channel.id))?;
         self.check_mergeable(services, id, update, None).then_some(())?;
         let channel = self.touch(id);
         if !channel.session.is_current(nonce, echo) {
@@ -79,11 +77,10 @@ impl ChannelSet {
     pub fn handle_handshake(
         &mut self,
         services: &mut Services,
-        sender: NodeKey,
+        id: ChannelId,
         nonce: BootNonce,
         mut handshake: Handshake,
     ) -> Option<ChannelChange> {
-        let id = self.select_channel(services, sender, Some(handshake.channel))?;
         if let Some((pages, echo)) = handshake.pages.zip(handshake.echo)
             && self[id].session.is_current(nonce, echo)
         {
@@ -129,15 +126,16 @@ impl ChannelSet {
             let is_recovery = !was_resumed || merge.is_adopted;
             change = self.apply_merge(services, id, merge, is_recovery);
         }
-        if self[id].is_resumed && (echo == Echo::Replaced || !was_resumed) {
+        let is_new_session = echo == Echo::Replaced || !was_resumed;
+        if self[id].is_resumed && is_new_session && self[id].get_hub().is_none() {
             services.outbox.push(Effect::PeerResumed(peer));
         }
         change
     }
 
-    /// The channel `id` if it is in use with `sender`. A message for a channel that this node does
+    /// The ledger channel `id` if it is in use with `sender`. A message for a channel that this node does
     /// not know may mean that its channel list is old, so it asks (S9).
-    fn select_channel(
+    pub fn select_channel(
         &self,
         services: &mut Services,
         sender: NodeKey,
@@ -153,7 +151,7 @@ impl ChannelSet {
             Some(channel) if !channel.is_closed() => self.send_close_notice(services, channel.id),
             closed => {
                 // The ledger has no close of a void channel.
-                let closed = closed.filter(|channel| !channel.listing.status.is_void());
+                let closed = closed.filter(|channel| !channel.get_status().is_void());
                 closed.inspect(|channel| self.send_close_notice(services, channel.id));
                 services.send_to(sender, &[], Message::ChannelQuery, None);
                 // The old list may be the sender's, which then lacks the pair's next channel.
@@ -173,7 +171,7 @@ impl ChannelSet {
     ) {
         let channel = &self[id];
         let challenge = Handshake {
-            channel: id,
+            channel: channel.get_name(),
             token: Some(channel.session.get_token(nonce)),
             echo: received.map(|received| received.token),
             snapshot: None,
@@ -181,7 +179,7 @@ impl ChannelSet {
             needs_snapshot: !channel.is_resumed,
             clock: None,
         };
-        services.send_to(channel.peer().key, &[], Message::Handshake(challenge), None);
+        services.send_on_channel(channel, channel.wrap_handshake(challenge), None);
     }
 
     fn answer_update(&mut self, services: &Services, id: ChannelId, update: &Update) {
@@ -195,9 +193,9 @@ impl ChannelSet {
     pub fn handle_channel_query(&self, services: &mut Services, sender: NodeKey) {
         let open = self.get_newest(sender.to_address()).filter(|it| !it.is_closed());
         let closed = (self.iter_with(sender.to_address()).rev())
-            .filter(|it| it.is_closed() && !it.listing.status.is_void() && it.awaits_ledger());
+            .filter(|it| it.is_closed() && !it.get_status().is_void() && it.awaits_ledger());
         for channel in open.into_iter().chain(closed).filter(|it| it.peer().key == sender) {
-            let certificate = Box::new(channel.listing.certificate.clone());
+            let certificate = Box::new(channel.get_listing().certificate.clone());
             services.send_to(sender, &[], Message::Certificate(certificate), None);
         }
     }
@@ -220,12 +218,13 @@ impl ChannelSet {
         let has_new_fence = channel.needs_fence && channel.is_fenced(services.boot_nonce);
         channel.needs_fence &= !has_new_fence;
         let is_close_flag = |it: &Operation| *it == Operation::Close;
-        if channel.copy.state.is_final()
-            || channel.copy.record.evidence.list.iter().flatten().any(is_close_flag)
+        if channel.get_hub().is_none()
+            && (channel.copy.state.is_final()
+                || channel.copy.record.evidence.list.iter().flatten().any(is_close_flag))
         {
             services.outbox.push(Effect::LedgerSyncNeeded);
         }
-        self.funding_index.update(&self.channels[&id]);
+        self.channels.get(&id).inspect(|channel| self.funding_index.update(channel));
         let Merge { events, funding_events, is_adopted, .. } = merge;
         Some(ChannelChange { id, events, funding_events, is_adopted, is_recovery, has_new_fence })
     }

@@ -11,8 +11,9 @@ use super::timing::write_times;
 use super::{ChannelSet, store_channel};
 use crate::channel::{Channel, Transmission};
 use crate::engine::virtual_channel::find_funding_queue_time;
-use crate::engine::{Context, Defect, Effect, Outgoing, Services, Topic};
+use crate::engine::{Context, Defect, Effect, Services, Topic};
 use crate::funding::FundingLock;
+use crate::limits::MAX_HUB_LOCK_COUNT;
 use crate::lock::{ChannelId, Lock, ReleaseCause};
 use crate::route::RoutedLock;
 use crate::state::Operation;
@@ -56,6 +57,7 @@ impl ChannelSet {
         }
         for id in std::mem::take(&mut self.touched) {
             self.propose_list(services, context, id);
+            self.poll_hub_reminder(context.now.monotonic, id);
             self.flush_channel(services, context, id);
             self.schedule_channel(context.now.monotonic, id);
         }
@@ -75,7 +77,8 @@ impl ChannelSet {
             deferred_since.map(|since| now + (now - since).clamp(min_interval, max_interval));
         let ordinary = channel.queued_locks.iter().map(|queued| queued.expires_at);
         let funding = channel.funding_queue.locks.first().map(|(_, expires_at)| *expires_at);
-        let deadline = ordinary.chain(funding).chain(poll_at).min();
+        let reminder = channel.get_hub().and_then(|hub| Some(hub.reminder?.0));
+        let deadline = ordinary.chain(funding).chain(poll_at).chain(reminder).min();
         self.timers.set(id, deadline);
         if !needs_slot {
             self.touched.remove(&id);
@@ -95,7 +98,8 @@ impl ChannelSet {
             return;
         }
         let (droppable, nonce) = (self.find_droppable_locks(services, id), services.boot_nonce);
-        let (slot_count, now) = (services.config.slot_count, context.now.monotonic);
+        let max_count = if self[id].get_hub().is_some() { MAX_HUB_LOCK_COUNT } else { usize::MAX };
+        let (slot_count, now) = (services.config.slot_count.min(max_count), context.now.monotonic);
         let mut list = self.touch(id).take_list(&droppable, slot_count, nonce);
         self.append_funding_operations(services, context.admission, now, id, &mut list);
         if list.is_empty() {
@@ -137,8 +141,9 @@ impl ChannelSet {
     /// Whether `outgoing` has an incoming lock that is not known to be resolved for good.
     fn is_proof_needed(&self, channel: &Channel, outgoing: &Lock) -> bool {
         outgoing.get_reference(&channel.identity).is_some_and(|reference| {
-            !self.channels.get(&reference.channel).is_some_and(|upstream| {
-                (upstream.is_resumed || upstream.is_closed())
+            !self.get(reference.channel).is_some_and(|upstream| {
+                // The stored voucher of an idle hub channel covers the settlement without a resume (H6).
+                (upstream.is_resumed || upstream.is_closed() || upstream.is_hub_end())
                     && upstream.is_resolution_countersigned(reference.index)
             })
         })
@@ -150,7 +155,7 @@ impl ChannelSet {
         if is_dirty {
             channel.copy.sign(&services.identity);
         }
-        let (peer, key) = (channel.peer_address, channel.peer().key);
+        let peer = channel.peer_address;
         if channel.has_outdated_reading
             && (channel.transmission != Transmission::None || context.admission.is_reachable(peer))
         {
@@ -163,14 +168,13 @@ impl ChannelSet {
         let topic = channel.expects_reply().then_some(Topic::Channel(id));
         if is_dirty {
             store_channel(&mut services.outbox, channel);
-            services.outbox.push(Effect::ChannelChanged(peer));
-            if channel.is_resumed {
+            services.announce_channel(channel);
+            if channel.is_resumed && !(channel.get_hub().is_some() && channel.is_closed()) {
                 services.trace_state(channel, StateCause::Updated);
             }
         }
         if let Some(message) = message {
-            let outgoing = Outgoing { topic, ..Outgoing::new(peer, Some(key), message) };
-            services.outbox.push(Effect::Send(Box::new(outgoing)));
+            services.send_on_channel(channel, message, topic);
         }
     }
 }

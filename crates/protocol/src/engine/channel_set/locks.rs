@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use meshpay_base::{Address, Instant, MAX_INTERACTIVE_TIMEOUT, NodeKind};
+use meshpay_base::{Instant, MAX_INTERACTIVE_TIMEOUT, NodeKind};
 
 use super::ChannelSet;
 use crate::channel::{Channel, LockHints, QueuedLock, Resolution, exceeds_share, has_slot};
@@ -19,17 +19,17 @@ const MIN_LIMITED_RANK: u8 = 4;
 const CARRIED_LOCK_RANK: u8 = 2;
 
 impl ChannelSet {
-    /// Queues `lock` for the next list on the channel with `peer`. It stays unsigned until
+    /// Queues `lock` for the next list on channel `id`. It stays unsigned until
     /// `max_expiry` at most.
     pub fn offer_lock(
         &mut self,
         context: Context<'_>,
         kind: NodeKind,
-        peer: Address,
+        id: ChannelId,
         lock: Arc<Lock>,
         (mut lock_hints, max_expiry): (LockHints, Instant),
     ) -> Result<(), ReleaseCause> {
-        let channel = self.get_newest(peer).filter(|channel| channel.accepts_locks());
+        let channel = self.get(id).filter(|channel| channel.accepts_locks());
         let channel = channel.ok_or(ReleaseCause::UnknownPeer)?;
         check_capacity(channel, kind, &lock, lock_hints.rank)?;
         let is_own = lock.is_own(&channel.identity);
@@ -40,7 +40,8 @@ impl ChannelSet {
         let now = context.now;
         let time_left = lock_hints.deadline - now.monotonic;
         let offer = LockOffer {
-            peer,
+            peer: channel.peer_address,
+            channel: id,
             hash: lock.condition.hash,
             amount: lock.amount,
             is_own,
@@ -48,7 +49,6 @@ impl ChannelSet {
             is_resumed: channel.is_resumed,
             pending_duration: now.monotonic - channel.pending_since.unwrap_or(now.monotonic),
         };
-        let id = channel.id;
         self.lock_offers.push(offer);
         let wait = context.admission.admit(&offer)?;
         let expires_at = max_expiry.min(now.monotonic + wait);
@@ -74,7 +74,7 @@ impl ChannelSet {
         if let Resolution::Settle(proof) = &resolution {
             assert_eq!(proof.secret.to_hash(), lock.condition.hash, "a proof is that of its lock");
         }
-        if !self.channels.contains_key(&reference.channel) {
+        if self.get(reference.channel).is_none() {
             return;
         }
         let channel = self.touch(reference.channel);
@@ -93,10 +93,12 @@ impl ChannelSet {
         !channel.is_resumed && !channel.is_closed()
     }
 
-    /// Withdraws this node's own lock of `attempt` from the channel with `peer`, unless it is signed.
+    /// Withdraws this node's own lock of `attempt` from channel `id`, unless it is signed.
     /// Returns whether the lock was still queued.
-    pub fn cancel_own_lock(&mut self, peer: Address, attempt: AttemptId) -> bool {
-        let Some(id) = self.get_newest(peer).map(|channel| channel.id) else { return false };
+    pub fn cancel_own_lock(&mut self, id: ChannelId, attempt: AttemptId) -> bool {
+        if self.get(id).is_none() {
+            return false;
+        }
         let Channel { identity, queued_locks, .. } = self.touch(id);
         let is_cancelled = |lock: &Lock| lock.is_own(identity) && lock.has_id(attempt);
         let queued_count = queued_locks.len();

@@ -13,6 +13,10 @@ use crate::store::{Key, Store, StoreError, scan_records};
 
 /// Writes what has changed in `channel` since it was loaded or last stored.
 pub(super) fn store_channel(outbox: &mut Outbox, channel: &mut Channel) {
+    if let Some(hub) = channel.get_hub() {
+        let stored = (&hub.record, &channel.copy.record, channel.close_intent);
+        return outbox.put(Key::HubChannel(channel.id), &stored);
+    }
     for side in Side::BOTH {
         let funding = &channel.copy.record.evidence.state.sides[side].funding;
         for change in channel.stored_funding[side].list_changes(funding) {

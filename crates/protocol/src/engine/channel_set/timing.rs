@@ -8,6 +8,7 @@ use super::ChannelSet;
 use crate::channel::{Channel, LockHints};
 use crate::clock::{Clock, ClockReading, LockTiming};
 use crate::keys::NodeKey;
+use crate::lock::ChannelId;
 use crate::lock::{AttemptId, Lock};
 use crate::message::{Handshake, Message};
 use crate::state::{BootNonce, Operation};
@@ -23,8 +24,9 @@ pub(crate) fn find_hints(known: &HintsById, clock: &Clock, now: Now, lock: &Lock
 /// Adds the times to a `message` that `channel` sends `now`.
 pub(super) fn write_times(channel: &mut Channel, clock: &Clock, now: Now, message: &mut Message) {
     let update = match message {
-        Message::Update { update, .. } => update,
-        Message::Handshake(Handshake { snapshot: Some(snapshot), clock: reading, .. }) => {
+        Message::Update { update, .. } | Message::HubUpdate { update, .. } => update,
+        Message::Handshake(Handshake { snapshot: Some(snapshot), clock: reading, .. })
+        | Message::HubHandshake(Handshake { snapshot: Some(snapshot), clock: reading, .. }) => {
             *reading = Some(clock.make_reading(now));
             channel.has_outdated_reading = false;
             &mut snapshot.update
@@ -63,14 +65,20 @@ impl ChannelSet {
         (sender, nonce): (NodeKey, BootNonce),
         times: MessageTimes,
     ) -> HintsById {
-        let channel = self.get_newest(sender.to_address());
+        let channel = match times.hub_channel {
+            Some(name) => self.find_named_hub_channel(sender, name),
+            None => self.get_newest(sender.to_address()),
+        };
         let current = channel.filter(|channel| {
             channel.peer().key == sender
                 && channel.session.get_expected_echo().is_some_and(|(boot, _)| boot == nonce)
         });
         let Some(id) = current.map(|channel| channel.id) else { return HintsById::new() };
         let peer = (sender.to_address(), nonce);
-        if let Some(reading) = times.reading {
+        if let Some(reading) = times.reading.filter(|_| times.hub_channel.is_some()) {
+            // Anybody can open many hub channels, so their ends have no vote on the time.
+            clock.handle_reading(now.monotonic, peer, ClockReading { time: None, ..reading });
+        } else if let Some(reading) = times.reading {
             clock.handle_reading(now.monotonic, peer, reading);
             // A peer that has not rebooted asks for no snapshot, and so gets no reading in the resume.
             self.touch(id).has_outdated_reading |= clock.is_ahead_of(now, reading);
@@ -87,6 +95,8 @@ impl ChannelSet {
 
 /// The times in one message.
 pub(crate) struct MessageTimes {
+    /// The name of the hub channel that the message belongs to.
+    hub_channel: Option<ChannelId>,
     reading: Option<ClockReading>,
     timing: Option<LockTiming>,
     /// The salted id and the date of each lock that `timing` describes.
@@ -96,15 +106,22 @@ pub(crate) struct MessageTimes {
 impl MessageTimes {
     /// Removes the times from `message`. Returns `None` if it has none.
     pub fn take(message: &mut Message) -> Option<Self> {
+        let hub_channel = message.get_hub_channel();
         let (update, reading) = match message {
-            Message::Update { update, .. } => (update, None),
-            Message::Handshake(Handshake { snapshot: Some(snapshot), clock, .. }) => {
+            Message::Update { update, .. } | Message::HubUpdate { update, .. } => (update, None),
+            Message::Handshake(Handshake { snapshot: Some(snapshot), clock, .. })
+            | Message::HubHandshake(Handshake { snapshot: Some(snapshot), clock, .. }) => {
                 (&mut snapshot.update, clock.take())
             }
             _ => return None,
         };
         let timing = update.timing.take();
         let locks = update.iter_added_locks().map(|it| (it.to_salted_id(), it.deadline)).collect();
-        (reading.is_some() || timing.is_some()).then_some(Self { reading, timing, locks })
+        (reading.is_some() || timing.is_some()).then_some(Self {
+            hub_channel,
+            reading,
+            timing,
+            locks,
+        })
     }
 }

@@ -33,7 +33,7 @@ pub(in crate::engine) fn make_opening(
     // The ledger does not count the channels that another ledger certified.
     let previous = channels
         .iter_with(peer.to_address())
-        .rfind(|it| ledger_key.is_none_or(|key| it.listing.certificate.signer == key));
+        .rfind(|it| ledger_key.is_none_or(|key| it.get_listing().certificate.signer == key));
     let opening = Opening::new(
         Party { key: services.identity.key(), kind: services.config.kind, deposit },
         Party { key: peer, kind: peer_kind, deposit: peer_deposit },

@@ -163,7 +163,7 @@ impl LedgerClient {
     ) -> Result<(), StoreError> {
         // A restored node that does not know its ledger's key took the channel from this signer (S9).
         let certifier =
-            scope.channels.get(signed.body.channel).map(|it| it.listing.certificate.signer);
+            scope.channels.get(signed.body.channel).map(|it| it.get_listing().certificate.signer);
         if Some(signed.signer) != self.key.or(certifier) || !signed.verify() {
             scope.services.reject_message("the close result is not signed by the ledger");
             return Ok(());
@@ -178,10 +178,10 @@ impl LedgerClient {
             attestation,
         } = signed.body;
         let Some(channel) = scope.channels.get(id) else { return Ok(()) };
-        let (peer, certificate) = (channel.peer_address, channel.listing.certificate.clone());
+        let (peer, certificate) = (channel.peer_address, channel.get_listing().certificate.clone());
         let status = LedgerStatus::Closed(outcome);
-        if status.is_newer_than(&channel.listing.status) {
-            self.record_later_payout(channel.copy.side, &channel.listing.status, &status);
+        if status.is_newer_than(channel.get_status()) {
+            self.record_later_payout(channel.copy.side, channel.get_status(), &status);
             update_listing(scope, ListedChannel { certificate, status })?;
             self.statements.mark_overtaken(id);
             self.store_channel_list(scope);

@@ -84,10 +84,10 @@ impl Statements {
         let overtaken_ids = std::mem::take(&mut self.overtaken_ids);
         self.lost_ids.clear();
         for channel in
-            scope.channels.iter().filter(|it| it.listing.certificate.signer == signed.signer)
+            scope.channels.iter().filter(|it| it.get_listing().certificate.signer == signed.signer)
         {
             let listed = statuses.get(&channel.id).copied();
-            if !is_ahead(&channel.listing.status, listed)
+            if !is_ahead(channel.get_status(), listed)
                 || scope.services.config.has_defect(Defect::NoStatements)
             {
                 continue;
@@ -119,7 +119,7 @@ impl Statements {
     }
 
     fn build_statement(&self, channel: &Channel) -> ChannelStatement {
-        let close = match (&channel.listing.status, self.attestations.get(&channel.id)) {
+        let close = match (channel.get_status(), self.attestations.get(&channel.id)) {
             (LedgerStatus::Closed(outcome), Some(attestation))
                 if attestation.body.statement_id == hash_listing(channel) =>
             {
@@ -127,12 +127,12 @@ impl Statements {
             }
             _ => None,
         };
-        ChannelStatement { certificate: channel.listing.certificate.clone(), close }
+        ChannelStatement { certificate: channel.get_listing().certificate.clone(), close }
     }
 }
 
 fn hash_listing(channel: &Channel) -> Digest {
-    hash_statement(&channel.copy.opening, channel.listing.status.get_outcome())
+    hash_statement(&channel.copy.opening, channel.get_status().get_outcome())
 }
 
 /// Whether `known` shows a step of the ledger that `listed` lacks.

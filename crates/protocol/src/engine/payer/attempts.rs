@@ -7,6 +7,7 @@ use meshpay_base::Address;
 use super::{Attempt, Payer};
 use crate::amount::Amount;
 use crate::channel::LockHints;
+use crate::engine::HubChannelView;
 use crate::engine::{Defect, Effect, Scope};
 use crate::keys::{NodeKey, Signature};
 use crate::limits::{MAX_HOP_COUNT, MAX_PARALLEL_ATTEMPT_COUNT, MAX_PART_COUNT};
@@ -14,6 +15,7 @@ use crate::lock::{AttemptId, Lock, LockDetails, LockSalt, ReleaseCause};
 use crate::message::{Message, hash_accept};
 use crate::onion::RouteHop;
 use crate::records::{HistoryState, Path, PaymentStatus};
+use crate::reservation::ReservationId;
 use crate::route::{ReleaseReason, RoutedLock};
 use crate::state::BootNonce;
 use crate::store::StoreError;
@@ -63,12 +65,14 @@ impl Payer {
     }
 
     /// Offers a lock along `route` if the payment `id` is pending: for `part` of its amount, or all.
+    /// Its first hop is the hub channel of `hub_reservation`, or else the ledger channel.
     pub fn start_attempt(
         &mut self,
         scope: &mut Scope<'_>,
         id: PaymentId,
         route: &[RouteHop],
         part: Option<Amount>,
+        hub_reservation: Option<ReservationId>,
     ) {
         let Some(active) = self.active.get(&id) else { return };
         let Some((first, rest)) = route.split_first() else { return };
@@ -78,12 +82,13 @@ impl Payer {
         let (deadline, attempt_count) = (active.deadline, active.attempts.len());
         let (terms, secret) = self.draw_attempt(scope, id, part);
         let nodes: Vec<Address> = route.iter().map(|hop| hop.key.to_address()).collect();
-        let path = Path {
+        let mut path = Path {
             part_count: 1,
             parts: Vec::new(),
             nodes,
             fee: rest.iter().map(|hop| hop.fee).sum(),
             reservation: None,
+            hub_reservation,
         };
         let salt = self.draw_salt(scope, &terms);
         scope.services.trace_attempt(id, AttemptId::new(terms.hash, salt), &path, part);
@@ -95,27 +100,46 @@ impl Payer {
         details.part = part;
         details.salt = salt;
         let max_count = if part.is_some() { MAX_PART_COUNT } else { MAX_PARALLEL_ATTEMPT_COUNT };
-        let is_channel_usable =
-            scope.channels.get_newest(first.key.to_address()).is_some_and(|channel| {
-                scope.services.history_verifier.is_among_first(channel.id, active.channel_count)
-            });
+        let channel = match hub_reservation {
+            Some(reservation) => scope.channels.find_open_hub_channel(first.key, reservation),
+            None => scope.channels.get_newest(first.key.to_address()),
+        };
+        let channel = channel.filter(|channel| {
+            let ledger_id = channel.get_hub().map_or(Some(channel.id), |hub| hub.funding_channel);
+            ledger_id.is_some_and(|id| {
+                scope.services.history_verifier.is_among_first(id, active.channel_count)
+            })
+        });
+        let (channel_id, hub) = (channel.map(|it| it.id), channel.and_then(HubChannelView::new));
         let (lock, hop_secrets) =
             Lock::new(&scope.services.identity, &terms, route, &details).unzip();
-        let result = match lock {
+        if let Some((hub, lock)) = hub.zip(lock.as_ref()) {
+            path.fee = path.fee.saturating_add(hub.compute_fee(lock.amount));
+        }
+        let result = match lock.zip(channel_id) {
             _ if attempt_count >= max_count => Err(ReleaseCause::TooManyLocks),
             _ if part.is_some_and(|part| part.0 == 0 || part > self.get_unassigned_amount(id)) => {
                 Err(ReleaseCause::InvalidTerms)
             }
-            Some(lock) if is_channel_usable => scope.offer_lock(
-                first.key.to_address(),
-                Arc::new(lock),
-                LockHints { deadline, rank: 0 },
-            ),
+            _ if hub.is_some_and(|hub| hub.expiry < terms.deadline) => {
+                Err(ReleaseCause::DeadlineTooFar)
+            }
+            Some((lock, channel)) if hub.is_none() || !rest.is_empty() => {
+                scope.offer_lock(channel, Arc::new(lock), LockHints { deadline, rank: 0 })
+            }
             _ => Err(ReleaseCause::UnknownPeer),
         };
         let hop_secrets = hop_secrets.unwrap_or_default();
-        let attempt =
-            Attempt { terms, secret, salt, path, hop_secrets, part, accepting_boot: None };
+        let attempt = Attempt {
+            terms,
+            secret,
+            salt,
+            path,
+            channel: channel_id,
+            hop_secrets,
+            part,
+            accepting_boot: None,
+        };
         if let Err(cause) = result {
             return report_failed_attempt(scope, attempt, 0, cause);
         }
@@ -259,7 +283,8 @@ impl Payer {
     /// Forgets the secret of an attempt, and its lock if that is not signed yet. Returns whether it was not.
     pub(super) fn cancel_attempt(&mut self, scope: &mut Scope<'_>, attempt_id: AttemptId) -> bool {
         let Some(attempt) = self.attempts.remove(&attempt_id) else { return false };
-        let was_queued = scope.channels.cancel_own_lock(attempt.path.nodes[0], attempt_id);
+        let was_queued =
+            attempt.channel.is_some_and(|it| scope.channels.cancel_own_lock(it, attempt_id));
         let Terms { payee, payment_id, .. } = attempt.terms;
         if attempt.accepting_boot.is_some() && !self.is_committed_attempt(payment_id, attempt_id) {
             let locator = &self.active[&payment_id].payment.order.payee_locator;

@@ -1,5 +1,8 @@
 //! How a receipt, a settlement or a refusal makes a payment final (P9, S6).
 
+use crate::engine::Services;
+use std::collections::BTreeSet;
+
 use super::{CommittedLock, Payer, index_by_invoice};
 use crate::channel::Channel;
 use crate::engine::{Defect, Scope};
@@ -184,9 +187,16 @@ impl Payer {
             if !gone.iter().any(|lock| refused.contains(&lock.to_id())) {
                 continue;
             }
-            if gone.len() == locks.len() {
+            // An earlier voucher can pay a lock that a hub has released, until the funding lock ends (H10).
+            let channels = self.active[&id].channels.values().copied();
+            let hub_ids = Vec::from_iter(channels.filter(|it| {
+                scope.channels.get(*it).is_some_and(|it| it.is_funder_end() && !it.is_closed())
+                    && !scope.services.config.has_defect(Defect::FailOnHubRelease)
+            }));
+            hub_ids.iter().for_each(|hub_id| scope.channels.close_hub_channel(*hub_id));
+            if gone.len() == locks.len() && hub_ids.is_empty() {
                 self.fail_payment(scope, id, FailureReason::Refused);
-            } else if !self.active[&id].is_aborting {
+            } else if gone.len() < locks.len() && !self.active[&id].is_aborting {
                 self.active.entry(id).and_modify(|active| active.is_aborting = true);
                 self.send_message(scope.services, id);
             }
@@ -198,12 +208,24 @@ impl Payer {
         let locks = self.list_committed(scope.services, id);
         let channels = &mut self.active.get_mut(&id).expect("the payment is active").channels;
         channels.extend(locks.iter().filter_map(|lock| {
-            let mut candidates = scope.channels.iter_with(lock.first_hop);
+            let hub_channels = scope.channels.iter_hub_channels_with(lock.first_hop);
+            let mut candidates = scope.channels.iter_with(lock.first_hop).chain(hub_channels);
             Some((lock.to_id(), candidates.find(|it| has_own_lock(it, lock.to_id()))?.id))
         }));
         if !channels.is_empty() {
             scope.services.edit_payment_metadata(id, |it| it.committed_channels = channels.clone());
         }
+    }
+
+    /// Lists the channels that hold, or held, the locks of the committed payments.
+    pub fn list_committed_channels(&self) -> BTreeSet<ChannelId> {
+        self.active.values().flat_map(|active| active.channels.values().copied()).collect()
+    }
+
+    /// Returns whether a committed payment, which is not saved yet, has revealed the secret of the own `lock`.
+    pub fn has_committed_lock(&self, services: &Services, lock: &Lock) -> bool {
+        let terms = lock.open_own_terms(&services.identity, |_| None);
+        terms.is_some_and(|terms| self.is_committed_hash(terms.payment_id, lock.condition.hash))
     }
 
     /// Whether the `committed` lock of the payment `id` is neither open nor settled on its channel. If

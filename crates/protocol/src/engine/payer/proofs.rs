@@ -106,8 +106,10 @@ impl Payer {
         let time = scope.services.clock.get_signed_time();
         let expired = self.unsettled_proofs.iter().filter(|(_, it)| it.get_claim_expiry() < time);
         for hash in Vec::from_iter(expired.map(|(hash, _)| *hash)) {
-            let mut locks =
-                scope.channels.iter().flat_map(|channel| channel.iter_unresolved_locks());
+            let mut locks = scope
+                .channels
+                .iter_first_hops()
+                .flat_map(|channel| channel.iter_unresolved_locks());
             if !locks.any(|lock| lock.condition.hash == hash) {
                 self.delete_proof(scope.services, hash);
             }

@@ -62,7 +62,7 @@ impl InterruptedPayments {
         if interrupted.ids.is_empty() {
             return Ok(interrupted);
         }
-        for channel in scope.channels.iter() {
+        for channel in scope.channels.iter_first_hops() {
             interrupted.peer_boots.extend(channel.peer_state().fence.map(|it| (channel.id, it)));
             if scope.services.get_channel_metadata(channel.id).is_end_verified {
                 interrupted.ended_channels.insert(channel.id);
@@ -183,7 +183,7 @@ impl Payer {
         if self.interrupted.ids.is_empty()
             || !scope
                 .channels
-                .iter()
+                .iter_first_hops()
                 .any(|it| self.interrupted.may_hide_payment(history_verifier, it))
         {
             return;
@@ -279,7 +279,8 @@ fn load_provenance(scope: &Scope<'_>, payment: &Payment) -> Provenance {
 
 /// The payments of this node of which a channel holds an open or signed lock.
 fn list_locked(scope: &Scope<'_>) -> BTreeSet<PaymentId> {
-    let locks = scope.channels.iter().flat_map(|channel| channel.iter_unresolved_locks());
+    let locks =
+        scope.channels.iter_first_hops().flat_map(|channel| channel.iter_unresolved_locks());
     let own = locks.filter(|lock| lock.is_own(&scope.services.identity));
     own.filter_map(|lock| Some(lock.open_own_terms(&scope.services.identity, |_| None)?.payment_id))
         .collect()

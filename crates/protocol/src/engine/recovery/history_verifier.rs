@@ -75,6 +75,8 @@ pub(in crate::engine) enum Source {
     Beneficiary(ReservationKey),
     /// The funder of a reservation at this node.
     Funder(ReservationKey),
+    /// The hub of a hub channel that this node funds, or its first hop once that has ended.
+    Hub(ChannelId),
 }
 
 impl Source {
@@ -83,6 +85,7 @@ impl Source {
             Self::Channel(_) => HistoryScope::All,
             Self::Beneficiary(key) => HistoryScope::Sent(Some(key.peer)),
             Self::Funder(key) => HistoryScope::Received(Some(key.peer)),
+            Self::Hub(_) => HistoryScope::Sent(None),
         }
     }
 }
@@ -203,6 +206,11 @@ impl HistoryVerifier {
         self.record.losses.get(&HistoryScope::All).copied()
     }
 
+    /// Returns whether this boot has found the state of a channel missing, or has a restored channel list.
+    pub fn has_old_store(&self) -> bool {
+        self.get_loss_boot() == Some(self.record.boot) || self.restored_boot.is_some()
+    }
+
     /// Makes the questions in the scope of `source` wait for its answer.
     pub fn expect_source(&mut self, source: Source) {
         self.unverified.insert(source);
@@ -288,7 +296,10 @@ impl HistoryVerifier {
         channels.any(|id| !is_excluded(id))
             || match scope {
                 HistoryScope::All => !self.unverified.is_empty(),
-                HistoryScope::Sent(payee) => has_reservation(Source::Beneficiary, payee),
+                HistoryScope::Sent(payee) => {
+                    has_reservation(Source::Beneficiary, payee)
+                        || matches!(self.unverified.last(), Some(Source::Hub(_)))
+                }
                 HistoryScope::Received(payer) => has_reservation(Source::Funder, payer),
             }
     }

@@ -2,6 +2,7 @@
 //! locks (V2, V6, V7).
 
 mod filings;
+mod hub;
 mod receipts;
 mod requests;
 mod vouchers;
@@ -194,6 +195,8 @@ impl IncomingReservation {
             }
             // The funder alone can make such a claim from any receipt, and none follows a bound one.
             None if !claim.is_bound() && self.claim.as_ref().is_some_and(|it| it.is_bound()) => {}
+            // A hub channel pays other nodes, and its resume shows what the store lacks.
+            None if condition.is_routable() => {}
             None => scope.services.record_history_loss(Source::Funder(self.get_key())),
         }
         self.set_claim(payee, claim);
@@ -272,9 +275,10 @@ impl IncomingReservation {
         ReservationView {
             id: id.to_reservation_id(),
             is_outgoing: false,
+            is_routable: self.condition.is_routable(),
             peer,
             capacity,
-            paid: self.get_total(),
+            paid: self.compute_paid(channels),
             redeemed: entries.iter().map(|it| it.get_total()).max().unwrap_or(self.get_total()),
             locked: entries.iter().map(|entry| entry.get_locked_amount()).sum(),
             expiry,
@@ -295,13 +299,20 @@ impl Beneficiary {
                 false,
             );
         }
-        let totals = Vec::from_iter(reservations.iter().map(|it| (it.get_key(), it.get_total())));
+        // A hub only repeats what its funders have not answered (H5).
+        let (routable, direct): (Vec<_>, Vec<_>) =
+            reservations.iter().partition(|it| it.condition.is_routable());
+        let routable_keys = Vec::from_iter(routable.iter().map(|it| it.get_key()));
+        let totals = Vec::from_iter(direct.iter().map(|it| (it.get_key(), it.get_total())));
         for reservation in reservations.iter() {
             for offer in &reservation.holds {
                 payee.set_voucher_hold(&offer.to_terms(&reservation.condition), true);
             }
         }
         let mut beneficiary = Self { reservations, ..Self::default() };
+        for key in routable_keys {
+            beneficiary.retransmit(scope.services, key);
+        }
         for (key, total) in totals {
             let metadata = scope.services.get_reservation_metadata(key);
             if let Some(boot) = metadata.arrival_boot {
@@ -344,7 +355,10 @@ impl Beneficiary {
 
     /// The last hops of the open virtual channels that take no voucher yet (V3).
     pub fn list_awaited_peers(&self, channels: &ChannelSet) -> Vec<Address> {
-        let open = self.reservations.iter().filter(|it| it.status <= BeneficiaryStatus::Open);
+        let open = self
+            .reservations
+            .iter()
+            .filter(|it| it.status <= BeneficiaryStatus::Open && !it.condition.is_routable());
         let waiting = open.filter(|it| !it.is_caught_up(channels));
         let peers = waiting.filter_map(|it| Some(channels.get(it.last_hop)?.peer_address));
         Vec::from_iter(BTreeSet::from_iter(peers))
@@ -401,7 +415,9 @@ impl Beneficiary {
             is_last_hop_closing: false,
         });
         let (funder, mut sources) = (condition.funder.to_address(), Vec::new());
-        if old.is_none() && step != FundingStep::Added {
+        if condition.is_routable() {
+            new.sync_hub_channel(scope, step != FundingStep::Added);
+        } else if old.is_none() && step != FundingStep::Added {
             sources = ReservationTable::list_finished_with(scope, funder)?;
             self.start_query(scope.services, new.get_key(), Amount::ZERO);
             // The previous resume showed every lock that a boot before it had seen.
@@ -496,6 +512,18 @@ impl Beneficiary {
         }
     }
 
+    /// Follows the last hop and the hub channel of the reservation `key`, if it is active.
+    pub fn reconcile_reservation(
+        &mut self,
+        scope: &mut Scope<'_>,
+        payee: &mut Payee,
+        key: ReservationKey,
+    ) {
+        if let Some(old) = self.reservations.get(key).cloned() {
+            self.apply_and_announce(scope, payee, Some(&old), old.clone());
+        }
+    }
+
     /// Sends the funding accept, the query, the request to close or the accepts of the reservation
     /// `key` again. Returns `false` if the funder has answered them.
     pub fn retransmit(&self, services: &mut Services, key: ReservationKey) -> bool {
@@ -576,6 +604,7 @@ impl Beneficiary {
         new: &mut IncomingReservation,
     ) {
         new.follow_last_hops(scope);
+        new.follow_hub_channel(scope);
         let is_closed = new.status == BeneficiaryStatus::Closed;
         if is_closed {
             new.release_holds(payee, |_| true);
@@ -605,7 +634,10 @@ impl Beneficiary {
         let has_open_lock = new.redeem_locks(scope.channels);
         let was_finished = old.is_some() && self.reservations.get(new.get_key()).is_none();
         let has_ended = is_closed && !has_open_lock;
-        let is_finished = has_ended && !self.queries.contains_key(&new.get_key());
+        new.sync_hub_channel(scope, true);
+        let is_finished = has_ended
+            && !self.queries.contains_key(&new.get_key())
+            && (!new.condition.is_routable() || new.is_end_countersigned(scope.channels));
         let had_ended = self.ended.remove(&new.get_key()) || was_finished;
         self.ended.extend((has_ended && !is_finished).then(|| new.get_key()));
         if old.is_none_or(|old| old.status != new.status) || has_ended != had_ended {

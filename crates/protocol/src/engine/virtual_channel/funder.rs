@@ -2,6 +2,7 @@
 //! V7, V10).
 
 mod answers;
+mod hub;
 mod messages;
 mod returned_receipts;
 mod vouchers;
@@ -129,6 +130,7 @@ impl Reservation {
                 nodes,
                 fee,
                 reservation: Some(condition.id.to_reservation_id()),
+                hub_reservation: None,
             },
             beneficiary_locator: Vec::new(),
             phase: Phase::Opening,
@@ -157,7 +159,7 @@ impl Reservation {
     fn is_finished(&self) -> bool {
         self.has_lock_ended
             && self.commit.is_none()
-            && (self.phase == Phase::Closed || self.claim.is_none())
+            && (self.phase == Phase::Closed || self.claim.is_none() || self.condition.is_routable())
     }
 
     fn find_lock<'a>(&'a self, channels: &'a ChannelSet) -> Option<&'a FundingEntry> {
@@ -199,9 +201,10 @@ impl Reservation {
         ReservationView {
             id: id.to_reservation_id(),
             is_outgoing: true,
+            is_routable: self.condition.is_routable(),
             peer,
             capacity,
-            paid: self.get_total(),
+            paid: self.compute_paid(channels),
             redeemed,
             locked,
             expiry,
@@ -214,9 +217,13 @@ impl Reservation {
 impl Funder {
     pub fn load(scope: &mut Scope<'_>) -> Result<Self, StoreError> {
         let reservations = ReservationTable::<Reservation>::load(scope)?;
-        let queries = reservations.iter().map(Reservation::get_key).collect();
+        // The resume of a hub channel replaces the query, once the hub has accepted the reservation.
+        let queried = reservations
+            .iter()
+            .filter(|it| !it.condition.is_routable() || it.phase == Phase::Opening);
+        let queries = queried.map(Reservation::get_key).collect();
         let mut funder = Self { reservations, queries, ..Self::default() };
-        for key in funder.reservations.iter().map(Reservation::get_key) {
+        for key in funder.queries.iter().copied() {
             scope.services.history_verifier.expect_source(Source::Beneficiary(key));
             funder.retransmit(scope.services, key);
         }
@@ -257,7 +264,10 @@ impl Funder {
         let first_hop = route.first().ok_or(ReleaseCause::UnknownPeer)?.key.to_address();
         let lifetime = order.lifetime.min(MAX_EXPIRY_DISTANCE);
         let fields = CompactCondition {
-            id: FundingId::new(order.id, scope.services.draw_random()),
+            id: match order.is_routable {
+                true => FundingId::new_routable(order.id, scope.services.draw_random()),
+                false => FundingId::new(order.id, scope.services.draw_random()),
+            },
             capacity: order.capacity,
             expiry: scope.services.clock.get_time(scope.now) + lifetime,
         };
@@ -279,6 +289,7 @@ impl Funder {
         };
         self.hop_secrets.insert(reservation.get_key(), hop_secrets);
         scope.services.trace_reservation(&condition, &reservation.path);
+        reservation.sync_hub_channel(scope);
         self.reservations.put(scope, reservation, false);
         Ok(())
     }
@@ -355,9 +366,19 @@ impl Funder {
     /// Follows the first hops, after a resume, a fence or a close.
     pub fn reconcile(&mut self, scope: &mut Scope<'_>, outcomes: &mut Vec<VoucherOutcome>) {
         for key in Vec::from_iter(self.reservations.iter().map(Reservation::get_key)) {
-            if let Some(old) = self.reservations.get(key).cloned() {
-                self.apply(scope, outcomes, &old, old.clone(), None);
-            }
+            self.reconcile_reservation(scope, outcomes, key);
+        }
+    }
+
+    /// Follows the first hop and the hub channel of the reservation `key`, if it is active.
+    pub fn reconcile_reservation(
+        &mut self,
+        scope: &mut Scope<'_>,
+        outcomes: &mut Vec<VoucherOutcome>,
+        key: ReservationKey,
+    ) {
+        if let Some(old) = self.reservations.get(key).cloned() {
+            self.apply(scope, outcomes, &old, old.clone(), None);
         }
     }
 
@@ -376,15 +397,20 @@ impl Funder {
         for reservation in self.reservations.iter() {
             let is_lagging = reservation.find_lock(scope.channels).is_some_and(|entry| {
                 !entry.is_ended
-                    && (entry.get_total() < reservation.get_total()
-                        || reservation.phase == Phase::Closed)
+                    && (entry.get_total() < reservation.compute_paid(scope.channels)
+                        || reservation.phase == Phase::Closed
+                        || reservation.phase == Phase::Closing
+                            && reservation.condition.is_routable())
             });
             if is_lagging {
                 let key = reservation.get_key();
                 let count = previous_counts.get(&key).map_or(1, |count| count + 1);
                 self.lag_counts.insert(key, count);
                 if count >= FIRST_REMINDER_UPKEEP_COUNT && count.is_power_of_two() {
-                    self.send(scope.services, reservation, Reply::default());
+                    match reservation.find_hub_channel(scope.channels).map(|channel| channel.id) {
+                        Some(id) => scope.channels.repeat_hub_update(id),
+                        None => self.send(scope.services, reservation, Reply::default()),
+                    }
                 }
             }
         }
@@ -401,6 +427,7 @@ impl Funder {
         refusal: Option<(usize, ReleaseCause)>,
     ) -> bool {
         new.follow_first_hop(scope, outcomes);
+        new.sync_hub_channel(scope);
         let failed_commit = new.take_failed_commit(scope.services);
         if new == *old {
             return false;
@@ -437,7 +464,7 @@ impl Funder {
         }
         let is_finished = new.is_finished();
         let starts_closing = new.phase == Phase::Closing && old.phase != new.phase && !is_finished;
-        if starts_closing {
+        if starts_closing && !new.condition.is_routable() {
             self.send(scope.services, &new, Reply::default());
         }
         if is_finished {

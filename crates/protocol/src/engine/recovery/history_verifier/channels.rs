@@ -59,13 +59,13 @@ impl Scope<'_> {
         let has_resumed = channel.is_resumed
             && channel.session.get_expected_echo().is_some_and(|(boot, _)| boot == nonce);
         if !channel.is_frozen()
-            || channel.listing.status.is_void()
+            || channel.get_status().is_void()
             || history_verifier.restored_boot.is_some()
             || !history_verifier.record.losses.is_empty()
         {
             return Ok(());
         }
-        let last_lock_index = match &channel.listing.status {
+        let last_lock_index = match channel.get_status() {
             LedgerStatus::Closed(_) if !self.services.get_channel_metadata(id).is_end_verified => {
                 return Ok(());
             }
@@ -181,7 +181,7 @@ impl Scope<'_> {
         let is_complete = match ranks {
             Some(ranks) => !channel.has_newer_signature(ranks) && !has_unknown_offer(channel),
             // A forfeited channel has no history.
-            None if channel.listing.status.is_void() => true,
+            None if channel.get_status().is_void() => true,
             // A ledger of format 2 kept no ranks. Payments that cancel out leave no trace in the outcome,
             // so the state of a restored home must also be final.
             None => {
@@ -201,7 +201,7 @@ impl Scope<'_> {
 
 /// Whether the outcome holds a lock that this end declared (L7) and its stored copy never added.
 fn has_unknown_offer(channel: &Channel) -> bool {
-    let LedgerStatus::Closed(outcome) = &channel.listing.status else { return false };
+    let LedgerStatus::Closed(outcome) = channel.get_status() else { return false };
     let (side, own) = (channel.copy.side, channel.own_state());
     let signed_count = own.iter_adds(channel.copy.get_pending_operations()).count() as u64;
     iter_offered_indices(outcome, side).any(|index| index >= own.next_lock_index + signed_count)
@@ -215,7 +215,7 @@ fn iter_offered_indices(outcome: &Outcome, side: Side) -> impl Iterator<Item = u
 
 /// Whether the outcome of `channel` follows from a state that its stored copy can have led to.
 fn has_deciding_state(channel: &Channel) -> bool {
-    let LedgerStatus::Closed(outcome) = &channel.listing.status else { return false };
+    let LedgerStatus::Closed(outcome) = channel.get_status() else { return false };
     let (copy, evidence) = (&channel.copy, &channel.copy.record.evidence);
     // The submissions may lack either list of the last version, and the pending one.
     let [own_list, peer_list] =

@@ -35,7 +35,7 @@ impl Beneficiary {
         scope: &mut Scope<'_>,
         payee: &mut Payee,
         (sender, nonce): (NodeKey, BootNonce),
-        message: FunderMessage,
+        mut message: FunderMessage,
     ) -> Result<(), StoreError> {
         // Deriving the one-time keys costs two scalar multiplications, and an active record has them.
         let condition = (self.reservations.iter_with(sender.to_address()).map(|it| it.condition))
@@ -55,6 +55,10 @@ impl Beneficiary {
             answer_without_record(scope, sender, &message);
             return Ok(());
         };
+        // A hub takes no voucher for itself, and only the close flag shows that it has the last lock (H7).
+        if condition.is_routable() && !scope.services.config.has_defect(Defect::HubEndWithoutFlag) {
+            message.request = None;
+        }
         let echo = message.has_query.then_some(nonce);
         self.handle_position(scope, payee, old, message, echo)
     }
@@ -178,7 +182,10 @@ impl Beneficiary {
             },
             (_, None) => None,
         };
-        if matches!(request, FunderRequest::Close(_)) {
+        let hub_channel = reservation.find_hub_channel(scope.channels);
+        if matches!(request, FunderRequest::Close(_))
+            && hub_channel.is_none_or(|it| it.is_resumed && it.is_drained())
+        {
             reservation.advance_status(BeneficiaryStatus::Closed);
         }
         Ok(decision.map_or(Reaction::Accepted, Reaction::Decided))

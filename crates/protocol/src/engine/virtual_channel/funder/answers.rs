@@ -42,7 +42,7 @@ impl Reservation {
                 terms,
                 signature: direct.proof.receipt,
             })));
-        } else if is_higher && !is_failed {
+        } else if is_higher && !is_failed && !self.condition.is_routable() {
             scope.services.record_history_loss(Source::Beneficiary(ReservationKey::at_funder(
                 &self.condition,
             )));
@@ -70,6 +70,9 @@ impl Reservation {
         let first_hop = scope.channels.get_newest(self.path.nodes[0]);
         if self.has_lock_ended
             || self.is_commit_refused
+            || self
+                .find_hub_channel(scope.channels)
+                .is_some_and(|it| !it.is_closed() && it.is_closing())
             || first_hop.is_some_and(|channel| !channel.accepts_locks())
             || self.condition.expiry <= scope.services.clock.get_time(scope.now)
         {

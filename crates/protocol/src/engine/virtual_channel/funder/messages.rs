@@ -135,7 +135,8 @@ impl Funder {
     }
 
     pub(super) fn has_request(&self, reservation: &Reservation) -> bool {
-        reservation.phase == Phase::Closing
+        // The close flag of a hub channel replaces the close request (H7).
+        reservation.phase == Phase::Closing && !reservation.condition.is_routable()
             || reservation.commit.is_some() && !reservation.is_commit_refused
             || self.offers.contains_key(&reservation.get_key())
     }

@@ -122,7 +122,11 @@ impl Reservation {
 impl Funder {
     fn iter_usable(&self, payee: NodeKey) -> impl Iterator<Item = &Reservation> {
         let reservations = self.reservations.iter_with(payee.to_address());
-        reservations.filter(move |it| it.phase == Phase::Open && it.condition.beneficiary == payee)
+        reservations.filter(move |it| {
+            it.phase == Phase::Open
+                && it.condition.beneficiary == payee
+                && !it.condition.is_routable()
+        })
     }
 
     /// The most that one voucher can pay `payee`.

@@ -1,0 +1,197 @@
+//! What a hub channel has beyond a ledger channel (H1 to H7, H10). The rules are in
+//! `docs/internals/hub-channels.md`.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use meshpay_base::{Instant, NodeKind};
+use minicbor::{Decode, Encode};
+
+use super::{Backing, Channel, Resolution};
+use crate::amount::Amount;
+use crate::codec::embedded;
+use crate::funding::{FundingClaim, FundingCondition, OpenedCondition};
+use crate::keys::Identity;
+use crate::ledger::{Claim, LedgerStatus, LockOutcome, Outcome};
+use crate::lock::{ChannelId, Lock};
+use crate::state::{Opening, Party};
+use crate::terms::{Condition, Proof};
+
+/// What an end stores of a hub channel beside its copy.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
+pub(crate) struct HubRecord {
+    #[n(0)]
+    pub condition: OpenedCondition,
+    /// Where the other end was, for the transport.
+    #[cbor(n(1), with = "minicbor::bytes")]
+    pub peer_locator: Vec<u8>,
+    /// Closed once this end's funding lock has ended for good, and never disputed.
+    #[n(2)]
+    pub status: LedgerStatus,
+    /// At the hub: whether the store has lost data since the funder and the last hop confirmed this copy (H5).
+    #[n(3)]
+    pub may_be_old: bool,
+    /// At the funder: the committed locks that the hub has released, by index. An earlier voucher can still
+    /// pay them (H10).
+    #[cbor(n(4), with = "embedded")]
+    pub released_locks: BTreeMap<u64, Arc<Lock>>,
+}
+
+/// The part of a [`Channel`] that only a hub channel has.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct HubBacking {
+    pub record: HubRecord,
+    /// Whether the reservation is open at this end, so that the funder offers locks and the hub forwards them.
+    pub is_open: bool,
+    /// The channel that holds this end's funding lock.
+    pub funding_channel: Option<ChannelId>,
+    /// What this end's funding lock holds for the relays under it.
+    pub funding_fee: Amount,
+    /// At the hub: the highest total that the reservation has claimed.
+    pub claimed_total: Amount,
+    /// At the funder: when it next repeats its update for an open lock, and the interval that ends then.
+    pub reminder: Option<(Instant, Duration)>,
+}
+
+impl HubRecord {
+    pub fn new(condition: OpenedCondition, peer_locator: Vec<u8>) -> Self {
+        let (status, released_locks) = (LedgerStatus::Open, BTreeMap::new());
+        Self { condition, peer_locator, status, may_be_old: false, released_locks }
+    }
+
+    /// Builds the opening that both ends derive from the condition (H1).
+    pub fn to_opening(&self) -> Opening {
+        let OpenedCondition { funder, beneficiary, .. } = self.condition;
+        Opening::new(
+            Party { key: funder, kind: NodeKind::Phone, deposit: self.condition.capacity },
+            Party { key: beneficiary, kind: NodeKind::Kiosk, deposit: Amount::ZERO },
+            0,
+        )
+    }
+}
+
+impl HubBacking {
+    /// Creates the backing of a channel that takes no lock until its reservation says so.
+    pub fn new(record: HubRecord) -> Self {
+        Self {
+            record,
+            is_open: false,
+            funding_channel: None,
+            funding_fee: Amount::ZERO,
+            claimed_total: Amount::ZERO,
+            reminder: None,
+        }
+    }
+}
+
+impl Identity {
+    /// Derives this node's id of the hub channel over `condition`. It is private, because a funder could
+    /// otherwise find a ledger channel with the same id in 2^32 steps.
+    pub(crate) fn derive_hub_channel_id(&self, condition: &FundingCondition) -> ChannelId {
+        ChannelId(self.derive_private_digest("hub-channel", condition).truncate())
+    }
+}
+
+impl Channel {
+    pub fn get_hub(&self) -> Option<&HubBacking> {
+        match &self.backing {
+            Backing::Hub(hub) => Some(hub),
+            Backing::Ledger(_) => None,
+        }
+    }
+
+    pub fn get_hub_mut(&mut self) -> Option<&mut HubBacking> {
+        match &mut self.backing {
+            Backing::Hub(hub) => Some(hub),
+            Backing::Ledger(_) => None,
+        }
+    }
+
+    /// Returns whether this is a hub channel, and this node its hub.
+    pub fn is_hub_end(&self) -> bool {
+        self.get_hub().is_some_and(|hub| hub.record.condition.funder != self.identity.key())
+    }
+
+    /// Returns whether this is a hub channel, and this node its funder.
+    pub fn is_funder_end(&self) -> bool {
+        self.get_hub().is_some() && !self.is_hub_end()
+    }
+
+    /// Returns the id that both ends use in messages and histories.
+    pub fn get_name(&self) -> ChannelId {
+        self.get_hub().map_or(self.id, |hub| ChannelId(hub.record.condition.to_digest().truncate()))
+    }
+
+    /// Returns whether this end works toward the resume. A hub leaves an idle channel to its funder (H5).
+    pub fn needs_resume(&self) -> bool {
+        let Some(hub) = self.get_hub().filter(|_| self.is_hub_end()) else { return true };
+        hub.record.may_be_old
+            || self.copy.is_pending()
+            || self.has_unresolved_lock()
+            || !self.resolutions.is_empty()
+            || self.session.get_tokens().is_some()
+            || hub.claimed_total > self.compute_hub_total()
+    }
+
+    /// Returns the hub's balance and the open locks that it has decided to settle.
+    pub fn compute_hub_total(&self) -> Amount {
+        if !self.is_hub_end() {
+            return self.peer_state().balance;
+        }
+        let settled = self.peer_state().iter_open_locks().filter(|(index, lock)| {
+            matches!(self.get_resolution(*index, lock), Some(Resolution::Settle(_)))
+        });
+        settled.map(|(_, lock)| lock.amount).chain([self.own_state().balance]).sum()
+    }
+
+    /// Builds the hub's highest claim: the funder's newest voucher with the proofs that the hub holds (H3).
+    pub fn to_hub_claim(&self) -> Option<Arc<FundingClaim>> {
+        let find_proof = |condition: &Condition| -> Option<Proof> {
+            let locks = self.peer_state().locks.iter();
+            locks.filter(|(_, it)| it.lock.condition == *condition).find_map(|(index, entry)| {
+                entry.proof.clone().or_else(|| match self.get_resolution(*index, &entry.lock)? {
+                    Resolution::Settle(proof) => Some(proof),
+                    Resolution::Release(_) => None,
+                })
+            })
+        };
+        self.copy.to_hub_voucher()?.0.to_claim(find_proof)
+    }
+
+    /// Returns whether the hub has decided the resolution of every open lock (H7).
+    pub fn is_drained(&self) -> bool {
+        let mut locks = self.peer_state().iter_open_locks();
+        locks.all(|(index, lock)| self.get_resolution(index, lock).is_some())
+    }
+
+    /// Iterates over the funder's locks that some voucher of this copy covers, with their indices and proofs.
+    fn iter_vouched_locks(&self) -> impl Iterator<Item = (u64, &Arc<Lock>, Option<&Proof>)> {
+        let committed = self.own_state().locks.iter();
+        let released = self.get_hub().into_iter().flat_map(|hub| &hub.record.released_locks);
+        let unpaid = self.copy.iter_pending_adds().chain(released.map(|(index, it)| (*index, it)));
+        (committed.map(|(index, entry)| (*index, &entry.lock, entry.proof.as_ref())))
+            .chain(unpaid.map(|(index, lock)| (index, lock, None)))
+    }
+
+    /// Computes what became of the funder's locks, when its funding lock has ended with `claim` (H10).
+    pub fn compute_hub_outcome(&self, claim: Option<&FundingClaim>) -> Outcome {
+        let locks = self.iter_vouched_locks().map(|(index, lock, proof)| {
+            let proof = proof.or_else(|| claim?.find_proof(&lock.condition));
+            let claim = proof.cloned().map_or(Claim::Refunded, Claim::Paid);
+            LockOutcome { offerer: self.copy.side, index, lock: lock.clone(), claim }
+        });
+        Outcome { locks: locks.collect(), ..Outcome::default() }
+    }
+
+    /// Returns whether `claim` pays something that the funder's copy has never signed (S10).
+    pub fn is_behind_claim(&self, claim: &FundingClaim) -> bool {
+        let FundingClaim::Hub(claim) = claim else { return false };
+        let is_known =
+            |condition| self.iter_vouched_locks().any(|(_, lock, _)| lock.condition == condition);
+        // A voucher with a lower balance is older, and its locks may have left the state.
+        claim.get_balance() > self.peer_state().balance
+            || claim.get_balance() == self.peer_state().balance
+                && claim.iter_proven_locks().any(|(lock, _)| !is_known(lock.condition))
+    }
+}

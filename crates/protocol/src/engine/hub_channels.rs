@@ -1,0 +1,184 @@
+//! The roles' part in hub channels, and the requests of the engine's caller for them.
+
+use meshpay_base::{Address, Timestamp};
+
+use super::channel_set::{ChannelChange, HintsById};
+use super::recovery::history_verifier::Source;
+use super::roles::Roles;
+use super::{Context, Engine, Scope};
+use crate::amount::Amount;
+use crate::channel::{Channel, LockStep};
+use crate::funding::compute_payout;
+use crate::keys::NodeKey;
+use crate::lock::{ChannelId, LockReference, ReleaseCause};
+use crate::onion::RouteHop;
+use crate::reservation::ReservationId;
+use crate::route::RoutedLock;
+use crate::store::StoreError;
+use crate::terms::PaymentId;
+
+/// A hub channel that takes locks, as its funder sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HubChannelView {
+    pub reservation: ReservationId,
+    /// Names the channel in a [`Topic`](crate::Topic).
+    pub channel: ChannelId,
+    pub hub: NodeKey,
+    pub capacity: Amount,
+    /// What the relays under the reservation take for the whole capacity (V1).
+    pub funding_fee: Amount,
+    /// What a new lock can hold, the fees of the hub and of later relays included.
+    pub spendable: Amount,
+    /// What the unresolved locks hold.
+    pub locked: Amount,
+    pub open_lock_count: usize,
+    /// No lock's deadline may be later (H4).
+    pub expiry: Timestamp,
+    /// Whether the hub has answered in this boot. Until then a lock waits, and `spendable` may be too high.
+    pub is_resumed: bool,
+    /// Whether this end waits for the hub's countersignature.
+    pub is_pending: bool,
+}
+
+impl HubChannelView {
+    /// Describes `channel`, if it is a hub channel on which this node can offer a lock.
+    pub(super) fn new(channel: &Channel) -> Option<Self> {
+        let hub = channel.get_hub().filter(|hub| hub.is_open && channel.accepts_locks())?;
+        let condition = &hub.record.condition;
+        channel.is_funder_end().then(|| Self {
+            reservation: condition.id.to_reservation_id(),
+            channel: channel.id,
+            hub: condition.beneficiary,
+            capacity: condition.capacity,
+            funding_fee: hub.funding_fee,
+            spendable: channel.get_spendable(),
+            locked: channel.iter_unresolved_locks().map(|lock| lock.amount).sum(),
+            open_lock_count: channel.iter_unresolved_locks().count(),
+            expiry: condition.expiry,
+            is_resumed: channel.is_resumed,
+            is_pending: channel.copy.is_pending(),
+        })
+    }
+
+    /// Computes what the relays under the reservation take for a further lock of `amount` (V1).
+    pub fn compute_fee(&self, amount: Amount) -> Amount {
+        let used = self.capacity.saturating_sub(self.spendable);
+        let [before, after] = [used, used.saturating_add(amount)]
+            .map(|total| compute_payout(self.funding_fee, total, self.capacity));
+        after.saturating_sub(before)
+    }
+}
+
+impl Engine {
+    /// Iterates over the hub channels on which this node can offer a lock.
+    pub fn iter_hub_channels(&self) -> impl Iterator<Item = HubChannelView> {
+        self.channels.iter_funded_hub_channels().filter_map(HubChannelView::new)
+    }
+
+    /// Returns whether `peer` funds an open hub channel at this node.
+    pub fn is_hub_funder(&self, peer: Address) -> bool {
+        let mut channels = self.channels.iter_hub_channels_with(peer);
+        channels.any(|it| it.is_hub_end() && it.get_hub().is_some_and(|hub| hub.is_open))
+    }
+
+    /// As [`start_attempt`](Self::start_attempt), or with `part` as [`start_part`](Self::start_part). The first
+    /// hop is the hub channel of `reservation`, so `route` starts with its hub and ends with another node.
+    pub fn start_hub_attempt(
+        &mut self,
+        context: Context<'_>,
+        id: PaymentId,
+        reservation: ReservationId,
+        route: &[RouteHop],
+        part: Option<Amount>,
+    ) {
+        let (scope, roles) = &mut self.enter_scope(context);
+        roles.payer.start_attempt(scope, id, route, part, Some(reservation));
+    }
+}
+
+impl Roles {
+    /// Acts on what a peer's message has changed on a hub channel. It has no funding lock, and pays no invoice.
+    pub(super) fn handle_hub_change(
+        &mut self,
+        scope: &mut Scope<'_>,
+        change: ChannelChange,
+        hints_by_id: &HintsById,
+    ) -> Result<(), StoreError> {
+        let ChannelChange { id, events, is_adopted, is_recovery, .. } = change;
+        let channel = &scope.channels[id];
+        let is_funder = channel.is_funder_end();
+        if is_adopted && is_funder {
+            scope.services.record_history_loss(Source::Hub(id));
+        } else if is_adopted && channel.get_hub().is_some_and(|hub| !hub.record.may_be_old) {
+            scope.services.record_history_loss(Source::Channel(id));
+            scope.channels.suspend_hub_channels_after_loss(scope.services);
+        }
+        for event in events {
+            if is_funder
+                && matches!(event.step, LockStep::Released(_))
+                && self.payer.has_committed_lock(scope.services, &event.lock)
+            {
+                scope.channels.keep_released_lock(id, event.index, event.lock.clone());
+            }
+            self.handle_lock_event(scope, id, event, is_recovery, hints_by_id)?;
+        }
+        if is_recovery {
+            scope.services.trace_resume(&scope.channels[id]);
+            scope.services.announce_channel(&scope.channels[id]);
+            if is_funder {
+                scope.services.history_verifier.verify_source(Source::Hub(id));
+                self.payer.save_settled_payments(scope, id)?;
+            } else {
+                self.relay.reconcile_locks(scope, &[id]);
+            }
+        }
+        Ok(())
+    }
+
+    /// Saves the payments that the stored hub channels show as settled.
+    pub(super) fn recover_hub_payments(&mut self, scope: &mut Scope<'_>) -> Result<(), StoreError> {
+        for id in Vec::from_iter(scope.channels.iter_funded_hub_channels().map(|it| it.id)) {
+            self.payer.save_settled_payments(scope, id)?;
+        }
+        Ok(())
+    }
+
+    /// Decides the payments on the hub channels whose funding lock has just ended (H10), and deletes the
+    /// channels that nothing needs.
+    pub(super) fn finish_ended_hub_channels(
+        &mut self,
+        scope: &mut Scope<'_>,
+    ) -> Result<(), StoreError> {
+        let ids = scope.channels.take_ended_hub_channels();
+        for id in &ids {
+            if scope.channels[*id].is_funder_end() {
+                self.payer.save_settled_payments(scope, *id)?;
+            }
+        }
+        if !ids.is_empty() {
+            scope
+                .channels
+                .prune_hub_channels(scope.services, &self.payer.list_committed_channels());
+        }
+        Ok(())
+    }
+
+    /// Passes what has changed on the hub channels to their reservations: a claim or a close flag.
+    pub(super) fn follow_hub_channels(&mut self, scope: &mut Scope<'_>) {
+        for id in scope.channels.list_touched_hub_channels() {
+            let channel = &scope.channels[id];
+            let condition = channel.get_hub().expect("it is a hub channel").record.condition;
+            // An invoice of the hub would have to wait for every funder after a boot (H1).
+            let unroutable = channel.peer_state().iter_open_locks().filter(|(index, lock)| {
+                lock.get_next_hop(&channel.identity).is_none()
+                    && channel.get_resolution(*index, lock).is_none()
+            });
+            for (index, lock) in Vec::from_iter(unroutable.map(|(index, it)| (index, it.clone()))) {
+                let reference = LockReference { channel: id, index };
+                scope.channels.release_lock(reference, &lock, ReleaseCause::UnknownPeer);
+            }
+            let Self { virtual_channels, payer, payee, .. } = self;
+            virtual_channels.follow_hub_channel(scope, payer, payee, &condition);
+        }
+    }
+}

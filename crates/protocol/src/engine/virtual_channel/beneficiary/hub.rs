@@ -1,0 +1,71 @@
+//! The hub's reservation under a hub channel: its claims and its end (H3, H6, H7).
+
+use super::IncomingReservation;
+use crate::amount::Amount;
+use crate::channel::Channel;
+use crate::engine::channel_set::{ChannelSet, HubFunding};
+use crate::engine::{Defect, Scope};
+use crate::message::BeneficiaryStatus;
+
+impl IncomingReservation {
+    /// Returns the hub channel of a routable reservation, until its funding lock has ended for good.
+    pub(super) fn find_hub_channel<'a>(&self, channels: &'a ChannelSet) -> Option<&'a Channel> {
+        let channel = channels.find_hub_channel(&self.condition, self.condition.funder);
+        channel.filter(|channel| !channel.is_closed())
+    }
+
+    /// Computes the total that this end can claim.
+    pub(super) fn compute_paid(&self, channels: &ChannelSet) -> Amount {
+        let channel = self.find_hub_channel(channels);
+        self.get_total().max(channel.map_or(Amount::ZERO, Channel::compute_hub_total))
+    }
+
+    /// Takes the highest claim of the hub channel, and ends the funding lock once the funder can add no lock
+    /// and every lock is resolved (H7).
+    pub(super) fn follow_hub_channel(&mut self, scope: &Scope<'_>) {
+        let Some(channel) = self.find_hub_channel(scope.channels) else { return };
+        if channel.compute_hub_total() > self.get_total() {
+            let claim = channel.to_hub_claim().filter(|it| it.get_total() > self.get_total());
+            self.claim = claim.or(self.claim.take());
+        }
+        if channel.peer_state().is_closing
+            && (channel.is_drained()
+                || scope.services.config.has_defect(Defect::HubEndWithOpenLock))
+        {
+            self.advance_status(BeneficiaryStatus::Closed);
+        }
+    }
+
+    /// Returns whether the last hop, or the ledger in its stead, has signed the end of every funding lock.
+    /// No proof can raise the total after that (H6).
+    pub(super) fn is_end_countersigned(&self, channels: &ChannelSet) -> bool {
+        self.status == BeneficiaryStatus::Closed
+            && channels.get(self.last_hop).is_some()
+            && self.iter_locks(channels).all(|known| {
+                let unreachable_total = self.condition.capacity.saturating_add(Amount(1));
+                channels[known.location.channel]
+                    .is_total_countersigned(known.location.index, unreachable_total)
+            })
+    }
+
+    /// Tells the hub channel of a routable reservation its status. A new channel `is_recovered` unless its
+    /// funding lock has just arrived.
+    pub(super) fn sync_hub_channel(&self, scope: &mut Scope<'_>, is_recovered: bool) {
+        if !self.condition.is_routable() {
+            return;
+        }
+        let funding_channel = self.find_open_lock(scope.channels).map(|lock| lock.channel);
+        let funding = HubFunding {
+            condition: &self.condition,
+            peer_locator: &self.funder_locator,
+            is_open: self.status <= BeneficiaryStatus::Open && funding_channel.is_some(),
+            funding_channel,
+            funding_fee: Amount::ZERO,
+            is_closing: false,
+            has_ended: self.is_end_countersigned(scope.channels),
+            is_recovered,
+            claim: self.claim.as_deref(),
+        };
+        scope.channels.sync_hub_channel(scope.services, &funding);
+    }
+}

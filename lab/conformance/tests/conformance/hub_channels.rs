@@ -1,0 +1,183 @@
+//! Hub channels (H1 to H10). Node 0 funds one at node 2 through node 1, and pays nodes 3 and 4.
+
+use std::time::Duration;
+
+use meshpay_conformance::{HOLD_DURATION, Kind, NodeIndex, Packet, Setup, Status, World};
+use meshpay_protocol::{HistoryState, HubChannelView, ReleaseCause, ReservationPhase};
+
+const FUNDER: NodeIndex = 0;
+const RELAY: NodeIndex = 1;
+const HUB: NodeIndex = 2;
+const CAPACITY: u64 = 100;
+const FIRST_PATH: [NodeIndex; 3] = [FUNDER, HUB, 3];
+const SECOND_PATH: [NodeIndex; 3] = [FUNDER, HUB, 4];
+
+fn create_open() -> World {
+    let mut world = World::new(&Setup::build_graph(&[[0, 1], [1, 2], [2, 3], [2, 4]]));
+    world.reserve_at_hub(&[FUNDER, RELAY, HUB], CAPACITY);
+    world.deliver_all();
+    world
+}
+
+fn get_hub_channel(world: &World) -> Option<HubChannelView> {
+    world.get_engine(FUNDER).iter_hub_channels().next()
+}
+
+/// Delivers every message while the relay under the hub channel is away.
+fn deliver_without_relay(world: &mut World) {
+    world.deliver_matching(|packet| !packet.involves(RELAY));
+    world.drop_packets();
+}
+
+fn pay_without_relay(world: &mut World, path: &[NodeIndex], cents: u64) -> Option<Status> {
+    let payment = world.pay_through_hub(path, cents);
+    deliver_without_relay(world);
+    world.get_status(payment)
+}
+
+fn count_hub_messages(world: &World) -> usize {
+    let is_with_funder = |it: &&Packet| it.involves(FUNDER) && it.involves(HUB);
+    world.get_packets().iter().filter(is_with_funder).count()
+}
+
+#[test]
+fn funder_pays_several_payees_while_the_relay_is_away() {
+    let mut world = create_open();
+    assert!(get_hub_channel(&world).unwrap().is_resumed);
+    assert_eq!(pay_without_relay(&mut world, &FIRST_PATH, 39), Some(Status::Saved));
+    assert_eq!(pay_without_relay(&mut world, &SECOND_PATH, 59), Some(Status::Saved));
+    assert_eq!(get_hub_channel(&world).unwrap().spendable.0, 0);
+    assert_eq!(pay_without_relay(&mut world, &FIRST_PATH, 1), Some(Status::Pending));
+    assert_eq!(world.get_causes(2), [ReleaseCause::NoLiquidity]);
+    assert_eq!(world.assert_heals(), [-101, 1, 2, 39, 59]);
+}
+
+#[test]
+fn close_returns_the_rest_and_deletes_the_channel() {
+    let mut world = create_open();
+    pay_without_relay(&mut world, &FIRST_PATH, 10);
+    world.close_reservation(FUNDER, 0);
+    assert_eq!(get_hub_channel(&world), None);
+    world.run_until_stable(|_| true).unwrap();
+    assert_eq!([FUNDER, HUB].map(|node| world.get_reservation(node, 0)), [None, None]);
+    assert_eq!([FUNDER, HUB].map(|node| world.compute_gain(node)), [-11, 1]);
+    world.assert_heals();
+}
+
+#[test]
+fn hub_can_ask_for_the_close() {
+    let mut world = create_open();
+    world.close_reservation(HUB, 0);
+    world.deliver_all();
+    assert_eq!(world.get_channel(FUNDER, RELAY).funding.lock_count, 0);
+}
+
+#[test]
+fn idle_hub_channel_sends_nothing_even_after_a_boot_of_the_hub() {
+    let mut world = create_open();
+    world.pay_through_hub(&FIRST_PATH, 10);
+    world.deliver_all();
+    world.reboot(HUB);
+    for _ in 0..10 {
+        world.advance_time(Duration::from_secs(1000));
+        [FUNDER, HUB].into_iter().for_each(|node| world.retransmit(node));
+        assert_eq!(count_hub_messages(&world), 0);
+        world.deliver_all();
+    }
+    assert_eq!(world.get_engine(HUB).get_history_state(), HistoryState::Complete);
+}
+
+#[test]
+fn rebooted_funder_pays_with_its_first_attempt() {
+    let mut world = create_open();
+    world.reboot(FUNDER);
+    assert_eq!(pay_without_relay(&mut world, &FIRST_PATH, 10), Some(Status::Saved));
+    world.assert_heals();
+}
+
+#[test]
+fn rebooted_hub_forwards_the_second_attempt_without_its_last_hop() {
+    let mut world = create_open();
+    world.reboot(HUB);
+    deliver_without_relay(&mut world);
+    assert_eq!(pay_without_relay(&mut world, &FIRST_PATH, 10), Some(Status::Pending));
+    assert_eq!(world.get_causes(0), [ReleaseCause::Restarted]);
+    world.start_hub_attempt(0, &FIRST_PATH, None);
+    deliver_without_relay(&mut world);
+    assert_eq!(world.get_status(0), Some(Status::Saved));
+    world.assert_heals();
+}
+
+#[test]
+fn hub_that_has_found_its_disk_old_waits_for_its_last_hop() {
+    let mut world = create_open();
+    world.back_up(HUB);
+    pay_without_relay(&mut world, &FIRST_PATH, 10);
+    world.restore(HUB);
+    deliver_without_relay(&mut world);
+    assert_eq!(pay_without_relay(&mut world, &FIRST_PATH, 20), Some(Status::Pending));
+    assert_eq!(world.get_causes(1), [ReleaseCause::Unreachable]);
+    world.exchange(RELAY, HUB);
+    world.start_hub_attempt(1, &FIRST_PATH, None);
+    world.deliver_all();
+    assert_eq!(world.assert_heals(), [-32, 0, 2, 30, 0]);
+}
+
+#[test]
+fn hub_takes_no_payment_for_itself() {
+    let mut world = create_open();
+    assert_eq!(pay_without_relay(&mut world, &[FUNDER, HUB], 10), Some(Status::Pending));
+    assert_eq!(world.get_causes(0), [ReleaseCause::UnknownPeer]);
+    let payment = world.pay_by_voucher([FUNDER, HUB], 10, None);
+    world.deliver_all();
+    assert_eq!(world.get_status(payment), Some(Status::Pending));
+}
+
+#[test]
+fn stuck_lock_blocks_no_later_payment_and_the_ninth_waits() {
+    let mut world = create_open();
+    let deliver_without_first_payee =
+        |world: &mut World| world.deliver_matching(|it| !it.involves(RELAY) && it.sender != 3);
+    for _ in 0..7 {
+        world.pay_through_hub(&FIRST_PATH, 1);
+        deliver_without_first_payee(&mut world);
+    }
+    let payment = world.pay_through_hub(&SECOND_PATH, 5);
+    deliver_without_first_payee(&mut world);
+    assert_eq!(world.get_status(payment), Some(Status::Saved));
+    world.pay_through_hub(&FIRST_PATH, 1);
+    let payment = world.pay_through_hub(&SECOND_PATH, 5);
+    deliver_without_first_payee(&mut world);
+    assert_eq!(world.get_status(payment), Some(Status::Pending));
+    world.deliver_all();
+    assert_eq!(world.get_status(payment), Some(Status::Saved));
+    world.assert_heals();
+}
+
+#[test]
+fn split_combines_a_hub_channel_with_a_ledger_channel() {
+    let mut world = create_open();
+    let payment = world.start_payment([FUNDER, 3], 150, None);
+    world.start_hub_attempt(payment, &FIRST_PATH, Some(40));
+    world.start_hub_attempt(payment, &FIRST_PATH, Some(50));
+    world.start_part(payment, &[FUNDER, RELAY, HUB, 3], 60);
+    world.deliver_all();
+    assert_eq!(world.get_status(payment), Some(Status::Saved));
+    assert_eq!(world.assert_heals(), [-154, 1, 3, 150, 0]);
+}
+
+#[test]
+fn refused_commit_closes_the_reservation_and_fails_only_with_its_end() {
+    let mut world = create_open();
+    let payment = world.pay_through_hub(&FIRST_PATH, 10);
+    world.deliver_matching(|packet| packet.get_kind() != Kind::Secret);
+    world.drop_packets();
+    world.advance_time(HOLD_DURATION);
+    world.run_until_stable(|it| !it.involves(RELAY) && it.get_kind() != Kind::Secret).unwrap();
+    world.run_until_stable(|packet| !packet.involves(RELAY)).unwrap();
+    assert_eq!(world.get_status(payment), Some(Status::Committed));
+    assert_eq!(world.get_reservation(FUNDER, 0).unwrap().phase, ReservationPhase::Closing);
+    world.run_until_stable(|_| true).unwrap();
+    assert_eq!(world.get_status(payment), Some(Status::Failed));
+    assert_eq!(world.assert_heals(), [0; 5]);
+}
