@@ -75,11 +75,22 @@ pub enum NodeEvent {
         reference: Option<(ChannelName, u64)>,
         change: FundingLockChange,
     },
+    /// The node is an end of a hub channel, which runs on a virtual channel from its funder to its beneficiary.
+    /// This precedes each of its states that is not `Updated`. Its states and locks are reported like any others.
+    HubChannel {
+        channel: ChannelName,
+        peer: Address,
+        is_funder: bool,
+        reservation: Fingerprint,
+        /// The funder's opening balance. The hub's is zero.
+        capacity: u64,
+    },
     /// The payer started an attempt. `route` runs from the first hop to the payee.
     Attempt {
         payment: PaymentName,
         hash: Fingerprint,
         route: Vec<Address>,
+        /// The fees of the nodes of `route`, without those of the relays under a hub channel.
         fee: u64,
         /// What the payee gets by this attempt, if it is a part of a split payment.
         #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -11,7 +11,7 @@ use meshpay_history::{
 
 use crate::run::{Node, append_interval, sort_pair};
 use crate::verdict::Findings;
-use crate::{Answer, Channel, Request, Run, Verdict, View, receipt, rules, states};
+use crate::{Answer, Channel, Request, Run, Verdict, View, funding, receipt, rules, states};
 
 /// The most nodes in a history.
 pub const MAX_NODE_COUNT: u32 = 1_000_000;
@@ -37,7 +37,7 @@ pub enum InvalidRecord {
     /// No channel record joins these nodes.
     #[error("nodes {0} and {1} have no channel record")]
     UnknownChannel(NodeId, NodeId),
-    /// A channel record repeats a pair, or joins a node to itself.
+    /// A channel record repeats a pair or joins a node to itself, or the reports of a hub channel name different ends.
     #[error("the channel between nodes {0} and {1} is a duplicate or a loop")]
     InvalidChannel(NodeId, NodeId),
 }
@@ -177,6 +177,7 @@ impl Checker {
                 }
             }
         }
+        funding::attach_hub_attempts(run);
         for lock in &run.locks {
             for node in lock.get_nodes() {
                 let [sign_times, close_times] = &mut run.nodes[node as usize].lock_times;
@@ -219,18 +220,34 @@ impl Checker {
         for node in nodes {
             self.get_node_mut(node)?.channel_indices.push(index);
         }
-        self.run.channels.push(Channel {
-            nodes,
-            opening_balances,
-            final_views: [None; 2],
-            payouts: None,
-            ends: Default::default(),
-            lock_indices: Vec::new(),
-            funding_lock_indices: Vec::new(),
-            exclusions: Vec::new(),
-            forced_close_time: None,
-            final_view_time: None,
-        });
+        self.run.channels.push(Channel::new(nodes, opening_balances));
+        Ok(())
+    }
+
+    /// Adds the hub channel `name` between `nodes`, the funder and the hub, unless it is known.
+    fn add_hub_channel(
+        &mut self,
+        name: ChannelName,
+        nodes: [NodeId; 2],
+        reservation: Fingerprint,
+        capacity: u64,
+    ) -> Result {
+        let reservation_index =
+            funding::get_reservation_index(&mut self.run, reservation, self.time);
+        let Run { reservations, channels, nodes: node_states, .. } = &mut self.run;
+        let reservation = &mut reservations[reservation_index];
+        let index = *reservation.hub_channel_index.get_or_insert(channels.len());
+        if index == channels.len() {
+            let reservation_index = Some(reservation_index);
+            channels.push(Channel { reservation_index, ..Channel::new(nodes, [capacity, 0]) });
+            for node in nodes {
+                node_states[node as usize].hub_channel_indices.push(index);
+            }
+        }
+        if nodes[0] == nodes[1] || channels[index].nodes != nodes {
+            return Err(InvalidRecord::InvalidChannel(nodes[0], nodes[1]));
+        }
+        self.channel_names.insert(name, index);
         Ok(())
     }
 

@@ -61,6 +61,25 @@ impl Run {
         }
     }
 
+    /// As [`find_exchange_window`](Self::find_exchange_window), for the ends of `channel`. An end of a hub channel
+    /// can exchange nothing until its own hop has shown it the funding lock.
+    pub(crate) fn find_channel_window(
+        &self,
+        channel: &Channel,
+        mut start: Time,
+    ) -> Option<(Time, Time)> {
+        loop {
+            let window = self.find_exchange_window(channel.nodes, start)?;
+            start = window.0;
+            for end in channel.ends.iter().filter(|_| channel.reservation_index.is_some()) {
+                start = start.max(find_interval(&end.loaded_intervals, window.0)?.0);
+            }
+            if start == window.0 {
+                return Some(window);
+            }
+        }
+    }
+
     /// Returns how long an exchange from `start` on may take. The messages of every lock that
     /// either node holds meanwhile may share its link.
     fn compute_exchange_us(&self, nodes: [NodeId; 2], start: Time) -> u64 {
@@ -72,9 +91,13 @@ impl Run {
     }
 
     /// Returns the end of the first `signing_us` from `start` on in which `node` runs and
-    /// could sign a list on its channel to `peer`, but signs none; or [`Time::MAX`].
-    pub(crate) fn find_missed_signing(&self, node: NodeId, peer: NodeId, mut start: Time) -> Time {
-        let Some(channel) = self.find_channel(node, peer) else { return Time::MAX };
+    /// could sign a list on `channel`, but signs none; or [`Time::MAX`].
+    pub(crate) fn find_missed_signing(
+        &self,
+        node: NodeId,
+        channel: &Channel,
+        mut start: Time,
+    ) -> Time {
         let idle_intervals = &channel.ends[channel.get_side(node)].idle_intervals;
         let duration_us = self.header.signing_us;
         while let Some((idle_start, idle_end)) = find_interval(idle_intervals, start) {
@@ -89,17 +112,21 @@ impl Run {
         Time::MAX
     }
 
-    /// Returns the end of the first exchange on the channel of `nodes` from `start` on, or
-    /// [`Time::MAX`].
-    pub(crate) fn find_channel_exchange(&self, nodes: [NodeId; 2], start: Time) -> Time {
-        let channel = self.find_channel(nodes[0], nodes[1]);
-        let observed_end = channel.map_or(Time::MAX, |channel| {
-            let start = start.add_us(self.header.time_tolerance_us.saturating_mul(2));
-            let version = channel.get_signed_version(start).saturating_add(EXCHANGE_VERSION_COUNT);
-            channel.find_agreement_time(version, start)
-        });
-        let end = observed_end.min(self.find_direct_exchange(nodes, start));
-        channel.map_or(end, |channel| channel.discard_after_close(end))
+    /// Returns the end of the first exchange on the ledger's channel of `nodes` from `start` on, or
+    /// [`Time::MAX`]. Without such a channel it is their first direct exchange.
+    pub(crate) fn find_pair_exchange(&self, nodes: [NodeId; 2], start: Time) -> Time {
+        match self.find_channel(nodes[0], nodes[1]) {
+            Some(channel) => self.find_channel_exchange(channel, start),
+            None => self.find_direct_exchange(nodes, start),
+        }
+    }
+
+    /// Returns the end of the first exchange on `channel` from `start` on, or [`Time::MAX`].
+    pub(crate) fn find_channel_exchange(&self, channel: &Channel, start: Time) -> Time {
+        let direct_end = self.find_channel_window(channel, start).map_or(Time::MAX, |(_, end)| end);
+        let start = start.add_us(self.header.time_tolerance_us.saturating_mul(2));
+        let version = channel.get_signed_version(start).saturating_add(EXCHANGE_VERSION_COUNT);
+        channel.discard_after_close(channel.find_agreement_time(version, start).min(direct_end))
     }
 }
 
@@ -109,9 +136,11 @@ fn split_changes(changes: &[VersionChange], time: Time) -> (&[VersionChange], &[
 }
 
 impl Channel {
-    /// Returns `time`, or [`Time::MAX`] if a unilateral close had begun by then.
+    /// Returns `time`, or [`Time::MAX`] if a unilateral close had begun or a hub channel had ended by then.
     fn discard_after_close(&self, time: Time) -> Time {
-        if self.forced_close_time.is_some_and(|it| it <= time) { Time::MAX } else { time }
+        let is_closed =
+            self.forced_close_time.is_some_and(|it| it <= time) || self.end_time <= time;
+        if is_closed { Time::MAX } else { time }
     }
 
     /// Returns the highest version that either end holds, or has signed a list for, at `time`.

@@ -25,6 +25,8 @@ pub struct Reservation {
     pub lock_indices: Vec<usize>,
     /// The payments that offered a voucher on it.
     pub payment_indices: BTreeSet<u32>,
+    /// An index into [`Run::channels`], if its ends run a hub channel on it.
+    pub hub_channel_index: Option<usize>,
 }
 
 impl Reservation {
@@ -109,7 +111,7 @@ pub(crate) struct FundingEnd {
     pub total: u64,
     pub is_ended: bool,
     /// How often the end had resumed by `time`.
-    pub resume_count: u32,
+    pub resume_count: usize,
 }
 
 /// A funding lock, as one end reported it.
@@ -141,9 +143,34 @@ pub(crate) fn get_reservation_index(run: &mut Run, name: Fingerprint, time: Time
             start_time: time,
             lock_indices: Vec::new(),
             payment_indices: BTreeSet::new(),
+            hub_channel_index: None,
         });
         run.reservations.len() - 1
     })
+}
+
+/// Links each attempt that starts on a hub channel to its reservation, and adds the fee of the relays under it.
+pub(crate) fn attach_hub_attempts(run: &mut Run) {
+    let Run { reservations, channels, funding_locks, locks, attempts, attempts_by_hash, .. } = run;
+    for (index, reservation) in reservations.iter_mut().enumerate() {
+        let Some(channel) = reservation.hub_channel_index.map(|it| &channels[it]) else { continue };
+        // A crash may have dropped the funder's event, and its first hop has the same figures.
+        let hops = reservation.lock_indices.iter().map(|&index| &funding_locks[index]);
+        if let Some(first_hop) = hops.clone().find(|lock| lock.nodes[0] == channel.nodes[0]) {
+            reservation.funder = Some(channel.nodes[0]);
+            reservation.capacity = first_hop.capacity;
+            reservation.fee = first_hop.amount.saturating_sub(first_hop.capacity);
+        }
+        for lock in channel.lock_indices.iter().map(|&index| &locks[index]) {
+            let Some(attempt) = attempts_by_hash.get(&lock.hash).map(|&it| &mut attempts[it])
+            else {
+                continue;
+            };
+            if attempt.hub_reservation_index.replace(index).is_none() {
+                attempt.fee = attempt.fee.saturating_add(reservation.compute_max_fee(lock.amount));
+            }
+        }
+    }
 }
 
 /// Finds or adds the lock of `report`.
@@ -193,7 +220,7 @@ pub(crate) fn handle_report(run: &mut Run, findings: &mut Findings, report: &Fun
         lock.payouts.push((time, payout));
     }
     let (node, channel) = (report.nodes[end_index], &run.channels[report.channel_index]);
-    let resume_count = channel.ends[channel.get_side(node)].resume_count;
+    let resume_count = channel.ends[channel.get_side(node)].resume_times.len();
     let is_ended = change == FundingLockChange::Ended;
     let end = FundingEnd { time, total, is_ended, resume_count };
     let previous = run.funding_locks[index].ends[end_index].replace(end);

@@ -59,7 +59,11 @@ pub(crate) fn attribute_findings(run: &Run, findings: &mut [Finding]) {
             }
             Subject::FundingLock(index) => {
                 let reservation = &run.reservations[run.funding_locks[index].reservation_index];
-                (None, find_path_fault(run, reservation, Time::MAX))
+                let mut hub_locks = run
+                    .iter_blocking_locks(reservation)
+                    .filter(|_| finding.rule == Rule::LockBound);
+                let hub_fault = hub_locks.find_map(|lock| find_hash_fault(run, lock));
+                (None, find_path_fault(run, reservation, Time::MAX).or(hub_fault))
             }
             Subject::Reservation(index) => {
                 let reservation = &run.reservations[index];
@@ -69,8 +73,7 @@ pub(crate) fn attribute_findings(run: &Run, findings: &mut [Finding]) {
             Subject::Lock(index) => {
                 let lock = &run.locks[index];
                 let payment_index = run.find_attempt(lock).and_then(|it| it.payment_index);
-                let mut locks = run.iter_locks(lock.hash);
-                (payment_index, locks.find_map(|lock| find_lock_fault(run, lock, Time::MAX)))
+                (payment_index, find_hash_fault(run, lock))
             }
         };
         finding.fault.take_if(|_| UNCONDITIONAL_RULES.contains(&finding.rule));
@@ -85,7 +88,7 @@ pub(crate) fn attribute_findings(run: &Run, findings: &mut [Finding]) {
 
 /// Returns a fault of `node`, if its faults together put at least `shortfall_cents` at risk: a
 /// channel's total for each return to an older state, the cost of each of `payments`, and a virtual
-/// channel's capacity for each fault of its ends.
+/// channel's capacity for each fault of its ends, but no more than the locks of its hub channel.
 fn find_shortfall_fault(
     run: &Run,
     node: NodeId,
@@ -102,10 +105,25 @@ fn find_shortfall_fault(
         let amount = payment.request.map_or(0, |request| request.amount);
         (u128::from(amount) + u128::from(fee), fault)
     });
-    let is_end = |it: &&Reservation| [it.funder, it.get_beneficiary()].contains(&Some(node));
+    let is_end = |it: &&Reservation| match run.find_hub_channel(it) {
+        Some(channel) => channel.nodes.contains(&node),
+        None => [it.funder, it.get_beneficiary()].contains(&Some(node)),
+    };
     let reservation_risks = run.reservations.iter().filter(is_end).flat_map(|reservation| {
-        let risk = u128::from(reservation.capacity) + u128::from(reservation.fee);
-        list_end_faults(run, reservation).into_iter().map(move |fault| (risk, fault))
+        let capacity = run
+            .find_hub_channel(reservation)
+            .map_or(reservation.capacity, |it| it.opening_balances[0]);
+        let mut remaining_cents = match reservation.hub_channel_index {
+            Some(_) => {
+                run.iter_hub_locks(reservation).fold(0u64, |sum, it| sum.saturating_add(it.amount))
+            }
+            None => u64::MAX,
+        };
+        list_end_faults(run, reservation).into_iter().map(move |fault| {
+            let cents = capacity.min(remaining_cents);
+            remaining_cents -= cents;
+            (u128::from(cents) + u128::from(reservation.compute_max_fee(cents)), fault)
+        })
     });
     let (risks, faults): (Vec<u128>, Vec<String>) =
         channel_risks.chain(payment_risks).chain(reservation_risks).unzip();
@@ -122,7 +140,12 @@ fn get_last_change(run: &Run, payment: &Payment) -> Time {
     other_times.fold(answer_times.max().unwrap_or(Time::MAX), Time::max)
 }
 
-/// Returns a fault, up to `time`, that `lock` outlasted: of its own channel, or of the next one of
+/// Returns a fault that any lock of the attempt of `lock` outlasted.
+fn find_hash_fault(run: &Run, lock: &Lock) -> Option<String> {
+    run.iter_locks(lock.hash).find_map(|lock| find_lock_fault(run, lock, Time::MAX))
+}
+
+/// Returns a fault, up to `time`, that `lock` outlasted: of its own channel, of one under that hub channel, or of the next one of
 /// its route, for whose resume it waits (S4). What payer and payee lose excuses no lock: each
 /// channel that keeps one copy keeps its locks.
 fn find_lock_fault(run: &Run, lock: &Lock, time: Time) -> Option<String> {
@@ -130,7 +153,9 @@ fn find_lock_fault(run: &Run, lock: &Lock, time: Time) -> Option<String> {
     let next_node = route.iter().skip_while(|&&node| node != lock.receiver).nth(1);
     let next_channel = next_node.and_then(|&node| run.find_channel(lock.receiver, node));
     let mut channels = [&run.channels[lock.channel_index]].into_iter().chain(next_channel);
-    channels.find_map(|channel| channel.find_fault(time.min(lock.get_close_time())))
+    let reservation = run.find_hub_reservation(lock);
+    let fault = channels.find_map(|channel| channel.find_fault(time.min(lock.get_close_time())));
+    fault.or_else(|| find_path_fault(run, reservation?, time.min(lock.get_close_time())))
 }
 
 fn find_attempt_fault(run: &Run, attempt: &Attempt, time: Time) -> Option<String> {
@@ -155,7 +180,11 @@ fn find_path_fault(run: &Run, reservation: &Reservation, time: Time) -> Option<S
 /// Lists the disk losses of the beneficiary that may have cost it claims: those during the life of
 /// `reservation`, unless the funder is cooperative and keeps its disk for that long, and so keeps them too.
 /// An absent funder excuses no lock that the beneficiary has ended (V14).
+/// For a hub, those are the faults that may have returned its hub channel to an older state.
 fn list_end_faults(run: &Run, reservation: &Reservation) -> Vec<String> {
+    if let Some(channel) = run.find_hub_channel(reservation) {
+        return channel.exclusions.iter().map(|it| it.description.clone()).collect();
+    }
     let (Some(funder), Some(beneficiary)) = (reservation.funder, reservation.get_beneficiary())
     else {
         return Vec::new();

@@ -111,7 +111,7 @@ pub struct Attempt {
     pub start_time: Time,
     /// From the first hop to the payee. Empty if the payer's event is missing.
     pub route: Vec<NodeId>,
-    /// The relays' fees in cents.
+    /// The relays' fees in cents, with the share of those under a virtual channel or a hub channel.
     pub fee: u64,
     /// What the payee gets by it, in cents, if it is a part of a split payment.
     pub part: Option<u64>,
@@ -127,5 +127,7 @@ pub struct Attempt {
     pub secret_time: Option<Time>,
     /// Present if the attempt used a virtual channel, whose path is then `route`. It has no locks.
     pub vouchers: Vec<Voucher>,
+    /// An index into [`Run::reservations`](crate::Run::reservations), if its first lock is on a hub channel.
+    pub hub_reservation_index: Option<usize>,
     pub(crate) name: PaymentName,
 }

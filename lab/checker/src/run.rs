@@ -13,7 +13,7 @@ use crate::{Attempt, Lock, Outcome, Payment, Request};
 pub struct Run {
     /// The history's first record.
     pub header: Header,
-    /// In the order of their records.
+    /// The channels of the ledger and the hub channels, in the order of their records.
     pub channels: Vec<Channel>,
     /// By index in the scenario.
     pub payments: BTreeMap<u32, Payment>,
@@ -43,7 +43,7 @@ pub(crate) fn sort_pair(node_a: NodeId, node_b: NodeId) -> (NodeId, NodeId) {
 }
 
 impl Run {
-    /// Returns the channel between two nodes.
+    /// Returns the ledger's channel between two nodes.
     pub fn find_channel(&self, node_a: NodeId, node_b: NodeId) -> Option<&Channel> {
         self.channel_indices.get(&sort_pair(node_a, node_b)).map(|&index| &self.channels[index])
     }
@@ -149,14 +149,15 @@ impl Run {
         let mut channels = channel_indices.iter().map(|&index| &self.channels[index]);
         disk_loss_times.first().is_some_and(|&time| time <= end)
             || channels.any(|channel| {
-                let resume_time = channel.ends[channel.get_side(node)].first_resume_time;
-                resume_time.is_none_or(|time| time > start)
+                let resume_time = channel.ends[channel.get_side(node)].resume_times.first();
+                resume_time.is_none_or(|&time| time > start)
             })
     }
 
     /// Returns whether the two ends of `channel` resolve its locks. Otherwise the ledger does.
     pub(crate) fn is_channel_cooperative(&self, channel: &Channel) -> bool {
         channel.forced_close_time.is_none()
+            && !channel.is_stranded
             && channel.nodes.iter().all(|&node| self.is_cooperative(node))
     }
 
@@ -229,7 +230,9 @@ impl Run {
 pub(crate) struct Node {
     pub public_key: Option<PublicKey>,
     pub is_dishonest: bool,
+    /// Its channels at the ledger.
     pub channel_indices: Vec<usize>,
+    pub hub_channel_indices: Vec<usize>,
     /// From each power loss to its restart; disjoint and sorted.
     pub outages: Vec<(Time, Time)>,
     /// Disjoint and sorted.
@@ -290,7 +293,7 @@ pub(crate) fn append_interval(intervals: &mut Vec<(Time, Time)>, start: Time, en
 
 /// A channel. Each array holds the value of `nodes[0]` and then that of `nodes[1]`.
 pub struct Channel {
-    /// The two ends.
+    /// The two ends: of a hub channel, the funder and the hub.
     pub nodes: [NodeId; 2],
     /// The balances before the first payment.
     pub opening_balances: [u64; 2],
@@ -298,18 +301,42 @@ pub struct Channel {
     pub final_views: [Option<View>; 2],
     /// What the ledger paid.
     pub payouts: Option<[u64; 2]>,
+    /// An index into [`Run::reservations`] if it is a hub channel, which has no final views and no payouts.
+    pub reservation_index: Option<usize>,
     pub(crate) ends: [EndState; 2],
     pub(crate) lock_indices: Vec<usize>,
     pub(crate) funding_lock_indices: Vec<usize>,
     /// The faults that put the channel outside the guarantee, in time order.
     pub(crate) exclusions: Vec<Exclusion>,
-    /// When a client first asked for a unilateral close during the storm.
+    /// When a client first asked for a unilateral close during the storm: of a hub channel, on its path.
     pub(crate) forced_close_time: Option<Time>,
     /// When an end first gave its final view, after which the channel is closed.
     pub(crate) final_view_time: Option<Time>,
+    /// When the first end of a hub channel saw its funding lock end. Otherwise [`Time::MAX`].
+    pub(crate) end_time: Time,
+    /// Whether an end of a hub channel lacks it, and its path has an absent or dishonest node.
+    pub(crate) is_stranded: bool,
 }
 
 impl Channel {
+    pub(crate) fn new(nodes: [NodeId; 2], opening_balances: [u64; 2]) -> Self {
+        Self {
+            nodes,
+            opening_balances,
+            final_views: [None; 2],
+            payouts: None,
+            reservation_index: None,
+            ends: Default::default(),
+            lock_indices: Vec::new(),
+            funding_lock_indices: Vec::new(),
+            exclusions: Vec::new(),
+            forced_close_time: None,
+            final_view_time: None,
+            end_time: Time::MAX,
+            is_stranded: false,
+        }
+    }
+
     /// Returns the position of `node` in `nodes`.
     pub fn get_side(&self, node: NodeId) -> usize {
         usize::from(self.nodes[1] == node)

@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 use meshpay_history::{Fingerprint, NodeId, StateCause, Time};
 
 use crate::guarantee::Exclusion;
+use crate::run::Node;
 use crate::verdict::{Context, Findings, Subject};
 use crate::{Channel, Outcome, Rule, Run};
 
@@ -71,9 +72,10 @@ pub(crate) struct EndState {
     lead: Option<(Time, u64)>,
     /// When the end lost its disk, or loaded a version that it had not reported; sorted.
     gap_times: Vec<Time>,
-    /// How often the end has resumed. It reports every open funding lock after each time.
-    pub resume_count: u32,
-    pub first_resume_time: Option<Time>,
+    /// When the end resumed; sorted. It reports every open funding lock after each time.
+    pub resume_times: Vec<Time>,
+    /// From the first state on each of the end's disks until the loss of that disk; disjoint and sorted.
+    pub loaded_intervals: Vec<(Time, Time)>,
     /// When the end could have signed a list and had none pending; disjoint and sorted.
     pub idle_intervals: Vec<(Time, Time)>,
 }
@@ -82,6 +84,16 @@ impl EndState {
     /// Returns the newest state on the end's present disk.
     pub fn get_newest_state(&self) -> Option<&State> {
         self.recent_states.back()
+    }
+
+    /// Returns whether the end has reported a state since its last disk loss.
+    pub fn is_loaded(&self) -> bool {
+        self.loaded_intervals.last().is_some_and(|(_, end)| *end == Time::MAX)
+    }
+
+    /// Returns the first disk loss from which the end has not resumed.
+    pub fn get_unrecovered_loss_time(&self) -> Option<Time> {
+        self.unrecovered_loss_time
     }
 
     /// Returns whether the end may have skipped the report of a version from `start` to `end`.
@@ -101,8 +113,10 @@ impl EndState {
     fn push_state(&mut self, &Report { time, state, cause, .. }: &Report) {
         let version = state.version;
         if cause == StateCause::Resumed {
-            self.resume_count += 1;
-            self.first_resume_time.get_or_insert(time);
+            self.resume_times.push(time);
+        }
+        if !self.is_loaded() {
+            self.loaded_intervals.push((time, Time::MAX));
         }
         self.set_idle(time, cause != StateCause::Loaded && state.pending_list.is_none());
         if cause == StateCause::Loaded && version > self.versions.last().map_or(0, |it| it.version)
@@ -126,13 +140,15 @@ impl EndState {
 }
 
 fn describe_end(channel: &Channel, side: usize) -> String {
-    format!("node {} on its channel to node {}", channel.nodes[side], channel.nodes[1 - side])
+    let kind = if channel.reservation_index.is_some() { "hub channel" } else { "channel" };
+    format!("node {} on its {kind} to node {}", channel.nodes[side], channel.nodes[1 - side])
 }
 
 /// Notes that `node` must resume each of its channels, and excludes those whose only other copy is
 /// lost or untrusted.
 pub(crate) fn handle_power_loss(run: &mut Run, node: NodeId, time: Time, is_disk_lost: bool) {
-    for &index in &run.nodes[node as usize].channel_indices {
+    let Node { channel_indices, hub_channel_indices, .. } = &run.nodes[node as usize];
+    for &index in channel_indices.iter().chain(hub_channel_indices) {
         let channel = &mut run.channels[index];
         let side = channel.get_side(node);
         let (peer, peer_end) = (channel.nodes[1 - side], &channel.ends[1 - side]);
@@ -158,6 +174,9 @@ pub(crate) fn handle_power_loss(run: &mut Run, node: NodeId, time: Time, is_disk
             end.unrecovered_loss_time.get_or_insert(time);
             end.gap_times.push(time);
             end.recent_states.clear();
+            if let Some((_, end_time)) = end.loaded_intervals.last_mut() {
+                *end_time = time.min(*end_time);
+            }
             end.versions.push(VersionChange { time, version: 0, signed_version: 0 });
             // The copy that a restarted peer would have caught up with is gone.
             let peer_floor = &mut channel.ends[1 - side].resume_floor;

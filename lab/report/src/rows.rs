@@ -26,6 +26,8 @@ pub(crate) struct Row<'a> {
     parts: Vec<(Vec<NodeId>, u64)>,
     /// Whether a voucher paid it. `path` is then that of the funding lock.
     pub is_virtual: bool,
+    /// Whether it, or one of its parts, started on a hub channel. The second node of that path is the hub.
+    pub uses_hub: bool,
     pub fee: Option<u64>,
     /// Whether the payer owned the amount at the time of the offer; see `affordability`.
     pub is_affordable: bool,
@@ -47,6 +49,7 @@ impl<'a> Row<'a> {
             path,
             parts: saved.and(payment).map(|it| list_parts(run, it)).unwrap_or_default(),
             is_virtual: saved.and(payment).is_some_and(|it| run.find_paid_voucher(it).is_some()),
+            uses_hub: saved.and(payment).is_some_and(|it| run.is_paid_by_hub(it)),
             fee: saved.and_then(|answer| answer.fee).or(lock_fee),
             is_affordable: true,
             storm_end: run.header.duration,
@@ -160,7 +163,7 @@ fn format_time(time: Option<Time>) -> String {
 pub(crate) fn write_results(analysis: &Analysis, file: impl Write) -> io::Result<()> {
     let mut writer = csv::Writer::from_writer(file);
     let header = "index,status,reason,decided_s,finished_s,payee_confirmed_s,hop_count,fee,path,\
-                  on_time,cause,stage,is_virtual,is_affordable";
+                  on_time,cause,stage,is_virtual,is_affordable,uses_hub";
     writer.write_record(header.split(','))?;
     for (index, (row, diagnosis)) in analysis.rows.iter().zip(&analysis.diagnoses).enumerate() {
         writer.write_record([
@@ -178,6 +181,7 @@ pub(crate) fn write_results(analysis: &Analysis, file: impl Write) -> io::Result
             format_cell(diagnosis.and_then(|diagnosis| diagnosis.stage)),
             u8::from(row.is_virtual).to_string(),
             u8::from(row.is_affordable).to_string(),
+            u8::from(row.uses_hub).to_string(),
         ])?;
     }
     writer.flush()
@@ -189,7 +193,7 @@ pub(crate) fn write_channels(run: &Run, file: impl Write) -> io::Result<()> {
     let header = "node_a,node_b,balance_a_at_a,balance_b_at_a,balance_a_at_b,balance_b_at_b,\
                   open_lock_count,payout_a,payout_b";
     writer.write_record(header.split(','))?;
-    for channel in &run.channels {
+    for channel in run.channels.iter().filter(|channel| channel.reservation_index.is_none()) {
         let format_pair =
             |pair: Option<[u64; 2]>| [0, 1].map(|side| format_cell(pair.map(|p| p[side])));
         let views = channel.final_views;

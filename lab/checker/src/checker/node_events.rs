@@ -22,6 +22,13 @@ impl Checker {
                     self.handle_channel_event(node, (channel, peer), event)?;
                 }
             }
+            NodeEvent::HubChannel { channel, peer, is_funder, reservation, capacity } => {
+                if !is_dishonest {
+                    let nodes =
+                        order_by_side(usize::from(!is_funder), node, self.get_node_id(peer)?);
+                    self.add_hub_channel(channel, nodes, reservation, capacity)?;
+                }
+            }
             NodeEvent::Attempt { payment, hash, ref route, fee, part } => {
                 let route = self.resolve_route(route);
                 let attempt = self.get_attempt_mut(node, payment, hash);
@@ -78,7 +85,12 @@ impl Checker {
         event: &NodeEvent,
     ) -> Result {
         let peer = self.get_node_id(peer)?;
-        let channel_index = self.get_channel_index(node, peer)?;
+        let hub_index = self.channel_names.get(&channel).copied().filter(|&index| {
+            let channel = &self.run.channels[index];
+            channel.reservation_index.is_some()
+                && [[node, peer], [peer, node]].contains(&channel.nodes)
+        });
+        let channel_index = hub_index.map_or_else(|| self.get_channel_index(node, peer), Ok)?;
         self.channel_names.insert(channel, channel_index);
         match *event {
             NodeEvent::State {
@@ -173,8 +185,8 @@ impl Checker {
         let [offerer, receiver] = order_by_side(usize::from(!lock.outgoing), node, peer);
         let indices = locks_by_hash.entry(lock.hash).or_default();
         let is_same = |other: &Lock| {
-            (other.offerer, other.receiver, other.index, other.amount)
-                == (offerer, receiver, lock.index, lock.amount)
+            (other.channel_index, other.offerer, other.index, other.amount)
+                == (channel_index, offerer, lock.index, lock.amount)
         };
         if let Some(&index) = indices.iter().rev().find(|&&index| is_same(&locks[index])) {
             return index;
@@ -220,6 +232,7 @@ impl Checker {
                 part: None,
                 secret_time: None,
                 vouchers: Vec::new(),
+                hub_reservation_index: None,
                 name,
             });
             attempts.len() - 1

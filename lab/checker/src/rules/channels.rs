@@ -16,7 +16,9 @@ pub(super) fn check_channels(run: &mut Run, findings: &mut Findings, end_time: T
     for (index, channel) in run.channels.iter().enumerate() {
         let context = Context { subject: Subject::Channel(index), time: end_time };
         let name = || format!("the channel of nodes {} and {}", channel.nodes[0], channel.nodes[1]);
-        if run.drain_time.is_some() && channel.nodes.iter().any(|&node| run.is_cooperative(node)) {
+        // The rules on hub channels compare their locks with their funding locks instead.
+        let has_payout = run.drain_time.is_some() && channel.reservation_index.is_none();
+        if has_payout && channel.nodes.iter().any(|&node| run.is_cooperative(node)) {
             let total = channel.payouts.map(|payouts| payouts.map(u128::from).iter().sum::<u128>());
             findings.check_rule(
                 Rule::ConstantTotal,
@@ -35,7 +37,7 @@ pub(super) fn check_channels(run: &mut Run, findings: &mut Findings, end_time: T
         if channel.nodes.iter().all(|&node| run.is_honest(node)) {
             check_exchanges(run, channel, findings, context);
         }
-        if run.drain_time.is_some() && run.is_channel_cooperative(channel) {
+        if has_payout && run.is_channel_cooperative(channel) {
             let difference = find_final_difference(run, channel);
             findings.check_rule(Rule::FinalAgreement, context, difference.is_none(), || {
                 format!("{}: {}", name(), difference.unwrap_or_default())
@@ -57,11 +59,17 @@ fn check_exchanges(run: &Run, channel: &Channel, findings: &mut Findings, contex
         if last_start.is_some_and(|start| earliest_time <= start) {
             continue;
         }
-        let window = run.find_exchange_window(channel.nodes, earliest_time);
-        let last_time =
-            channel.forced_close_time.or(channel.final_view_time).unwrap_or(context.time);
+        let window = run.find_channel_window(channel, earliest_time);
+        let last_time = channel
+            .forced_close_time
+            .or(channel.final_view_time)
+            .unwrap_or(context.time)
+            .min(channel.end_time);
         let Some((start, end)) = window.filter(|&(_, end)| end <= last_time) else { return };
         last_start = Some(start);
+        if !channel.is_exchange_expected(run, start) {
+            continue;
+        }
         let version = channel.get_signed_version(start);
         let is_met = channel.find_agreement_time(version, start) <= end.add_us(tolerance_us);
         findings.check_rule(

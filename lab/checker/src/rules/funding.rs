@@ -46,7 +46,10 @@ pub(super) fn decide_totals(run: &mut Run, findings: &mut Findings) {
             payments.filter_map(|it| run.find_paid_voucher(it)).flat_map(|it| &it.vouchers);
         let own_vouchers = vouchers.filter(|it| it.reservation_index == reservation_index);
         let lock_totals = run.iter_funding_locks(reservation).map(|lock| lock.total);
-        let total = lock_totals.chain(own_vouchers.map(|voucher| voucher.total)).max();
+        let hub_locks = run.iter_hub_locks(reservation).filter(|lock| run.is_any_hop_settled(lock));
+        let hub_total = hub_locks.fold(0u64, |sum, lock| sum.saturating_add(lock.amount));
+        let total =
+            lock_totals.chain(own_vouchers.map(|voucher| voucher.total)).chain([hub_total]).max();
         run.funding_locks[index].total = total.unwrap_or(0);
     }
 }
@@ -83,7 +86,7 @@ fn decide_total(run: &Run, index: usize, findings: &mut Findings) -> (u64, Time,
         );
     };
     let is_held = |&(node, end): &(NodeId, FundingEnd)| {
-        !end.is_ended && end.resume_count == get_end_state(node).resume_count
+        !end.is_ended && end.resume_count == get_end_state(node).resume_times.len()
     };
     if let Some(total) = reports.iter().filter(|it| is_held(it)).map(|(_, end)| end.total).max() {
         return (total, Time::MAX, true);
@@ -112,8 +115,10 @@ pub(super) fn check_reservations(
             Context { subject: Subject::Reservation(index), time: reservation.start_time };
         check_locks(run, reservation, findings);
         check_relays(run, reservation, channel_names, findings);
-        check_beneficiary_credit(run, index, context, findings);
-        check_funder_debit(run, index, context, findings);
+        if reservation.hub_channel_index.is_none() {
+            check_beneficiary_credit(run, index, context, findings);
+            check_funder_debit(run, index, context, findings);
+        }
     }
 }
 
@@ -127,6 +132,7 @@ fn check_locks(run: &Run, reservation: &Reservation, findings: &mut Findings) {
     if !run.is_whole_path(reservation, is_cooperative) {
         return;
     }
+    let is_blocked = run.is_end_blocked(reservation);
     let locks = run.iter_funding_locks(reservation);
     let ended_locks = locks.filter(|lock| !lock.is_open());
     let total = ended_locks.map(|lock| lock.total).max().unwrap_or(0);
@@ -134,7 +140,7 @@ fn check_locks(run: &Run, reservation: &Reservation, findings: &mut Findings) {
         let lock = &run.funding_locks[index];
         let context = Context { subject: Subject::FundingLock(index), time: lock.sign_time };
         let channel = &run.channels[lock.channel_index];
-        if run.drain_time.is_some() && run.is_channel_cooperative(channel) {
+        if run.drain_time.is_some() && run.is_channel_cooperative(channel) && !is_blocked {
             let is_met = !channel.is_after_drain(lock.close_time);
             findings.check_rule(Rule::LockBound, context, is_met, || {
                 format!("{} is open after the drain", lock.describe(run))

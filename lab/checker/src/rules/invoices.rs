@@ -84,7 +84,8 @@ impl Run {
         let locks = self.funding_locks.iter().filter(|lock| lock.nodes[1] == payee);
         locks.filter(|lock| lock.is_open() && lock.sign_time <= boot_time).any(|lock| {
             let reservation = &self.reservations[lock.reservation_index];
-            reservation.get_beneficiary().is_none_or(|beneficiary| beneficiary == payee)
+            reservation.hub_channel_index.is_none()
+                && reservation.get_beneficiary().is_none_or(|beneficiary| beneficiary == payee)
                 && reservation.funder.is_none_or(|funder| !self.is_cooperative(funder))
         })
     }

@@ -175,8 +175,9 @@ impl Hop<'_> {
     /// receiver had left the lock open in an idle channel for too long.
     fn find_resolution_time(&self, ready_time: Time) -> Time {
         let Self { run, lock, .. } = *self;
-        let exchange_time = run.find_channel_exchange(lock.get_nodes(), ready_time);
-        let find_signing_time = |start| run.find_missed_signing(lock.receiver, lock.offerer, start);
+        let channel = &run.channels[lock.channel_index];
+        let exchange_time = run.find_channel_exchange(channel, ready_time);
+        let find_signing_time = |start| run.find_missed_signing(lock.receiver, channel, start);
         let mut signing_time = find_signing_time(ready_time);
         for &(close_time, reopen_time) in &lock.ends[1].closed_intervals {
             if close_time <= signing_time {
@@ -204,7 +205,7 @@ impl Hop<'_> {
                 let last_locks = part_locks.filter(|it| it.receiver == request.payee).chain([lock]);
                 let resume_time = last_locks
                     .map(|it| match run.is_honest(it.offerer) {
-                        true => run.find_channel_exchange(it.get_nodes(), start),
+                        true => run.find_channel_exchange(&run.channels[it.channel_index], start),
                         false => Time::MAX,
                     })
                     .fold(start, Time::max);
@@ -228,7 +229,7 @@ impl Hop<'_> {
             find_interval(&node.skews, request.time).is_some_and(|(time, _)| time <= start)
         });
         let release_time = if is_recovered || (has_wrong_clock && !is_forwarded) {
-            run.find_channel_exchange(counterpart_pair, start)
+            run.find_pair_exchange(counterpart_pair, start)
         } else {
             start.max(request.deadline.add_us(WALL_CLOCK_ROUNDING_US))
         };

@@ -46,7 +46,9 @@ fn decide_outcome(run: &Run, index: usize, findings: &mut Findings) -> Option<Ou
     let channel = &run.channels[lock.channel_index];
     // A signed list that no end committed still binds at a unilateral close (C1, L7).
     let is_open = lock.get_close_time() == Time::MAX
-        || (!run.is_channel_cooperative(channel) && !lock.was_committed());
+        || (!run.is_channel_cooperative(channel)
+            && !lock.was_committed()
+            && run.find_hub_total(channel).is_none());
     let reports = [at_offerer, at_receiver].into_iter().flatten();
     match reports.max_by_key(|&(is_lasting, time, _)| (is_lasting, time)) {
         Some((is_lasting, _, outcome)) if is_lasting || !is_open => return Some(outcome),
@@ -59,16 +61,22 @@ fn decide_outcome(run: &Run, index: usize, findings: &mut Findings) -> Option<Ou
         channel.ends[channel.get_side(lock.get_nodes()[side])]
             .has_gap(open_time.unwrap_or(lock.sign_time), close_time.unwrap_or(Time::MAX))
     });
-    let witness = (0..2).find(|&side| lock.ends[side].open_time.is_some() && !has_gaps[side]);
+    // The claim that ends a hub channel resolves the locks that it still holds.
+    let witness = (0..2).find(|&side| {
+        lock.ends[side].close_time.is_some_and(|time| time < channel.end_time) && !has_gaps[side]
+    });
     findings.check_rule(Rule::NothingForgotten, context, witness.is_none(), || {
         format!("{} left the channel without a resolution", lock.describe())
     });
     if has_gaps == [true; 2] || lock.was_committed() {
-        // Without two final views, only the node balance rule can judge what the lock paid.
-        return (!run.is_channel_cooperative(channel)).then_some(Outcome::Open);
+        // Without two final views or a hub's total, only the node balance rule can judge what the lock paid.
+        let is_inferable =
+            run.is_channel_cooperative(channel) || run.find_hub_total(channel).is_some();
+        return (!is_inferable).then_some(Outcome::Open);
     }
     let is_excused = nodes[0].find_disk_loss(lock.sign_time).is_some()
         || was_voided_before_report(run, lock)
+        || channel.end_time < Time::MAX
         || run.drain_time.is_none();
     findings.check_rule(Rule::NothingForgotten, context, is_excused, || {
         format!("{} was signed, but entered neither end's state", lock.describe())
@@ -94,26 +102,39 @@ fn was_voided_before_report(run: &Run, lock: &Lock) -> bool {
     loss.is_some_and(|time| time < end)
 }
 
-/// Chooses outcomes for `unreported_indices` that explain the final balance of the channel. If none
+/// Chooses outcomes for `unreported_indices` that explain the final balance of the channel, or the hub's total. If none
 /// do, the final agreement rule reports the difference.
 fn infer_outcomes(run: &mut Run, channel_index: usize, unreported_indices: &[usize]) {
     let channel = &run.channels[channel_index];
-    let Some(view) = channel.final_views.iter().flatten().next() else { return };
     if unreported_indices.is_empty() || unreported_indices.len() > MAX_INFERRED_LOCK_COUNT {
         return;
     }
-    let difference = i128::from(view.balances[0]) - compute_balance(run, channel, 0);
+    let is_hub_channel = channel.reservation_index.is_some();
+    let difference = if is_hub_channel {
+        let locks = channel.lock_indices.iter().map(|&index| &run.locks[index]);
+        let settled = locks.filter(|lock| lock.outcome == Outcome::Settled);
+        let settled_cents: i128 = settled.map(|lock| i128::from(lock.amount)).sum();
+        run.find_hub_total(channel).map(|total| settled_cents - i128::from(total))
+    } else {
+        let Some(view) = channel.final_views.iter().flatten().next() else { return };
+        Some(i128::from(view.balances[0]) - compute_balance(run, channel, 0))
+    };
     // Of several explanations, or with none, the likeliest settles the locks whose secret the payee received.
+    // The later hops of a hub lock are decided by now, and tell more.
     let secret_mask = unreported_indices.iter().rev().fold(0, |mask, &index| {
-        let attempt = run.find_attempt(&run.locks[index]);
-        mask << 1 | u32::from(attempt.is_some_and(|attempt| attempt.secret_time.is_some()))
+        let lock = &run.locks[index];
+        let is_likely = match is_hub_channel {
+            true => run.is_any_hop_settled(lock),
+            false => run.find_attempt(lock).is_some_and(|attempt| attempt.secret_time.is_some()),
+        };
+        mask << 1 | u32::from(is_likely)
     });
     let locks = &mut run.locks;
     let is_selected = |mask: u32, position: usize| mask >> position & 1 == 1;
     let masks = (0..1 << unreported_indices.len()).filter(|&mask| {
         let selected = unreported_indices.iter().enumerate().filter(|(p, _)| is_selected(mask, *p));
         let changes = selected.map(|(_, &index)| get_settled_change(channel, &locks[index], 0));
-        changes.sum::<i128>() == difference
+        Some(changes.sum::<i128>()) == difference
     });
     let settled_mask =
         masks.min_by_key(|mask| (mask ^ secret_mask).count_ones()).unwrap_or(secret_mask);

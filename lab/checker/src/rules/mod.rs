@@ -2,6 +2,7 @@
 
 mod channels;
 mod funding;
+mod hubs;
 mod invoices;
 pub(crate) mod lock_bound;
 mod locks;
@@ -27,9 +28,11 @@ pub(crate) fn check_run(
         "the history has no drain record, so the run is incomplete".to_owned()
     });
     funding::decide_totals(run, &mut findings);
+    hubs::end_channels(run);
     funding::check_reservations(run, channel_names, &mut findings);
     locks::decide_outcomes(run, &mut findings);
     locks::check_relays(run, channel_names, &mut findings);
+    hubs::check_totals(run, &mut findings);
     channels::check_channels(run, &mut findings, end_time);
     payments::check_payments(run, &mut findings, end_time);
     invoices::check_invoices(run, &mut findings);

@@ -96,6 +96,20 @@ impl Case<'_> {
             && self.iter_attempts().all(|attempt| self.run.is_hash_cooperative(attempt.hash))
     }
 
+    /// Returns whether the payment is unpaid, and waits for the end of a reservation that an absent or dishonest node
+    /// holds up. A committed lock on a hub channel fails only then (H10).
+    fn awaits_blocked_reservation(&self) -> bool {
+        let Self { run, payment, .. } = *self;
+        let attempts = self.iter_attempts().filter(|attempt| attempt.commit_time.is_some());
+        let mut reservations =
+            attempts.filter_map(|it| Some(&run.reservations[it.hub_reservation_index?]));
+        payment.paid.is_none()
+            && reservations.any(|reservation| {
+                run.is_end_blocked(reservation)
+                    || !run.is_whole_path(reservation, |node| run.is_cooperative(node))
+            })
+    }
+
     fn check_answer_time(&self, findings: &mut Findings, end_time: Time) {
         let Self { run, payment, request, context } = *self;
         let due_time = get_answer_due_time(run, request);
@@ -134,7 +148,7 @@ impl Case<'_> {
                 )
             });
         }
-        if run.drain_time.is_some() && self.is_cooperative() {
+        if run.drain_time.is_some() && self.is_cooperative() && !self.awaits_blocked_reservation() {
             let is_finished = payment.find_final_answer().is_some() || unknown_time.is_some();
             findings.check_rule(Rule::FinishedAfterDrain, context, is_finished, || {
                 let status = payment.answers.last().map(|answer| answer.status);
@@ -253,8 +267,12 @@ impl Case<'_> {
         }
         if let (Some(debit), Some(fee)) = (debits.first(), answer.fee) {
             let expected = request.amount.saturating_add(fee);
-            findings.check_rule(Rule::PaidAtMostOnce, context, debit.amount == expected, || {
-                format!("the payer paid {} cents; its client saw {expected}", debit.amount)
+            // The relays under a hub channel take their share by the funding locks, rounded up here.
+            let share =
+                run.find_hub_reservation(debit).map_or(0, |it| it.compute_max_fee(debit.amount));
+            let paid = debit.amount.saturating_add(share);
+            findings.check_rule(Rule::PaidAtMostOnce, context, paid == expected, || {
+                format!("the payer paid {paid} cents; its client saw {expected}")
             });
         }
         if settled.map_or(self.is_honest(), |attempt| run.is_hash_honest(attempt.hash)) {

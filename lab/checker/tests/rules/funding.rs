@@ -9,8 +9,8 @@ use meshpay_history::{
 
 use crate::history::*;
 
-const RESERVATION: Fingerprint = Fingerprint([5; 8]);
-const CAPACITY: u64 = 5 * AMOUNT;
+pub const RESERVATION: Fingerprint = Fingerprint([5; 8]);
+pub const CAPACITY: u64 = 5 * AMOUNT;
 /// The amounts of the funding locks, by hop.
 const AMOUNTS: [u64; 2] = [5 * (AMOUNT + FEE), CAPACITY];
 
@@ -35,7 +35,7 @@ impl History {
         history
     }
 
-    fn report_funding_lock(
+    pub fn report_funding_lock(
         &mut self,
         hop: u32,
         side: u32,
@@ -58,7 +58,7 @@ impl History {
     }
 
     /// Moves both ends of `hop` to a version in which the funding lock has a claim of `total`.
-    fn change_funding_lock(
+    pub fn change_funding_lock(
         &mut self,
         hop: u32,
         total: u64,

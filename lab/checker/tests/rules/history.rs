@@ -19,6 +19,8 @@ pub const BALANCE: u64 = 1000;
 pub const DEADLINE_S: f64 = 30.0;
 pub const DRAIN_S: f64 = 1000.0;
 pub const PAYMENT: PaymentName = PaymentName([7; 16]);
+/// The `hop` of a hub channel from `PAYER` to `RELAY`.
+pub const HUB_CHANNEL: u32 = 2;
 pub const HASH: Fingerprint = Fingerprint([9; 8]);
 
 pub fn to_time(seconds: f64) -> Time {
@@ -45,7 +47,7 @@ pub fn build_receipt(signer: NodeId, amount: u64) -> String {
     Receipt::sign(&get_identity(signer), terms).to_string()
 }
 
-/// One end's copy of a channel. Channel `hop` joins nodes `hop` and `hop + 1`.
+/// One end's copy of a channel. Channel `hop` joins nodes `hop % 2` and `hop % 2 + 1`.
 #[derive(Clone, Copy)]
 pub struct End {
     pub version: u64,
@@ -61,7 +63,9 @@ pub struct History {
     pub header: Header,
     pub records: Vec<Record>,
     /// By hop and then by side.
-    pub ends: [[End; 2]; 2],
+    pub ends: [[End; 2]; 3],
+    /// The hop of the incoming lock that the relay forwards.
+    pub first_hop: u32,
     /// The hash and the index of the locks that are reported next.
     pub lock: (Fingerprint, u64),
     time: Time,
@@ -94,7 +98,8 @@ impl History {
         let mut history = Self {
             header,
             records: Vec::new(),
-            ends: [[end; 2]; 2],
+            ends: [[end; 2]; 3],
+            first_hop: 0,
             lock: (HASH, 0),
             time: Time(0),
         };
@@ -226,7 +231,7 @@ impl History {
         let event = NodeEvent::State {
             reserved_cents: reserved_cents.unwrap_or(0),
             channel: ChannelName([hop as u8; 8]),
-            peer: get_identity(hop + 1 - side).address(),
+            peer: get_identity(hop % 2 + 1 - side).address(),
             cause,
             version,
             state_hash: Fingerprint((version << 32 | balances[0]).to_be_bytes()),
@@ -236,7 +241,7 @@ impl History {
             pending_list: pending_list.map(|byte| Fingerprint([byte; 8])),
             countersigned_version: version,
         };
-        self.push(Entry::Node { node: hop + side, event })
+        self.push(Entry::Node { node: hop % 2 + side, event })
     }
 
     pub fn report_lock(
@@ -248,17 +253,17 @@ impl History {
     ) -> &mut Self {
         let event = NodeEvent::Lock {
             channel: ChannelName([hop as u8; 8]),
-            peer: get_identity(hop + 1 - side).address(),
+            peer: get_identity(hop % 2 + 1 - side).address(),
             outgoing: side == 0,
             index: self.lock.1,
             hash: self.lock.0,
             amount,
             deadline: Timestamp(30),
-            reference: (hop == 1).then_some((ChannelName([0; 8]), self.lock.1)),
+            reference: (hop == 1).then_some((ChannelName([self.first_hop as u8; 8]), self.lock.1)),
             change,
             cause: None,
         };
-        self.push(Entry::Node { node: hop + side, event })
+        self.push(Entry::Node { node: hop % 2 + side, event })
     }
 
     /// Moves one end to its next version.

@@ -3,6 +3,7 @@
 mod channels;
 mod funding;
 mod history;
+mod hubs;
 mod input;
 mod lock_bound;
 mod payments;

@@ -127,7 +127,10 @@ impl LoadFigures {
         for lock in &run.locks {
             let (start, end) = (lock.sign_time, lock.get_close_time());
             locks.add_interval(start, end, 1);
-            funds.add_interval(start, end, lock.amount);
+            // A funding lock already holds the money of a lock on its hub channel.
+            if run.find_hub_reservation(lock).is_none() {
+                funds.add_interval(start, end, lock.amount);
+            }
             if let Some(request) = run.find_request(lock) {
                 overdue.add_interval(start.max(request.deadline), end, 1);
                 let limit = request.deadline.add_us(OVERDUE_LIMIT_US);
