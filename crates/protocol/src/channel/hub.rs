@@ -147,16 +147,24 @@ impl Channel {
 
     /// Builds the hub's highest claim: the funder's newest voucher with the proofs that the hub holds (H3).
     pub fn to_hub_claim(&self) -> Option<Arc<FundingClaim>> {
-        let find_proof = |condition: &Condition| -> Option<Proof> {
-            let locks = self.peer_state().locks.iter();
-            locks.filter(|(_, it)| it.lock.condition == *condition).find_map(|(index, entry)| {
-                entry.proof.clone().or_else(|| match self.get_resolution(*index, &entry.lock)? {
-                    Resolution::Settle(proof) => Some(proof),
-                    Resolution::Release(_) => None,
-                })
-            })
-        };
-        self.copy.to_hub_voucher()?.0.to_claim(find_proof)
+        self.copy.to_hub_voucher()?.0.to_claim(|condition| self.find_hub_proof(condition))
+    }
+
+    /// Returns the proof with which the hub has settled, or will settle, a lock with `condition`.
+    pub fn find_hub_proof(&self, condition: &Condition) -> Option<Proof> {
+        self.iter_hub_resolutions(*condition).find_map(|resolution| match resolution {
+            Resolution::Settle(proof) => Some(proof),
+            Resolution::Release(_) => None,
+        })
+    }
+
+    /// Iterates over the hub's resolutions of the locks with `condition` in the committed state.
+    pub fn iter_hub_resolutions(&self, condition: Condition) -> impl Iterator<Item = Resolution> {
+        let locks = self.peer_state().locks.iter();
+        locks.filter(move |(_, it)| it.lock.condition == condition).filter_map(|(index, entry)| {
+            let settlement = entry.proof.clone().map(Resolution::Settle);
+            settlement.or_else(|| self.get_resolution(*index, &entry.lock))
+        })
     }
 
     /// Returns whether the hub has decided the resolution of every open lock (H7).
@@ -181,7 +189,17 @@ impl Channel {
             let claim = proof.cloned().map_or(Claim::Refunded, Claim::Paid);
             LockOutcome { offerer: self.copy.side, index, lock: lock.clone(), claim }
         });
-        Outcome { locks: locks.collect(), ..Outcome::default() }
+        let mut payouts = [Amount::ZERO; 2];
+        payouts[self.peer_side()] = claim.map_or(Amount::ZERO, FundingClaim::get_total);
+        Outcome { locks: locks.collect(), payouts, ..Outcome::default() }
+    }
+
+    /// Returns whether the hub may still need this end's voucher at the ledger (H9). A dishonest relay can end the
+    /// first hop while the last hop is open, so the funder keeps a voucher that its final claim did not pay in full.
+    pub fn is_voucher_needed(&self) -> bool {
+        let Some(outcome) = self.get_status().get_outcome() else { return true };
+        let voucher = self.is_funder_end().then(|| self.copy.to_hub_voucher()).flatten();
+        voucher.is_some_and(|(it, _)| it.body.sum_amounts() > outcome.payouts[self.peer_side()])
     }
 
     /// Returns whether `claim` pays something that the funder's copy has never signed (S10).

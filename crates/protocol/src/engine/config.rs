@@ -105,8 +105,10 @@ pub enum Defect {
     AnyVoucherTotal,
     /// A beneficiary takes any message of a funder for the answer to this boot's query.
     IgnoreFunderEcho,
-    /// A funder files neither claims nor commits at the ledger.
+    /// A funder files neither claims, commits nor hub vouchers at the ledger.
     NoFunderFiling,
+    /// Neither end of a hub channel files its voucher at the ledger.
+    NoHubFiling,
     /// A node files only the proofs and claims that pay itself.
     NoBackupFiling,
     /// A beneficiary ends a funding lock although its funder may hold a higher claim.

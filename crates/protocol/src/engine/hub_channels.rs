@@ -156,11 +156,14 @@ impl Roles {
             }
         }
         if !ids.is_empty() {
-            scope
-                .channels
-                .prune_hub_channels(scope.services, &self.payer.list_committed_channels());
+            self.prune_hub_channels(scope);
         }
         Ok(())
+    }
+
+    /// Deletes the closed hub channels that no lock, payment or filing needs.
+    pub(super) fn prune_hub_channels(&self, scope: &mut Scope<'_>) {
+        scope.channels.prune_hub_channels(scope.services, &self.payer.list_committed_channels());
     }
 
     /// Passes what has changed on the hub channels to their reservations: a claim or a close flag.

@@ -9,9 +9,10 @@ use meshpay_base::Timestamp;
 use super::channel_set::ChannelSet;
 use super::{Defect, Effect, Services};
 use crate::amount::Amount;
+use crate::blinding::End;
 use crate::channel::{Channel, Resolution};
 use crate::codec::{Digest, encode};
-use crate::funding::{FundingClaim, FundingEntry, FundingLock};
+use crate::funding::{FundingClaim, FundingEntry, FundingLock, HubFiling};
 use crate::ledger::{AccountView, Action, Epoch, SyncNonce, SyncRequest};
 use crate::limits::{MAX_SYNC_REQUEST_BYTES, OFF_LEDGER_MARGIN};
 use crate::lock::Lock;
@@ -130,11 +131,34 @@ fn list_groups(services: &Services, channels: &ChannelSet) -> Vec<ActionGroup> {
             ActionGroup::new(lock.amount, make_proof_filing(lock, proof), false)
         }));
     }
+    groups.extend(channels.iter_hub_channels().filter_map(|it| prepare_hub_filing(services, it)));
     groups.extend(channels.iter_unconfirmed_claims().map(|(lock, claim)| {
         let stake = lock.compute_payout(claim.get_total());
         ActionGroup::new(stake, make_claim_filing(lock, claim), false)
     }));
     groups
+}
+
+/// Builds the filing of the newest voucher of the hub channel `channel`, while the hub may need it.
+///
+/// The ledger completes it with proofs that arrive when no node has time to build a claim (H9). The funder's filing
+/// is also its close request, and so is due from the expiry on (H8).
+fn prepare_hub_filing(services: &Services, channel: &Channel) -> Option<ActionGroup> {
+    let condition = &channel.get_hub()?.record.condition;
+    let has_defect = |defect| services.config.has_defect(defect);
+    let (end, is_due) = if channel.is_funder_end() {
+        let has_expired = condition.expiry <= services.clock.get_signed_time();
+        (End::Payer, has_expired && !has_defect(Defect::NoFunderFiling))
+    } else {
+        (End::Payee, is_backup_filing_due(services, condition.get_claim_expiry()))
+    };
+    if !is_due || !channel.is_voucher_needed() || has_defect(Defect::NoHubFiling) {
+        return None;
+    }
+    let (voucher, rank) = channel.copy.to_hub_voucher()?;
+    let stake = voucher.body.sum_amounts();
+    let filing = Box::new(HubFiling::sign(&services.identity, condition, end, rank, voucher));
+    Some(ActionGroup::new(stake, Action::FileHubVoucher { condition: **condition, filing }, false))
 }
 
 fn iter_channel_groups(

@@ -264,6 +264,7 @@ impl LedgerClient {
         roles.handle_virtual_event(scope, Event::LedgerView(view))?;
         self.proxy.handle_view(scope, view);
         prune_reservations(scope)?;
+        roles.prune_hub_channels(scope);
         self.syncs.finish_sync(scope.services, scope.channels, view);
         Ok(())
     }

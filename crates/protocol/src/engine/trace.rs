@@ -110,6 +110,15 @@ impl Services {
     }
 
     pub fn trace_state(&mut self, channel: &Channel, cause: StateCause) {
+        if let Some(hub) = channel.get_hub().filter(|_| cause != StateCause::Updated) {
+            self.trace(|| NodeEvent::HubChannel {
+                channel: ChannelName(channel.get_name().0),
+                peer: channel.peer_address,
+                is_funder: channel.is_funder_end(),
+                reservation: Fingerprint(hub.record.condition.to_digest().truncate()),
+                capacity: hub.record.condition.capacity.0,
+            });
+        }
         self.trace(|| {
             let copy = &channel.copy;
             let open_locks = iter_open_locks(channel).map(|(outgoing, index, lock)| OpenLock {

@@ -62,6 +62,11 @@ impl HubVoucherBody {
         Self { balance: state.sides[funder.opposite()].balance, locks: locks.collect(), state_hash }
     }
 
+    /// Returns the total of a claim that proves every lock.
+    pub fn sum_amounts(&self) -> Amount {
+        self.locks.iter().fold(self.balance, |sum, lock| sum.saturating_add(lock.amount))
+    }
+
     /// Returns the digest that the one-time key of the funder of `condition` signs.
     pub fn to_digest(&self, condition: &FundingCondition) -> Digest {
         hash_voucher(condition, self.balance, &self.hash_locks(), &self.state_hash)

@@ -93,7 +93,7 @@ fn beneficiary_files_the_claim_of_an_ended_lock_that_a_relay_has_lost() {
 }
 
 /// As [`pass_intervals`], and `nodes` exchange all their messages after each sync.
-fn pass_intervals_in_contact(world: &mut World, interval_count: usize, nodes: &[NodeIndex]) {
+pub fn pass_intervals_in_contact(world: &mut World, interval_count: usize, nodes: &[NodeIndex]) {
     for _ in 0..interval_count {
         pass_intervals(world, 1, nodes);
         world

@@ -19,6 +19,7 @@ mod hidden_channels;
 mod history;
 mod holdings;
 mod hub_channels;
+mod hub_filings;
 mod indistinguishable;
 mod invoice;
 mod invoice_paging;

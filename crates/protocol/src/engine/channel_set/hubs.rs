@@ -23,6 +23,7 @@ use crate::engine::{Defect, Services};
 use crate::funding::{FundingClaim, FundingCondition, OpenedCondition};
 use crate::keys::NodeKey;
 use crate::ledger::{LedgerStatus, Outcome};
+use crate::limits::CLAIM_PERIOD;
 use crate::lock::{ChannelId, Lock, ReleaseCause};
 use crate::reservation::ReservationId;
 use crate::route::RoutedLock;
@@ -74,6 +75,11 @@ impl ChannelSet {
     ) -> Option<&Channel> {
         let mut channels = self.iter_hub_channels_with(peer.to_address());
         channels.find(|it| it.get_hub().is_some_and(|hub| *hub.record.condition == *condition))
+    }
+
+    /// Iterates over all hub channels, closed ones too.
+    pub fn iter_hub_channels(&self) -> impl Iterator<Item = &Channel> {
+        self.hubs.channels.values()
     }
 
     /// Iterates over the hub channels with `peer`, in either direction.
@@ -367,15 +373,31 @@ impl ChannelSet {
         std::mem::take(&mut self.hubs.newly_closed)
     }
 
-    /// Deletes the closed hub channels to which no forwarded lock refers (C4), except `kept_ids`.
+    /// Deletes the closed hub channels to which no forwarded lock refers (C4) and whose voucher no claim can need
+    /// (H9), except `kept_ids`.
     pub fn prune_hub_channels(&mut self, services: &mut Services, kept_ids: &BTreeSet<ChannelId>) {
+        if self.hubs.closed.is_empty() {
+            return;
+        }
         let forwards = self.iter().flat_map(|channel| {
             let locks = channel.iter_locks(channel.copy.side).map(|known| known.lock);
             let locks = locks.chain(channel.iter_uncommitted_locks());
             locks.filter_map(|lock| lock.get_source(&channel.identity))
         });
         let referenced = BTreeSet::from_iter(forwards);
-        let is_unused = |id: &ChannelId| !referenced.contains(id) && !kept_ids.contains(id);
+        // A downtime of the ledger can postpone the claim expiry (L2).
+        let time = services.clock.get_signed_time();
+        let is_claimable = |channel: &Channel| {
+            channel.is_voucher_needed()
+                && channel.get_hub().is_some_and(|hub| {
+                    time <= hub.record.condition.get_claim_expiry() + CLAIM_PERIOD
+                })
+        };
+        let is_unused = |id: &ChannelId| {
+            !referenced.contains(id)
+                && !kept_ids.contains(id)
+                && !is_claimable(&self.hubs.channels[id])
+        };
         for id in Vec::from_iter(self.hubs.closed.extract_if(.., is_unused)) {
             let channel = self.hubs.channels.remove(&id).expect("the channel is known");
             self.hubs.by_peer.remove(&(channel.peer_address, id));

@@ -27,12 +27,21 @@ use crate::store::StoreError;
 impl Beneficiary {
     /// Whether an answer of the ledger at `time` closes `reservation`, provided that the funder
     /// holds no higher claim.
-    fn is_end_due(&self, reservation: &IncomingReservation, time: Timestamp) -> bool {
+    fn is_end_due(
+        &self,
+        channels: &ChannelSet,
+        reservation: &IncomingReservation,
+        time: Timestamp,
+    ) -> bool {
         let end_time = reservation.unrequested_end_time;
+        // The resume of a hub channel replaces the query (H8).
+        let has_funder_answered = || {
+            !self.queries.contains_key(&reservation.get_key())
+                && reservation.find_hub_channel(channels).is_none_or(|it| it.is_resumed)
+        };
         reservation.status != BeneficiaryStatus::Closed
             && end_time <= time
-            && (end_time + UNVERIFIED_END_DELAY <= time
-                || !self.queries.contains_key(&reservation.get_key()))
+            && (end_time + UNVERIFIED_END_DELAY <= time || has_funder_answered())
     }
 
     /// Whether the funder of `reservation` holds no claim above `total`, by its answer in this boot or by
@@ -77,19 +86,23 @@ impl Beneficiary {
 
     /// The conditions of the virtual channels that are due to end at `time`, and then of those whose funder has
     /// not answered in this boot, or left an accept open past the expiry.
-    fn list_queried_conditions(&self, time: Timestamp) -> Vec<FundingCondition> {
-        let due = self.reservations.iter().filter(|it| self.is_end_due(it, time));
+    fn list_queried_conditions(
+        &self,
+        channels: &ChannelSet,
+        time: Timestamp,
+    ) -> Vec<FundingCondition> {
+        let due = self.reservations.iter().filter(|it| self.is_end_due(channels, it, time));
         let unanswered = self.reservations.iter().filter(|it| {
             self.queries.contains_key(&it.get_key())
                 || !it.holds.is_empty() && it.condition.expiry <= time
         });
-        let selected = due.chain(unanswered.filter(|it| !self.is_end_due(it, time)));
+        let selected = due.chain(unanswered.filter(|it| !self.is_end_due(channels, it, time)));
         selected.map(|it| *it.condition).collect()
     }
 
     /// The queries for those conditions. They follow the filings whose effect they report.
     pub fn list_ledger_queries(&self, services: &Services, channels: &ChannelSet) -> Vec<Action> {
-        let conditions = self.list_queried_conditions(services.clock.get_signed_time());
+        let conditions = self.list_queried_conditions(channels, services.clock.get_signed_time());
         self.iter_filings(channels).chain(self.filing_queries.list_queries(conditions)).collect()
     }
 
@@ -138,7 +151,7 @@ impl Beneficiary {
         payee: &mut Payee,
         view: &AccountView,
     ) -> Result<(), StoreError> {
-        let conditions = self.list_queried_conditions(view.time);
+        let conditions = self.list_queried_conditions(scope.channels, view.time);
         let has_next_page = self.filing_queries.advance(
             &conditions,
             &view.funding_filings,
@@ -146,45 +159,70 @@ impl Beneficiary {
         );
         let mut waiting_count = 0;
         let keys = BTreeMap::from_iter(self.reservations.iter_keys().map(|key| (key.digest, key)));
-        for FundingFilings { condition, claim, commit, close, .. } in &view.funding_filings {
-            let Some(&key) = keys.get(&condition.to_digest()) else { continue };
+        for filings in &view.funding_filings {
+            let Some(&key) = keys.get(&filings.condition.to_digest()) else { continue };
             let Some(old) = self.reservations.get(key).cloned() else { continue };
-            let commit = commit.clone().filter(|it| it.offer.total > old.get_total());
-            let total = old.get_total().max(get_claim_total(claim.as_ref()));
-            let is_verified = self.is_total_verified(scope.services, (&old, total), *close);
-            let message = FunderMessage {
-                condition: CompactCondition::new(condition),
-                last_hop: None,
-                claim: HighestClaim::new(claim.as_ref(), Amount::ZERO),
-                aborted: Vec::new(),
-                request: match is_verified && self.is_end_due(&old, view.time) {
-                    true => Some(FunderRequest::Close(commit)),
-                    false => commit.map(FunderRequest::Commit),
-                },
-                echo: None,
-                has_query: false,
-            };
             let mut new = old.clone();
-            self.apply_message(scope, payee, &old, &mut new, &message)?;
-            // A commit that no channel can decide any more must not keep the lock open until L4.
-            if is_verified
-                && self.is_end_due(&new, view.time)
-                && !self.provisional_claims.contains_key(&key)
-                && scope.channels.iter().all(|it| scope.channels.is_caught_up(it.id))
-            {
-                let message =
-                    FunderMessage { request: Some(FunderRequest::Close(None)), ..message };
-                self.apply_message(scope, payee, &new.clone(), &mut new, &message)?;
+            if old.condition.is_routable() {
+                new.follow_hub_filings(
+                    scope,
+                    filings,
+                    self.is_end_due(scope.channels, &old, view.time),
+                );
+                self.apply(scope, payee, Some(&old), &mut new);
+            } else {
+                self.apply_filings(scope, payee, &mut new, filings, view.time)?;
             }
             if new.status != old.status {
                 self.retransmit(scope.services, key);
             }
-            waiting_count += usize::from(self.is_end_due(&new, view.time));
+            waiting_count += usize::from(self.is_end_due(scope.channels, &new, view.time));
         }
-        let due_count =
-            self.reservations.iter().filter(|it| self.is_end_due(it, view.time)).count();
+        let due_count = self
+            .reservations
+            .iter()
+            .filter(|it| self.is_end_due(scope.channels, it, view.time))
+            .count();
         if has_next_page || conditions.len() <= MAX_QUERY_COUNT && waiting_count < due_count {
             scope.services.outbox.push(Effect::LedgerSyncNeeded);
+        }
+        Ok(())
+    }
+
+    /// Applies the `filings` that the ledger has returned at `time` to `new`, and stores it.
+    fn apply_filings(
+        &mut self,
+        scope: &mut Scope<'_>,
+        payee: &mut Payee,
+        new: &mut IncomingReservation,
+        filings: &FundingFilings,
+        time: Timestamp,
+    ) -> Result<(), StoreError> {
+        let (old, FundingFilings { condition, claim, commit, close, .. }) = (new.clone(), filings);
+        let commit = commit.clone().filter(|it| it.offer.total > old.get_total());
+        let total = old.get_total().max(get_claim_total(claim.as_ref()));
+        let is_verified = self.is_total_verified(scope.services, (&old, total), *close);
+        let message = FunderMessage {
+            condition: CompactCondition::new(condition),
+            last_hop: None,
+            claim: HighestClaim::new(claim.as_ref(), Amount::ZERO),
+            aborted: Vec::new(),
+            request: match is_verified && self.is_end_due(scope.channels, &old, time) {
+                true => Some(FunderRequest::Close(commit)),
+                false => commit.map(FunderRequest::Commit),
+            },
+            echo: None,
+            has_query: false,
+        };
+        self.apply_message(scope, payee, &old, new, &message)?;
+        // A commit that no channel can decide any more must not keep the lock open until L4.
+        if is_verified
+            && self.is_end_due(scope.channels, new, time)
+            && !self.provisional_claims.contains_key(&old.get_key())
+            && scope.channels.iter().all(|it| scope.channels.is_caught_up(it.id))
+        {
+            let message = FunderMessage { request: Some(FunderRequest::Close(None)), ..message };
+            self.apply_message(scope, payee, &new.clone(), new, &message)?;
         }
         Ok(())
     }

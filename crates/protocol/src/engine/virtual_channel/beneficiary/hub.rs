@@ -1,10 +1,12 @@
-//! The hub's reservation under a hub channel: its claims and its end (H3, H6, H7).
+//! The hub's reservation under a hub channel: its claims and its end (H3, H6 to H8).
 
 use super::IncomingReservation;
 use crate::amount::Amount;
 use crate::channel::Channel;
 use crate::engine::channel_set::{ChannelSet, HubFunding};
 use crate::engine::{Defect, Scope};
+use crate::funding::HubLock;
+use crate::ledger::FundingFilings;
 use crate::message::BeneficiaryStatus;
 
 impl IncomingReservation {
@@ -32,6 +34,43 @@ impl IncomingReservation {
             && (channel.is_drained()
                 || scope.services.config.has_defect(Defect::HubEndWithOpenLock))
         {
+            self.advance_status(BeneficiaryStatus::Closed);
+        }
+    }
+
+    /// Takes the highest claim that follows from `filings`. With `is_end_due`, ends the funding lock without the
+    /// funder's close flag, unless a lost copy of the store may have forwarded a lock that this one lacks (H8).
+    pub(super) fn follow_hub_filings(
+        &mut self,
+        scope: &Scope<'_>,
+        filings: &FundingFilings,
+        is_end_due: bool,
+    ) {
+        let Some(channel) = self.find_hub_channel(scope.channels) else { return };
+        let find_proof = |condition: &_| {
+            let find_filed = || filings.claim.as_ref()?.find_proof(condition).cloned();
+            channel.find_hub_proof(condition).or_else(find_filed)
+        };
+        let close_claim = filings.hub_close.as_ref().and_then(|it| it.voucher.to_claim(find_proof));
+        for claim in filings.claim.iter().cloned().chain(close_claim) {
+            if claim.get_total() > self.get_total() && self.condition.is_met_by(&claim) {
+                self.claim = Some(claim);
+            }
+        }
+        let is_resolved = |lock: &HubLock| {
+            find_proof(&lock.condition).is_some()
+                || channel.iter_hub_resolutions(lock.condition).next().is_some()
+        };
+        // A funder without a voucher files the close request of V14a.
+        let has_no_unknown_lock =
+            filings.hub_close.as_ref().map_or(filings.close.is_some(), |close| {
+                close.rank <= channel.copy.record.evidence.get_rank()
+                    || close.voucher.body.locks.iter().all(is_resolved)
+            });
+        let is_verified = channel.is_resumed
+            || has_no_unknown_lock
+            || scope.services.config.has_defect(Defect::EndWithoutFunder);
+        if is_end_due && is_verified && channel.is_drained() {
             self.advance_status(BeneficiaryStatus::Closed);
         }
     }

@@ -182,10 +182,7 @@ impl Beneficiary {
             },
             (_, None) => None,
         };
-        let hub_channel = reservation.find_hub_channel(scope.channels);
-        if matches!(request, FunderRequest::Close(_))
-            && hub_channel.is_none_or(|it| it.is_resumed && it.is_drained())
-        {
+        if matches!(request, FunderRequest::Close(_)) {
             reservation.advance_status(BeneficiaryStatus::Closed);
         }
         Ok(decision.map_or(Reaction::Accepted, Reaction::Decided))

@@ -182,7 +182,12 @@ impl Funder {
             actions.extend(claim.map(|claim| Action::FileClaim { condition: *condition, claim }));
             let commit = reservation.get_presented_commit().cloned().map(Box::new);
             actions.extend(commit.map(|commit| Action::FileCommit { condition, commit }));
-            if !reservation.has_lock_ended && condition.expiry <= services.clock.get_signed_time() {
+            // A funder that has signed a voucher on its hub channel files that instead (H8).
+            let hub_channel = reservation.find_hub_channel(channels);
+            if !reservation.has_lock_ended
+                && condition.expiry <= services.clock.get_signed_time()
+                && hub_channel.is_none_or(|it| it.copy.get_signed_rank() == (0, false))
+            {
                 let close =
                     FundingClose::sign(&services.identity, &condition, reservation.get_total());
                 actions.push(Action::FileClose { condition: *condition, close });
