@@ -10,7 +10,5 @@ mod lost_records;
 mod old_ledger;
 mod page;
 mod parts;
-mod prepared_funds;
-
 mod takings;
 mod upgrades;

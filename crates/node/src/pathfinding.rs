@@ -55,6 +55,8 @@ pub(crate) struct RouteRequest {
     pub max_fee: Amount,
     pub deadline: Instant,
     pub is_invoice: bool,
+    /// Whether a voucher or a hub channel may pay, and reservations may be closed.
+    pub uses_reservations: bool,
 }
 
 /// What the pathfinder asks of the node.
@@ -63,6 +65,13 @@ pub(crate) enum RouterAction {
     Part(PaymentId, Vec<Hop>, Amount),
     Quote(RequestId, Quote),
     GiveUp(SearchSubject, FailureReason),
+    /// Closes these reservations for the payment.
+    Reclaim(PaymentId, Vec<ReservationId>),
+    /// Tests the path of the reservation `id`, unless it has been tested since `since`.
+    TestPath {
+        id: ReservationId,
+        since: Instant,
+    },
     Probe(ProbeRequest),
     Send(OutgoingControlMessage),
     /// Sends `payload` to the anonymous source of a query, with the keys of `relays`.
@@ -195,6 +204,7 @@ impl Pathfinder {
             },
             deadline: request.deadline,
             is_invoice: request.is_invoice,
+            uses_reservations: request.uses_reservations,
         };
         let resuming_peers = self.router.list_resuming_peers(payee).into_iter();
         self.needed_resumes.extend(resuming_peers.map(|peer| (peer, request.is_invoice)));
@@ -211,22 +221,9 @@ impl Pathfinder {
         self.subjects.insert(search_id, subject);
     }
 
-    /// Makes the running quote `id` count the money that is `released` on each hop.
-    pub fn raise_quote_release(
-        &mut self,
-        peers: &PeerView<'_>,
-        id: RequestId,
-        released: &BTreeMap<[Address; 2], Amount>,
-    ) {
-        if let Some(&(search_id, _)) = self.search_ids.get(&SearchSubject::Quote(id)) {
-            self.router.raise_quote_release(peers.now, search_id, released, peers);
-        }
-    }
-
-    /// Whether the search of `subject` knows no channels of its payee that could receive it.
-    pub fn lacks_inbound(&self, subject: SearchSubject) -> bool {
-        let search = self.search_ids.get(&subject);
-        search.is_some_and(|(search_id, _)| self.router.lacks_inbound(*search_id))
+    /// Whether the search of a payment or of a quote is running.
+    pub fn has_wallet_search(&self) -> bool {
+        self.search_ids.keys().any(|subject| !matches!(subject, SearchSubject::Reservation(_)))
     }
 
     /// Ends the search of `payment` if it is decided.
@@ -294,6 +291,15 @@ impl Pathfinder {
                     }
                     _ => None,
                 },
+                Output::Reclaim { search, reservations } => match self.subjects.get(&search) {
+                    Some(&SearchSubject::Payment(id)) => {
+                        Some(RouterAction::Reclaim(id, reservations))
+                    }
+                    _ => None,
+                },
+                Output::TestPath { reservation, since } => {
+                    Some(RouterAction::TestPath { id: reservation, since })
+                }
                 Output::Quote { search, quote } => match self.subjects.get(&search) {
                     Some(&subject @ SearchSubject::Quote(id)) => {
                         self.finish_search(now, subject, None);

@@ -1,15 +1,14 @@
 //! Funds this node's own payments, and predicts that for quotes and the balance.
 //!
-//! The [`planner`] chooses a payment's source of money, and the [`dispatcher`] carries the choice out.
-//! A quote passes through the dispatcher like its payment, but closes and locks nothing.
+//! The [`dispatcher`] chooses between a voucher and the router. A quote passes through it like its
+//! payment, but closes and locks nothing.
 
 mod batches;
 pub(crate) mod dispatcher;
 pub(crate) mod funds;
-pub(crate) mod planner;
 pub(crate) mod quotes;
-mod search_checks;
 pub(crate) mod waiters;
+pub(crate) mod wallet_view;
 
 use meshpay_base::Instant;
 

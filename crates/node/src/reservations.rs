@@ -164,6 +164,7 @@ impl Reservations {
             max_fee,
             deadline,
             is_invoice: false,
+            uses_reservations: false,
         };
         self.actions.push_back(ReservationAction::StartSearch(id, request.clone()));
         let search = ReservationSearch {

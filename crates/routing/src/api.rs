@@ -1,12 +1,11 @@
 //! The values that the node exchanges with its [`Router`](crate::Router).
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant, NodeKind};
-use meshpay_protocol::{Amount, FailureReason, Hop};
+use meshpay_protocol::{Amount, FailureReason, Hop, ReservationId};
 
-use crate::ProbeRequest;
+use crate::{PathTest, ProbeRequest};
 
 /// Names one payment's search. The node chooses the value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -30,6 +29,8 @@ pub struct SearchRequest<'a> {
     pub is_invoice: bool,
     /// The most attempts that may be open at once. The router may use fewer. With 1 it does not split.
     pub max_open_attempt_count: usize,
+    /// Whether a route may start with a hub channel, or need the money of a reclaimable reservation.
+    pub uses_reservations: bool,
 }
 
 /// One of this node's own channels.
@@ -105,6 +106,11 @@ pub trait Radio {
     fn get_neighbors(&self) -> Vec<(Address, NodeKind)> {
         Vec::new()
     }
+
+    /// What the echo requests along the path of a reservation have shown from `_since` on.
+    fn get_path_test(&self, _reservation: ReservationId, _since: Instant) -> PathTest {
+        PathTest::Failed
+    }
 }
 
 /// What a quote asks and assumes beyond its [`SearchRequest`].
@@ -112,8 +118,6 @@ pub trait Radio {
 pub struct QuoteOptions {
     /// Whether the amount is only a limit, and the quote is for the most that can be sent.
     pub is_max: bool,
-    /// What the payment would first return to each hop.
-    pub released: BTreeMap<[Address; 2], Amount>,
     /// The earlier quotes with this id count as paid.
     pub batch_id: Option<u64>,
     /// The payee's peers whose channels the quoted invoice cannot use.
@@ -182,7 +186,8 @@ pub enum Output {
     Attempt {
         /// The payment.
         search: SearchId,
-        /// From the first hop to the payee, with the relays' fees.
+        /// From the first hop to the payee, with the relays' fees. The fee of the first hop is that
+        /// of the relays under a hub, and is in no lock.
         route: Vec<Hop>,
     },
     /// Start a part of a split payment.
@@ -193,6 +198,21 @@ pub enum Output {
         route: Vec<Hop>,
         /// What the payee gets by it.
         amount: Amount,
+    },
+    /// Close these reservations, unless they are closing. The search waits for their money.
+    Reclaim {
+        /// The payment.
+        search: SearchId,
+        /// Some of the [`ReservedFunds::reclaimable`](crate::ReservedFunds::reclaimable).
+        reservations: Vec<ReservationId>,
+    },
+    /// Send an echo request along a reservation's path, and call
+    /// [`Router::handle_reachability_changed`](crate::Router::handle_reachability_changed) if it returns.
+    TestPath {
+        /// One of the [`ReservedFunds::reclaimable`](crate::ReservedFunds::reclaimable).
+        reservation: ReservationId,
+        /// A request from this time on suffices.
+        since: Instant,
     },
     /// The result of [`Router::start_quote`](crate::Router::start_quote). Finish the search.
     Quote {

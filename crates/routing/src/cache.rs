@@ -23,12 +23,11 @@ const MAX_ENTRY_COUNT: usize = 32;
 pub type Loads = BTreeMap<[Address; 2], Amount>;
 
 /// What the quotes of one batch share. They run concurrently and finish in any order.
-#[derive(Default)]
 pub struct Batch {
     /// What the finished quotes take of each hop.
     pub loads: Loads,
-    /// What the batch's payments would first return to each hop.
-    pub released: Loads,
+    /// The quotes share the echo requests from this time on.
+    pub started_at: Instant,
 }
 
 #[derive(Default)]
@@ -96,11 +95,12 @@ impl Cache {
         (quoted == amount && now - *time < QUOTE_LIFETIME).then_some(parts)
     }
 
-    pub fn get_or_insert_batch(&mut self, id: u64) -> &mut Batch {
+    pub fn get_or_insert_batch(&mut self, now: Instant, id: u64) -> &mut Batch {
         let index = self.batches.iter().position(|(other, _)| *other == id);
         let batch = index.and_then(|index| self.batches.remove(index));
         self.batches.truncate(MAX_ENTRY_COUNT - 1);
-        self.batches.push_front(batch.unwrap_or_else(|| (id, Batch::default())));
+        let create_batch = || (id, Batch { loads: Loads::new(), started_at: now });
+        self.batches.push_front(batch.unwrap_or_else(create_batch));
         &mut self.batches[0].1
     }
 

@@ -13,6 +13,7 @@ use crate::fees::FeeDemands;
 use crate::graph::Graph;
 use crate::table::Table;
 use crate::units::Tick;
+use crate::wallet::ReservedFunds;
 use crate::wire::{Message, WireGraph, encode_value};
 use crate::{MessageKind, Output, Radio, RouterConfig, SearchId, TrafficClass};
 
@@ -40,6 +41,7 @@ pub struct Shared {
     pub created_at: Instant,
     pub table: Table,
     pub cache: Cache,
+    pub reserved: ReservedFunds,
     pub fee_demands: FeeDemands,
     pub query_tokens: QueryTokens,
     pub random: ChaCha8Rng,

@@ -27,6 +27,7 @@ mod selection;
 mod sketch;
 mod table;
 mod units;
+mod wallet;
 mod wire;
 
 pub use api::{
@@ -37,6 +38,7 @@ pub use config::{RouterConfig, RouterOptions};
 pub use probe::{ProbeRequest, ProbeResult, ProbeTerms, RelayReport};
 pub use router::Router;
 pub use search::MAX_INTERACTIVE_TIMEOUT;
+pub use wallet::{HubChannel, PathTest, Reclaimable, ReservedFunds, select_balance};
 pub use wire::{DecodeError, MAX_MESSAGE_BYTES};
 
 /// A fixed seed makes the property tests repeatable. `PROPTEST_CASES` lengthens them.

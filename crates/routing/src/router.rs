@@ -22,6 +22,7 @@ use crate::search::{Event, Search, estimate_max_sendable};
 use crate::search_set::SearchSet;
 use crate::table::Table;
 use crate::units::{Delay, Tick};
+use crate::wallet::ReservedFunds;
 use crate::wire::{DecodeError, Message, Scope, WireGraph, decode_hints, decode_value};
 use crate::{ChannelInfo, Output, QuoteOptions, Radio, RouterConfig, SearchId, SearchRequest};
 
@@ -54,6 +55,7 @@ impl Router {
             created_at: now,
             table: Table::new(&config),
             cache: Cache::default(),
+            reserved: ReservedFunds::default(),
             fee_demands: FeeDemands::default(),
             query_tokens: QueryTokens::default(),
             random: ChaCha8Rng::from_seed(seed),
@@ -103,6 +105,20 @@ impl Router {
         }
     }
 
+    /// Replaces what the searches know of this node's reservations. Call it before a search starts, and
+    /// after every change while one runs.
+    pub fn update_reservations(&mut self, now: Instant, reserved: ReservedFunds) {
+        if self.shared.reserved != reserved {
+            self.shared.reserved = reserved;
+            self.searches.wake_blocked(now, |_| true);
+        }
+    }
+
+    /// What [`Self::update_reservations`] has set.
+    pub fn get_reservations(&self) -> &ReservedFunds {
+        &self.shared.reserved
+    }
+
     /// Forgets the channel with `peer`.
     pub fn remove_channel(&mut self, now: Instant, peer: Address) {
         self.shared.table.remove_channel(peer);
@@ -146,9 +162,9 @@ impl Router {
         }
     }
 
-    /// Whether to handle a probe from `source` now.
-    pub fn admit_probe(&mut self, now: Instant, source: Address) -> bool {
-        self.shared.table.get_own_channels().contains_key(&source)
+    /// Whether to handle a probe from `source` now. `is_funder` says that this node is its hub.
+    pub fn admit_probe(&mut self, now: Instant, source: Address, is_funder: bool) -> bool {
+        (is_funder || self.shared.table.get_own_channels().contains_key(&source))
             && self.probe_limit.try_consume(now, PROBE_RATE, 1)
     }
 
@@ -354,11 +370,6 @@ impl Router {
         self.update_search(now, search, radio, Event::Timeout);
     }
 
-    /// Whether the running `search` knows no channels of its payee that could receive its amount.
-    pub fn lacks_inbound(&self, search: SearchId) -> bool {
-        self.searches.get(search).is_some_and(Search::lacks_inbound)
-    }
-
     /// The peers of the unresumed channels that a payment to `payee` most likely needs.
     pub fn list_resuming_peers(&self, payee: Address) -> Vec<Address> {
         let channels = self.shared.table.get_own_channels().values();
@@ -377,23 +388,11 @@ impl Router {
         options: QuoteOptions,
         radio: &dyn Radio,
     ) {
-        let released = options.released.clone();
+        if let Some(batch_id) = options.batch_id {
+            self.shared.cache.get_or_insert_batch(now, batch_id);
+        }
         let search = Search::new(id, request, None, now).into_quote(options);
         self.searches.insert(id, Box::new(search));
-        self.raise_quote_release(now, id, &released, radio);
-    }
-
-    /// Raises the [`QuoteOptions::released`] of the running quote `id` to at least `released`.
-    pub fn raise_quote_release(
-        &mut self,
-        now: Instant,
-        id: SearchId,
-        released: &BTreeMap<[Address; 2], Amount>,
-        radio: &dyn Radio,
-    ) {
-        let Some(mut search) = self.searches.remove(id) else { return };
-        search.raise_release(&mut self.shared, now, released);
-        self.searches.insert(id, search);
         self.update_search(now, id, radio, Event::Timeout);
     }
 

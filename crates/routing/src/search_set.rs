@@ -38,10 +38,6 @@ impl SearchSet {
         self.overlay_edge_count
     }
 
-    pub fn get(&self, id: SearchId) -> Option<&Search> {
-        self.searches.get(&id).map(Box::as_ref)
-    }
-
     pub fn get_size_bytes(&self) -> usize {
         self.searches.values().map(|search| search.get_size_bytes()).sum()
     }

@@ -380,7 +380,7 @@ impl Table {
 
 /// The time until a new lock arrives. Where walkers carry a channel's messages, the wait for a
 /// pending list takes as long again on average.
-fn estimate_lock_delay(channel: &ChannelInfo, mut estimate: PathEstimate) -> Delay {
+pub fn estimate_lock_delay(channel: &ChannelInfo, mut estimate: PathEstimate) -> Delay {
     if let (PathEstimate::Carried { delay }, true) = (&mut estimate, channel.is_pending) {
         *delay = 2 * *delay + PENDING_DELAY;
     }

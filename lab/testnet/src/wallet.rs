@@ -110,7 +110,12 @@ impl TestNetwork {
     pub fn prepare_reservation(&mut self, payer: NodeIndex, payee: NodeIndex) -> u64 {
         let purchases = vec![PastPurchase { payee: self.get_address(payee), amount: Amount(300) }];
         let request = Request::Prepare { purchases, is_dry_run: false };
-        let planned = expect_response!(self, payer, request, Response::Preparation).reservations[0];
+        let (key, plan) = (
+            self.get_info(payee).key,
+            expect_response!(self, payer, request, Response::Preparation),
+        );
+        let planned =
+            *plan.reservations.iter().find(|it| it.payee == key).expect("the payee is planned");
         self.wait_until("the reservation is open", |network| {
             let mut views = network.list_reservations(payer).into_iter();
             views.any(|view| Some(view.id) == planned.id && view.phase == ReservationPhase::Open)

@@ -36,8 +36,15 @@ pub fn prepare_reservation(network: &Network) -> i64 {
     result["results"][0]["available_cents"].as_i64().unwrap()
 }
 
-pub fn create_invoice(network: &Network, cents: i64) -> String {
+fn create_invoice(network: &Network, cents: i64) -> String {
     network.nodes[VENDOR].create_invoice(&format!("{cents}c"), "").1
+}
+
+/// Returns an invoice that its payee refuses only when a lock arrives, and so after any close.
+pub fn create_cancelled_invoice(network: &Network, cents: i64) -> String {
+    let (id, invoice) = network.nodes[VENDOR].create_invoice(&format!("{cents}c"), "");
+    network.nodes[VENDOR].run_json(&["cancel", &id]);
+    invoice
 }
 
 fn check_quote_and_payment(network: &Network, cents: i64) {
@@ -75,9 +82,7 @@ fn failed_payment_reopens_a_reservation_whatever_the_switch_and_the_budget() {
     let spent_cents = DEPOSIT_CENTS - 7 * reserved_cents / 2;
     network.pay_invoice(0, 1, &format!("{spent_cents}c"));
     let reservation = list_open_reservations(payer).remove(0);
-    payer
-        .run(&["pay", &create_invoice(&network, 3 * reserved_cents), "--max-fee=0.01"])
-        .expect_code(3);
+    payer.run(&["pay", &create_cancelled_invoice(&network, 3 * reserved_cents)]).expect_code(3);
     wait_for_replacement(payer, &reservation);
 }
 
@@ -87,7 +92,7 @@ fn reservation_is_reopened_after_a_restart_during_its_close() {
     let link = Link::insert(&mut network, [2, VENDOR]);
     prepare_reservation(&network);
     let reservation = list_open_reservations(&network.nodes[0]).remove(0);
-    let invoice = create_invoice(&network, BOTTLENECK_CENTS + 50);
+    let invoice = create_cancelled_invoice(&network, BOTTLENECK_CENTS - 50);
     wait_until("the vendor answers", || {
         network.nodes[0].run_json(&["balance"])["releasable_cents"] != 0
     });

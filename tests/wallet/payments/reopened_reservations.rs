@@ -4,8 +4,8 @@ use std::time::{Duration, Instant};
 
 use crate::ledger::closes::{close_channel, wait_for_payout};
 use crate::payments::prepared_funds::{
-    BOTTLENECK_CENTS, VENDOR, create_invoice, list_open_reservations, prepare_reservation,
-    start_prepared_line,
+    BOTTLENECK_CENTS, VENDOR, create_cancelled_invoice, list_open_reservations,
+    prepare_reservation, start_prepared_line,
 };
 use crate::support::link::Link;
 use crate::support::network::{Network, PAYMENT_ID};
@@ -43,7 +43,7 @@ fn try_interrupting_restoration() -> Option<(Network, Link)> {
         Vec::from_iter(list.as_array().unwrap().iter().map(|it| it["id"].clone()))
     };
     let closed_id = list_ids().remove(0);
-    let invoice = create_invoice(&network, BOTTLENECK_CENTS + 50);
+    let invoice = create_cancelled_invoice(&network, BOTTLENECK_CENTS - 50);
     wait_until("the vendor answers", || payer.run_json(&["balance"])["releasable_cents"] != 0);
     link.set_delay(Duration::from_millis(400));
     let _payment = Process::spawn(payer.create_command(&["pay", &invoice, "--id", PAYMENT_ID]));

@@ -12,8 +12,8 @@ use crate::context::NodeContext;
 use crate::pathfinding::SearchSubject;
 use crate::payments::Payments;
 use crate::payments::dispatcher::DispatchAction;
-use crate::payments::planner::WalletView;
 use crate::payments::quotes::QuoteAction;
+use crate::payments::wallet_view::WalletView;
 use crate::peers::{PeerAction, PeerView};
 
 impl Node {
@@ -24,28 +24,47 @@ impl Node {
         store: &dyn Store,
         call: impl FnOnce(&mut Payments, &WalletView) -> T,
     ) -> T {
-        let context = NodeContext::new(now, store, &self.transport, &self.peers.reachability);
-        let wallet = WalletView::new(
-            context,
-            self.key.to_address(),
-            &self.engine,
-            &self.pathfinder,
-            &self.policy_driver.policy,
-            &self.reservations,
-        );
-        let result = call(&mut self.payments, &wallet);
+        let mut payments = std::mem::take(&mut self.payments);
+        let result = call(&mut payments, &self.get_wallet_view(now, store));
+        self.payments = payments;
         while let Some(action) = self.payments.dispatcher.poll_action() {
             self.execute_dispatch_action(now, store, action);
         }
         result
     }
 
+    pub(super) fn get_wallet_view<'a>(&'a self, now: Now, store: &'a dyn Store) -> WalletView<'a> {
+        WalletView::new(
+            NodeContext::new(now, store, &self.transport, &self.peers.reachability),
+            self.key.to_address(),
+            &self.engine,
+            &self.pathfinder,
+            &self.policy_driver.policy,
+            &self.reservations,
+        )
+    }
+
+    /// Gives the router the current hub channels and reclaimable reservations.
+    pub(super) fn refresh_reserved_funds(&mut self, now: Now, store: &dyn Store) {
+        let reserved = self.get_wallet_view(now, store).measure_reserved_funds();
+        if reserved.reclaimable != self.pathfinder.router.get_reservations().reclaimable {
+            // The router otherwise hears of the money that a close has returned only after its commit.
+            for channel in self.engine.iter_channels().filter(ChannelView::is_usable) {
+                self.pathfinder.update_channel(now.monotonic, channel.peer.to_address(), &channel);
+            }
+        }
+        self.pathfinder.router.update_reservations(now.monotonic, reserved);
+    }
+
     /// Advances the payments and the quotes with their searches, until none can go on.
     pub(super) fn run_payments(&mut self, now: Now, store: &dyn Store) {
         loop {
-            while self.call_payments(now, store, |payments, wallet| {
-                payments.dispatcher.advance_payments(wallet)
-            }) {}
+            self.call_payments(now, store, |payments, wallet| {
+                payments.dispatcher.start_due_races(wallet)
+            });
+            if self.pathfinder.has_wallet_search() {
+                self.refresh_reserved_funds(now, store);
+            }
             self.run_pathfinder(now, store);
             let actions = self.call_payments(now, store, |payments, wallet| {
                 payments.quotes.advance_quotes(wallet)
@@ -102,45 +121,23 @@ impl Node {
         for &id in ids {
             self.payments.funds_probes.remove_probe(id);
             self.payments.quotes.remove_quote(id);
-            self.payments.dispatcher.remove_payment(SearchSubject::Quote(id));
             self.pathfinder.finish_search(now, SearchSubject::Quote(id), None);
         }
     }
 
     fn execute_dispatch_action(&mut self, now: Now, store: &dyn Store, action: DispatchAction) {
-        let instant = now.monotonic;
-        let peers = PeerView::new(instant, &self.transport, &self.peers.reachability);
         match action {
             DispatchAction::RequestVoucher { id, max_fee } => {
                 if !self.call_engine(now, store, |engine, context| {
                     engine.request_voucher(context, id, max_fee)
                 }) {
-                    self.call_payments(now, store, |payments, wallet| {
-                        payments.dispatcher.handle_failed_voucher(wallet, id, None)
-                    });
-                }
-            }
-            DispatchAction::RequestEcho { target, since } => {
-                self.peers.request_echo(&self.transport, instant, target, since)
-            }
-            DispatchAction::Reclaim { id, reservations: ids } => {
-                self.call_reservations(now, store, |engine, reservations, driver, context| {
-                    driver.reclaim_reservations(engine, reservations, context, id, ids)
-                })
-            }
-            DispatchAction::RefreshChannels => {
-                for channel in self.engine.iter_channels().filter(ChannelView::is_usable) {
-                    self.pathfinder.update_channel(instant, channel.peer.to_address(), &channel);
+                    self.payments.dispatcher.handle_failed_voucher(id, None);
                 }
             }
             DispatchAction::StartSearch { subject, request, options } => {
+                self.refresh_reserved_funds(now, store);
+                let peers = PeerView::new(now.monotonic, &self.transport, &self.peers.reachability);
                 self.pathfinder.start_search(&peers, subject, &request, options)
-            }
-            DispatchAction::AssumeFunds { id, returned } => {
-                self.pathfinder.raise_quote_release(&peers, id, &returned)
-            }
-            DispatchAction::AbortParts(id) => {
-                self.call_engine(now, store, |engine, context| engine.abort_parts(context, id))
             }
             DispatchAction::FailPayment(id, reason) => {
                 self.call_engine(now, store, |engine, context| {
@@ -148,8 +145,7 @@ impl Node {
                 })
             }
             DispatchAction::FinishQuote(id, result) => {
-                self.payments.dispatcher.remove_payment(SearchSubject::Quote(id));
-                self.payments.quotes.handle_price(id, result);
+                self.payments.quotes.handle_price(id, result)
             }
         }
     }

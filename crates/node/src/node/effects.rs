@@ -57,8 +57,8 @@ impl Node {
                     self.report_failed_route(instant, subject, &route, hop_index, cause)
                 }
                 Effect::VoucherFailed { id, cause } => {
-                    self.call_payments(now, store, |payments, wallet| {
-                        payments.dispatcher.handle_failed_voucher(wallet, id, cause)
+                    self.call_payments(now, store, |payments, _| {
+                        payments.dispatcher.handle_failed_voucher(id, cause)
                     })
                 }
                 Effect::Reservation(view) => {
@@ -96,7 +96,7 @@ impl Node {
 
         self.policy_driver.schedule_restorations();
         if payment.status != PaymentStatus::Pending {
-            self.payments.dispatcher.remove_payment(SearchSubject::Payment(payment.order.id));
+            self.payments.dispatcher.remove_payment(payment.order.id);
         }
         self.outputs.push(Output::Wallet(WalletEvent::Payment(payment.clone())));
         for id in self.payments.waiters.take_satisfied(&payment) {

@@ -142,7 +142,10 @@ impl Node {
                 self.handle_routing_message(instant, sender, &payload)?;
             }
             Content::Key(key) => self.learn_keys([key]),
-            Content::PathEcho(id) => self.peers.reachability.record_path_echo(instant, id),
+            Content::PathEcho(id) => {
+                self.peers.reachability.record_path_echo(instant, id);
+                self.pathfinder.router.handle_reachability_changed(instant);
+            }
             Content::None => {}
         }
         Ok(())
@@ -252,7 +255,7 @@ impl Node {
         message: ProbeMessage,
     ) -> Result<(), Rejection> {
         let router = &mut self.pathfinder.router;
-        if matches!(message, ProbeMessage::Probe(..)) && !router.admit_probe(now, source) {
+        if matches!(message, ProbeMessage::Probe(..)) && !router.admit_probe(now, source, false) {
             return Err(Rejection::RequestRateLimit);
         }
         let peers = PeerView::new(now, &self.transport, &self.peers.reachability);

@@ -18,11 +18,9 @@ use crate::api::{
     ApiError, CloseMode, DEFAULT_QUOTE_TIMEOUT, IdUse, InvoiceView, MAX_HISTORY_PAGE_SIZE,
     MAX_PAST_PURCHASE_COUNT, MIN_TIMEOUT, NodeInfo, PayRequest, Request, Response, Wait,
 };
-use crate::context::NodeContext;
 use crate::ledger_sync::LedgerRequest;
 use crate::pathfinding::RouteRequest;
 use crate::payments::funds::compute_funds;
-use crate::payments::planner::WalletView;
 use crate::payments::quotes::QuoteOrder;
 use crate::peers::echo::InvoiceQuery;
 use crate::peers::paid_ids::PaidIdRequest;
@@ -381,9 +379,10 @@ impl Node {
                 max_fee,
                 deadline,
                 is_invoice,
+                uses_reservations: !request.skips_reservations,
             };
             self.call_payments(now, store, |payments, wallet| {
-                payments.dispatcher.start_payment(wallet, id, search, request.skips_reservations)
+                payments.dispatcher.start_payment(wallet, id, search)
             });
         }
         self.wait_for_payment(store, request_id, id, request.wait, deadline)
@@ -442,6 +441,7 @@ impl Node {
             deadline,
             // The client waits, as for an invoice.
             is_invoice: true,
+            uses_reservations: !is_max,
         };
         let order =
             QuoteOrder { request, max_fee, is_max, batch_id, target, expires_at, started_at };
@@ -551,15 +551,7 @@ impl Node {
 
     pub(crate) fn get_info(&self, now: Now, store: &dyn Store) -> NodeInfo {
         let contact = self.get_address_builder(now).make_address();
-        let context = NodeContext::new(now, store, &self.transport, &self.peers.reachability);
-        let wallet = WalletView::new(
-            context,
-            self.key.to_address(),
-            &self.engine,
-            &self.pathfinder,
-            &self.policy_driver.policy,
-            &self.reservations,
-        );
+        let wallet = self.get_wallet_view(now, store);
         NodeInfo {
             key: self.key,
             address: self.key.to_address(),

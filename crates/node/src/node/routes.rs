@@ -10,6 +10,7 @@ use crate::context::NodeContext;
 use crate::pathfinding::{RouterAction, RoutingMessage, SearchSubject};
 use crate::peers::PeerView;
 use crate::peers::control_sender::{KeySources, RoutingKeys};
+use crate::peers::reachability::EchoTarget;
 use crate::reservations::policy::PolicyDriver;
 use crate::reservations::{ReservationAction, Reservations};
 use crate::transport::control::{Disclosure, OutgoingControlMessage};
@@ -172,15 +173,24 @@ impl Node {
             RouterAction::Part(id, _, amount) => {
                 self.start_attempt(now, store, id, &route, Some(amount))
             }
-            RouterAction::GiveUp(subject, reason) => {
+            RouterAction::GiveUp(subject @ SearchSubject::Payment(id), reason) => {
                 self.pathfinder.finish_search(instant, subject, None);
-                self.call_payments(now, store, |payments, wallet| {
-                    payments.dispatcher.handle_failed_search(wallet, subject, reason)
+                self.call_payments(now, store, |payments, _| {
+                    payments.dispatcher.handle_failed_search(id, reason)
                 });
             }
-            RouterAction::Quote(id, quote) => {
-                self.payments.dispatcher.remove_payment(SearchSubject::Quote(id));
-                self.payments.quotes.handle_price(id, Ok(quote));
+            RouterAction::GiveUp(subject @ SearchSubject::Quote(id), reason) => {
+                self.pathfinder.finish_search(instant, subject, None);
+                self.payments.quotes.handle_price(id, Err(reason));
+            }
+            RouterAction::Quote(id, quote) => self.payments.quotes.handle_price(id, Ok(quote)),
+            RouterAction::Reclaim(id, ids) => {
+                self.call_reservations(now, store, |engine, reservations, driver, context| {
+                    driver.reclaim_reservations(engine, reservations, context, id, ids)
+                })
+            }
+            RouterAction::TestPath { id, since } => {
+                self.peers.request_echo(&self.transport, instant, EchoTarget::Path(id), since)
             }
             RouterAction::Attempt(SearchSubject::Quote(..), _) => {
                 unreachable!("a quote locks nothing")

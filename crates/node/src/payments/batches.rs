@@ -2,18 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use meshpay_base::Instant;
 use meshpay_protocol::{Amount, NodeKey};
 
 use crate::fifo_map::FifoMap;
 
 const MAX_BATCH_COUNT: usize = 32;
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(super) struct QuoteBatch {
-    pub started_at: Instant,
-    /// The sum of the amounts that no voucher pays, with those whose quotes are still running.
-    pub routed_amount: Amount,
     vouchers: BTreeMap<NodeKey, (Amount, Amount)>,
 }
 
@@ -33,17 +29,8 @@ impl QuoteBatch {
 pub(super) struct QuoteBatches(FifoMap<u64, QuoteBatch, MAX_BATCH_COUNT>);
 
 impl QuoteBatches {
-    pub fn find_batch(&self, id: Option<u64>) -> Option<&QuoteBatch> {
-        self.0.get(&id?)
-    }
-
-    pub fn get_or_insert_batch(&mut self, now: Instant, id: u64) -> &mut QuoteBatch {
-        let create_batch = || QuoteBatch {
-            started_at: now,
-            routed_amount: Amount::ZERO,
-            vouchers: BTreeMap::new(),
-        };
-        let batch = self.0.remove(&id).unwrap_or_else(create_batch);
+    pub fn get_or_insert_batch(&mut self, id: u64) -> &mut QuoteBatch {
+        let batch = self.0.remove(&id).unwrap_or_default();
         self.0.insert(id, batch);
         self.0.get_mut(&id).expect("the batch was just inserted")
     }

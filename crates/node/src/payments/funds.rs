@@ -8,7 +8,7 @@ use meshpay_base::{Address, Instant};
 use meshpay_protocol::limits::MAX_PART_COUNT;
 use meshpay_protocol::{Amount, ChannelPhase, ChannelView, FundingHop, NodeKey, ReservationView};
 
-use super::planner::{Evidence, PlanRequest, WalletView};
+use super::wallet_view::{Evidence, WalletView};
 use crate::api::io::RequestId;
 use crate::api::{Funds, PeerFunds, ReservedFunds};
 use crate::peers::PeerView;
@@ -166,10 +166,9 @@ pub(crate) fn compute_funds(wallet: &WalletView) -> Funds {
     inbound.sort_unstable();
     let mut outbound = BTreeMap::from_iter(usable.map(|it| (it.peer.to_address(), it.own_balance)));
     let max_sendable = router.estimate_max_sendable(now, &outbound);
-    let total = sum_balances(&ChannelView::is_usable).saturating_add(releasable);
-    let request =
-        PlanRequest { evidence: Evidence::Likely, ..PlanRequest::new(total, Amount::ZERO) };
-    for ([sender, receiver], amount) in wallet.predict_returned_funds(&request) {
+    let reclaimable = wallet.iter_reclaimable(Evidence::Likely);
+    for ([sender, receiver], amount) in reclaimable.flat_map(|it| wallet.compute_returned_funds(it))
+    {
         if sender == wallet.own_address {
             outbound
                 .entry(receiver)

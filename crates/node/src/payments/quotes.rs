@@ -8,7 +8,7 @@ use meshpay_base::{Instant, Timestamp};
 use meshpay_protocol::{Amount, FailureReason};
 use meshpay_routing::{Quote, QuoteOptions};
 
-use super::planner::WalletView;
+use super::wallet_view::WalletView;
 use crate::api::fee_limit::get_fee_limit;
 use crate::api::io::RequestId;
 use crate::pathfinding::RouteRequest;
@@ -205,12 +205,7 @@ impl RunningQuote {
             request.deadline.max(now + MIN_SEARCH_TIMEOUT.min(request.deadline - *started_at));
         let excluded_peers =
             self.reply.as_ref().map_or_else(Vec::new, |reply| reply.excluded_peers.clone());
-        let options = QuoteOptions {
-            is_max: *is_max,
-            batch_id: *batch_id,
-            excluded_peers,
-            ..QuoteOptions::default()
-        };
+        let options = QuoteOptions { is_max: *is_max, batch_id: *batch_id, excluded_peers };
         QuoteAction::Dispatch(id, RouteRequest { deadline, ..request.clone() }, options)
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use meshpay_base::{Address, Instant, NodeKind};
 use meshpay_mesh::{Locator, Mesh, PathEstimate as MeshEstimate};
 use meshpay_protocol::{Engine, ReservationId};
-use meshpay_routing::{PathEstimate, Radio};
+use meshpay_routing::{PathEstimate, PathTest, Radio};
 
 use super::echo::EchoReply;
 use super::reachability::{EchoState, EchoTarget, Reachability};
@@ -101,11 +101,6 @@ impl<'a> PeerView<'a> {
         encode_locator(self.mesh.get_locator())
     }
 
-    /// Whether an authenticated message of `peer` has arrived after `since`.
-    pub fn is_heard_since(&self, peer: Address, since: Instant) -> bool {
-        self.reachability.get_message_time(peer) > Some(since)
-    }
-
     /// Returns the time since this boot's last message or report of `peer`.
     pub fn get_silence(&self, peer: Address) -> Option<Duration> {
         if self.has_internet_link(peer) {
@@ -172,5 +167,14 @@ impl Radio for PeerView<'_> {
 
     fn get_neighbors(&self) -> Vec<(Address, NodeKind)> {
         self.mesh.iter_neighbors().collect()
+    }
+
+    fn get_path_test(&self, reservation: ReservationId, since: Instant) -> PathTest {
+        match self.get_echo_state(EchoTarget::Path(reservation), since) {
+            EchoState::Untested => PathTest::Untested,
+            EchoState::Pending => PathTest::Pending,
+            EchoState::Answered => PathTest::Answered,
+            EchoState::Failed => PathTest::Failed,
+        }
     }
 }

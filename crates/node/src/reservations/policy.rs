@@ -18,7 +18,6 @@ mod restoration;
 mod tests;
 
 use std::collections::VecDeque;
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant, Timestamp};
@@ -313,37 +312,9 @@ impl ReservationPolicy {
         self.refill(&funds, advert.vendor, advert.typical_amount)
     }
 
-    /// Returns the reservations whose money raises `live_balance` to the end of `needed_range`, of those
-    /// for which `is_releasable`, the closing ones first. If they all would not even raise it to the start
-    /// of that range, `total_balance` counts instead. If that is still too little, it returns none.
-    pub fn plan_release(
-        &self,
-        funds: &Funds,
-        [live_balance, total_balance]: [Amount; 2],
-        needed_range: RangeInclusive<Amount>,
-        is_releasable: impl Fn(&ReservationView) -> bool,
-    ) -> Vec<ReservationId> {
-        let (min_needed, needed) = needed_range.into_inner();
-        if live_balance >= needed {
-            return Vec::new();
-        }
-        let mut views = Vec::from_iter(funds.iter_reclaimable());
-        views.retain(|view| view.compute_unspent() > Amount::ZERO && is_releasable(view));
-        views.sort_by_key(|view| {
-            let rank = self.record.history.get_rank(view.peer.to_address());
-            (view.phase != ReservationPhase::Closing, rank)
-        });
-        let select_ids = |mut expected: Amount| {
-            let mut ids = Vec::new();
-            for view in &views {
-                if expected < needed {
-                    expected = [expected, view.compute_unspent()].into_iter().sum();
-                    ids.push(view.id);
-                }
-            }
-            (expected >= min_needed).then_some(ids)
-        };
-        select_ids(live_balance).or_else(|| select_ids(total_balance)).unwrap_or_default()
+    /// Returns the rank of the reservation `view`. A payment that needs money closes the lowest first.
+    pub fn get_rank(&self, view: &ReservationView) -> impl Ord + use<> {
+        self.record.history.get_rank(view.peer.to_address())
     }
 
     /// Returns the fee of each relay of the reservation `id`, if that has several relays.

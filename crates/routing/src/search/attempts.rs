@@ -94,8 +94,9 @@ pub fn check_affordable(step: &SearchContext<'_>, hops: &[Hop]) -> Result<(), Un
         let reason = FailureReason::FeeAboveLimit { fee, max_fee };
         return Err(Unaffordable { fee, hop_index, reason });
     }
-    let channel = step.shared.table.get_own_channels().get(&hops[0].node);
-    if channel.is_some_and(|own| own.can_send(step.order.amount.saturating_add(fee))) {
+    let channel = step.find_own_channel(hops[0].node);
+    let lock_amount = step.order.amount.saturating_add(sum_fees(&hops[1..]));
+    if channel.is_some_and(|own| own.can_send(lock_amount)) {
         return Ok(());
     }
     let channel_balance = channel.map_or(Amount::ZERO, |own| own.outbound);

@@ -1,5 +1,7 @@
 //! Why a search cannot succeed, and at which node.
 
+use std::collections::BTreeSet;
+
 use meshpay_base::Address;
 use meshpay_protocol::{Amount, FailureReason, ReleaseCause};
 
@@ -26,8 +28,8 @@ pub fn diagnose_own_channels(step: &SearchContext<'_>) -> Option<FailureReason> 
 
 /// Names the first hop of `attempts` if no first hop of one has countersigned.
 pub fn diagnose_open_attempts(step: &SearchContext<'_>, attempts: &[Attempt]) -> FailureReason {
-    let channels = step.shared.table.get_own_channels();
-    let is_silent = |it: &Attempt| channels.get(&it.route[0]).is_some_and(|own| own.is_pending);
+    let is_silent =
+        |it: &Attempt| step.find_own_channel(it.route[0]).is_some_and(|own| own.is_pending);
     match attempts.first().filter(|_| attempts.iter().all(is_silent)) {
         Some(attempt) => step
             .describe_hop_failure([step.get_payer(), attempt.route[0]], ReleaseCause::Unreachable),
@@ -112,7 +114,7 @@ pub fn diagnose_shortfall(
         return FailureReason::NoChannel;
     }
     if let Some(fee) = find_unaffordable_fee(step, plan, flow, missing) {
-        let balance = step.sum_balances();
+        let balance = flow.own_balance;
         return FailureReason::InsufficientFunds { fee, balance, channel_balance: balance };
     }
     if !plan.is_connected() {
@@ -140,7 +142,8 @@ fn find_unaffordable_fee(
     missing: Amount,
 ) -> Option<Amount> {
     let (mut fee, mut deliverable) = (flow.sum_fees(), Amount::ZERO);
-    for channel in step.iter_open_channels() {
+    let mut peers = BTreeSet::new();
+    for channel in step.iter_open_channels().filter(|own| peers.insert(own.peer)) {
         let (edge, side) = plan.graph.find_edge(step.get_payer(), channel.peer)?;
         let residual = if channel.is_usable { flow.residual[edge][side] } else { channel.outbound };
         if residual == Amount::ZERO {

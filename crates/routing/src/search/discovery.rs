@@ -97,7 +97,7 @@ impl Discovery {
         step: &mut SearchContext<'_>,
         question: &Question<'_>,
     ) -> Option<Instant> {
-        let is_funded = !step.get_released().is_empty()
+        let is_funded = question.is_split && !step.get_reclaimable().is_empty()
             || step.iter_open_channels().any(|channel| channel.outbound >= question.amount);
         if !is_funded || self.round_count >= MAX_ROUND_COUNT {
             return None;

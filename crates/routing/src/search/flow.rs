@@ -9,10 +9,12 @@ use meshpay_protocol::limits::{MAX_PART_COUNT, exceeds_share};
 
 use super::attempts::MAX_REJECTED_PATH_COUNT;
 use super::plan::Plan;
-use super::step::SearchContext;
+use super::step::{SearchContext, iter_hops};
+use crate::cache::Loads;
 use crate::context::Shared;
 use crate::fees::{Part, sum_fees};
 use crate::path::{self, BLOCKED, Costs};
+use crate::wallet::{Reclaimable, select_balance};
 
 /// Added to every hop. A part on a longer route pays more fees and takes funds from other parts.
 const HOP_PENALTY_MS: u32 = 2000;
@@ -28,6 +30,8 @@ pub struct Division<'a> {
     pub open_parts: &'a [Part],
     /// The most that the new parts carry together.
     pub amount: Amount,
+    /// The reservations whose money the capacities include.
+    pub closes: &'a [&'a Reclaimable],
 }
 
 /// Parts that fit the capacities together.
@@ -35,14 +39,17 @@ pub struct Flow {
     pub parts: Vec<Part>,
     /// What the parts leave of the capacities.
     pub residual: Capacities,
+    /// What the own channels held together before the parts.
+    pub own_balance: Amount,
 }
 
 impl Flow {
     /// Neither of two greedy orders always wins: the widest routes first need fewer parts, the
     /// shortest first less funds.
     pub fn compute(division: &Division<'_>, capacities: &Capacities) -> Self {
+        let own_balance = division.step.sum_balances_after(division.closes);
         let [widest, shortest] = [division.amount, Amount(1)].map(|min_capacity| {
-            let mut flow = Self { parts: Vec::new(), residual: capacities.clone() };
+            let mut flow = Self { parts: Vec::new(), residual: capacities.clone(), own_balance };
             flow.add_parts(division, min_capacity);
             flow
         });
@@ -60,7 +67,7 @@ impl Flow {
 
     /// Adds the cheapest paths whose hops have `min_capacity`, which halves whenever none is left.
     fn add_parts(&mut self, division: &Division<'_>, mut min_capacity: Amount) {
-        let Division { step, plan, open_parts, amount } = *division;
+        let Division { step, plan, open_parts, amount, .. } = *division;
         let (mut costs, mut rejected_count) = (plan.costs.clone(), 0);
         costs.iter_mut().flatten().for_each(|cost| path::add_penalty(cost, HOP_PENALTY_MS));
         while open_parts.len() + self.parts.len() < MAX_PART_COUNT
@@ -101,7 +108,9 @@ impl Flow {
     ) -> Option<path::Hop> {
         let is_full = |&(index, hop): &(usize, &path::Hop)| {
             let free = self.residual[hop.edge][hop.side].checked_sub(part.get_lock_amount(index));
-            let (Some(free), 1..) = (free, index) else { return free.is_none() };
+            let (Some(free), 1..) = (free, index) else {
+                return free.is_none() || !self.fits_one_channel(division, part);
+            };
             let ends = [part.hops[index - 1].node, part.hops[index].node];
             let parts = division.open_parts.iter().chain(&self.parts).chain([part]);
             !division.plan.graph.is_phone(ends[0]) && exceeds_kiosk_share(parts, ends, free)
@@ -109,11 +118,37 @@ impl Flow {
         path.iter().enumerate().find(is_full).map(|(_, hop)| *hop)
     }
 
+    /// Whether one of the payer's channels with the first hop of `part` takes it. A hub may have several.
+    fn fits_one_channel(&self, division: &Division<'_>, part: &Part) -> bool {
+        let peer = part.hops[0].node;
+        if division.step.iter_hubs().all(|hub| hub.channel.peer != peer) {
+            return true;
+        }
+        let mut balances = division.step.list_own_balances(peer, division.closes);
+        self.parts.iter().chain([part]).filter(|part| part.hops[0].node == peer).all(|part| {
+            let amount = part.get_lock_amount(0);
+            let index = select_balance(&balances, amount);
+            index
+                .inspect(|&index| balances[index] = balances[index].saturating_sub(amount))
+                .is_some()
+        })
+    }
+
     fn block_narrow_hops(&self, costs: &Costs, min_capacity: Amount) -> Costs {
         let block = |(costs, residual): (&[u32; 2], &[Amount; 2])| {
             [0, 1].map(|side| if residual[side] < min_capacity { BLOCKED } else { costs[side] })
         };
         costs.iter().zip(&self.residual).map(block).collect()
+    }
+}
+
+/// Adds what `parts` lock on each hop to `loads`.
+pub fn add_loads(loads: &mut Loads, payer: Address, parts: &[Part]) {
+    for part in parts {
+        for (index, hop) in iter_hops(payer, &part.get_route()).enumerate() {
+            let sum = loads.entry(hop).or_default();
+            *sum = sum.saturating_add(part.get_lock_amount(index));
+        }
     }
 }
 

@@ -13,8 +13,9 @@ use super::schedule::INTERACTIVE_DURATION;
 use super::step::SearchContext;
 use crate::concealment::Concealment;
 use crate::context::Shared;
-use crate::graph::Graph;
+use crate::graph::{EdgeState, Graph, Vertex};
 use crate::query::{Direction, select_access_edges};
+use crate::table::estimate_lock_delay;
 use crate::units::{Delay, Liquidity};
 use crate::wire::decode_hints;
 
@@ -68,12 +69,25 @@ impl SearchCache {
     }
 
     pub fn create_snapshot(&self, step: &SearchContext<'_>) -> Graph {
-        step.shared.create_snapshot(&self.overlay, step.now, step.radio)
+        let mut graph = step.shared.create_snapshot(&self.overlay, step.now, step.radio);
+        if step.iter_hubs().next().is_some() {
+            graph.overwrite(&measure_hub_channels(step));
+        }
+        graph
     }
 
     /// Prices every known hop for a lock of `amount`.
     pub fn create_plan(&self, step: &SearchContext<'_>, amount: Amount) -> Plan {
-        let mut plan = Plan::new(step, self.create_snapshot(step), amount);
+        self.add_penalties(step, Plan::new(step, self.create_snapshot(step), amount, &[]))
+    }
+
+    /// Prices every known hop for a part of any amount, which may need reclaimed money.
+    pub fn create_split_plan(&self, step: &SearchContext<'_>) -> Plan {
+        let graph = self.create_snapshot(step);
+        self.add_penalties(step, Plan::new(step, graph, Amount(1), step.get_reclaimable()))
+    }
+
+    fn add_penalties(&self, step: &SearchContext<'_>, mut plan: Plan) -> Plan {
         self.failures.apply_penalties(&mut plan, step.now);
         for &relay in self.probes.iter_overdue_routes(step.now).flatten() {
             if relay != step.order.payee && plan.graph.is_phone(relay) {
@@ -156,4 +170,18 @@ impl SearchCache {
         });
         step.shared.cache.insert_edges(&observed);
     }
+}
+
+/// The edges from the payer to its hubs, each with the widest channel between the two.
+fn measure_hub_channels(step: &SearchContext<'_>) -> Graph {
+    let channels = step.iter_hubs().filter_map(|hub| step.find_own_channel(hub.channel.peer));
+    let edges = channels.map(|channel| {
+        let state = EdgeState {
+            liquidity: [channel.outbound, channel.inbound].map(Liquidity::from_amount),
+            delay: estimate_lock_delay(channel, step.radio.estimate_path(channel.peer)),
+        };
+        (Vertex::new(channel.peer, channel.peer_kind), state)
+    });
+    let payer = Vertex::new(step.get_payer(), step.shared.config.kind);
+    Graph::from_star(payer, edges.collect(), step.shared.get_tick(step.now))
 }

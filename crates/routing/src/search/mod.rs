@@ -9,6 +9,7 @@ mod flow;
 mod knowledge;
 mod plan;
 mod probing;
+mod reclaim;
 mod schedule;
 mod split;
 mod step;
@@ -27,13 +28,13 @@ use self::failures::Failures;
 pub use self::flow::estimate_max_sendable;
 use self::knowledge::SearchCache;
 use self::plan::Plan;
+use self::reclaim::has_reclaimable_path;
 use self::schedule::ANSWER_TIMEOUT;
 pub use self::schedule::{INTERACTIVE_DURATION, MAX_INTERACTIVE_TIMEOUT};
 use self::split::{Purpose, Split};
 pub use self::step::Timers;
 use self::step::{Order, SearchContext};
 use self::whole::WholePayment;
-use crate::cache::Loads;
 use crate::context::Shared;
 use crate::fees::Part;
 use crate::graph::Graph;
@@ -98,6 +99,7 @@ impl Search {
             max_fee: request.max_fee,
             is_invoice: request.is_invoice,
             max_open_attempt_count: request.max_open_attempt_count,
+            uses_reservations: request.uses_reservations,
             started_at: now,
             timeout: request.deadline - now,
             quote: QuoteOptions::default(),
@@ -106,8 +108,7 @@ impl Search {
         let strategy = Strategy {
             knowledge: SearchCache::new(request.hints),
             whole: WholePayment::new(now),
-            is_quoted: quoted_parts.is_some(),
-            split: quoted_parts.map(|parts| Split::new(Purpose::Payment, parts)),
+            split: quoted_parts.map(|parts| Split::new(Purpose::Payment, parts, now)),
             ..Strategy::default()
         };
         Self { order, timers: Timers::default(), queued_at: None, strategy }
@@ -118,35 +119,12 @@ impl Search {
         let purpose = if options.is_max { Purpose::MaxQuote } else { Purpose::Quote };
         self.order.quote = options;
         self.order.is_quote = true;
-        self.strategy.split = Some(Split::new(purpose, Vec::new()));
+        self.strategy.split = Some(Split::new(purpose, Vec::new(), self.order.started_at));
         self
-    }
-
-    /// Makes a quote assume that its payment returns at least `released` to each hop.
-    pub fn raise_release(&mut self, shared: &mut Shared, now: Instant, released: &Loads) {
-        if let Some(split) = &mut self.strategy.split
-            && released.iter().any(|(hop, it)| self.order.quote.released.get(hop) < Some(it))
-        {
-            // The routes that this money opens are probed at once, and get their own time to report.
-            self.strategy.knowledge.probes.mark_overdue(now);
-            split.restart_silence();
-        }
-        let loads = match self.order.quote.batch_id {
-            Some(batch_id) => &mut shared.cache.get_or_insert_batch(batch_id).released,
-            None => &mut self.order.quote.released,
-        };
-        for (&hop, &amount) in released {
-            let load = loads.entry(hop).or_default();
-            *load = amount.max(*load);
-        }
     }
 
     pub fn get_timers(&self) -> Timers {
         self.timers
-    }
-
-    pub fn lacks_inbound(&self) -> bool {
-        self.strategy.lacks_inbound && !self.strategy.is_quoted
     }
 
     pub fn is_queued(&self) -> bool {
@@ -239,10 +217,8 @@ struct Strategy {
     /// The payee may refuse one lock because of what a relay did to it.
     has_payee_refused: bool,
     has_had_link: bool,
-    /// Whether a recent quote has found routes for the payment.
-    is_quoted: bool,
-    /// Whether the payee's channels could not receive the amount in the latest plan.
-    lacks_inbound: bool,
+    /// Whether the last split ended with an attempt of the whole amount.
+    has_split_chosen_whole: bool,
 }
 
 impl Strategy {
@@ -345,12 +321,11 @@ impl Strategy {
         step: &mut SearchContext<'_>,
         max_edge_count: usize,
     ) -> Result<(), FailureReason> {
-        let mut peers = step.shared.table.get_own_channels().keys();
         let has_link = !step.radio.get_neighbors().is_empty()
-            || peers.any(|&peer| step.radio.estimate_path(peer).may_be_live());
+            || step.iter_own_channels().any(|own| step.radio.estimate_path(own.peer).may_be_live());
         self.has_had_link |= has_link;
         if self.may_start_split(step) && self.lacks_own_channel(step) {
-            self.start_split();
+            self.start_split(Purpose::Payment, step.now);
         }
         self.advance_split(step, max_edge_count)?;
         if self.split.is_some() {
@@ -358,7 +333,6 @@ impl Strategy {
         }
         self.check_own_channels(step)?;
         let mut plan = self.knowledge.create_plan(step, step.order.amount);
-        self.lacks_inbound = plan.iter_last_hops().next().is_none() || is_payee_full(step, &plan);
         for attempt in self.whole.get_attempts().get_open() {
             plan.penalize_route(&attempt.route);
         }
@@ -369,7 +343,11 @@ impl Strategy {
             && (step.schedule.is_interactive || !self.whole.is_congested(step.now))
             && self.lacks_wide_route(step, &plan)
         {
-            self.start_split();
+            self.start_split(Purpose::Payment, step.now);
+            return self.advance(step, max_edge_count);
+        }
+        if self.is_stalled(step, &plan) {
+            self.start_split(Purpose::StalledPayment, step.now);
             return self.advance(step, max_edge_count);
         }
         if has_link {
@@ -380,12 +358,12 @@ impl Strategy {
         }
         // The probes of a split also show whether a fee that was too high has been lowered.
         if self.may_start_split(step) && self.whole.get_unaffordable_reason().is_some() {
-            self.start_split();
+            self.start_split(Purpose::Payment, step.now);
             return self.advance(step, max_edge_count);
         }
         let attempts = self.whole.get_attempts();
         if attempts.get_open().is_empty() && !awaits_payee(step, &plan) {
-            let idle_until = self.whole.get_idle_start() + self.get_idle_timeout(step);
+            let idle_until = self.whole.get_idle_start() + self.get_idle_timeout(step, &plan);
             if step.now >= idle_until || attempts.is_exhausted() {
                 return Err(self.diagnose_failure(step, &plan));
             }
@@ -396,13 +374,21 @@ impl Strategy {
         Ok(())
     }
 
-    /// A search whose routes are all too expensive, or at their funding limit, waits only for an answer.
-    fn get_idle_timeout(&self, step: &SearchContext<'_>) -> Duration {
+    /// A search whose routes are all too expensive, at their funding limit or dead ends waits only for
+    /// an answer.
+    fn get_idle_timeout(&self, step: &SearchContext<'_>, plan: &Plan) -> Duration {
+        // A remote payment has the time to wait for money on another channel.
+        let is_dead_end = (step.schedule.is_interactive || step.order.max_open_attempt_count == 1)
+            && step.timers.replan_from.is_some()
+            && self.knowledge.failures.iter_hops().next().is_none()
+            && step.iter_open_channels().all(|own| !own.is_resuming)
+            && !step.has_own_locks()
+            && plan.is_dead_end();
         let last_failure = self.knowledge.failures.iter_hops().next();
         let is_limited = matches!(last_failure, Some((_, ReleaseCause::FundingLimit)))
             && step.timers.replan_from.is_some();
         match self.whole.get_unaffordable_reason() {
-            None if !is_limited => step.schedule.idle_timeout,
+            None if !is_limited && !is_dead_end => step.schedule.idle_timeout,
             Some(FailureReason::InsufficientFunds { .. }) if step.has_own_locks() => {
                 step.schedule.idle_timeout
             }
@@ -458,8 +444,31 @@ impl Strategy {
         self.split.is_none()
             && step.order.max_open_attempt_count > 1
             && self.whole.get_attempts().get_open().is_empty()
-            && self.failed_split.is_none_or(|(_, retry_at)| retry_at <= step.now)
-            && step.order.amount <= step.sum_balances()
+            && self.is_split_due(step)
+            && step.order.amount <= step.sum_reclaimable_balances()
+    }
+
+    fn is_split_due(&self, step: &SearchContext<'_>) -> bool {
+        // Another payment may have taken the balance that the last split counted on.
+        self.failed_split.is_none_or(|(_, retry_at)| retry_at <= step.now)
+            || self.has_split_chosen_whole
+                && self.whole.get_attempts().get_open().is_empty()
+                && !self.whole.get_attempts().is_exhausted()
+                && diagnose_own_channels(step).is_some()
+    }
+
+    /// Whether the routes that need no close make no progress, and reclaimed money would open another.
+    fn is_stalled(&self, step: &mut SearchContext<'_>, plan: &Plan) -> bool {
+        if !self.is_split_due(step) || !has_reclaimable_path(step, plan) {
+            return false;
+        }
+        let stalled_at = step.order.started_at + step.schedule.get_stall_delay();
+        step.schedule_wake(stalled_at);
+        let lacks_live_path = || {
+            let path = plan.find_path(&plan.costs);
+            path.is_none_or(|path| plan.find_carried_hop(&path).is_some())
+        };
+        stalled_at <= step.now || !self.whole.get_attempts().has_started() && lacks_live_path()
     }
 
     /// Whether no own channel covers the amount, with the fees if those are known.
@@ -487,8 +496,9 @@ impl Strategy {
         is_needed && plan.find_unfunded_path().is_some_and(|it| plan.get_carry_delay(&it).is_zero())
     }
 
-    fn start_split(&mut self) {
-        self.split = Some(Split::new(Purpose::Payment, Vec::new()));
+    fn start_split(&mut self, purpose: Purpose, now: Instant) {
+        self.split = Some(Split::new(purpose, Vec::new(), now));
+        self.has_split_chosen_whole = false;
         self.suspended_failures = self.knowledge.failures.clone();
         self.knowledge.failures.remove_liquidity_failures();
     }
@@ -500,10 +510,11 @@ impl Strategy {
         max_edge_count: usize,
     ) -> Result<(), FailureReason> {
         let Some(mut split) = self.split.take() else { return Ok(()) };
-        let mut plan = self.knowledge.create_plan(step, Amount(1));
+        let mut plan = self.knowledge.create_split_plan(step);
         plan.block_hops(step.order.iter_excluded_hops());
-        // Its probes may show more room than the hints.
-        self.lacks_inbound = plan.iter_last_hops().next().is_none();
+        for attempt in self.whole.get_attempts().get_open() {
+            plan.penalize_route(&attempt.route);
+        }
         let result = if step.now < step.order.get_give_up_time() {
             split.advance(step, &mut self.knowledge, &mut plan)
         } else {
@@ -519,7 +530,10 @@ impl Strategy {
             }
             Ok(Some(part)) => {
                 let delay = plan.get_delay(&plan.find_route(&part.get_route()));
-                self.whole.start_attempt(step, part.hops, delay);
+                if !self.whole.get_attempts().is_open(&part.get_route()) {
+                    self.whole.start_attempt(step, part.hops, delay);
+                }
+                self.has_split_chosen_whole = true;
                 FailureReason::Timeout
             }
             Err(reason) if is_needed || !split.can_be_abandoned() => return Err(reason),

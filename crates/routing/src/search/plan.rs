@@ -11,6 +11,8 @@ use crate::cost::{CostModel, find_diverse_edges};
 use crate::graph::{Edge, Graph};
 use crate::path::{BLOCKED, Costs, Hop, PathTree, add_penalty, find_path};
 use crate::reach::Reach;
+use crate::units::Liquidity;
+use crate::wallet::{Reclaimable, sum_returned};
 
 /// Added to each hop and each relay of an open attempt, so that a hedge avoids what may be stuck.
 const OPEN_ATTEMPT_PENALTY_MS: u32 = 400;
@@ -34,8 +36,27 @@ pub struct Plan {
 }
 
 impl Plan {
-    pub fn new(step: &SearchContext<'_>, graph: Graph, amount: Amount) -> Self {
+    /// Prices the hops of `graph` for `amount`. The own channels count the money of `reclaimable`.
+    pub fn new(
+        step: &SearchContext<'_>,
+        mut graph: Graph,
+        amount: Amount,
+        reclaimable: &[Reclaimable],
+    ) -> Self {
         let (payer, payee) = (step.get_payer(), step.order.payee);
+        let get_outbound = |peer: Address| {
+            let own = step.find_own_channel(peer).filter(|own| own.is_usable)?;
+            Some(own.outbound.saturating_add(sum_returned(reclaimable, [payer, peer])))
+        };
+        let hops = reclaimable.iter().flat_map(|reservation| reservation.returned.keys());
+        for &[from, to] in hops.filter(|hop| hop[0] == payer) {
+            if let Some(((edge, side), outbound)) = graph.find_edge(from, to).zip(get_outbound(to))
+            {
+                let mut liquidity = graph.get_edges()[edge].state.liquidity;
+                liquidity[side] = Liquidity::from_amount(outbound);
+                graph.set_liquidity(edge, liquidity);
+            }
+        }
         let ends = graph.find_vertex(payer).zip(graph.find_vertex(payee)).map(Into::into);
         let model = step.shared.create_cost_model(&graph, ends, step.now, step.radio);
         let mut costs = model.compute_payment_costs(&graph, payee, amount);
@@ -52,11 +73,8 @@ impl Plan {
                 (0..2).for_each(|side| add_penalty(&mut costs[side], wide[side]));
             }
         }
-        for channel in step.shared.table.get_own_channels().values() {
-            let is_refunded =
-                channel.is_usable && step.get_released().contains_key(&[payer, channel.peer]);
-            if !is_refunded
-                && !channel.can_send(amount)
+        for channel in step.iter_own_channels().filter(|own| !own.can_send(amount)) {
+            if get_outbound(channel.peer).is_none_or(|outbound| outbound < amount)
                 && let Some((edge, side)) = graph.find_edge(payer, channel.peer)
             {
                 costs[edge][side] = BLOCKED;
@@ -101,6 +119,27 @@ impl Plan {
         self.find_unfunded_path().is_some()
     }
 
+    /// Whether the graph has every channel of each node that the funded own channels lead to, and the
+    /// payee is none of those nodes. No answer can then bring a route.
+    pub fn is_dead_end(&self) -> bool {
+        let Some(payer) = self.graph.find_vertex(self.payer) else { return false };
+        let (vertices, edges) = (self.graph.get_vertices(), self.graph.get_edges());
+        let get_costs = |(edge, costs): (&Edge, &[u32; 2])| match edge.find_side(payer) {
+            Some(_) => *costs,
+            None => [1; 2],
+        };
+        let costs = edges.iter().zip(&self.costs).map(get_costs).collect();
+        let tree = PathTree::compute(&self.graph, &costs, payer, self.max_hop_count);
+        let mut reached =
+            (0..vertices.len()).filter(|&it| it != payer && tree.get_hop_count(it).is_some());
+        reached.all(|vertex| {
+            let open_edges = edges.iter().filter(|edge| !edge.state.is_closed());
+            let edge_count = open_edges.filter(|edge| edge.find_side(vertex).is_some()).count();
+            self.ends.is_none_or(|[_, payee]| payee != vertex)
+                && (1..=edge_count).contains(&vertices[vertex].degree.into())
+        })
+    }
+
     /// Whether a lock on the cheapest path is expected to be carried.
     pub fn is_carried(&self) -> bool {
         self.find_path(&self.costs).is_some_and(|path| !self.get_carry_delay(&path).is_zero())
@@ -120,7 +159,10 @@ impl Plan {
         path: &[Hop],
         amount: Amount,
     ) -> Vec<meshpay_protocol::Hop> {
-        step.shared.fee_demands.price_route(step.now, &self.graph, &self.get_route(path), amount)
+        let route = self.get_route(path);
+        let mut hops = step.shared.fee_demands.price_route(step.now, &self.graph, &route, amount);
+        step.add_funding_fee(&mut hops, amount);
+        hops
     }
 
     /// The sender and the receiver of `hop`.
@@ -151,6 +193,12 @@ impl Plan {
         path.iter()
             .map(|hop| self.graph.get_vertices()[hop.get_target(&self.graph)].address)
             .collect()
+    }
+
+    pub fn penalize_hops(&mut self, hops: impl Iterator<Item = [Address; 2]>, penalty_ms: u32) {
+        for (edge, side) in hops.filter_map(|[from, to]| self.graph.find_edge(from, to)) {
+            self.model.add_penalty(&mut self.costs[edge][side], penalty_ms);
+        }
     }
 
     /// Makes the next path avoid the hops and relays of `route`.

@@ -91,9 +91,9 @@ impl Probes {
         true
     }
 
-    /// Stops waiting for the probes in flight. Their results still count.
-    pub fn mark_overdue(&mut self, now: Instant) {
-        self.entries.iter_mut().for_each(|probe| probe.overdue_at = probe.overdue_at.min(now));
+    /// Whether a probe of `route` is unanswered, or has confirmed it.
+    pub fn has_route(&self, route: &[Address]) -> bool {
+        self.entries.iter().any(|probe| probe.route == route)
     }
 
     pub fn iter_current(&self, now: Instant) -> impl Iterator<Item = &SentProbe> {

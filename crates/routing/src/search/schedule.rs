@@ -72,6 +72,11 @@ impl Schedule {
         }
     }
 
+    /// How long a search waits for a silent route or reservation before it closes another reservation.
+    pub fn get_stall_delay(&self) -> Duration {
+        (self.give_up_delay / 4).min(ANSWER_TIMEOUT)
+    }
+
     /// The delay before an attempt starts beside `open_attempt_count` others.
     pub fn get_hedge_delay(&self, open_attempt_count: usize) -> Duration {
         self.hedge_delay * if self.is_interactive { 1 } else { open_attempt_count.pow(2) as u32 }

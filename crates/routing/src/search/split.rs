@@ -1,7 +1,8 @@
 //! Splits a payment that no single route can carry, and quotes (`journal/decisions/split-payments.md`).
 //!
 //! Tables round balances by up to a fifth, and the parts must add up exactly. So the payer first
-//! probes the routes that it means to use for their exact balances and fees.
+//! probes the routes that it means to use for their exact balances and fees. If those fall short or stay
+//! silent, it also counts reclaimable reservations, and a payment closes the ones that its parts need.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,28 +14,43 @@ use super::attempts::MAX_ATTEMPT_COUNT;
 use super::diagnosis::{
     awaits_payee, diagnose_carried_hop, diagnose_own_channels, diagnose_shortfall,
 };
-use super::flow::{Capacities, Division, Flow};
+use super::flow::{Capacities, Division, Flow, add_loads};
 use super::knowledge::SearchCache;
 use super::plan::Plan;
+use super::reclaim::{
+    CLOSE_TIMEOUT, Candidates, FundedFlow, is_outstanding, list_needed_closes, select_closes,
+};
 use super::schedule::ANSWER_TIMEOUT;
 use super::step::{SearchContext, iter_hops};
 use crate::cache::Loads;
 use crate::fees::{Part, sum_fees};
 use crate::probe::RelayReport;
+use crate::wallet::{Reclaimable, sum_returned};
 use crate::{Output, Quote};
+
+/// Added to each hop without a report once the probes are stalled, so that any other route is preferred.
+const SILENT_HOP_PENALTY_MS: u32 = 10_000;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Purpose {
     Payment,
+    /// A payment that one own channel covers, but whose attempts or routes make no progress.
+    StalledPayment,
     Quote,
     /// A quote for the most that can be sent.
     MaxQuote,
 }
 
+impl Purpose {
+    fn is_quote(self) -> bool {
+        matches!(self, Self::Quote | Self::MaxQuote)
+    }
+}
+
 /// What a hop without a report is taken to carry.
 #[derive(Clone, Copy)]
 enum Estimate {
-    /// Nothing, also if a release would return money to it.
+    /// Nothing, also if a close would return money to it.
     Zero,
     /// The low end of its balance in the table.
     Low,
@@ -45,6 +61,7 @@ enum Estimate {
 
 pub struct Split {
     purpose: Purpose,
+    started_at: Instant,
     /// The parts of a recent quote, which a payment tries first.
     quoted_parts: Vec<Part>,
     open_parts: Vec<Part>,
@@ -55,6 +72,12 @@ pub struct Split {
     reported: BTreeMap<[Address; 2], Amount>,
     /// Since when probes have been sent and none has returned.
     silent_since: Option<Instant>,
+    /// Since when the routes that need no close have lacked a report, or the money.
+    blocked_since: Option<Instant>,
+    /// Whether a probe has reached the payee.
+    has_payee_answered: bool,
+    /// The closed reservations whose money the payment waits for, and until when.
+    awaited_closes: (Vec<Reclaimable>, Instant),
     /// The most that the known routes have carried while they fall short, and since when.
     shortfall: Option<(Amount, Instant)>,
     /// Whether the quote is out. Events still arrive until the caller has polled it.
@@ -62,15 +85,19 @@ pub struct Split {
 }
 
 impl Split {
-    pub fn new(purpose: Purpose, quoted_parts: Vec<Part>) -> Box<Self> {
+    pub fn new(purpose: Purpose, quoted_parts: Vec<Part>, now: Instant) -> Box<Self> {
         Box::new(Self {
             purpose,
+            started_at: now,
             quoted_parts,
             open_parts: Vec::new(),
             started_count: 0,
             aborted_count: 0,
             reported: BTreeMap::new(),
             silent_since: None,
+            blocked_since: None,
+            has_payee_answered: false,
+            awaited_closes: (Vec::new(), now),
             shortfall: None,
             has_quoted: false,
         })
@@ -78,11 +105,7 @@ impl Split {
 
     /// Whether the search may still pay the whole amount on one route instead.
     pub fn can_be_abandoned(&self) -> bool {
-        self.purpose == Purpose::Payment && self.open_parts.is_empty()
-    }
-
-    pub fn restart_silence(&mut self) {
-        self.silent_since = None;
+        !self.purpose.is_quote() && self.open_parts.is_empty()
     }
 
     /// What the open parts lock on `hop`, which is not the payer's.
@@ -99,6 +122,7 @@ impl Split {
         reports: &[RelayReport],
     ) {
         self.silent_since = None;
+        self.has_payee_answered |= reports.len() + 1 == route.len();
         for (hop, report) in route.windows(2).map(|hop| [hop[0], hop[1]]).zip(reports) {
             self.reported.insert(hop, report.outbound.saturating_add(self.sum_locked(hop)));
             step.shared.fee_demands.insert_policy(step.now, hop[0], report.fees);
@@ -139,12 +163,20 @@ impl Split {
     ) -> Result<Option<Part>, FailureReason> {
         let locked = self.open_parts.iter().map(|part| part.amount).sum();
         let remaining = step.order.amount.saturating_sub(locked);
-        if remaining == Amount::ZERO || self.has_quoted {
+        if remaining == Amount::ZERO || self.has_quoted || self.wait_for_closes(step) {
             return Ok(None);
+        }
+        if self.purpose == Purpose::StalledPayment {
+            // The attempts on one route are suspended meanwhile.
+            let deadline = self.started_at + 3 * step.schedule.get_stall_delay();
+            step.schedule_wake(deadline);
+            if deadline <= step.now {
+                return Err(FailureReason::Timeout);
+            }
         }
         let silence = self.silent_since.map_or(Duration::ZERO, |since| step.now - since);
         let is_silent = silence >= step.schedule.idle_timeout;
-        if self.purpose != Purpose::Payment {
+        if self.purpose.is_quote() {
             let last_step_at = compute_last_step_time(step);
             step.schedule_wake(last_step_at);
             if (is_silent || last_step_at <= step.now)
@@ -156,7 +188,7 @@ impl Split {
         if is_silent {
             // On slow links a payment's lock outlasts the idle timeout, so a quote waits as long.
             match diagnose_missing_reports(step, plan) {
-                FailureReason::Timeout if self.purpose != Purpose::Payment => {}
+                FailureReason::Timeout if self.purpose.is_quote() => {}
                 reason => return Err(reason),
             }
         }
@@ -174,7 +206,7 @@ impl Split {
 
     /// The parts of a quote on only the hops that have reported, if those suffice.
     fn find_reported_parts(&self, step: &SearchContext<'_>, plan: &Plan) -> Option<Vec<Part>> {
-        let flow = self.compute_flow(step, plan, step.order.amount, Estimate::Zero);
+        let flow = self.compute_flow(step, plan, step.order.amount, Estimate::Zero, &[]);
         let needed = if self.purpose == Purpose::MaxQuote { Amount(1) } else { step.order.amount };
         (needed <= flow.sum_amounts() && diagnose_direct_part(step, plan, &flow).is_none())
             .then_some(flow.parts)
@@ -184,7 +216,7 @@ impl Split {
         let mut needed = Loads::new();
         add_loads(&mut needed, step.get_payer(), &self.quoted_parts);
         needed.into_iter().all(|(hop, amount)| {
-            let own = step.shared.table.get_own_channels().get(&hop[1]);
+            let own = step.find_own_channel(hop[1]);
             !knowledge.failures.is_excluded(step.now, hop)
                 && self.reported.get(&hop).is_none_or(|&balance| amount <= balance)
                 && (hop[0] != step.get_payer() || own.is_some_and(|own| own.can_send(amount)))
@@ -203,25 +235,43 @@ impl Split {
         // A probe is not carried, but a quote promises that the route works.
         let can_probe = self.purpose != Purpose::Payment || !plan.is_carried();
         let estimate = if can_probe { Estimate::High } else { Estimate::Low };
-        let flow = self.compute_flow(step, plan, amount, estimate);
-        let missing = amount.saturating_sub(flow.sum_amounts());
-        let mut candidates = flow.parts.clone();
-        if can_probe && missing > Amount::ZERO {
-            candidates.extend(self.compute_flow(step, plan, amount, Estimate::Total).parts);
+        let mut flow = self.compute_flow(step, plan, amount, estimate, &[]);
+        let mut routes = flow.parts.clone();
+        let is_short = flow.sum_amounts() < amount;
+        if can_probe && is_short {
+            routes.extend(self.compute_flow(step, plan, amount, Estimate::Total, &[]).parts);
         }
-        let paths = candidates.iter().flat_map(|part| plan.find_route(&part.get_route()));
-        plan.used_edges = paths.map(|hop| hop.edge).collect();
-        if can_probe && self.wait_for_reports(step, knowledge, plan, &candidates) {
+        let is_unreported = !routes.iter().all(|part| self.is_reported(part));
+        let candidates = Candidates::new(step, self.get_test_start(step));
+        if !can_probe || !is_short && !is_unreported {
+            self.blocked_since = None;
+        } else if let Some(parts) =
+            self.find_substitute(step, knowledge, plan, &candidates, (&flow, &mut routes), amount)?
+        {
+            return Ok(parts);
+        }
+        if can_probe && self.wait_for_reports(step, knowledge, plan, &routes) {
             return Ok(Vec::new());
         }
+        // The failure then names what lacks although the wallet has the money.
+        let closes = candidates.list_all();
+        if can_probe && is_short && !closes.is_empty() && amount <= step.sum_balances_after(&closes)
+        {
+            let reclaimed = self.compute_flow(step, plan, amount, estimate, &closes);
+            if (flow.sum_amounts()..amount).contains(&reclaimed.sum_amounts()) {
+                flow = reclaimed;
+            }
+        }
+        let missing = amount.saturating_sub(flow.sum_amounts());
         if missing > Amount::ZERO {
             let is_max = self.purpose == Purpose::MaxQuote;
             let needed = if is_max { Amount(1) } else { missing };
             let reason = diagnose_shortfall(step, plan, &knowledge.failures, (&flow, needed));
             // Low estimates do not show that a channel is full, only that no probe could check it.
             let lacks_reports = !can_probe
-                && self.compute_flow(step, plan, amount, Estimate::High).sum_amounts() >= amount;
-            let awaits_answer = self.purpose != Purpose::Payment && awaits_payee(step, plan);
+                && self.compute_flow(step, plan, amount, Estimate::High, &[]).sum_amounts()
+                    >= amount;
+            let awaits_answer = self.purpose.is_quote() && awaits_payee(step, plan);
             if self.wait_for_routes(
                 step,
                 knowledge,
@@ -244,17 +294,170 @@ impl Split {
             }
         }
         match diagnose_direct_part(step, plan, &flow) {
-            Some(reason) if self.purpose != Purpose::Payment => Err(reason),
+            Some(reason) if self.purpose.is_quote() => Err(reason),
             _ => Ok(flow.parts),
         }
+    }
+
+    /// The time from which the echo requests along reservations count. The quotes of a batch close
+    /// nothing, and do not each wait for a path that is known not to answer.
+    fn get_test_start(&self, step: &SearchContext<'_>) -> Instant {
+        step.find_batch().map_or(self.started_at, |batch| batch.started_at)
+    }
+
+    /// Looks for other parts of `amount` than those of `free`, which need no close but fall short or
+    /// lack reports. Returns the parts to start, which are none while the split waits for them, or
+    /// `None` if there is no substitute. It adds the routes that need a probe to `routes`.
+    fn find_substitute(
+        &mut self,
+        step: &mut SearchContext<'_>,
+        knowledge: &mut SearchCache,
+        plan: &mut Plan,
+        candidates: &Candidates,
+        (free, routes): (&Flow, &mut Vec<Part>),
+        amount: Amount,
+    ) -> Result<Option<Vec<Part>>, FailureReason> {
+        let stalled_at =
+            *self.blocked_since.get_or_insert(step.now) + step.schedule.get_stall_delay();
+        let (is_stalled, missing) =
+            (stalled_at <= step.now, amount.saturating_sub(free.sum_amounts()));
+        let unreported = Vec::from_iter(routes.iter().filter(|part| !self.is_reported(part)));
+        step.schedule_wake(stalled_at);
+        if self.purpose == Purpose::MaxQuote || missing == Amount::ZERO && !is_stalled {
+            return Ok(None);
+        }
+        if is_stalled {
+            for part in &unreported {
+                let route = part.get_route();
+                let hops = iter_hops(step.get_payer(), &route);
+                let silent_hops = hops.filter(|hop| !self.reported.contains_key(hop));
+                plan.penalize_hops(silent_hops, SILENT_HOP_PENALTY_MS);
+            }
+        }
+        let may_free_routes_suffice = !unreported.is_empty();
+        let select = |reservations: &[&Reclaimable], estimate| {
+            select_closes(step, plan, reservations, amount, |closes| {
+                self.compute_flow(step, plan, amount, estimate, closes)
+            })
+        };
+        let all = candidates.list_all();
+        let Some(best) = select(&all, Estimate::High)
+            .or_else(|| select(&all, Estimate::Total).filter(|it| !self.is_verified(it)))
+        else {
+            return Ok(None);
+        };
+        // A channel that has not resumed since the boot may hold the missing money.
+        let resume_deadline = self.started_at + 2 * step.schedule.get_stall_delay();
+        let resuming_balance =
+            step.iter_open_channels().filter(|own| own.is_resuming).map(|own| own.outbound).sum();
+        let awaits_resume =
+            step.now < resume_deadline && (Amount(1)..=resuming_balance).contains(&missing);
+        let is_ready = |it: &FundedFlow| {
+            self.is_verified(it)
+                && (it.closes.is_empty() || !awaits_resume && candidates.have_answered(&it.closes))
+        };
+        if is_stalled
+            && !is_ready(&best)
+            && let Some(answered) = select(&candidates.list_answered(), Estimate::Zero)
+            && is_ready(&answered)
+        {
+            return self.start_closes(step, plan, answered).map(Some);
+        }
+        // An answer may bring a route for the free money.
+        let lacks_answer = missing > Amount::ZERO
+            && amount <= free.own_balance
+            && !knowledge.discovery.has_asked();
+        if is_ready(&best) && (is_stalled || !may_free_routes_suffice && !lacks_answer) {
+            return self.start_closes(step, plan, best).map(Some);
+        }
+        if lacks_answer || is_stalled && !plan.has_all_last_hops() {
+            ask_for_routes(step, knowledge, plan, free, missing);
+        }
+        let mut needs_closes = !best.closes.is_empty();
+        routes.extend(best.flow.parts);
+        if is_stalled {
+            // The fewest closes may still leave a silent route, which more money avoids.
+            let detour = self.compute_flow(step, plan, amount, Estimate::Total, &all);
+            needs_closes |= !list_needed_closes(step, plan, &detour, &all).is_empty();
+            routes.extend(detour.parts);
+        }
+        if needs_closes {
+            candidates.request_tests(step);
+            step.schedule_wake(resume_deadline);
+            step.schedule_replan();
+        }
+        let needs_payee = needs_closes && !self.has_payee_answered;
+        self.send_probes(step, knowledge, plan, routes, needs_payee);
+        Ok(Some(Vec::new()))
+    }
+
+    fn is_reported(&self, part: &Part) -> bool {
+        part.hops.windows(2).all(|hop| self.reported.contains_key(&[hop[0].node, hop[1].node]))
+    }
+
+    /// Whether the probes show that the parts of `funded` would arrive.
+    fn is_verified(&self, funded: &FundedFlow) -> bool {
+        funded.flow.parts.iter().all(|part| self.is_reported(part))
+            && (funded.closes.is_empty() || self.has_payee_answered)
+    }
+
+    /// Returns the parts of `funded`, or none if this payment must first close its reservations.
+    fn start_closes(
+        &mut self,
+        step: &mut SearchContext<'_>,
+        plan: &Plan,
+        FundedFlow { flow, closes }: FundedFlow,
+    ) -> Result<Vec<Part>, FailureReason> {
+        if self.purpose.is_quote() {
+            return diagnose_direct_part(step, plan, &flow).map_or(Ok(flow.parts), Err);
+        }
+        if closes.is_empty() {
+            return Ok(flow.parts);
+        }
+        self.check_fees(step, &flow.parts)?;
+        let reservations = closes.iter().map(|close| close.id).collect();
+        step.shared.outputs.push_back(Output::Reclaim { search: step.order.id, reservations });
+        self.purpose = Purpose::Payment;
+        self.awaited_closes = (closes, step.now + CLOSE_TIMEOUT);
+        self.wait_for_closes(step);
+        Ok(Vec::new())
+    }
+
+    /// Adds the money of the finished closes to the reports. Returns whether the split waits for more.
+    fn wait_for_closes(&mut self, step: &mut SearchContext<'_>) -> bool {
+        let (closes, deadline) = &mut self.awaited_closes;
+        for close in closes.extract_if(.., |close| !is_outstanding(step, close.id)) {
+            for (hop, amount) in close.returned {
+                self.reported.entry(hop).and_modify(|it| *it = it.saturating_add(amount));
+            }
+        }
+        if closes.is_empty() || *deadline <= step.now {
+            return false;
+        }
+        step.schedule_wake(*deadline);
+        step.timers.replan_from = Some(step.now);
+        self.silent_since = None;
+        true
+    }
+
+    /// Returns the fees of `parts` and the open parts, if they are within the limit.
+    fn check_fees(
+        &self,
+        step: &SearchContext<'_>,
+        parts: &[Part],
+    ) -> Result<Amount, FailureReason> {
+        let fee = self.open_parts.iter().chain(parts).map(|part| sum_fees(&part.hops)).sum();
+        let max_fee = step.order.max_fee;
+        if fee > max_fee { Err(FailureReason::FeeAboveLimit { fee, max_fee }) } else { Ok(fee) }
     }
 
     /// Whether a quote that falls short would be covered with the channels that its invoice excludes.
     fn needs_excluded_hop(&self, step: &SearchContext<'_>, knowledge: &SearchCache) -> bool {
         let amount = step.order.amount;
         !step.order.quote.excluded_peers.is_empty() && {
-            let plan = knowledge.create_plan(step, Amount(1));
-            amount <= self.compute_flow(step, &plan, amount, Estimate::High).sum_amounts()
+            let (plan, closes) =
+                (knowledge.create_split_plan(step), Vec::from_iter(step.get_reclaimable()));
+            amount <= self.compute_flow(step, &plan, amount, Estimate::High, &closes).sum_amounts()
         }
     }
 
@@ -276,15 +479,15 @@ impl Split {
         plan: &Plan,
         amount: Amount,
         estimate: Estimate,
+        closes: &[&Reclaimable],
     ) -> Flow {
         let capacities = plan.graph.get_edges().iter().map(|edge| {
             let ends = plan.graph.get_edge_vertices(edge).map(|vertex| vertex.address);
             [0, 1].map(|side| {
                 let (hop, liquidity) = ([ends[side], ends[1 - side]], edge.state.liquidity);
                 if hop[0] == step.get_payer() {
-                    let own = step.shared.table.get_own_channels().get(&hop[1]);
-                    let own = own.filter(|own| own.is_usable);
-                    return own.map_or(Amount::ZERO, |own| step.adjust_balance(hop, own.outbound));
+                    let balances = step.list_own_balances(hop[1], closes);
+                    return step.deduct_batch_load(hop, balances.into_iter().sum());
                 }
                 let balance = match (self.reported.get(&hop), estimate) {
                     (Some(&balance), _) => balance,
@@ -293,10 +496,11 @@ impl Split {
                     (None, Estimate::High) => liquidity[side].get_max(),
                     (None, Estimate::Total) => liquidity.iter().map(|it| it.get_max()).sum(),
                 };
-                step.adjust_balance(hop, balance).saturating_sub(self.sum_locked(hop))
+                let balance = balance.saturating_add(sum_returned(closes.iter().copied(), hop));
+                step.deduct_batch_load(hop, balance).saturating_sub(self.sum_locked(hop))
             })
         });
-        let division = Division { step, plan, open_parts: &self.open_parts, amount };
+        let division = Division { step, plan, open_parts: &self.open_parts, amount, closes };
         Flow::compute(&division, &Capacities::from_iter(capacities))
     }
 
@@ -304,18 +508,38 @@ impl Split {
     fn wait_for_reports(
         &mut self,
         step: &mut SearchContext<'_>,
-        SearchCache { probes, .. }: &mut SearchCache,
-        plan: &Plan,
+        knowledge: &mut SearchCache,
+        plan: &mut Plan,
         parts: &[Part],
     ) -> bool {
-        let is_reported = |hop: &[Address]| self.reported.contains_key(&[hop[0], hop[1]]);
+        self.send_probes(step, knowledge, plan, parts, false)
+    }
+
+    /// As [`Self::wait_for_reports`]. With `needs_payee`, it also probes a direct channel.
+    fn send_probes(
+        &mut self,
+        step: &mut SearchContext<'_>,
+        SearchCache { probes, .. }: &mut SearchCache,
+        plan: &mut Plan,
+        parts: &[Part],
+        needs_payee: bool,
+    ) -> bool {
+        let paths = parts.iter().flat_map(|part| plan.find_route(&part.get_route()));
+        plan.used_edges = paths.map(|hop| hop.edge).collect();
         let mut unreported = BTreeMap::from_iter(parts.iter().map(|part| (part.get_route(), part)));
-        unreported.retain(|route, _| !route.windows(2).all(is_reported));
+        unreported.retain(|route, part| !self.is_reported(part) || needs_payee && route.len() == 1);
         if unreported.is_empty() {
             self.silent_since = None;
             return false;
         }
-        if probes.get_reply_deadline(step.now).is_none() {
+        if probes.get_reply_deadline(step.now).is_some() {
+            // A detour does not wait for the probes of the routes that it avoids.
+            let is_stalled = self
+                .blocked_since
+                .is_some_and(|since| step.now - since >= step.schedule.get_stall_delay());
+            unreported.retain(|route, _| is_stalled && !probes.has_route(route));
+        }
+        if !unreported.is_empty() {
             let backoff = (step.now - *self.silent_since.get_or_insert(step.now)) / 8;
             for (route, part) in unreported {
                 let delay = plan.get_live_delay(&plan.find_route(&route)) + backoff;
@@ -376,13 +600,10 @@ impl Split {
         step: &mut SearchContext<'_>,
         mut parts: Vec<Part>,
     ) -> Result<Option<Part>, FailureReason> {
-        let (search, max_fee) = (step.order.id, step.order.max_fee);
+        let search = step.order.id;
         (self.shortfall, self.quoted_parts) = (None, Vec::new());
-        let fee = self.open_parts.iter().chain(&parts).map(|part| sum_fees(&part.hops)).sum();
-        if fee > max_fee {
-            return Err(FailureReason::FeeAboveLimit { fee, max_fee });
-        }
-        if self.purpose != Purpose::Payment {
+        let fee = self.check_fees(step, &parts)?;
+        if self.purpose.is_quote() {
             let amount = parts.iter().map(|part| part.amount).sum();
             let largest = parts.iter().max_by_key(|part| part.amount);
             let route = largest.map(Part::get_route).unwrap_or_default();
@@ -403,7 +624,7 @@ impl Split {
             step.shared.outputs.push_back(Output::Quote { search, quote });
             if let Some(batch_id) = step.order.quote.batch_id {
                 let payer = step.get_payer();
-                let batch = step.shared.cache.get_or_insert_batch(batch_id);
+                let batch = step.shared.cache.get_or_insert_batch(step.now, batch_id);
                 add_loads(&mut batch.loads, payer, &parts);
             }
             step.shared.cache.record_quote(step.now, step.order.payee, parts);
@@ -412,6 +633,7 @@ impl Split {
         if self.started_count - self.aborted_count >= MAX_ATTEMPT_COUNT {
             return Err(FailureReason::NoLiquidity);
         }
+        self.purpose = Purpose::Payment;
         let whole = parts.pop_if(|part| part.amount == step.order.amount);
         for part in parts {
             let Part { hops: route, amount } = part.clone();
@@ -444,16 +666,6 @@ fn diagnose_missing_reports(step: &SearchContext<'_>, plan: &Plan) -> FailureRea
     diagnose_carried_hop(step, plan, &path).unwrap_or(FailureReason::Timeout)
 }
 
-/// Adds what `parts` lock on each hop to `loads`.
-fn add_loads(loads: &mut Loads, payer: Address, parts: &[Part]) {
-    for part in parts {
-        for (index, hop) in iter_hops(payer, &part.get_route()).enumerate() {
-            let sum = loads.entry(hop).or_default();
-            *sum = sum.saturating_add(part.get_lock_amount(index));
-        }
-    }
-}
-
 /// Asks for routes that carry a quarter of what is `missing`, around the hops that `flow` fills.
 fn ask_for_routes(
     step: &mut SearchContext<'_>,
@@ -467,7 +679,11 @@ fn ask_for_routes(
         let edge = plan.graph.find_edge(from, to);
         edge.map_or(Amount::ZERO, |(edge, side)| flow.residual[edge][side])
     };
-    let widest = step.iter_open_channels().map(|own| get_residual([payer, own.peer])).max();
+    let balances = step.iter_open_channels().map(|own| {
+        let hop = [payer, own.peer];
+        get_residual(hop).saturating_add(sum_returned(step.get_reclaimable(), hop))
+    });
+    let widest = balances.max();
     let amount = Amount((missing.min(widest.unwrap_or_default()).0 / 4).max(1));
     let mut question = knowledge.create_question(plan, amount);
     (question.needs_alternatives, question.is_split) = (true, true);

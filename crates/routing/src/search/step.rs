@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant};
-use meshpay_protocol::{Amount, FailureReason, Party, ReleaseCause};
+use meshpay_protocol::{Amount, FailureReason, Hop, Party, ReleaseCause};
 
 use super::schedule::Schedule;
 use crate::cache::{Batch, Loads};
 use crate::context::Shared;
+use crate::fees::sum_fees;
+use crate::wallet::{HubChannel, Reclaimable, sum_returned};
 use crate::{ChannelInfo, QuoteOptions, Radio, SearchId};
 
 /// How much longer a reply takes through full queues.
@@ -24,6 +26,7 @@ pub struct Order {
     pub max_fee: Amount,
     pub is_invoice: bool,
     pub max_open_attempt_count: usize,
+    pub uses_reservations: bool,
     pub started_at: Instant,
     pub timeout: Duration,
     /// The default for a payment.
@@ -96,29 +99,90 @@ impl SearchContext<'_> {
         self.timers.in_flight_until = self.timers.in_flight_until.max(time);
     }
 
-    pub fn iter_open_channels(&self) -> impl Iterator<Item = &ChannelInfo> {
-        self.shared.table.get_own_channels().values().filter(|channel| channel.is_open())
+    /// The hub channels that this search may use. None pays its own hub.
+    pub fn iter_hubs(&self) -> impl Iterator<Item = &HubChannel> {
+        let hubs = self.shared.reserved.hubs.iter();
+        hubs.filter(|hub| self.order.uses_reservations && hub.channel.peer != self.order.payee)
     }
 
-    fn find_batch(&self) -> Option<&Batch> {
+    /// The reservations that this search may close.
+    pub fn get_reclaimable(&self) -> &[Reclaimable] {
+        if self.order.uses_reservations { &self.shared.reserved.reclaimable } else { &[] }
+    }
+
+    /// Every channel that a route may start with. Hub channels may repeat a peer.
+    pub fn iter_own_channels(&self) -> impl Iterator<Item = &ChannelInfo> {
+        let hubs = self.iter_hubs().map(|hub| &hub.channel);
+        self.shared.table.get_own_channels().values().chain(hubs)
+    }
+
+    pub fn iter_open_channels(&self) -> impl Iterator<Item = &ChannelInfo> {
+        self.iter_own_channels().filter(|channel| channel.is_open())
+    }
+
+    /// The channel with `peer` that can send the largest lock.
+    pub fn find_own_channel(&self, peer: Address) -> Option<&ChannelInfo> {
+        let hubs = self.iter_hubs().map(|hub| &hub.channel).filter(|own| own.peer == peer);
+        let channels = hubs.chain(self.shared.table.get_own_channels().get(&peer));
+        channels.max_by_key(|own| (own.is_usable, own.outbound))
+    }
+
+    /// What each usable channel with `peer` can send after the reservations in `closes` are closed.
+    pub fn list_own_balances(&self, peer: Address, closes: &[&Reclaimable]) -> Vec<Amount> {
+        let returned = sum_returned(closes.iter().copied(), [self.get_payer(), peer]);
+        let ordinary = self.shared.table.get_own_channels().get(&peer).filter(|own| own.is_usable);
+        let hubs = self.iter_hubs().filter(|hub| {
+            hub.channel.peer == peer
+                && hub.channel.is_usable
+                && closes.iter().all(|close| close.id != hub.id)
+        });
+        let ordinary = ordinary.map(|own| own.outbound.saturating_add(returned));
+        ordinary.into_iter().chain(hubs.map(|hub| hub.channel.outbound)).collect()
+    }
+
+    /// Sets the fee of the first of `hops`, which deliver `amount`, to that of the relays under its hub.
+    pub fn add_funding_fee(&self, hops: &mut [Hop], amount: Amount) {
+        let Some((first, rest)) = hops.split_first_mut() else { return };
+        let lock_amount = amount.saturating_add(sum_fees(rest));
+        let hubs = self.iter_hubs().filter(|hub| hub.channel.peer == first.node);
+        first.fee = hubs.map(|hub| hub.compute_funding_fee(lock_amount)).max().unwrap_or_default();
+    }
+
+    pub fn find_batch(&self) -> Option<&Batch> {
         self.shared.cache.find_batch(self.order.quote.batch_id?)
     }
 
-    /// What the payment of a quote, or its whole batch, would first return to each hop.
-    pub fn get_released(&self) -> &Loads {
-        self.find_batch().map_or(&self.order.quote.released, |batch| &batch.released)
+    /// What the finished quotes of this search's batch leave of the `balance` of `hop`.
+    pub fn deduct_batch_load(&self, hop: [Address; 2], balance: Amount) -> Amount {
+        let load = self.find_batch().and_then(|batch| batch.loads.get(&hop));
+        balance.saturating_sub(load.copied().unwrap_or_default())
     }
 
-    /// The `balance` of `hop` after the release that a quote assumes, and its batch's finished quotes.
-    pub fn adjust_balance(&self, hop: [Address; 2], balance: Amount) -> Amount {
-        let get_amount = |loads: &Loads| loads.get(&hop).copied().unwrap_or_default();
-        let load = self.find_batch().map_or(Amount::ZERO, |batch| get_amount(&batch.loads));
-        balance.saturating_add(get_amount(self.get_released())).saturating_sub(load)
-    }
-
+    /// What the own channels can send together.
     pub fn sum_balances(&self) -> Amount {
-        let channels = self.iter_open_channels();
-        channels.map(|own| self.adjust_balance([self.get_payer(), own.peer], own.outbound)).sum()
+        self.sum_balances_after(&[])
+    }
+
+    /// The same after the reservations in `closes` are closed.
+    pub fn sum_balances_after(&self, closes: &[&Reclaimable]) -> Amount {
+        let payer = self.get_payer();
+        let closed_hubs = self
+            .iter_hubs()
+            .filter(|hub| hub.channel.is_open() && closes.iter().any(|close| close.id == hub.id));
+        let sum_own_hops = |loads: &Loads| -> Amount {
+            loads.iter().filter(|(hop, _)| hop[0] == payer).map(|(_, amount)| *amount).sum()
+        };
+        let balances = self.iter_open_channels().map(|own| own.outbound);
+        let total: Amount =
+            balances.chain(closes.iter().map(|it| sum_own_hops(&it.returned))).sum();
+        let load = self.find_batch().map(|batch| sum_own_hops(&batch.loads));
+        total.saturating_sub(closed_hubs.map(|hub| hub.channel.outbound).chain(load).sum())
+    }
+
+    /// What the own channels can send together if every reclaimable reservation is closed.
+    pub fn sum_reclaimable_balances(&self) -> Amount {
+        let all = self.sum_balances_after(&Vec::from_iter(self.get_reclaimable()));
+        all.max(self.sum_balances())
     }
 
     /// Whether an open lock may still raise the balance of an own channel.

@@ -140,6 +140,7 @@ impl WholePayment {
             // The other relays' fees are missing from `graph` if the overlay was evicted.
             let mut hops = attempt.hops.clone();
             step.shared.fee_demands.update_fees(step.now, &graph, &mut hops, amount);
+            step.add_funding_fee(&mut hops, amount);
             if hops[index].fee != attempt.hops[index].fee {
                 if check_affordable(step, &hops).is_ok() && !self.attempts.is_exhausted() {
                     self.start_attempt(step, hops, attempt.delay);

@@ -59,6 +59,7 @@ fn run_search(is_quote: bool) -> (Duration, FailureReason) {
         deadline: now + TIMEOUT,
         is_invoice: false,
         max_open_attempt_count: 4,
+        uses_reservations: true,
     };
     match is_quote {
         true => {

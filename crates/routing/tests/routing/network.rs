@@ -288,6 +288,7 @@ impl Network {
                 amount: Amount(amount_cents),
                 max_fee: Amount(MAX_FEE_CENTS),
                 max_open_attempt_count: self.max_open_attempt_count,
+                uses_reservations: true,
                 deadline: now + timeout,
                 is_invoice,
             },
@@ -320,6 +321,7 @@ impl Network {
                 amount: Amount(1),
                 max_fee: Amount(MAX_FEE_CENTS),
                 max_open_attempt_count: self.max_open_attempt_count,
+                uses_reservations: true,
                 deadline,
                 is_invoice: false,
             },
@@ -410,7 +412,7 @@ impl Network {
     fn forward_probe(&mut self, node: usize, payer: usize, index: usize, mut result: ProbeResult) {
         let route = &result.request.route;
         let previous = index.checked_sub(1).map_or(get_address(payer), |index| route[index].node);
-        if !self.routers[node].admit_probe(self.now, previous) {
+        if !self.routers[node].admit_probe(self.now, previous, false) {
             return;
         }
         if let Some(next) = route.get(index + 1).map(|hop| hop.node) {
@@ -433,6 +435,9 @@ impl Network {
     fn drain_outputs(&mut self, node: usize) {
         while let Some(output) = self.routers[node].poll_output() {
             match output {
+                Output::Reclaim { .. } | Output::TestPath { .. } => {
+                    unreachable!("no node has a reservation")
+                }
                 Output::Send { destination, class, payload, .. } => {
                     let is_gossip = class == meshpay_routing::TrafficClass::Gossip;
                     self.gossip_byte_count += if is_gossip { payload.len() } else { 0 };

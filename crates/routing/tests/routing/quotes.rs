@@ -22,6 +22,7 @@ fn event_before_the_poll_of_a_quote_adds_no_second_load_to_its_batch() {
             deadline: now + Duration::from_secs(8),
             is_invoice: true,
             max_open_attempt_count: 8,
+            uses_reservations: true,
         };
         let options = QuoteOptions { batch_id: Some(1), ..QuoteOptions::default() };
         router.start_quote(now, id, request, options, &radio);

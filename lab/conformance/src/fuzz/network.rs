@@ -222,6 +222,7 @@ fn create_request(payee: Address, hints: &[u8], amount_cents: u64) -> SearchRequ
         amount: Amount(amount_cents),
         max_fee: Amount(50),
         max_open_attempt_count: 8,
+        uses_reservations: true,
         deadline: DEADLINE,
         is_invoice: true,
     }

@@ -2,6 +2,7 @@
 
 mod closes;
 mod contacts;
+mod funding_plan;
 mod key_queries;
 mod quotes;
 

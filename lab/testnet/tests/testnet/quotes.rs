@@ -237,9 +237,7 @@ fn quote_passes_a_relay_that_drops_packets_where_its_payment_does() {
     }
 }
 
-/// A known issue (`journal/bugs/quote-with-one-hint.md`).
 #[test]
-#[should_panic(expected = "the quote refuses a payment that succeeds")]
 fn quote_finds_a_kiosk_that_the_address_omits_while_the_other_is_silent() {
     let (seller, channels) = (3, [[PAYER, 1], [1, 3], [PAYER, 2], [2, 3]]);
     for silent_kiosk in [1, 2] {

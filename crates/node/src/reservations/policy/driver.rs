@@ -443,10 +443,11 @@ impl PolicyDriver {
         reservations: &mut Reservations,
         context: NodeContext,
         payment_id: PaymentId,
-        ids: Vec<ReservationId>,
+        mut ids: Vec<ReservationId>,
     ) {
         let funds = measure_funds(engine, reservations, context.now);
-
+        // Some may be closing already.
+        ids.retain(|id| funds.iter_automatic().any(|view| view.id == *id));
         for view in funds.reservations.iter().filter(|view| ids.contains(&view.id)) {
             self.policy.add_restoration(payment_id, view);
         }

@@ -76,12 +76,6 @@ impl Funds {
         self.iter_closing().chain(self.iter_automatic())
     }
 
-    /// The balance once the closing reservations for which `may_return` have returned their money.
-    pub fn sum_expected_balance(&self, may_return: impl Fn(&ReservationView) -> bool) -> Amount {
-        let closing = self.iter_closing().filter(|view| may_return(view));
-        closing.map(ReservationView::compute_unspent).chain([self.balance]).sum()
-    }
-
     /// The wallet's money in channels. A reservation without a committed lock is still part of the
     /// balance.
     pub fn sum_total(&self) -> Amount {

@@ -444,29 +444,6 @@ fn refills_end_when_no_purchase_has_been_slow_for_days() {
 }
 
 #[test]
-fn payment_gets_back_the_least_valuable_reservations_that_it_needs() {
-    let mut wallet = Wallet::new(10_000);
-    wallet.add_reservation(&create_contact(1), Amount(1000), None);
-    wallet.buy(2, PRICE, Route::Slow);
-    wallet.receive_advert(3, PRICE);
-    let funds = wallet.get_funds();
-    assert_eq!(funds.balance, Amount(6840));
-    let ids = Vec::from_iter(funds.reservations.iter().map(|view| view.id));
-    let plan_release = |cents, fee| {
-        wallet.policy.plan_release(
-            &funds,
-            [funds.balance; 2],
-            Amount(cents)..=Amount(cents + fee),
-            |_| true,
-        )
-    };
-    assert_eq!(plan_release(6800, 40), []);
-    assert_eq!(plan_release(7000, 50), [ids[2]]);
-    assert_eq!(plan_release(9000, 50), [ids[2], ids[1]]);
-    assert_eq!(plan_release(9001, 0), []);
-}
-
-#[test]
 fn busy_vendor_advertises_if_it_is_partitioned_or_its_customers_reserve() {
     let admit_advert = |sale_count, reservation_count, reserved_cents, is_partitioned| {
         let mut history = PurchaseHistory::default();

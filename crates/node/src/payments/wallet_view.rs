@@ -1,0 +1,130 @@
+//! What payments, quotes and the balance read of a node's money.
+
+use std::cell::OnceCell;
+use std::collections::BTreeMap;
+
+use meshpay_base::{Address, Now};
+use meshpay_protocol::{Amount, Engine, ReservationPhase, ReservationView, Store};
+use meshpay_routing::{HubChannel, Reclaimable, ReservedFunds};
+
+use crate::context::NodeContext;
+use crate::pathfinding::Pathfinder;
+use crate::peers::PeerView;
+use crate::peers::reachability::EchoTarget;
+use crate::reservations::Reservations;
+use crate::reservations::policy::{Funds, ReservationPolicy, measure_funds};
+
+/// What must be known of a reservation before it counts as reclaimable. A closed reservation pays
+/// nothing, and its money returns only through every relay of its path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Evidence {
+    /// Its path may answer a new echo request.
+    Possible,
+    /// As [`Self::Possible`], and no recent echo request to its ends or along its path is unanswered.
+    Likely,
+}
+
+/// A node's money and routes at one instant. It changes nothing.
+pub(crate) struct WalletView<'a> {
+    pub now: Now,
+    pub store: &'a dyn Store,
+    pub peers: PeerView<'a>,
+    pub own_address: Address,
+    pub engine: &'a Engine,
+    pub pathfinder: &'a Pathfinder,
+    policy: &'a ReservationPolicy,
+    reservations: &'a Reservations,
+    /// Measuring takes time in proportion to the channels, and most calls do not need it.
+    funds: OnceCell<Funds>,
+}
+
+impl<'a> WalletView<'a> {
+    pub fn new(
+        NodeContext { now, store, peers }: NodeContext<'a>,
+        own_address: Address,
+        engine: &'a Engine,
+        pathfinder: &'a Pathfinder,
+        policy: &'a ReservationPolicy,
+        reservations: &'a Reservations,
+    ) -> Self {
+        Self {
+            now,
+            store,
+            peers,
+            own_address,
+            engine,
+            pathfinder,
+            policy,
+            reservations,
+            funds: OnceCell::new(),
+        }
+    }
+
+    pub fn get_funds(&self) -> &Funds {
+        self.funds.get_or_init(|| measure_funds(self.engine, self.reservations, self.now))
+    }
+
+    /// Lists the hub channels that take locks.
+    pub fn list_hub_channels(&self) -> Vec<HubChannel> {
+        Vec::new()
+    }
+
+    /// Returns the money that the router may use beside the channels' balances.
+    pub fn measure_reserved_funds(&self) -> ReservedFunds {
+        if self.engine.iter_reservations().next().is_none() {
+            return ReservedFunds::default();
+        }
+        let hubs = self.list_hub_channels();
+        let mut views = Vec::from_iter(self.iter_reclaimable(Evidence::Possible));
+        views.sort_by_key(|view| {
+            let is_hub = hubs.iter().any(|hub| hub.id == view.id);
+            (view.phase != ReservationPhase::Closing, is_hub, self.policy.get_rank(view))
+        });
+        let reclaimable = (views.into_iter())
+            .map(|view| Reclaimable { id: view.id, returned: self.compute_returned_funds(view) });
+        ReservedFunds { reclaimable: reclaimable.collect(), hubs }
+    }
+
+    /// Iterates over the reservations that have money which a payment may take back, by `evidence`.
+    pub fn iter_reclaimable(&self, evidence: Evidence) -> impl Iterator<Item = &ReservationView> {
+        self.get_funds().iter_reclaimable().filter(move |view| {
+            view.compute_unspent() > Amount::ZERO && self.is_reclaimable(view, evidence)
+        })
+    }
+
+    /// Whether the reservation `view` has a funding lock, and there is `evidence` that a close would
+    /// return its money.
+    pub fn is_reclaimable(&self, view: &ReservationView, evidence: Evidence) -> bool {
+        let (Some(path), peers) = (&view.path, self.peers) else { return false };
+        let ends = [path.nodes[0], view.peer.to_address()];
+        match evidence {
+            Evidence::Possible => {
+                peers.has_internet_link(ends[0])
+                    || ends.iter().all(|&end| peers.may_be_in_reach(end))
+            }
+            Evidence::Likely => {
+                (peers.has_internet_link(ends[0]) || ends.iter().all(|&end| peers.is_in_reach(end)))
+                    && !peers.is_path_unresponsive(view.id)
+            }
+        }
+    }
+
+    /// Iterates over the paths that must answer before their reservations are reclaimed.
+    pub fn iter_path_targets(&self) -> impl Iterator<Item = EchoTarget> {
+        self.iter_reclaimable(Evidence::Possible).map(|view| EchoTarget::Path(view.id))
+    }
+
+    /// Returns what the close of the reservation `view` returns to each hop of its path.
+    pub fn compute_returned_funds(&self, view: &ReservationView) -> BTreeMap<[Address; 2], Amount> {
+        let Some(path) = &view.path else { return BTreeMap::new() };
+        let senders = std::iter::once(self.own_address).chain(path.nodes.iter().copied());
+        let hops = senders.zip(&path.nodes).enumerate().map(|(index, (sender, &receiver))| {
+            let fee = match index {
+                0 => path.fee,
+                _ => self.policy.get_relay_fees(view.id).iter().skip(index).copied().sum(),
+            };
+            ([sender, receiver], view.compute_unspent_with_fee(fee))
+        });
+        hops.collect()
+    }
+}
