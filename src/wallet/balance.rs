@@ -68,11 +68,15 @@ fn describe_totals(Funds { balance, unconfirmed_sources, .. }: &Funds) -> Vec<St
 }
 
 fn describe_limits(Funds { balance, peers, .. }: &Funds, payees: &Payees) -> Vec<String> {
-    let scope = match balance.payable_cents.saturating_sub(balance.max_sendable_cents) {
+    let hub_cents = balance.payable_through_hubs_cents;
+    let scope = match balance.payable_cents.saturating_sub(balance.max_sendable_cents + hub_cents) {
         0 => " to anyone".into(),
         cents => format!(" to anyone, by taking {} back from reservations", format_amount(cents)),
     };
     let mut lines = vec![describe_amount("Can pay now", balance.payable_cents, &scope)];
+    lines.extend((hub_cents > 0).then(|| {
+        describe_amount("", hub_cents, " of that through hubs, to anyone whom they can reach")
+    }));
     lines.extend(peers.iter().filter(|it| it.reserved_cents > 0).take(MAX_LISTED_COUNT).map(
         |peer| {
             let condition = if peer.takes_vouchers { "" } else { ", but not now: see its contact" };
@@ -108,9 +112,13 @@ fn describe_peers(Funds { peers, .. }: &Funds, payees: &Payees) -> Vec<String> {
     let rows = peers.iter().take(MAX_LISTED_COUNT).map(|peer| {
         [
             payees.format_node(peer.key),
-            peer.kind.map_or_else(|| "payee".into(), get_variant_name),
+            match peer.kind {
+                Some(kind) => get_variant_name(kind),
+                None if peer.hub_cents > 0 => "hub".into(),
+                None => "payee".into(),
+            },
             format_amount(peer.balance_cents),
-            format_amount(peer.reserved_cents),
+            format_amount(peer.reserved_cents + peer.hub_cents),
             peer.contact.clone(),
         ]
     });

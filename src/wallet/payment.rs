@@ -259,6 +259,9 @@ fn describe_payment(payment: &Payment, payees: &Payees) -> Vec<String> {
     }
     let reservation_ids = payment.parts.iter().filter_map(|part| part.reservation_id);
     lines.extend(reservation_ids.map(|id| format_field("Reservation", id)));
+    let hubs = payment.parts.iter().filter_map(|it| it.path.first().zip(it.hub_reservation_id));
+    lines
+        .extend(hubs.map(|(hub, id)| format_field("Hub", format!("{hub}, from reservation {id}"))));
     lines.extend(payment.receipt.iter().map(|receipt| format_field("Receipt", receipt)));
     lines.extend(payment.failure.iter().flat_map(describe_failure));
     lines

@@ -28,13 +28,16 @@ pub struct ReservationArgs {
 
 #[derive(clap::Subcommand)]
 enum ReservationCommand {
-    /// Set money aside at a payee, so that paying it later needs no other device
+    /// Set money aside at a payee or a hub, so that later payments need no relay on the way there
     Open {
         /// The payee's address (mpa1...) or saved name
         payee: String,
         /// The amount, such as 20.00
         #[arg(value_parser = parse_amount)]
         amount: u64,
+        /// Use the payee as a hub: the money pays anyone whom it can reach, but not the payee itself
+        #[arg(long)]
+        hub: bool,
         #[command(flatten)]
         limits: PaymentLimits,
     },
@@ -59,13 +62,14 @@ pub(super) async fn manage_reservations(
 ) -> anyhow::Result<Outcome> {
     let (client, payees) = (context.create_client(Duration::ZERO)?, Payees::load(context)?);
     let (reservation, is_opening) = match args.command {
-        ReservationCommand::Open { payee, amount, limits } => {
+        ReservationCommand::Open { payee, amount, hub, limits } => {
             let request = ReservationRequest {
                 target: payees.resolve_target(payee),
                 amount_cents: amount,
                 max_fee_cents: limits.max_fee,
                 timeout_ms: Some(limits.timeout * 1000),
                 sent_at_ms: None,
+                is_hub: hub,
             };
             let reservation = client.open_reservation(&request).await?;
             let timeout = Duration::from_secs(limits.timeout) + RESULT_DELAY;
@@ -146,17 +150,21 @@ pub(super) async fn wait_for_openings(
     }
 }
 
+fn describe_peer(reservation: &Reservation, payees: &Payees) -> String {
+    let peer = payees.format_node(reservation.peer_key);
+    match (reservation.is_outgoing, reservation.is_hub) {
+        (true, false) => format!("at {peer}"),
+        (true, true) => format!("at hub {peer}"),
+        (false, false) => format!("of {peer}"),
+        (false, true) => format!("of {peer}, to pass on"),
+    }
+}
+
 pub(super) fn describe_reservation(reservation: &Reservation, payees: &Payees) -> String {
     let Reservation { id, amount_cents, available_cents, .. } = *reservation;
-    let (peer, [amount, available]) = (
-        payees.format_node(reservation.peer_key),
-        [amount_cents, available_cents].map(format_amount),
-    );
-    let subject = match (reservation.is_automatic, reservation.is_outgoing) {
-        (true, _) => format!("Automatic reservation {id} at {peer}"),
-        (_, true) => format!("Reservation {id} at {peer}"),
-        _ => format!("Reservation {id} of {peer}"),
-    };
+    let [amount, available] = [amount_cents, available_cents].map(format_amount);
+    let kind = if reservation.is_automatic { "Automatic reservation" } else { "Reservation" };
+    let subject = format!("{kind} {id} {}", describe_peer(reservation, payees));
     match reservation.phase {
         ReservationPhase::Opening => {
             format!("{subject} for {amount} waits for the payee to accept it. Nothing is paid.")
@@ -181,11 +189,7 @@ fn format_reservations(reservations: &[Reservation], payees: &Payees) -> String 
         let reason = it.failure.as_ref().map(|failure| format!(" ({})", failure.reason));
         [
             it.id.to_string(),
-            format!(
-                "{} {}",
-                if it.is_outgoing { "at" } else { "of" },
-                payees.format_node(it.peer_key)
-            ),
+            describe_peer(it, payees),
             format_amount(it.available_cents),
             format_amount(it.paid_cents),
             format_amount(it.unredeemed_cents),

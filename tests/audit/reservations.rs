@@ -30,6 +30,7 @@ pub async fn list_reservations(network: &Network, node: usize) -> Option<Vec<Res
 pub async fn open_reservation(network: &Network, funder: usize, payee: usize, amount_cents: u64) {
     let target = network.nodes[payee].address.clone();
     let request = ReservationRequest {
+        is_hub: false,
         target,
         amount_cents,
         max_fee_cents: None,

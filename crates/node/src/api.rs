@@ -107,8 +107,15 @@ pub enum Request {
     OpenChannel { peer: String, deposit: Amount, peer_deposit: Amount },
     /// Reserves `amount` at the node of the invoice or address `target`, so that later payments to it
     /// need no relay. `max_fee` bounds the fees for the whole amount, with the default of a payment.
-    /// Routes are tried for `timeout`. [`Response::Reservation`], at once.
-    OpenReservation { target: String, amount: Amount, max_fee: Option<Amount>, timeout: Duration },
+    /// Routes are tried for `timeout`. With `is_routable` that node is a hub, and the money pays the
+    /// nodes that it reaches. [`Response::Reservation`], at once.
+    OpenReservation {
+        target: String,
+        is_routable: bool,
+        amount: Amount,
+        max_fee: Option<Amount>,
+        timeout: Duration,
+    },
     /// Gives the unspent part of a reservation back to its funder; either end may ask. A funder that
     /// asks gets no automatic reservation at that payee until it opens one there itself.
     /// [`Response::Reservation`], at once.

@@ -112,8 +112,8 @@ impl From<OutgoingControlMessage> for RouterAction {
 pub(crate) struct Pathfinder {
     pub router: Router,
     subjects: BTreeMap<SearchId, SearchSubject>,
-    /// With the payee.
-    search_ids: BTreeMap<SearchSubject, (SearchId, Address)>,
+    /// With the payee, and [`RouteRequest::uses_reservations`].
+    search_ids: BTreeMap<SearchSubject, (SearchId, Address, bool)>,
     /// With the payee's hints.
     payee_keys: BTreeMap<(Address, SearchId), (NodeKey, Vec<u8>)>,
     search_count: u64,
@@ -216,14 +216,19 @@ impl Pathfinder {
             }
             _ => self.router.start_search(peers.now, search_id, request, peers),
         }
-        self.search_ids.insert(subject, (search_id, payee));
+        self.search_ids.insert(subject, (search_id, payee, request.uses_reservations));
         self.payee_keys.insert((payee, search_id), (payee_key, hints));
         self.subjects.insert(search_id, subject);
     }
 
-    /// Whether the search of a payment or of a quote is running.
+    /// Whether a running search may use reservations.
     pub fn has_wallet_search(&self) -> bool {
-        self.search_ids.keys().any(|subject| !matches!(subject, SearchSubject::Reservation(_)))
+        self.search_ids.values().any(|&(.., uses_reservations)| uses_reservations)
+    }
+
+    /// Whether the search of the payment `id` may use reservations.
+    pub fn uses_reservations(&self, id: PaymentId) -> bool {
+        self.search_ids.get(&SearchSubject::Payment(id)).is_some_and(|&(.., uses)| uses)
     }
 
     /// Ends the search of `payment` if it is decided.
@@ -243,7 +248,7 @@ impl Pathfinder {
         subject: SearchSubject,
         route: Option<&[Address]>,
     ) {
-        if let Some((search_id, payee)) = self.search_ids.remove(&subject) {
+        if let Some((search_id, payee, _)) = self.search_ids.remove(&subject) {
             self.payee_keys.remove(&(payee, search_id));
             self.subjects.remove(&search_id);
             self.router.finish_search(now, search_id, route);
@@ -258,7 +263,7 @@ impl Pathfinder {
         (route, hop_index): (&[Address], usize),
         cause: ReleaseCause,
     ) {
-        if let Some(&(search_id, _)) = self.search_ids.get(&subject) {
+        if let Some(&(search_id, ..)) = self.search_ids.get(&subject) {
             self.router.handle_attempt_failed(peers.now, search_id, route, hop_index, cause, peers);
         }
     }
@@ -271,7 +276,7 @@ impl Pathfinder {
         part: (&[Address], Amount),
         failure: (usize, ReleaseCause),
     ) {
-        if let Some(&(search_id, _)) = self.search_ids.get(&SearchSubject::Payment(id)) {
+        if let Some(&(search_id, ..)) = self.search_ids.get(&SearchSubject::Payment(id)) {
             self.router.handle_part_failed(peers.now, search_id, part, failure, peers);
         }
     }

@@ -57,6 +57,8 @@ pub(crate) enum ReservationAction {
 pub(crate) struct ReservationRequest<'a> {
     pub id: ReservationId,
     pub beneficiary: &'a Contact,
+    /// Whether the beneficiary is a hub.
+    pub is_routable: bool,
     pub capacity: Amount,
     /// The most that the relays get for the whole `capacity`.
     pub max_fee: Amount,
@@ -120,14 +122,15 @@ impl Reservations {
         context: NodeContext,
         request: ReservationRequest,
     ) -> Result<ReservationView, Refusal> {
-        let ReservationRequest { id, beneficiary, capacity, max_fee, timeout } = request;
+        let ReservationRequest { id, beneficiary, is_routable, capacity, max_fee, timeout } =
+            request;
         let now = context.now;
         if self.list_outgoing(engine).len() >= MAX_RESERVATION_COUNT {
             let limit = MAX_RESERVATION_COUNT;
             return Err(Refusal::LimitReached { subject: "reservations", limit });
         }
         let order = ReservationOrder {
-            is_routable: false,
+            is_routable,
             id,
             beneficiary: beneficiary.key,
             beneficiary_locator: beneficiary.locator.clone(),

@@ -84,6 +84,11 @@ pub fn answer_query(
     let known = query.graph.to_graph(tick)?;
     let path_count = MAX_PART_COUNT.min(query.path_count.into());
     let mut graph = shared.create_public_snapshot(&known, now, radio);
+    // The snapshot takes no report of an own channel, but this node cannot tell which ones these are.
+    graph.merge(&known.filter_edges(|_, edge| {
+        let [low, high] = known.get_edge_vertices(edge).map(|vertex| vertex.address);
+        low == address && [PAYER, PAYEE].contains(&high)
+    }));
     if shared.config.kind == NodeKind::Kiosk
         && let Some(access) = query.access_delay
     {

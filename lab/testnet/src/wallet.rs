@@ -141,8 +141,31 @@ impl TestNetwork {
         payee: NodeIndex,
         cents: u64,
     ) -> ReservationId {
+        self.reserve_money(payer, payee, cents, false)
+    }
+
+    /// Opens a hub channel of `cents` at `hub`, and waits until its reservation is open.
+    #[track_caller]
+    pub fn open_hub_channel(
+        &mut self,
+        payer: NodeIndex,
+        hub: NodeIndex,
+        cents: u64,
+    ) -> ReservationId {
+        self.reserve_money(payer, hub, cents, true)
+    }
+
+    #[track_caller]
+    fn reserve_money(
+        &mut self,
+        payer: NodeIndex,
+        payee: NodeIndex,
+        cents: u64,
+        is_routable: bool,
+    ) -> ReservationId {
         let request = Request::OpenReservation {
             target: self.get_address(payee),
+            is_routable,
             amount: Amount(cents),
             max_fee: None,
             timeout: REQUEST_TIMEOUT,

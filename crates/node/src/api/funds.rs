@@ -32,8 +32,10 @@ pub struct Funds {
     pub proposed: Amount,
     /// The most that one payment can deliver over the channels in reach, after their peers' fees.
     pub max_sendable: Amount,
-    /// The same, if the payment takes back `releasable`.
+    /// The same, if the payment takes back `releasable` and uses the hub channels in reach.
     pub max_payable: Amount,
+    /// The part of `max_payable` that those hub channels deliver.
+    pub payable_through_hubs: Amount,
     /// The most that one payment can bring over the channels in reach.
     pub max_receivable: Amount,
     /// The peers' balances in all channels that are not closing, in reach or not.
@@ -59,6 +61,8 @@ pub struct PeerFunds {
     pub balance: Amount,
     /// The most that one payment to the peer can take from reservations.
     pub reserved: Amount,
+    /// What this node's hub channels at the peer can send, with the fees.
+    pub hub_balance: Amount,
     /// The part of [`Funds::releasable`] that is reserved at the peer.
     pub releasable: Amount,
     /// Whether the peer has restarted, and takes no voucher on any of those reservations yet (V3).

@@ -42,6 +42,7 @@ impl Node {
                 Effect::AttemptFailed { id, part: Some(amount), route, hop_index, cause } => {
                     self.policy_driver.policy.handle_failed_attempt(id, cause);
                     // The new plan needs the refunded balance, whose own effect comes later.
+                    self.refresh_reserved_funds(now, store);
                     self.announce_channel(instant, route[0]);
                     let peers = PeerView::new(instant, &self.transport, &self.peers.reachability);
                     self.pathfinder.handle_part_failed(
@@ -53,6 +54,7 @@ impl Node {
                 }
                 Effect::AttemptFailed { id, part: None, route, hop_index, cause } => {
                     self.policy_driver.policy.handle_failed_attempt(id, cause);
+                    self.refresh_reserved_funds(now, store);
                     let subject = SearchSubject::Payment(id);
                     self.report_failed_route(instant, subject, &route, hop_index, cause)
                 }
@@ -78,6 +80,7 @@ impl Node {
                 }
                 Effect::Invoice(id) => self.outputs.push(Output::Wallet(WalletEvent::Invoice(id))),
                 Effect::ChannelChanged(peer) => self.announce_channel(instant, peer),
+                // The router reads the hub channels at each exchange while it searches.
                 Effect::HubChannelChanged(_) => {}
                 Effect::PeerResumed(peer) => {
                     self.pathfinder.router.handle_peer_restarted(instant, peer)

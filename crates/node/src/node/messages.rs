@@ -255,7 +255,9 @@ impl Node {
         message: ProbeMessage,
     ) -> Result<(), Rejection> {
         let router = &mut self.pathfinder.router;
-        if matches!(message, ProbeMessage::Probe(..)) && !router.admit_probe(now, source, false) {
+        if matches!(message, ProbeMessage::Probe(..))
+            && !router.admit_probe(now, source, self.engine.is_hub_funder(source))
+        {
             return Err(Rejection::RequestRateLimit);
         }
         let peers = PeerView::new(now, &self.transport, &self.peers.reachability);

@@ -243,7 +243,7 @@ impl Node {
                 self.engine.close_channel(id, mode != CloseMode::Cooperative)?;
                 self.describe_channel(id).ok_or(Refusal::UnknownChannel(id))?
             }
-            Request::OpenReservation { target, amount, max_fee, timeout } => {
+            Request::OpenReservation { target, is_routable, amount, max_fee, timeout } => {
                 let payee = self.parse_payee(&target, amount)?;
                 check_timeout(timeout)?;
                 let (id, max_fee) =
@@ -251,6 +251,7 @@ impl Node {
                 let request = ReservationRequest {
                     id,
                     beneficiary: &payee,
+                    is_routable,
                     capacity: amount,
                     max_fee,
                     timeout,

@@ -237,13 +237,23 @@ impl Node {
         route: &[RouteHop],
         part: Option<Amount>,
     ) {
-        let payment = self.engine.get_payment(store, id).ok().flatten();
+        let Ok(Some(payment)) = self.engine.get_payment(store, id) else { return };
         // A customer waits for the payment of an invoice.
-        let is_urgent = payment.is_some_and(|it| it.order.invoice_id.is_some());
+        let is_urgent = payment.order.invoice_id.is_some();
+        // The first fee is that of the relays under a hub, which no lock holds.
+        let mut route = route.to_vec();
+        route[0].fee = Amount::ZERO;
+        let fees = route.iter().map(|hop| hop.fee);
+        let lock_amount = fees.chain([part.unwrap_or(payment.order.amount)]).sum();
+        let hub = (route.len() > 1 && self.pathfinder.uses_reservations(id))
+            .then(|| self.get_wallet_view(now, store))
+            .and_then(|it| it.select_hub_channel(route[0].key, lock_amount, payment.deadline));
         let context = NodeContext::new(now, store, &self.transport, &self.peers.reachability);
-        match part {
-            Some(amount) => self.engine.start_part(context.as_engine_context(), id, route, amount),
-            None => self.engine.start_attempt(context.as_engine_context(), id, route),
+        let context = context.as_engine_context();
+        match (hub, part) {
+            (Some(hub), _) => self.engine.start_hub_attempt(context, id, hub, &route, part),
+            (None, Some(amount)) => self.engine.start_part(context, id, &route, amount),
+            (None, None) => self.engine.start_attempt(context, id, &route),
         }
         self.transport.expedite_lock_offers(&mut self.engine, now.monotonic, is_urgent);
     }

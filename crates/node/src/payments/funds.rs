@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use meshpay_base::{Address, Instant};
 use meshpay_protocol::limits::MAX_PART_COUNT;
-use meshpay_protocol::{Amount, ChannelPhase, ChannelView, FundingHop, NodeKey, ReservationView};
+use meshpay_protocol::{
+    Amount, ChannelPhase, ChannelView, FundingHop, NodeKey, ReservationPhase, ReservationView,
+};
 
 use super::wallet_view::{Evidence, WalletView};
 use crate::api::io::RequestId;
@@ -97,7 +99,9 @@ fn list_main_targets(wallet: &WalletView) -> Vec<EchoTarget> {
     peers.retain(|peer| {
         wallet.peers.has_neighbor() || wallet.peers.has_internet_link(peer.key.to_address())
     });
-    peers.sort_by_key(|peer| Reverse(peer.balance.saturating_add(peer.reserved)));
+    peers.sort_by_key(|peer| {
+        Reverse([peer.balance, peer.reserved, peer.hub_balance].into_iter().sum::<Amount>())
+    });
     let peers = peers
         .iter()
         .take(MAX_PROBED_PEER_COUNT)
@@ -113,6 +117,7 @@ fn describe_peer(peers: PeerView, key: NodeKey) -> PeerFunds {
         silence: peers.get_silence(key.to_address()),
         balance: Amount::ZERO,
         reserved: Amount::ZERO,
+        hub_balance: Amount::ZERO,
         releasable: Amount::ZERO,
         is_suspended: false,
     }
@@ -140,6 +145,10 @@ fn list_peers(wallet: &WalletView, channels: &[ChannelView]) -> BTreeMap<NodeKey
             };
         }
     }
+    for view in wallet.engine.iter_hub_channels() {
+        let peer = peers.entry(view.hub).or_insert_with(|| describe_peer(wallet.peers, view.hub));
+        peer.hub_balance = peer.hub_balance.saturating_add(view.spendable);
+    }
     peers
 }
 
@@ -148,9 +157,10 @@ pub(crate) fn compute_funds(wallet: &WalletView) -> Funds {
     let channels = Vec::from_iter(engine.iter_funded_channels());
     let mut peers = list_peers(wallet, &channels);
     let mut releasable = Amount::ZERO;
-    for view in
-        wallet.get_funds().iter_automatic().filter(|it| wallet.is_reclaimable(it, Evidence::Likely))
-    {
+    // An open hub channel pays without a close.
+    let is_hub = |view: &ReservationView| view.is_routable && view.phase == ReservationPhase::Open;
+    let automatic = wallet.get_funds().iter_automatic().filter(|view| !is_hub(view));
+    for view in automatic.filter(|it| wallet.is_reclaimable(it, Evidence::Likely)) {
         let amount = view.compute_unspent();
         releasable = releasable.saturating_add(amount);
         peers
@@ -166,7 +176,7 @@ pub(crate) fn compute_funds(wallet: &WalletView) -> Funds {
     inbound.sort_unstable();
     let mut outbound = BTreeMap::from_iter(usable.map(|it| (it.peer.to_address(), it.own_balance)));
     let max_sendable = router.estimate_max_sendable(now, &outbound);
-    let reclaimable = wallet.iter_reclaimable(Evidence::Likely);
+    let reclaimable = wallet.iter_reclaimable(Evidence::Likely).filter(|view| !is_hub(view));
     for ([sender, receiver], amount) in reclaimable.flat_map(|it| wallet.compute_returned_funds(it))
     {
         if sender == wallet.own_address {
@@ -175,6 +185,13 @@ pub(crate) fn compute_funds(wallet: &WalletView) -> Funds {
                 .and_modify(|balance| *balance = balance.saturating_add(amount));
         }
     }
+
+    let payable_without_hubs = router.estimate_max_sendable(now, &outbound);
+    for hub in peers.values().filter(|peer| peer.is_in_reach && peer.hub_balance > Amount::ZERO) {
+        let balance = outbound.entry(hub.key.to_address()).or_default();
+        *balance = balance.saturating_add(hub.hub_balance);
+    }
+    let max_payable = router.estimate_max_sendable(now, &outbound);
 
     let voucher_waits = engine.list_voucher_waits();
     let is_suspended = |view: &ReservationView| {
@@ -214,7 +231,8 @@ pub(crate) fn compute_funds(wallet: &WalletView) -> Funds {
         releasable,
         proposed: proposals.map(|proposal| proposal.own_deposit).sum(),
         max_sendable,
-        max_payable: router.estimate_max_sendable(now, &outbound),
+        max_payable,
+        payable_through_hubs: max_payable.saturating_sub(payable_without_hubs),
         max_receivable: inbound.iter().rev().take(MAX_PART_COUNT).copied().sum(),
         room: channels.iter().filter(|it| it.is_usable()).map(|it| it.peer_balance).sum(),
         voucher_waits,

@@ -3,9 +3,13 @@
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
 
-use meshpay_base::{Address, Now};
-use meshpay_protocol::{Amount, Engine, ReservationPhase, ReservationView, Store};
-use meshpay_routing::{HubChannel, Reclaimable, ReservedFunds};
+use meshpay_base::{Address, NodeKind, Now, Timestamp};
+use meshpay_protocol::limits::MAX_HUB_LOCK_COUNT;
+use meshpay_protocol::{
+    Amount, ChannelPhase, Engine, HubChannelView, NodeKey, ReservationId, ReservationPhase,
+    ReservationView, Store,
+};
+use meshpay_routing::{ChannelInfo, HubChannel, Reclaimable, ReservedFunds, select_balance};
 
 use crate::context::NodeContext;
 use crate::pathfinding::Pathfinder;
@@ -66,7 +70,44 @@ impl<'a> WalletView<'a> {
 
     /// Lists the hub channels that take locks.
     pub fn list_hub_channels(&self) -> Vec<HubChannel> {
-        Vec::new()
+        let describe_hub = |view: HubChannelView| HubChannel {
+            id: view.reservation,
+            channel: ChannelInfo {
+                peer: view.hub.to_address(),
+                // The router prefers what its table says of the hub.
+                peer_kind: NodeKind::Kiosk,
+                outbound: view.spendable,
+                inbound: view.capacity.saturating_sub(view.spendable),
+                locked: view.locked,
+                // A lock waits for the resume, and hastens it.
+                is_usable: true,
+                is_resuming: false,
+                is_pending: view.is_pending || !view.is_resumed,
+            },
+            capacity: view.capacity,
+            funding_fee: view.funding_fee,
+        };
+        self.engine.iter_hub_channels().map(describe_hub).collect()
+    }
+
+    /// Returns the reservation whose hub channel takes a lock of `amount` to `peer` that ends by
+    /// `deadline`, unless the ledger channel with `peer` takes it. The router has divided by the same rule.
+    pub fn select_hub_channel(
+        &self,
+        peer: NodeKey,
+        amount: Amount,
+        deadline: Timestamp,
+    ) -> Option<ReservationId> {
+        let channel = self.engine.get_channel_with(peer.to_address());
+        let channel = channel.filter(|channel| channel.phase == ChannelPhase::Open);
+        let hubs = self.engine.iter_hub_channels().filter(|view| view.hub == peer).map(|view| {
+            let takes_lock = view.open_lock_count < MAX_HUB_LOCK_COUNT && deadline <= view.expiry;
+            (Some(view.reservation), if takes_lock { view.spendable } else { Amount::ZERO })
+        });
+        let (ids, balances): (Vec<_>, Vec<_>) =
+            (channel.map(|it| (None, it.own_balance)).into_iter()).chain(hubs).unzip();
+        // Any of them names the shortage better than a missing channel does.
+        *ids.get(select_balance(&balances, amount).unwrap_or(0))?
     }
 
     /// Returns the money that the router may use beside the channels' balances.
@@ -76,6 +117,10 @@ impl<'a> WalletView<'a> {
         }
         let hubs = self.list_hub_channels();
         let mut views = Vec::from_iter(self.iter_reclaimable(Evidence::Possible));
+        // The close of a hub channel waits for its locks, which may still be paid.
+        views.retain(|view| {
+            hubs.iter().all(|hub| hub.id != view.id || hub.channel.locked == Amount::ZERO)
+        });
         views.sort_by_key(|view| {
             let is_hub = hubs.iter().any(|hub| hub.id == view.id);
             (view.phase != ReservationPhase::Closing, is_hub, self.policy.get_rank(view))

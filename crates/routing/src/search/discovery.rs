@@ -41,6 +41,8 @@ pub struct Question<'a> {
     pub amount: Amount,
     /// Whether the best known path is missing, poor or carried.
     pub needs_alternatives: bool,
+    /// Whether that holds, or the path passes a phone of unknown position.
+    pub is_risky: bool,
     pub is_split: bool,
     pub excluded_hops: Vec<[Address; 2]>,
 }
@@ -73,12 +75,17 @@ pub struct Discovery {
     has_answer: bool,
     /// When a node nearby was last asked, and the latency to it while its answer is outstanding.
     neighbor_query: Option<(Instant, Option<Duration>)>,
+    /// How many answers of those queries are outstanding.
+    awaited_count: usize,
 }
 
 impl Discovery {
     pub fn handle_answer(&mut self) {
         self.has_answer = true;
-        self.neighbor_query = self.neighbor_query.map(|(asked_at, _)| (asked_at, None));
+        self.awaited_count = self.awaited_count.saturating_sub(1);
+        if self.awaited_count == 0 {
+            self.neighbor_query = self.neighbor_query.map(|(asked_at, _)| (asked_at, None));
+        }
     }
 
     /// Whether a query was answered or has timed out.
@@ -145,12 +152,27 @@ impl Discovery {
     ) -> Option<Instant> {
         let now = step.now;
         let is_due = self.neighbor_query.is_none_or(|(at, _)| now - at >= NEIGHBOR_ANSWER_LIFETIME);
-        if is_due && let Some(responder) = self.ask_neighbor(step, question) {
-            let latency = match step.radio.estimate_path(responder) {
+        if is_due {
+            let mut latencies = Vec::new();
+            let neighbor = self.ask_neighbor(step, question);
+            latencies.extend(neighbor.map(|it| match step.radio.estimate_path(it) {
                 path @ PathEstimate::Live { latency, .. } if path.is_nearby() => latency,
                 _ => Duration::ZERO,
-            };
-            self.neighbor_query = Some((now, Some(latency)));
+            }));
+            // Only a hub knows which of its own channels have a live path and money now.
+            if let Some(hub) = question.plan.find_live_hub(step).filter(|_| question.is_risky)
+                && neighbor != Some(hub)
+            {
+                self.send_query(step, question, hub, false);
+                latencies.push(match step.radio.estimate_path(hub) {
+                    PathEstimate::Live { latency, .. } => latency,
+                    _ => Duration::ZERO,
+                });
+            }
+            self.awaited_count = latencies.len();
+            if let Some(latency) = latencies.into_iter().max() {
+                self.neighbor_query = Some((now, Some(latency)));
+            }
         }
         let (asked_at, latency) = self.neighbor_query?;
         let max_timeout = 5 * NEIGHBOR_ANSWER_TIMEOUT;
@@ -226,7 +248,7 @@ impl Discovery {
         step.expect_reply(step.now + 5 * NEIGHBOR_ANSWER_TIMEOUT);
     }
 
-    /// The nodes whose tables may hold a path, those not yet asked first: the payee, the nearest
+    /// The nodes whose tables may hold a path, those not yet asked first: the payee, a hub, the nearest
     /// kiosk, then in turns the nodes on the outbound and on the inbound edges, then any neighbor.
     fn list_responders(
         &self,
@@ -241,7 +263,12 @@ impl Discovery {
             .flatten();
         let vertices = edges.flat_map(|&edge| graph.get_edge_vertices(&graph.get_edges()[edge]));
         let mut responders = Vec::new();
-        for address in [payee].into_iter().chain(kiosk).chain(vertices.map(|it| it.address)) {
+        for address in [payee]
+            .into_iter()
+            .chain(plan.find_live_hub(step))
+            .chain(kiosk)
+            .chain(vertices.map(|it| it.address))
+        {
             // The mesh remembers one failure for longer than a phone needs to publish its location.
             let is_only_source = address == payee && graph.find_vertex(payee).is_none();
             if address != step.get_payer()

@@ -121,7 +121,7 @@ impl Flow {
     /// Whether one of the payer's channels with the first hop of `part` takes it. A hub may have several.
     fn fits_one_channel(&self, division: &Division<'_>, part: &Part) -> bool {
         let peer = part.hops[0].node;
-        if division.step.iter_hubs().all(|hub| hub.channel.peer != peer) {
+        if !division.step.is_hub(peer) {
             return true;
         }
         let mut balances = division.step.list_own_balances(peer, division.closes);

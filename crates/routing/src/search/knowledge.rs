@@ -100,7 +100,14 @@ impl SearchCache {
     /// A query for routes that carry `amount` and avoid the hops that have failed.
     pub fn create_question<'a>(&self, plan: &'a Plan, amount: Amount) -> Question<'a> {
         let excluded_hops = self.failures.iter_hops().map(|(hop, _)| hop).collect();
-        Question { plan, amount, needs_alternatives: false, is_split: false, excluded_hops }
+        Question {
+            plan,
+            amount,
+            needs_alternatives: false,
+            is_risky: false,
+            is_split: false,
+            excluded_hops,
+        }
     }
 
     /// Drops what exceeds `max_edge_count`, keeping the edges that `plan` uses, then its best

@@ -1,5 +1,6 @@
 //! What a search knows at one instant, with the price of each hop.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use meshpay_base::Address;
@@ -16,6 +17,11 @@ use crate::wallet::{Reclaimable, sum_returned};
 
 /// Added to each hop and each relay of an open attempt, so that a hedge avoids what may be stuck.
 const OPEN_ATTEMPT_PENALTY_MS: u32 = 400;
+/// Added to a hub channel that waits for a countersignature or a resume, since its hub may be dead.
+const PENDING_HUB_PENALTY_MS: u32 = 800;
+/// Added to each relay that is a phone without a known live path, while a hub could pay. A lock toward
+/// a sleeping phone cannot be withdrawn.
+const UNHEARD_PHONE_PENALTY_MS: u32 = 1000;
 const FUNDING_SHARE_DIVISOR: u64 = 4;
 const POOR_PATH_RELAY_COUNT: usize = 2;
 /// The paths that a search asks for and keeps if it needs alternatives.
@@ -81,7 +87,44 @@ impl Plan {
             }
         }
         let max_hop_count = step.shared.config.max_hop_count.into();
-        Self { graph, model, costs, amount, used_edges: Vec::new(), payer, ends, max_hop_count }
+        let used_edges = Vec::new();
+        let mut plan = Self { graph, model, costs, amount, used_edges, payer, ends, max_hop_count };
+        plan.add_hub_penalties(step);
+        plan
+    }
+
+    /// Makes a route prefer a hub that answers to a silent one, and to a phone that may be asleep.
+    fn add_hub_penalties(&mut self, step: &SearchContext<'_>) {
+        let hubs = step.iter_hubs().filter_map(|hub| step.find_own_channel(hub.channel.peer));
+        let pending_hubs = BTreeSet::from_iter(hubs.filter(|it| it.is_pending).map(|it| it.peer));
+        self.penalize_hops(
+            pending_hubs.into_iter().map(|hub| [step.get_payer(), hub]),
+            PENDING_HUB_PENALTY_MS,
+        );
+        if self.find_live_hub(step).is_none() {
+            return;
+        }
+        for (edge, costs) in self.graph.get_edges().iter().zip(&mut self.costs) {
+            for (side, receiver) in edge.get_ends().into_iter().rev().enumerate() {
+                let vertex = &self.graph.get_vertices()[receiver];
+                if !vertex.is_kiosk()
+                    && vertex.address != step.order.payee
+                    && !matches!(self.model.get_reach(receiver), Reach::Live { .. })
+                {
+                    self.model.add_penalty(&mut costs[side], UNHEARD_PHONE_PENALTY_MS);
+                }
+            }
+        }
+    }
+
+    /// The nearest hub that covers the amount, and that a message is expected to reach at once.
+    pub fn find_live_hub(&self, step: &SearchContext<'_>) -> Option<Address> {
+        let hubs = step.iter_hubs().map(|hub| hub.channel.peer).filter(|&hub| self.is_live(hub));
+        let costs = hubs.filter_map(|hub| {
+            let (edge, side) = self.graph.find_edge(self.payer, hub)?;
+            Some((self.costs[edge][side], hub)).filter(|(cost, _)| *cost != BLOCKED)
+        });
+        costs.min().map(|(_, hub)| hub)
     }
 
     pub fn block_hops(&mut self, hops: impl Iterator<Item = [Address; 2]>) {

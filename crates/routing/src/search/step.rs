@@ -105,6 +105,10 @@ impl SearchContext<'_> {
         hubs.filter(|hub| self.order.uses_reservations && hub.channel.peer != self.order.payee)
     }
 
+    pub fn is_hub(&self, peer: Address) -> bool {
+        self.iter_hubs().any(|hub| hub.channel.peer == peer)
+    }
+
     /// The reservations that this search may close.
     pub fn get_reclaimable(&self) -> &[Reclaimable] {
         if self.order.uses_reservations { &self.shared.reserved.reclaimable } else { &[] }

@@ -148,6 +148,10 @@ impl WholePayment {
                 return true;
             }
         }
+        // A hub that has rebooted releases the first lock, which resumes its channel (H5).
+        if failure == (1, ReleaseCause::Restarted) && step.is_hub(route[0]) {
+            return true;
+        }
         self.record_failure(step, knowledge, route, failure);
         true
     }
@@ -236,7 +240,13 @@ impl WholePayment {
         if is_congested && !is_interactive {
             self.idle_since = now;
         }
-        let can_improve = path.len() != 1 && (path.is_empty() || delay > MIN_IMPROVABLE_DELAY);
+        let is_shortest = match route[..] {
+            [_] => true,
+            [first, _] => step.is_hub(first) && carry_delay.is_zero() && !plan.is_doubtful(&path),
+            _ => false,
+        };
+        let can_improve = !is_shortest && (path.is_empty() || delay > MIN_IMPROVABLE_DELAY);
+        question.is_risky = question.needs_alternatives || plan.count_unlocated_relays(&path) > 0;
         if can_improve
             && may_ask
             && let Some(time) = knowledge.discovery.wait_for_neighbor(step, &question)

@@ -30,8 +30,12 @@ pub struct Balance {
     /// Whether the other end of a reservation has not shown its total since the node started.
     pub has_unconfirmed_reservation: bool,
     /// The most that one payment along routes can deliver now: over the channels whose peers are in
-    /// reach, with `releasable_cents`, after those peers' fees. Further relays may charge more.
+    /// reach, with `releasable_cents` and the hubs in reach, after those peers' fees. Further relays may charge more.
     pub payable_cents: u64,
+    /// The part of `payable_cents` that goes through hubs, and so pays only the nodes that those reach.
+    #[serde(default)]
+    #[cfg_attr(feature = "uniffi", uniffi(default = 0))]
+    pub payable_through_hubs_cents: u64,
     /// The node's balances in channels that are not closed, without open locks.
     pub balance_cents: u64,
     /// The part of `balance_cents` in channels that are closing or disputed. The ledger will pay it out.
@@ -57,7 +61,7 @@ pub struct Balance {
     #[serde(default)]
     #[cfg_attr(feature = "uniffi", uniffi(default = 0))]
     pub suspended_by_restart_cents: u64,
-    /// Like `payable_cents`, without `releasable_cents`.
+    /// Like `payable_cents`, without `releasable_cents` and hubs.
     pub max_sendable_cents: u64,
     /// The most that one payment can bring now, over the channels whose peers are in reach.
     pub max_receivable_cents: u64,
@@ -119,6 +123,7 @@ impl From<&api::Funds> for Balance {
             unconfirmed_channel_count: holdings.unverified_channel_count,
             has_unconfirmed_reservation: holdings.has_unverified_reservation,
             payable_cents: funds.max_payable.0,
+            payable_through_hubs_cents: funds.payable_through_hubs.0,
             balance_cents: funds.balance.0,
             closing_cents: funds.closing.0,
             unconfirmed_cents: funds.unconfirmed.0,
@@ -155,7 +160,7 @@ pub struct Funds {
     pub parts: Vec<FundsPart>,
     /// Why `owned_cents` is null, for display.
     pub unconfirmed_sources: Vec<String>,
-    /// The channel peers and the payees of reservations, those with the most money first.
+    /// The channel peers, the hubs and the payees of reservations, those with the most money first.
     pub peers: Vec<Peer>,
     /// The channel peers that must answer once after this node's start. Until then, customers cannot
     /// pay from the reservations that lead through them.
@@ -223,6 +228,9 @@ pub struct Peer {
     pub balance_cents: u64,
     /// The most that one payment to this peer can take from reservations, with no relay in reach.
     pub reserved_cents: u64,
+    /// What this wallet can send through this peer as its hub, with the fees.
+    #[serde(default)]
+    pub hub_cents: u64,
     /// The part of the wallet's `releasable_cents` that is reserved at this peer.
     pub releasable_cents: u64,
     /// Whether the reservations pay now: the peer is in reach, and is not waiting for its own
@@ -254,6 +262,7 @@ impl Peer {
             contact,
             balance_cents: peer.balance.0,
             reserved_cents: peer.reserved.0,
+            hub_cents: peer.hub_balance.0,
             releasable_cents: peer.releasable.0,
             takes_vouchers: peer.is_in_reach && !peer.is_suspended,
         }
@@ -283,7 +292,14 @@ fn list_parts(funds: &api::Funds) -> Vec<FundsPart> {
             Reserved,
             own.saturating_sub(opening),
             "Reserved",
-            "It pays its payee with no relay in reach, and returns when you close the reservation.",
+            match funds.peers.iter().any(|peer| peer.hub_balance.0 > 0) {
+                true => {
+                    "It pays its payee, or anyone whom its hub can reach, and returns when you close the reservation."
+                }
+                false => {
+                    "It pays its payee with no relay in reach, and returns when you close the reservation."
+                }
+            },
         ),
         (
             Reserving,
@@ -346,7 +362,8 @@ impl Funds {
     pub(crate) fn describe(funds: &api::Funds, info: Info) -> Self {
         let Info { balance, time, has_automatic_reservations, warnings, .. } = info;
         let mut peers = Vec::from_iter(funds.peers.iter().map(|peer| Peer::describe(peer, time)));
-        peers.sort_by_key(|peer| Reverse(peer.balance_cents + peer.reserved_cents));
+        peers
+            .sort_by_key(|peer| Reverse(peer.balance_cents + peer.reserved_cents + peer.hub_cents));
         Self {
             balance,
             time,
@@ -366,7 +383,10 @@ impl Funds {
 
     /// What payments along routes can spend together now, their fees included.
     pub fn sum_spendable_cents(&self) -> u64 {
-        self.get_part_cents(FundsState::Available) + self.balance.releasable_cents
+        let hubs = self.peers.iter().filter(|peer| peer.is_in_reach).map(|peer| peer.hub_cents);
+        self.get_part_cents(FundsState::Available)
+            + self.balance.releasable_cents
+            + hubs.sum::<u64>()
     }
 
     /// The most that one payment to `payee` can deliver now, from reservations or along routes.

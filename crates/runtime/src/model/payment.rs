@@ -88,7 +88,7 @@ pub struct PayRequest {
     /// The status at which to answer; `decided` by default.
     #[cfg_attr(feature = "uniffi", uniffi(default))]
     pub wait: Option<Wait>,
-    /// Whether to pay from the balance alone: no reservation pays, and none is closed. Set it to
+    /// Whether to pay from the balance alone: no reservation or hub pays, and none is closed. Set it to
     /// pay the amount of a quote for the most that can be sent.
     #[serde(default)]
     #[cfg_attr(feature = "uniffi", uniffi(default))]
@@ -194,7 +194,11 @@ pub struct Payment {
     /// The reservation that it was paid from, if any. `path` is then the reservation's.
     #[schema(value_type = Option<String>)]
     pub reservation_id: Option<protocol::ReservationId>,
-    /// Above 1 if the payment is split or draws on several reservations; `path` and `reservation_id` are
+    /// The reservation at the hub that is the first node of `path`, if it was paid through one.
+    #[serde(default)]
+    #[schema(value_type = Option<String>)]
+    pub hub_reservation_id: Option<protocol::ReservationId>,
+    /// Above 1 if the payment is split or draws on several reservations; `path` and the reservation ids are
     /// then those of its largest part. 0 without `path`.
     #[serde(default)]
     pub part_count: u8,
@@ -219,6 +223,9 @@ pub struct PaymentPart {
     pub path: Vec<Address>,
     #[schema(value_type = Option<String>)]
     pub reservation_id: Option<protocol::ReservationId>,
+    #[serde(default)]
+    #[schema(value_type = Option<String>)]
+    pub hub_reservation_id: Option<protocol::ReservationId>,
 }
 
 impl From<protocol::PaymentPart> for PaymentPart {
@@ -228,6 +235,7 @@ impl From<protocol::PaymentPart> for PaymentPart {
             fee_cents: part.fee.0,
             path: part.nodes,
             reservation_id: part.reservation,
+            hub_reservation_id: part.hub_reservation,
         }
     }
 }
@@ -274,6 +282,7 @@ impl From<&protocol::Payment> for Payment {
             deadline: payment.deadline.0,
             path: path.map(|path| path.nodes.clone()).unwrap_or_default(),
             reservation_id: path.and_then(|path| path.reservation),
+            hub_reservation_id: path.and_then(|path| path.hub_reservation),
             receipt,
             failure,
         }

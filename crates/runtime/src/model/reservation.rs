@@ -1,4 +1,4 @@
-//! Money that a payer has set aside for one payee, which it can pay with no relay in reach.
+//! Money that a payer has set aside for one payee or at a hub, which it can pay with no relay between them in reach.
 
 use std::time::Duration;
 
@@ -28,12 +28,17 @@ pub struct ReservationRequest {
     /// default as for a payment.
     #[cfg_attr(feature = "uniffi", uniffi(default))]
     pub sent_at_ms: Option<u64>,
+    /// Whether `target` is a hub: the money then pays the nodes that it reaches, but not `target` itself.
+    #[serde(default)]
+    #[cfg_attr(feature = "uniffi", uniffi(default = false))]
+    pub is_hub: bool,
 }
 
 impl From<ReservationRequest> for api::Request {
     fn from(request: ReservationRequest) -> Self {
         Self::OpenReservation {
             target: request.target,
+            is_routable: request.is_hub,
             amount: Amount(request.amount_cents),
             max_fee: request.max_fee_cents.map(Amount),
             timeout: Duration::from_millis(
@@ -71,6 +76,8 @@ pub struct Reservation {
     /// Whether this wallet opened it by itself or in a preparation. It then tops it up, and closes
     /// it when it is unused or a payment needs the money.
     pub is_automatic: bool,
+    /// Whether the payee is a hub, which passes the money on to the nodes that it reaches.
+    pub is_hub: bool,
     /// The other end's short address.
     #[schema(value_type = String)]
     pub peer: Address,
@@ -81,7 +88,7 @@ pub struct Reservation {
     pub amount_cents: u64,
     /// What has been paid from it.
     pub paid_cents: u64,
-    /// What can still be paid from it; 0 unless it is open.
+    /// What can still be paid from it, at a hub with the open locks; 0 unless it is open.
     pub available_cents: u64,
     /// The part of `paid_cents` that this node's own channel does not show yet.
     pub unredeemed_cents: u64,
@@ -111,12 +118,16 @@ impl From<&ReservationView> for Reservation {
             id: view.id,
             is_outgoing: view.is_outgoing,
             is_automatic: view.is_outgoing && meshpay_node::is_automatic_reservation(view.id),
+            is_hub: view.is_routable,
             peer: view.peer.to_address(),
             peer_key: view.peer,
             phase,
             amount_cents: view.capacity.0,
             paid_cents: view.paid.0,
-            available_cents: view.get_available().0,
+            available_cents: match phase {
+                ReservationPhase::Open => view.capacity.saturating_sub(view.paid).0,
+                _ => 0,
+            },
             unredeemed_cents: view.paid.saturating_sub(view.redeemed).0,
             fee_cents: view.path.as_ref().map(|path| path.fee.0),
             expires_at: view.expiry.0,

@@ -47,7 +47,13 @@ impl Town<'_> {
 
     pub(super) fn open_reservation(&mut self, funder: NodeId, target: String, amount_cents: u64) {
         let (amount, timeout) = (Amount(amount_cents), ROUTE_TIMEOUT);
-        let request = Request::OpenReservation { target, amount, max_fee: Some(amount), timeout };
+        let request = Request::OpenReservation {
+            target,
+            is_routable: false,
+            amount,
+            max_fee: Some(amount),
+            timeout,
+        };
         self.send_request(funder, request, Purpose::Ignored);
         // A paused beneficiary may give its address only after the drain has closed the others.
         if self.phase == Phase::Drain {

@@ -3,6 +3,7 @@
 mod closes;
 mod contacts;
 mod funding_plan;
+mod hubs;
 mod key_queries;
 mod quotes;
 

@@ -508,7 +508,14 @@ impl PolicyDriver {
             Origin::Prepared => PREPARATION_TIMEOUT,
         };
         let max_fee = get_fee_limit(capacity, None);
-        let request = ReservationRequest { id, beneficiary: payee, capacity, max_fee, timeout };
+        let request = ReservationRequest {
+            id,
+            beneficiary: payee,
+            is_routable: false,
+            capacity,
+            max_fee,
+            timeout,
+        };
         reservations.open_reservation(engine, context, request)?;
         // In a partition a retry is expensive, and most meet the same full channel.
         if context.peers.is_partitioned() && !history.has_paid(payee.key.to_address()) {

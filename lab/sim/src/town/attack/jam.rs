@@ -57,7 +57,7 @@ impl Jammer {
             let (target, max_fee, timeout) =
                 (target.clone(), Some(Amount(10_000)), PAYMENT_TIMEOUT);
             device.requests.push(if is_large && self.tick_count.is_multiple_of(3) {
-                Request::OpenReservation { target, amount, max_fee, timeout }
+                Request::OpenReservation { target, is_routable: false, amount, max_fee, timeout }
             } else {
                 Request::Pay(PayRequest {
                     id: PaymentId(device.random.random()),
