@@ -84,7 +84,11 @@ impl SearchCache {
     /// Prices every known hop for a part of any amount, which may need reclaimed money.
     pub fn create_split_plan(&self, step: &SearchContext<'_>) -> Plan {
         let graph = self.create_snapshot(step);
-        self.add_penalties(step, Plan::new(step, graph, Amount(1), step.get_reclaimable()))
+        let mut plan = Plan::new(step, graph, Amount(1), step.get_reclaimable());
+        if step.schedule.is_interactive {
+            plan.block_absent_peers(step, step.order.amount, step.get_reclaimable());
+        }
+        self.add_penalties(step, plan)
     }
 
     fn add_penalties(&self, step: &SearchContext<'_>, mut plan: Plan) -> Plan {

@@ -341,7 +341,7 @@ impl Strategy {
         }
         if self.may_start_split(step)
             && (step.schedule.is_interactive || !self.whole.is_congested(step.now))
-            && self.lacks_wide_route(step, &plan)
+            && (self.lacks_wide_route(step, &plan) || lacks_live_channel(step, &plan))
         {
             self.start_split(Purpose::Payment, step.now);
             return self.advance(step, max_edge_count);
@@ -543,6 +543,15 @@ impl Strategy {
         self.failed_split = Some((reason, step.now + ANSWER_TIMEOUT.max(step.order.timeout / 8)));
         Ok(())
     }
+}
+
+/// Whether a customer waits, and the own channels with a live path cover the amount only together.
+fn lacks_live_channel(step: &SearchContext<'_>, plan: &Plan) -> bool {
+    let live = step.iter_own_channels().filter(|own| own.is_usable && plan.may_be_live(own.peer));
+    let (widest, total) = live.fold((Amount::ZERO, Amount::ZERO), |(widest, total), own| {
+        (widest.max(own.outbound), total.saturating_add(own.outbound))
+    });
+    step.schedule.is_interactive && widest < step.order.amount && step.order.amount < total
 }
 
 /// Whether all channels of an invoice's payee hold too little for it. The balances in an address may be old.

@@ -117,6 +117,33 @@ impl Plan {
         }
     }
 
+    /// Whether a message to the node at `address` may arrive without being carried.
+    pub fn may_be_live(&self, address: Address) -> bool {
+        self.graph.find_vertex(address).is_none_or(|it| self.model.get_reach(it).may_be_live())
+    }
+
+    /// Blocks the own channels without a live path, if the others hold `amount` with `reclaimable`.
+    pub fn block_absent_peers(
+        &mut self,
+        step: &SearchContext<'_>,
+        amount: Amount,
+        reclaimable: &[Reclaimable],
+    ) {
+        let (live, absent): (BTreeSet<_>, BTreeSet<_>) =
+            step.iter_own_channels().map(|own| own.peer).partition(|&peer| self.may_be_live(peer));
+        // A hub channel counts either as a first hop or by its close.
+        let closes = Vec::from_iter(
+            reclaimable.iter().filter(|it| step.iter_hubs().all(|hub| hub.id != it.id)),
+        );
+        let balances = live.iter().map(|&peer| {
+            let balance = step.list_own_balances(peer, &closes).into_iter().sum();
+            step.deduct_batch_load([self.payer, peer], balance)
+        });
+        if amount < balances.sum() {
+            self.block_hops(absent.into_iter().map(|peer| [step.get_payer(), peer]));
+        }
+    }
+
     /// The nearest hub that covers the amount, and that a message is expected to reach at once.
     pub fn find_live_hub(&self, step: &SearchContext<'_>) -> Option<Address> {
         let hubs = step.iter_hubs().map(|hub| hub.channel.peer).filter(|&hub| self.is_live(hub));

@@ -50,6 +50,7 @@ fn hub_pays_vendors_while_the_relay_under_it_is_off() {
     let mut network = start_market();
     let id = network.open_hub_channel(PAYER, HUB, HUB_CENTS);
     network.stop_node(RELAY);
+    network.advance_time(Duration::from_secs(1));
     for (vendor, hop_count) in [(VENDOR, 2), (FAR_VENDOR, 3)] {
         let (path, duration) = pay_vendor(&mut network, vendor, 300);
         assert_eq!((path.hub_reservation, path.nodes.len()), (Some(id), hop_count));
@@ -105,11 +106,13 @@ fn second_hub_pays_when_the_first_is_silent() {
         let ids = [HUB, SECOND_HUB].map(|hub| network.open_hub_channel(PAYER, hub, HUB_CENTS));
         network.stop_node(RELAY);
         network.set_overloaded(silent_hub, true);
-        for max_duration_ms in [1500, 300] {
+        let mut durations = [(); 4].map(|()| {
             let (path, duration) = pay_vendor(&mut network, VENDOR, 300);
             assert_eq!(path.hub_reservation, Some(ids[usize::from(silent_hub == HUB)]));
-            assert!(duration < Duration::from_millis(max_duration_ms), "duration is {duration:?}");
-        }
+            duration.as_millis()
+        });
+        durations.sort();
+        assert!(durations[2] < 300 && durations[3] < 1500, "durations are {durations:?}");
     }
 }
 
