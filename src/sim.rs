@@ -16,7 +16,7 @@ use meshpay_history::Record;
 use meshpay_report::{HistoryFormat, Recorder, Report, RunMeasurements, RunOptions};
 use meshpay_runner::{Setting, build_node_config};
 use meshpay_scenario::{SECOND_US, Scenario, convert_seconds};
-use meshpay_sim::engine::EngineOptions;
+use meshpay_sim::engine::{EngineOptions, Profile};
 use meshpay_sim::fuzz::{self, Case};
 use meshpay_sim::town::{Observer, Phase, TownOptions, TownResult, run_town};
 
@@ -141,6 +141,7 @@ fn record_run(
         recorder: Recorder::start(Arc::clone(&scenario), run_options, directory)?,
         progress: Progress::new(scenario.settings.duration_us / SECOND_US, "s"),
         phase_starts: Vec::new(),
+        profile: Profile::default(),
     };
     let result = run_town(&scenario, options, &mut observer)?;
     observer.log_phases();
@@ -227,6 +228,7 @@ struct RecordingObserver {
     progress: Progress,
     /// The real time at which each phase was first seen.
     phase_starts: Vec<(Phase, Duration)>,
+    profile: Profile,
 }
 
 impl RecordingObserver {
@@ -244,12 +246,22 @@ impl RecordingObserver {
             total.as_secs_f64(),
             phases.join(", ")
         ));
+        let Profile { thread_count, parallel_duration, busy_duration, task_count } = self.profile;
+        print_diagnostic(format!(
+            "Nodes and links took {:.1} s in {task_count} tasks, within {:.1} s on {thread_count} thread(s)",
+            busy_duration.as_secs_f64(),
+            parallel_duration.as_secs_f64(),
+        ));
     }
 }
 
 impl Observer for RecordingObserver {
     fn handle_record(&mut self, record: Record) {
         self.recorder.push(record);
+    }
+
+    fn handle_profile(&mut self, profile: Profile) {
+        self.profile = profile;
     }
 
     fn handle_progress(&mut self, phase: Phase, time_us: i64) {

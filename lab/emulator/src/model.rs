@@ -1,32 +1,26 @@
 //! The I/O-free link model: contacts, set-up, loss detection, queues, rates, latency and loss.
 //!
-//! Times are microseconds from the start of the storm, negative before it. Nodes start powered off.
-//! A driver reports power changes and frames, and calls [`LinkModel::poll_event`] until it returns
-//! `None` whenever [`LinkModel::get_next_deadline`] has passed.
+//! Times are microseconds from the start of the storm, negative before it. The [`Topology`] decides
+//! which links exist. Each [`Link`] has its own queues and random stream, so threads can use
+//! different links at once. Only [`DeviceCaps`] couples links. [`LinkModel`] joins the three for a
+//! driver with one thread.
 
+mod caps;
 mod link;
-mod radio;
+mod slots;
 mod topology;
 mod traffic;
-mod transmit;
 
-use std::collections::VecDeque;
-use std::iter::Peekable;
+use std::sync::Arc;
 
 use meshpay_base::{LinkId, LinkKind};
 use meshpay_history::Traffic;
-use meshpay_scenario::{Contact, LinkSettings, NodeId, Scenario};
-use rand::SeedableRng;
-use rand::rngs::Xoshiro256PlusPlus;
-use rustc_hash::FxHashMap;
+use meshpay_scenario::{NodeId, Scenario};
 
-use self::link::LinkTable;
-use self::radio::compute_airtime_us;
-use self::topology::{Change, NodeState, Pair, PairState};
-pub use self::traffic::FrameCounts;
-use self::traffic::TrafficCounters;
-use self::transmit::Transfer;
-pub use self::transmit::{Impairments, SendError};
+pub use self::caps::DeviceCaps;
+pub use self::link::{Frame, Impairments, Link, SendError, Transmitter, compute_min_delay_us};
+pub use self::topology::{LinkChange, Topology};
+pub use self::traffic::{FrameCounts, TrafficCounters};
 use crate::time_queue::TimeQueue;
 
 /// The one-way delay of an internet link.
@@ -66,134 +60,139 @@ pub enum LinkEventKind {
     Drained,
 }
 
-/// The state of every link of a run.
+/// Every link of a run, with the events of all nodes in time order.
+///
+/// A driver reports power changes and frames, and calls [`LinkModel::poll_event`] until it returns
+/// `None` whenever [`LinkModel::get_next_deadline`] has passed.
 pub struct LinkModel<'a> {
-    scenario: &'a Scenario,
-    /// The settings of every device's radio, and of the backbone's.
-    settings: [LinkSettings; 2],
-    impairments: Impairments,
-    random: Xoshiro256PlusPlus,
-    schedule: Peekable<Box<dyn Iterator<Item = Contact> + Send + 'a>>,
-    nodes: Vec<NodeState>,
-    pairs: FxHashMap<Pair, PairState>,
-    links: LinkTable,
-    changes: TimeQueue<(i64, u8), Change>,
-    transfers: TimeQueue<i64, Transfer>,
-    events: VecDeque<LinkEvent>,
-    traffic: TrafficCounters,
-    frame_counts: FrameCounts,
+    topology: Topology<'a>,
+    caps: DeviceCaps,
+    counters: TrafficCounters,
+    /// The ends of links that may have an event at a time.
+    due_ends: TimeQueue<i64, (Arc<Link>, usize)>,
+    /// The event of the second end of the last change.
+    second_event: Option<LinkEvent>,
 }
 
 impl<'a> LinkModel<'a> {
-    /// Schedules the contacts and the pre-storm internet links of `scenario`. `seed` decides which
-    /// frames are lost. Faults are the driver's job: see [`Self::set_node_running`].
+    /// Takes the arguments of [`Topology::new`].
     pub fn new(scenario: &'a Scenario, seed: u64) -> Self {
-        let settings = &scenario.settings;
-        let mut model = Self {
-            scenario,
-            settings: settings.list_radios(),
-            impairments: Impairments::default(),
-            random: Xoshiro256PlusPlus::seed_from_u64(seed),
-            schedule: scenario.iter_contacts().peekable(),
-            nodes: vec![NodeState::default(); scenario.nodes.len()],
-            pairs: FxHashMap::default(),
-            links: LinkTable::default(),
-            changes: TimeQueue::default(),
-            transfers: TimeQueue::default(),
-            events: VecDeque::new(),
-            traffic: TrafficCounters::new(scenario),
-            frame_counts: FrameCounts::default(),
-        };
-        if settings.pre_storm_us > 0 {
-            for channel in &scenario.channels {
-                let pair = Pair::new(channel.node_a, channel.node_b, LinkKind::Internet);
-                model.schedule_contact(pair, -settings.pre_storm_us.cast_signed(), Some(0));
-            }
+        Self {
+            topology: Topology::new(scenario, seed),
+            caps: DeviceCaps::new(scenario),
+            counters: TrafficCounters::new(scenario),
+            due_ends: TimeQueue::default(),
+            second_event: None,
         }
-        model
     }
 
-    /// Adds frame duplication and reordering, which no scenario file can ask for.
-    pub fn set_impairments(&mut self, impairments: Impairments) {
-        self.impairments = impairments;
+    /// Returns the topology, for changes of power and further contacts.
+    pub fn get_topology(&mut self) -> &mut Topology<'a> {
+        &mut self.topology
     }
 
-    /// Adds a radio contact that starts at `start_us` and never ends, as in the drain. It merges
-    /// with the pair's other contacts.
-    pub fn add_permanent_contact(&mut self, start_us: i64, node_a: NodeId, node_b: NodeId) {
-        self.schedule_contact(Pair::new(node_a, node_b, LinkKind::Radio), start_us, None);
-    }
-
-    /// Powers `node` on or off at `time_us`, which may lie in the future. A node that loses power
-    /// gets no further event for the links that it had; their other ends detect the loss.
-    pub fn set_node_running(&mut self, time_us: i64, node: NodeId, is_running: bool) {
-        self.schedule_change(time_us, Change::Power { node, is_running });
-    }
-
-    /// Turns the radio of `node` off from `start_us` to `end_us`, and for at least a microsecond.
-    /// Both ends of each of its links detect the loss.
-    pub fn suspend_node(&mut self, node: NodeId, start_us: i64, end_us: i64) {
-        self.schedule_change(start_us, Change::SuspendStart(node));
-        self.schedule_change(end_us.max(start_us + 1), Change::SuspendEnd(node));
-    }
-
-    /// Turns the radio of `node` off at `time_us` as [`Self::suspend_node`] does, or ends that.
-    pub fn set_radio_enabled(&mut self, time_us: i64, node: NodeId, is_enabled: bool) {
-        let change = if is_enabled { Change::SuspendEnd(node) } else { Change::SuspendStart(node) };
-        self.schedule_change(time_us, change);
-    }
-
-    /// Returns the shortest time from a call of [`Self::send_frame`] to the frame's arrival.
-    pub fn get_min_delay_us(&self) -> i64 {
-        let delays_us = self.settings.iter().map(|settings| {
-            settings.latency_us.cast_signed()
-                + compute_airtime_us(settings.frame_overhead_bytes.into(), settings.rate_bps)
-        });
-        delays_us.fold(INTERNET_LATENCY_US, i64::min)
+    /// Queues a frame of which `payment_byte_count` bytes are payment traffic. Calls must come in
+    /// time order.
+    pub fn send_frame(
+        &mut self,
+        now_us: i64,
+        node: NodeId,
+        id: LinkId,
+        bytes: Vec<u8>,
+        payment_byte_count: usize,
+    ) -> Result<(), SendError> {
+        let (link, sender_end) = self.topology.find_end(id, node).ok_or(SendError::UnknownLink)?;
+        let link = Arc::clone(link);
+        let frame = Frame {
+            time_us: now_us,
+            min_drained_us: now_us,
+            sender_end,
+            bytes,
+            payment_byte_count,
+        };
+        self.caps.send_frame(&link, frame, &mut self.counters)?;
+        (0..2).for_each(|end| self.schedule_end(&link, end));
+        Ok(())
     }
 
     /// Returns the earliest time at which [`Self::poll_event`] may have an event.
     pub fn get_next_deadline(&mut self) -> Option<i64> {
-        [
-            self.events.front().map(|event| event.time_us),
-            self.schedule.peek().map(|contact| contact.start_us.cast_signed()),
-            self.changes.peek_key().map(|(time_us, _)| time_us),
-            self.transfers.peek_key(),
-        ]
-        .into_iter()
-        .flatten()
-        .min()
+        let second_us = self.second_event.as_ref().map(|event| event.time_us);
+        [second_us, self.topology.get_next_deadline(), self.get_next_transfer_us()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
-    /// Returns the next event at or before `now_us`.
+    /// Returns the next event at or before `now_us`. At one instant, links change before frames move.
     pub fn poll_event(&mut self, now_us: i64) -> Option<LinkEvent> {
         loop {
-            if let Some(event) = self.events.pop_front() {
+            if let Some(event) = self.second_event.take() {
                 return Some(event);
             }
-            let transfer_us = self.transfers.peek_key().filter(|time_us| *time_us <= now_us);
-            if self.apply_next_change(transfer_us.unwrap_or(now_us)) {
-                continue;
-            }
-            let (time_us, transfer) = self.transfers.pop_until(now_us)?;
-            if let Some(event) = self.complete_transfer(time_us, transfer) {
-                return Some(event);
+            let until_us = self.get_next_transfer_us().map_or(now_us, |us| us.min(now_us));
+            let event = if let Some(change) = self.topology.poll_change(until_us) {
+                self.apply_change(&change)
+            } else if let Some(link) = self.caps.take_turn(until_us, &mut self.counters) {
+                (0..2).for_each(|end| self.schedule_end(&link, end));
+                None
+            } else {
+                let (time_us, (link, end)) = self.due_ends.pop_until(now_us)?;
+                self.pop_delivery(time_us, &link, end)
+            };
+            if event.is_some() {
+                return event;
             }
         }
     }
 
     /// Returns the frames of the whole run so far.
     pub fn get_frame_counts(&self) -> FrameCounts {
-        self.frame_counts
+        self.counters.frames
     }
 
-    /// Returns the radio traffic of `0..duration_us`, as far as `now_us`. Only nodes know their
-    /// `originated_payment_bytes`, which is 0 here.
+    /// See [`Topology::summarize_traffic`].
     pub fn summarize_traffic(&self, now_us: i64) -> Traffic {
-        let mut counters = self.traffic.clone();
-        for link in self.links.iter().filter(|link| link.is_measured()) {
-            counters.close_link(link.usage, now_us);
+        self.topology.summarize_traffic(self.counters.clone(), now_us)
+    }
+
+    fn get_next_transfer_us(&self) -> Option<i64> {
+        self.due_ends.peek_key().into_iter().chain(self.caps.get_next_deadline()).min()
+    }
+
+    fn apply_change(&mut self, change: &LinkChange) -> Option<LinkEvent> {
+        let LinkChange { time_us, ref link, is_up, .. } = *change;
+        if !is_up {
+            link.lock().close(time_us, &mut self.counters);
         }
-        counters.into_summary()
+        let kind = if is_up { link.build_up_event() } else { LinkEventKind::Down };
+        let mut events = change.iter_attached_nodes().map(|node| LinkEvent {
+            time_us,
+            node,
+            link: link.id,
+            kind: kind.clone(),
+        });
+        let first_event = events.next();
+        self.second_event = events.next();
+        first_event
+    }
+
+    fn schedule_end(&mut self, link: &Arc<Link>, end: usize) {
+        if let Some(time_us) = link.lock().get_next_event_us(end) {
+            self.due_ends.push(time_us, (Arc::clone(link), end));
+        }
+    }
+
+    fn pop_delivery(&mut self, time_us: i64, link: &Arc<Link>, end: usize) -> Option<LinkEvent> {
+        let node = link.nodes[end];
+        self.topology.find_end(link.id, node)?;
+        let mut transmitter = link.lock();
+        if transmitter.get_next_event_us(end)? > time_us {
+            return None;
+        }
+        let event = transmitter.pop_event(end, time_us, &mut self.counters);
+        drop(transmitter);
+        self.schedule_end(link, end);
+        event.map(|(time_us, kind)| LinkEvent { time_us, node, link: link.id, kind })
     }
 }

@@ -27,7 +27,7 @@ fn build_scenario(contacts: &[(u64, u64, NodeId, NodeId)]) -> Scenario {
 
 fn start_model(scenario: &Scenario) -> LinkModel<'_> {
     let mut model = LinkModel::new(scenario, 1);
-    (0..3).for_each(|node| model.set_node_running(-60_000 * MS, node, true));
+    (0..3).for_each(|node| model.get_topology().set_node_running(-60_000 * MS, node, true));
     model
 }
 
@@ -212,7 +212,7 @@ fn power_loss_ends_links_and_a_restart_sets_them_up_again() {
     let mut model = start_model(&scenario);
     for (time_ms, is_running) in [(10_000, false), (20_000, true), (30_000, false), (30_100, true)]
     {
-        model.set_node_running(time_ms * MS, 1, is_running);
+        model.get_topology().set_node_running(time_ms * MS, 1, is_running);
     }
     let events = collect_events(&mut model, 50_000);
     assert_eq!(describe_events(&events, 1), [(0, "up"), (21_000, "up"), (31_100, "up")]);
@@ -247,8 +247,8 @@ fn internet_links_last_until_the_storm_and_are_not_counted() {
 fn permanent_contact_continues_one_that_lasts_to_the_end() {
     let scenario = build_scenario(&[(0, 100_000, 0, 1)]);
     let mut model = start_model(&scenario);
-    model.add_permanent_contact(100_000 * MS, 1, 0);
-    model.add_permanent_contact(100_000 * MS, 0, 2);
+    model.get_topology().add_permanent_contact(100_000 * MS, 1, 0);
+    model.get_topology().add_permanent_contact(100_000 * MS, 0, 2);
     let events = collect_events(&mut model, 900_000);
     assert_eq!(describe_events(&events, 0), [(0, "up"), (101_000, "up")]);
 }
@@ -258,7 +258,9 @@ fn loss_and_duplication_follow_their_rates() {
     let mut scenario = build_scenario(&[(0, 100_000, 0, 1)]);
     scenario.settings.link.loss_rate = 0.2;
     let mut model = start_model(&scenario);
-    model.set_impairments(Impairments { duplicate_rate: 0.5, ..Impairments::default() });
+    model
+        .get_topology()
+        .set_impairments(Impairments { duplicate_rate: 0.5, ..Impairments::default() });
     let link = collect_events(&mut model, 0)[0].link;
     (0..4000).for_each(|index| send_payload(&mut model, index * 20, 0, link).unwrap());
     let arrival_count = describe_events(&collect_events(&mut model, 99_000), 1).len();

@@ -98,7 +98,7 @@ impl Town<'_> {
         }
         let end_us = self.scenario.settings.duration_us.cast_signed();
         self.run_until(end_us - 1)?;
-        let mut traffic = self.engine.get_link_model().summarize_traffic(end_us);
+        let mut traffic = self.engine.summarize_traffic(end_us);
         for (node, counters) in (0..).zip(&mut traffic.nodes) {
             counters.originated_payment_bytes =
                 self.engine.visit_device(node, |machine| machine.get_originated_bytes());
@@ -112,7 +112,7 @@ impl Town<'_> {
         self.push_record(Entry::Drain);
         let start_us = self.engine.get_now_us();
         for (node_a, node_b) in runner::DrainPairs::default().add_first_pairs(self.scenario, []) {
-            self.engine.get_link_model().add_permanent_contact(start_us, node_a, node_b);
+            self.engine.get_topology().add_permanent_contact(start_us, node_a, node_b);
         }
         for elapsed_us in (0..DRAIN_TIMEOUT_US).step_by(DRAIN_QUIET_US as usize) {
             self.run_until(start_us + elapsed_us.cast_signed())?;

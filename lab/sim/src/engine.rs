@@ -1,39 +1,50 @@
 //! A discrete-event engine: devices, the link model and faults on a virtual clock.
 //!
-//! Time advances in windows no longer than the shortest frame delay, so nothing that a device does
-//! in a window can reach another device within it. Devices therefore run a window in parallel.
-//! Their frames and reports are then sorted by time and node, which makes a run independent of the
-//! number of threads. Times are microseconds from the start of the storm, negative before it.
+//! Time is divided into *windows* as long as the shortest frame delay, so nothing that a device does
+//! in a window can reach another device within it. An *epoch* is the windows between two turns of
+//! the driver. The engine first gives the hosts the links that come and go in an epoch. Then the
+//! threads run *cells* of neighboring hosts, each as far as its distance from the others allows.
+//!
+//! Each host and each link sees its inputs in one order, so no result depends on the cells or the
+//! threads. Times are microseconds from the start of the storm, negative before it.
 
+mod cell;
 mod device;
+mod epoch;
 mod host;
+mod partition;
+mod placement;
 mod pool;
-mod shard;
+mod ports;
+mod scheduler;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use meshpay_emulator::model::{Impairments, LinkEvent, LinkModel};
+use meshpay_emulator::model::{
+    DeviceCaps, FrameCounts, Impairments, Link, Topology, TrafficCounters, compute_min_delay_us,
+};
+use meshpay_history::Traffic;
 use meshpay_scenario::{Fault, FaultKind, MAX_TIME_US, NodeId, SECOND_US, Scenario};
 
+use self::cell::{Cells, Envelope};
 pub use self::device::{Context, Device, Event, EventKind, Input, get_wall_time};
-use self::host::{Action, Host, Outputs};
+use self::epoch::{Epoch, MAX_WINDOW_COUNT};
+use self::host::{Action, Host, Message, Outputs, Workspace};
+use self::partition::MAX_CELL_COUNT;
+use self::placement::Placement;
 use self::pool::Pool;
-use self::shard::Shard;
+use self::ports::PortChange;
 
 /// The duration of a fault that outlasts the storm and the run. No scenario file can hold it.
 pub const PERMANENT_US: u64 = 10 * MAX_TIME_US;
 
-/// More shards than threads let an idle thread take work from a busy one.
-const SHARDS_PER_THREAD: usize = 4;
+/// Smaller cells are farther apart, and cost more scheduling.
+const CELLS_PER_THREAD: usize = 16;
 
 /// The automatic thread count gives each thread at least this many nodes.
-const MIN_NODES_PER_THREAD: usize = 350;
-
-/// Beyond this many, threads mostly wait for the slowest node of each window.
-const MAX_AUTOMATIC_THREAD_COUNT: usize = 12;
-
-/// A window with fewer link events is not worth waking another thread for.
-const MIN_PARALLEL_EVENT_COUNT: usize = 8;
+const MIN_NODES_PER_THREAD: usize = 190;
 
 /// How to run a scenario.
 #[derive(Clone, Copy, Debug, Default)]
@@ -46,22 +57,40 @@ pub struct EngineOptions {
     pub impairments: Impairments,
 }
 
-/// A running simulation.
-pub struct Engine<'a, D: Device> {
-    model: LinkModel<'a>,
-    pool: Pool<D>,
-    shards: Vec<ShardView<D::Command>>,
-    is_running: Vec<bool>,
-    now_us: i64,
-    outputs: Outputs<D::Report>,
-    events: VecDeque<Event<D::Report>>,
+/// Where the real time of a run has gone. It differs between runs of one seed.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Profile {
+    /// The threads that may run devices.
+    pub thread_count: usize,
+    /// The time in which they did. In the rest, only the driver's thread ran.
+    pub parallel_duration: Duration,
+    /// The time in devices and links, summed over the threads.
+    pub busy_duration: Duration,
+    /// How often a thread ran a cell.
+    pub task_count: u64,
 }
 
-/// What the main thread knows of a shard between windows.
-struct ShardView<C> {
-    next_us: i64,
-    link_events: Vec<LinkEvent>,
-    actions: Vec<(i64, NodeId, Action<C>)>,
+/// A running simulation.
+pub struct Engine<'a, D: Device> {
+    scenario: &'a Scenario,
+    topology: Topology<'a>,
+    caps: DeviceCaps,
+    /// The counters of the driver's thread between epochs.
+    counters: TrafficCounters,
+    pool: Pool<D>,
+    placement: Placement,
+    /// The scenario's faults that start after the last epoch, in time order.
+    faults: VecDeque<Fault>,
+    is_running: Vec<bool>,
+    now_us: i64,
+    window_us: i64,
+    /// No epoch crosses a multiple of this time.
+    max_epoch_us: i64,
+    /// The links that end in the current epoch, and when.
+    ended_links: Vec<(i64, Arc<Link>)>,
+    outputs: Outputs<D::Report>,
+    events: VecDeque<Event<D::Report>>,
+    parallel_duration: Duration,
 }
 
 impl<'a, D: Device> Engine<'a, D> {
@@ -73,34 +102,51 @@ impl<'a, D: Device> Engine<'a, D> {
     ///
     /// If the number of `devices` is not the scenario's node count.
     pub fn new(scenario: &'a Scenario, options: EngineOptions, devices: Vec<D>) -> Self {
-        assert_eq!(devices.len(), scenario.nodes.len(), "expected one device per node");
+        let node_count = scenario.nodes.len();
+        assert_eq!(devices.len(), node_count, "expected one device per node");
         let now_us = -scenario.settings.pre_storm_us.max(SECOND_US).cast_signed();
-        let mut model = LinkModel::new(scenario, options.seed);
-        model.set_impairments(options.impairments);
-        let thread_count = choose_thread_count(options.thread_count, devices.len());
-        let shard_count = if thread_count == 1 { 1 } else { thread_count * SHARDS_PER_THREAD };
-        let storm_end_us = scenario.settings.duration_us.cast_signed();
-        let mut shards: Vec<_> =
-            (0..shard_count).map(|_| Shard::new(shard_count, storm_end_us)).collect();
-        for (node, device) in (0..).zip(devices) {
-            model.set_node_running(now_us, node, true);
-            shards[node as usize % shard_count].add_host(now_us, Host::new(node, device));
-        }
-        let create_view =
-            |_| ShardView { next_us: now_us, link_events: Vec::new(), actions: Vec::new() };
+        let thread_count = choose_thread_count(options.thread_count, node_count);
+        let cell_count =
+            if thread_count == 1 { 1 } else { MAX_CELL_COUNT.min(thread_count * CELLS_PER_THREAD) };
+        let hosts = (0..).zip(devices).map(|(node, device)| Host::new(node, device)).collect();
+        let workspaces = (0..thread_count).map(|_| Workspace::new(scenario)).collect();
+        let mut faults = scenario.faults.clone();
+        faults.sort_by_key(|fault| fault.time_us);
+        let window_us = compute_min_delay_us(&scenario.settings);
         let mut engine = Self {
-            model,
-            pool: Pool::new(shards, thread_count),
-            shards: (0..shard_count).map(create_view).collect(),
-            is_running: vec![true; scenario.nodes.len()],
+            scenario,
+            topology: Topology::new(scenario, options.seed),
+            caps: DeviceCaps::new(scenario),
+            counters: TrafficCounters::new(scenario),
+            pool: Pool::new(Cells::new(hosts, cell_count), workspaces),
+            placement: Placement::new(node_count),
+            faults: faults.into(),
+            is_running: vec![true; node_count],
             now_us,
-            outputs: Outputs::default(),
+            window_us,
+            max_epoch_us: window_us,
+            ended_links: Vec::new(),
+            outputs: Outputs::new(),
             events: VecDeque::new(),
+            parallel_duration: Duration::ZERO,
         };
-        for &fault in &scenario.faults {
-            engine.schedule_fault(fault);
+        engine.topology.set_impairments(options.impairments);
+        for node in 0..node_count as NodeId {
+            engine.topology.set_node_running(now_us, node, true);
+            engine.send_message(now_us, node, Message::Action(Action::FirstBoot));
         }
         engine
+    }
+
+    /// Lets the devices run for up to `lag_us` after an event before the driver learns of it, so that
+    /// threads meet less often. At first they run to the end of the event's window, as they always
+    /// do in a scenario with device caps.
+    pub fn set_max_lag_us(&mut self, lag_us: u64) {
+        // The topology must learn that a radio was switched before a link can react to it.
+        let radio = self.scenario.settings.link;
+        let lag_us = lag_us.min(radio.setup_us).min(radio.loss_detect_us).cast_signed();
+        let max_count = if DeviceCaps::is_needed(self.scenario) { 1 } else { MAX_WINDOW_COUNT };
+        self.max_epoch_us = (lag_us / self.window_us).clamp(1, max_count) * self.window_us;
     }
 
     /// Returns the time up to which, inclusively, every device has run.
@@ -113,116 +159,217 @@ impl<'a, D: Device> Engine<'a, D> {
         self.is_running[node as usize]
     }
 
-    /// Returns the link model, for drain contacts and traffic counters.
-    pub fn get_link_model(&mut self) -> &mut LinkModel<'a> {
-        &mut self.model
+    /// Returns the topology, for further contacts and suspends of radios.
+    pub fn get_topology(&mut self) -> &mut Topology<'a> {
+        &mut self.topology
+    }
+
+    /// Returns the frames of the whole run so far.
+    pub fn get_frame_counts(&mut self) -> FrameCounts {
+        self.merge_counters().frames
+    }
+
+    /// See [`Topology::summarize_traffic`].
+    pub fn summarize_traffic(&mut self, now_us: i64) -> Traffic {
+        let counters = self.merge_counters();
+        self.topology.summarize_traffic(counters, now_us)
+    }
+
+    /// Returns the use of real time so far.
+    pub fn get_profile(&self) -> Profile {
+        let mut profile =
+            Profile { parallel_duration: self.parallel_duration, ..Profile::default() };
+        for workspace in self.pool.iter_workspaces() {
+            profile.thread_count += 1;
+            profile.busy_duration += workspace.busy_duration;
+            profile.task_count += workspace.task_count;
+        }
+        profile
     }
 
     /// Delivers `command` at `time_us`, or now if that has passed. It waits for a paused node, and
     /// is lost if the node has no power then or loses it during the pause.
     pub fn schedule_command(&mut self, time_us: i64, node: NodeId, command: D::Command) {
-        self.schedule_action(time_us, node, Action::Command(command));
+        self.send_message(time_us, node, Message::Action(Action::Command(command)));
     }
 
     /// Adds a fault to the scenario's. One that starts after the storm is ignored.
     pub fn schedule_fault(&mut self, fault: Fault) {
-        self.schedule_action(fault.time_us.cast_signed(), fault.node, Action::StartFault(fault));
+        let time_us = fault.time_us.cast_signed().max(self.now_us);
+        let storm_end_us = self.scenario.settings.duration_us.cast_signed();
+        if let Some(fault) = clamp_fault(fault, time_us, storm_end_us) {
+            self.interrupt_links(&fault);
+            self.send_message(time_us, fault.node, Message::Action(Action::StartFault(fault)));
+        }
     }
 
     /// Calls `visit` with the device of `node`, in its state at [`Self::get_now_us`].
     pub fn visit_device<T>(&mut self, node: NodeId, visit: impl FnOnce(&mut D) -> T) -> T {
-        visit(self.pool.lock_shard(node as usize % self.shards.len()).get_device(node))
+        visit(&mut self.pool.get_cells().lock_host(node).device)
     }
 
-    /// Returns the next event of the windows so far, in time order.
+    /// Returns the result of `visit` for each device. It uses as many threads as the engine.
+    pub fn visit_devices<T: Send>(&mut self, visit: impl Fn(&mut D) -> T + Sync) -> Vec<T> {
+        let (cells, node_count) = (self.pool.get_cells(), self.is_running.len());
+        let thread_count = self.pool.iter_workspaces().len();
+        // Interleaved, since a scenario may list its busiest nodes together.
+        let visit_stripe = |first_index: usize| {
+            let nodes = (first_index as NodeId..node_count as NodeId).step_by(thread_count);
+            Vec::from_iter(nodes.map(|node| visit(&mut cells.lock_host(node).device))).into_iter()
+        };
+        let mut stripes = std::thread::scope(|scope| {
+            let visit_stripe = &visit_stripe;
+            let threads = (1..thread_count).map(|index| scope.spawn(move || visit_stripe(index)));
+            let threads = Vec::from_iter(threads);
+            let mut stripes = vec![visit_stripe(0)];
+            stripes.extend(threads.into_iter().map(|it| it.join().expect("a visit panicked")));
+            stripes
+        });
+        (0..node_count).filter_map(|index| stripes[index % thread_count].next()).collect()
+    }
+
+    /// Returns the next event of the epochs so far, in time order.
     pub fn poll_event(&mut self) -> Option<Event<D::Report>> {
         self.events.pop_front()
     }
 
-    /// Runs windows until one produces an event or everything up to `until_us`, inclusively, has
+    /// Runs epochs until one produces an event or everything up to `until_us`, inclusively, has
     /// happened. Returns `false` if there is no event to poll and `until_us` is reached.
     pub fn run_until_event(&mut self, until_us: i64) -> bool {
         while self.events.is_empty() {
-            let device_us = self.shards.iter().map(|shard| shard.next_us).min();
-            let next_us = device_us.into_iter().chain(self.model.get_next_deadline()).min();
-            let start_us = next_us.unwrap_or(i64::MAX).max(self.now_us);
+            let device_us = self.pool.lock_state().scheduler.get_next_us();
+            let fault_us = self.faults.front().map(|fault| fault.time_us.cast_signed());
+            let others_us =
+                [self.topology.get_next_deadline(), self.caps.get_next_deadline(), fault_us];
+            let start_us =
+                others_us.into_iter().flatten().fold(device_us, i64::min).max(self.now_us);
             if start_us > until_us || start_us == i64::MAX {
                 self.now_us = self.now_us.max(until_us);
                 return false;
             }
-            self.run_window(start_us, until_us.min(start_us + self.model.get_min_delay_us() - 1));
+            let last_us = start_us - start_us.rem_euclid(self.max_epoch_us) + self.max_epoch_us - 1;
+            let epoch =
+                Epoch { start_us, end_us: last_us.min(until_us), window_us: self.window_us };
+            self.prepare_epoch(epoch);
+            let start = Instant::now();
+            self.pool.run_epoch(epoch);
+            self.parallel_duration += start.elapsed();
+            self.now_us = epoch.end_us;
+            self.finish_epoch();
         }
         true
     }
 
-    fn schedule_action(&mut self, time_us: i64, node: NodeId, action: Action<D::Command>) {
-        let time_us = time_us.max(self.now_us);
-        let index = node as usize % self.shards.len();
-        let shard = &mut self.shards[index];
-        shard.next_us = shard.next_us.min(time_us);
-        shard.actions.push((time_us, node, action));
+    fn send_message(&self, time_us: i64, node: NodeId, message: Message<D::Command>) {
+        let envelope = Envelope { time_us: time_us.max(self.now_us), node, message };
+        let (cell, time_us) = self.pool.get_cells().send_envelope(envelope);
+        self.pool.lock_state().scheduler.add_input(cell, time_us);
     }
 
-    fn run_window(&mut self, start_us: i64, end_us: i64) {
-        let shard_count = self.shards.len();
-        let mut event_count = 0;
-        while let Some(mut event) = self.model.poll_event(end_us) {
-            // A queue can drain within the window in which it was filled.
-            event.time_us = event.time_us.max(start_us);
-            let shard = &mut self.shards[event.node as usize % shard_count];
-            shard.next_us = shard.next_us.min(event.time_us);
-            shard.link_events.push(event);
-            event_count += 1;
+    /// Gives the hosts the faults and the changes of links of `epoch`.
+    fn prepare_epoch(&mut self, epoch: Epoch) {
+        let is_due = |fault: &mut Fault| fault.time_us.cast_signed() <= epoch.end_us;
+        while let Some(fault) = self.faults.pop_front_if(is_due) {
+            self.schedule_fault(fault);
         }
-        for (index, view) in self.shards.iter_mut().enumerate() {
-            if view.next_us <= end_us {
-                event_count += view.actions.len();
-                self.pool.submit_shard(index, |shard| {
-                    shard.start_window(end_us, &mut view.link_events, &mut view.actions);
-                });
+        let cells = self.pool.get_cells();
+        self.placement.repartition(&self.topology, cells, &mut self.pool.lock_state().scheduler);
+        while let Some(change) = self.topology.poll_change(epoch.end_us) {
+            let link = &change.link;
+            if change.is_up {
+                self.placement.add_link(link.nodes, cells, &mut self.pool.lock_state().scheduler);
+            }
+            // A host ignores the end of a link that it has lost.
+            for node in link.nodes {
+                let port_change = if change.is_up {
+                    PortChange::Up(Arc::clone(link))
+                } else {
+                    PortChange::Down(link.id)
+                };
+                self.send_message(change.time_us, node, Message::ChangePort(port_change));
+            }
+            if !change.is_up {
+                self.ended_links.push((change.time_us, change.link));
             }
         }
-        self.pool.run_shards(event_count >= MIN_PARALLEL_EVENT_COUNT);
-        for (index, view) in self.shards.iter_mut().enumerate() {
-            if view.next_us <= end_us {
-                view.next_us = self.pool.lock_shard(index).finish_window(&mut self.outputs);
-            }
+        while let Some(link) = self.caps.take_turn(epoch.end_us, &mut self.counters) {
+            self.schedule_polls(&link);
         }
-        self.now_us = end_us;
-        self.apply_outputs();
     }
 
-    fn apply_outputs(&mut self) {
-        self.outputs.frames.sort_by_key(|frame| (frame.time_us, frame.node));
-        for frame in self.outputs.frames.drain(..) {
-            // The model counts a refused frame, and the sender is not told.
-            let (time_us, payment_bytes) = (frame.time_us, frame.payment_byte_count as usize);
-            let _ =
-                self.model.send_frame(time_us, frame.node, frame.link, frame.bytes, payment_bytes);
+    /// Applies the hosts' outputs in an order that does not depend on the threads.
+    fn finish_epoch(&mut self) {
+        let mut outputs = std::mem::replace(&mut self.outputs, Outputs::new());
+        self.pool
+            .iter_workspaces()
+            .for_each(|mut workspace| outputs.append(&mut workspace.outputs));
+        outputs.frames.sort_by_key(|(link, frame)| (frame.time_us, link.nodes[frame.sender_end]));
+        for (link, frame) in outputs.frames.drain(..) {
+            // The link counts a refused frame, and the sender is not told.
+            let _ = self.caps.send_frame(&link, frame, &mut self.counters);
+            self.schedule_polls(&link);
         }
-        self.outputs.radio_changes.sort_by_key(|&(time_us, node, _)| (time_us, node));
-        for (time_us, node, is_enabled) in self.outputs.radio_changes.drain(..) {
-            self.model.set_radio_enabled(time_us, node, is_enabled);
+        for (time_us, link) in self.ended_links.drain(..) {
+            link.lock().close(time_us, &mut self.counters);
+            self.placement.remove_link(link.nodes);
         }
-        self.outputs.events.sort_by_key(|event| (event.time_us, event.node));
-        for event in self.outputs.events.drain(..) {
-            let is_running = match &event.kind {
-                EventKind::Fault(fault) if fault.kind.is_power_loss() => Some(false),
-                EventKind::Fault(fault) if fault.kind == FaultKind::Suspend => {
-                    let end_us = fault.get_interval().end_us.cast_signed();
-                    self.model.suspend_node(event.node, event.time_us, end_us);
-                    None
-                }
-                EventKind::Restart => Some(true),
-                _ => None,
-            };
-            if let Some(is_running) = is_running {
-                self.is_running[event.node as usize] = is_running;
-                self.model.set_node_running(event.time_us, event.node, is_running);
+        outputs.radio_changes.sort_by_key(|&(time_us, node, _)| (time_us, node));
+        for (time_us, node, is_enabled) in outputs.radio_changes.drain(..) {
+            self.topology.set_radio_enabled(time_us, node, is_enabled);
+        }
+        outputs.injected_faults.sort_by_key(|fault| (fault.time_us, fault.node));
+        outputs.injected_faults.drain(..).for_each(|fault| self.interrupt_links(&fault));
+        outputs.events.sort_by_key(|event| (event.time_us, event.node));
+        for event in outputs.events.drain(..) {
+            let is_running = &mut self.is_running[event.node as usize];
+            match &event.kind {
+                EventKind::Fault(fault) => *is_running &= !fault.kind.is_power_loss(),
+                EventKind::Restart => *is_running = true,
+                EventKind::Report(_) => {}
             }
             self.events.push_back(event);
         }
+        self.outputs = outputs;
     }
+
+    fn schedule_polls(&self, link: &Link) {
+        for (end, &node) in link.nodes.iter().enumerate() {
+            if let Some(time_us) = link.lock().get_next_event_us(end) {
+                self.send_message(time_us, node, Message::PollLink(link.id));
+            }
+        }
+    }
+
+    fn interrupt_links(&mut self, fault: &Fault) {
+        let start_us = fault.time_us.cast_signed();
+        let end_us = start_us + fault.duration_us.max(1).cast_signed();
+        if fault.kind.is_power_loss() {
+            self.topology.interrupt_power(fault.node, start_us, end_us);
+        } else if fault.kind == FaultKind::Suspend {
+            self.topology.suspend_node(fault.node, start_us, end_us);
+        }
+    }
+
+    fn merge_counters(&mut self) -> TrafficCounters {
+        for link in self.topology.iter_links() {
+            link.lock().send_deferred_frames(i64::MAX, &mut self.counters);
+        }
+        let mut counters = self.counters.clone();
+        self.pool.iter_workspaces().for_each(|workspace| counters.merge(&workspace.counters));
+        counters
+    }
+}
+
+/// Returns `fault` as it starts at `time_us` and ends with the storm at the latest, unless it is
+/// permanent. Returns `None` if the storm is over.
+fn clamp_fault(fault: Fault, time_us: i64, storm_end_us: i64) -> Option<Fault> {
+    let remaining_us = u64::try_from(storm_end_us - time_us).ok().filter(|us| *us > 0)?;
+    let duration_us = if fault.duration_us == PERMANENT_US {
+        PERMANENT_US
+    } else {
+        fault.duration_us.min(remaining_us)
+    };
+    Some(Fault { time_us: time_us.unsigned_abs(), duration_us, ..fault })
 }
 
 fn choose_thread_count(requested_count: usize, node_count: usize) -> usize {
@@ -230,5 +377,5 @@ fn choose_thread_count(requested_count: usize, node_count: usize) -> usize {
         return requested_count.min(node_count).max(1);
     }
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    (node_count / MIN_NODES_PER_THREAD).clamp(1, core_count.min(MAX_AUTOMATIC_THREAD_COUNT))
+    (node_count / MIN_NODES_PER_THREAD).clamp(1, core_count)
 }

@@ -47,10 +47,14 @@ pub use self::reservations::ReservationRequest;
 pub use self::syncs::SyncFault;
 use self::tasks::Task;
 use self::till::Invoices;
-use crate::engine::{Engine, EngineOptions, Event, EventKind, get_wall_time};
+use crate::engine::{Engine, EngineOptions, Event, EventKind, Profile, get_wall_time};
 
 /// The most simulated time between two calls of [`Observer::handle_progress`].
 const PROGRESS_INTERVAL_US: i64 = 5 * SECOND_US.cast_signed();
+
+/// How late the clients may see an event of the storm while the ledger is unreachable and no payer
+/// waits for an invoice. The times of payments and their replies stay exact.
+const MAX_STORM_LAG_US: u64 = SECOND_US;
 
 /// How to run a scenario. The default has the disks and faults that the scenario describes.
 #[derive(Clone, Debug, Default)]
@@ -102,6 +106,9 @@ pub trait Observer {
 
     /// Learns that the run has reached `time_us`.
     fn handle_progress(&mut self, _phase: Phase, _time_us: i64) {}
+
+    /// Learns where the real time of the finished run has gone.
+    fn handle_profile(&mut self, _profile: Profile) {}
 }
 
 /// What a run measured besides its history.
@@ -174,7 +181,8 @@ pub fn run_town(
     for node in town.iter_nodes() {
         crash_counts += town.engine.visit_device(node, |machine| machine.get_crash_counts());
     }
-    let frame_counts = town.engine.get_link_model().get_frame_counts();
+    let frame_counts = town.engine.get_frame_counts();
+    town.observer.handle_profile(town.engine.get_profile());
     let replay_count = town.replay_count;
     Ok(TownResult {
         traffic,
@@ -213,6 +221,7 @@ struct Town<'a> {
     /// When a node last reported an event or a client last saw a new status.
     last_change_us: i64,
     random: Xoshiro256PlusPlus,
+    has_crash_plan: bool,
     replay_rate: f64,
     replay_count: u64,
     sync_fault_counts: BTreeMap<SyncFault, u64>,
@@ -276,6 +285,7 @@ impl<'a> Town<'a> {
             tasks: TimeQueue::default(),
             last_change_us: 0,
             random: Xoshiro256PlusPlus::seed_from_u64(!seed),
+            has_crash_plan: !options.crash_plans.is_empty(),
             replay_rate: options.replay_rate,
             replay_count: 0,
             sync_fault_counts: BTreeMap::new(),
@@ -298,6 +308,10 @@ impl<'a> Town<'a> {
         self.schedule_preparation();
         self.schedule_payments();
         self.schedule_disruptions();
+        for fault in self.scenario.faults.iter().filter(|fault| fault.kind.is_power_loss()) {
+            let end_us = fault.get_interval().end_us.min(self.scenario.settings.duration_us);
+            self.tasks.push(end_us.cast_signed(), Task::EndEpoch);
+        }
         self.run_until(-1)
     }
 
@@ -310,7 +324,7 @@ impl<'a> Town<'a> {
             self.run_until(time_us.cast_signed() - 1)?;
             self.sample_nodes();
         }
-        let mut traffic = self.engine.get_link_model().summarize_traffic(duration_us.cast_signed());
+        let mut traffic = self.engine.summarize_traffic(duration_us.cast_signed());
         let byte_counts = self.list_originated_bytes().into_iter().zip(pre_storm_bytes);
         for (node, (end_bytes, start_bytes)) in traffic.nodes.iter_mut().zip(byte_counts) {
             node.originated_payment_bytes = end_bytes - start_bytes;
@@ -334,6 +348,7 @@ impl<'a> Town<'a> {
                 stop_us = now_us;
             }
             stop_us = stop_us.min(self.tasks.peek_key().unwrap_or(i64::MAX));
+            self.engine.set_max_lag_us(self.choose_lag_us());
             if self.engine.run_until_event(stop_us) {
                 while let Some(event) = self.engine.poll_event() {
                     self.handle_event(event)?;
@@ -345,6 +360,17 @@ impl<'a> Town<'a> {
             } else {
                 self.observer.handle_progress(self.phase, stop_us);
             }
+        }
+    }
+
+    /// Returns how long the nodes may run on after an event that the clients or the ledger react to.
+    fn choose_lag_us(&self) -> u64 {
+        if self.has_crash_plan || self.clients.has_preparation() {
+            0
+        } else if self.phase == Phase::Storm && self.disruptions.ledger_return_us.is_none() {
+            MAX_STORM_LAG_US
+        } else {
+            syncs::LEDGER_ROUND_TRIP_US.unsigned_abs()
         }
     }
 
@@ -390,8 +416,8 @@ impl<'a> Town<'a> {
     }
 
     fn sample_nodes(&mut self) {
-        for node in self.iter_nodes() {
-            let Some(statistics) = self.get_statistics(node) else { continue };
+        for (node, statistics) in (0..).zip(self.list_statistics()) {
+            let Some(statistics) = statistics else { continue };
             let routing_state_bytes = statistics.mesh_state_bytes + statistics.routing_state_bytes;
             self.push_record(Entry::Sample {
                 node,
@@ -405,12 +431,11 @@ impl<'a> Town<'a> {
     }
 
     fn list_originated_bytes(&mut self) -> Vec<u64> {
-        let get_bytes = |machine: &mut Machine| machine.get_originated_bytes();
-        self.iter_nodes().map(|node| self.engine.visit_device(node, get_bytes)).collect()
+        self.engine.visit_devices(|machine| machine.get_originated_bytes())
     }
 
-    fn get_statistics(&mut self, node: NodeId) -> Option<Statistics> {
-        self.engine.visit_device(node, |machine| machine.get_statistics())
+    fn list_statistics(&mut self) -> Vec<Option<Statistics>> {
+        self.engine.visit_devices(|machine| machine.get_statistics())
     }
 
     fn iter_nodes(&self) -> std::ops::Range<NodeId> {

@@ -229,7 +229,7 @@ fn suspend_ends_the_links_while_the_boot_time_and_wall_clocks_run() {
 }
 
 #[test]
-fn thread_count_changes_nothing_and_the_seed_does() {
+fn thread_count_and_lag_change_nothing_and_the_seed_does() {
     let options =
         GeneratorOptions { duration_s: Some(120.0), ..GeneratorOptions::new(Preset::Village, 1) };
     let mut scenario = generate_scenario(&options).unwrap();
@@ -240,13 +240,24 @@ fn thread_count_changes_nothing_and_the_seed_does() {
         duration_us: u64::from(node % 5) * 700_000,
     };
     scenario.faults = (0..scenario.nodes.len() as NodeId).map(build_fault).collect();
-    let run_village = |seed, thread_count| {
+    let run_village = |seed, thread_count, lag_us| {
         let devices = scenario.nodes.iter().map(|_| Probe { is_relay: true, ..Probe::default() });
         let options = EngineOptions { seed, thread_count, ..EngineOptions::default() };
-        collect_reports(&mut Engine::new(&scenario, options, devices.collect()), 130_000 * MS)
+        let mut engine = Engine::new(&scenario, options, devices.collect());
+        engine.set_max_lag_us(lag_us);
+        let reports = collect_reports(&mut engine, 130_000 * MS);
+        (reports, engine.get_frame_counts(), engine.summarize_traffic(130_000 * MS))
     };
-    let expected = run_village(1, 1);
-    assert!(expected.len() > 10_000 && expected.is_sorted_by_key(|(time_us, ..)| *time_us));
-    assert!(run_village(1, 2) == expected && run_village(1, 5) == expected);
-    assert!(run_village(2, 1) != expected);
+    let expected = run_village(1, 1, 0);
+    assert!(expected.0.len() > 10_000 && expected.0.is_sorted_by_key(|(time_us, ..)| *time_us));
+    for (thread_count, lag_us) in
+        [(2, 0), (1, 1_000_000), (2, 100_000), (5, 1_000_000), (16, 1_000_000)]
+    {
+        let result = run_village(1, thread_count, lag_us);
+        assert!(
+            result == expected,
+            "{thread_count} threads and a lag of {lag_us} us change the run"
+        );
+    }
+    assert!(run_village(2, 1, 0) != expected);
 }

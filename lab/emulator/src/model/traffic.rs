@@ -18,9 +18,9 @@ pub struct FrameCounts {
 }
 
 /// One link's share of the counters.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub(super) struct LinkUsage {
-    up_us: Option<i64>,
+    up_us: i64,
     /// The first window that is not yet in the histogram.
     window_index: usize,
     window_capacity_bytes: u64,
@@ -29,27 +29,32 @@ pub(super) struct LinkUsage {
 }
 
 impl LinkUsage {
-    pub fn open(&mut self, time_us: i64, rate_bps: u64) {
-        self.window_capacity_bytes =
-            (rate_bps.saturating_mul(TRAFFIC_WINDOW_US / SECOND_US) / 8).max(1);
-        self.up_us = Some(time_us);
-        self.window_index = get_window_index(time_us);
-    }
-
-    pub fn is_open(&self) -> bool {
-        self.up_us.is_some()
+    pub fn new(up_us: i64, rate_bps: u64) -> Self {
+        Self {
+            up_us,
+            window_index: get_window_index(up_us),
+            window_capacity_bytes: (rate_bps.saturating_mul(TRAFFIC_WINDOW_US / SECOND_US) / 8)
+                .max(1),
+            window_bytes: 0,
+            window_overhead_bytes: 0,
+        }
     }
 }
 
+/// The counters of any part of a run's frames and links. Each thread can have its own.
 #[derive(Clone)]
-pub(super) struct TrafficCounters {
+pub struct TrafficCounters {
+    /// The frames of the whole run.
+    pub frames: FrameCounts,
     duration_us: i64,
     summary: Traffic,
 }
 
 impl TrafficCounters {
+    /// Returns zeros for the nodes of `scenario`.
     pub fn new(scenario: &Scenario) -> Self {
         Self {
+            frames: FrameCounts::default(),
             duration_us: scenario.settings.duration_us.cast_signed(),
             summary: Traffic {
                 nodes: vec![NodeTraffic::default(); scenario.nodes.len()],
@@ -59,7 +64,29 @@ impl TrafficCounters {
         }
     }
 
-    pub fn count_frame(
+    /// Adds the counters of another part of the run.
+    pub fn merge(&mut self, other: &Self) {
+        self.frames.sent += other.frames.sent;
+        self.frames.lost += other.frames.lost;
+        self.frames.dropped += other.frames.dropped;
+        let other = &other.summary;
+        self.summary.link_count += other.link_count;
+        for (node, added) in self.summary.nodes.iter_mut().zip(&other.nodes) {
+            node.sent_bytes += added.sent_bytes;
+            node.sent_payment_bytes += added.sent_payment_bytes;
+        }
+        let counts = self.summary.overhead_permille_counts.iter_mut();
+        counts.zip(&other.overhead_permille_counts).for_each(|(count, added)| *count += added);
+        for (index, added) in other.windows.iter().enumerate() {
+            let window = self.get_window(index);
+            window.payment_bytes += added.payment_bytes;
+            window.overhead_bytes += added.overhead_bytes;
+            window.link_count += added.link_count;
+            window.max_link_bytes = window.max_link_bytes.max(added.max_link_bytes);
+        }
+    }
+
+    pub(super) fn count_frame(
         &mut self,
         now_us: i64,
         sender: NodeId,
@@ -83,16 +110,16 @@ impl TrafficCounters {
         window.overhead_bytes += overhead_bytes;
     }
 
-    pub fn close_link(&mut self, mut usage: LinkUsage, time_us: i64) {
+    pub(super) fn close_link(&mut self, mut usage: LinkUsage, time_us: i64) {
         let end_us = time_us.min(self.duration_us);
-        if usage.up_us.is_none_or(|up_us| up_us >= end_us) {
+        if usage.up_us >= end_us {
             return;
         }
         self.close_windows(&mut usage, get_window_index(end_us - 1) + 1);
         self.summary.link_count += 1;
     }
 
-    pub fn into_summary(self) -> Traffic {
+    pub(super) fn into_summary(self) -> Traffic {
         self.summary
     }
 

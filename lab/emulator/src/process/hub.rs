@@ -48,7 +48,7 @@ impl<'a> Hub<'a> {
                 power_losses.push(start_us, fault.node);
             } else if fault.kind == FaultKind::Suspend {
                 let end_us = fault.get_interval().end_us.min(duration_us);
-                model.suspend_node(fault.node, start_us, end_us.cast_signed());
+                model.get_topology().suspend_node(fault.node, start_us, end_us.cast_signed());
             }
         }
         Self {
@@ -85,7 +85,7 @@ impl<'a> Hub<'a> {
             let join_us = -(self.pre_storm_us - u64::from(node) * interval_us).cast_signed();
             if self.nodes[node as usize].session.is_some() && self.get_time_us(now) < join_us {
                 self.set_node_running(now, node, false);
-                self.model.set_node_running(join_us, node, true);
+                self.model.get_topology().set_node_running(join_us, node, true);
             }
         }
     }
@@ -102,7 +102,8 @@ impl<'a> Hub<'a> {
     pub fn add_contacts(&mut self, now: Instant, pairs: &[(NodeId, NodeId)]) {
         for &(node_a, node_b) in pairs {
             if node_a != node_b && (node_a.max(node_b) as usize) < self.nodes.len() {
-                self.model.add_permanent_contact(self.get_time_us(now), node_a, node_b);
+                let now_us = self.get_time_us(now);
+                self.model.get_topology().add_permanent_contact(now_us, node_a, node_b);
             }
         }
     }
@@ -118,7 +119,8 @@ impl<'a> Hub<'a> {
 
     /// Delivers the model's earlier events at once, so that none reaches a later session.
     fn set_node_running(&mut self, now: Instant, node: NodeId, is_running: bool) {
-        self.model.set_node_running(self.get_time_us(now), node, is_running);
+        let now_us = self.get_time_us(now);
+        self.model.get_topology().set_node_running(now_us, node, is_running);
         self.deliver_events(now);
     }
 

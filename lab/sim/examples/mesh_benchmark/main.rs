@@ -213,12 +213,12 @@ fn print_chains(chains: &[Chain], arrivals: &Arrivals, end_us: i64) {
 }
 
 fn print_costs(scenario: &Scenario, engine: &mut Engine<MeshDevice>, end_us: i64) {
-    let traffic = engine.get_link_model().summarize_traffic(end_us);
+    let traffic = engine.summarize_traffic(end_us);
     let window_counts = &traffic.overhead_permille_counts;
     let within_count = window_counts[..=50].iter().sum::<u64>() as usize;
     println!(
         "{:?}; {:.3}% of link windows have at most 5% overhead",
-        engine.get_link_model().get_frame_counts(),
+        engine.get_frame_counts(),
         get_percent(within_count, window_counts.iter().sum::<u64>() as usize),
     );
     for kind in [NodeKind::Kiosk, NodeKind::Phone] {

@@ -4,7 +4,7 @@ use meshpay_base::{Instant, LinkId, Now, Timestamp};
 use meshpay_emulator::model::LinkEventKind;
 use meshpay_scenario::{Fault, FaultKind, NodeId, SECOND_US};
 
-use super::host::{Outputs, SentFrame};
+use super::ports::SentFrame;
 
 /// The wall clock reading at the start of the storm, in seconds since the Unix epoch.
 const STORM_START_S: i64 = 1_800_000_000;
@@ -78,15 +78,33 @@ pub enum EventKind<R> {
     Report(R),
 }
 
+/// What a device has asked for while it handled one input.
+pub(super) struct Requests<C> {
+    pub frames: Vec<SentFrame>,
+    pub commands: Vec<(i64, C)>,
+    pub radio_changes: Vec<bool>,
+    pub faults: Vec<Fault>,
+}
+
+impl<C> Default for Requests<C> {
+    fn default() -> Self {
+        Self {
+            frames: Vec::new(),
+            commands: Vec::new(),
+            radio_changes: Vec::new(),
+            faults: Vec::new(),
+        }
+    }
+}
+
 /// A device's view of the world while it handles one input.
 pub struct Context<'a, C, R> {
     pub(super) node: NodeId,
     pub(super) time_us: i64,
     pub(super) boot_us: i64,
     pub(super) skew_us: i64,
-    pub(super) outputs: &'a mut Outputs<R>,
-    pub(super) commands: &'a mut Vec<(i64, C)>,
-    pub(super) faults: &'a mut Vec<Fault>,
+    pub(super) events: &'a mut Vec<Event<R>>,
+    pub(super) requests: &'a mut Requests<C>,
 }
 
 impl<C, R> Context<'_, C, R> {
@@ -112,33 +130,32 @@ impl<C, R> Context<'_, C, R> {
     /// Queues a frame of which `payment_byte_count` bytes are payment traffic. The link drops it
     /// if its queue is full or the frame exceeds the MTU.
     pub fn send_frame(&mut self, link: LinkId, bytes: Vec<u8>, payment_byte_count: usize) {
-        let payment_byte_count = u32::try_from(payment_byte_count).unwrap_or(u32::MAX);
-        let (time_us, node) = (self.time_us, self.node);
-        self.outputs.frames.push(SentFrame { time_us, node, link, bytes, payment_byte_count });
+        self.requests.frames.push(SentFrame { link, bytes, payment_byte_count });
     }
 
     /// Turns the radio off, which ends its links as a suspend does, or on again. Calls must alternate,
     /// also across a power loss.
     pub fn set_radio_enabled(&mut self, is_enabled: bool) {
-        self.outputs.radio_changes.push((self.time_us, self.node, is_enabled));
+        self.requests.radio_changes.push(is_enabled);
     }
 
     /// Passes `report` to the driver.
     pub fn send_report(&mut self, report: R) {
         let kind = EventKind::Report(report);
-        self.outputs.events.push(Event { time_us: self.time_us, node: self.node, kind });
+        self.events.push(Event { time_us: self.time_us, node: self.node, kind });
     }
 
     /// Delivers `command` to this device after `delay_us`, as for the end of an fsync. A power loss
     /// cancels it, and a pause delays it.
     pub fn schedule_command(&mut self, delay_us: u64, command: C) {
-        self.commands.push((self.time_us.saturating_add_unsigned(delay_us), command));
+        self.requests.commands.push((self.time_us.saturating_add_unsigned(delay_us), command));
     }
 
-    /// Starts a fault as soon as the device returns. Outside the storm it has no effect.
+    /// Starts a fault as soon as the device returns. Outside the storm it has no effect. The links
+    /// learn of it with the driver, so keep [`set_max_lag_us`](super::Engine::set_max_lag_us) at 0.
     pub fn inject_fault(&mut self, kind: FaultKind, duration_us: u64) {
         if let Ok(time_us) = u64::try_from(self.time_us) {
-            self.faults.push(Fault { time_us, node: self.node, kind, duration_us });
+            self.requests.faults.push(Fault { time_us, node: self.node, kind, duration_us });
         }
     }
 }

@@ -1,14 +1,19 @@
 //! One device with its power, pause and clock state.
 
-use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
 
 use meshpay_base::LinkId;
-use meshpay_emulator::model::{LinkEvent, LinkEventKind};
+use meshpay_emulator::model::{DeviceCaps, Frame, Link, LinkEventKind, TrafficCounters};
 use meshpay_emulator::time_queue::TimeQueue;
-use meshpay_scenario::{Fault, FaultKind, NodeId};
+use meshpay_scenario::{Fault, FaultKind, NodeId, Scenario};
 
-use super::{Context, Device, Event, EventKind, Input, PERMANENT_US};
+use super::cell::Envelope;
+use super::device::Requests;
+use super::epoch::Epoch;
+use super::ports::{PortChange, PortEvent, Ports};
+use super::{Context, Device, Event, EventKind, Input, PERMANENT_US, clamp_fault};
 
 /// The most frame bytes that wait for a paused node.
 const MAX_HELD_FRAME_BYTES: usize = 64 * 1024;
@@ -16,26 +21,40 @@ const MAX_HELD_FRAME_BYTES: usize = 64 * 1024;
 /// The delay of a timeout whose deadline the previous timeout left in the past.
 const STUCK_TIMER_DELAY_US: i64 = 1000;
 
-pub(super) struct SentFrame {
-    pub time_us: i64,
-    pub node: NodeId,
-    pub link: LinkId,
-    pub bytes: Vec<u8>,
-    pub payment_byte_count: u32,
-}
-
-/// What devices produced in a window.
+/// What hosts produced in an epoch, for the thread of the driver.
 pub(super) struct Outputs<R> {
-    pub frames: Vec<SentFrame>,
     pub events: Vec<Event<R>>,
+    /// The frames of a scenario with device caps.
+    pub frames: Vec<(Arc<Link>, Frame)>,
     /// The time, the node, and whether its radio is on from then.
     pub radio_changes: Vec<(i64, NodeId, bool)>,
+    pub injected_faults: Vec<Fault>,
 }
 
-impl<R> Default for Outputs<R> {
-    fn default() -> Self {
-        Self { frames: Vec::new(), events: Vec::new(), radio_changes: Vec::new() }
+impl<R> Outputs<R> {
+    pub fn new() -> Self {
+        Self {
+            events: Vec::new(),
+            frames: Vec::new(),
+            radio_changes: Vec::new(),
+            injected_faults: Vec::new(),
+        }
     }
+
+    pub fn append(&mut self, other: &mut Self) {
+        self.events.append(&mut other.events);
+        self.frames.append(&mut other.frames);
+        self.radio_changes.append(&mut other.radio_changes);
+        self.injected_faults.append(&mut other.injected_faults);
+    }
+}
+
+/// What a host gets from the driver or from a neighbor.
+pub(super) enum Message<C> {
+    Action(Action<C>),
+    ChangePort(PortChange),
+    /// The link may have an event.
+    PollLink(LinkId),
 }
 
 /// Something scheduled for one node, other than a timeout or a link event.
@@ -51,37 +70,49 @@ pub(super) enum Action<C> {
     EndFault(FaultKind),
 }
 
-/// The queues and buffers that the hosts of one shard share.
-pub(super) struct Agenda<D: Device> {
-    pub actions: TimeQueue<i64, (NodeId, Action<D::Command>)>,
-    pub timers: BinaryHeap<Reverse<(i64, NodeId)>>,
-    pub outputs: Outputs<D::Report>,
+/// The buffers and counters of one thread.
+pub(super) struct Workspace<D: Device> {
+    pub epoch: Epoch,
     pub window_end_us: i64,
-    /// Counts the shard's windows from 1.
-    pub window_index: u64,
+    pub has_device_caps: bool,
+    pub outputs: Outputs<D::Report>,
+    /// What the last host sent to its neighbors.
+    pub envelopes: Vec<Envelope<D::Command>>,
+    pub counters: TrafficCounters,
+    pub busy_duration: Duration,
+    pub task_count: u64,
     storm_end_us: i64,
-    new_commands: Vec<(i64, D::Command)>,
-    new_faults: Vec<Fault>,
+    port_events: Vec<(i64, PortEvent)>,
+    requests: Requests<D::Command>,
 }
 
-impl<D: Device> Agenda<D> {
-    pub fn new(storm_end_us: i64) -> Self {
+impl<D: Device> Workspace<D> {
+    pub fn new(scenario: &Scenario) -> Self {
         Self {
-            actions: TimeQueue::default(),
-            timers: BinaryHeap::new(),
-            outputs: Outputs::default(),
+            epoch: Epoch::default(),
             window_end_us: i64::MIN,
-            window_index: 0,
-            storm_end_us,
-            new_commands: Vec::new(),
-            new_faults: Vec::new(),
+            has_device_caps: DeviceCaps::is_needed(scenario),
+            outputs: Outputs::new(),
+            envelopes: Vec::new(),
+            counters: TrafficCounters::new(scenario),
+            busy_duration: Duration::ZERO,
+            task_count: 0,
+            storm_end_us: scenario.settings.duration_us.cast_signed(),
+            port_events: Vec::new(),
+            requests: Requests::default(),
         }
     }
 }
 
 pub(super) struct Host<D: Device> {
     pub device: D,
-    pub node: NodeId,
+    node: NodeId,
+    ports: Ports,
+    /// By time, and then with the start of a fault first, so that touching faults merge.
+    actions: TimeQueue<(i64, bool), Action<D::Command>>,
+    /// The time of the first input.
+    next_us: i64,
+    is_radio_enabled: bool,
     has_process: bool,
     power_fault_count: u32,
     /// The pauses and suspends that hold.
@@ -93,12 +124,12 @@ pub(super) struct Host<D: Device> {
     /// The true time at which the device's clock read 0.
     boot_us: i64,
     deadline_us: i64,
-    /// The time of this host's first entry in `Agenda::timers`, and of its others, latest first.
-    timer_us: i64,
-    later_timers_us: Vec<i64>,
-    /// The link model learns of a power change after the window, so the remaining link events
-    /// of the window with this index belong to the previous boot.
-    power_loss_window_index: u64,
+    /// The time of this host's first wakeup in its cell, and of its others, latest first.
+    wakeup_us: i64,
+    later_wakeups_us: Vec<i64>,
+    /// The topology learns of an injected power loss after the window, so the window's remaining
+    /// links belong to the previous boot.
+    has_stale_links: bool,
     held_inputs: VecDeque<Input<D::Command>>,
     held_frame_bytes: usize,
 }
@@ -108,6 +139,10 @@ impl<D: Device> Host<D> {
         Self {
             device,
             node,
+            ports: Ports::new(node),
+            actions: TimeQueue::default(),
+            next_us: i64::MAX,
+            is_radio_enabled: true,
             has_process: false,
             power_fault_count: 0,
             pause_count: 0,
@@ -117,50 +152,109 @@ impl<D: Device> Host<D> {
             boot_index: 0,
             boot_us: 0,
             deadline_us: i64::MAX,
-            timer_us: i64::MAX,
-            later_timers_us: Vec::new(),
-            power_loss_window_index: 0,
+            wakeup_us: i64::MAX,
+            later_wakeups_us: Vec::new(),
+            has_stale_links: false,
             held_inputs: VecDeque::new(),
             held_frame_bytes: 0,
         }
     }
 
-    pub fn handle_link_event(&mut self, agenda: &mut Agenda<D>, event: LinkEvent) {
-        if agenda.window_index == self.power_loss_window_index {
+    pub fn receive_message(&mut self, time_us: i64, message: Message<D::Command>) {
+        match message {
+            Message::Action(action) => self.schedule_action(time_us, action),
+            Message::ChangePort(change) => self.ports.schedule_change(time_us, change),
+            Message::PollLink(id) => self.ports.schedule_poll(time_us, id),
+        }
+        self.next_us = self.next_us.min(time_us);
+    }
+
+    /// Returns the time of a wakeup that the cell must add. One that is too early or too late stays
+    /// queued, so an input that is postponed, or that follows an earlier one, costs nothing.
+    pub fn request_wakeup(&mut self) -> Option<i64> {
+        (self.next_us < self.wakeup_us).then(|| {
+            self.later_wakeups_us.push(std::mem::replace(&mut self.wakeup_us, self.next_us));
+            self.wakeup_us
+        })
+    }
+
+    /// Consumes the first wakeup, and runs the inputs up to the end of the window. At one instant a
+    /// device gets its actions, then its timeout, then its link events.
+    pub fn run_window(&mut self, workspace: &mut Workspace<D>) {
+        self.wakeup_us = self.later_wakeups_us.pop().unwrap_or(i64::MAX);
+        let end_us = workspace.window_end_us;
+        if self.next_us > end_us {
             return;
         }
-        if let (LinkEventKind::Frame(bytes), 1..) = (&event.kind, self.pause_count) {
+        let mut events = std::mem::take(&mut workspace.port_events);
+        self.ports.take_events(end_us, &mut events, &mut workspace.counters);
+        for (time_us, event) in events.drain(..) {
+            self.run_agenda(workspace, time_us);
+            self.handle_port_event(workspace, time_us, event);
+        }
+        workspace.port_events = events;
+        self.run_agenda(workspace, end_us);
+        self.has_stale_links = false;
+        let action_us = self.actions.peek_key().map_or(i64::MAX, |(time_us, _)| time_us);
+        self.next_us = action_us.min(self.get_timeout_us()).min(self.ports.get_next_us());
+    }
+
+    fn schedule_action(&mut self, time_us: i64, action: Action<D::Command>) {
+        self.actions.push((time_us, !matches!(action, Action::StartFault(_))), action);
+    }
+
+    fn get_timeout_us(&self) -> i64 {
+        if self.is_active() { self.deadline_us } else { i64::MAX }
+    }
+
+    fn run_agenda(&mut self, workspace: &mut Workspace<D>, until_us: i64) {
+        loop {
+            let timeout_us = self.get_timeout_us();
+            if let Some(((time_us, _), action)) =
+                self.actions.pop_until((until_us.min(timeout_us), true))
+            {
+                self.handle_action(workspace, time_us, action);
+            } else if timeout_us <= until_us {
+                self.run_device(workspace, timeout_us, Input::Timeout);
+            } else {
+                return;
+            }
+        }
+    }
+
+    fn handle_port_event(&mut self, workspace: &mut Workspace<D>, time_us: i64, event: PortEvent) {
+        // The topology has not yet learned that the device's power or radio is off.
+        if let PortEvent::Change(PortChange::Up(link)) = &event
+            && (self.has_stale_links || !self.has_process || !self.is_radio_enabled)
+        {
+            return link.lock().cut(workspace.window_end_us);
+        }
+        let Some((link, kind)) = self.ports.apply_event(event, &mut workspace.counters) else {
+            return;
+        };
+        if let (LinkEventKind::Frame(bytes), 1..) = (&kind, self.pause_count) {
             if self.held_frame_bytes + bytes.len() > MAX_HELD_FRAME_BYTES {
                 return;
             }
             self.held_frame_bytes += bytes.len();
         }
-        self.offer_input(agenda, event.time_us, Input::Link(event.link, event.kind));
+        self.offer_input(workspace, time_us, Input::Link(link, kind));
     }
 
-    pub fn handle_timer(&mut self, agenda: &mut Agenda<D>, time_us: i64) {
-        self.timer_us = self.later_timers_us.pop().unwrap_or(i64::MAX);
-        if self.deadline_us > time_us {
-            self.arm_timer(agenda);
-        } else if self.is_active() {
-            self.run_device(agenda, time_us, Input::Timeout);
-        }
-    }
-
-    pub fn handle_action(
+    fn handle_action(
         &mut self,
-        agenda: &mut Agenda<D>,
+        workspace: &mut Workspace<D>,
         time_us: i64,
         action: Action<D::Command>,
     ) {
         match action {
-            Action::FirstBoot => self.boot_device(agenda, time_us),
+            Action::FirstBoot => self.boot_device(workspace, time_us),
             Action::OwnCommand { boot_index, .. } if boot_index != self.boot_index => {}
             Action::Command(command) | Action::OwnCommand { command, .. } => {
-                self.offer_input(agenda, time_us, Input::Command(command));
+                self.offer_input(workspace, time_us, Input::Command(command));
             }
-            Action::StartFault(fault) => self.start_fault(agenda, time_us, fault),
-            Action::EndFault(kind) => self.end_fault(agenda, time_us, kind),
+            Action::StartFault(fault) => self.start_fault(workspace, time_us, fault),
+            Action::EndFault(kind) => self.end_fault(workspace, time_us, kind),
         }
     }
 
@@ -168,43 +262,43 @@ impl<D: Device> Host<D> {
         self.has_process && self.pause_count == 0
     }
 
-    fn offer_input(&mut self, agenda: &mut Agenda<D>, time_us: i64, input: Input<D::Command>) {
+    fn offer_input(
+        &mut self,
+        workspace: &mut Workspace<D>,
+        time_us: i64,
+        input: Input<D::Command>,
+    ) {
         if self.is_active() {
-            self.run_device(agenda, time_us, input);
+            self.run_device(workspace, time_us, input);
         } else if self.has_process {
             self.held_inputs.push_back(input);
         }
     }
 
-    fn boot_device(&mut self, agenda: &mut Agenda<D>, time_us: i64) {
+    fn boot_device(&mut self, workspace: &mut Workspace<D>, time_us: i64) {
         self.has_process = true;
         self.boot_us = time_us;
-        self.offer_input(agenda, time_us, Input::PowerOn);
+        self.offer_input(workspace, time_us, Input::PowerOn);
     }
 
-    fn start_fault(&mut self, agenda: &mut Agenda<D>, time_us: i64, mut fault: Fault) {
-        if time_us >= agenda.storm_end_us {
-            return;
-        }
-        fault.time_us = time_us.unsigned_abs();
+    /// Starts a `fault` that has passed [`clamp_fault`].
+    fn start_fault(&mut self, workspace: &mut Workspace<D>, time_us: i64, fault: Fault) {
         if fault.duration_us != PERMANENT_US {
-            let remaining_us = (agenda.storm_end_us - time_us).unsigned_abs();
-            fault.duration_us = fault.duration_us.min(remaining_us);
             let end_us = time_us + fault.duration_us.max(1).cast_signed();
-            agenda.actions.push(end_us, (self.node, Action::EndFault(fault.kind)));
+            self.schedule_action(end_us, Action::EndFault(fault.kind));
         }
-        agenda.outputs.events.push(Event {
+        workspace.outputs.events.push(Event {
             time_us,
             node: self.node,
             kind: EventKind::Fault(fault),
         });
         match fault.kind {
-            FaultKind::Attack(_) => self.offer_input(agenda, time_us, Input::Timeout),
+            FaultKind::Attack(_) => self.offer_input(workspace, time_us, Input::Timeout),
             FaultKind::Pause => self.pause_count += 1,
             FaultKind::Suspend => {
                 if self.suspend_count == 0 {
                     self.suspend_start_us = time_us;
-                    self.offer_input(agenda, time_us, Input::Suspend);
+                    self.offer_input(workspace, time_us, Input::Suspend);
                 }
                 self.suspend_count += 1;
                 self.pause_count += 1;
@@ -216,15 +310,15 @@ impl<D: Device> Host<D> {
                 self.power_fault_count += 1;
                 self.has_process = false;
                 self.boot_index += 1;
-                self.power_loss_window_index = agenda.window_index;
+                self.ports.clear();
                 self.held_inputs.clear();
                 self.held_frame_bytes = 0;
-                self.run_device(agenda, time_us, Input::PowerLoss(fault));
+                self.run_device(workspace, time_us, Input::PowerLoss(fault));
             }
         }
     }
 
-    fn end_fault(&mut self, agenda: &mut Agenda<D>, time_us: i64, kind: FaultKind) {
+    fn end_fault(&mut self, workspace: &mut Workspace<D>, time_us: i64, kind: FaultKind) {
         match kind {
             FaultKind::Suspend => {
                 self.suspend_count -= 1;
@@ -234,14 +328,14 @@ impl<D: Device> Host<D> {
                     self.deadline_us = self.deadline_us.saturating_add(stopped_us);
                 }
                 if self.suspend_count == 0 {
-                    self.offer_input(agenda, time_us, Input::Resume);
+                    self.offer_input(workspace, time_us, Input::Resume);
                 }
-                self.end_fault(agenda, time_us, FaultKind::Pause);
+                self.end_fault(workspace, time_us, FaultKind::Pause);
             }
             FaultKind::Attack(_) => {}
             FaultKind::Pause => {
                 self.pause_count -= 1;
-                self.release_inputs(agenda, time_us);
+                self.release_inputs(workspace, time_us);
             }
             FaultKind::ClockSkew { offset_us } => {
                 self.skew_us = self.skew_us.wrapping_sub(offset_us)
@@ -250,61 +344,69 @@ impl<D: Device> Host<D> {
                 self.power_fault_count -= 1;
                 if self.power_fault_count == 0 {
                     let event = Event { time_us, node: self.node, kind: EventKind::Restart };
-                    agenda.outputs.events.push(event);
-                    self.boot_device(agenda, time_us);
+                    workspace.outputs.events.push(event);
+                    self.boot_device(workspace, time_us);
                 }
             }
         }
     }
 
-    fn release_inputs(&mut self, agenda: &mut Agenda<D>, time_us: i64) {
+    fn release_inputs(&mut self, workspace: &mut Workspace<D>, time_us: i64) {
         while self.is_active() {
             let Some(input) = self.held_inputs.pop_front() else {
                 self.deadline_us = self.deadline_us.max(time_us);
-                return self.arm_timer(agenda);
+                return;
             };
             if let Input::Link(_, LinkEventKind::Frame(bytes)) = &input {
                 self.held_frame_bytes -= bytes.len();
             }
-            self.run_device(agenda, time_us, input);
+            self.run_device(workspace, time_us, input);
         }
     }
 
-    fn run_device(&mut self, agenda: &mut Agenda<D>, time_us: i64, input: Input<D::Command>) {
+    fn run_device(&mut self, workspace: &mut Workspace<D>, time_us: i64, input: Input<D::Command>) {
         let is_timeout = matches!(input, Input::Timeout);
         let mut context = Context {
             node: self.node,
             time_us,
             boot_us: self.boot_us,
             skew_us: self.skew_us,
-            outputs: &mut agenda.outputs,
-            commands: &mut agenda.new_commands,
-            faults: &mut agenda.new_faults,
+            events: &mut workspace.outputs.events,
+            requests: &mut workspace.requests,
         };
         self.device.handle_input(&mut context, input);
-        for (due_us, command) in agenda.new_commands.drain(..) {
-            let action = Action::OwnCommand { command, boot_index: self.boot_index };
-            agenda.actions.push(due_us, (self.node, action));
-        }
         let deadline = if self.has_process { self.device.get_next_deadline() } else { None };
         self.deadline_us = match deadline.map(|due| self.boot_us.saturating_add_unsigned(due.0)) {
             Some(due_us) if due_us <= time_us && is_timeout => time_us + STUCK_TIMER_DELAY_US,
             Some(due_us) => due_us.max(time_us),
             None => i64::MAX,
         };
-        self.arm_timer(agenda);
-        for fault in std::mem::take(&mut agenda.new_faults) {
-            self.start_fault(agenda, time_us, fault);
-        }
+        self.apply_requests(workspace, time_us);
     }
 
-    /// A timer that is too early stays queued and is armed again when it fires, so postponing a
-    /// deadline costs nothing. One that is too late stays queued for when the deadline returns to it.
-    fn arm_timer(&mut self, agenda: &mut Agenda<D>) {
-        if self.deadline_us < self.timer_us {
-            self.later_timers_us.push(self.timer_us);
-            self.timer_us = self.deadline_us;
-            agenda.timers.push(Reverse((self.timer_us, self.node)));
+    fn apply_requests(&mut self, workspace: &mut Workspace<D>, time_us: i64) {
+        let mut frames = std::mem::take(&mut workspace.requests.frames);
+        frames.drain(..).for_each(|frame| self.ports.send_frame(time_us, frame, workspace));
+        workspace.requests.frames = frames;
+        for (due_us, command) in workspace.requests.commands.drain(..) {
+            self.schedule_action(
+                due_us,
+                Action::OwnCommand { command, boot_index: self.boot_index },
+            );
+        }
+        for is_enabled in workspace.requests.radio_changes.drain(..) {
+            self.is_radio_enabled = is_enabled;
+            if !is_enabled {
+                // A neighbor may already have received what was serialized earlier in the window.
+                self.ports.cut_links(workspace.window_end_us);
+            }
+            workspace.outputs.radio_changes.push((time_us, self.node, is_enabled));
+        }
+        for fault in std::mem::take(&mut workspace.requests.faults) {
+            let Some(fault) = clamp_fault(fault, time_us, workspace.storm_end_us) else { continue };
+            workspace.outputs.injected_faults.push(fault);
+            self.has_stale_links |= fault.kind.is_power_loss();
+            self.start_fault(workspace, time_us, fault);
         }
     }
 }

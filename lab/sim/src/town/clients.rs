@@ -20,9 +20,6 @@ use super::{Cancellation, Town, TownError};
 /// When payers save their payees' static addresses.
 const ADDRESS_TIME_US: i64 = -900_000;
 
-/// How long one request waits for an open payment to become final.
-const POLL_TIMEOUT: Duration = Duration::from_secs(600);
-
 /// How many history entries and invoices a payee's client reads after a restart, to see the payments that became
 /// durable just before the power loss.
 const RECONNECT_ENTRY_COUNT: usize = 256;
@@ -72,7 +69,12 @@ impl Clients {
     }
 
     pub fn has_unfinished_payment(&self) -> bool {
-        !self.unfinished.is_empty() || !self.preparations.is_empty()
+        !self.unfinished.is_empty() || self.has_preparation()
+    }
+
+    /// Returns whether a payer waits for its payee's invoice.
+    pub fn has_preparation(&self) -> bool {
+        !self.preparations.is_empty()
     }
 
     /// Iterates over the payments that are not final or may hold a lock, possibly with repeats.
@@ -107,7 +109,7 @@ impl Town<'_> {
             {
                 let now_us = self.engine.get_now_us();
                 let (node_a, node_b) = (payment.payer, payment.payee);
-                self.engine.get_link_model().add_permanent_contact(now_us, node_a, node_b);
+                self.engine.get_topology().add_permanent_contact(now_us, node_a, node_b);
                 self.send_payment(index, IdUse::Repeat);
             }
         }
@@ -127,18 +129,10 @@ impl Town<'_> {
                 }
             }
             Task::Start { index } => self.start_payment(index),
-            Task::AwaitInvoice => {}
+            Task::EndEpoch => {}
             Task::Pay { index } => self.submit_payment(index),
             Task::ExpireInvoice { index } => {
                 self.abandon_payment(self.engine.get_now_us(), index, "timeout");
-            }
-            Task::Poll { index } => {
-                let request = Request::GetPayment {
-                    id: build_payment_id(index),
-                    wait: Wait::Final,
-                    timeout: POLL_TIMEOUT,
-                };
-                self.send_request(self.get_payment(index).payer, request, Purpose::Poll { index });
             }
             Task::Repeat { index } => self.send_payment(index, IdUse::Repeat),
             Task::Reconnect { node } => self.reconnect_client(node),
@@ -196,10 +190,8 @@ impl Town<'_> {
                 lifetime,
             };
             self.send_request(payment.payee, request, Purpose::Invoice { index });
-            self.tasks.push(
-                now_us + self.scenario.settings.disk.fsync_us.cast_signed(),
-                Task::AwaitInvoice,
-            );
+            let stored_us = now_us + self.scenario.settings.disk.fsync_us.cast_signed();
+            self.tasks.push(stored_us, Task::EndEpoch);
             self.tasks.push(payment.get_deadline_us().cast_signed(), Task::ExpireInvoice { index });
         } else {
             self.abandon_payment(now_us, index, "node_down");
@@ -357,7 +349,12 @@ impl Town<'_> {
             (
                 Purpose::Pay { index } | Purpose::Repeat { index } | Purpose::Poll { index },
                 Ok(Response::Payment(payment)),
-            ) => self.handle_status(time_us, index, *payment),
+            ) => {
+                if !payment.status.is_final() {
+                    self.clients.requests[node as usize].insert(id, Purpose::Poll { index });
+                }
+                self.handle_status(time_us, index, *payment);
+            }
             (Purpose::Pay { index }, Err(error)) => {
                 let is_late = matches!(error, ApiError::InvalidTimeout(_));
                 let reason = if is_late { "timeout" } else { "refused" };
@@ -387,8 +384,6 @@ impl Town<'_> {
         let is_final = payment.status.is_final();
         if is_final {
             self.clients.unfinished.remove(&(self.get_payment(index).payer, index));
-        } else {
-            self.tasks.push(time_us, Task::Poll { index });
         }
         let (status, reason, fee, receipt) = match payment.status {
             PaymentStatus::Pending => return,

@@ -122,7 +122,7 @@ impl Town<'_> {
         for fault in self.disruptions.iter_restores() {
             self.engine.schedule_fault(fault);
             let [start_us, end_us] = [fault.time_us, PERMANENT_US].map(u64::cast_signed);
-            self.engine.get_link_model().suspend_node(fault.node, start_us, end_us);
+            self.engine.get_topology().suspend_node(fault.node, start_us, end_us);
         }
         for (&node, &time_us) in &self.disruptions.departure_times_us {
             let kind = FaultKind::Reboot;

@@ -30,7 +30,7 @@ impl Town<'_> {
         let now_us = self.engine.get_now_us();
         let ready_us = now_us + self.scenario.settings.get_max_setup_us().cast_signed();
         for (node_a, node_b) in pairs {
-            self.engine.get_link_model().add_permanent_contact(now_us, node_a, node_b);
+            self.engine.get_topology().add_permanent_contact(now_us, node_a, node_b);
             self.tasks.push(ready_us, Task::RecordContact { node_a, node_b });
         }
     }
@@ -51,9 +51,11 @@ impl Town<'_> {
             let is_quiet = now_us - self.last_change_us >= quiet_us.cast_signed();
             if is_timed_out || (is_quiet && !self.clients.has_unfinished_payment()) {
                 let is_busy = |statistics: Statistics| statistics.busy_channel_count > 0;
-                let busy_nodes: Vec<_> = self
-                    .iter_nodes()
-                    .filter(|&node| self.get_statistics(node).is_some_and(is_busy))
+                let busy_nodes: Vec<_> = (0..)
+                    .zip(self.list_statistics())
+                    .filter_map(|(node, statistics)| {
+                        statistics.is_some_and(is_busy).then_some(node)
+                    })
                     .collect();
                 if is_timed_out || busy_nodes.is_empty() {
                     return Ok(busy_nodes);

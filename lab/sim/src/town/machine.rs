@@ -1,12 +1,13 @@
 //! The simulator's driver of one [`Node`]: the counterpart of the daemon.
 
+use std::collections::BTreeSet;
 use std::error::Error;
 use std::time::Duration;
 
 use meshpay_base::{Instant, LinkId, LinkKind};
 use meshpay_emulator::model::LinkEventKind;
 use meshpay_history::NodeEvent;
-use meshpay_node::api::{ApiError, PayRequest, Request, Response, Statistics, WalletEvent};
+use meshpay_node::api::{ApiError, PayRequest, Request, Response, Statistics, Wait, WalletEvent};
 use meshpay_node::{Input, Node, NodeConfig, Output, RequestId};
 use meshpay_protocol::ledger::{ChannelList, Signed, SyncRequest};
 use meshpay_protocol::{Identity, InvoiceId, Receipt, ReservationView};
@@ -20,13 +21,17 @@ use super::disk::{Disk, DiskOptions};
 use super::replay::{FrameRecorder, Recording};
 use crate::engine::{self, Device};
 
+/// How long one request waits for an open payment to become final.
+const POLL_TIMEOUT: Duration = Duration::from_secs(600);
+
 type Context<'a> = engine::Context<'a, Command, Report>;
 
 pub(super) enum Command {
     /// A client's request or the ledger's answer.
     Input(Box<Input>),
     /// A request to pay that a client sent at `sent_us`. As in the daemon, the time that it waits
-    /// for a frozen process counts against its timeout.
+    /// for a frozen process counts against its timeout. Replies come under `id` until the payment
+    /// is final.
     Pay { id: RequestId, request: Box<PayRequest>, sent_us: i64 },
     /// Old frames arrive.
     Replay(Box<Recording>),
@@ -64,6 +69,8 @@ pub(super) struct Machine {
     disk: Disk,
     crashes: CrashInjector,
     recorder: Option<FrameRecorder>,
+    /// The requests to pay whose payments are not final.
+    open_requests: BTreeSet<RequestId>,
     config: NodeConfig,
     identity: Identity,
     random: Xoshiro256PlusPlus,
@@ -82,6 +89,7 @@ impl Machine {
             disk: Disk::new(setup.disk, setup.channel_list, random.random()),
             crashes: CrashInjector::new(setup.crash_plan, random.random()),
             recorder: setup.records_frames.then(FrameRecorder::default),
+            open_requests: BTreeSet::new(),
             config: setup.config,
             identity: setup.identity,
             random,
@@ -127,6 +135,7 @@ impl Machine {
             engine::Input::PowerLoss(fault) => {
                 self.earlier_originated_bytes = self.get_originated_bytes();
                 self.node = None;
+                self.open_requests.clear();
                 self.crashes.reset_links();
                 self.report_recordings(context, None);
                 self.disk.lose_power(&fault);
@@ -155,6 +164,7 @@ impl Machine {
             engine::Input::Command(Command::Pay { id, mut request, sent_us }) => {
                 let delay = Duration::from_micros((context.get_time_us() - sent_us).unsigned_abs());
                 request.timeout = request.timeout.saturating_sub(delay);
+                self.open_requests.insert(id);
                 Input::Request { id, request: Request::Pay(*request) }
             }
             engine::Input::Command(Command::Replay(recording)) => {
@@ -259,11 +269,38 @@ impl Machine {
             Output::Wallet(WalletEvent::Reservation(view)) => Report::Reservation(view),
             Output::Wallet(WalletEvent::Received(receipt)) => Report::Received(receipt),
             Output::Wallet(WalletEvent::Invoice(id)) => Report::InvoiceChanged(id),
-            Output::Reply { id, result } => Report::Reply { id, result: Box::new(result) },
+            Output::Reply { id, result } => {
+                self.poll_payment(context, id, &result);
+                Report::Reply { id, result: Box::new(result) }
+            }
             Output::Ledger(sync_request) => Report::SyncRequest(sync_request),
             Output::History(event) => Report::History(Box::new(event)),
         };
         context.send_report(report);
+    }
+
+    /// Asks for the next status of a payment that is not final. The client does so on the device,
+    /// because the town learns of a reply only after the engine's epoch.
+    fn poll_payment(
+        &mut self,
+        context: &mut Context<'_>,
+        id: RequestId,
+        result: &Result<Response, ApiError>,
+    ) {
+        match result {
+            Ok(Response::Payment(payment))
+                if !payment.status.is_final() && self.open_requests.contains(&id) =>
+            {
+                let request = Request::GetPayment {
+                    id: payment.order.id,
+                    wait: Wait::Final,
+                    timeout: POLL_TIMEOUT,
+                };
+                context
+                    .schedule_command(0, Command::Input(Box::new(Input::Request { id, request })));
+            }
+            _ => _ = self.open_requests.remove(&id),
+        }
     }
 
     /// Returns whether the power fails at `point`. The caller must then do nothing more.

@@ -12,7 +12,7 @@ use super::{Phase, Town, draw_log_uniform};
 use crate::engine::get_wall_time;
 
 /// From a node's ledger request to the answer.
-const LEDGER_ROUND_TRIP_US: i64 = 100_000;
+pub(super) const LEDGER_ROUND_TRIP_US: i64 = 100_000;
 const MAX_REQUEST_DELAY_US: u64 = 60 * SECOND_US;
 
 /// Why a sync fails although the ledger runs.

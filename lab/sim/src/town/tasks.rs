@@ -18,13 +18,10 @@ pub(super) enum Task {
     Pay {
         index: u32,
     },
-    /// Ends the engine's window when an invoice is stored, so that its payer scans it at once.
-    AwaitInvoice,
+    /// Lets the clients react at once to what is due then: a stored invoice, or a restart.
+    EndEpoch,
     /// Fails the payment if its invoice has not come.
     ExpireInvoice {
-        index: u32,
-    },
-    Poll {
         index: u32,
     },
     Repeat {
