@@ -5,6 +5,7 @@ mod absence_catalog;
 mod catalog;
 mod forgeries;
 mod history_catalog;
+mod hub_channels;
 mod recovery_catalog;
 mod series_catalog;
 mod split_catalog;

@@ -435,6 +435,18 @@ impl std::fmt::Debug for World {
                 let (peer, phase) = (self.find_node(&view.peer), view.phase);
                 writeln!(formatter, "{node}~{peer}: {phase:?} {} of {}", view.redeemed, view.paid)?;
             }
+            for peer in self.iter_nodes() {
+                if let Some((_, state)) = self.find_hub_channel(node, peer) {
+                    let locks = state.sides.iter().flat_map(|side| side.iter_open_locks());
+                    let balances = state.sides.each_ref().map(|side| side.balance.0);
+                    writeln!(
+                        formatter,
+                        "{node}={peer}: v{} {balances:?}, {} open",
+                        state.version,
+                        locks.count()
+                    )?;
+                }
+            }
             for channel in self.get_engine(node).iter_channels() {
                 let ChannelView { phase, version, own_balance, locks, .. } = &channel;
                 let peer = self.find_node(&channel.peer);

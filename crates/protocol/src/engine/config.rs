@@ -129,14 +129,14 @@ pub enum Defect {
     NoDeclaredRelease,
     /// A saved payer deletes its proof when the first part of a set settles.
     DropSetProof,
-    /// A hub forwards the locks of a reservation that is closing or has ended.
+    /// A hub forwards the locks of a reservation that has expired or ended.
     HubForwardAfterClose,
     /// A hub forwards before its last hop has answered, although it knows that its store is old.
     HubTrustsOldDisk,
     /// A hub ends its funding lock while a lock of the hub channel is unresolved.
     HubEndWithOpenLock,
-    /// A hub ends its funding lock on the close request, without the funder's close flag.
-    HubEndWithoutFlag,
+    /// A hub claims only the balance that the funder has countersigned.
+    HubClaimWithoutProofs,
     /// A funder fails a committed payment when the hub has released its lock.
     FailOnHubRelease,
 }

@@ -8,12 +8,13 @@ use super::roles::Roles;
 use super::{Context, Engine, Scope};
 use crate::amount::Amount;
 use crate::channel::{Channel, LockStep};
-use crate::funding::compute_payout;
+use crate::funding::{OpenedCondition, compute_payout};
 use crate::keys::NodeKey;
 use crate::lock::{ChannelId, LockReference, ReleaseCause};
 use crate::onion::RouteHop;
 use crate::reservation::ReservationId;
 use crate::route::RoutedLock;
+use crate::state::ChannelState;
 use crate::store::StoreError;
 use crate::terms::PaymentId;
 
@@ -73,6 +74,15 @@ impl Engine {
     /// Iterates over the hub channels on which this node can offer a lock.
     pub fn iter_hub_channels(&self) -> impl Iterator<Item = HubChannelView> {
         self.channels.iter_funded_hub_channels().filter_map(HubChannelView::new)
+    }
+
+    /// Returns the condition and the committed state of a hub channel with `peer` that is not closed.
+    pub fn find_hub_channel_state(
+        &self,
+        peer: Address,
+    ) -> Option<(&OpenedCondition, &ChannelState)> {
+        let channel = self.channels.iter_hub_channels_with(peer).find(|it| !it.is_closed())?;
+        Some((&channel.get_hub()?.record.condition, &channel.copy.state))
     }
 
     /// Returns whether `peer` funds an open hub channel at this node.

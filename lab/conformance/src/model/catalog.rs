@@ -69,6 +69,7 @@ pub fn list_models() -> Vec<Model> {
         super::absence_catalog::list_absence_models(),
         list_dishonest_models(),
         super::virtual_channels::list_models(),
+        super::hub_channels::list_models(),
     ]
     .concat()
 }
@@ -371,6 +372,7 @@ pub fn list_walk_models() -> Vec<Model> {
     [
         list_ordinary_walk_models(),
         super::virtual_channels::list_walk_models(),
+        super::hub_channels::list_walk_models(),
         super::absence_catalog::list_walk_models(),
         super::split_catalog::list_walk_models(),
     ]

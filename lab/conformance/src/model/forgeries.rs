@@ -97,7 +97,8 @@ pub(super) fn list_forgeries(world: &World, node: NodeIndex, steps: &mut Vec<Ste
     for peer in world.list_peers(node) {
         let ends = [node, peer];
         let evidence_indices = 0..world.list_evidence(node, peer).len();
-        for consent in [Consent::Withheld, Consent::Full] {
+        let has_listing = world.find_hub_condition(peer, node).is_none();
+        for consent in [Consent::Withheld, Consent::Full].into_iter().filter(|_| has_listing) {
             steps.extend(
                 evidence_indices.clone().map(|index| Step::SubmitEvidence(ends, index, consent)),
             );
@@ -114,10 +115,12 @@ pub(super) fn list_forgeries(world: &World, node: NodeIndex, steps: &mut Vec<Ste
             operations.extend(
                 proofs.iter().map(|(_, proof)| Operation::Settle { index, proof: proof.clone() }),
             );
-            let channel = world.get_channel(peer, node).id;
-            let boot_nonce = world.get_engine(node).boot_nonce();
-            let release = Action::Release { channel, index, boot_nonce };
-            steps.push(Step::SubmitAction(node, Box::new(release)));
+            if has_listing {
+                let channel = world.get_channel(peer, node).id;
+                let boot_nonce = world.get_engine(node).boot_nonce();
+                let release = Action::Release { channel, index, boot_nonce };
+                steps.push(Step::SubmitAction(node, Box::new(release)));
+            }
         }
         let variants = world
             .list_known_locks(node)

@@ -25,6 +25,12 @@ pub(super) enum Request {
     Reserve(&'static [NodeIndex], u64),
     /// Pays as [`Request::Pay`] does, with a voucher if a reservation is open.
     PayByVoucher([NodeIndex; 2], u64),
+    /// As [`Request::Reserve`], for a hub channel.
+    ReserveAtHub(&'static [NodeIndex], u64),
+    /// As [`Request::Pay`], over the hub channel between the first two nodes.
+    PayThroughHub(&'static [NodeIndex], u64),
+    /// Starts an attempt of the first payment over that hub channel, or a part of these cents.
+    HubAttempt(&'static [NodeIndex], Option<u64>),
     /// Starts a voucher for the first payment.
     Voucher,
     /// Closes the first reservation at this end.
@@ -362,6 +368,9 @@ impl Request {
             Self::PayByVoucher(ends, cents) => {
                 world.pay_by_voucher(ends, cents, world.get_newest_invoice(ends[1]));
             }
+            Self::ReserveAtHub(path, cents) => _ = world.reserve_at_hub(path, cents),
+            Self::PayThroughHub(path, cents) => _ = world.pay_through_hub(path, cents),
+            Self::HubAttempt(path, part_cents) => world.start_hub_attempt(0, path, part_cents),
             Self::Voucher => world.request_voucher(0),
             Self::CloseReservation(node) => world.close_reservation(node, 0),
             Self::PassExpiry => world.pass_expiry(),

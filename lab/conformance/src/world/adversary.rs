@@ -3,14 +3,15 @@
 
 use std::sync::Arc;
 
+use meshpay_protocol::funding::{HubVoucherBody, OpenedCondition};
 use meshpay_protocol::ledger::{Action, Consent, Submission};
 use meshpay_protocol::message::{Handshake, IssuedToken, Snapshot, Token, Update};
 use meshpay_protocol::state::{
     ChannelState, LockEntry, Operation, OperationList, Side, SignedState, hash_signed_state,
 };
 use meshpay_protocol::{
-    Amount, Blinding, Condition, Lock, LockDetails, LockSalt, Message, PaymentId, Proof, Receipt,
-    Secret, Terms, TermsBlinding,
+    Amount, Blinding, ChannelId, Condition, End, Lock, LockDetails, LockSalt, Message, PaymentId,
+    Proof, Receipt, Secret, Terms, TermsBlinding,
 };
 
 use super::{NodeIndex, TIMEOUT, World};
@@ -36,6 +37,11 @@ pub enum Forgery {
     Resume(usize),
 }
 
+/// The name of the hub channel over `condition` in messages.
+fn get_hub_name(condition: &OpenedCondition) -> ChannelId {
+    ChannelId(condition.to_digest().truncate())
+}
+
 impl World {
     /// Exempts `node` from the oracle, and gives it the first and the newest state of each peer. It
     /// takes no part in [`heal`](Self::heal).
@@ -45,11 +51,12 @@ impl World {
         }
         self.hosts[node].knowledge = Some(Shared::new(Knowledge::default()));
         for peer in self.list_peers(node) {
-            let opening = &self.get_opening(peer, node);
-            self.learn_evidence(node, peer, SignedState::new(opening));
+            if self.find_hub_condition(node, peer).is_none() {
+                let opening = &self.get_opening(peer, node);
+                self.learn_evidence(node, peer, SignedState::new(opening));
+            }
             let echo = self.probe_peer([node, peer], None).and_then(|challenge| challenge.token);
-            let request =
-                Message::Handshake(self.build_handshake([node, peer], echo.map(|echo| echo.token)));
+            let request = self.build_request([node, peer], echo.map(|echo| echo.token), None);
             let input = self.convert_packet(&self.build_packet(node, peer, request));
             self.share_evidence(&self.compute_transition(peer, input).1);
         }
@@ -60,19 +67,49 @@ impl World {
         self.hosts[node].knowledge.is_none()
     }
 
-    /// The nodes with which `node` knows a channel.
+    /// The nodes with which `node` knows a ledger channel, or shares a hub channel.
     pub fn list_peers(&self, node: NodeIndex) -> Vec<NodeIndex> {
         let has_channel = |peer: &NodeIndex| {
             self.get_engine(node).get_peer_key(self.get_identity(*peer).address()).is_some()
+                || self
+                    .find_hub_condition(node, *peer)
+                    .and(self.find_hub_condition(*peer, node))
+                    .is_some()
         };
         self.iter_nodes().filter(has_channel).collect()
     }
 
     /// The committed state of the channel with `peer` at `node`, and the side of `node`.
     pub fn get_state(&self, node: NodeIndex, peer: NodeIndex) -> (&ChannelState, Side) {
-        let state = self.get_engine(node).get_channel_state(self.get_channel(node, peer).id);
-        let is_first = self.get_identity(node).key() < self.get_identity(peer).key();
-        (state.unwrap(), if is_first { Side::A } else { Side::B })
+        let engine = self.get_engine(node);
+        let state = match self.find_hub_channel(node, peer) {
+            Some((_, state)) => state,
+            None => engine.get_channel_state(self.get_channel(node, peer).id).unwrap(),
+        };
+        (state, self.get_side(node, peer))
+    }
+
+    pub(super) fn get_side(&self, node: NodeIndex, peer: NodeIndex) -> Side {
+        if self.get_identity(node).key() < self.get_identity(peer).key() {
+            Side::A
+        } else {
+            Side::B
+        }
+    }
+
+    /// The hub channel of `node` with `peer`. A pair with a ledger channel forges only on that.
+    pub(super) fn find_hub_channel(
+        &self,
+        node: NodeIndex,
+        peer: NodeIndex,
+    ) -> Option<(&OpenedCondition, &ChannelState)> {
+        let (engine, address) = (self.get_engine(node), self.get_identity(peer).address());
+        engine.find_hub_channel_state(address).filter(|_| engine.get_peer_key(address).is_none())
+    }
+
+    /// The condition of that hub channel.
+    pub fn find_hub_condition(&self, node: NodeIndex, peer: NodeIndex) -> Option<OpenedCondition> {
+        self.find_hub_channel(node, peer).map(|(condition, _)| *condition)
     }
 
     /// Every state that `peer` signed for the dishonest `node`, oldest first.
@@ -110,7 +147,7 @@ impl World {
         let mut entries = Vec::new();
         for (peer, evidence) in self.hosts[node].knowledge.iter().flat_map(|each| &each.evidence) {
             let list = evidence.list.as_deref().unwrap_or_default();
-            let next = evidence.state.advance(self.get_state(*peer, node).1, list, &[]).unwrap();
+            let next = evidence.state.advance(self.get_side(*peer, node), list, &[]).unwrap();
             let sides = evidence.state.sides.iter().chain(&next.sides);
             for entry in sides.flat_map(|side| side.locks.values()) {
                 if !entries.contains(entry) {
@@ -220,26 +257,46 @@ impl World {
         list: OperationList,
     ) -> Option<Packet> {
         let echo = self.probe_peer([node, peer], None)?.token?.token;
+        let hub_condition = self.find_hub_condition(peer, node);
         let (state, peer_side) = self.get_state(peer, node);
         let sign = |state: &ChannelState, last_list, pending_list: Option<OperationList>| {
-            let opening_hash = self.get_opening(peer, node).to_digest();
+            let opening_hash = hub_condition
+                .map_or_else(|| self.get_opening(peer, node).to_digest(), |it| it.to_digest());
             let digest = hash_signed_state(
                 &opening_hash,
                 peer_side.opposite(),
                 &state.to_digest(),
                 pending_list.as_ref(),
             );
-            let signature = Some(self.get_identity(node).sign(&digest));
+            let identity = self.get_identity(node);
+            let signature = Some(match hub_condition.filter(|it| it.funder == identity.key()) {
+                Some(condition) => {
+                    let body = HubVoucherBody::new(
+                        peer_side.opposite(),
+                        state,
+                        pending_list.as_ref(),
+                        digest,
+                    );
+                    condition.sign(End::Payer, identity, &body.to_digest(&condition))
+                }
+                None => identity.sign(&digest),
+            });
             Update { version: state.version, last_list, pending_list, signature, timing: None }
         };
         let next_list = Some(list.clone()).filter(|list| !list.is_empty());
+        let wrap_update = |update| match hub_condition {
+            Some(condition) => {
+                Message::HubUpdate { channel: get_hub_name(&condition), echo, update }
+            }
+            None => Message::Update { echo, update },
+        };
         let message = match forgery {
-            Forgery::Concurrent => Message::Update { echo, update: sign(state, None, next_list) },
+            Forgery::Concurrent => wrap_update(sign(state, None, next_list)),
             Forgery::Countersigning => {
                 let pending =
                     self.probe_peer([node, peer], Some(echo))?.snapshot?.update.pending_list?;
                 let next = state.advance(peer_side, &pending, &[]).ok()?;
-                Message::Update { echo, update: sign(&next, Some(Vec::new()), next_list) }
+                wrap_update(sign(&next, Some(Vec::new()), next_list))
             }
             Forgery::Resume(index) => {
                 let evidence = self.list_evidence(node, peer)[index].clone();
@@ -253,10 +310,7 @@ impl World {
                 };
                 let snapshot =
                     Some(Box::new(Snapshot { evidence, update, missing_indices: [None; 2] }));
-                Message::Handshake(Handshake {
-                    snapshot,
-                    ..self.build_handshake([node, peer], Some(echo))
-                })
+                self.build_request([node, peer], Some(echo), snapshot)
             }
         };
         Some(self.build_packet(node, peer, message))
@@ -264,27 +318,33 @@ impl World {
 
     /// The answer that `peer` would give to a request for its snapshot with `echo`.
     fn probe_peer(&self, [node, peer]: [NodeIndex; 2], echo: Option<Token>) -> Option<Handshake> {
-        let request = Message::Handshake(self.build_handshake([node, peer], echo));
+        let request = self.build_request([node, peer], echo, None);
         let input = self.convert_packet(&self.build_packet(node, peer, request));
         self.compute_transition(peer, input).1.iter().find_map(|packet| {
-            match packet.get_message() {
-                Message::Handshake(handshake) if packet.receiver == node => Some(handshake.clone()),
-                _ => None,
-            }
+            packet.get_message().get_handshake().filter(|_| packet.receiver == node).cloned()
         })
     }
 
-    fn build_handshake(&self, [node, peer]: [NodeIndex; 2], echo: Option<Token>) -> Handshake {
+    /// A handshake that asks `peer` for its snapshot.
+    fn build_request(
+        &self,
+        [node, peer]: [NodeIndex; 2],
+        echo: Option<Token>,
+        snapshot: Option<Box<Snapshot>>,
+    ) -> Message {
         let token = Some(IssuedToken { epoch: 0, token: Token([0; 8]) });
-        let channel = self.get_channel(peer, node).id;
-        Handshake {
+        let build = |channel| Handshake {
             channel,
             token,
             echo,
-            snapshot: None,
+            snapshot,
             pages: None,
             needs_snapshot: true,
             clock: None,
+        };
+        match self.find_hub_condition(peer, node) {
+            Some(condition) => Message::HubHandshake(build(get_hub_name(&condition))),
+            None => Message::Handshake(build(self.get_channel(peer, node).id)),
         }
     }
 
@@ -303,12 +363,14 @@ impl World {
     /// Records the signed states in `packets` that go to dishonest nodes.
     pub(super) fn share_evidence(&mut self, packets: &[Packet]) {
         for packet in packets {
-            let update = match packet.get_message() {
-                _ if self.is_honest(packet.receiver) => continue,
-                Message::Update { update, .. } => update,
-                Message::Handshake(Handshake { snapshot: Some(snapshot), .. }) => &snapshot.update,
-                _ => continue,
-            };
+            let message = packet.get_message();
+            let in_snapshot = || Some(&message.get_handshake()?.snapshot.as_ref()?.update);
+            let Some(update) = message.get_update().or_else(in_snapshot) else { continue };
+            let is_hub_pair = self.find_hub_channel(packet.sender, packet.receiver).is_some();
+            if self.is_honest(packet.receiver) || message.get_hub_channel().is_some() != is_hub_pair
+            {
+                continue;
+            }
             let state = self.get_state(packet.sender, packet.receiver).0.clone();
             if state.version == update.version {
                 let (list, signature) = (update.pending_list.clone(), update.signature);

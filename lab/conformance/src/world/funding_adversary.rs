@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use meshpay_protocol::funding::{
-    Draw, FundingClaim, FundingCondition, FundingEntry, FundingLock, OpenedCondition,
+    Draw, FundingClaim, FundingCondition, FundingEntry, FundingLock, HubVoucher, OpenedCondition,
 };
 use meshpay_protocol::message::{
     BeneficiaryMessage, BeneficiaryStatus, CompactCondition, FunderMessage, FunderRequest,
@@ -119,17 +119,39 @@ impl World {
             let is_collusion = |it: &OpenedCondition| {
                 [it.funder, it.beneficiary].iter().all(|key| !self.is_honest(self.find_node(key)))
             };
-            let forged = self.open_condition(&entry.lock).filter(is_collusion).map(|condition| {
-                let forge = || self.forge_claim(&condition, condition.capacity.0);
-                self.environment.0.claims.get_or_compute(&condition, forge)
-            });
-            for claim in entry.claim.into_iter().chain(forged) {
+            let opened = self.open_condition(&entry.lock);
+            let hub_claims = opened.iter().flat_map(|it| self.list_hub_claims(node, it));
+            let forged =
+                opened.filter(|it| !it.is_routable()).filter(is_collusion).map(|condition| {
+                    let forge = || self.forge_claim(&condition, condition.capacity.0);
+                    self.environment.0.claims.get_or_compute(&condition, forge)
+                });
+            for claim in entry.claim.into_iter().chain(forged).chain(hub_claims) {
                 if !claims.contains(&(condition, claim.clone())) {
                     claims.push((condition, claim));
                 }
             }
         }
         claims
+    }
+
+    /// The claim of each voucher that the dishonest hub `node` ever got on `condition`, with every proof that it knows.
+    fn list_hub_claims(
+        &self,
+        node: NodeIndex,
+        condition: &OpenedCondition,
+    ) -> Vec<Arc<FundingClaim>> {
+        if !condition.is_routable() || self.find_node(&condition.beneficiary) != node {
+            return Vec::new();
+        }
+        let (funder, proofs) = (self.find_node(&condition.funder), self.list_known_proofs(node));
+        let find_proof =
+            |lock: &_| proofs.iter().find(|(it, _)| it == lock).map(|(_, proof)| proof.clone());
+        let claims = self.list_evidence(node, funder).into_iter().filter_map(|evidence| {
+            let side = self.get_side(funder, node);
+            HubVoucher::from_evidence(&condition.to_digest(), side, evidence)?.to_claim(find_proof)
+        });
+        claims.collect()
     }
 
     /// The operations on funding locks that the dishonest `node` may sign for `peer`.

@@ -197,6 +197,14 @@ impl World {
         self.run_honest_nodes()
     }
 
+    /// The honest funder and the honest hub of each hub channel that both have.
+    pub(super) fn list_hub_ends(&self) -> Vec<[NodeIndex; 2]> {
+        let ends = self.observations.reservation_paths.iter().map(|it| [it[0], it[it.len() - 1]]);
+        let has_channel =
+            |node, peer| self.is_honest(node) && self.find_hub_channel(node, peer).is_some();
+        ends.filter(|&[funder, hub]| has_channel(funder, hub) && has_channel(hub, funder)).collect()
+    }
+
     /// What must hold in every state.
     pub(crate) fn check_invariants(&self) -> Result<(), Violation> {
         require(self.ledger.audit().is_balanced(), Violation::TotalChanged)?;
@@ -224,6 +232,13 @@ impl World {
         for (node, id) in &self.observations.unpaid_invoices {
             let is_paid = self.observations.sales.values().any(|it| it.invoice_id == Some(*id));
             require(!is_paid, Violation::WrongInvoiceStatus(*node))?;
+        }
+        for ends in self.list_hub_ends() {
+            let [own, other] =
+                [ends, [ends[1], ends[0]]].map(|[node, peer]| self.get_state(node, peer).0);
+            let is_intact = ends.iter().all(|node| !self.hosts[*node].has_lost_disk);
+            let is_near = own == other || own.version.abs_diff(other.version) == 1;
+            require(is_near || !is_intact, Violation::Diverged(ends))?;
         }
         for (ends, channel) in self.iter_honest_ends() {
             let [own, other] = ends.map(|node| self.get_engine(node).get_channel_state(channel.id));

@@ -162,6 +162,10 @@ impl World {
         if let Some(reservation) = self.find_lagging_reservation() {
             return Err(Violation::NotRedeemed(reservation));
         }
+        for ends in self.list_hub_ends() {
+            let (state, side) = self.get_state(ends[0], ends[1]);
+            require(state.sides[side].iter_open_locks().next().is_none(), Violation::Wedged(ends))?;
+        }
         self.pass_expiry();
         self.run_honest_nodes()?;
         if self.needs_ledger() {

@@ -270,9 +270,10 @@ impl ChannelSet {
                 .funding_channel
                 .is_some_and(|it| self.get(it).is_some() && self.is_caught_up(it));
         let is_current = is_confirmed && hub.claimed_total <= self[id].compute_hub_total();
-        if lock.deadline.max(time) > hub.record.condition.expiry {
+        let checks_reservation = !has_defect(Defect::HubForwardAfterClose);
+        if checks_reservation && lock.deadline.max(time) > hub.record.condition.expiry {
             Err(ReleaseCause::DeadlineTooFar)
-        } else if !hub.is_open && !has_defect(Defect::HubForwardAfterClose)
+        } else if checks_reservation && !hub.is_open
             || !is_current && !has_defect(Defect::HubTrustsOldDisk)
         {
             Err(ReleaseCause::Unreachable)

@@ -27,7 +27,11 @@ impl IncomingReservation {
     pub(super) fn follow_hub_channel(&mut self, scope: &Scope<'_>) {
         let Some(channel) = self.find_hub_channel(scope.channels) else { return };
         if channel.compute_hub_total() > self.get_total() {
-            let claim = channel.to_hub_claim().filter(|it| it.get_total() > self.get_total());
+            let claim = match scope.services.config.has_defect(Defect::HubClaimWithoutProofs) {
+                true => channel.copy.to_hub_voucher().and_then(|(it, _)| it.to_claim(|_| None)),
+                false => channel.to_hub_claim(),
+            };
+            let claim = claim.filter(|it| it.get_total() > self.get_total());
             self.claim = claim.or(self.claim.take());
         }
         if channel.peer_state().is_closing

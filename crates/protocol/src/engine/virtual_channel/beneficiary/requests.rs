@@ -56,7 +56,7 @@ impl Beneficiary {
             return Ok(());
         };
         // A hub takes no voucher for itself, and only the close flag shows that it has the last lock (H7).
-        if condition.is_routable() && !scope.services.config.has_defect(Defect::HubEndWithoutFlag) {
+        if condition.is_routable() {
             message.request = None;
         }
         let echo = message.has_query.then_some(nonce);

@@ -1,0 +1,285 @@
+//! The models of hub channels. Node 0 funds one through node 1, node 2 is the hub, and node 3 the payee.
+
+use meshpay_protocol::message::hash_refusal;
+use meshpay_protocol::{HistoryState, Message, PaymentStatus};
+
+use super::Model;
+use super::steps::Fault::{
+    self, DiskLoss, FileRestore, ForgedPayment, Forgery, KeyRestore, Network, Reboot, Stall,
+};
+use super::steps::Request::{
+    self, Attempt, BackUp, Close, CloseReservation, HubAttempt, Part, PassDeadline, PassExpiry,
+    PassGracePeriod, PassSyncInterval, Pay, PayThroughHub, ReserveAtHub, SyncLedger,
+};
+use crate::{Kind, World};
+
+const FUNDING_PATH: &[usize] = &[0, 1, 2];
+const PATH: &[usize] = &[0, 2, 3];
+const ALL: &[usize] = &[0, 1, 2, 3];
+/// The two payments and the hub's fees use all of it.
+const CAPACITY: u64 = 12;
+const FIRST: Request = PayThroughHub(PATH, 3);
+const SECOND: Request = PayThroughHub(PATH, 7);
+
+fn create_model(name: &'static str, fault_count: u8, faults: &[Fault]) -> Model {
+    Model::new(name, 4, fault_count, faults)
+}
+
+/// The hub channel has resumed, and every node has a backup from then. The hub's claims travel only with
+/// other operations.
+fn open(world: &mut World) {
+    world.reserve_at_hub(FUNDING_PATH, CAPACITY);
+    world.deliver_all();
+    world.iter_nodes().for_each(|node| world.back_up(node));
+    world.set_reachable(2, false);
+}
+
+/// The first payment's lock is open on both hops, and its accept is in flight.
+fn open_and_lock(world: &mut World) {
+    open(world);
+    world.pay_through_hub(PATH, 3);
+    world.deliver_channel_messages();
+}
+
+/// The first payment is saved, and the hub's settlement is in flight to the funder.
+fn open_and_settle(world: &mut World) {
+    open_and_lock(world);
+    world.deliver_matching(|packet| packet.get_kind() != Kind::Hub);
+}
+
+/// The first payment is complete on the hub channel, and not redeemed.
+fn open_and_pay(world: &mut World) {
+    open_and_lock(world);
+    world.deliver_all();
+}
+
+pub(super) fn list_models() -> Vec<Model> {
+    [list_honest_models(), list_disk_models(), list_ledger_models(), list_dishonest_models()]
+        .concat()
+}
+
+fn list_honest_models() -> Vec<Model> {
+    vec![
+        create_model("hub-opening", 1, &[Network, Reboot, DiskLoss(&[0, 2])])
+            .with_preparation(|world| _ = world.start_payment([0, 3], 3, None))
+            .with_script(&[ReserveAtHub(FUNDING_PATH, CAPACITY), HubAttempt(PATH, None)]),
+        create_model("hub-cancelled", 1, &[Reboot, DiskLoss(&[0, 2])])
+            .with_script(&[ReserveAtHub(FUNDING_PATH, CAPACITY), CloseReservation(0)])
+            .without_payment(),
+        create_model("hub-payment", 1, &[Network, Reboot, Stall])
+            .with_preparation(open)
+            .with_script(&[FIRST, PassDeadline]),
+        create_model("hub-two-locks", 0, &[Reboot, DiskLoss(&[0, 2])])
+            .with_preparation(open)
+            .with_script(&[FIRST, SECOND]),
+        create_model("hub-close", 1, &[Network, Reboot, DiskLoss(&[0, 2])])
+            .with_preparation(open_and_lock)
+            .with_script(&[CloseReservation(0)]),
+        create_model("hub-asks-for-close", 0, &[Reboot, DiskLoss(&[0, 2])])
+            .with_preparation(open)
+            .with_script(&[FIRST])
+            .with_script(&[CloseReservation(2)]),
+        create_model("hub-grace-period", 1, &[Reboot, DiskLoss(&[0, 2])])
+            .with_preparation(|world| {
+                open_and_lock(world);
+                world.deliver_one(3, Kind::Accept);
+            })
+            .with_script(&[PassGracePeriod]),
+        create_model("hub-expiry", 0, &[Reboot, DiskLoss(&[0, 2])])
+            .with_preparation(open_and_lock)
+            .with_script(&[PassExpiry]),
+        // Both parts have one condition, and so one proof in the hub's claim.
+        create_model("hub-split", 0, &[Reboot, DiskLoss(&[0, 2, 3])])
+            .with_preparation(|world| {
+                open(world);
+                world.start_payment([0, 3], 9, None);
+            })
+            .with_script(&[HubAttempt(PATH, Some(4)), HubAttempt(PATH, Some(5))]),
+        create_model("hub-mixed-split", 1, &[Reboot, DiskLoss(&[0, 2, 3])])
+            .with_channels(&[[0, 1], [1, 2], [2, 3], [0, 3]])
+            .with_preparation(|world| {
+                open(world);
+                world.start_payment([0, 3], 9, None);
+                world.start_hub_attempt(0, PATH, Some(4));
+                world.deliver_all();
+            })
+            .with_script(&[Part(&[0, 3], 5)]),
+    ]
+}
+
+fn list_disk_models() -> Vec<Model> {
+    let lose_disk = |name, nodes: &'static [usize]| {
+        create_model(name, 1, &[DiskLoss(nodes), KeyRestore(nodes), FileRestore(nodes[0])])
+            .with_preparation(open)
+            .with_script(&[BackUp(nodes[0])])
+            .with_script(&[FIRST])
+    };
+    vec![
+        lose_disk("hub-funder-disk", &[0]),
+        lose_disk("hub-disk", &[2]),
+        create_model("hub-payee-disk", 1, &[DiskLoss(&[3])])
+            .with_preparation(|world| {
+                world.create_invoice(3, 3);
+                open(world);
+            })
+            .with_script(&[FIRST]),
+        create_model("hub-relay-disk", 1, &[DiskLoss(&[1])])
+            .with_preparation(open_and_settle)
+            .with_script(&[CloseReservation(0)]),
+        create_model("hub-second-payment", 1, &[Reboot, DiskLoss(&[0, 2])])
+            .with_preparation(open_and_pay)
+            .with_script(&[SECOND]),
+        // The ordinary payment gives the hub a list in which it can drop the proof (H6).
+        create_model("hub-dropped-lock", 1, &[DiskLoss(&[2])])
+            .with_preparation(open_and_settle)
+            .with_script(&[Pay(&[2, 3], 20)]),
+        // The backup holds a forward that was never delivered.
+        create_model("hub-fence", 2, &[DiskLoss(&[2])]).with_preparation(|world| {
+            open(world);
+            world.pay_through_hub(PATH, 3);
+            world.deliver_matching(|packet| !packet.involves(3));
+            world.back_up(2);
+            world.drop_packets();
+        }),
+        // The ends may have no contact until every claim has expired (H9).
+        create_model("hub-absence", 1, &[DiskLoss(&[0, 2])])
+            .with_absences()
+            .with_preparation(open_and_lock),
+    ]
+}
+
+fn list_ledger_models() -> Vec<Model> {
+    let close = |name, ends: [usize; 2]| {
+        create_model(name, 0, &[Reboot, DiskLoss(&[0, 2])])
+            .with_preparation(open_and_lock)
+            .with_script(&[Close { ends, force: true }, SyncLedger(ends[0])])
+    };
+    vec![
+        close("hub-first-hop-closes", [1, 0]),
+        close("hub-last-hop-closes", [1, 2]),
+        close("hub-next-hop-closes", [3, 2]),
+    ]
+}
+
+fn list_dishonest_models() -> Vec<Model> {
+    vec![
+        create_model("hub-dishonest-funder", 2, &[ForgedPayment(PATH), Forgery]).with_preparation(
+            |world| {
+                open(world);
+                world.make_dishonest(0);
+            },
+        ),
+        // The funder withholds its countersignature, or signs its close flag beside the settlement (H3).
+        create_model("hub-unsigned-settlement", 1, &[Forgery, Reboot]).with_preparation(|world| {
+            open_and_settle(world);
+            world.make_dishonest(0);
+            world.drop_packets();
+        }),
+        // The hub has ended the funding lock unasked, and the funder still offers a lock (H4).
+        create_model("hub-lock-after-end", 2, &[ForgedPayment(PATH)])
+            .with_preparation(|world| {
+                open(world);
+                world.make_dishonest(0);
+                (0..2).for_each(|_| world.pass_sync_interval());
+                world.drop_packets();
+            })
+            .without_payment(),
+        // The funder spends the capacity again at a hub whose payee's channel shows the old disk (H5).
+        create_model("hub-spent-twice", 1, &[Network]).with_preparation(|world| {
+            open(world);
+            world.pay_through_hub(PATH, CAPACITY - 1);
+            world.deliver_all();
+            world.exchange(1, 2);
+            world.close_reservation(0, 0);
+            world.deliver_all();
+            world.make_dishonest(0);
+            world.restore(0);
+            world.restore(2);
+            world.take_packets(|packet| packet.involves(0) && packet.involves(1));
+            world.deliver_matching(|packet| packet.get_kind() == Kind::Hub);
+            world.pay_through_hub(PATH, 3);
+        }),
+        create_model("hub-dishonest", 1, &[Forgery])
+            .with_preparation(|world| {
+                open(world);
+                world.make_dishonest(2);
+            })
+            .with_script(&[FIRST]),
+        // The hub has the proof and the payee refuses, so only the end of the funding lock decides (H10).
+        create_model("hub-false-refusal", 2, &[Forgery]).with_preparation(refuse_after_settling),
+        create_model("hub-dishonest-relay", 1, &[Forgery])
+            .with_preparation(|world| {
+                open_and_settle(world);
+                world.make_dishonest(1);
+            })
+            .with_script(&[CloseReservation(0)]),
+        create_model("hub-dishonest-payee", 1, &[Forgery])
+            .with_preparation(|world| {
+                open_and_lock(world);
+                world.make_dishonest(3);
+            })
+            .with_script(&[CloseReservation(0)]),
+    ]
+}
+
+/// The dishonest payee has given the dishonest hub its proof, and the funder a refusal.
+fn refuse_after_settling(world: &mut World) {
+    open(world);
+    [2, 3].into_iter().for_each(|node| world.make_dishonest(node));
+    world.pay_through_hub(PATH, 3);
+    world.deliver_channel_messages();
+    world.deliver_one(3, Kind::Accept);
+    world.deliver_one(0, Kind::Secret);
+    world.drop_packets();
+    let payment = world.get_engine(0).iter_active_payments().next().expect("it is committed");
+    let PaymentStatus::Committed { secret, .. } = payment.status else { unreachable!() };
+    let (payment_id, attempt) = (payment.order.id, Some(secret.to_hash().into()));
+    let digest = hash_refusal(&world.get_identity(0).key(), &payment_id, attempt.as_ref());
+    let (history, signature) = (HistoryState::Complete, world.get_identity(3).sign(&digest));
+    world.deliver_forged(3, 0, Message::Refusal { payment_id, attempt, history, signature });
+}
+
+/// Models that combine everything, for random executions. Nodes 0 and 4 fund a hub channel each.
+pub(super) fn list_walk_models() -> Vec<Model> {
+    fn prepare(world: &mut World) {
+        world.reserve_at_hub(FUNDING_PATH, 100);
+        world.reserve_at_hub(&[4, 1, 2], 30);
+        world.deliver_all();
+        world.start_payment([0, 3], 9, None);
+    }
+    let combine = |name, faults: &[Fault]| {
+        Model::new(name, 5, 8, faults)
+            .with_channels(&[[0, 1], [1, 2], [2, 3], [4, 1]])
+            .with_script(&[
+                HubAttempt(PATH, Some(4)),
+                Part(&[0, 1, 2, 3], 5),
+                Attempt(&[0, 1, 2, 3]),
+            ])
+            .with_script(&[FIRST, SECOND, FIRST, SECOND, FIRST, CloseReservation(0)])
+            .with_script(&[const { PayThroughHub(&[4, 2, 3], 8) }; 5])
+            .with_script(&[Pay(&[2, 3], 40), Pay(&[3, 2, 1], 50), PayThroughHub(&[0, 2, 1], 5)])
+            .with_script(&[Close { ends: [1, 2], force: false }, SyncLedger(1), SyncLedger(2)])
+            .with_script(&[Close { ends: [3, 2], force: true }, SyncLedger(3), SyncLedger(2)])
+            .with_script(
+                &[
+                    &[PassDeadline, PassGracePeriod, PassExpiry][..],
+                    &[const { PassSyncInterval }; 4],
+                ]
+                .concat(),
+            )
+    };
+    let dishonest = |name| combine(name, &[Network, Reboot, Stall, Forgery, Forgery]);
+    vec![
+        combine("hubs-honest", &[Network, Reboot, Stall, DiskLoss(ALL), DiskLoss(ALL)])
+            .with_preparation(prepare)
+            .with_script(&[0, 1, 2, 3, 2, 1, 0].map(BackUp)),
+        dishonest("hubs-dishonest-funder").with_preparation(|world| {
+            prepare(world);
+            world.make_dishonest(0);
+        }),
+        dishonest("hubs-dishonest-hub").with_preparation(|world| {
+            prepare(world);
+            world.make_dishonest(2);
+        }),
+    ]
+}
