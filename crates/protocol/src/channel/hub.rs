@@ -11,7 +11,7 @@ use minicbor::{Decode, Encode};
 use super::{Backing, Channel, Resolution};
 use crate::amount::Amount;
 use crate::codec::embedded;
-use crate::funding::{FundingClaim, FundingCondition, OpenedCondition};
+use crate::funding::{FundingClaim, FundingCondition, OpenedCondition, get_claim_total};
 use crate::keys::Identity;
 use crate::ledger::{Claim, LedgerStatus, LockOutcome, Outcome};
 use crate::lock::{ChannelId, Lock};
@@ -48,8 +48,8 @@ pub(crate) struct HubBacking {
     pub funding_channel: Option<ChannelId>,
     /// What this end's funding lock holds for the relays under it.
     pub funding_fee: Amount,
-    /// At the hub: the highest total that the reservation has claimed.
-    pub claimed_total: Amount,
+    /// The reservation's highest claim, or its final one.
+pub claim: Option<Arc<FundingClaim>>,
     /// At the funder: when it next repeats its update for an open lock, and the interval that ends then.
     pub reminder: Option<(Instant, Duration)>,
 }
@@ -79,7 +79,7 @@ impl HubBacking {
             is_open: false,
             funding_channel: None,
             funding_fee: Amount::ZERO,
-            claimed_total: Amount::ZERO,
+            claim: None,
             reminder: None,
         }
     }
@@ -131,8 +131,12 @@ impl Channel {
             || self.has_unresolved_lock()
             || !self.resolutions.is_empty()
             || self.session.get_tokens().is_some()
-            || hub.claimed_total > self.compute_hub_total()
-    }
+            || self.is_below_claim() }
+
+/// Returns whether the reservation has claimed more than the hub's copy shows, which is then old (H5).
+pub fn is_below_claim(&self) -> bool {
+self.get_hub().is_some_and(|hub| get_claim_total(hub.claim.as_ref()) > self.compute_hub_total())
+}
 
     /// Returns the hub's balance and the open locks that it has decided to settle.
     pub fn compute_hub_total(&self) -> Amount {
@@ -182,7 +186,14 @@ impl Channel {
             .chain(unpaid.map(|(index, lock)| (index, lock, None)))
     }
 
-    /// Computes what became of the funder's locks, when its funding lock has ended with `claim` (H10).
+    /// Lists the funder's locks that the hub has not settled, and for which its claim holds a proof.
+pub fn list_claimed_locks(&self) -> Vec<(Arc<Lock>, Proof)> {
+let Some(claim) = self.get_hub().and_then(|hub| hub.claim.as_ref()) else { return Vec::new() };
+let unsettled = self.iter_vouched_locks().filter(|(.., proof)| proof.is_none());
+unsettled.filter_map(|(_, lock, _)| Some((lock.clone(), claim.find_proof(&lock.condition)?.clone()))).collect()
+}
+
+/// Computes what became of the funder's locks, when its funding lock has ended with `claim` (H10).
     pub fn compute_hub_outcome(&self, claim: Option<&FundingClaim>) -> Outcome {
         let locks = self.iter_vouched_locks().map(|(index, lock, proof)| {
             let proof = proof.or_else(|| claim?.find_proof(&lock.condition));

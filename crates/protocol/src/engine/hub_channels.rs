@@ -137,7 +137,7 @@ impl Roles {
             scope.services.announce_channel(&scope.channels[id]);
             if is_funder {
                 scope.services.history_verifier.verify_source(Source::Hub(id));
-                self.payer.save_settled_payments(scope, id)?;
+                self.payer.save_hub_payments(scope, id)?;
             } else {
                 self.relay.reconcile_locks(scope, &[id]);
             }
@@ -148,24 +148,24 @@ impl Roles {
     /// Saves the payments that the stored hub channels show as settled.
     pub(super) fn recover_hub_payments(&mut self, scope: &mut Scope<'_>) -> Result<(), StoreError> {
         for id in Vec::from_iter(scope.channels.iter_funded_hub_channels().map(|it| it.id)) {
-            self.payer.save_settled_payments(scope, id)?;
+            self.payer.save_hub_payments(scope, id)?;
         }
         Ok(())
     }
 
-    /// Decides the payments on the hub channels whose funding lock has just ended (H10), and deletes the
-    /// channels that nothing needs.
-    pub(super) fn finish_ended_hub_channels(
+    /// Decides the payments that a new claim proves, or whose funding lock has just ended (H10). It then deletes
+/// the closed channels that nothing needs.
+    pub(super) fn finish_hub_payments(
         &mut self,
         scope: &mut Scope<'_>,
     ) -> Result<(), StoreError> {
-        let ids = scope.channels.take_ended_hub_channels();
+        let ids = scope.channels.take_decided_hub_channels();
         for id in &ids {
             if scope.channels[*id].is_funder_end() {
-                self.payer.save_settled_payments(scope, *id)?;
+                self.payer.save_hub_payments(scope, *id)?;
             }
         }
-        if !ids.is_empty() {
+        if ids.iter().any(|id| scope.channels[*id].is_closed()) {
             self.prune_hub_channels(scope);
         }
         Ok(())

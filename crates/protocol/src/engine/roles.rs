@@ -92,7 +92,7 @@ impl Roles {
         event: Event<'_>,
     ) -> Result<(), StoreError> {
         self.virtual_channels.handle_event(scope, &mut self.payer, &mut self.payee, event)?;
-        self.finish_ended_hub_channels(scope)
+        self.finish_hub_payments(scope)
     }
 
     pub fn reconcile_virtual_channels(
@@ -101,7 +101,7 @@ impl Roles {
         change: Change<'_>,
     ) -> Result<(), StoreError> {
         self.virtual_channels.reconcile(scope, &mut self.payer, &mut self.payee, change)?;
-        self.finish_ended_hub_channels(scope)
+        self.finish_hub_payments(scope)
     }
 
     pub(super) fn handle_lock_event(

@@ -237,8 +237,7 @@ impl World {
         forgery: Forgery,
         list: &[Operation],
     ) {
-        self.make_dishonest(node);
-        let evidence = match forgery {
+        self.make_dishonest(node); if !self.list_peers(peer).contains(&node) { return; } let evidence = match forgery {
             Forgery::Resume(index) => Some(self.list_evidence(node, peer)[index]),
             _ => None,
         };

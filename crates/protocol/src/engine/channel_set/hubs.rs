@@ -42,8 +42,8 @@ pub(super) struct HubChannels {
     funded: BTreeSet<ChannelId>,
     /// The closed ones, which stay while a lock or a payment refers to them.
     closed: BTreeSet<ChannelId>,
-    /// Those that have closed since the last [`ChannelSet::take_ended_hub_channels`].
-    newly_closed: Vec<ChannelId>,
+    /// Those that have closed, or at the funder have got a claim, since [`ChannelSet::take_decided_hub_channels`].
+decided: BTreeSet<ChannelId>,
     /// Whether this boot has marked the channels for a loss of its store (H5).
     has_noted_loss: bool,
 }
@@ -63,7 +63,7 @@ pub(in crate::engine) struct HubFunding<'a> {
     /// Whether a lost copy of the store may have used the channel, if this store lacks it.
     pub is_recovered: bool,
     /// The highest claim, or the final one once the lock has ended.
-    pub claim: Option<&'a FundingClaim>,
+    pub claim: Option<Arc<FundingClaim>>,
 }
 
 impl ChannelSet {
@@ -158,7 +158,7 @@ impl ChannelSet {
         services.name_hub_channel(&channel);
         if channel.is_closed() {
             self.hubs.closed.insert(id);
-            self.hubs.newly_closed.push(id);
+            self.hubs.decided.insert(id);
         } else {
             services.trace_state(&channel, StateCause::Loaded);
         }
@@ -213,7 +213,7 @@ impl ChannelSet {
             is_open: funding.is_open && !funding.has_ended,
             funding_channel: funding.funding_channel,
             funding_fee: funding.funding_fee,
-            claimed_total: funding.claim.map_or(Amount::ZERO, FundingClaim::get_total),
+            claim: funding.claim.clone(),
             ..old.clone()
         };
         new.record.may_be_old &= !is_confirmed;
@@ -223,17 +223,17 @@ impl ChannelSet {
         if channel.is_funder_end()
             && !channel.is_resumed
             && !channel.is_closed()
-            && funding.claim.is_some_and(|claim| channel.is_behind_claim(claim))
+            && funding.claim.as_ref().is_some_and(|claim| channel.is_behind_claim(claim))
         {
             services.record_history_loss(Source::Hub(id));
         }
         if funding.has_ended && !channel.is_closed() {
             new.record.status = LedgerStatus::Closed(match channel.is_hub_end() {
                 true => Outcome::default(),
-                false => channel.compute_hub_outcome(funding.claim),
+                false => channel.compute_hub_outcome(funding.claim.as_deref()),
             });
             self.hubs.closed.insert(id);
-            self.hubs.newly_closed.push(id);
+            self.hubs.decided.insert(id);
             services.history_verifier.verify_source(Source::Hub(id));
         } else if !funding.has_ended && self.hubs.closed.remove(&id) {
             // Both ends of the funding channel have returned to a state with the lock.
@@ -242,7 +242,8 @@ impl ChannelSet {
         if new == old && channel.close_intent == old_intent {
             return;
         }
-        channel.is_dirty |= new.record != old.record || channel.close_intent != old_intent;
+        if channel.is_funder_end() && new.claim != old.claim { self.hubs.decided.insert(id); }
+channel.is_dirty |= new.record != old.record || channel.close_intent != old_intent;
         // The funder resumes as soon as the hub has the channel, so that the first payment need not.
         let starts_resume = match channel.is_hub_end() {
             true => !needed_resume,
@@ -269,7 +270,7 @@ impl ChannelSet {
             || hub
                 .funding_channel
                 .is_some_and(|it| self.get(it).is_some() && self.is_caught_up(it));
-        let is_current = is_confirmed && hub.claimed_total <= self[id].compute_hub_total();
+        let is_current = is_confirmed && !self[id].is_below_claim();
         let checks_reservation = !has_defect(Defect::HubForwardAfterClose);
         if checks_reservation && lock.deadline.max(time) > hub.record.condition.expiry {
             Err(ReleaseCause::DeadlineTooFar)
@@ -369,9 +370,8 @@ impl ChannelSet {
         self.touched.iter().copied().filter(is_open).collect()
     }
 
-    /// Takes the hub channels that have closed since the last call.
-    pub fn take_ended_hub_channels(&mut self) -> Vec<ChannelId> {
-        std::mem::take(&mut self.hubs.newly_closed)
+    /// Takes the hub channels that have closed since the last call, or whose funder has seen a new claim.
+pub fn take_decided_hub_channels(&mut self) -> BTreeSet<ChannelId> { std::mem::take(&mut self.hubs.decided)
     }
 
     /// Deletes the closed hub channels to which no forwarded lock refers (C4) and whose voucher no claim can need

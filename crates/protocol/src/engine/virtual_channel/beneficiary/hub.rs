@@ -107,7 +107,7 @@ impl IncomingReservation {
             is_closing: false,
             has_ended: self.is_end_countersigned(scope.channels),
             is_recovered,
-            claim: self.claim.as_deref(),
+            claim: self.claim.clone(),
         };
         scope.channels.sync_hub_channel(scope.services, &funding);
     }

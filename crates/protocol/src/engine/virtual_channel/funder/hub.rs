@@ -34,7 +34,7 @@ impl Reservation {
             is_closing: self.phase >= Phase::Closing,
             has_ended: self.has_lock_ended,
             is_recovered: self.phase != Phase::Opening,
-            claim: claim.as_deref(),
+            claim,
         };
         scope.channels.sync_hub_channel(scope.services, &funding);
     }
