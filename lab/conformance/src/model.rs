@@ -19,7 +19,7 @@ use stateright::{Checker, HasDiscoveries, Model as _, Property};
 pub use self::catalog::{list_models, list_walk_models};
 use self::forgeries::Forged;
 use self::steps::{Fault, Request, Step};
-use crate::{NodeIndex, Setup, Violation, World};
+use crate::{NodeIndex, Packet, Setup, Violation, World};
 
 const PROMISES: &str = "the promises hold";
 const PAID: &str = "an honest node sees a lock paid";
@@ -43,6 +43,10 @@ pub struct Model {
     /// Whether each state must also pass [`World::check_absences`]. In a walk, those after a fault
     /// must, and the last one always.
     checks_absences: bool,
+    /// The node whose messages are lost until the healing.
+    absent_node: Option<NodeIndex>,
+    /// The messages that arrive at once, so that the search does not visit their orders.
+    is_instant: fn(&Packet) -> bool,
 }
 
 /// The result of a search.
@@ -188,6 +192,8 @@ impl stateright::Model for Search {
         let mut next = state.clone();
         let is_fault = step.is_fault();
         step.apply(&mut next);
+        next.world.take_packets(|it| self.model.absent_node.is_some_and(|node| it.involves(node)));
+        next.world.deliver_matching(self.model.is_instant);
         // A fault without an effect would only repeat the state with fewer faults left.
         if next == *state {
             return None;

@@ -49,7 +49,7 @@ pub(crate) struct HubBacking {
     /// What this end's funding lock holds for the relays under it.
     pub funding_fee: Amount,
     /// The reservation's highest claim, or its final one.
-pub claim: Option<Arc<FundingClaim>>,
+    pub claim: Option<Arc<FundingClaim>>,
     /// At the funder: when it next repeats its update for an open lock, and the interval that ends then.
     pub reminder: Option<(Instant, Duration)>,
 }
@@ -131,12 +131,14 @@ impl Channel {
             || self.has_unresolved_lock()
             || !self.resolutions.is_empty()
             || self.session.get_tokens().is_some()
-            || self.is_below_claim() }
+            || self.is_below_claim()
+    }
 
-/// Returns whether the reservation has claimed more than the hub's copy shows, which is then old (H5).
-pub fn is_below_claim(&self) -> bool {
-self.get_hub().is_some_and(|hub| get_claim_total(hub.claim.as_ref()) > self.compute_hub_total())
-}
+    /// Returns whether the reservation has claimed more than the hub's copy shows, which is then old (H5).
+    pub fn is_below_claim(&self) -> bool {
+        self.get_hub()
+            .is_some_and(|hub| get_claim_total(hub.claim.as_ref()) > self.compute_hub_total())
+    }
 
     /// Returns the hub's balance and the open locks that it has decided to settle.
     pub fn compute_hub_total(&self) -> Amount {
@@ -187,13 +189,19 @@ self.get_hub().is_some_and(|hub| get_claim_total(hub.claim.as_ref()) > self.comp
     }
 
     /// Lists the funder's locks that the hub has not settled, and for which its claim holds a proof.
-pub fn list_claimed_locks(&self) -> Vec<(Arc<Lock>, Proof)> {
-let Some(claim) = self.get_hub().and_then(|hub| hub.claim.as_ref()) else { return Vec::new() };
-let unsettled = self.iter_vouched_locks().filter(|(.., proof)| proof.is_none());
-unsettled.filter_map(|(_, lock, _)| Some((lock.clone(), claim.find_proof(&lock.condition)?.clone()))).collect()
-}
+    pub fn list_claimed_locks(&self) -> Vec<(Arc<Lock>, Proof)> {
+        let Some(claim) = self.get_hub().and_then(|hub| hub.claim.as_ref()) else {
+            return Vec::new();
+        };
+        let unsettled = self.iter_vouched_locks().filter(|(.., proof)| proof.is_none());
+        unsettled
+            .filter_map(|(_, lock, _)| {
+                Some((lock.clone(), claim.find_proof(&lock.condition)?.clone()))
+            })
+            .collect()
+    }
 
-/// Computes what became of the funder's locks, when its funding lock has ended with `claim` (H10).
+    /// Computes what became of the funder's locks, when its funding lock has ended with `claim` (H10).
     pub fn compute_hub_outcome(&self, claim: Option<&FundingClaim>) -> Outcome {
         let locks = self.iter_vouched_locks().map(|(index, lock, proof)| {
             let proof = proof.or_else(|| claim?.find_proof(&lock.condition));

@@ -154,11 +154,8 @@ impl Roles {
     }
 
     /// Decides the payments that a new claim proves, or whose funding lock has just ended (H10). It then deletes
-/// the closed channels that nothing needs.
-    pub(super) fn finish_hub_payments(
-        &mut self,
-        scope: &mut Scope<'_>,
-    ) -> Result<(), StoreError> {
+    /// the closed channels that nothing needs.
+    pub(super) fn finish_hub_payments(&mut self, scope: &mut Scope<'_>) -> Result<(), StoreError> {
         let ids = scope.channels.take_decided_hub_channels();
         for id in &ids {
             if scope.channels[*id].is_funder_end() {

@@ -33,7 +33,17 @@ impl Model {
             allows_several_losses: false,
             expects_payment: true,
             checks_absences: false,
+            absent_node: None,
+            is_instant: |_| false,
         }
+    }
+
+    pub(super) fn with_absent_node(self, node: usize) -> Self {
+        Self { absent_node: Some(node), ..self }
+    }
+
+    pub(super) fn with_instant_packets(self, is_instant: fn(&crate::Packet) -> bool) -> Self {
+        Self { is_instant, ..self }
     }
 
     pub(super) fn without_payment(self) -> Self {

@@ -11,7 +11,7 @@ use super::steps::Request::{
     self, Attempt, BackUp, Close, CloseReservation, HubAttempt, Part, PassDeadline, PassExpiry,
     PassGracePeriod, PassSyncInterval, Pay, PayThroughHub, ReserveAtHub, SyncLedger,
 };
-use crate::{Kind, World};
+use crate::{Kind, Packet, World};
 
 const FUNDING_PATH: &[usize] = &[0, 1, 2];
 const PATH: &[usize] = &[0, 2, 3];
@@ -21,8 +21,20 @@ const CAPACITY: u64 = 12;
 const FIRST: Request = PayThroughHub(PATH, 3);
 const SECOND: Request = PayThroughHub(PATH, 7);
 
+/// Other models cover the orders of a ledger channel's resume.
 fn create_model(name: &'static str, fault_count: u8, faults: &[Fault]) -> Model {
     Model::new(name, 4, fault_count, faults)
+        .with_instant_packets(|it| it.get_kind() == Kind::Handshake)
+}
+
+/// The relay under the hub channel is away until the healing.
+fn create_offline_model(name: &'static str, fault_count: u8, faults: &[Fault]) -> Model {
+    Model::new(name, 4, fault_count, faults).with_absent_node(1)
+}
+
+/// Whether `packet` is between the relay and another node, or a step of a ledger channel's resume.
+fn is_of_relay_or_resume(packet: &Packet) -> bool {
+    packet.involves(1) || packet.get_kind() == Kind::Handshake
 }
 
 /// The hub channel has resumed, and every node has a backup from then. The hub's claims travel only with
@@ -61,25 +73,27 @@ pub(super) fn list_models() -> Vec<Model> {
 fn list_honest_models() -> Vec<Model> {
     vec![
         create_model("hub-opening", 1, &[Network, Reboot, DiskLoss(&[0, 2])])
+            .with_instant_packets(is_of_relay_or_resume)
             .with_preparation(|world| _ = world.start_payment([0, 3], 3, None))
             .with_script(&[ReserveAtHub(FUNDING_PATH, CAPACITY), HubAttempt(PATH, None)]),
         create_model("hub-cancelled", 1, &[Reboot, DiskLoss(&[0, 2])])
             .with_script(&[ReserveAtHub(FUNDING_PATH, CAPACITY), CloseReservation(0)])
             .without_payment(),
-        create_model("hub-payment", 1, &[Network, Reboot, Stall])
+        create_offline_model("hub-payment", 1, &[Network, Reboot, Stall])
             .with_preparation(open)
             .with_script(&[FIRST, PassDeadline]),
-        create_model("hub-two-locks", 0, &[Reboot, DiskLoss(&[0, 2])])
+        create_offline_model("hub-two-locks", 0, &[Reboot, DiskLoss(&[0, 2])])
             .with_preparation(open)
             .with_script(&[FIRST, SECOND]),
         create_model("hub-close", 1, &[Network, Reboot, DiskLoss(&[0, 2])])
+            .with_instant_packets(is_of_relay_or_resume)
             .with_preparation(open_and_lock)
             .with_script(&[CloseReservation(0)]),
         create_model("hub-asks-for-close", 0, &[Reboot, DiskLoss(&[0, 2])])
             .with_preparation(open)
             .with_script(&[FIRST])
             .with_script(&[CloseReservation(2)]),
-        create_model("hub-grace-period", 1, &[Reboot, DiskLoss(&[0, 2])])
+        create_offline_model("hub-grace-period", 1, &[Reboot, DiskLoss(&[0, 2])])
             .with_preparation(|world| {
                 open_and_lock(world);
                 world.deliver_one(3, Kind::Accept);
@@ -89,13 +103,13 @@ fn list_honest_models() -> Vec<Model> {
             .with_preparation(open_and_lock)
             .with_script(&[PassExpiry]),
         // Both parts have one condition, and so one proof in the hub's claim.
-        create_model("hub-split", 0, &[Reboot, DiskLoss(&[0, 2, 3])])
+        create_offline_model("hub-split", 0, &[Reboot, DiskLoss(&[0, 2, 3])])
             .with_preparation(|world| {
                 open(world);
                 world.start_payment([0, 3], 9, None);
             })
             .with_script(&[HubAttempt(PATH, Some(4)), HubAttempt(PATH, Some(5))]),
-        create_model("hub-mixed-split", 1, &[Reboot, DiskLoss(&[0, 2, 3])])
+        create_offline_model("hub-mixed-split", 1, &[Reboot, DiskLoss(&[0, 2, 3])])
             .with_channels(&[[0, 1], [1, 2], [2, 3], [0, 3]])
             .with_preparation(|world| {
                 open(world);
@@ -109,7 +123,7 @@ fn list_honest_models() -> Vec<Model> {
 
 fn list_disk_models() -> Vec<Model> {
     let lose_disk = |name, nodes: &'static [usize]| {
-        create_model(name, 1, &[DiskLoss(nodes), KeyRestore(nodes), FileRestore(nodes[0])])
+        create_offline_model(name, 1, &[DiskLoss(nodes), KeyRestore(nodes), FileRestore(nodes[0])])
             .with_preparation(open)
             .with_script(&[BackUp(nodes[0])])
             .with_script(&[FIRST])
@@ -117,7 +131,7 @@ fn list_disk_models() -> Vec<Model> {
     vec![
         lose_disk("hub-funder-disk", &[0]),
         lose_disk("hub-disk", &[2]),
-        create_model("hub-payee-disk", 1, &[DiskLoss(&[3])])
+        create_offline_model("hub-payee-disk", 1, &[DiskLoss(&[3])])
             .with_preparation(|world| {
                 world.create_invoice(3, 3);
                 open(world);
@@ -126,15 +140,15 @@ fn list_disk_models() -> Vec<Model> {
         create_model("hub-relay-disk", 1, &[DiskLoss(&[1])])
             .with_preparation(open_and_settle)
             .with_script(&[CloseReservation(0)]),
-        create_model("hub-second-payment", 1, &[Reboot, DiskLoss(&[0, 2])])
+        create_offline_model("hub-second-payment", 1, &[Reboot, DiskLoss(&[0, 2])])
             .with_preparation(open_and_pay)
             .with_script(&[SECOND]),
         // The ordinary payment gives the hub a list in which it can drop the proof (H6).
-        create_model("hub-dropped-lock", 1, &[DiskLoss(&[2])])
+        create_offline_model("hub-dropped-lock", 1, &[DiskLoss(&[2])])
             .with_preparation(open_and_settle)
             .with_script(&[Pay(&[2, 3], 20)]),
         // The backup holds a forward that was never delivered.
-        create_model("hub-fence", 2, &[DiskLoss(&[2])]).with_preparation(|world| {
+        create_offline_model("hub-fence", 2, &[DiskLoss(&[2])]).with_preparation(|world| {
             open(world);
             world.pay_through_hub(PATH, 3);
             world.deliver_matching(|packet| !packet.involves(3));
@@ -206,7 +220,9 @@ fn list_dishonest_models() -> Vec<Model> {
             })
             .with_script(&[FIRST]),
         // The hub has the proof and the payee refuses, so only the end of the funding lock decides (H10).
-        create_model("hub-false-refusal", 2, &[Forgery]).with_preparation(refuse_after_settling),
+        create_model("hub-false-refusal", 2, &[Forgery])
+            .with_instant_packets(|it| it.involves(1))
+            .with_preparation(refuse_after_settling),
         create_model("hub-dishonest-relay", 1, &[Forgery])
             .with_preparation(|world| {
                 open_and_settle(world);

@@ -237,7 +237,11 @@ impl World {
         forgery: Forgery,
         list: &[Operation],
     ) {
-        self.make_dishonest(node); if !self.list_peers(peer).contains(&node) { return; } let evidence = match forgery {
+        self.make_dishonest(node);
+        if !self.list_peers(peer).contains(&node) {
+            return;
+        }
+        let evidence = match forgery {
             Forgery::Resume(index) => Some(self.list_evidence(node, peer)[index]),
             _ => None,
         };

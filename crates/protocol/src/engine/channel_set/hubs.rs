@@ -43,7 +43,7 @@ pub(super) struct HubChannels {
     /// The closed ones, which stay while a lock or a payment refers to them.
     closed: BTreeSet<ChannelId>,
     /// Those that have closed, or at the funder have got a claim, since [`ChannelSet::take_decided_hub_channels`].
-decided: BTreeSet<ChannelId>,
+    decided: BTreeSet<ChannelId>,
     /// Whether this boot has marked the channels for a loss of its store (H5).
     has_noted_loss: bool,
 }
@@ -242,8 +242,10 @@ impl ChannelSet {
         if new == old && channel.close_intent == old_intent {
             return;
         }
-        if channel.is_funder_end() && new.claim != old.claim { self.hubs.decided.insert(id); }
-channel.is_dirty |= new.record != old.record || channel.close_intent != old_intent;
+        if channel.is_funder_end() && new.claim != old.claim {
+            self.hubs.decided.insert(id);
+        }
+        channel.is_dirty |= new.record != old.record || channel.close_intent != old_intent;
         // The funder resumes as soon as the hub has the channel, so that the first payment need not.
         let starts_resume = match channel.is_hub_end() {
             true => !needed_resume,
@@ -371,7 +373,8 @@ channel.is_dirty |= new.record != old.record || channel.close_intent != old_inte
     }
 
     /// Takes the hub channels that have closed since the last call, or whose funder has seen a new claim.
-pub fn take_decided_hub_channels(&mut self) -> BTreeSet<ChannelId> { std::mem::take(&mut self.hubs.decided)
+    pub fn take_decided_hub_channels(&mut self) -> BTreeSet<ChannelId> {
+        std::mem::take(&mut self.hubs.decided)
     }
 
     /// Deletes the closed hub channels to which no forwarded lock refers (C4) and whose voucher no claim can need

@@ -249,17 +249,25 @@ impl Payer {
     }
 
     /// Saves the payments whose lock on the hub channel `id` is settled, or counts in the hub's claim.
-pub fn save_hub_payments(&mut self, scope: &mut Scope<'_>, id: ChannelId) -> Result<(), StoreError> {
-for (lock, proof) in scope.channels[id].list_claimed_locks() {
-let Some(terms) = lock.open_own_terms(&scope.services.identity, |_| None) else { continue };
-let receipt = Receipt { terms, signature: proof.receipt };
-if self.is_active(receipt.terms.payment_id) { self.store_proof(scope.services, &receipt); }
-self.save_recovered_payment(scope, receipt, Some(proof.secret))?;
-}
-self.save_settled_payments(scope, id)
-}
+    pub fn save_hub_payments(
+        &mut self,
+        scope: &mut Scope<'_>,
+        id: ChannelId,
+    ) -> Result<(), StoreError> {
+        for (lock, proof) in scope.channels[id].list_claimed_locks() {
+            let Some(terms) = lock.open_own_terms(&scope.services.identity, |_| None) else {
+                continue;
+            };
+            let receipt = Receipt { terms, signature: proof.receipt };
+            if self.is_active(receipt.terms.payment_id) {
+                self.store_proof(scope.services, &receipt);
+            }
+            self.save_recovered_payment(scope, receipt, Some(proof.secret))?;
+        }
+        self.save_settled_payments(scope, id)
+    }
 
-/// Saves the payments whose first-hop lock on channel `id` is settled.
+    /// Saves the payments whose first-hop lock on channel `id` is settled.
     pub fn save_settled_payments(
         &mut self,
         scope: &mut Scope<'_>,
