@@ -67,7 +67,9 @@ fn compute_queue_timeout(offer: &LockOffer, carry_delay: Duration) -> Option<Dur
     } else {
         (4 * carry_delay + SILENCE_MARGIN, offer.time_left.checked_sub(min_delay))
     };
-    timeout.filter(|_| !offer.is_resumed || offer.pending_duration <= silence_limit)
+    // The mesh does not report the return of a hub, so the offer itself repeats the pending list.
+    let is_repeated = !offer.is_resumed || offer.hub_channel.is_some();
+    timeout.filter(|_| is_repeated || offer.pending_duration <= silence_limit)
 }
 
 #[cfg(test)]
@@ -78,7 +80,7 @@ mod tests {
 
     const RELAYED: LockOffer = LockOffer {
         peer: Address([1; 6]),
-        channel: meshpay_protocol::ChannelId([1; 8]),
+        hub_channel: None,
         hash: meshpay_protocol::SecretHash([0; 20]),
         amount: Amount(100),
         is_own: false,

@@ -525,8 +525,7 @@ fn is_worth_carrying(message: &Message) -> bool {
     match message {
         Message::Funder(message) => !message.is_bare_query(),
         Message::Beneficiary(message) => !message.is_bare_query(),
-        // A hub channel is for payments over a live path, and its resume can wait for one.
-        Message::ChannelAnnouncement(_) | Message::HubHandshake(_) => false,
+        Message::ChannelAnnouncement(_) => false,
         _ => true,
     }
 }

@@ -6,6 +6,7 @@ use meshpay_base::{Address, Instant, NodeKind};
 use meshpay_mesh::Mesh;
 use meshpay_protocol::{Engine, LockOffer, Message, Outgoing, Topic};
 
+use super::retransmit::MIN_TIMEOUT;
 use crate::transport::challenge_limit::ChallengeLimit;
 use crate::transport::delayed_ack::DelayedAcks;
 use crate::transport::envelope::{Envelopes, decode_locator, derive_mesh_topic};
@@ -80,11 +81,11 @@ impl MessageSender {
         is_urgent: bool,
     ) {
         let is_urgent = self.urgency.handle_offer(offer.hash, is_urgent);
-        if !offer.is_resumed
-            && engine.get_channel_with(offer.peer).is_none_or(|it| it.id != offer.channel)
+        if let Some(id) =
+            offer.hub_channel.filter(|_| !offer.is_resumed || offer.pending_duration >= MIN_TIMEOUT)
         {
-            // The resume of a hub channel is never carried, and its timer may have backed off.
-            engine.retransmit(Topic::Channel(offer.channel));
+            // The hub may be in reach just now, and the timer may have backed off.
+            engine.retransmit(Topic::Channel(id));
         } else if !offer.is_resumed {
             self.expedite_resume(engine, now, offer.peer, is_urgent);
         } else if is_urgent
@@ -158,7 +159,9 @@ impl MessageSender {
         let has_live_path = || is_live_only || !mesh.is_probably_carried(now, receiver);
         let mut message =
             envelopes.pack(now, &marked, priority, retry_count, spread, has_live_path)?;
-        message.carry.take_if(|_| is_live_only);
+        // After a boot, the resume of an idle hub channel can wait for a live path.
+        let is_idle_resume = matches!((&outgoing.message, outgoing.topic), (Message::HubHandshake(_), Some(Topic::Channel(id))) if engine.is_hub_channel_idle(id));
+        message.carry.take_if(|_| is_live_only || is_idle_resume);
         // The resume of an earlier channel must not replace that of the newest one in a queue.
         if let Message::Handshake(handshake) = &outgoing.message
             && engine.get_channel_with(receiver).is_some_and(|it| it.id != handshake.channel)

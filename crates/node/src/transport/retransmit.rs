@@ -9,7 +9,7 @@ use meshpay_protocol::Topic;
 
 /// The links retransmit by themselves, so a message on a live path is rarely lost. This exceeds a
 /// round trip plus a delayed countersignature.
-const MIN_TIMEOUT: Duration = Duration::from_secs(2);
+pub(super) const MIN_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_TIMEOUT: Duration = Duration::from_secs(120);
 /// The queueing delay that a first timeout allows for, as a multiple of the path's idle latency. An
 /// early repeat on a long path adds to the congestion that delayed it (`journal/measurements/radio-capacity.md`).

@@ -61,12 +61,11 @@ impl HubChannelView {
         })
     }
 
-    /// Computes what the relays under the reservation take for a further lock of `amount` (V1).
+    /// Computes what the relays under the reservation take at most for a lock of `amount` (V1).
     pub fn compute_fee(&self, amount: Amount) -> Amount {
-        let used = self.capacity.saturating_sub(self.spendable);
-        let [before, after] = [used, used.saturating_add(amount)]
-            .map(|total| compute_payout(self.funding_fee, total, self.capacity));
-        after.saturating_sub(before)
+        // Rounding the share of the rest down rounds this one up.
+        let rest = self.capacity.saturating_sub(amount);
+        self.funding_fee.saturating_sub(compute_payout(self.funding_fee, rest, self.capacity))
     }
 }
 
@@ -83,6 +82,11 @@ impl Engine {
     ) -> Option<(&OpenedCondition, &ChannelState)> {
         let channel = self.channels.iter_hub_channels_with(peer).find(|it| !it.is_closed())?;
         Some((&channel.get_hub()?.record.condition, &channel.copy.state))
+    }
+
+    /// Returns whether no lock and no close waits for the hub channel `id`.
+    pub fn is_hub_channel_idle(&self, id: ChannelId) -> bool {
+        self.channels.get(id).is_none_or(|it| !it.has_unresolved_lock() && !it.is_closing())
     }
 
     /// Returns whether `peer` funds an open hub channel at this node.
@@ -119,7 +123,10 @@ impl Roles {
         let is_funder = channel.is_funder_end();
         if is_adopted && is_funder {
             scope.services.record_history_loss(Source::Hub(id));
-        } else if is_adopted && channel.get_hub().is_some_and(|hub| !hub.record.may_be_old) {
+        } else if is_adopted
+            && channel.get_hub().is_some_and(|hub| hub.is_open && !hub.record.may_be_old)
+        {
+            // A channel that is not open may be that of an expired reservation, whose record is deleted.
             scope.services.record_history_loss(Source::Channel(id));
             scope.channels.suspend_hub_channels_after_loss(scope.services);
         }

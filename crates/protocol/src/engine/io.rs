@@ -45,7 +45,8 @@ pub trait Admission {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct LockOffer {
     pub peer: Address,
-    pub channel: ChannelId,
+    /// Present if the channel is a hub channel.
+    pub hub_channel: Option<ChannelId>,
     pub hash: crate::terms::SecretHash,
     pub amount: Amount,
     /// Whether this node is the payer.

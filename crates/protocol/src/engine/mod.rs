@@ -350,6 +350,7 @@ impl Engine {
         ledger_client.proxy.send_actions(scope);
         if scope.services.clock.poll_step(context.now) {
             scope.channels.announce_clock_step();
+            roles.virtual_channels.handle_clock_step(context.now.monotonic);
         }
         scope.channels.flush(scope.services, context);
         let batch = scope.services.outbox.begin_commit()?;

@@ -201,6 +201,8 @@ impl VirtualChannels {
                 &mut outcomes,
                 ReservationKey::at_funder(condition),
             );
+            // The first hop lags from now on, and the hub may lose its claim (V6).
+            self.funder.schedule_upkeep(scope.now.monotonic);
             payer.handle_voucher_outcomes(scope, outcomes);
         } else {
             self.beneficiary.reconcile_reservation(
@@ -214,6 +216,12 @@ impl VirtualChannels {
     /// Offers the vouchers that are next in turn. Call it before each commit.
     pub fn poll(&mut self, scope: &mut Scope<'_>, payer: &Payer) {
         self.funder.offer_vouchers(scope, payer);
+    }
+
+    /// Reviews the virtual channels soon, since the clock has stepped and they may have expired.
+    pub fn handle_clock_step(&mut self, now: Instant) {
+        self.funder.schedule_upkeep(now);
+        self.beneficiary.schedule_upkeep(now);
     }
 
     /// When [`Event::Timeout`] is due.

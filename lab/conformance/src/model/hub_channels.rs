@@ -148,13 +148,15 @@ fn list_disk_models() -> Vec<Model> {
             .with_preparation(open_and_settle)
             .with_script(&[Pay(&[2, 3], 20)]),
         // The backup holds a forward that was never delivered.
-        create_offline_model("hub-fence", 2, &[DiskLoss(&[2])]).with_preparation(|world| {
-            open(world);
-            world.pay_through_hub(PATH, 3);
-            world.deliver_matching(|packet| !packet.involves(3));
-            world.back_up(2);
-            world.drop_packets();
-        }),
+        create_model("hub-fence", 2, &[DiskLoss(&[2])])
+            .with_instant_packets(|it| it.involves(1))
+            .with_preparation(|world| {
+                open(world);
+                world.pay_through_hub(PATH, 3);
+                world.deliver_matching(|packet| !packet.involves(3));
+                world.back_up(2);
+                world.drop_packets();
+            }),
         // The ends may have no contact until every claim has expired (H9).
         create_model("hub-absence", 1, &[DiskLoss(&[0, 2])])
             .with_absences()

@@ -2,7 +2,11 @@
 
 use std::time::Duration;
 
-use meshpay_conformance::{HOLD_DURATION, Kind, NodeIndex, Packet, Setup, Status, World};
+use meshpay_base::Instant;
+use meshpay_conformance::{
+    Forgery, HOLD_DURATION, Kind, LIFETIME, NodeIndex, Packet, Setup, Status, World,
+};
+use meshpay_protocol::state::Operation;
 use meshpay_protocol::{HistoryState, HubChannelView, ReleaseCause, ReservationPhase};
 
 const FUNDER: NodeIndex = 0;
@@ -85,6 +89,12 @@ fn idle_hub_channel_sends_nothing_even_after_a_boot_of_the_hub() {
         world.deliver_all();
     }
     assert_eq!(world.get_engine(HUB).get_history_state(), HistoryState::Complete);
+    // Neither end has a timer before the expiry.
+    let expiry = Instant(0) + LIFETIME;
+    assert_eq!(
+        [FUNDER, HUB].map(|node| world.get_engine(node).get_next_deadline()),
+        [Some(expiry); 2]
+    );
 }
 
 #[test]
@@ -180,4 +190,34 @@ fn refused_commit_closes_the_reservation_and_fails_only_with_its_end() {
     world.run_until_stable(|_| true).unwrap();
     assert_eq!(world.get_status(payment), Some(Status::Failed));
     assert_eq!(world.assert_heals(), [0; 5]);
+}
+
+#[test]
+fn only_the_funder_adds_locks_and_at_most_eight() {
+    let forge_adds = |path: [NodeIndex; 3], count: u8| {
+        let mut world = create_open();
+        let adds = (0..count).map(|seed| Operation::Add(world.forge_lock(&path, 1, seed).0));
+        let adds = Vec::from_iter(adds);
+        if path[0] == HUB {
+            // It gives the hub a balance to offer.
+            pay_without_relay(&mut world, &FIRST_PATH, 10);
+        }
+        world.deliver_forged_list([path[0], path[1]], Forgery::Concurrent, &adds);
+        world.get_engine(path[1]).rejected_message_count()
+    };
+    assert_eq!([8, 9].map(|count| forge_adds(FIRST_PATH, count)), [0, 1]);
+    assert_eq!(forge_adds([HUB, FUNDER, RELAY], 1), 1);
+}
+
+#[test]
+fn repeated_funding_lock_does_not_reopen_a_deleted_channel() {
+    let mut world = create_open();
+    let lock = world.list_funding_locks(FUNDER, RELAY).remove(0).lock;
+    world.close_reservation(FUNDER, 0);
+    world.deliver_all();
+    world.deliver_forged_list([FUNDER, RELAY], Forgery::Concurrent, &[Operation::AddFunding(lock)]);
+    world.deliver_one(RELAY, Kind::Update);
+    world.deliver_one(RELAY, Kind::Update);
+    assert_eq!(world.list_funding_locks(RELAY, HUB).iter().filter(|it| !it.is_ended).count(), 1);
+    assert_eq!(world.find_hub_condition(HUB, FUNDER), None);
 }

@@ -91,6 +91,14 @@ mod defects {
         dropping_the_proof_of_an_open_part_is_found: DropSetProof, "split-absence", Violation::WrongBalance { .. },
         voided_lost_channel_is_found: NoStatements, "ledger-loses-opening", Violation::WrongBalance { .. } | Violation::WrongHoldings { .. },
         repeated_lost_release_is_found: NoStatements, "ledger-loses-release-of-dishonest-payee", Violation::WrongBalance { .. },
+        end_with_an_open_hub_lock_is_found: HubEndWithOpenLock, "hub-close", Violation::WrongBalance { .. },
+        hub_claim_without_proofs_is_found: HubClaimWithoutProofs, "hub-unsigned-settlement", Violation::WrongBalance { node: 2, .. },
+        forward_after_the_end_is_found: HubForwardAfterClose, "hub-lock-after-end", Violation::WrongBalance { node: 2, .. },
+        forward_on_an_old_disk_is_found: HubTrustsOldDisk, "hub-spent-twice", Violation::WrongBalance { node: 2, .. },
+        early_drop_at_a_hub_is_found: EarlyDrop, "hub-dropped-lock", Violation::WrongBalance { .. },
+        hub_release_without_a_fence_is_found: NoFence, "hub-fence", Violation::WrongBalance { .. },
+        failing_on_a_hub_release_is_found: FailOnHubRelease, "hub-false-refusal", Violation::WrongBalance { node: 0, .. },
+        missing_hub_filing_is_found: NoHubFiling, "hub-absence", Violation::WrongBalance { .. },
         missing_countersignature_is_found: NoCountersignature, "crossing-payments", Violation::Wedged(_),
     }
 }

@@ -406,6 +406,7 @@ impl ChannelSet {
             let channel = self.hubs.channels.remove(&id).expect("the channel is known");
             self.hubs.by_peer.remove(&(channel.peer_address, id));
             self.hubs.funded.remove(&id);
+            self.hubs.decided.remove(&id);
             self.touched.remove(&id);
             self.busy.remove(&id);
             self.timers.set(id, None);

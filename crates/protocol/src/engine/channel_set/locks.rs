@@ -41,7 +41,7 @@ impl ChannelSet {
         let time_left = lock_hints.deadline - now.monotonic;
         let offer = LockOffer {
             peer: channel.peer_address,
-            channel: id,
+            hub_channel: channel.get_hub().map(|_| id),
             hash: lock.condition.hash,
             amount: lock.amount,
             is_own,

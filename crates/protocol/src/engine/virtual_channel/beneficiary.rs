@@ -495,7 +495,15 @@ impl Beneficiary {
     pub fn handle_timeout(&mut self, scope: &mut Scope<'_>, payee: &mut Payee) {
         if self.reservations.poll_upkeep(scope.now.monotonic) {
             self.reconcile(scope, payee, None);
+            self.reservations.defer_upkeep(scope, |it| {
+                it.condition.is_routable() && it.status <= BeneficiaryStatus::Open
+            });
         }
+    }
+
+    /// See [`ReservationTable::schedule_upkeep`].
+    pub fn schedule_upkeep(&mut self, now: Instant) {
+        self.reservations.schedule_upkeep(now);
     }
 
     /// Follows the time and the last hops, or only `last_hop`, where no event has told of a change.

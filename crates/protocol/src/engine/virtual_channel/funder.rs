@@ -386,6 +386,11 @@ impl Funder {
         self.reservations.get_next_deadline()
     }
 
+    /// See [`ReservationTable::schedule_upkeep`].
+    pub fn schedule_upkeep(&mut self, now: Instant) {
+        self.reservations.schedule_upkeep(now);
+    }
+
     /// Closes what has expired, and reminds each beneficiary of a claim or a close that the first
     /// hop has not shown for long. It may have lost them with its disk (V6).
     pub fn handle_timeout(&mut self, scope: &mut Scope<'_>, outcomes: &mut Vec<VoucherOutcome>) {
@@ -414,6 +419,11 @@ impl Funder {
                 }
             }
         }
+        self.reservations.defer_upkeep(scope, |it| {
+            it.condition.is_routable()
+                && it.phase == Phase::Open
+                && !self.lag_counts.contains_key(&it.get_key())
+        });
     }
 
     /// Draws the consequences of the first hop and of the time for `new`, and stores it in place of

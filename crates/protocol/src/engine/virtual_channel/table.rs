@@ -122,12 +122,28 @@ impl<R: ReservationRecord> ReservationTable<R> {
         } else {
             outbox.put(R::ACTIVE_KEY(key), &record);
             self.active.insert(key, record);
-            self.next_upkeep.get_or_insert(scope.now.monotonic + UPKEEP_INTERVAL);
+            self.schedule_upkeep(scope.now.monotonic);
         }
     }
 
     pub fn get_next_deadline(&self) -> Option<Instant> {
         self.next_upkeep
+    }
+
+    /// Makes the next upkeep due within one interval, if there is an active record.
+    pub fn schedule_upkeep(&mut self, now: Instant) {
+        let deadline = (!self.active.is_empty()).then(|| now + UPKEEP_INTERVAL);
+        self.next_upkeep = self.next_upkeep.into_iter().chain(deadline).min();
+    }
+
+    /// Puts off the scheduled upkeep until the first expiry, if every record `is_idle`.
+    pub fn defer_upkeep(&mut self, scope: &Scope<'_>, is_idle: impl Fn(&R) -> bool) {
+        let first_expiry = self.iter().map(|record| record.get_condition().expiry).min();
+        if let Some(expiry) = first_expiry.filter(|_| self.iter().all(is_idle)) {
+            let deadline =
+                scope.now.monotonic + (expiry - scope.services.clock.get_time(scope.now));
+            self.next_upkeep = self.next_upkeep.max(Some(deadline));
+        }
     }
 
     /// Whether the upkeep is due. If so, the next one is scheduled.

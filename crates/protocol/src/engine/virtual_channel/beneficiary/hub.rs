@@ -94,7 +94,10 @@ impl IncomingReservation {
     /// Tells the hub channel of a routable reservation its status. A new channel `is_recovered` unless its
     /// funding lock has just arrived.
     pub(super) fn sync_hub_channel(&self, scope: &mut Scope<'_>, is_recovered: bool) {
-        if !self.condition.is_routable() {
+        // The funder can repeat the funding lock of a channel that this node has closed and deleted.
+        let is_deleted = self.status == BeneficiaryStatus::Closed
+            && scope.channels.find_hub_channel(&self.condition, self.condition.funder).is_none();
+        if !self.condition.is_routable() || is_deleted {
             return;
         }
         let funding_channel = self.find_open_lock(scope.channels).map(|lock| lock.channel);
