@@ -10,6 +10,7 @@ pub mod output;
 mod overview;
 mod payee;
 mod payment;
+mod power;
 mod prepare;
 mod quote;
 mod receipt;
@@ -125,6 +126,8 @@ pub enum Command {
     Reservation(Args<reservation::ReservationArgs>),
     /// Prepare for an outage: reserve money where you usually pay
     Prepare(Args<prepare::PrepareArgs>),
+    /// Show or set whether this phone relays for others or saves its battery
+    Power(Args<power::PowerArgs>),
     /// Check a receipt; needs no node
     Receipt(Args<receipt::ReceiptArgs>),
     /// Print the link to the wallet page
@@ -165,6 +168,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Channel(args) => run_command(args, channel::manage_channels),
         Command::Reservation(args) => run_command(args, reservation::manage_reservations),
         Command::Prepare(args) => run_command(args, prepare::prepare_wallet),
+        Command::Power(args) => run_command(args, power::manage_power),
         Command::Receipt(args) => run_command(args, receipt::verify_receipt),
         Command::Wallet(args) => run_command(args, overview::show_page_link),
     }

@@ -9,6 +9,7 @@ pub mod http;
 pub mod key_file;
 pub mod logging;
 pub mod port_successor;
+pub mod power;
 pub mod runtime;
 pub mod stalls;
 pub mod start_and_stop;

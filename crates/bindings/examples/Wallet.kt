@@ -42,6 +42,12 @@ class TcpRadio(gateway: String) : Radio {
         socket.close()
     }
 
+    // A phone would end its links here, and set an alarm. One TCP connection costs nothing.
+    override fun stopScanning(checkInDelayMs: ULong) = Unit
+
+    // A phone would scan for neighbors here, and hold a wake lock.
+    override fun startScanning() = Unit
+
     fun attachWallet(wallet: Wallet) {
         this.wallet = WeakReference(wallet)
         socket.tcpNoDelay = true

@@ -35,6 +35,12 @@ class TcpRadio(meshpay.Radio):
     def reset_links(self) -> None:
         self.frames.put(None)
 
+    def stop_scanning(self, check_in_delay_ms: int) -> None:
+        """A phone would end its links here, and set an alarm. One TCP connection costs nothing."""
+
+    def start_scanning(self) -> None:
+        """A phone would scan for neighbors here, and hold a wake lock."""
+
     def attach_wallet(self, wallet: meshpay.Wallet) -> None:
         wallet.report_link_up(LINK, MTU_BYTES)
         for loop in (self.write_frames, self.read_frames):

@@ -16,6 +16,7 @@ import { formatAmount, formatTime } from "./format.js";
 import { createEntryCache } from "./history.js";
 import { createBadge, formatNode } from "./payees.js";
 import { createEndedPaymentSlot, createPaymentCard, loadPayments } from "./payment.js";
+import { createPowerSwitch } from "./power.js";
 import { createAutomaticSwitch, createReservationCard } from "./reservations.js";
 
 const RECENT_ENTRY_COUNT = 3;
@@ -165,6 +166,9 @@ export function showBalance(root, signal) {
     createElement("a", { href: "#prepare", className: "button" }, "Prepare for an outage"),
     createAutomaticSwitch(isEnabled),
   ]);
+  const showPower = addSection("Battery", (/** @type {PowerMode | null} */ mode) =>
+    mode ? [createPowerSwitch(mode)] : [],
+  );
   /** @param {Awaited<ReturnType<typeof loadBalance>>} data */
   const show = ({ funds, peers, payees, channels, payments, reservations, entries }) => {
     showWarnings(funds.warnings);
@@ -177,6 +181,7 @@ export function showBalance(root, signal) {
     showEntries(entries);
     showReservations(reservations);
     showSettings(funds.has_automatic_reservations);
+    showPower(funds.power_mode);
   };
   return watchData(() => loadBalance(signal), show, signal);
 }

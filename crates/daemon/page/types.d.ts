@@ -21,9 +21,12 @@ interface Balance {
   max_receivable_cents: number;
 }
 
+type PowerMode = "auto" | "relay" | "leaf";
+
 interface Funds extends Balance {
   time: number;
   has_automatic_reservations: boolean;
+  power_mode: PowerMode | null;
   parts: FundsPart[];
   unconfirmed_sources: string[];
   voucher_waits: string[];

@@ -374,6 +374,16 @@ impl Client {
         if request.is_dry_run { run_query(send).await } else { send().await }
     }
 
+    /// Sets when the phone relays.
+    pub async fn set_power_mode(&self, mode: PowerMode) -> Result<Info, ClientError> {
+        self.post("/v1/power/mode", &PowerModeRequest { mode }).await
+    }
+
+    /// Tells the node of the screen, the battery and the charger.
+    pub async fn report_device_status(&self, status: &DeviceStatus) -> Result<Info, ClientError> {
+        self.post("/v1/power/device", status).await
+    }
+
     /// Turns automatic reservations on or off.
     pub async fn set_automatic_reservations(&self, is_enabled: bool) -> Result<Info, ClientError> {
         self.post("/v1/reservations/automatic", &AutomaticReservationsRequest { is_enabled }).await

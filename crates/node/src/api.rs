@@ -25,6 +25,7 @@ pub use self::funds::{Funds, PeerFunds};
 pub use self::rejection::{Rejection, RejectionCounts};
 pub use crate::api::fee_limit::get_fee_limit;
 use crate::config::ReservationOptions;
+use crate::power::{PowerMode, PowerState};
 
 /// The most entries that one [`Request::ListHistory`] or [`Request::ListInvoices`] returns.
 pub const MAX_HISTORY_PAGE_SIZE: usize = 10_000;
@@ -140,6 +141,8 @@ pub enum Request {
     /// `purchases`, and at the vendors that channel peers know of. Unless `is_dry_run`, it starts to
     /// open those reservations. A repeat adds only what is missing. [`Response::Preparation`], at once.
     Prepare { purchases: Vec<PastPurchase>, is_dry_run: bool },
+    /// Sets when this phone relays, until the next boot. [`Response::Info`].
+    SetPowerMode(PowerMode),
     /// Syncs with the ledger now. [`Response::Info`].
     SyncLedger,
 }
@@ -291,6 +294,8 @@ pub struct NodeInfo {
     pub is_restored: bool,
     /// Whether `mesh.relay` is off, so that messages cross only direct links.
     pub is_direct_only: bool,
+    pub power_mode: PowerMode,
+    pub power_state: PowerState,
     pub statistics: Statistics,
 }
 

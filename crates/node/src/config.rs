@@ -7,6 +7,8 @@ use meshpay_protocol::{Experiments, FeePolicy, FundingLimits};
 use meshpay_routing::RouterOptions;
 use serde::{Deserialize, Serialize};
 
+use crate::PowerOptions;
+
 /// The settings of a node. Every field has a default.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -29,6 +31,7 @@ pub struct NodeConfig {
     pub ledger_interval_s: u64,
     /// How long the countersignature of a new lock waits for the lock's resolution.
     pub ack_delay_ms: u64,
+    pub power: PowerOptions,
     pub mesh: MeshOptions,
     pub routing: RouterOptions,
     pub experiments: Experiments,
@@ -47,6 +50,7 @@ impl Default for NodeConfig {
             record_history: false,
             ledger_interval_s: 120,
             ack_delay_ms: 900,
+            power: PowerOptions::default(),
             mesh: MeshOptions::default(),
             routing: RouterOptions::default(),
             experiments: Experiments::default(),

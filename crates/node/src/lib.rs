@@ -12,14 +12,16 @@ mod node;
 mod pathfinding;
 mod payments;
 mod peers;
+mod power;
 mod reservations;
 
 mod transport;
 
-pub use api::io::{Input, Output, RequestId, SyncError};
+pub use api::io::{Input, Output, RadioState, RequestId, SyncError};
 pub use config::{NodeConfig, ReservationOptions};
 pub use meshpay_mesh::MIN_MTU_BYTES;
 pub use node::Node;
+pub use power::{DeviceStatus, PowerMode, PowerOptions, PowerState};
 pub use reservations::policy::is_automatic_reservation;
 pub use transport::envelope::{
     MAX_URGENT_TIME_LEFT, PAYMENT_MESSAGE_LIFETIME, URGENT_EXCHANGE_TIME,

@@ -3,7 +3,7 @@
 mod dispatch;
 mod effects;
 mod messages;
-
+mod power;
 mod requests;
 mod routes;
 mod timers;
@@ -34,6 +34,7 @@ use crate::peers::key_directory::KeyDirectory;
 use crate::peers::own_address::AddressBuilder;
 use crate::peers::reachability::Reachability;
 use crate::peers::{PeerView, Peers};
+use crate::power::Power;
 use crate::reservations::Reservations;
 use crate::reservations::policy::PolicyDriver;
 use crate::transport::Transport;
@@ -57,6 +58,7 @@ pub struct Node {
     reservations: Reservations,
     policy_driver: PolicyDriver,
     probes: Probes,
+    power: Power,
     outputs: OutputQueue,
     /// Whether an input arrived since the components last exchanged their outputs.
     needs_exchange: bool,
@@ -132,6 +134,7 @@ impl Node {
                 now.monotonic,
             )?,
             probes: Probes::new(identity.clone(), derive_seed("probes")),
+            power: Power::new(now.monotonic, kind, config.power),
             transport: Transport::new(
                 now.monotonic,
                 mesh,
@@ -187,6 +190,7 @@ impl Node {
             Input::Timeout => self.handle_timeout(now, store)?,
             Input::Request { id, request } => {
                 self.needs_exchange = true;
+                self.wake_for_request(instant, &request);
                 self.handle_request(now, store, id, request)?;
             }
             Input::RequestsAbandoned(ids) => {
@@ -198,6 +202,10 @@ impl Node {
                 (self.config.fees, self.needs_exchange) = (fees, true);
                 self.engine.set_fees(fees);
                 self.pathfinder.router.set_fees(instant, fees);
+            }
+            Input::Device(device) => {
+                self.needs_exchange = true;
+                self.set_device_status(instant, device);
             }
             Input::Stop => {
                 self.needs_exchange = true;
@@ -245,6 +253,7 @@ impl Node {
             if !std::mem::take(&mut self.needs_exchange) {
                 break;
             }
+            self.update_power_state(now.monotonic);
             self.exchange_outputs(now, store);
             self.timer_deadline = self.compute_next_deadline();
         }
@@ -257,7 +266,7 @@ impl Node {
 
     /// When to give [`Input::Timeout`].
     pub fn get_next_deadline(&self) -> Option<Instant> {
-        self.timer_deadline.into_iter().chain(self.transport.get_mesh_deadline()).min()
+        self.timer_deadline.into_iter().chain(self.get_mesh_deadline()).min()
     }
 
     /// The key for which the driver encrypts an [`Output::Ledger`], once the node has pinned one.

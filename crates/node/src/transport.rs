@@ -129,6 +129,10 @@ impl Transport {
         self.mesh.set_certification(now, engine.get_certification());
     }
 
+    pub fn has_link(&self) -> bool {
+        !self.links.is_empty()
+    }
+
     pub fn announce_location(&mut self, now: Instant) {
         self.mesh.announce_location(now);
     }

@@ -211,6 +211,8 @@ export_operations! {
     close_reservation(id: ReservationId) -> Reservation;
     prepare_for_outage(request: PrepareRequest) -> Preparation;
     set_automatic_reservations(request: AutomaticReservationsRequest) -> Info;
+    set_power_mode(request: PowerModeRequest) -> Info;
+    report_device_status(status: DeviceStatus) -> Info;
     list_payees() -> Vec<Payee>;
     save_payee(request: PayeeRequest) -> Payee;
     remove_payee(key: NodeKey) -> Vec<Payee>;

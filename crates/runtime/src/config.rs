@@ -7,7 +7,7 @@ use std::str::FromStr;
 
 use meshpay_base::NodeKind;
 use meshpay_mesh::MeshOptions;
-use meshpay_node::ReservationOptions;
+use meshpay_node::{PowerOptions, ReservationOptions};
 use meshpay_protocol::limits::{MAX_HOP_COUNT, MAX_LOCK_COUNT};
 use meshpay_protocol::{FeePolicy, FundingLimits};
 use serde::{Deserialize, Serialize};
@@ -59,6 +59,8 @@ pub struct Config {
     pub funding: Option<FundingLimits>,
     /// What the wallet reserves by itself; `None` as for `mesh`.
     pub reservations: Option<ReservationOptions>,
+    /// When a phone relays, and how long it sleeps; `None` as for `mesh`.
+    pub power: Option<PowerOptions>,
     /// What the HTTP API admits.
     pub api_limits: ApiLimits,
     /// Takes all links from the link emulator.
@@ -151,6 +153,7 @@ impl Default for Config {
             mesh: None,
             funding: None,
             reservations: None,
+            power: None,
             api_limits: ApiLimits::default(),
             emulator: None,
             log: LogConfig::default(),
@@ -204,11 +207,15 @@ impl Config {
         require((1..=86_400).contains(&grace_s), "grace_period_s", grace_s, "expected 1 to 86400")?;
         let is_in_range = fees.rate_ppm <= FeePolicy::MAX_RATE_PPM;
         require(is_in_range, "fees.rate_ppm", fees.rate_ppm, "expected at most 1000000")?;
-        let funding = self.funding.unwrap_or_default();
+        let (funding, power) = (self.funding.unwrap_or_default(), self.power.unwrap_or_default());
+        let interval_s = power.check_in_interval_s;
+        let is_in_range = (10..=86_400).contains(&interval_s);
+        require(is_in_range, "power.check_in_interval_s", interval_s, "expected 10 to 86400")?;
         for (key, percent) in [
             ("funding.max_channel_percent", funding.max_channel_percent),
             ("funding.max_funder_percent", funding.max_funder_percent),
             ("reservations.budget_percent", self.reservations.unwrap_or_default().budget_percent),
+            ("power.min_battery_percent", power.min_battery_percent),
         ] {
             require(percent <= 100, key, percent, "expected 0 to 100")?;
         }
@@ -275,6 +282,7 @@ mod tests {
             ("api_listen = '0.0.0.0:80'".to_owned(), "loopback"),
             ("max_hop_count = 0".to_owned(), "max_hop_count = 0"),
             ("funding.max_funder_percent = 101".to_owned(), "funding.max_funder_percent"),
+            ("power.check_in_interval_s = 0".to_owned(), "power.check_in_interval_s = 0"),
             ("funding.max_percent = 1".to_owned(), "max_percent"),
             ("fees.rate_ppm = 1000001".to_owned(), "fees.rate_ppm"),
             ("neighbors = ['127.0.0.1:7001']".to_owned(), "requires udp_listen"),

@@ -7,6 +7,7 @@ use std::net::SocketAddr;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
+use meshpay_node::PowerMode;
 use meshpay_protocol::Identity;
 use meshpay_protocol::ledger::ChannelList;
 use rustix::fs::{FlockOperation, flock};
@@ -18,6 +19,7 @@ use crate::files::{
     replace_file, write_durably,
 };
 use crate::list_owner::{has_other_owner, names_owner};
+use crate::model::get_variant_name;
 use crate::{Config, key_file};
 
 const KEY_FILE: &str = "identity.key";
@@ -25,6 +27,7 @@ const TOKEN_FILE: &str = "api.token";
 const API_ADDRESS_FILE: &str = "api.address";
 const API_PORT_FILE: &str = "api.port";
 const CLOCK_OFFSET_FILE: &str = "clock.offset";
+const POWER_MODE_FILE: &str = "power.mode";
 const KEY_REMEDY: &str = "Put back a copy of identity.key, or move it away and run `meshpay restore` with the recovery phrase";
 
 /// The secret from which a node derives all of its keys.
@@ -310,6 +313,19 @@ impl Home {
             format!("{offset_s}\n").as_bytes(),
             false,
         )
+    }
+
+    /// Stores the user's choice, which overrides `power.mode` in the configuration.
+    pub(crate) fn write_power_mode(&self, mode: PowerMode) -> Result<(), HomeError> {
+        let line = format!("{}\n", get_variant_name(mode));
+        write_durably(&self.directory.join(POWER_MODE_FILE), line.as_bytes())
+    }
+
+    pub(crate) fn read_power_mode(&self) -> Result<Option<PowerMode>, HomeError> {
+        let path = self.directory.join(POWER_MODE_FILE);
+        let name = read_optional_value::<String>(&path)?;
+        let mode = name.map(|name| serde_json::from_value(name.into())).transpose();
+        mode.map_err(HomeError::wrap_invalid(&path))
     }
 
     /// Returns the seconds that the node adds to the system's wall clock.

@@ -13,6 +13,8 @@ mod route;
 mod socket;
 mod udp;
 
+use std::time::Duration;
+
 use meshpay_base::{LinkId, NodeKind};
 pub use meshpay_emulator_client::Event as LinkEvent;
 use meshpay_protocol::{Credential, NodeKey};
@@ -74,6 +76,13 @@ pub trait LinkDriver {
 
     /// Ends every link, as a restart does. The node calls it when it boots again in one process.
     fn reset_links(&mut self);
+
+    /// Tells the driver that the node sleeps. It may end its links, each with a `LinkDown`, and stop
+    /// looking for neighbors. The node wakes after `check_in_delay` at the latest.
+    fn stop_radio(&mut self, _check_in_delay: Duration) {}
+
+    /// Undoes [`stop_radio`](Self::stop_radio). The node also calls it at each boot.
+    fn start_radio(&mut self) {}
 
     /// Applies the keys of `config` that concern the driver. The node calls it when the file changes.
     fn reload_config(&mut self, _config: &Config) {}

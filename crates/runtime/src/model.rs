@@ -10,6 +10,7 @@ mod invoice;
 mod node;
 mod payee;
 mod payment;
+mod power;
 mod preparation;
 mod quote;
 mod refund;
@@ -30,6 +31,7 @@ pub use payee::{Payee, PayeeRequest};
 pub use payment::{
     PayRequest, Payment, PaymentPart, PaymentStatus, Receipt, Target, TextRequest, Wait, WaitQuery,
 };
+pub use power::{DeviceStatus, PowerMode, PowerModeRequest, PowerState};
 pub use preparation::{
     AutomaticReservationsRequest, PastPurchase, PlannedReservation, Preparation, PrepareRequest,
     ReceivingRoom,

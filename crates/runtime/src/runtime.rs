@@ -264,7 +264,13 @@ impl NodeRuntime {
         let history = Engine::list_history(&store, None, 1)
             .map_err(|error| Fault::from_store_error(home, error))?;
         let channel_list = load_channel_list(home, self.identity.key(), !history.is_empty())?;
+        let mut power = config.power.unwrap_or_default();
+        match home.read_power_mode() {
+            Ok(mode) => power.mode = mode.unwrap_or(power.mode),
+            Err(cause) => tracing::warn!(%cause, "the power mode is that of the configuration"),
+        }
         let config = NodeConfig {
+            power,
             kind: config.kind,
             fees: config.fees,
             max_hop_count: config.max_hop_count,

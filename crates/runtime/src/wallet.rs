@@ -8,6 +8,7 @@ mod invoices;
 mod paid_ids;
 mod payees;
 mod payments;
+mod power;
 mod quoted_fees;
 mod quotes;
 mod refunds;

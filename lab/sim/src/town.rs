@@ -13,6 +13,7 @@ mod drain;
 mod faulty_backend;
 mod ledger_restore;
 mod machine;
+mod power;
 mod preparation;
 mod replay;
 mod reservations;

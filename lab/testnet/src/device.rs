@@ -35,6 +35,8 @@ pub(crate) struct Device {
     pub is_ledger_reachable: bool,
     /// Whether the node drops the packets that it has acknowledged, as with a full queue.
     pub is_overloaded: bool,
+    /// Whether the node has turned its radio off, or its system has.
+    pub is_radio_off: bool,
 }
 
 impl Device {

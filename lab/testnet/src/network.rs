@@ -6,7 +6,7 @@ use std::time::Duration;
 use meshpay_base::{Instant, LinkId, LinkKind, Now, Timestamp};
 use meshpay_ledger::Ledger;
 use meshpay_node::api::{ApiError, Request, Response};
-use meshpay_node::{Input, Output, RequestId, SyncError};
+use meshpay_node::{DeviceStatus, Input, Output, RadioState, RequestId, SyncError};
 use meshpay_protocol::WriteBatch;
 use meshpay_protocol::ledger::{Signed, SyncRequest};
 
@@ -47,7 +47,7 @@ enum Event {
 pub struct TestNetwork {
     pub ledger: Ledger,
     devices: Vec<Device>,
-    /// By their ends in ascending order. A link is up while both ends run.
+    /// By their ends in ascending order. A link is up while both ends run with their radios on.
     links: BTreeMap<[NodeIndex; 2], LinkOptions>,
     time: Instant,
     /// By time, and then by the order in which they were scheduled.
@@ -182,6 +182,29 @@ impl TestNetwork {
         self.handle_outputs(node);
     }
 
+    /// Tells `node` of its screen, battery and charger.
+    pub fn report_device_status(&mut self, node: NodeIndex, status: DeviceStatus) {
+        self.give_input(node, Input::Device(status));
+    }
+
+    pub fn is_radio_on(&self, node: NodeIndex) -> bool {
+        self.is_running(node) && !self.devices[node].is_radio_off
+    }
+
+    /// When the next timer of `node` is due, from now.
+    pub fn get_timer_delay(&self, node: NodeIndex) -> Option<Duration> {
+        Some(self.devices[node].node.as_ref()?.get_next_deadline()? - self.time)
+    }
+
+    fn set_radio_state(&mut self, node: NodeIndex, state: RadioState) {
+        let is_on = state == RadioState::On;
+        self.devices[node].is_radio_off = false;
+        for (ends, options) in self.list_links(node) {
+            self.report_link(ends, is_on.then_some(options.kind));
+        }
+        self.devices[node].is_radio_off = !is_on;
+    }
+
     pub fn is_running(&self, node: NodeIndex) -> bool {
         self.devices[node].node.is_some()
     }
@@ -202,6 +225,7 @@ impl TestNetwork {
         self.stop_node(node);
         let now = self.get_now();
         self.devices[node].boot(now, disk_state);
+        self.devices[node].is_radio_off = false;
         self.handle_outputs(node);
         for (ends, options) in self.list_links(node) {
             self.report_link(ends, Some(options.kind));
@@ -220,7 +244,7 @@ impl TestNetwork {
 
     /// Tells both `ends` that their link is up with `kind`, or down, unless one of them is off.
     fn report_link(&mut self, ends: [NodeIndex; 2], kind: Option<LinkKind>) {
-        if !ends.iter().all(|&node| self.is_running(node)) {
+        if !ends.iter().all(|&node| self.is_radio_on(node)) {
             return;
         }
         self.events.retain(|_, (receiver, event)| match event {
@@ -301,6 +325,7 @@ impl TestNetwork {
                     self.schedule_event(LEDGER_ROUND_TRIP, node, Event::LedgerRequest(request));
                 }
                 Output::Reply { id, result } => _ = self.replies.insert(id, result),
+                Output::Radio(state) => self.set_radio_state(node, state),
                 Output::Wallet(_) | Output::History(_) => {}
             }
         }

@@ -82,6 +82,7 @@ impl Setup {
             boot_count: 0,
             is_ledger_reachable: false,
             is_overloaded: false,
+            is_radio_off: false,
         });
         let mut network = TestNetwork::new(devices.collect(), ledger);
         self.links.into_iter().for_each(|ends| network.connect_nodes(ends));

@@ -109,6 +109,8 @@ fn later_segment_does_not_restart_the_timeout_at_a_paused_node() {
         format_payment(200, 4000),
         format_request(payer, "POST", "/v1/reservations", &reservation.to_string()),
     ];
+    // The node's heartbeat stops without a connection.
+    std::thread::sleep(Duration::from_secs(1));
     pause_node(payer);
     let [mut pipelined, reset, _open] = requests.map(|request| {
         let mut connection = open_connection(payer);
@@ -124,6 +126,21 @@ fn later_segment_does_not_restart_the_timeout_at_a_paused_node() {
     payer.wait_for_payment_status(&format!("{:032x}", 1), "saved");
     assert_eq!(payer.get_balance(), DEPOSIT_CENTS - 1, "started after the timeout");
     assert_eq!(payer.run_json(&["reservation", "list"]), json!([]));
+}
+
+#[test]
+fn idle_time_before_a_connection_does_not_count_against_its_pipelined_request() {
+    let network = Network::start_line(2);
+    let (payer, target) = (&network.nodes[0], network.nodes[1].get_address());
+    let body = json!({ "id": PAYMENT_ID, "target": target, "amount_cents": 1, "timeout_ms": 4000 });
+    let request = format_request(payer, "POST", "/v1/payments", &body.to_string());
+    let requests = request.replace("HTTP/1.0", "HTTP/1.1") + &request;
+    std::thread::sleep(Duration::from_secs(4));
+    let mut connection = open_connection(payer);
+    connection.write_all(requests.as_bytes()).unwrap();
+    let mut status_line = String::new();
+    BufReader::new(connection).read_line(&mut status_line).unwrap();
+    assert_contains(&status_line, "200");
 }
 
 fn check_command_at_paused_node(options: &[&str], timeout_s: u64) {

@@ -45,6 +45,14 @@ impl Radio for TcpRadio {
     fn reset_links(&self) -> Result<(), RadioError> {
         panic!("the gateway's storage has failed");
     }
+
+    fn stop_scanning(&self, _check_in_delay_ms: u64) -> Result<(), RadioError> {
+        Ok(())
+    }
+
+    fn start_scanning(&self) -> Result<(), RadioError> {
+        Ok(())
+    }
 }
 
 impl TcpRadio {

@@ -1,5 +1,7 @@
 //! When a request reached the kernel. A paused or suspended node reads it much later.
 
+#[cfg(any(target_os = "linux", target_os = "android"))]
+mod clock_steps;
 mod pauses;
 #[cfg(any(target_os = "linux", target_os = "android"))]
 mod socket_diagnostics;
@@ -16,7 +18,7 @@ use tokio::net::tcp::OwnedReadHalf;
 use tokio::net::{TcpListener, TcpStream};
 
 use self::pauses::Pause;
-pub(super) use self::pauses::PauseMonitor;
+pub(super) use self::pauses::{PauseMonitor, PauseSubscription};
 
 /// The most headers that hyper accepts.
 const MAX_HEADER_COUNT: usize = 100;
@@ -33,7 +35,7 @@ impl ArrivalTime {
 }
 
 /// Reads a connection, and updates its [`ArrivalTime`].
-pub(super) struct TimestampedReader(pub OwnedReadHalf, pub ArrivalTime, pub Arc<PauseMonitor>);
+pub(super) struct TimestampedReader(pub OwnedReadHalf, pub ArrivalTime, pub PauseSubscription);
 
 impl AsyncRead for TimestampedReader {
     fn poll_read(

@@ -82,7 +82,7 @@ pub(super) async fn serve_connections(
 ) -> Infallible {
     enable_timestamps(&listener);
     let pauses = Arc::new(PauseMonitor::default());
-    let mut heartbeats = std::pin::pin!(pauses.run_heartbeats());
+    let mut heartbeats = std::pin::pin!(pauses.run_heartbeats(&listener));
     let (mut tasks, mut rejections) = (JoinSet::new(), JoinSet::new());
     // By the order of arrival.
     let mut connections = BTreeMap::<u64, (AbortHandle, Authentication)>::new();
@@ -119,7 +119,7 @@ pub(super) async fn serve_connections(
                     Either::Right(spawn_handler(service.call(request).map(|Ok(response)| response)))
                 }
             });
-            let stream = wrap_stream(stream, arrival_time, pauses.clone());
+            let stream = wrap_stream(stream, arrival_time, &pauses);
             let task = tasks.spawn(create_builder().serve_connection(stream, service));
             connections.insert(accepted_count, (task, authentication));
             accepted_count += 1;
@@ -127,7 +127,7 @@ pub(super) async fn serve_connections(
             let message = format!("api_limits.max_connection_count = {max_count} is reached");
             let error = ErrorResponse(ErrorBody::new(ErrorCode::LimitReached, message));
             let service = TowerToHyperService::new(Router::new().fallback(async || error));
-            let stream = wrap_stream(stream, ArrivalTime::default(), pauses.clone());
+            let stream = wrap_stream(stream, ArrivalTime::default(), &pauses);
             rejections.spawn(create_builder().keep_alive(false).serve_connection(stream, service));
         }
     }
@@ -174,8 +174,9 @@ fn create_builder() -> http1::Builder {
 fn wrap_stream(
     stream: TcpStream,
     arrival_time: ArrivalTime,
-    pauses: Arc<PauseMonitor>,
-) -> TokioIo<impl AsyncRead + AsyncWrite + Unpin> {
+    pauses: &Arc<PauseMonitor>,
+) -> TokioIo<impl AsyncRead + AsyncWrite + Unpin + use<>> {
+    let pauses = pauses.subscribe(&stream);
     let (reader, writer) = stream.into_split();
     let mut writer = TimeoutWriter::new(writer);
     writer.set_timeout(Some(IO_TIMEOUT));

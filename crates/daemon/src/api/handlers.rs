@@ -323,6 +323,26 @@ pub(super) async fn prepare_for_outage(
     Ok(Json(wallet.prepare_for_outage(request).await?))
 }
 
+/// Sets when this phone relays other nodes' messages.
+#[utoipa::path(post, path = "/v1/power/mode",
+    responses((status = OK, description = "The node", body = Info)))]
+pub(super) async fn set_power_mode(
+    State(wallet): State<Wallet>,
+    Json(request): Json<PowerModeRequest>,
+) -> Answer<Info> {
+    Ok(Json(wallet.set_power_mode(request).await?))
+}
+
+/// Tells the node of the device's screen, battery and charger.
+#[utoipa::path(post, path = "/v1/power/device",
+    responses((status = OK, description = "The node", body = Info)))]
+pub(super) async fn report_device_status(
+    State(wallet): State<Wallet>,
+    Json(status): Json<DeviceStatus>,
+) -> Answer<Info> {
+    Ok(Json(wallet.report_device_status(status).await?))
+}
+
 /// Turns automatic reservations on or off.
 #[utoipa::path(post, path = "/v1/reservations/automatic",
     responses((status = OK, description = "The node", body = Info)))]

@@ -35,6 +35,7 @@ const FILES: &[(&str, &str, &str)] = &[
     include_script!("pay.js"),
     include_script!("payees.js"),
     include_script!("payment.js"),
+    include_script!("power.js"),
     include_script!("prepare.js"),
     include_script!("reservations.js"),
     include_script!("results.js"),

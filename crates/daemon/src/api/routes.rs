@@ -31,6 +31,8 @@ pub(super) fn build_routes() -> Router<Wallet> {
         .route("/v1/reservations/{id}/close", post(close_reservation))
         .route("/v1/reservations/automatic", post(set_automatic_reservations))
         .route(super::PREPARE_PATH, post(prepare_for_outage))
+        .route("/v1/power/mode", post(set_power_mode))
+        .route("/v1/power/device", post(report_device_status))
         .route("/v1/history", get(list_history))
         .route("/v1/history/{key}", get(get_sent_history))
         .route("/v1/history/{key}/known-channels", get(get_known_channel_history))
@@ -98,7 +100,7 @@ pub(super) fn check_unread_input(head: &Parts, body: &[u8]) -> Result<(), ErrorB
         open_channel, accept_proposal, close_channel, visit_ledger, stream_events, render_qr_code,
         get_metrics, list_payees, save_payee, remove_payee, get_takings, prepare_refund,
         list_reservations, open_reservation, close_reservation, create_quote, prepare_for_outage,
-        get_funds, set_automatic_reservations
+        get_funds, set_automatic_reservations, set_power_mode, report_device_status
     ),
     components(schemas(ErrorBody)),
     security(("token" = []))

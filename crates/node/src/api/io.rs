@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use meshpay_base::{LinkId, LinkKind};
+use meshpay_base::{Instant, LinkId, LinkKind};
 use meshpay_history::NodeEvent;
 use meshpay_protocol::WriteBatch;
 use meshpay_protocol::ledger::{AccountView, Signed, SyncRequest};
 
+use crate::DeviceStatus;
 use crate::api::{ApiError, Request, Response, WalletEvent};
 
 /// Matches a reply to its request. The driver chooses it, unique among the open requests.
@@ -18,6 +19,8 @@ pub struct RequestId(pub u64);
 pub enum Input {
     /// The node's operator has set these fees.
     Fees(meshpay_protocol::FeePolicy),
+    /// The device's screen, battery or charger has changed. The driver repeats it after a boot.
+    Device(DeviceStatus),
     /// A link started to carry frames of at most `mtu_bytes`.
     LinkUp { link: LinkId, kind: LinkKind, mtu_bytes: usize },
     /// A link ended.
@@ -66,11 +69,23 @@ impl From<SyncError> for ApiError {
     }
 }
 
+/// Whether the node needs its radio.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RadioState {
+    /// The driver looks for neighbors, and keeps the device from suspending if it can.
+    On,
+    /// The driver may end its links, which it reports, and stop looking for neighbors. The device may
+    /// suspend until `check_in_at`.
+    Off { check_in_at: Instant },
+}
+
 /// Something that the driver must do.
 #[derive(Clone, Debug)]
 pub enum Output {
     /// Transmit a frame. `payment_byte_count` of its bytes are payment traffic.
     Frame { link: LinkId, bytes: Vec<u8>, payment_byte_count: usize },
+    /// Turn the radio on or off. It is on after a boot.
+    Radio(RadioState),
     /// Make the batch durable, then give [`Input::Committed`]. At most one commit is in progress,
     /// and the node keeps taking other inputs meanwhile.
     Commit(WriteBatch),

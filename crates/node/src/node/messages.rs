@@ -116,6 +116,7 @@ impl Node {
         match content {
             Content::Protocol { sender, boot_nonce, message } => {
                 self.peers.reachability.record_message(&self.engine, instant, sender.to_address());
+                self.power.record_payment_message(instant);
                 let rejected_count = self.engine.rejected_message_count();
                 self.call_engine(now, store, |engine, context| {
                     engine.handle_message(context, sender, boot_nonce, message)

@@ -187,6 +187,11 @@ impl Node {
                 })
                 .map_err(Failure::Store)?,
             ),
+            Request::SetPowerMode(mode) => {
+                self.power.options.mode = mode;
+                self.update_power_state(now.monotonic);
+                Response::Info(Box::new(self.get_info(now, store)))
+            }
             Request::ListActivePayments => {
                 Response::Payments(self.engine.iter_active_payments().cloned().collect())
             }
@@ -567,6 +572,8 @@ impl Node {
             loss_sequence: self.engine.get_loss_sequence(),
             is_restored: self.engine.is_restored(),
             is_direct_only: !self.config.mesh.relay,
+            power_mode: self.power.options.mode,
+            power_state: self.power.get_state(),
             clock_error: self.engine.find_clock_error(now),
             statistics: self.get_statistics(),
         }

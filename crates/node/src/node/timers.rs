@@ -14,6 +14,8 @@ use crate::peers::reachability::EchoTarget;
 /// Each component holds its own deadlines. A timer stands for the earliest one of a component.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum NodeTimer {
+    /// A leaf's next check-in, or the end of its time awake.
+    Power,
     /// Route searches and gossip.
     Router,
     /// The searches of reservations over the internet.
@@ -36,7 +38,8 @@ enum NodeTimer {
 impl NodeTimer {
     /// In the order in which they run. A payment's last attempt precedes its expiry, and that precedes
     /// the reply to a client whose wait ends at the same instant.
-    const ALL: [Self; 9] = [
+    const ALL: [Self; 10] = [
+        Self::Power,
         Self::Router,
         Self::ReservationSearches,
         Self::ReservationPolicy,
@@ -56,7 +59,7 @@ impl Node {
 
     pub(super) fn handle_timeout(&mut self, now: Now, store: &dyn Store) -> Result<(), StoreError> {
         let is_due = |deadline: Option<Instant>| deadline.is_some_and(|time| time <= now.monotonic);
-        if is_due(self.transport.get_mesh_deadline()) {
+        if is_due(self.get_mesh_deadline()) {
             self.transport.handle_mesh_timeout(now.monotonic);
         }
         if is_due(self.timer_deadline) {
@@ -70,8 +73,28 @@ impl Node {
         Ok(())
     }
 
+    /// The mesh's timers run while a driver that cannot turn its radio off keeps a link.
+    pub(super) fn get_mesh_deadline(&self) -> Option<Instant> {
+        let is_running = !self.power.is_asleep() || self.transport.has_link();
+        is_running.then(|| self.transport.get_mesh_deadline())?
+    }
+
+    /// Whether `timer` waits until a leaf wakes, as it does in a suspend. One that a client waits for does not.
+    fn is_deferrable(&self, timer: NodeTimer) -> bool {
+        match timer {
+            NodeTimer::Power
+            | NodeTimer::PaymentWaiters
+            | NodeTimer::PaymentStages
+            | NodeTimer::PeerRequests => false,
+            NodeTimer::Engine => self.engine.iter_active_payments().len() == 0,
+            _ => true,
+        }
+    }
+
     fn get_timer_deadline(&self, timer: NodeTimer) -> Option<Instant> {
         match timer {
+            _ if self.power.is_asleep() && self.is_deferrable(timer) => None,
+            NodeTimer::Power => self.power.get_next_deadline(),
             NodeTimer::Router => self.pathfinder.router.get_next_deadline(),
             NodeTimer::ReservationSearches => self.reservations.get_next_deadline(),
             NodeTimer::ReservationPolicy => self.policy_driver.get_next_deadline(),
@@ -93,6 +116,7 @@ impl Node {
         let instant = now.monotonic;
         let peers = PeerView::new(instant, &self.transport, &self.peers.reachability);
         match timer {
+            NodeTimer::Power => self.update_power_state(instant),
             NodeTimer::Router => {
                 self.pathfinder.router.handle_timeout(instant, &peers);
                 self.run_pathfinder(now, store);

@@ -14,11 +14,12 @@ use super::socket::{Subnet, is_socket_invalid};
 const PORT: u16 = 7499;
 const GROUP_V4: Ipv4Addr = Ipv4Addr::new(239, 255, 77, 80);
 const GROUP_V6: Ipv6Addr = Ipv6Addr::new(0xff02, 0, 0, 0, 0, 0, 0, 0x4d50);
-/// How often the interfaces are listed, and a beacon is sent while the node has no link.
-const POLL_INTERVAL: Duration = Duration::from_millis(500);
-/// The polls with a beacon after a change of the interfaces, and those between beacons afterwards.
-/// A newcomer's beacon draws a hello from every node, so the later ones only repair losses.
-const BEACON_POLL_COUNT: u32 = 10;
+/// The first beacons after a change of the interfaces, and their interval. A newcomer's beacon draws a
+/// hello from every node, so the later ones only repair losses.
+const FIRST_BEACON_COUNT: u32 = 10;
+const FIRST_BEACON_INTERVAL: Duration = Duration::from_millis(500);
+/// The interval of the later ones while the node has no link, and while it has one.
+const BEACON_INTERVALS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(5)];
 /// More than a beacon.
 pub(super) const BUFFER_BYTES: usize = 128;
 
@@ -49,39 +50,43 @@ pub(super) struct Discovery {
     interfaces: BTreeSet<Interface>,
     /// For IPv4 and IPv6. They are opened again when one is invalid or the interfaces change.
     sockets: [Option<UdpSocket>; 2],
-    next_poll: Instant,
-    poll_count: u32,
-    /// Why the last poll sent no beacon.
+    /// When the last beacon was due, or else when the first one is.
+    beacon_at: Instant,
+    /// The beacons since the interfaces changed.
+    beacon_count: u32,
+    /// Why the last beacon was not sent.
     error: Option<io::Error>,
 }
 
 impl Discovery {
     pub fn new(listen_address: IpAddr, now: Instant) -> Self {
         let (interfaces, sockets) = Default::default();
-        Self { listen_address, interfaces, sockets, next_poll: now, poll_count: 0, error: None }
+        Self { listen_address, interfaces, sockets, beacon_at: now, beacon_count: 0, error: None }
     }
 
-    pub fn get_next_deadline(&self) -> Instant {
-        self.next_poll
+    pub fn get_next_deadline(&self, has_link: bool) -> Instant {
+        match self.beacon_count {
+            0 => self.beacon_at,
+            1..FIRST_BEACON_COUNT => self.beacon_at + FIRST_BEACON_INTERVAL,
+            _ => self.beacon_at + BEACON_INTERVALS[usize::from(has_link)],
+        }
     }
 
-    /// Follows the interfaces and sends the beacon, if either is due.
+    /// Lists the interfaces and sends a beacon on each, if that is due.
     pub fn handle_timeout(
         &mut self,
         now: Instant,
         has_link: bool,
         make_beacon: impl FnOnce() -> Vec<u8>,
     ) {
-        if now < self.next_poll {
+        if now < self.get_next_deadline(has_link) {
             return;
         }
-        self.next_poll = now + POLL_INTERVAL;
-        self.poll_count = self.poll_count.wrapping_add(1);
-        if let Err(error) = self.follow_interfaces() {
+        let result = self.follow_interfaces();
+        (self.beacon_at, self.beacon_count) = (now, self.beacon_count.saturating_add(1));
+        if let Err(error) = result {
             self.error = Some(error);
-        } else if self.poll_count < BEACON_POLL_COUNT
-            || self.poll_count.is_multiple_of(if has_link { BEACON_POLL_COUNT } else { 2 })
-        {
+        } else {
             let beacon = make_beacon();
             let results =
                 self.interfaces.iter().map(|interface| self.send_beacon(interface, &beacon));
@@ -104,7 +109,7 @@ impl Discovery {
             let mut buffer = [0; BUFFER_BYTES];
             match socket.recv_from(&mut buffer).await {
                 Ok((length, source)) => (source, buffer[..length].to_vec()),
-                // The next poll tries again.
+                // The next beacon tries again.
                 Err(_) => std::future::pending().await,
             }
         });
@@ -142,7 +147,7 @@ impl Discovery {
         if interfaces != self.interfaces
             || self.sockets.iter().all(Option::is_none) && !interfaces.is_empty()
         {
-            (self.interfaces, self.sockets, self.poll_count) = (interfaces, [None, None], 0);
+            (self.interfaces, self.sockets, self.beacon_count) = (interfaces, [None, None], 0);
             let [v4, v6] = [Ipv4Addr::UNSPECIFIED.into(), Ipv6Addr::UNSPECIFIED.into()]
                 .map(|it| self.open_socket(it));
             self.sockets = match (v4, v6) {

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
 use meshpay_base::LinkId;
 use tokio::sync::Notify;
@@ -30,6 +31,13 @@ pub trait Radio: Send + Sync {
 
     /// Ends every link, without reporting it. The node has booted again.
     fn reset_links(&self) -> Result<(), RadioError>;
+
+    /// The node sleeps, so the host may end its links, report that, stop scanning and let the device
+    /// suspend. It should wake the device in `check_in_delay_ms`.
+    fn stop_scanning(&self, check_in_delay_ms: u64) -> Result<(), RadioError>;
+
+    /// The node needs links, so the host scans and keeps the device awake. It is also called at each boot.
+    fn start_scanning(&self) -> Result<(), RadioError>;
 }
 
 /// Takes the host's link events from any thread. No method blocks.
@@ -84,6 +92,18 @@ impl LinkDriver for RadioDriver {
         self.events.lock_queue().clear();
         if let Err(cause) = self.radio.reset_links() {
             tracing::warn!(%cause, "the radio did not end its links");
+        }
+    }
+
+    fn stop_radio(&mut self, check_in_delay: Duration) {
+        if let Err(cause) = self.radio.stop_scanning(check_in_delay.as_millis() as u64) {
+            tracing::warn!(%cause, "the radio did not stop scanning");
+        }
+    }
+
+    fn start_radio(&mut self) {
+        if let Err(cause) = self.radio.start_scanning() {
+            tracing::warn!(%cause, "the radio did not start scanning");
         }
     }
 }

@@ -152,6 +152,18 @@ impl NeighborTable {
         (self.listed, self.next_tick) = (listed, now);
     }
 
+    /// Ends every link, and tells its neighbor, which would otherwise use it until its timeout.
+    pub(super) fn end_all_links(&mut self, now: Instant) {
+        for key in Vec::from_iter(self.neighbors.keys().copied()) {
+            let Neighbor { address, own_session, link, .. } = &self.neighbors[&key];
+            if let Some(link) = link {
+                let reset = Datagram::Reset { session: *own_session, echo: link.peer_session };
+                self.datagrams.push_back((*address, reset.encode()));
+            }
+            self.remove_neighbor(now, key);
+        }
+    }
+
     /// The beacon for the local network. It names the `port` of the links.
     pub(super) fn make_multicast_beacon(&self, port: u16) -> Vec<u8> {
         Datagram::Beacon { sender: self.describe_self(false), port: Some(port) }.encode()

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use meshpay_base::LinkId;
 use meshpay_protocol::Identity;
@@ -18,8 +19,13 @@ pub(crate) struct NetworkDriver {
     udp: UdpDriver<NeighborTable>,
     /// With the port that was bound.
     listen_address: SocketAddr,
+    /// Whether the configuration asks for discovery, on an address that allows it.
+    is_discovering: bool,
+    /// Absent while the radio is stopped.
     discovery: Option<Discovery>,
     resolver: Resolver,
+    /// The last results of the resolver while the radio is stopped, which ends the resolver's thread.
+    parked_resolutions: Option<Vec<Resolution>>,
     timer: Timer,
 }
 
@@ -31,7 +37,15 @@ impl NetworkDriver {
         let udp = UdpDriver::bind(address, clock, table)?;
         let listen_address = udp.socket.get_address();
         let resolver = Resolver::start(std::iter::empty(), &[]);
-        let mut driver = Self { udp, listen_address, discovery: None, resolver, timer };
+        let mut driver = Self {
+            udp,
+            listen_address,
+            is_discovering: false,
+            discovery: None,
+            resolver,
+            parked_resolutions: None,
+            timer,
+        };
         driver.reload_config(config);
         Ok(driver)
     }
@@ -40,6 +54,14 @@ impl NetworkDriver {
         let resolutions = self.resolver.resolutions.borrow_and_update();
         let listed = resolutions.iter().flat_map(Resolution::iter_addresses).collect();
         self.udp.protocol.set_listed_addresses(self.udp.clock.get_instant(), listed);
+    }
+
+    fn update_discovery(&mut self) {
+        let (address, now) = (self.listen_address.ip(), self.udp.clock.get_instant());
+        let discovery = self.discovery.take().unwrap_or_else(|| Discovery::new(address, now));
+        let is_running = self.is_discovering && self.parked_resolutions.is_none();
+        self.discovery = is_running.then_some(discovery);
+        self.udp.socket.set_subnets(self.discovery.iter().flat_map(Discovery::iter_subnets));
     }
 
     fn explain_missing_discovery(&self) -> String {
@@ -55,7 +77,11 @@ impl NetworkDriver {
 
 impl LinkDriver for NetworkDriver {
     async fn wait_for_activity(&mut self) {
-        let Self { udp, discovery, resolver, timer, listen_address } = self;
+        if self.parked_resolutions.is_some() {
+            return std::future::pending().await;
+        }
+        let Self { udp, discovery, resolver, timer, listen_address, .. } = self;
+        let has_link = udp.protocol.has_link();
         let receive_beacon = async {
             match &*discovery {
                 Some(discovery) => discovery.receive_beacon().await,
@@ -66,7 +92,7 @@ impl LinkDriver for NetworkDriver {
             () = udp.wait_for_activity() => {}
             (source, beacon) = receive_beacon => udp.protocol.handle_datagram(udp.clock.get_instant(), source, &beacon),
             Ok(()) = resolver.resolutions.changed() => return self.update_listed_addresses(),
-            () = timer.sleep_until(discovery.as_ref().map(Discovery::get_next_deadline)) => {}
+            () = timer.sleep_until(discovery.as_ref().map(|it| it.get_next_deadline(has_link))) => {}
         }
         if let Some(discovery) = discovery {
             let (now, table) = (udp.clock.get_instant(), &udp.protocol);
@@ -93,7 +119,28 @@ impl LinkDriver for NetworkDriver {
         self.udp.reset_links();
     }
 
+    fn stop_radio(&mut self, _check_in_delay: Duration) {
+        self.udp.protocol.end_all_links(self.udp.clock.get_instant());
+        self.udp.flush();
+        self.udp.socket.park();
+        let resolver =
+            std::mem::replace(&mut self.resolver, Resolver::start(std::iter::empty(), &[]));
+        self.parked_resolutions.get_or_insert_with(|| resolver.resolutions.borrow().clone());
+        self.update_discovery();
+    }
+
+    fn start_radio(&mut self) {
+        let Some(resolutions) = self.parked_resolutions.take() else { return };
+        self.udp.socket.resume();
+        let endpoints = resolutions.iter().map(|it| (it.endpoint.clone(), it.is_internet));
+        self.resolver = Resolver::start(endpoints, &resolutions);
+        self.update_listed_addresses();
+        self.update_discovery();
+    }
+
     fn reload_config(&mut self, config: &Config) {
+        let is_stopped = self.parked_resolutions.is_some();
+        self.start_radio();
         let local = config.neighbors.iter().map(|endpoint| (endpoint.clone(), false));
         let remote = config.internet_peers.iter().map(|endpoint| (endpoint.clone(), true));
         let endpoints = local.chain(remote);
@@ -102,11 +149,11 @@ impl LinkDriver for NetworkDriver {
             self.resolver = Resolver::start(endpoints, &current);
             self.update_listed_addresses();
         }
-        let (address, now) = (self.listen_address.ip(), self.udp.clock.get_instant());
-        let is_discovering = config.discovery && !address.is_loopback();
-        let discovery = self.discovery.take().unwrap_or_else(|| Discovery::new(address, now));
-        self.discovery = is_discovering.then_some(discovery);
-        self.udp.socket.set_subnets(self.discovery.iter().flat_map(Discovery::iter_subnets));
+        self.is_discovering = config.discovery && !self.listen_address.ip().is_loopback();
+        self.update_discovery();
+        if is_stopped {
+            self.stop_radio(Duration::ZERO);
+        }
     }
 
     fn set_certification(&mut self, certification: Certification) {
@@ -121,7 +168,7 @@ impl LinkDriver for NetworkDriver {
         let (table, resolutions) = (&self.udp.protocol, self.resolver.resolutions.borrow());
         let mut warnings = table.list_warnings();
         warnings.extend(self.udp.socket.check_receive_buffer(table.count_links()));
-        if table.has_link() {
+        if table.has_link() || self.parked_resolutions.is_some() {
             return warnings;
         }
         warnings.extend(resolutions.iter().map(|Resolution { endpoint, error, .. }| match error {

@@ -1,6 +1,7 @@
 //! Several link drivers as one.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use meshpay_base::LinkId;
 
@@ -101,6 +102,16 @@ impl<A: LinkDriver, B: LinkDriver> LinkDriver for DriverPair<A, B> {
         (self.links, self.origins, self.events) = Default::default();
     }
 
+    fn stop_radio(&mut self, check_in_delay: Duration) {
+        self.first.stop_radio(check_in_delay);
+        self.second.stop_radio(check_in_delay);
+    }
+
+    fn start_radio(&mut self) {
+        self.first.start_radio();
+        self.second.start_radio();
+    }
+
     fn reload_config(&mut self, config: &Config) {
         self.first.reload_config(config);
         self.second.reload_config(config);
@@ -145,6 +156,14 @@ impl<D: LinkDriver> LinkDriver for Option<D> {
 
     fn reset_links(&mut self) {
         self.iter_mut().for_each(D::reset_links);
+    }
+
+    fn stop_radio(&mut self, check_in_delay: Duration) {
+        self.iter_mut().for_each(|driver| driver.stop_radio(check_in_delay));
+    }
+
+    fn start_radio(&mut self) {
+        self.iter_mut().for_each(D::start_radio);
     }
 
     fn reload_config(&mut self, config: &Config) {

@@ -66,6 +66,8 @@ enum State {
     Closed {
         rebind_at: Instant,
     },
+    /// Keeps the port, but is not registered, so that no datagram wakes the process.
+    Parked(UdpSocket),
 }
 
 /// The size that is requested for each buffer: a few datagrams for each of a kiosk's links.
@@ -93,12 +95,22 @@ fn bind_socket(socket: Socket, address: SocketAddr) -> io::Result<UdpSocket> {
     Ok(socket.into())
 }
 
+fn register_socket(socket: UdpSocket) -> io::Result<State> {
+    let is_ipv6 = socket.local_addr()?.is_ipv6();
+    #[expect(deprecated, reason = "sound, since `UdpSocket` owns its file descriptor")]
+    let socket = AsyncFd::with_interest(socket, Interest::READABLE)?;
+    Ok(State::Bound { socket, is_ipv6 })
+}
+
 impl Drop for DatagramSocket {
     /// Closing the descriptor leaves the port with its copy in a forked process. So the socket admits a
     /// successor, and connects to itself to receive none of the successor's datagrams.
     fn drop(&mut self) {
-        let State::Bound { socket, .. } = &self.state else { return };
-        let socket = socket2::SockRef::from(socket.get_ref());
+        let socket = socket2::SockRef::from(match &self.state {
+            State::Bound { socket, .. } => socket.get_ref(),
+            State::Parked(socket) => socket,
+            State::Closed { .. } => return,
+        });
         if socket.local_addr().and_then(|address| socket.connect(&address)).is_ok()
             && socket.set_reuse_address(true).is_ok()
             && let Ok(mut ports) = RELEASED_PORTS.lock()
@@ -140,15 +152,31 @@ impl DatagramSocket {
         // A system may refuse or silently reduce the sizes; see `check_receive_buffer`.
         socket2::SockRef::from(&socket).set_recv_buffer_size(BUFFER_BYTES).ok();
         socket2::SockRef::from(&socket).set_send_buffer_size(BUFFER_BYTES).ok();
-        let bound = socket.local_addr()?;
-        address.set_port(bound.port());
-        #[expect(deprecated, reason = "sound, since `UdpSocket` owns its file descriptor")]
-        let socket = AsyncFd::with_interest(socket, Interest::READABLE)?;
-        Ok(Self {
-            address,
-            state: State::Bound { socket, is_ipv6: bound.is_ipv6() },
-            subnets: Vec::new(),
-        })
+        address.set_port(socket.local_addr()?.port());
+        Ok(Self { address, state: register_socket(socket)?, subnets: Vec::new() })
+    }
+
+    /// Stops receiving and sending until [`resume`](Self::resume).
+    pub(super) fn park(&mut self) {
+        let closed = State::Closed { rebind_at: Instant::now() };
+        self.state = match std::mem::replace(&mut self.state, closed) {
+            State::Bound { socket, .. } => State::Parked(socket.into_inner()),
+            state => state,
+        };
+    }
+
+    /// Discards the datagrams that have arrived since [`park`](Self::park), and receives again.
+    pub(super) fn resume(&mut self) {
+        let closed = || State::Closed { rebind_at: Instant::now() };
+        self.state = match std::mem::replace(&mut self.state, closed()) {
+            State::Parked(socket) => {
+                // The kernel charges more than 256 bytes for each datagram in the doubled buffer.
+                let stale = std::iter::from_fn(|| socket.recv_from(&mut []).ok());
+                stale.take(2 * BUFFER_BYTES / 256).for_each(drop);
+                register_socket(socket).unwrap_or_else(|_| closed())
+            }
+            state => state,
+        };
     }
 
     pub fn get_address(&self) -> SocketAddr {
@@ -182,6 +210,7 @@ impl DatagramSocket {
                 Ok(guard) if guard.ready().is_read_closed() => Err(ErrorKind::BrokenPipe.into()),
                 result => result.map(drop),
             },
+            State::Parked(_) => std::future::pending().await,
             State::Closed { rebind_at } => {
                 tokio::time::sleep_until(*rebind_at).await;
                 Self::bind(self.address)

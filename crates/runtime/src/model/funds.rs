@@ -155,6 +155,8 @@ pub struct Funds {
     pub time: u64,
     /// Whether the wallet opens reservations by itself.
     pub has_automatic_reservations: bool,
+    /// When the node relays; null at a kiosk, which always does.
+    pub power_mode: Option<super::PowerMode>,
     /// Where the money is. The amounts add up to `owned_cents`, or without it to
     /// `channel_funds_cents`. None is 0.
     pub parts: Vec<FundsPart>,
@@ -368,6 +370,7 @@ impl Funds {
             balance,
             time,
             has_automatic_reservations,
+            power_mode: (info.kind == NodeKind::Phone).then_some(info.power_mode),
             parts: list_parts(funds),
             unconfirmed_sources: balance.list_unconfirmed_sources(),
             peers,

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::funds::describe_lost_contact;
-use super::{Balance, Payment, Receipt, format_duration};
+use super::{Balance, Payment, PowerMode, PowerState, Receipt, format_duration};
 use crate::link::LinkDescription;
 
 /// A node's identity, funds and counters.
@@ -40,6 +40,8 @@ pub struct Info {
     pub balance: Balance,
     /// Whether the wallet opens reservations by itself.
     pub has_automatic_reservations: bool,
+    pub power_mode: PowerMode,
+    pub power_state: PowerState,
     /// The links over UDP. `statistics.link_count` also counts those of other drivers.
     pub links: Vec<LinkDescription>,
     /// What the owner should know or fix, for display.
@@ -127,7 +129,8 @@ impl Info {
                     .into(),
             );
         }
-        if counters.link_count == 0 {
+        let power_state = info.power_state.into();
+        if counters.link_count == 0 && power_state != PowerState::Asleep {
             warnings.push("No other device is in range, so payments cannot travel.".into());
         }
         warnings.extend(info.funds.voucher_waits.first().map(|peer| {
@@ -144,7 +147,9 @@ impl Info {
             balance.reserved_cents,
             balance.reserved_by_payers_cents,
         ];
-        if let Some(warning) = describe_lost_contact(&info.funds.peers) {
+        if power_state == PowerState::Asleep {
+            // It knows nothing of its peers until it wakes.
+        } else if let Some(warning) = describe_lost_contact(&info.funds.peers) {
             // The other two warnings say as much.
             let is_new = counters.link_count > 0 && info.funds.voucher_waits.is_empty();
             warnings.extend(is_new.then_some(warning));
@@ -162,6 +167,8 @@ impl Info {
             known_channel_history: info.known_channel_history,
             balance,
             has_automatic_reservations: info.has_automatic_reservations,
+            power_mode: info.power_mode.into(),
+            power_state,
             links: Vec::new(),
             warnings,
             statistics: Statistics {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use meshpay_node::api::{Request, WalletEvent};
-use meshpay_node::{Input, Node, Output, RequestId, SyncError};
+use meshpay_node::{DeviceStatus, Input, Node, Output, RadioState, RequestId, SyncError};
 use meshpay_protocol::ledger::{Signed, SyncRequest};
 use meshpay_protocol::{PaymentStatus, WriteBatch};
 use tokio::task::{JoinError, JoinSet};
@@ -35,6 +35,8 @@ pub(super) struct EventLoop<'a, L> {
     is_committing: bool,
     replies: HashMap<RequestId, ReplySender>,
     request_count: u64,
+    /// What the node was last told.
+    device_status: DeviceStatus,
 }
 
 impl<'a, L: LinkDriver> EventLoop<'a, L> {
@@ -45,7 +47,19 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
         store: RedbStore,
     ) -> Self {
         let (store, tasks, replies) = (Arc::new(store), JoinSet::new(), HashMap::new());
-        Self { runtime, links, node, store, tasks, is_committing: false, replies, request_count: 0 }
+        let device_status = DeviceStatus::default();
+        links.start_radio();
+        Self {
+            runtime,
+            links,
+            node,
+            store,
+            tasks,
+            is_committing: false,
+            replies,
+            request_count: 0,
+            device_status,
+        }
     }
 
     /// Runs until a stop command or a fault. On return no commit is in progress.
@@ -63,6 +77,7 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
     }
 
     async fn handle_inputs(&mut self) -> Result<(), Fault> {
+        self.update_device_status()?;
         loop {
             self.drain_queues()?;
             // Under a flood of datagrams no branch below is ever pending.
@@ -161,10 +176,26 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
         result.map_err(|error| Fault::from_store_error(&self.runtime.home, error))
     }
 
+    fn update_device_status(&mut self) -> Result<(), Fault> {
+        let status = self.runtime.handle.get_device_status();
+        if std::mem::replace(&mut self.device_status, status) == status {
+            return Ok(());
+        }
+        self.dispatch_input(Input::Device(status))
+    }
+
+    /// Stores the power mode if `request` sets it.
+    fn store_power_mode(&self, request: &Request) -> Result<(), ErrorBody> {
+        let Request::SetPowerMode(mode) = *request else { return Ok(()) };
+        let result = self.runtime.home.write_power_mode(mode);
+        result.map_err(|cause| ErrorBody::new(ErrorCode::Unavailable, cause.to_string()))
+    }
+
     /// Handles `first` and every queued call, so that they share one commit.
     fn handle_calls(&mut self, first: Call) -> Result<(), Fault> {
         let mut next = Some(first);
         while let Some(Call { mut request, sent_at, reply }) = next {
+            self.update_device_status()?;
             if matches!(request, Request::GetInfo | Request::ProbeFunds { .. }) {
                 let (links, mut warnings) = (self.links.list_links(), self.links.list_warnings());
                 if self.runtime.config.ledger.is_none() {
@@ -176,7 +207,8 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
                 self.drop_abandoned_requests()?;
             }
             let delay = get_system_time().saturating_sub(sent_at);
-            match deduct_delay(&mut request, delay).and_then(|()| self.allocate_request_id()) {
+            let id = deduct_delay(&mut request, delay).and_then(|()| self.allocate_request_id());
+            match id.and_then(|id| self.store_power_mode(&request).map(|()| id)) {
                 Ok(id) => {
                     self.replies.insert(id, reply);
                     self.dispatch_input(Input::Request { id, request })?;
@@ -208,6 +240,10 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
             Output::Frame { link, bytes, payment_byte_count } => {
                 self.runtime.handle.metrics.sent_bytes.inc_by(bytes.len() as u64);
                 self.links.send_frame(link, bytes, payment_byte_count);
+            }
+            Output::Radio(RadioState::On) => self.links.start_radio(),
+            Output::Radio(RadioState::Off { check_in_at }) => {
+                self.links.stop_radio(check_in_at - self.runtime.handle.clock.get_instant())
             }
             Output::Commit(batch) => self.start_commit(batch),
             Output::Ledger(sync_request) => self.start_ledger_sync(sync_request),

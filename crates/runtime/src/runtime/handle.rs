@@ -4,6 +4,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
+use meshpay_node::DeviceStatus;
 use meshpay_node::api::{MIN_TIMEOUT, PayRequest, Request, Response, WalletEvent};
 use meshpay_protocol::limits::MAX_TIMEOUT;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -76,6 +77,8 @@ pub(crate) struct NodeHandle {
     commands: mpsc::UnboundedSender<Command>,
     subscribers: Mutex<Vec<mpsc::Sender<Arc<WalletEvent>>>>,
     link_status: watch::Sender<LinkStatus>,
+    /// The host's last report, which outlives a boot.
+    device_status: watch::Sender<DeviceStatus>,
 }
 
 impl NodeHandle {
@@ -83,7 +86,7 @@ impl NodeHandle {
         let (commands, command_receiver) = mpsc::unbounded_channel();
         let (calls, receiver) = mpsc::channel(CALL_QUEUE_LENGTH);
         let (clock, metrics) = (Clock::start(), Metrics::default());
-        let (boot_count, subscribers, link_status) = Default::default();
+        let (boot_count, subscribers, link_status, device_status) = Default::default();
         (
             Arc::new(Self {
                 clock,
@@ -93,6 +96,7 @@ impl NodeHandle {
                 commands,
                 subscribers,
                 link_status,
+                device_status,
             }),
             receiver,
             command_receiver,
@@ -138,6 +142,15 @@ impl NodeHandle {
 
     pub(super) fn set_link_status(&self, status: LinkStatus) {
         self.link_status.send_replace(status);
+    }
+
+    /// The node gets `status` before the next call.
+    pub fn set_device_status(&self, status: DeviceStatus) {
+        self.device_status.send_replace(status);
+    }
+
+    pub(super) fn get_device_status(&self) -> DeviceStatus {
+        *self.device_status.borrow()
     }
 
     pub(super) fn publish_event(&self, event: WalletEvent) {

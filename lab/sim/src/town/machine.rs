@@ -8,7 +8,7 @@ use meshpay_base::{Instant, LinkId, LinkKind};
 use meshpay_emulator::model::LinkEventKind;
 use meshpay_history::NodeEvent;
 use meshpay_node::api::{ApiError, PayRequest, Request, Response, Statistics, Wait, WalletEvent};
-use meshpay_node::{Input, Node, NodeConfig, Output, RequestId};
+use meshpay_node::{Input, Node, NodeConfig, Output, RadioState, RequestId};
 use meshpay_protocol::ledger::{ChannelList, Signed, SyncRequest};
 use meshpay_protocol::{Identity, InvoiceId, Receipt, ReservationView};
 use meshpay_scenario::{Fault, FaultKind};
@@ -18,6 +18,7 @@ use rand::{RngExt, SeedableRng};
 use super::attack::Attacker;
 use super::crash::{CrashCounts, CrashInjector, CrashPlan, CrashPoint};
 use super::disk::{Disk, DiskOptions};
+use super::power::PowerDriver;
 use super::replay::{FrameRecorder, Recording};
 use crate::engine::{self, Device};
 
@@ -68,6 +69,7 @@ pub(super) struct Machine {
     attacker: Option<Box<Attacker>>,
     disk: Disk,
     crashes: CrashInjector,
+    power: PowerDriver,
     recorder: Option<FrameRecorder>,
     /// The requests to pay whose payments are not final.
     open_requests: BTreeSet<RequestId>,
@@ -88,6 +90,7 @@ impl Machine {
             attacker: None,
             disk: Disk::new(setup.disk, setup.channel_list, random.random()),
             crashes: CrashInjector::new(setup.crash_plan, random.random()),
+            power: PowerDriver::default(),
             recorder: setup.records_frames.then(FrameRecorder::default),
             open_requests: BTreeSet::new(),
             config: setup.config,
@@ -158,7 +161,8 @@ impl Machine {
                 }
                 Input::LinkDrained { link, frame_count: 1 }
             }
-            engine::Input::Suspend | engine::Input::Resume => return Ok(()),
+            engine::Input::Suspend => self.power.report_screen(false),
+            engine::Input::Resume => self.power.report_screen(true),
             engine::Input::Timeout => Input::Timeout,
             engine::Input::Command(Command::Input(input)) => *input,
             engine::Input::Command(Command::Pay { id, mut request, sent_us }) => {
@@ -226,7 +230,9 @@ impl Machine {
             self.random.random(),
             context.get_now(),
         )?);
-        self.process_outputs(context)
+        self.power.set_radio_enabled(context, true);
+        let report = self.power.report_boot();
+        self.run_node(context, report)
     }
 
     fn process_outputs(&mut self, context: &mut Context<'_>) -> Result<(), Box<dyn Error>> {
@@ -264,6 +270,9 @@ impl Machine {
             Output::Frame { link, bytes, payment_byte_count } => {
                 self.crashes.push_frame(link, payment_byte_count > 0);
                 return context.send_frame(link, bytes, payment_byte_count);
+            }
+            Output::Radio(state) => {
+                return self.power.set_radio_enabled(context, state == RadioState::On);
             }
             Output::Commit(_) | Output::Wallet(WalletEvent::Payment(_)) => return,
             Output::Wallet(WalletEvent::Reservation(view)) => Report::Reservation(view),

@@ -5,6 +5,7 @@ mod contacts;
 mod funding_plan;
 mod hubs;
 mod key_queries;
+mod power;
 mod quotes;
 
 mod reachability;

@@ -1,0 +1,189 @@
+//! Whether a phone relays, and when it may sleep. docs/internals/power.md describes the states.
+
+use std::time::Duration;
+
+use meshpay_base::{Instant, NodeKind};
+use serde::{Deserialize, Serialize};
+
+/// How long a phone whose system suspends it must be in use before it relays. Most uses are shorter,
+/// and would strand the routes and bundles that they attract.
+const MIN_RELAY_SCREEN_TIME: Duration = Duration::from_secs(300);
+/// How long a leaf stays awake after a client's request. It exceeds the search of a counter payment.
+pub(crate) const REQUEST_AWAKE_TIME: Duration = Duration::from_secs(20);
+/// How long it stays awake for a check-in, after its screen goes off, and after a payment message.
+const QUIET_TIME: Duration = Duration::from_secs(10);
+/// Payment messages keep it awake for at most this long after the last other reason.
+const MAX_EXTENSION: Duration = Duration::from_secs(60);
+/// The longest that an invoice keeps it awake.
+pub(crate) const MAX_INVOICE_AWAKE_TIME: Duration = Duration::from_secs(900);
+/// While a payment or a lock is open, the interval of the check-ins starts at this and doubles.
+const FIRST_BUSY_INTERVAL: Duration = Duration::from_secs(120);
+
+/// The user's choice of when a phone relays. A kiosk always does.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum PowerMode {
+    /// While it charges, or has at least [`PowerOptions::min_battery_percent`].
+    #[default]
+    Auto,
+    /// Whatever its battery.
+    Relay,
+    /// Never.
+    Leaf,
+}
+
+/// The settings of a phone's power modes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct PowerOptions {
+    pub mode: PowerMode,
+    /// The charge below which a phone in [`PowerMode::Auto`] stops relaying
+    /// (`journal/decisions/power-modes.md`).
+    pub min_battery_percent: u8,
+    /// The longest that a leaf sleeps before it fetches its messages.
+    pub check_in_interval_s: u32,
+}
+
+impl Default for PowerOptions {
+    fn default() -> Self {
+        Self { mode: PowerMode::Auto, min_battery_percent: 40, check_in_interval_s: 1800 }
+    }
+}
+
+/// What the host knows of its device. The default is that of a host that reports nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct DeviceStatus {
+    /// Whether the screen is on and the app can run.
+    pub is_screen_on: bool,
+    /// `None` without a battery.
+    pub battery_percent: Option<u8>,
+    pub is_charging: bool,
+    /// Whether the system suspends the app when the screen is off.
+    pub is_background_restricted: bool,
+}
+
+/// What a node does now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PowerState {
+    /// Its radio is on, and it forwards other nodes' packets.
+    Relaying,
+    /// Its radio is on for its own payments.
+    Awake,
+    /// Its radio may be off, and it has no timer before `check_in_at` unless a payment does.
+    Asleep { check_in_at: Instant },
+}
+
+#[derive(Debug)]
+pub(crate) struct Power {
+    kind: NodeKind,
+    pub options: PowerOptions,
+    device: DeviceStatus,
+    screen_changed_at: Instant,
+    /// Until when a request, the screen or a check-in keeps a leaf awake.
+    awake_until: Instant,
+    /// The same for payment messages.
+    extended_until: Instant,
+    /// The next interval of the check-ins while a payment or a lock is open.
+    busy_interval: Duration,
+    state: PowerState,
+}
+
+impl Power {
+    pub fn new(now: Instant, kind: NodeKind, options: PowerOptions) -> Self {
+        Self {
+            kind,
+            options,
+            device: DeviceStatus::default(),
+            screen_changed_at: now,
+            awake_until: now + REQUEST_AWAKE_TIME,
+            extended_until: now,
+            busy_interval: FIRST_BUSY_INTERVAL,
+            state: PowerState::Relaying,
+        }
+    }
+
+    pub fn get_state(&self) -> PowerState {
+        self.state
+    }
+
+    pub fn is_asleep(&self) -> bool {
+        matches!(self.state, PowerState::Asleep { .. })
+    }
+
+    /// Returns whether the screen has come on.
+    pub fn set_device_status(&mut self, now: Instant, device: DeviceStatus) -> bool {
+        let has_screen_changed = device.is_screen_on != self.device.is_screen_on;
+        if has_screen_changed {
+            self.screen_changed_at = now;
+            self.keep_awake(now, QUIET_TIME);
+        }
+        self.device = device;
+        has_screen_changed && device.is_screen_on
+    }
+
+    /// Wakes a leaf for `duration`, because its user wants something.
+    pub fn keep_awake(&mut self, now: Instant, duration: Duration) {
+        self.awake_until = self.awake_until.max(now + duration);
+        self.busy_interval = FIRST_BUSY_INTERVAL;
+    }
+
+    /// Keeps a leaf awake for the answer to a payment message that has arrived.
+    pub fn record_payment_message(&mut self, now: Instant) {
+        self.extended_until = (now + QUIET_TIME).min(self.awake_until + MAX_EXTENSION);
+    }
+
+    /// When the state changes without an input.
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        match self.state {
+            PowerState::Relaying => None,
+            PowerState::Asleep { check_in_at } => Some(check_in_at),
+            PowerState::Awake if !self.device.is_screen_on => Some(self.get_sleep_time()),
+            PowerState::Awake => {
+                self.may_relay().then(|| self.screen_changed_at + MIN_RELAY_SCREEN_TIME)
+            }
+        }
+    }
+
+    /// Brings the state up to date. `is_busy` says whether a payment or a lock is open.
+    pub fn update_state(&mut self, now: Instant, is_busy: impl FnOnce() -> bool) {
+        let is_available = !self.device.is_background_restricted
+            || self.device.is_screen_on && now - self.screen_changed_at >= MIN_RELAY_SCREEN_TIME;
+        if self.kind == NodeKind::Kiosk || self.may_relay() && is_available {
+            self.state = PowerState::Relaying;
+            return;
+        }
+        // A new leaf must tell its kiosk before it sleeps.
+        if self.state == PowerState::Relaying
+            || matches!(self.state, PowerState::Asleep { check_in_at } if check_in_at <= now)
+        {
+            self.awake_until = self.awake_until.max(now + QUIET_TIME);
+        }
+        if self.device.is_screen_on || now < self.get_sleep_time() {
+            self.state = PowerState::Awake;
+        } else if !self.is_asleep() {
+            let mut interval = Duration::from_secs(self.options.check_in_interval_s.into());
+            if is_busy() {
+                interval = interval.min(self.busy_interval);
+                self.busy_interval = 2 * interval;
+            }
+            self.state = PowerState::Asleep { check_in_at: now + interval };
+        }
+    }
+
+    /// Whether the user and the battery allow relaying.
+    fn may_relay(&self) -> bool {
+        let DeviceStatus { battery_percent, is_charging, .. } = self.device;
+        match self.options.mode {
+            PowerMode::Auto => {
+                is_charging
+                    || battery_percent.is_none_or(|it| it >= self.options.min_battery_percent)
+            }
+            PowerMode::Relay => true,
+            PowerMode::Leaf => false,
+        }
+    }
+
+    fn get_sleep_time(&self) -> Instant {
+        self.awake_until.max(self.extended_until)
+    }
+}

@@ -1,0 +1,101 @@
+//! Power modes, and payments to and from phones that sleep.
+
+use std::time::Duration;
+
+use meshpay_node::api::{PayRequest, Request, Wait};
+use meshpay_node::{DeviceStatus, PowerMode, PowerState};
+use meshpay_protocol::PaymentStatus;
+use meshpay_testnet::{Setup, TestNetwork};
+
+const MINUTE: Duration = Duration::from_secs(60);
+const PAYER: usize = 0;
+
+/// Starts a line of nodes in which `leaves` never relay, and returns once those sleep.
+fn start_with_leaves(mut setup: Setup, leaves: &[usize]) -> TestNetwork {
+    leaves.iter().for_each(|&leaf| setup.configs[leaf].power.mode = PowerMode::Leaf);
+    let mut network = setup.start();
+    network.wait_until("the leaves sleep", |network| {
+        leaves.iter().all(|&leaf| !network.is_radio_on(leaf))
+    });
+    network
+}
+
+fn is_relaying(network: &mut TestNetwork, node: usize) -> bool {
+    network.get_info(node).power_state == PowerState::Relaying
+}
+
+#[test]
+fn idle_leaf_has_no_timer_but_its_check_in_and_reads_do_not_wake_it() {
+    let mut network = start_with_leaves(Setup::create_line(3), &[PAYER]);
+    network.list_channels(PAYER);
+    assert!(network.get_timer_delay(PAYER) > Some(28 * MINUTE));
+    let awake_second_count = (0..2 * 3600)
+        .filter(|_| {
+            network.advance_time(Duration::from_secs(1));
+            network.is_radio_on(PAYER)
+        })
+        .count();
+    assert!((30..=60).contains(&awake_second_count), "awake for {awake_second_count} s in 2 hours");
+}
+
+#[test]
+fn sleeping_leaves_wake_to_pay_an_invoice_and_sleep_again() {
+    let mut network = start_with_leaves(Setup::create_line(4), &[PAYER, 3]);
+    network.advance_time(10 * MINUTE);
+    let start = network.get_now().monotonic;
+    network.pay_invoice(PAYER, 3, 500);
+    assert!(network.get_now().monotonic - start < Duration::from_secs(5));
+    let awake_time = network.wait_until("the payer sleeps", |network| !network.is_radio_on(PAYER));
+    assert!(awake_time < MINUTE, "awake for {awake_time:?}");
+    let channels = network.list_channels(PAYER);
+    assert!(channels.iter().all(|channel| channel.locks.is_empty() && !channel.is_pending));
+}
+
+#[test]
+fn sleeping_payer_fails_its_payment_at_the_deadline() {
+    let mut network = start_with_leaves(Setup::create_line(3), &[PAYER]);
+    let target = network.get_address(2);
+    network.stop_node(2);
+    let request = network.build_pay_request(&target, Some(500));
+    let request = PayRequest { timeout: 5 * MINUTE, wait: Wait::Decided, ..request };
+    let start = network.get_now().monotonic;
+    let status = network.send_payment(PAYER, request).status;
+    assert!(matches!(status, PaymentStatus::Failed(..)), "{status:?}");
+    assert!(network.get_now().monotonic - start <= 5 * MINUTE);
+}
+
+#[test]
+fn phone_relays_while_its_battery_and_its_user_allow_it() {
+    let mut network = Setup::create_line(3).start();
+    for (mode, battery_percent, is_charging, is_relay_expected) in [
+        (PowerMode::Auto, None, false, true),
+        (PowerMode::Auto, Some(90), false, true),
+        (PowerMode::Auto, Some(10), false, false),
+        (PowerMode::Auto, Some(10), true, true),
+        (PowerMode::Leaf, Some(100), true, false),
+        (PowerMode::Relay, Some(10), false, true),
+    ] {
+        for node in [PAYER, 1] {
+            network.send_request(node, Request::SetPowerMode(mode)).unwrap();
+            let status = DeviceStatus { battery_percent, is_charging, ..DeviceStatus::default() };
+            network.report_device_status(node, status);
+        }
+        network.advance_time(MINUTE);
+        let states = [is_relaying(&mut network, PAYER), network.is_radio_on(PAYER)];
+        assert_eq!(states, [is_relay_expected; 2], "{mode:?} at {battery_percent:?}%");
+        assert!(is_relaying(&mut network, 1), "a kiosk has stopped relaying");
+    }
+}
+
+#[test]
+fn phone_that_its_system_suspends_relays_only_after_minutes_of_use() {
+    let mut network = Setup::create_line(3).start();
+    let status = DeviceStatus { is_background_restricted: true, ..DeviceStatus::default() };
+    network.report_device_status(PAYER, DeviceStatus { is_screen_on: true, ..status });
+    network.advance_time(4 * MINUTE);
+    assert!(!is_relaying(&mut network, PAYER) && network.is_radio_on(PAYER));
+    network.advance_time(2 * MINUTE);
+    assert!(is_relaying(&mut network, PAYER));
+    network.report_device_status(PAYER, status);
+    assert!(!is_relaying(&mut network, PAYER));
+}
