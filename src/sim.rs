@@ -150,8 +150,11 @@ fn record_run(
         ("busy_node_count".to_owned(), result.busy_nodes.len().into()),
         ("forced_close_count".to_owned(), result.forced_close_count.into()),
     ]);
-    let report =
-        observer.recorder.finish(RunMeasurements { traffic: result.traffic.clone(), extra })?;
+    let report = observer.recorder.finish(RunMeasurements {
+        traffic: result.traffic.clone(),
+        activities: result.activities.clone(),
+        extra,
+    })?;
     print_line(&report)?;
     Ok((result, report))
 }

@@ -19,4 +19,4 @@ pub use record::{
     Record,
 };
 pub use time::Time;
-pub use traffic::{NodeTraffic, TRAFFIC_WINDOW_US, Traffic, TrafficWindow};
+pub use traffic::{DeviceActivity, NodeTraffic, TRAFFIC_WINDOW_US, Traffic, TrafficWindow};

@@ -32,6 +32,25 @@ pub struct NodeTraffic {
     pub originated_payment_bytes: u64,
 }
 
+/// What one device did in the storm that costs energy.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeviceActivity {
+    /// The time in which it had power, suspended or not.
+    pub powered_us: u64,
+    /// The part of that in which it was not suspended and its radio was on.
+    pub radio_on_us: u64,
+    /// The frames that it sent.
+    pub sent_frame_count: u64,
+    /// The bytes of those frames.
+    pub sent_byte_count: u64,
+    /// The inputs of its node: link events, timeouts and requests.
+    pub input_count: u64,
+    /// Those that followed 100 ms without one.
+    pub wakeup_count: u64,
+    /// Its commits.
+    pub commit_count: u64,
+}
+
 /// All links in one window.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TrafficWindow {

@@ -97,7 +97,8 @@ impl Cluster {
         let mut recorder =
             Recorder::start(self.scenario.clone(), options, &self.options.output_directory)?;
         identities.for_each(|record| recorder.push(record));
-        let measurements = RunMeasurements { traffic: summary.traffic, extra };
+        let measurements =
+            RunMeasurements { traffic: summary.traffic, extra, ..Default::default() };
         let report = tokio::task::spawn_blocking(move || {
             history.into_iter().for_each(|record| recorder.push(record));
             recorder.finish(measurements)

@@ -81,7 +81,7 @@ pub fn simulate_ldk(
     let traffic = town.run_storm()?;
     town.run_drain()?;
     let extra = BTreeMap::from([(PENDING_COUNT_KEY.into(), town.wallets.overdue_count.into())]);
-    Ok(town.recorder.finish(RunMeasurements { traffic, extra })?)
+    Ok(town.recorder.finish(RunMeasurements { traffic, extra, ..RunMeasurements::default() })?)
 }
 
 impl Town<'_> {

@@ -122,6 +122,8 @@ fn compute_exchange_us(scenario: &Scenario, link: &LinkSettings) -> u64 {
 pub struct RunMeasurements {
     /// The radio traffic.
     pub traffic: Traffic,
+    /// By node id, or empty if the runner does not count it.
+    pub activities: Vec<meshpay_history::DeviceActivity>,
     /// Figures that only this runner has. `report.json` holds them as `runner_figures`.
     pub extra: BTreeMap<String, serde_json::Value>,
 }

@@ -117,6 +117,7 @@ impl Report {
             ("Lock bound", Some(self.describe_lock_bound())),
             ("Overhead", Some(self.describe_overhead())),
             ("Bytes", Some(self.describe_bytes())),
+            ("Energy (estimate)", self.describe_energy()),
             ("Priority", self.describe_priority()),
             ("Routing state", self.describe_routing_state()),
             ("Burst", self.describe_burst()),
@@ -179,6 +180,18 @@ impl Report {
             format_number(self.traffic.total_bytes_per_saved_payment, 0),
             format_number(self.traffic.radio_bytes_per_saved_payment, 0)
         )
+    }
+
+    fn describe_energy(&self) -> Option<String> {
+        let energy = self.energy.as_ref()?;
+        Some(format!(
+            "{} of a battery a day in the median phone, {} in the worst and {} in the median kiosk; \
+             a suspended phone uses {}",
+            format_percent(energy.phone_share_per_day.p50),
+            format_percent(energy.phone_share_per_day.max),
+            format_percent(energy.kiosk_share_per_day.p50),
+            format_percent(Some(energy.suspended_share_per_day))
+        ))
     }
 
     fn describe_priority(&self) -> Option<String> {

@@ -159,7 +159,7 @@ impl Fixture {
             Recorder::start(Arc::new(self.scenario.clone()), options, self.directory.path())?;
         self.records.sort_by_key(|record| record.time);
         self.records.iter().for_each(|record| recorder.push(record.clone()));
-        recorder.finish(RunMeasurements { traffic: self.traffic.clone(), extra: BTreeMap::new() })
+        recorder.finish(RunMeasurements { traffic: self.traffic.clone(), ..Default::default() })
     }
 
     fn read_file(&self, name: &str) -> String {

@@ -25,7 +25,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use meshpay_emulator::model::FrameCounts;
 use meshpay_emulator::time_queue::TimeQueue;
-use meshpay_history::{Entry, Record, Time, Traffic};
+use meshpay_history::{DeviceActivity, Entry, Record, Time, Traffic};
 use meshpay_ledger::provision;
 use meshpay_ledger::{Ledger, RequestError};
 use meshpay_node::NodeConfig;
@@ -117,6 +117,8 @@ pub trait Observer {
 pub struct TownResult {
     /// The radio traffic of the storm.
     pub traffic: Traffic,
+    /// What each device did in the storm, by node id.
+    pub activities: Vec<DeviceActivity>,
     /// The frames of the whole run.
     pub frame_counts: FrameCounts,
     /// The aimed crashes that happened.
@@ -166,6 +168,7 @@ pub fn run_town(
     town.run_pre_storm()?;
     town.install_attackers(options.engine.seed);
     let traffic = town.run_storm()?;
+    let activities = town.list_activities();
     let (mut busy_nodes, mut forced_indices) = (Vec::new(), Vec::new());
     if !options.skips_drain {
         if options.disruptions.has_absence {
@@ -187,6 +190,7 @@ pub fn run_town(
     let replay_count = town.replay_count;
     Ok(TownResult {
         traffic,
+        activities,
         frame_counts,
         crash_counts,
         replay_count,
@@ -429,6 +433,12 @@ impl<'a> Town<'a> {
                 memory_bytes: None,
             });
         }
+    }
+
+    fn list_activities(&mut self) -> Vec<DeviceActivity> {
+        let time_us = self.engine.get_now_us();
+        let get_activity = |machine: &mut Machine| machine.get_activity(time_us);
+        self.iter_nodes().map(|node| self.engine.visit_device(node, get_activity)).collect()
     }
 
     fn list_originated_bytes(&mut self) -> Vec<u64> {

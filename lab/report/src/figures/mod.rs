@@ -2,6 +2,7 @@
 //! infinite is `null`.
 
 mod attack;
+mod energy;
 mod load;
 mod payments;
 mod phases;
@@ -19,6 +20,7 @@ use meshpay_scenario::Scenario;
 use serde::Serialize;
 
 pub use self::attack::{AttackFigures, PaymentSubset};
+pub use self::energy::EnergyFigures;
 pub use self::load::{LoadFigures, LoadPoint, LockBoundShares};
 pub use self::payments::{GroupFigures, PaymentFigures, RooflineFigures};
 pub use self::phases::PhaseFigures;
@@ -71,6 +73,8 @@ pub struct Report {
     pub load: LoadFigures,
     /// Bytes on the radio.
     pub traffic: TrafficFigures,
+    /// An estimate of the battery that the devices use. Present if the runner counts their activity.
+    pub energy: Option<EnergyFigures>,
     /// The size of the nodes' state.
     pub state: StateFigures,
     /// On-time shares over time.
@@ -145,6 +149,7 @@ impl<'a> Analysis<'a> {
             attack: AttackFigures::find_attack(self),
             load: LoadFigures::new(self),
             traffic: TrafficFigures::new(self, &measurements.traffic),
+            energy: EnergyFigures::estimate_energy(self.scenario, &measurements.activities),
             state: samples.build_figures(self.scenario),
             series: SeriesFigures::new(self),
             runner_figures: measurements.extra,

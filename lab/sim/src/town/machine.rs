@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use meshpay_base::{Instant, LinkId, LinkKind};
 use meshpay_emulator::model::LinkEventKind;
-use meshpay_history::NodeEvent;
+use meshpay_history::{DeviceActivity, NodeEvent};
 use meshpay_node::api::{ApiError, PayRequest, Request, Response, Statistics, Wait, WalletEvent};
 use meshpay_node::{Input, Node, NodeConfig, Output, RadioState, RequestId};
 use meshpay_protocol::ledger::{ChannelList, Signed, SyncRequest};
@@ -124,6 +124,10 @@ impl Machine {
         self.earlier_originated_bytes + current_bytes
     }
 
+    pub fn get_activity(&self, time_us: i64) -> DeviceActivity {
+        self.power.get_activity(time_us)
+    }
+
     pub fn get_crash_counts(&self) -> CrashCounts {
         self.crashes.get_counts()
     }
@@ -133,6 +137,7 @@ impl Machine {
         context: &mut Context<'_>,
         input: engine::Input<Command>,
     ) -> Result<(), Box<dyn Error>> {
+        self.power.record_input(context.get_time_us(), &input);
         let input = match input {
             engine::Input::PowerOn => return self.boot_node(context),
             engine::Input::PowerLoss(fault) => {
@@ -245,6 +250,7 @@ impl Machine {
             {
                 recorder.record_frame(*link, bytes, *payment_byte_count > 0);
             }
+            self.power.record_output(context.get_time_us(), &output);
             let crash_point = match &output {
                 Output::Frame { payment_byte_count: 1.., .. } => Some(CrashPoint::BeforeSend),
                 Output::Reply { .. } | Output::Wallet(_) => Some(CrashPoint::BeforeReply),
