@@ -4,6 +4,7 @@
 mod absences;
 mod case;
 mod disruptions;
+mod hubs;
 mod ledger_faults;
 mod reservations;
 mod splits;
@@ -14,14 +15,14 @@ use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
 
-use meshpay_checker::Verdict;
+use meshpay_checker::{Run, Verdict};
 use meshpay_history::{Entry, PaymentStatus, Record};
 use meshpay_report::{RunChecker, RunOptions};
 use meshpay_runner::{Setting, SettingError};
 
 pub use self::case::{
-    ABSENCE_SEEDS, Case, INTERRUPTED_SEEDS, LEDGER_RESTORE_SEEDS, SPLIT_ABSENCE_SEEDS,
-    UNANSWERED_SEEDS, generate_case,
+    ABSENCE_SEEDS, Case, HUB_ABSENCE_SEEDS, HUB_SEEDS, INTERRUPTED_SEEDS, LEDGER_RESTORE_SEEDS,
+    SPLIT_ABSENCE_SEEDS, UNANSWERED_SEEDS, VOUCHER_ABSENCE_SEEDS, generate_case,
 };
 use crate::town::{CrashPoint, DiskOptions, Observer, TownResult, run_town};
 
@@ -180,6 +181,7 @@ pub fn run_case(case: &Case) -> Outcome {
                     let split_count = parts.filter(|count| *count > 0).count();
                     coverage
                         .add_count("split payment that was committed".into(), split_count as u64);
+                    count_hub_coverage(&run, &mut coverage);
                     let is_excused = verdict.outside_guarantee_count > 0;
                     coverage.add_count(
                         "seed with a breach outside the guarantee".into(),
@@ -198,6 +200,18 @@ pub fn run_case(case: &Case) -> Outcome {
         }
     };
     Outcome { seed, coverage, failure }
+}
+
+fn count_hub_coverage(run: &Run, coverage: &mut Coverage) {
+    for payment in run.payments.values().filter(|payment| run.is_paid_by_hub(payment)) {
+        let is_split = run.iter_committed_parts(payment).next().is_some();
+        let name =
+            if is_split { "hub payment that was split" } else { "hub payment that was whole" };
+        coverage.add_count(name.into(), 1);
+    }
+    for lock in run.locks.iter().filter(|lock| run.find_hub_reservation(lock).is_some()) {
+        coverage.add_count(format!("hub lock {:?}", lock.outcome), 1);
+    }
 }
 
 /// Judges a finished run of `case`.

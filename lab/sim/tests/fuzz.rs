@@ -70,6 +70,27 @@ fn promises_hold_if_the_ledger_is_restored() {
     assert!(summary.coverage.sum_counts("ledger recovery") >= 10, "the ledger was rarely restored");
 }
 
+#[test]
+fn promises_hold_in_towns_with_hubs() {
+    let start = meshpay_sim::fuzz::HUB_SEEDS.start;
+    let summary = search_seeds(start..start + 16, &[], 2, |_| {}).unwrap();
+    assert!(summary.failures.is_empty(), "{:?}", summary.failures);
+    for name in ["hub payment that was whole", "hub lock Released", "ledger recovery"] {
+        assert!(summary.coverage.sum_counts(name) > 0, "the slice has no {name:?}");
+    }
+}
+
+#[test]
+#[ignore = "slow"]
+fn promises_hold_if_an_unpaid_hub_or_beneficiary_is_absent_for_months() {
+    use meshpay_sim::fuzz::{HUB_ABSENCE_SEEDS, VOUCHER_ABSENCE_SEEDS};
+    for start in [HUB_ABSENCE_SEEDS.start, VOUCHER_ABSENCE_SEEDS.start] {
+        let summary = search_seeds(start..start + 10, &[], 2, |_| {}).unwrap();
+        assert!(summary.failures.is_empty(), "{:?}", summary.failures);
+        assert!(summary.coverage.sum_counts("forced close") > 0, "no lock outlasted the absence");
+    }
+}
+
 /// The seeds cut the payee's links 1 µs after the arrival of the last accept. This cut drops that accept.
 #[test]
 #[ignore = "slow"]

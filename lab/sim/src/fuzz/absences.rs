@@ -1,5 +1,5 @@
 //! A node that loses its disk between two settlements, and then meets nobody for months: a relay between
-//! its two hops, or a payee between two parts.
+//! its two hops, a payee between two parts, or a beneficiary before it has redeemed a voucher.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -68,23 +68,54 @@ impl Observer for SettlementObserver {
     }
 }
 
+/// Collects the times at which a beneficiary has taken a voucher.
+#[derive(Default)]
+struct VoucherObserver {
+    voucher_hashes: BTreeSet<Fingerprint>,
+    unpaid_beneficiaries: Vec<(u64, NodeId)>,
+}
+
+impl Observer for VoucherObserver {
+    fn handle_record(&mut self, record: Record) {
+        match record.entry {
+            Entry::Node { event: NodeEvent::Voucher { hash, .. }, .. } => {
+                self.voucher_hashes.insert(hash);
+            }
+            Entry::Node { node, event: NodeEvent::SecretReceived { hash, .. } }
+                if self.voucher_hashes.contains(&hash) =>
+            {
+                // The sale is shown at the time of the record, and its receipt is then still in flight.
+                self.unpaid_beneficiaries.push((record.time.0.unsigned_abs() + 1, node));
+            }
+            _ => {}
+        }
+    }
+}
+
+/// Runs the storm of `case`, and lists when only a proof that another node files could pay a wiped relay (L3).
+pub(super) fn list_unpaid_relays(case: &Case) -> Vec<(u64, NodeId)> {
+    case.observe_storm::<SettlementObserver>().unpaid_relays
+}
+
+/// As [`list_unpaid_relays`], for the payee of a split payment (M3).
+pub(super) fn list_unpaid_payees(case: &Case) -> Vec<(u64, NodeId)> {
+    case.observe_storm::<PartObserver>().unpaid_payees
+}
+
+/// As [`list_unpaid_relays`], for a beneficiary that needs its funder's filed commit (V14).
+pub(super) fn list_unpaid_beneficiaries(case: &Case) -> Vec<(u64, NodeId)> {
+    case.observe_storm::<VoucherObserver>().unpaid_beneficiaries
+}
+
 impl Generator {
-    /// Wipes a relay, or with `is_payee` the payee of a split payment, that is not paid in full yet, and cuts its
-    /// `contacts` for the rest of the storm. Only a proof that another node files then pays it (L3, M3).
+    /// Wipes one of `candidates` at its time, and cuts its `contacts` for the rest of the storm.
     pub(super) fn isolate_unpaid_node(
         &mut self,
         case: &mut Case,
         contacts: Vec<Contact>,
         can_lose_disk: &[bool],
-        is_payee: bool,
+        mut candidates: Vec<(u64, NodeId)>,
     ) {
-        let disruptions = &mut case.options.disruptions;
-        (disruptions.has_absence, disruptions.ledger_return_us) = (true, Some(self.duration_us));
-        let mut candidates = if is_payee {
-            case.observe_storm::<PartObserver>().unpaid_payees
-        } else {
-            case.observe_storm::<SettlementObserver>().unpaid_relays
-        };
         candidates.retain(|(_, node)| can_lose_disk[*node as usize]);
         let Some(&(time_us, unpaid_node)) = candidates.choose(&mut self.random) else { return };
         let sides = Vec::from_iter((0..self.node_count).map(|node| node == unpaid_node));

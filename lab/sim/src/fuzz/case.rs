@@ -15,6 +15,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 
+use super::absences::{list_unpaid_beneficiaries, list_unpaid_payees, list_unpaid_relays};
 use crate::engine::EngineOptions;
 use crate::town::{
     CrashPlan, DiskOptions, Disruptions, Observer, TownOptions, draw_log_uniform, run_town,
@@ -34,6 +35,12 @@ pub const ABSENCE_SEEDS: Range<u64> = 3_000_000_000..4_000_000_000;
 pub const LEDGER_RESTORE_SEEDS: Range<u64> = 4_000_000_000..5_000_000_000;
 /// As [`ABSENCE_SEEDS`], but the payee of a split payment loses its disk between two parts.
 pub const SPLIT_ABSENCE_SEEDS: Range<u64> = 5_000_000_000..6_000_000_000;
+/// The seeds with hub channels. Those whose remainder by 3 is 0 also restore the ledger.
+pub const HUB_SEEDS: Range<u64> = 6_000_000_000..7_000_000_000;
+/// As [`ABSENCE_SEEDS`], but a hub or its funder is cut off before the hub is paid.
+pub const HUB_ABSENCE_SEEDS: Range<u64> = 7_000_000_000..8_000_000_000;
+/// As [`ABSENCE_SEEDS`], but the beneficiary of a voucher loses its disk before its receipt leaves.
+pub const VOUCHER_ABSENCE_SEEDS: Range<u64> = 8_000_000_000..9_000_000_000;
 
 /// One run of the fault search.
 #[derive(Clone, Debug)]
@@ -77,7 +84,13 @@ pub fn generate_case(seed: u64, settings: &[Setting]) -> Result<Case, SettingErr
         || UNANSWERED_SEEDS.contains(&seed)
         || LEDGER_RESTORE_SEEDS.contains(&seed) && !seed.is_multiple_of(2);
     let has_absent_payee = SPLIT_ABSENCE_SEEDS.contains(&seed);
-    let has_absence = ABSENCE_SEEDS.contains(&seed) || has_absent_payee;
+    let has_absent_hub = HUB_ABSENCE_SEEDS.contains(&seed);
+    let has_absent_beneficiary = VOUCHER_ABSENCE_SEEDS.contains(&seed);
+    let has_absence = ABSENCE_SEEDS.contains(&seed)
+        || has_absent_payee
+        || has_absent_hub
+        || has_absent_beneficiary;
+    let has_hubs = HUB_SEEDS.contains(&seed) || has_absent_hub;
     let may_exceed_guarantee = seed % 8 == 7 && !is_interrupted && !has_absence;
     let mut generator = Generator { random, node_count, duration_us, may_exceed_guarantee };
 
@@ -96,12 +109,18 @@ pub fn generate_case(seed: u64, settings: &[Setting]) -> Result<Case, SettingErr
         }
         scenario.payments.extend(payments);
     }
-    let reservation_requests = match seed / 8 % 2 {
-        0 => Vec::new(),
-        _ => generator.draw_reservations(&mut scenario, &can_lose_disk),
-    };
+    let (mut hub_pairs, mut reservation_requests) = (Vec::new(), Vec::new());
+    if has_hubs {
+        // Most reservations then open before the faults begin.
+        scenario.settings.pre_storm_us = 60 * SECOND_US;
+        (hub_pairs, reservation_requests) = generator.draw_hubs(&mut scenario, &can_lose_disk);
+    }
+    if seed / 8 % 2 == 1 || has_absent_beneficiary {
+        reservation_requests.extend(generator.draw_reservations(&mut scenario, &can_lose_disk));
+    }
     scenario.faults = generator.draw_faults(&scenario.payments, &can_lose_disk);
     let mut contacts = generator.draw_contacts(&scenario);
+    contacts.extend(generator.draw_hub_contacts(&scenario, &hub_pairs));
     let partition_count = generator.random.random_range(0..=3);
     for _ in 0..partition_count {
         contacts = generator.cut_contacts(contacts);
@@ -117,7 +136,7 @@ pub fn generate_case(seed: u64, settings: &[Setting]) -> Result<Case, SettingErr
         repeats_finished_payments: true,
         forces_closes: generator.random.random_bool(0.1),
         replay_rate: generator.choose_value(&[0.0, 0.2, 0.6]),
-        disruptions: generator.draw_disruptions(&mut scenario, &can_lose_disk),
+        disruptions: generator.draw_disruptions(&mut scenario, &hub_pairs, &can_lose_disk),
         reservation_requests,
         ignores_suspend: false,
         skips_drain: false,
@@ -126,14 +145,30 @@ pub fn generate_case(seed: u64, settings: &[Setting]) -> Result<Case, SettingErr
     scenario.faults.extend(generator.draw_clock_errors());
     scenario.faults.sort_by_key(|fault| fault.time_us);
     let mut case = Case { scenario, options, partition_count, may_exceed_guarantee };
+    if has_hubs {
+        generator.thin_faults(&mut case);
+        generator.suspend_relays(&mut case, &hub_pairs);
+    }
     if UNANSWERED_SEEDS.contains(&seed) || has_absence && seed.is_multiple_of(2) {
         // Other faults mostly prevent the aimed one. A single disk loss is within the guarantee at any node.
         (case.scenario.faults, case.options.crash_plans) = Default::default();
         can_lose_disk.fill(true);
     }
     if has_absence {
-        (case.options.disruptions, case.options.forces_closes) = (Disruptions::default(), true);
-        generator.isolate_unpaid_node(&mut case, contacts, &can_lose_disk, has_absent_payee);
+        let ledger_return_us = Some(duration_us);
+        case.options.disruptions =
+            Disruptions { has_absence, ledger_return_us, ..Disruptions::default() };
+        case.options.forces_closes = true;
+        if has_absent_hub {
+            generator.isolate_unpaid_hub(&mut case, contacts, &can_lose_disk);
+        } else {
+            let candidates = match (has_absent_payee, has_absent_beneficiary) {
+                (true, _) => list_unpaid_payees(&case),
+                (_, true) => list_unpaid_beneficiaries(&case),
+                _ => list_unpaid_relays(&case),
+            };
+            generator.isolate_unpaid_node(&mut case, contacts, &can_lose_disk, candidates);
+        }
         return Ok(case);
     }
     if is_interrupted {
@@ -141,7 +176,7 @@ pub fn generate_case(seed: u64, settings: &[Setting]) -> Result<Case, SettingErr
         generator.interrupt_split_payment(&mut case, contacts, &can_lose_disk);
     }
     generator.draw_sync_faults(&mut case);
-    if LEDGER_RESTORE_SEEDS.contains(&seed) {
+    if LEDGER_RESTORE_SEEDS.contains(&seed) || has_hubs && seed.is_multiple_of(3) {
         generator.draw_ledger_restore(&mut case);
     }
     Ok(case)

@@ -6,6 +6,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use super::case::{Generator, YEAR_US};
+use super::hubs::HubPair;
 use crate::town::{Cancellation, Disruptions, ForcedClose, Misbehavior};
 
 const WEEK_US: i64 = 7 * 24 * 3600 * SECOND_US.cast_signed();
@@ -48,10 +49,12 @@ impl Generator {
     pub(super) fn draw_disruptions(
         &mut self,
         scenario: &mut Scenario,
+        hub_pairs: &[HubPair],
         can_lose_disk: &[bool],
     ) -> Disruptions {
         let has_intact_peers = |node: &NodeId| {
             let channels = scenario.channels.iter().map(|it| [it.node_a, it.node_b]);
+            let channels = channels.chain(hub_pairs.iter().map(|it| [it.funder, it.hub]));
             let mut peers = channels.filter(|ends| ends.contains(node)).flatten();
             peers.all(|peer| peer == *node || !can_lose_disk[peer as usize])
         };

@@ -44,7 +44,7 @@ impl Generator {
     }
 
     /// One reservation is made just before the storm if possible, and others under its faults.
-    fn draw_requests(
+    pub(super) fn draw_requests(
         &mut self,
         [funder, beneficiary]: [NodeId; 2],
         capacity_cents: u64,
@@ -52,7 +52,13 @@ impl Generator {
     ) -> Vec<ReservationRequest> {
         let time_us = -(pre_storm_us / 4).cast_signed();
         let amount_cents = Some(capacity_cents);
-        let open = ReservationRequest { time_us, node: funder, peer: beneficiary, amount_cents };
+        let open = ReservationRequest {
+            time_us,
+            node: funder,
+            peer: beneficiary,
+            amount_cents,
+            is_routable: false,
+        };
         let close = ReservationRequest { amount_cents: None, ..open };
         let close_at_beneficiary = ReservationRequest { node: beneficiary, peer: funder, ..close };
         let mut requests = vec![open];

@@ -334,8 +334,11 @@ impl Town<'_> {
             (Purpose::InvoiceStatus { id }, Err(ApiError::UnknownInvoice(..))) => {
                 self.handle_invoice_status(time_us, (node, id), &InvoiceStatus::Expired);
             }
-            (Purpose::Beneficiary { funder, amount_cents }, Ok(Response::Info(info))) => {
-                self.open_reservation(funder, info.contact, amount_cents);
+            (
+                Purpose::Beneficiary { funder, amount_cents, is_routable },
+                Ok(Response::Info(info)),
+            ) => {
+                self.open_reservation(funder, info.contact, amount_cents, is_routable);
             }
             (Purpose::CloseReservations { peer }, Ok(Response::Reservations(views))) => {
                 views.iter().for_each(|view| self.close_reservation(node, view, peer));

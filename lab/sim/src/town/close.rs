@@ -51,9 +51,14 @@ impl Town<'_> {
             self.request_syncs(&open_indices);
         }
         forced_indices.extend(open_indices);
-        if !forced_indices.is_empty() {
-            self.request_closes(&forced_indices, true);
-            self.pass_claim_expiries(&forced_indices)?;
+        self.request_closes(&forced_indices, true);
+        // Two full consents close a channel although a lock stays pending.
+        let unpaid_indices = Vec::from_iter((0..self.openings.len()).filter(|&index| {
+            let payouts = self.find_outcome(index).map(|outcome| outcome.payouts.into_iter().sum());
+            forced_indices.contains(&index) || payouts != Some(self.openings[index].sum_deposits())
+        }));
+        if !unpaid_indices.is_empty() {
+            self.pass_claim_expiries(&unpaid_indices)?;
         }
         self.finish_ledger_recovery()?;
         self.record_payouts();

@@ -24,6 +24,8 @@ pub struct ReservationRequest {
     pub peer: NodeId,
     /// What `node` reserves at `peer`. With `None`, it closes their virtual channels in either role.
     pub amount_cents: Option<u64>,
+    /// Whether the reservation that it opens carries a hub channel.
+    pub is_routable: bool,
 }
 
 impl Town<'_> {
@@ -35,21 +37,27 @@ impl Town<'_> {
 
     /// Reads the beneficiary's address, or the reservations to close.
     pub(super) fn start_reservation_request(&mut self, request: ReservationRequest) {
-        let ReservationRequest { node, peer, amount_cents, .. } = request;
+        let ReservationRequest { node, peer, amount_cents, is_routable, .. } = request;
         match amount_cents {
             Some(amount_cents) => {
-                let purpose = Purpose::Beneficiary { funder: node, amount_cents };
+                let purpose = Purpose::Beneficiary { funder: node, amount_cents, is_routable };
                 self.send_request(peer, Request::GetInfo, purpose);
             }
             None => self.list_reservations(node, peer),
         }
     }
 
-    pub(super) fn open_reservation(&mut self, funder: NodeId, target: String, amount_cents: u64) {
+    pub(super) fn open_reservation(
+        &mut self,
+        funder: NodeId,
+        target: String,
+        amount_cents: u64,
+        is_routable: bool,
+    ) {
         let (amount, timeout) = (Amount(amount_cents), ROUTE_TIMEOUT);
         let request = Request::OpenReservation {
             target,
-            is_routable: false,
+            is_routable,
             amount,
             max_fee: Some(amount),
             timeout,

@@ -56,6 +56,7 @@ pub(super) enum Purpose {
     Beneficiary {
         funder: NodeId,
         amount_cents: u64,
+        is_routable: bool,
     },
     CloseReservations {
         peer: Option<NodeId>,
