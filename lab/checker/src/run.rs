@@ -314,7 +314,7 @@ pub struct Channel {
     pub(crate) final_view_time: Option<Time>,
     /// When the first end of a hub channel saw its funding lock end. Otherwise [`Time::MAX`].
     pub(crate) end_time: Time,
-    /// Whether an end of a hub channel lacks it, and its path has an absent or dishonest node.
+    /// Whether an end of a hub channel has lost or ended it, and its path has an absent or dishonest node.
     pub(crate) is_stranded: bool,
 }
 

@@ -258,6 +258,8 @@ pub struct Verdict {
     pub committed_at_deadline_count: usize,
     /// The payments whose answer at the deadline was `recovering`.
     pub recovering_at_deadline_count: usize,
+    /// The hub channels whose first hop ended or was lost while the last hop stayed open, until the ledger ends it.
+    pub abandoned_hub_channel_count: usize,
 }
 
 impl Verdict {

@@ -217,9 +217,14 @@ fn count_hub_coverage(run: &Run, coverage: &mut Coverage) {
 /// Judges a finished run of `case`.
 pub fn find_failure(case: &Case, result: &TownResult, verdict: Verdict) -> Option<Failure> {
     let is_excused = verdict.outside_guarantee_count > 0;
+    // If both ends of a first hop forget it, no node can tell the hub. The payouts must still be complete.
+    let needs_ledger = case.may_exceed_guarantee && verdict.abandoned_hub_channel_count > 0;
     if verdict.has_violation() || (is_excused && !case.may_exceed_guarantee) {
         Some(Failure::Violation(Box::new(verdict)))
-    } else if !result.busy_nodes.is_empty() && case.options.disruptions.allows_full_drain() {
+    } else if !result.busy_nodes.is_empty()
+        && case.options.disruptions.allows_full_drain()
+        && !needs_ledger
+    {
         Some(Failure::Wedged(format!(
             "nodes {:?} have a busy channel after the drain",
             result.busy_nodes

@@ -108,8 +108,9 @@ pub(super) fn end_channels(run: &mut Run) {
         let end_times = [FUNDER_SIDE, HUB_SIDE].map(|side| run.find_hop_end_time(channel, side));
         let forced_close_time = path.clone().filter_map(|it| it.forced_close_time).min();
         let final_view_time = path.filter_map(|it| it.final_view_time).min();
-        // An end that has lost its disk gets the channel back from its own hop.
-        let is_stranded = channel.ends.iter().any(|end| !end.is_loaded())
+        // Only its own hop returns the channel to an end that has lost it, or ends it after the other end has.
+        let is_stranded = (channel.ends.iter().any(|end| !end.is_loaded())
+            || end_times.iter().any(|&time| time < Time::MAX))
             && !run.is_whole_path(reservation, |node| run.is_cooperative(node));
         let exclusion = find_absence_exclusion(run, channel);
 
@@ -128,6 +129,13 @@ pub(super) fn end_channels(run: &mut Run) {
             }
         }
     }
+}
+
+/// Counts the hub channels whose last hop is open although the first hop is gone. No close flag can then reach the
+/// hub, so only the ledger ends that hop (H7, H8).
+pub(super) fn count_abandoned_channels(run: &Run) -> usize {
+    let is_open = |channel, side| run.iter_own_hops(channel, side).any(FundingLock::is_open);
+    run.channels.iter().filter(|it| is_open(it, HUB_SIDE) && !is_open(it, FUNDER_SIDE)).count()
 }
 
 /// Returns the hub's disk loss after which it never heard its absent funder, if it left the last hop to the ledger.

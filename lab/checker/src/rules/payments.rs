@@ -219,7 +219,11 @@ impl Case<'_> {
         let [grace_us, _] = request.compute_grace_periods_us(attempt.start_time);
         let mut locks = run.iter_locks(attempt.hash).filter(|it| it.receiver == request.payee);
         attempt.commit_time.is_some()
-            && locks.any(|lock| lock.get_close_time().get_elapsed_us(lock.sign_time) >= grace_us)
+            && locks.any(|lock| {
+                // A crash can drop the events of a lock that stays pending until the ledger refunds it.
+                lock.outcome == Outcome::Open
+                    || lock.get_close_time().get_elapsed_us(lock.sign_time) >= grace_us
+            })
     }
 
     fn check_receipt(&self, answer: &Answer, findings: &mut Findings) {

@@ -266,3 +266,14 @@ fn reports_of_one_hub_channel_must_name_the_same_ends() {
     let result = history.declare_hub_channel(PAYEE, PAYER).check_records();
     assert_eq!(result, Err(InvalidRecord::InvalidChannel(PAYER, PAYEE)));
 }
+
+#[test]
+fn last_hop_that_outlasts_its_first_hop_is_a_violation_and_is_counted() {
+    let mut history = History::new(&[]);
+    history
+        .push_reply(Failed, None)
+        .change_funding_lock(0, 0, Added)
+        .change_funding_lock(1, 0, Added);
+    history.declare_hub_channel(PAYER, PAYEE).change_funding_lock(0, 0, Ended).close_channels();
+    assert_eq!(history.assert_violations(&[LockBound]).abandoned_hub_channel_count, 1);
+}

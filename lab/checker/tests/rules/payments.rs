@@ -279,6 +279,17 @@ fn committed_payment_may_fail_once_its_lock_has_waited_for_the_grace_period() {
 }
 
 #[test]
+fn committed_payment_may_fail_if_its_unreported_last_lock_is_left_to_the_ledger() {
+    let mut history = History::new(&[]);
+    history.add_lock(0, AMOUNT + FEE).report_lock(1, 0, AMOUNT, LockChange::Signed);
+    history.report_commit().push_reply(Committed, None).set_time(900.0);
+    for node in [PAYER, PAYEE] {
+        history.push(Entry::ForcedClose { node, peer: RELAY });
+    }
+    history.push_reply(Failed, None).close_channels().assert_violations(&[]);
+}
+
+#[test]
 fn invoice_status_is_final_and_agrees_with_the_payment() {
     use meshpay_history::InvoiceStatus::*;
     let cases = [
