@@ -2,7 +2,7 @@
 
 use meshpay_checker::Finding;
 use meshpay_checker::Rule::*;
-use meshpay_history::LockChange::{Released, Settled};
+use meshpay_history::LockChange::{Released, Settled, Signed};
 use meshpay_history::PaymentStatus::{Committed, Failed, Recovering, Saved};
 use meshpay_history::{Entry, FaultKind, StateCause};
 
@@ -281,7 +281,7 @@ fn committed_payment_may_fail_once_its_lock_has_waited_for_the_grace_period() {
 #[test]
 fn committed_payment_may_fail_if_its_unreported_last_lock_is_left_to_the_ledger() {
     let mut history = History::new(&[]);
-    history.add_lock(0, AMOUNT + FEE).report_lock(1, 0, AMOUNT, LockChange::Signed);
+    history.add_lock(0, AMOUNT + FEE).report_lock(1, 0, AMOUNT, Signed);
     history.report_commit().push_reply(Committed, None).set_time(900.0);
     for node in [PAYER, PAYEE] {
         history.push(Entry::ForcedClose { node, peer: RELAY });
