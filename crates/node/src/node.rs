@@ -297,6 +297,7 @@ impl Node {
             max_channel_bytes: self.engine.get_max_channel_bytes(),
             rejected_message_count: invalid_count + self.engine.rejected_message_count(),
             rejection_counts: self.rejection_counts,
+            busy_channel_count: self.engine.count_busy_hub_channels(),
             commit_count: self.commit_count,
             ..self.transport.get_statistics()
         };

@@ -222,7 +222,9 @@ impl Retransmitter {
     /// The running timers of the messages to `receiver` as the other end of a reservation.
     pub fn iter_reservation_topics(&self, receiver: Address) -> impl Iterator<Item = Topic> {
         let topics = self.by_receiver.get(&receiver).into_iter().flat_map(|it| &it.all).copied();
-        topics.filter(|topic| matches!(topic, Topic::Funder(_) | Topic::Beneficiary(_)))
+        topics.filter(|topic| {
+            matches!(topic, Topic::Funder(_) | Topic::Beneficiary(_) | Topic::Channel(_))
+        })
     }
 
     /// Puts off the timers of `receiver`, whose messages the mesh holds for lack of a route.

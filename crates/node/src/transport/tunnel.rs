@@ -18,8 +18,8 @@ use super::inbound::Content;
 use super::{Transport, has_internet_link};
 use crate::api::Rejection;
 
-/// Exceeds every message between the two ends of a reservation.
-const MAX_PAYLOAD_BYTES: usize = 8192;
+/// Exceeds every message between the two ends of a reservation. The largest is the snapshot of a full hub channel.
+const MAX_PAYLOAD_BYTES: usize = 16_384;
 
 /// A packet that channel peers pass along the funding locks of a reservation.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,7 +101,13 @@ impl Transport {
         let (id, is_for_beneficiary) = match message {
             Message::Funder(message) => (message.condition.id.to_reservation_id(), true),
             Message::Beneficiary(message) => (message.condition.id.to_reservation_id(), false),
-            _ => return false,
+            _ => match message
+                .get_hub_channel()
+                .and_then(|it| engine.find_hub_reservation(*receiver, it))
+            {
+                Some(reservation) => reservation,
+                None => return false,
+            },
         };
         let hop = engine.find_funding_hops(id)[usize::from(is_for_beneficiary)];
         let is_useful = matches!(hop, Some(FundingHop::Peer(peer))

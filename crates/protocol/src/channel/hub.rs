@@ -42,6 +42,8 @@ pub(crate) struct HubRecord {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct HubBacking {
     pub record: HubRecord,
+    /// See [`Channel::get_name`].
+    name: ChannelId,
     /// Whether the reservation is open at this end, so that the funder offers locks and the hub forwards them.
     pub is_open: bool,
     /// The channel that holds this end's funding lock.
@@ -75,6 +77,7 @@ impl HubBacking {
     /// Creates the backing of a channel that takes no lock until its reservation says so.
     pub fn new(record: HubRecord) -> Self {
         Self {
+            name: ChannelId(record.condition.to_digest().truncate()),
             record,
             is_open: false,
             funding_channel: None,
@@ -120,7 +123,7 @@ impl Channel {
 
     /// Returns the id that both ends use in messages and histories.
     pub fn get_name(&self) -> ChannelId {
-        self.get_hub().map_or(self.id, |hub| ChannelId(hub.record.condition.to_digest().truncate()))
+        self.get_hub().map_or(self.id, |hub| hub.name)
     }
 
     /// Returns whether this end works toward the resume. A hub leaves an idle channel to its funder (H5).
@@ -149,11 +152,6 @@ impl Channel {
             matches!(self.get_resolution(*index, lock), Some(Resolution::Settle(_)))
         });
         settled.map(|(_, lock)| lock.amount).chain([self.own_state().balance]).sum()
-    }
-
-    /// Builds the hub's highest claim: the funder's newest voucher with the proofs that the hub holds (H3).
-    pub fn to_hub_claim(&self) -> Option<Arc<FundingClaim>> {
-        self.copy.to_hub_voucher()?.0.to_claim(|condition| self.find_hub_proof(condition))
     }
 
     /// Returns the proof with which the hub has settled, or will settle, a lock with `condition`.

@@ -84,6 +84,22 @@ impl Engine {
         Some((&channel.get_hub()?.record.condition, &channel.copy.state))
     }
 
+    /// Returns the reservation under the hub channel that `peer` calls `name`, and whether this node funds it.
+    pub fn find_hub_reservation(
+        &self,
+        peer: NodeKey,
+        name: ChannelId,
+    ) -> Option<(ReservationId, bool)> {
+        let channel = self.channels.find_named_hub_channel(peer, name)?;
+        Some((channel.get_hub()?.record.condition.id.to_reservation_id(), channel.is_funder_end()))
+    }
+
+    /// Counts the hub channels, at either end, that wait for an answer or hold an unresolved lock.
+    pub fn count_busy_hub_channels(&self) -> usize {
+        let open = self.channels.iter_hub_channels().filter(|it| !it.is_closed());
+        open.filter(|it| it.expects_reply() || it.has_unresolved_lock()).count()
+    }
+
     /// Returns whether no lock and no close waits for the hub channel `id`.
     pub fn is_hub_channel_idle(&self, id: ChannelId) -> bool {
         self.channels.get(id).is_none_or(|it| !it.has_unresolved_lock() && !it.is_closing())

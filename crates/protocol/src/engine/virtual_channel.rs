@@ -210,6 +210,7 @@ impl VirtualChannels {
                 payee,
                 ReservationKey::at_beneficiary(condition),
             );
+            self.beneficiary.schedule_upkeep(scope.now.monotonic);
         }
     }
 

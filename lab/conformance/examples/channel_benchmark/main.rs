@@ -1,5 +1,5 @@
-//! Measures what a relay spends on a payment and on a resume, by its number of funding locks and by
-//! its number of channels. Prints Markdown tables.
+//! Measures what a relay spends on a payment and on a resume, by its number of funding locks, of
+//! channels and of hub channels. Prints Markdown tables.
 
 mod star;
 
@@ -76,9 +76,33 @@ fn measure_funding_locks(lock_count: usize) {
     }
 }
 
+/// The relay is the hub of `channel_count` hub channels. Node 1 pays over the first, and the others are idle.
+fn measure_hub_channels(channel_count: usize) {
+    let mut star = Star::new(2 + FUNDER_COUNT);
+    star.reserve([ENDS[0], RELAY]);
+    (1..channel_count).for_each(|index| star.reserve([3 + index % FUNDER_COUNT, RELAY]));
+    assert_eq!(star.get_engine(RELAY).iter_incoming_reservations().count(), channel_count);
+    let (route, hub) =
+        (star.build_route(ENDS[1]), star.get_engine(ENDS[0]).iter_hub_channels().next().unwrap());
+    let pay = |star: &mut Star| {
+        star.pay(ENDS, |engine, context, id| {
+            engine.start_hub_attempt(context, id, hub.reservation, &route, None)
+        })
+    };
+    let cost = star.measure(|star| (0..PAYMENT_COUNT).for_each(|_| assert!(pay(star))));
+    print_row(channel_count, "payment and its redeem", cost, PAYMENT_COUNT);
+    measure_ordinary_payments(&mut star, channel_count);
+    (3..=2 + FUNDER_COUNT).for_each(|node| star.disconnect(node));
+    print_row(channel_count, "reboot", star.measure(|star| star.reboot_relay(false)), 1);
+    let cost = star.measure(|star| assert!(!pay(star) && pay(star)));
+    print_row(channel_count, "resume and first payment", cost, 1);
+}
+
 fn main() {
     print_header("funding locks");
     [5, 5000].into_iter().for_each(measure_funding_locks);
     print_header("channels");
     [100, 4000].into_iter().for_each(measure_channels);
+    print_header("hub channels");
+    [5, 5000].into_iter().for_each(measure_hub_channels);
 }

@@ -157,12 +157,13 @@ impl Star {
         self.pay(ends, |engine, context, id| engine.start_attempt(context, id, &route))
     }
 
-    /// Makes `funder` reserve 10,000 cents at `beneficiary`.
+    /// Makes `funder` reserve 10,000 cents at `beneficiary`. At the relay, that is a hub channel.
     pub fn reserve(&mut self, [funder, beneficiary]: [usize; 2]) {
         let (key, route) = (self.get_identity(beneficiary).key(), self.build_route(beneficiary));
+        let is_routable = beneficiary == RELAY;
         self.call_engine(funder, |engine, context| {
             let order = ReservationOrder {
-                is_routable: false,
+                is_routable,
                 id: engine.draw_reservation_id(),
                 beneficiary: key,
                 beneficiary_locator: Vec::new(),
@@ -170,7 +171,7 @@ impl Star {
                 capacity: Amount(10_000),
                 lifetime: LIFETIME,
             };
-            engine.start_reservation(context, &order, &route).unwrap();
+            engine.start_reservation(context, &order, &route[usize::from(is_routable)..]).unwrap();
         });
         self.deliver_all();
     }

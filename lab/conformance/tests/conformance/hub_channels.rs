@@ -6,6 +6,7 @@ use meshpay_base::Instant;
 use meshpay_conformance::{
     Forgery, HOLD_DURATION, Kind, LIFETIME, NodeIndex, Packet, Setup, Status, World,
 };
+use meshpay_protocol::funding::FundingClaim;
 use meshpay_protocol::state::Operation;
 use meshpay_protocol::{HistoryState, HubChannelView, ReleaseCause, ReservationPhase};
 
@@ -220,4 +221,25 @@ fn repeated_funding_lock_does_not_reopen_a_deleted_channel() {
     world.deliver_one(RELAY, Kind::Update);
     assert_eq!(world.list_funding_locks(RELAY, HUB).iter().filter(|it| !it.is_ended).count(), 1);
     assert_eq!(world.find_hub_condition(HUB, FUNDER), None);
+}
+
+#[test]
+fn claim_holds_a_proof_only_if_the_funder_does_not_countersign() {
+    let count_proofs = |world: &World| {
+        let claim = world.list_funding_locks(RELAY, HUB).remove(0).claim?;
+        let FundingClaim::Hub(claim) = &*claim else { panic!("{claim:?}") };
+        Some((claim.get_total().0, claim.iter_proven_locks().count()))
+    };
+    let mut world = create_open();
+    world.pay_through_hub(&FIRST_PATH, 10);
+    world.deliver_all();
+    assert_eq!(count_proofs(&world), Some((11, 0)));
+    world.advance_time(Duration::from_secs(3600));
+    world.pay_through_hub(&FIRST_PATH, 20);
+    world.deliver_matching(|packet| packet.get_kind() != Kind::Hub || packet.sender == FUNDER);
+    world.drop_packets();
+    assert_eq!(count_proofs(&world), Some((11, 0)));
+    world.advance_time(Duration::from_secs(15 * 60));
+    world.deliver_all();
+    assert_eq!(count_proofs(&world), Some((32, 1)));
 }

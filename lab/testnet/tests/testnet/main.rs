@@ -3,6 +3,7 @@
 mod closes;
 mod contacts;
 mod funding_plan;
+mod hub_transport;
 mod hubs;
 mod key_queries;
 mod power;

@@ -209,13 +209,11 @@ impl ChannelSet {
         let channel = self.hubs.channels.get_mut(&id).expect("the channel is known");
         let (old_intent, needed_resume) = (channel.close_intent, channel.needs_resume());
         let old = channel.get_hub().expect("it is a hub channel").clone();
-        let mut new = HubBacking {
-            is_open: funding.is_open && !funding.has_ended,
-            funding_channel: funding.funding_channel,
-            funding_fee: funding.funding_fee,
-            claim: funding.claim.clone(),
-            ..old.clone()
-        };
+        let mut new = old.clone();
+        new.is_open = funding.is_open && !funding.has_ended;
+        new.funding_channel = funding.funding_channel;
+        new.funding_fee = funding.funding_fee;
+        new.claim.clone_from(&funding.claim);
         new.record.may_be_old &= !is_confirmed;
         if funding.is_closing {
             channel.close_intent = CloseIntent::Cooperative;

@@ -516,7 +516,9 @@ impl Beneficiary {
         let affected =
             self.reservations.iter().filter(|it| last_hop.is_none_or(|id| id == it.last_hop));
         for old in Vec::from_iter(affected.cloned()) {
-            self.apply_and_announce(scope, payee, Some(&old), old.clone());
+            let mut new = old.clone();
+            new.take_hub_claim(scope, true);
+            self.apply_and_announce(scope, payee, Some(&old), new);
         }
     }
 

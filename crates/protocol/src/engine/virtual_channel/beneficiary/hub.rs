@@ -22,24 +22,30 @@ impl IncomingReservation {
         self.get_total().max(channel.map_or(Amount::ZERO, Channel::compute_hub_total))
     }
 
-    /// Takes the highest claim of the hub channel, and ends the funding lock once the funder can add no lock
-    /// and every lock is resolved (H7).
+    /// Ends the funding lock once the funder can add no lock and every lock is resolved (H7), and takes the claim
+    /// of the hub channel.
     pub(super) fn follow_hub_channel(&mut self, scope: &Scope<'_>) {
         let Some(channel) = self.find_hub_channel(scope.channels) else { return };
-        if channel.compute_hub_total() > self.get_total() {
-            let claim = match scope.services.config.has_defect(Defect::HubClaimWithoutProofs) {
-                true => channel.copy.to_hub_voucher().and_then(|(it, _)| it.to_claim(|_| None)),
-                false => channel.to_hub_claim(),
-            };
-            let claim = claim.filter(|it| it.get_total() > self.get_total());
-            self.claim = claim.or(self.claim.take());
-        }
-        if channel.peer_state().is_closing
-            && (channel.is_drained()
-                || scope.services.config.has_defect(Defect::HubEndWithOpenLock))
-        {
+        let ignores_locks = scope.services.config.has_defect(Defect::HubEndWithOpenLock);
+        if channel.peer_state().is_closing && (channel.is_drained() || ignores_locks) {
             self.advance_status(BeneficiaryStatus::Closed);
         }
+        // The funder usually countersigns within a second. A proof would enlarge the claim on every hop, and
+        // show the relays the condition of the lock, so it waits for the next upkeep.
+        self.take_hub_claim(scope, self.status > BeneficiaryStatus::Open);
+    }
+
+    /// Takes the claim of the funder's newest voucher if it is higher, and counts its locks if it `uses_proofs` (H3).
+    pub(super) fn take_hub_claim(&mut self, scope: &Scope<'_>, uses_proofs: bool) {
+        let channel = self.find_hub_channel(scope.channels);
+        let Some(channel) = channel.filter(|it| it.compute_hub_total() > self.get_total()) else {
+            return;
+        };
+        let uses_proofs =
+            uses_proofs && !scope.services.config.has_defect(Defect::HubClaimWithoutProofs);
+        let find_proof = |condition: &_| channel.find_hub_proof(condition).filter(|_| uses_proofs);
+        let claim = channel.copy.to_hub_voucher().and_then(|(it, _)| it.to_claim(find_proof));
+        self.claim = claim.filter(|it| it.get_total() > self.get_total()).or(self.claim.take());
     }
 
     /// Takes the highest claim that follows from `filings`. With `is_end_due`, ends the funding lock without the
