@@ -115,6 +115,9 @@ pub enum NodeEvent {
     Accepted { payer: Address, payment: PaymentName, hash: Fingerprint },
     /// The payer committed an attempt.
     Committed { payment: PaymentName, hash: Fingerprint },
+    /// The payer booted with this attempt committed. A crash after the write may have lost the
+    /// [`Committed`](Self::Committed) event.
+    CommitLoaded { payment: PaymentName, hash: Fingerprint },
     /// The payee received the secret and signed the receipt.
     SecretReceived { payer: Address, payment: PaymentName, hash: Fingerprint },
 }

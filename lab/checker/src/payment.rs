@@ -123,6 +123,8 @@ pub struct Attempt {
     pub last_accept_time: Option<Time>,
     /// When the payer committed it.
     pub commit_time: Option<Time>,
+    /// Whether the payer has booted with its commit, of which a crash may have lost `commit_time`.
+    pub is_commit_loaded: bool,
     /// When the payee received the secret.
     pub secret_time: Option<Time>,
     /// Present if the attempt used a virtual channel, whose path is then `route`. It has no locks.

@@ -280,6 +280,13 @@ impl Services {
         });
     }
 
+    pub fn trace_loaded_commit(&mut self, id: PaymentId, attempt: AttemptId) {
+        self.trace(|| NodeEvent::CommitLoaded {
+            payment: PaymentName(id.0),
+            hash: to_fingerprint(attempt),
+        });
+    }
+
     pub fn trace_accept(&mut self, (payer, id): PaymentKey, attempt: impl Into<AttemptId>) {
         let (payment, hash) = (PaymentName(id.0), to_fingerprint(attempt));
         self.trace(|| NodeEvent::Accepted { payer: payer.to_address(), payment, hash });

@@ -57,6 +57,9 @@ impl Checker {
             NodeEvent::Committed { payment, hash } => {
                 self.get_attempt_mut(node, payment, hash).commit_time.get_or_insert(time);
             }
+            NodeEvent::CommitLoaded { payment, hash } => {
+                self.get_attempt_mut(node, payment, hash).is_commit_loaded = true;
+            }
             NodeEvent::Accepted { payer, payment, hash } => {
                 if let Ok(payer) = self.get_node_id(payer) {
                     let attempt = self.get_attempt_mut(payer, payment, hash);
@@ -229,6 +232,7 @@ impl Checker {
                 accept_time: None,
                 last_accept_time: None,
                 commit_time: None,
+                is_commit_loaded: false,
                 part: None,
                 secret_time: None,
                 vouchers: Vec::new(),

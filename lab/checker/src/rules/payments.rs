@@ -218,7 +218,7 @@ impl Case<'_> {
         let Self { run, request, .. } = *self;
         let [grace_us, _] = request.compute_grace_periods_us(attempt.start_time);
         let mut locks = run.iter_locks(attempt.hash).filter(|it| it.receiver == request.payee);
-        attempt.commit_time.is_some()
+        (attempt.commit_time.is_some() || attempt.is_commit_loaded)
             && locks.any(|lock| {
                 // A crash can drop the events of a lock that stays pending until the ledger refunds it.
                 lock.outcome == Outcome::Open

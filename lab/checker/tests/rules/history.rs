@@ -183,6 +183,11 @@ impl History {
         self.push(Entry::Node { node: PAYER, event })
     }
 
+    pub fn report_loaded_commit(&mut self) -> &mut Self {
+        let event = NodeEvent::CommitLoaded { payment: PAYMENT, hash: self.lock.0 };
+        self.push(Entry::Node { node: PAYER, event })
+    }
+
     pub fn report_accept(&mut self) -> &mut Self {
         let payer = get_identity(PAYER).address();
         let event = NodeEvent::Accepted { payer, payment: PAYMENT, hash: HASH };

@@ -272,9 +272,12 @@ fn commit_after_a_pause_over_the_deadline_needs_an_accept_before_the_pause() {
 #[test]
 fn committed_payment_may_fail_once_its_lock_has_waited_for_the_grace_period() {
     for (release_s, expected) in [(599.0, &[FinalStatus][..]), (630.0, &[])] {
-        let mut history = History::new_locked(&[]);
-        history.report_commit().push_reply(Committed, None).set_time(release_s).release_locks();
-        history.push_reply(Failed, None).close_channels().assert_violations(expected);
+        for report_commit in [History::report_commit, History::report_loaded_commit] {
+            let mut history = History::new_locked(&[]);
+            report_commit(&mut history).push_reply(Committed, None);
+            history.set_time(release_s).release_locks();
+            history.push_reply(Failed, None).close_channels().assert_violations(expected);
+        }
     }
 }
 
@@ -287,6 +290,13 @@ fn committed_payment_may_fail_if_its_unreported_last_lock_is_left_to_the_ledger(
         history.push(Entry::ForcedClose { node, peer: RELAY });
     }
     history.push_reply(Failed, None).close_channels().assert_violations(&[]);
+}
+
+#[test]
+fn grace_period_of_an_uncommitted_attempt_excuses_no_failure() {
+    let mut history = History::new_locked(&[]);
+    history.push_reply(Committed, None).set_time(630.0).release_locks();
+    history.push_reply(Failed, None).close_channels().assert_violations(&[FinalStatus]);
 }
 
 #[test]

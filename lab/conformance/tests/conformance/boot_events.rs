@@ -1,8 +1,10 @@
 //! What a boot reports to the checker, whose history may lack the events of the last commit.
 
+use meshpay_conformance::World;
 use meshpay_protocol::Effect;
 
 use crate::funding::{CAPACITY, RELAY, create_open};
+use crate::split::create_committed_parts;
 use crate::{PAYER, create_started};
 
 #[test]
@@ -28,4 +30,15 @@ fn boot_reports_each_lock_of_the_pending_list_as_signed() {
     for field in ["outgoing: true", "amount: 12,", "change: Signed"] {
         assert!(event.contains(field), "{event} lacks {field}");
     }
+}
+
+/// The checker needs to know which attempts were committed, also after a crash between that write and its event.
+#[test]
+fn boot_reports_each_committed_part() {
+    let count_events = |world: &World| {
+        let effects = world.list_boot_effects(PAYER).into_iter();
+        effects.filter(|effect| format!("{effect:?}").contains("CommitLoaded")).count()
+    };
+    assert_eq!(count_events(&create_started()), 0);
+    assert_eq!(count_events(&create_committed_parts().0), 2);
 }

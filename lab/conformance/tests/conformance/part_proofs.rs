@@ -118,6 +118,24 @@ fn saved_payment_is_paid_whole_although_its_wiped_payee_reaches_only_the_ledger(
     }
 }
 
+#[test]
+fn committed_set_fails_only_if_its_wiped_payee_gets_no_secret_before_the_claim_expiry() {
+    for (interval_count, status, gains) in [(2, Status::Saved, PAID), (5, Status::Failed, REFUNDED)]
+    {
+        let (mut world, _) = create_committed_parts();
+        world.reboot(PAYER);
+        world.wipe(PAYEE);
+        for _ in 0..interval_count {
+            world.pass_sync_interval();
+            world.drop_packets();
+        }
+        assert_eq!(world.get_status(PAYMENT), Some(Status::Committed));
+        world.run_until_stable(|_| true).unwrap();
+        assert_eq!(world.get_status(PAYMENT), Some(status));
+        assert_eq!(world.assert_heals(), gains);
+    }
+}
+
 /// A known issue (`journal/bugs/part-without-its-secret.md`).
 #[test]
 #[should_panic(expected = "the payee has the whole amount")]

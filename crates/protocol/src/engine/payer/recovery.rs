@@ -112,6 +112,9 @@ impl Payer {
             active.channels = scope.services.get_payment_metadata(id).committed_channels;
             self.set_provenance(scope, id, provenance);
             self.set_status(scope, id, status);
+            for lock in self.list_committed(scope.services, id) {
+                scope.services.trace_loaded_commit(id, lock.to_id());
+            }
         }
         self.interrupted = InterruptedPayments::load(scope, interrupted_ids)?;
         self.load_proofs(scope)
