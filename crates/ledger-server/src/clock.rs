@@ -22,6 +22,18 @@ pub(super) fn read_system_time() -> Timestamp {
     Timestamp(get_system_time().as_secs())
 }
 
+/// Two replicas' clocks agree if they differ by no more than this.
+pub(super) const MAX_REPLICA_SKEW: Duration = Duration::from_secs(5);
+
+/// What limits the step at the start of a [`Clock`].
+#[derive(Clone, Copy)]
+pub(super) struct ClockOptions {
+    /// Whether the system clock may be more than [`MAX_CLOCK_JUMP`] ahead of the stored time.
+    pub accepts_jump: bool,
+    /// The latest time that the system clocks of a majority of the voters have reached. Absent for a single replica.
+    pub majority_time: Option<Timestamp>,
+}
+
 pub(super) struct Clock {
     /// Since the Unix epoch.
     time: Duration,
@@ -31,40 +43,52 @@ pub(super) struct Clock {
     skipped: Duration,
     /// Whether the system clock was unset at the start, and has not reached `time` since.
     is_system_clock_unset: bool,
-    accepts_jump: bool,
+    options: ClockOptions,
     /// The sum of the steps to the system clock, in this run and all earlier ones.
     step_total_s: u64,
 }
 
 impl Clock {
-    /// Starts at the later of `stored` and the system clock, and adds that step to `step_total_s`.
+    /// Starts at the later of `stored` and the system clock, and adds that step to `step_total_s`. The step ends
+    /// at the time that the majority of the replicas' clocks has reached. Rule R7b.
     pub fn start(
         stored: Timestamp,
         step_total_s: u64,
-        accepts_jump: bool,
+        options: ClockOptions,
     ) -> Result<Self, ServerError> {
         let system_time = get_system_time();
         let system = Timestamp(system_time.as_secs());
-        check_jump(stored, system, accepts_jump)?;
+        check_jump(stored, system, options.accepts_jump)?;
+        let limit = options.majority_time.filter(|time| system - *time > MAX_REPLICA_SKEW);
+        let target = limit.map_or(system_time, |time| Duration::from_secs(time.0));
         Ok(Self {
-            time: system_time.max(Duration::from_secs(stored.0)),
+            time: target.max(Duration::from_secs(stored.0)),
             read_at: get_boot_time(),
             skipped: Duration::ZERO,
             is_system_clock_unset: stored - system > MIN_UNSET_LAG,
-            accepts_jump,
-            step_total_s: step_total_s.saturating_add((system - stored).as_secs()),
+            options,
+            step_total_s: step_total_s.saturating_add(target.as_secs().saturating_sub(stored.0)),
         })
     }
 
-    /// Repeats the start once an unset system clock is set. Fails if the system clock is more than
+    /// Whether the unset system clock of one of several replicas has been set. The step to it needs a new
+    /// [`ClockOptions::majority_time`].
+    pub fn needs_majority_time(&mut self) -> bool {
+        self.options.majority_time.is_some() && self.is_newly_set()
+    }
+
+    fn is_newly_set(&mut self) -> bool {
+        self.is_system_clock_unset && read_system_time() >= self.read_time()
+    }
+
+    /// Repeats the start once a single replica's unset system clock is set. Fails if the system clock is more than
     /// [`MAX_CLOCK_JUMP`] ahead: only the operator can tell which of the two is wrong.
     pub fn check_system_clock(&mut self) -> Result<(), ServerError> {
-        let (time, system) = (self.read_time(), read_system_time());
-        if self.is_system_clock_unset && system >= time {
-            *self = Self::start(time, self.step_total_s, self.accepts_jump)?;
+        if self.options.majority_time.is_none() && self.is_newly_set() {
+            *self = Self::start(self.read_time(), self.step_total_s, self.options)?;
             return Ok(());
         }
-        check_jump(time, system, false)
+        check_jump(self.read_time(), read_system_time(), false)
     }
 
     /// Whether the true time may be far after the last reading.
@@ -113,7 +137,9 @@ mod tests {
     #[test]
     fn clock_returns_to_a_corrected_system_clock_and_follows_no_step() {
         let hours = |count: u64| Duration::from_secs(count * 3600);
-        let mut clock = Clock { time: hours(102), ..Clock::start(Timestamp(0), 0, true).unwrap() };
+        let options = ClockOptions { accepts_jump: true, majority_time: None };
+        let mut clock =
+            Clock { time: hours(102), ..Clock::start(Timestamp(0), 0, options).unwrap() };
         let times =
             [102, 104, 106, 5000].map(|system| clock.advance(hours(2), hours(system)).0 / 3600);
         assert_eq!(times, [103, 104, 106, 108]);

@@ -15,7 +15,7 @@ use meshpay_protocol::{Identity, NodeKey};
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::sync::oneshot;
 
-use crate::clock::{Clock, read_system_time};
+use crate::clock::{Clock, ClockOptions, read_system_time};
 use crate::raft_types::EncodedRecord;
 use crate::request::{Answer, AuthenticRequest, Job, encode_response};
 use crate::revision_file::RevisionFile;
@@ -31,7 +31,7 @@ const MAX_BATCH_BYTES: usize = 16 << 20;
 const MAX_BATCH_DURATION: Duration = Duration::from_millis(250);
 /// The worker seals a larger answer itself, so that its cost counts against the requester's share.
 const MAX_UNSEALED_BYTES: usize = 16 << 10;
-const MIN_REPORTED_LEAD_S: u64 = 30;
+const MIN_REPORTED_OFFSET_S: u64 = 30;
 
 /// The result of one batch. Nothing of it may leave the process before `records` are committed.
 pub(crate) struct ExecutedBatch {
@@ -62,9 +62,9 @@ impl Worker {
         identity: &Identity,
         ledger: LedgerState,
         is_copy: bool,
-        accepts_jump: bool,
+        clock_options: ClockOptions,
     ) -> Result<Self, ServerError> {
-        let clock = Clock::start(ledger.get_time(), ledger.get_step_total_s(), accepts_jump)?;
+        let clock = Clock::start(ledger.get_time(), ledger.get_step_total_s(), clock_options)?;
         let mut worker = Self {
             identity: identity.clone(),
             ledger,
@@ -76,12 +76,20 @@ impl Worker {
             logged_epoch: None,
         };
         worker.start_run(config, is_copy)?;
-        if let lead_s @ MIN_REPORTED_LEAD_S.. =
+        if let lead_s @ MIN_REPORTED_OFFSET_S.. =
             (worker.ledger.get_time() - read_system_time()).as_secs()
         {
             tracing::warn!(
                 "the stored time is {lead_s} s after the system clock. The ledger's time never goes \
                  back, so it runs at half speed until they agree. Check the system clock."
+            );
+        }
+        if let lag_s @ MIN_REPORTED_OFFSET_S.. =
+            (read_system_time() - worker.ledger.get_time()).as_secs()
+        {
+            tracing::warn!(
+                "the system clock is {lag_s} s ahead of the other replicas' clocks, which the ledger's \
+                 time follows. Check the clock of every replica."
             );
         }
         Ok(worker)
@@ -107,7 +115,8 @@ impl Worker {
         RevisionFile::open(&self.data_directory)
     }
 
-    /// Sends one batch to `batches` for each value in `slots`. Returns when any channel is closed.
+    /// Sends one batch to `batches` for each value in `slots`. Returns when any channel is closed, or
+    /// when the clock needs a new start.
     pub fn run(
         mut self,
         queue: &Receiver<Job>,
@@ -121,6 +130,9 @@ impl Worker {
                 Ok(job) => self.schedule_job(&mut scheduler, job),
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => break,
+            }
+            if self.clock.needs_majority_time() {
+                break;
             }
             self.clock.check_system_clock()?;
             self.apply_operation(Operation::Tick).expect("Tick cannot fail");

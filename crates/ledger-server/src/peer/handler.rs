@@ -11,6 +11,7 @@ use tokio::time::timeout;
 use super::channel::Channel;
 use super::messages::{AppendReply, Hello, Reply, Request, VoteReply};
 use super::network::{CHUNK_TIMEOUT, IDLE_TIMEOUT, receive_chunk, send_chunks};
+use crate::clock::read_system_time;
 use crate::raft_types::{LogId, Membership, ReplicaId, Types, Vote};
 use crate::replica::Replica;
 use crate::storage::metadata::AppliedState;
@@ -65,6 +66,7 @@ pub(crate) async fn serve_peer(
             Request::SetReplicas(addresses) => {
                 send_reply(channel, replica.set_replicas(&addresses).await).await
             }
+            Request::GetSystemTime => send_reply(channel, Ok(read_system_time())).await,
             Request::Backup => send_backup(channel, &replica).await,
         }?;
     }

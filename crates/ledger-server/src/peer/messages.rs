@@ -43,6 +43,8 @@ pub(crate) enum Request {
     SetReplicas(Vec<String>),
     /// Asks the leader for its records. Returns `()`, and the chunks follow.
     Backup,
+    /// Returns the `Timestamp` of the replica's system clock. Rule R7b.
+    GetSystemTime,
 }
 
 /// An `AppendResult`, which is not serializable.

@@ -232,4 +232,73 @@ mod tests {
             Progress::Awaiting(vec![7])
         );
     }
+
+    /// What one voter's disk shows after the fault.
+    #[derive(Clone, Copy, Debug, PartialEq)]
+    enum DiskState {
+        /// It is intact, and has the confirmed entry.
+        Current,
+        /// It is intact, and was in the minority that had not stored the entry.
+        Lagging,
+        /// It is empty or a copy, and lacks the entry that it had acknowledged.
+        Suspect,
+        /// It had acknowledged the entry, and the operator has excluded it.
+        Excluded,
+    }
+
+    /// Runs both rounds at replica 1, whose disk is the first of `states`. The confirmed entry has the index 9.
+    fn run_survey(states: &[DiskState]) -> Bounds {
+        let voters = Vec::from_iter(1..=states.len() as ReplicaId);
+        let (mut positions, mut excluded) = (BTreeMap::new(), BTreeSet::new());
+        for (&id, &state) in voters.iter().zip(states) {
+            let index = if state == DiskState::Current { 9 } else { 5 };
+            let position = Position {
+                is_disk_suspect: state == DiskState::Suspect,
+                ..build_position(3, index, &voters)
+            };
+            match state {
+                DiskState::Excluded => _ = excluded.insert(id),
+                _ => _ = positions.insert(id, position),
+            }
+        }
+        let (own, mut survey) = (positions.remove(&1).unwrap(), Survey::default());
+        for _ in 0..2 {
+            survey.round.clone_from(&positions);
+            if let Progress::Complete(bounds) = survey.evaluate(1, &own, &excluded) {
+                return bounds;
+            }
+        }
+        panic!("the survey of {states:?} is incomplete after two rounds");
+    }
+
+    /// Rule R9, in every combination of disks for which a majority had stored the entry.
+    #[test]
+    fn survey_keeps_a_confirmed_entry_or_records_a_loss() {
+        use DiskState::{Current, Excluded, Lagging, Suspect};
+        let mut lost_entry_count = 0;
+        for voter_count in 1..=5 {
+            for code in 0..1_usize << (2 * voter_count) {
+                let get_state =
+                    |index: usize| [Current, Lagging, Suspect, Excluded][code >> (2 * index) & 3];
+                let states = Vec::from_iter((0..voter_count).map(get_state));
+                let count_disks = |state| states.iter().filter(|it| **it == state).count();
+                if states[0] == Excluded || 2 * count_disks(Lagging) >= voter_count {
+                    continue;
+                }
+                let bounds = run_survey(&states);
+                let has_entry = bounds.floor.is_some_and(|floor| floor.index == 9);
+                lost_entry_count += usize::from(!has_entry);
+                assert!(
+                    has_entry || bounds.loss_log_id.is_some(),
+                    "{states:?} lose the entry silently"
+                );
+                let has_lost_majority =
+                    2 * (count_disks(Suspect) + count_disks(Excluded)) > voter_count;
+                assert_eq!(bounds.loss_log_id.is_some(), has_lost_majority, "{states:?}");
+                // A surviving leader of term 3 must not serve without an election.
+                assert_eq!(bounds.voted_leader_id.unwrap().term, 3 + u64::from(has_lost_majority));
+            }
+        }
+        assert!(lost_entry_count > 0);
+    }
 }

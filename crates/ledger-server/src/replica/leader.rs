@@ -1,24 +1,30 @@
 //! One period as the leader. A thread executes batches on a working copy of the state, and Raft commits
 //! their changes. The next batch is executed while the previous one commits. Rules R6 and R7.
 
+use std::cmp::Reverse;
 use std::io;
 use std::sync::{Arc, mpsc};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
-use futures_util::stream::FuturesOrdered;
+use futures_util::stream::{FuturesOrdered, FuturesUnordered};
+use meshpay_base::Timestamp;
 use meshpay_ledger::limits::LEADER_TIMEOUT;
 use openraft::Instant as _;
 use openraft::impls::ProgressResponder;
 use tokio::time::sleep;
 
 use super::{POLL_INTERVAL, Replica, Session};
+use crate::clock::{ClockOptions, MAX_REPLICA_SKEW, read_system_time};
+use crate::peer::messages::Request;
 use crate::raft_types::{Batch, LeaderId};
 use crate::storage::Storage;
 use crate::worker::{ExecutedBatch, Worker};
 
 /// The batches that may be in commit at once.
 const PIPELINE_DEPTH: usize = 2;
+/// How long a new leader waits for another replica's system time.
+const CLOCK_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Replica {
     /// Serves until this replica stops leading, loses its majority or fails a commit. The working copy
@@ -45,13 +51,18 @@ impl Replica {
             result = session.raft.write_blank() => if result.is_err() { return Ok(()) },
             () = &mut leadership_end => return Ok(()),
         }
+        let majority_time = tokio::select! {
+            time = self.wait_for_majority_time() => time,
+            () = &mut leadership_end => return Ok(()),
+        };
         let (state, metadata) = self.storage.run_blocking(Storage::take_standby).await?;
         // The option is for the downtime before this boot, and not for a clock that fails later.
         let accepts_jump = self.config.accepts_clock_jump
             && (state.get_time() <= self.boot_time
                 || self.storage.is_from_before_boot(metadata.applied.batch_log_id));
         let is_copy = metadata.has_unhandled_loss();
-        let worker = Worker::start(&self.config, &self.identity, state, is_copy, accepts_jump);
+        let clock_options = ClockOptions { accepts_jump, majority_time };
+        let worker = Worker::start(&self.config, &self.identity, state, is_copy, clock_options);
         let mut worker = worker.map_err(io::Error::other)?;
         worker.is_reachable =
             !metadata.applied.is_cut_off || !self.config.has_test_controls || self.is_single();
@@ -100,6 +111,39 @@ impl Replica {
         let result =
             thread.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));
         result.map_err(io::Error::other)
+    }
+
+    /// Returns the latest time that the system clocks of a majority of the voters have reached, or `None` for
+    /// a single voter. It waits for further clocks only while that time is behind this replica's. Rule R7b.
+    async fn wait_for_majority_time(self: &Arc<Self>) -> Option<Timestamp> {
+        loop {
+            let metadata = self.storage.get_metadata();
+            let membership = metadata.get_membership();
+            let voter_ids = Vec::from_iter(membership.voter_ids());
+            if voter_ids.len() == 1 {
+                return None;
+            }
+            let calls = voter_ids.iter().map(async |id| {
+                if metadata.get_replica_id() == Some(*id) {
+                    return Some(read_system_time());
+                }
+                let peer = self.get_peer(*id, &membership.get_node(id)?.addr);
+                peer.call(&Request::GetSystemTime, CLOCK_TIMEOUT).await.ok()
+            });
+            let (mut calls, mut times) = (FuturesUnordered::from_iter(calls), Vec::new());
+            let mut majority_time = None;
+            while majority_time.is_none_or(|time| read_system_time() - time > MAX_REPLICA_SKEW)
+                && let Some(time) = calls.next().await
+            {
+                times.extend(time);
+                times.sort_unstable_by_key(|time| Reverse(*time));
+                majority_time = times.get(voter_ids.len() / 2).copied();
+            }
+            if majority_time.is_some() {
+                return majority_time;
+            }
+            sleep(POLL_INTERVAL).await;
+        }
     }
 }
 

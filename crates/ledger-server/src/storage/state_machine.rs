@@ -148,4 +148,52 @@ mod tests {
         assert_eq!(storage.take_standby().unwrap().0.get_time(), Timestamp(1));
         assert_eq!(storage.read_state().unwrap().get_time(), Timestamp(1));
     }
+
+    /// Two leaders each submit a chain of three batches, and Raft commits any subset of them. The second leader
+    /// reads its working copy after any prefix of the first one's entries. Each batch holds the ledger's time,
+    /// whose decimal digits are the ids of the batches that its working copy has executed. Rule R6b.
+    #[test]
+    fn applied_batches_are_one_working_copys_history_for_every_subset_of_entries() {
+        let directory = tempfile::tempdir().unwrap();
+        let identity = Server::initialize(directory.path(), &[1; 32]).unwrap();
+        let storage = Storage::open(directory.path(), identity.key(), false).unwrap();
+        let initial = storage.get_metadata().applied;
+        let build_chain = |first_id: u64, mut history: u64| {
+            [0, 1, 2].map(|offset| {
+                let (id, parent_id) = (first_id + offset, history % 10);
+                history = 10 * history + id;
+                let mut ledger = Ledger::new(identity.clone());
+                ledger.advance_time(Timestamp(history));
+                let records = EncodedRecord::encode_all(&ledger.take_changes());
+                (history, Batch { id, parent_id, records, is_cut_off: false })
+            })
+        };
+        let mut skipped_count = 0;
+        for (committed_mask, read_index) in
+            (0..64).flat_map(|mask| (0..=3).map(move |index| (mask, index)))
+        {
+            storage.0.metadata.lock().unwrap().set_applied(initial.clone());
+            let (mut batches, mut history) = (Vec::from(build_chain(1, 0)), 0);
+            for index in 0..6 {
+                if index == read_index {
+                    batches.extend(build_chain(4, history));
+                }
+                let (result, batch) = batches[index].clone();
+                let (id, log_id) =
+                    (batch.id, LogId::new(LeaderId { term: 2, node_id: 1 }, 2 + batch.id));
+                if committed_mask >> index & 1 == 1 {
+                    let entry = Entry { log_id, payload: EntryPayload::Normal(batch) };
+                    let is_applied = storage.apply_entries(&[entry]).unwrap()[0];
+                    assert_eq!(
+                        is_applied,
+                        result == 10 * history + id,
+                        "batch {id} follows {history}"
+                    );
+                    skipped_count += usize::from(!is_applied);
+                    history = if is_applied { result } else { history };
+                }
+            }
+        }
+        assert!(skipped_count > 0);
+    }
 }

@@ -1,4 +1,4 @@
-//! Each test passes only while its bug in `docs/known-issues.md` exists.
+//! The ledger's time when the replicas' system clocks differ.
 
 use std::time::Duration;
 
@@ -24,7 +24,6 @@ fn fetch_ledger_time(cluster: &Cluster) -> Timestamp {
 }
 
 #[test]
-#[should_panic(expected = "the ledger has the time of the one wrong clock")]
 fn election_of_a_replica_whose_clock_is_ahead_keeps_the_ledgers_time() {
     const SKEWED_INDEX: usize = 2;
     let mut cluster = Cluster::start(3);
@@ -44,5 +43,5 @@ fn election_of_a_replica_whose_clock_is_ahead_keeps_the_ledgers_time() {
     cluster.kill(0);
     wait_until("the skewed replica leads", || cluster.find_leader() == Some(SKEWED_INDEX));
     let elapsed = fetch_ledger_time(&cluster) - start_time;
-    assert!(elapsed < DAY, "the ledger has the time of the one wrong clock");
+    assert!(elapsed < Duration::from_hours(1), "the ledger has the time of the one wrong clock");
 }
