@@ -3,6 +3,7 @@
 
 mod currencies;
 mod survey;
+mod units;
 
 use std::path::Path;
 
@@ -57,7 +58,10 @@ pub fn parse_money_table<const N: usize>(
         delimiter: table.get_delimiter(),
         survey: &survey,
     };
-    table.read_titles(|title| layout.check_title(title.iter()))?;
+    table.read_titles(|title| {
+        layout.check_title(title.iter())?;
+        title.iter().try_for_each(units::check_title)
+    })?;
     let mut currencies = Currencies::default();
     Ok(table.read_rows(columns.required, &optional, |row| {
         let (row, mut amounts) = (row?, [Amount::ZERO; N]);
@@ -127,6 +131,9 @@ impl Layout<'_> {
                     quote_text(name),
                     self.absent.join(", ")
                 ));
+            }
+            if is_unknown {
+                units::check_cell(cell)?;
             }
             let mut later_lines = cell.trim_end_matches('"').split(['\n', '\r']).skip(1);
             if later_lines.any(|line| self.check_title(line.split(self.delimiter)).is_err()) {
@@ -206,12 +213,29 @@ mod tests {
         }
     }
 
-    /// A known issue.
     #[test]
-    #[should_panic(expected = "the units are ignored")]
     fn units_that_are_given_in_words_are_refused() {
-        let result = read_cents("Amounts in cents\n\nname,a\nx,1200\n");
-        assert_ne!(result, Ok(vec![[120_000, 0]]), "the units are ignored");
+        for text in [
+            "Amounts in cents\n\nname,a\nx,1200\n",
+            "Aid (KES '000)\nname,a\nx,12\n",
+            "Ayuda;en miles de pesos\nname;a\nx;12\n",
+            "b,a,in\n,1200,Cents\n",
+            "b,a,currency\n,1200,cent\n",
+        ] {
+            let message = read_cents(text).expect_err(text);
+            assert!(message.contains("may give the amounts another unit"), "{message}");
+        }
+        for title in ["Vincent's recent list", "10 per cent raise", "Budget 5,000"] {
+            assert_eq!(read_cents(&format!("{title}\nname;a\nPenny;12\n")), Ok(vec![[1200, 0]]));
+        }
+    }
+
+    /// A known issue. The title is Polish, and means that the amounts are in hundredths.
+    #[test]
+    #[should_panic(expected = "the unit is ignored")]
+    fn unit_in_an_unknown_word_is_refused() {
+        let result = read_cents("Kwoty w groszach\n\nname,a\nx,1200\n");
+        assert_ne!(result, Ok(vec![[120_000, 0]]), "the unit is ignored");
     }
 
     #[test]
@@ -235,6 +259,7 @@ mod tests {
             "b,a,currency\n,2.00,USD\n,26.00,KES\n",
             "b,a,Currency code\n,2.00,dollars\n,26.00,Ksh\n",
             "b,a,currency\n,2.00,\n,26.00,KES\n",
+            "b,a,paid in\n,2.00,US dollars\n,26.00,shillings\n",
             "unit,a,b\nusd,2.00,\nkes,26.00,\n",
             ",a,b\n$,2.00,\n€,26.00,\n",
             "a\nUSD 2.00\nKES 26.00\n",

@@ -16,3 +16,6 @@ column that changes the result is missing: `name` in a payout list is a label. O
 and the ledger's statements show what rosters gave. A run that would create wallets while an earlier roster's wallet has no name stops. That also catches a corrected spelling.
 
 **Batch names.** Ids of release 0.2 follow the name as typed. That text is also the payments' memo, so the old spellings are found there, and no id changes.
+
+**Units in words.** A title or an unread cell that names a fraction or a multiple, such as "cents" or "'000", is refused, and plural names of currencies count like their codes.
+That is a list of words, so another language passes. Refusing every title and extra column, or requiring a control total with them, would close the gap, but stops most ordinary lists. It was not built.

@@ -7,6 +7,20 @@ use crate::amount::is_currency;
 /// Words of a header whose cells are currencies, however they are spelled.
 const CURRENCY_HEADERS: &[&str] =
     &["currency", "ccy", "curr", "devise", "moeda", "moneda", "monnaie", "valuta", "währung"];
+const CURRENCY_NAMES: &[&str] = &[
+    "cedis",
+    "dinars",
+    "dirhams",
+    "dollars",
+    "euros",
+    "francs",
+    "naira",
+    "pesos",
+    "pounds",
+    "reais",
+    "rupees",
+    "shillings",
+];
 /// Words of a header whose cells are free text, and often omitted in a typed file.
 const TEXT_HEADERS: &[&str] =
     &["comment", "comments", "description", "memo", "note", "notes", "remark", "remarks"];
@@ -69,7 +83,7 @@ impl CellCounts {
         let is_lower_case = !cell.contains(char::is_uppercase);
         let is_code = is_currency(cell) || is_lower_case && is_currency(&cell.to_uppercase());
         self.filled += usize::from(!cell.is_empty());
-        self.currencies += usize::from(is_code);
+        self.currencies += usize::from(is_code || is_currency_name(cell));
         self.integers += usize::from(is_integer(cell));
         self.single_digits += usize::from(is_integer(cell) && cell.len() == 1);
     }
@@ -86,6 +100,12 @@ impl CellCounts {
             ColumnKind::Other
         }
     }
+}
+
+/// Whether `cell` ends with the plural of a common currency's name. Several singulars are also first names.
+fn is_currency_name(cell: &str) -> bool {
+    let last_word = cell.rsplit(' ').next().unwrap_or(cell);
+    CURRENCY_NAMES.iter().any(|name| name.eq_ignore_ascii_case(last_word))
 }
 
 /// Whether `cell` is an integer without a leading zero.
