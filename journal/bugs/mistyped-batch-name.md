@@ -18,3 +18,8 @@ letter or one transposition. Digits and words of up to three letters do not coun
 next payout of the same list. The history, the time, the file and the arguments are equal, so the command answers both alike, and the second
 must pay. The same holds for any name that a regular payout may have. `--force` for both would only move the same ambiguity to that option.
 `agency::rerun_under_a_mistyped_number_pays_nothing_two_days_later` is expected to fail.
+
+**Later.** [`--after`](../decisions/stated-intent.md) replaced this check. A code review then found that it read only the wallet's own history, so a mistyped name with `--force` paid again after a disk loss.
+A forced row already asked its recipient for the paid ids. That list now has amounts and deadlines, and the row applies the same rule to the payments that the wallet has lost.
+Their order is that of their deadlines, so a batch with a much longer timeout can appear later than its successor.
+Test: `agency::faults::forced_rerun_under_a_mistyped_name_pays_nothing_after_a_disk_loss`.

@@ -25,11 +25,12 @@ use tokio::signal::unix::{SignalKind, signal};
 use self::forecast::{Failures, Forecast, forecast_payments, uses_releasable_reservation};
 use self::name::BatchName;
 use self::recipients::{Recipient, read_recipients};
+use self::repeats::Repeats;
 use self::results::{ResultFile, Summary};
 use self::runs::RunRegistry;
 use self::status::{Status, check_due_rows, find_statuses, verify_histories};
 use super::output::escape_text;
-use super::payment::{PaymentLimits, send_payment, send_unverified_payment};
+use super::payment::{PaymentLimits, fetch_payee_records, send_payment, send_unverified_payment};
 use super::{Context, Outcome};
 use crate::console::print_diagnostic;
 
@@ -65,6 +66,13 @@ pub struct BatchArgs {
     limits: PaymentLimits,
 }
 
+/// What all rows of one run share.
+struct Run<'a> {
+    client: &'a Client,
+    args: &'a BatchArgs,
+    repeats: &'a Repeats,
+}
+
 pub(super) async fn pay_batch(context: &Context, args: BatchArgs) -> anyhow::Result<Outcome> {
     let recipients = read_recipients(&args.file)?;
     let client = args.limits.create_client(context)?;
@@ -73,7 +81,7 @@ pub(super) async fn pay_batch(context: &Context, args: BatchArgs) -> anyhow::Res
     let registry = RunRegistry::lock_home(&context.home.locate_home()?)?;
     let planned = registry.list_planned_payments().context("nothing was paid")?;
     let (mut statuses, repeats) =
-        find_statuses(&client, &args.batch, &recipients, &planned).await?;
+        find_statuses(&client, &args.batch, &recipients, &planned, &args.after).await?;
     let doubt = repeats.describe_refusal(&args.after);
     if !args.force {
         check_due_rows(&statuses, &histories).map_err(|error| match &doubt {
@@ -127,8 +135,9 @@ pub(super) async fn pay_batch(context: &Context, args: BatchArgs) -> anyhow::Res
         false if priority_keys.contains(&it.key) => 1,
         false => 2,
     };
+    let run = Run { client: &client, args: &args, repeats: &repeats };
     tokio::select! {
-        () = pay_recipients(context, &client, &args, get_stage, &recipients, &histories, &mut statuses) => {}
+        () = pay_recipients(context, &run, get_stage, &recipients, &histories, &mut statuses) => {}
         _ = interrupt.recv() => {}
         _ = terminate.recv() => {}
     }
@@ -146,8 +155,7 @@ pub(super) async fn pay_batch(context: &Context, args: BatchArgs) -> anyhow::Res
 /// The rows of one stage start once those of the lower stages have ended.
 async fn pay_recipients(
     context: &Context,
-    client: &Client,
-    args: &BatchArgs,
+    run @ &Run { client, args, .. }: &Run<'_>,
     get_stage: impl Fn(&Recipient) -> usize,
     recipients: &[Recipient],
     histories: &[HistoryState],
@@ -163,9 +171,7 @@ async fn pay_recipients(
     }
     for rows in stages.into_values() {
         let mut payments = stream::iter(rows)
-            .map(async |(row, status)| {
-                pay_recipient(client, args, row, status, &limited_since).await
-            })
+            .map(async |(row, status)| pay_recipient(run, row, status, &limited_since).await)
             .buffer_unordered(args.parallel.into());
         while payments.next().await.is_some() {
             progress.advance();
@@ -178,7 +184,7 @@ async fn pay_recipients(
         Status::Paid { .. } => false,
     };
     if statuses.iter().zip(histories).any(|(status, history)| is_doubtful(status, history))
-        && let Ok((current, _)) = find_statuses(client, &args.batch, recipients, &[]).await
+        && let Ok((current, _)) = find_statuses(client, &args.batch, recipients, &[], &[]).await
     {
         for ((status, history), current) in statuses.iter_mut().zip(histories).zip(current) {
             if is_doubtful(status, history) && !matches!(current, Status::Due { .. }) {
@@ -191,8 +197,7 @@ async fn pay_recipients(
 /// Keeps `status` true at every await point, so that an interrupted run reports it.
 /// `limited_since` is the time since which the node has refused every request of the run at a limit.
 async fn pay_recipient(
-    client: &Client,
-    args: &BatchArgs,
+    &Run { client, args, repeats }: &Run<'_>,
     (recipient, history): (&Recipient, HistoryState),
     status: &mut Status,
     limited_since: &Cell<Option<Instant>>,
@@ -226,8 +231,20 @@ async fn pay_recipient(
         let result = if is_repeat || history == HistoryState::Complete {
             send_payment(client, request.clone(), args.force).await
         } else {
-            let legacy_ids = args.batch.iter_legacy_ids(recipient.key);
-            send_unverified_payment(client, request.clone(), recipient.key, legacy_ids).await
+            let mut request = request.clone();
+            match fetch_payee_records(client, &mut request, recipient.key).await {
+                Ok(records) => {
+                    let failure =
+                        repeats.describe_lost_repeat(recipient, &records, &args.batch, &args.after);
+                    if failure.is_some() {
+                        *status = Status::Due { next_id: id, failure };
+                        return;
+                    }
+                    let legacy_ids = args.batch.iter_legacy_ids(recipient.key);
+                    send_unverified_payment(client, request, &records, legacy_ids).await
+                }
+                Err(error) => Err(error),
+            }
         };
         match result {
             Ok(payment) => {

@@ -7,7 +7,8 @@ use meshpay_daemon::{Client, ClientError};
 use meshpay_protocol::{NodeKey, PaymentId};
 use meshpay_runtime::clock::get_system_time;
 use meshpay_runtime::model::{
-    ErrorBody, ErrorCode, Failure, PayRequest, Payment, PaymentStatus, Wait, format_amount,
+    ErrorBody, ErrorCode, Failure, PayRequest, PayeeRecord, Payment, PaymentStatus, Wait,
+    format_amount,
 };
 use serde_json::json;
 
@@ -170,18 +171,26 @@ pub(super) async fn send_payment(
     Ok(payment)
 }
 
+/// Asks `payee` which payments it has had from this wallet. The wait counts against the timeout of `request`.
+pub(super) async fn fetch_payee_records(
+    client: &Client,
+    request: &mut PayRequest,
+    payee: NodeKey,
+) -> Result<Vec<PayeeRecord>, ClientError> {
+    request.sent_at_ms.get_or_insert_with(get_unix_ms);
+    client.list_payee_records(payee, request.get_timeout()).await
+}
+
 /// As [`send_payment`] with `force`, for a payment that release 0.2 may have made with one of
-/// `legacy_ids` in lost history. Its `payee` cannot relate those to the id of `request`, and so must
-/// first list what it was paid.
+/// `legacy_ids` in lost history. Its payee cannot relate those to the id of `request`, and so must
+/// first list its `records`.
 pub(super) async fn send_unverified_payment(
     client: &Client,
-    mut request: PayRequest,
-    payee: NodeKey,
+    request: PayRequest,
+    records: &[PayeeRecord],
     legacy_ids: impl Iterator<Item = PaymentId>,
 ) -> Result<Payment, ClientError> {
-    request.sent_at_ms.get_or_insert_with(get_unix_ms);
-    let paid_ids: HashSet<_> =
-        client.list_paid_ids(payee, request.get_timeout()).await?.into_iter().collect();
+    let paid_ids = HashSet::<_>::from_iter(records.iter().map(|record| record.id));
     for id in legacy_ids.take_while(|_| !paid_ids.is_empty()).filter(|id| paid_ids.contains(id)) {
         let repeat = PayRequest { id, is_repeat: true, ..request.clone() };
         let payment = send_dated_request(client, repeat).await?;

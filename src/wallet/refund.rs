@@ -13,7 +13,8 @@ use meshpay_runtime::model::{
 use super::history::{VERIFICATION_TIMEOUT, wait_for_verification};
 use super::payee::Payees;
 use super::payment::{
-    PaymentLimits, get_unix_ms, report_payment, send_payment, send_unverified_payment,
+    PaymentLimits, fetch_payee_records, get_unix_ms, report_payment, send_payment,
+    send_unverified_payment,
 };
 use super::{Context, Outcome};
 
@@ -76,7 +77,7 @@ pub(super) async fn refund_payment(context: &Context, args: RefundArgs) -> anyho
     if payment.is_some() {
         context.printer.print_note(EARLIER_REFUND_NOTE);
     }
-    let request = PayRequest {
+    let mut request = PayRequest {
         amount_cents: Some(amount_cents),
         memo: Some(memo),
         may_retry: true,
@@ -91,7 +92,8 @@ pub(super) async fn refund_payment(context: &Context, args: RefundArgs) -> anyho
         && client.get_known_channel_history(sale.payer).await? != HistoryState::Complete
     {
         let legacy_ids = iter_legacy_payment_ids("refund", sale.payer, sale.payment_id.to_string());
-        send_unverified_payment(&pay_client, request, sale.payer, legacy_ids).await?
+        let records = fetch_payee_records(&pay_client, &mut request, sale.payer).await?;
+        send_unverified_payment(&pay_client, request, &records, legacy_ids).await?
     } else {
         send_payment(&pay_client, request, args.force).await?
     };

@@ -262,13 +262,14 @@ impl Client {
         self.get(&format!("/v1/history/{payee}/known-channels")).await
     }
 
-    /// Asks `payee` for the ids with which the node has paid its address.
-    pub async fn list_paid_ids(
+    /// Asks `payee` for the payments that the node has made to its address.
+    pub async fn list_payee_records(
         &self,
         payee: NodeKey,
         timeout: Duration,
-    ) -> Result<Vec<PaymentId>, ClientError> {
-        self.get(&format!("/v1/history/{payee}/paid?timeout_ms={}", timeout.as_millis())).await
+    ) -> Result<Vec<PayeeRecord>, ClientError> {
+        self.get(&format!("/v1/history/{payee}/payee-records?timeout_ms={}", timeout.as_millis()))
+            .await
     }
 
     /// Prepares the refund of the payment that `receipt` names. It pays nothing.

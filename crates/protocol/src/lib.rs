@@ -34,7 +34,7 @@ pub use blinding::{Blinding, End, OneTimeKey};
 pub use channel::UpdateError;
 pub use credential::Credential;
 pub use engine::holdings::Holdings;
-pub use engine::paid_ids::PaidIdPage;
+pub use engine::paid_ids::{PaidIdPage, PaidRecord, PaidTerms};
 pub use engine::{
     Admission, Context, Defect, Effect, Engine, EngineConfig, Experiments, FundingHop,
     FundingLimits, HistoryScope, HubChannelView, LockOffer, Outgoing, RequestError, Topic,

@@ -199,6 +199,7 @@ export_operations! {
     get_sent_history(payee: meshpay_protocol::NodeKey) -> meshpay_protocol::HistoryState;
     get_known_channel_history(payee: meshpay_protocol::NodeKey) -> meshpay_protocol::HistoryState;
     list_paid_ids(payee: NodeKey, query: PaidIdsQuery) -> Vec<PaymentId>;
+    list_payee_records(payee: NodeKey, query: PaidIdsQuery) -> Vec<PayeeRecord>;
     prepare_refund(request: TextRequest) -> Refund;
     list_history(query: HistoryQuery) -> HistoryPage;
     get_takings(query: TakingsQuery) -> Takings;

@@ -37,7 +37,7 @@ pub use preparation::{
     ReceivingRoom,
 };
 pub use quote::{Quote, QuoteRequest};
-pub use refund::{PaidIdsQuery, Refund, derive_payment_ids, iter_legacy_payment_ids};
+pub use refund::{PaidIdsQuery, PayeeRecord, Refund, derive_payment_ids, iter_legacy_payment_ids};
 pub use reservation::{Reservation, ReservationPhase, ReservationRequest};
 pub use takings::{Takings, TakingsInterval, TakingsQuery};
 

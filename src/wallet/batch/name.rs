@@ -100,6 +100,14 @@ impl BatchName {
         spellings.flat_map(move |name| iter_legacy_payment_ids("batch", payee, name.to_slug()))
     }
 
+    /// Whether this batch pays `payee` with `id`, in this release or an earlier one, or this name is `id` itself.
+    pub fn covers_id(&self, payee: NodeKey, id: PaymentId) -> bool {
+        let mut spellings = self.list_spellings(std::iter::empty()).into_iter();
+        spellings.any(|name| name.derive_ids(payee, 0)[0].to_retry(0) == id.to_retry(0))
+            || self.0.parse::<PaymentId>().is_ok_and(|it| it == id)
+            || self.iter_legacy_ids(payee).any(|it| it == id)
+    }
+
     pub fn derive_ids(&self, payee: NodeKey, failure_count: u64) -> [PaymentId; 2] {
         derive_payment_ids("batch", payee, failure_count, &self.to_slug())
     }

@@ -6,8 +6,10 @@
 use std::collections::{HashMap, HashSet};
 
 use meshpay_protocol::{NodeKey, PaymentId};
+use meshpay_runtime::model::PayeeRecord;
 
 use super::name::BatchName;
+use super::recipients::Recipient;
 
 /// A payment of this wallet to a recipient of the file, outside the batch that runs.
 pub struct EarlierPayment<'a> {
@@ -21,10 +23,14 @@ pub struct EarlierPayment<'a> {
 }
 
 impl EarlierPayment<'_> {
-    /// Returns what `--after` calls the payment: the name of its batch, or else its id.
-    fn get_origin(&self) -> BatchName {
+    /// Returns what `--after` calls the payment: the name of its batch, or else its id. A payment that was
+    /// recovered from its receipt has no memo, but its id shows whether one of `predecessors` made it.
+    fn get_origin(&self, predecessors: &[BatchName]) -> BatchName {
         let name = self.memo.parse::<BatchName>().ok();
         let name = name.and_then(|name| name.match_payment(self.payee, self.id, self.memo));
+        let mut candidates = predecessors.iter().filter(|_| self.memo.is_empty());
+        let name =
+            name.or_else(|| candidates.find(|it| it.covers_id(self.payee, self.id)).cloned());
         name.unwrap_or_else(|| self.id.to_string().parse().expect("an id has letters or digits"))
     }
 }
@@ -35,6 +41,8 @@ pub struct Repeats {
     payments: Vec<(u64, NodeKey, BatchName)>,
     /// The first sequence of each origin, by its canonical slug.
     starts: HashMap<String, u64>,
+    /// The ids of the earlier payments with a memo. The sequence of any other may be that of its recovery.
+    known_ids: HashSet<PaymentId>,
 }
 
 impl Repeats {
@@ -42,10 +50,14 @@ impl Repeats {
     pub fn find<'a>(
         due_cents: &HashMap<NodeKey, u64>,
         earlier_payments: impl Iterator<Item = EarlierPayment<'a>>,
+        predecessors: &[BatchName],
     ) -> Self {
         let (mut payments, mut starts) = (Vec::new(), HashMap::new());
+        let mut known_ids = HashSet::new();
         for payment in earlier_payments {
-            let origin = payment.get_origin();
+            known_ids
+                .extend((!payment.has_failed && !payment.memo.is_empty()).then_some(payment.id));
+            let origin = payment.get_origin(predecessors);
             let start = starts.entry(origin.to_canonical_slug()).or_insert(payment.sequence);
             *start = payment.sequence.min(*start);
             if !payment.has_failed && due_cents.get(&payment.payee) == Some(&payment.amount_cents) {
@@ -53,7 +65,38 @@ impl Repeats {
             }
         }
         payments.sort_by_key(|(sequence, ..)| std::cmp::Reverse(*sequence));
-        Self { payments, starts }
+        Self { payments, starts, known_ids }
+    }
+
+    /// Returns why `batch` must not pay `recipient`, if its `records` have an equal payment that the wallet has
+    /// lost and `predecessors` do not account for. The rule is that of [`Self::list_unconfirmed`], in the order
+    /// of the deadlines. A payment that the recipient still settles may have any amount.
+    pub fn describe_lost_repeat(
+        &self,
+        recipient: &Recipient,
+        records: &[PayeeRecord],
+        batch: &BatchName,
+        predecessors: &[BatchName],
+    ) -> Option<String> {
+        let is_named = |record: &PayeeRecord| {
+            predecessors.iter().any(|name| name.covers_id(recipient.key, record.id))
+        };
+        let start = records.iter().filter(|it| is_named(it)).filter_map(|it| it.deadline).max();
+        let unconfirmed = records.iter().filter(|record| {
+            record.amount_cents.is_none_or(|cents| cents == recipient.amount_cents)
+                && record.deadline.is_none_or(|deadline| Some(deadline) >= start)
+                && !self.known_ids.contains(&record.id)
+                && !is_named(record)
+        });
+        let newest_id = unconfirmed.max_by_key(|record| record.deadline)?.id;
+        // The request then only recovers the row's receipt.
+        let is_paid = records.iter().any(|record| batch.covers_id(recipient.key, record.id));
+        (!is_paid).then(|| {
+            format!(
+                "the recipient got the same amount with payment {newest_id}, which this wallet has lost. If \
+                 --batch is mistyped, correct it. To pay once more, pass --after with that payment's batch or id"
+            )
+        })
     }
 
     /// Returns the payee and the origin of each equal payment that `predecessors` do not account for,
@@ -110,7 +153,7 @@ mod tests {
         });
         let due_cents = HashMap::from([1, 2].map(|recipient| (NodeKey([recipient; 32]), 5)));
         let predecessors = Vec::from_iter(predecessors.iter().map(|it| it.parse().unwrap()));
-        Repeats::find(&due_cents, payments).describe_refusal(&predecessors)
+        Repeats::find(&due_cents, payments, &predecessors).describe_refusal(&predecessors)
     }
 
     #[test]

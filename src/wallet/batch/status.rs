@@ -162,6 +162,7 @@ pub async fn find_statuses(
     batch: &BatchName,
     recipients: &[Recipient],
     planned: &[PlannedPayment],
+    predecessors: &[BatchName],
 ) -> anyhow::Result<(Vec<Status>, Repeats)> {
     // Read first, so that a payment that ends meanwhile is in the history.
     let payments = client.list_active_payments().await?;
@@ -210,7 +211,7 @@ pub async fn find_statuses(
     // The batch's own running payment may fail before the history is read, and is then no duplicate.
     let others = (finished.chain(running))
         .filter(|payment| batch.match_payment(payment.payee, payment.id, payment.memo).is_none());
-    Ok((statuses, Repeats::find(&due_cents, others)))
+    Ok((statuses, Repeats::find(&due_cents, others, predecessors)))
 }
 
 /// Returns for each recipient whether the node has a record of every payment to it.

@@ -268,6 +268,18 @@ pub(super) async fn list_paid_ids(
     Ok(Json(wallet.list_paid_ids(key, query).await?))
 }
 
+/// As `/v1/history/{key}/paid`, with each payment's amount and deadline.
+#[utoipa::path(get, path = "/v1/history/{key}/payee-records",
+    params(("key" = String, Path, pattern = "^[0-9a-f]{64}$"), PaidIdsQuery),
+    responses((status = OK, description = "The payments", body = Vec<PayeeRecord>)))]
+pub(super) async fn list_payee_records(
+    State(wallet): State<Wallet>,
+    Path(key): Path<NodeKey>,
+    Query(query): Query<PaidIdsQuery>,
+) -> Answer<Vec<PayeeRecord>> {
+    Ok(Json(wallet.list_payee_records(key, query).await?))
+}
+
 /// Prepares the refund of the payment that a receipt of this node names. It pays nothing.
 ///
 /// To refund, send the answer's `id`, `target`, `amount_cents` and `memo` to `/v1/payments`. The

@@ -37,6 +37,7 @@ pub(super) fn build_routes() -> Router<Wallet> {
         .route("/v1/history/{key}", get(get_sent_history))
         .route("/v1/history/{key}/known-channels", get(get_known_channel_history))
         .route("/v1/history/{key}/paid", get(list_paid_ids))
+        .route("/v1/history/{key}/payee-records", get(list_payee_records))
         .route("/v1/takings", get(get_takings))
         .route("/v1/payees", get(list_payees).post(save_payee))
         .route("/v1/payees/{key}", delete(remove_payee))
@@ -50,12 +51,13 @@ pub(super) fn build_routes() -> Router<Wallet> {
 }
 
 /// The routes whose GET handler reads the query.
-const QUERY_PATHS: [&str; 6] = [
+const QUERY_PATHS: [&str; 7] = [
     "/v1/invoices",
     "/v1/invoices/{id}",
     "/v1/payments/{id}",
     "/v1/history",
     "/v1/history/{key}/paid",
+    "/v1/history/{key}/payee-records",
     "/v1/takings",
 ];
 /// The routes whose POST handler reads no body.
@@ -94,7 +96,7 @@ pub(super) fn check_unread_input(head: &Parts, body: &[u8]) -> Result<(), ErrorB
         description = "Amounts are cents, and times are seconds since the Unix epoch."
     ),
     paths(
-        get_sent_history, get_known_channel_history, list_paid_ids,
+        get_sent_history, get_known_channel_history, list_paid_ids, list_payee_records,
         get_info, create_invoice, get_invoice, list_invoices, cancel_invoice, list_active_payments,
         create_payment, get_payment, cancel_payment, decode_target, list_history, list_channels,
         open_channel, accept_proposal, close_channel, visit_ledger, stream_events, render_qr_code,

@@ -65,7 +65,7 @@ impl ControlBody for PaidIdReply {
     const KIND: ControlKind = ControlKind::PaidIds;
 
     fn is_well_formed(&self) -> bool {
-        self.page.ids.len() <= PaidIdPage::MAX_RECORD_COUNT
+        self.page.payments.len() <= PaidIdPage::MAX_RECORD_COUNT
     }
 }
 

@@ -1,18 +1,35 @@
 //! The ids with which a payer has paid this node, for a payer that has lost them (S11).
 
+use meshpay_base::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use super::{Engine, IncomingRecord, Key};
+use crate::amount::Amount;
 use crate::codec::{decode, encode};
 use crate::keys::NodeKey;
 use crate::store::{Store, StoreError};
-use crate::terms::PaymentId;
+use crate::terms::{PaymentId, Terms};
+
+/// A payment for which the payee has signed a receipt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PaidRecord {
+    pub id: PaymentId,
+    /// Absent until the last hop has countersigned the payment.
+    pub terms: Option<PaidTerms>,
+}
+
+/// What a payer needs to recognize a repeated payment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PaidTerms {
+    pub amount: Amount,
+    pub deadline: Timestamp,
+}
 
 /// A range of one payer's payments for which the payee has signed a receipt.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PaidIdPage {
     /// In descending order.
-    pub ids: Vec<PaymentId>,
+    pub payments: Vec<PaidRecord>,
     /// The `before` of the next page, unless this is the last.
     pub next_before: Option<PaymentId>,
 }
@@ -38,13 +55,15 @@ impl Engine {
         let keys = records.iter().filter_map(|it| decode::<(u8, NodeKey, PaymentId)>(&it.0).ok());
         let mut page = PaidIdPage::default();
         for (_, _, id) in keys {
-            let is_listed =
-                match self.services.outbox.get(store, Key::IncomingPayment(payer, id))? {
-                    None | Some(IncomingRecord::Closed) => false,
-                    Some(IncomingRecord::Paid(receipt)) => receipt.terms.invoice_id.is_none(),
-                    Some(_) => true,
-                };
-            page.ids.extend(is_listed.then_some(id));
+            match self.services.outbox.get(store, Key::IncomingPayment(payer, id))? {
+                None | Some(IncomingRecord::Closed) => {}
+                Some(IncomingRecord::Paid(receipt)) => {
+                    let Terms { invoice_id, amount, deadline, .. } = receipt.terms;
+                    let terms = Some(PaidTerms { amount, deadline });
+                    page.payments.extend(invoice_id.is_none().then_some(PaidRecord { id, terms }));
+                }
+                Some(_) => page.payments.push(PaidRecord { id, terms: None }),
+            }
             page.next_before = (records.len() == PaidIdPage::MAX_RECORD_COUNT).then_some(id);
         }
         Ok(page)

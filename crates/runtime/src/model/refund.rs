@@ -21,6 +21,18 @@ pub struct PaidIdsQuery {
     pub timeout_ms: Option<u64>,
 }
 
+/// A payment from this node, as its payee lists it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
+pub struct PayeeRecord {
+    #[schema(value_type = String)]
+    pub id: PaymentId,
+    /// Null while the payee still settles the payment.
+    pub amount_cents: Option<u64>,
+    /// By this node's clock at the time of the payment. Null with `amount_cents`.
+    pub deadline: Option<u64>,
+}
+
 /// The payment that returns a received one to its payer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[cfg_attr(feature = "uniffi", derive(uniffi::Record))]

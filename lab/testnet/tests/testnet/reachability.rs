@@ -70,7 +70,7 @@ fn paid_id_query_is_repeated_until_its_payee_returns_or_its_timeout() {
     network.set_overloaded(VENDOR, false);
     let reply = network.wait_for_reply(id);
     assert!(
-        matches!(&reply, Ok(Response::PaidIds(Some(page))) if page.ids == [payment_id]),
+        matches!(&reply, Ok(Response::PaidIds(Some(page))) if page.payments.iter().map(|it| it.id).eq([payment_id])),
         "{reply:?}"
     );
 }

@@ -85,6 +85,33 @@ fn wallet_that_has_lost_history_reruns_a_later_batch() {
 }
 
 #[test]
+fn forced_rerun_under_a_mistyped_name_pays_nothing_after_a_disk_loss() {
+    // The wallet recovers its last payments from its channel, and then refuses the whole run.
+    for (has_later_batch, expected_code, later_cents) in [(true, 3, 100), (false, 1, 0)] {
+        let mut agency = Agency::start();
+        agency.write_list(LIST);
+        // The timeouts order the deadlines, although both batches may start within one second.
+        agency.run("Week 1", &["--timeout=30"]).expect_code(0);
+        agency.run("Week 2", &["--timeout=32", "--after=Week 1", "--parallel=1"]).expect_code(0);
+        if has_later_batch {
+            agency.network.wait_until_idle();
+            agency.write_list("address,amount\n{0},1\n{2},1\n");
+            agency.run("Extra", &["--parallel=1"]).expect_code(0);
+            agency.write_list(LIST);
+        }
+        agency.network.wait_until_idle();
+        wipe_store(&mut agency.network.nodes[1]);
+        agency.network.wait_until_idle();
+        for options in [&["--force"][..], &["--force", "--after=Week 1"]] {
+            agency.run("Weak 2", options).expect_code(expected_code);
+            agency.expect_received([2000, 2500].map(|cents| cents + later_cents));
+        }
+        agency.run("Week 3", &["--force", "--after=Week 2"]).expect_code(0);
+        agency.expect_received([3000, 3750].map(|cents| cents + later_cents));
+    }
+}
+
+#[test]
 #[ignore = "slow"]
 fn history_requests_of_a_long_list_wait_for_the_rate_limit() {
     let mut agency = Agency::start();
