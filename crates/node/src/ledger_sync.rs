@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use meshpay_base::Instant;
 use meshpay_protocol::ledger::{
-    AccountView, Action, ProposalRefusal, Signed, SyncNonce, SyncRequest,
+    AccountView, Action, Epoch, ProposalRefusal, Rejection, Signed, SyncNonce, SyncRequest,
 };
 use meshpay_protocol::state::Opening;
 use meshpay_protocol::{Amount, Context, Engine, NodeKey, ProposalView, StoreError, ViewError};
@@ -54,6 +54,8 @@ pub(crate) struct LedgerSync {
     answers: Vec<Action>,
     /// The indices of the channel peers' actions in the last sync.
     forwarded_indices: Vec<u32>,
+    /// The recovery for which the last sync had a report.
+    reported_epoch: Option<Epoch>,
     running: Option<(SyncNonce, Vec<RunningRequest>)>,
     /// Whether this boot's last view showed an account.
     has_account: Option<bool>,
@@ -73,6 +75,7 @@ impl LedgerSync {
             waiting: Vec::new(),
             answers: Vec::new(),
             forwarded_indices: Vec::new(),
+            reported_epoch: None,
             running: None,
             has_account: None,
             mismatch: None,
@@ -120,6 +123,7 @@ impl LedgerSync {
             .zip(&sync_request.body.actions)
             .filter_map(|(index, action)| matches!(action, Action::Forward(_)).then_some(index))
             .collect();
+        self.reported_epoch = sync_request.body.report.map(|report| report.epoch);
         self.running = Some((sync_request.body.nonce, requests));
         self.earliest_at = now + MIN_INTERVAL;
         self.next_at = now + MAX_RETRY_INTERVAL;
@@ -150,6 +154,13 @@ impl LedgerSync {
                     Ok(request) => self.add_request(context.now.monotonic, id, request),
                     Err(error) => outcomes.push((id, Err(error))),
                 },
+                // The ledger changes no proposal before the wallet's report (X7), which the next sync has.
+                Ok(view)
+                    if view.epoch.is_some_and(|epoch| self.reported_epoch != Some(epoch))
+                        && find_rejection(view, action_index).is_some() =>
+                {
+                    self.add_request(context.now.monotonic, id, request);
+                }
                 _ => outcomes
                     .push((id, check_request(&request, action_index, &view).map(|()| request))),
             }
@@ -256,8 +267,7 @@ fn check_request(
         }
         (Err(error), _) => return Err(error.clone()),
     };
-    if let Some(rejection) = view.rejections.iter().find(|it| Some(it.action_index) == action_index)
-    {
+    if let Some(rejection) = find_rejection(view, action_index) {
         return Err(ApiError::LedgerRejected(rejection.message.clone()));
     }
     let LedgerRequest::Cancel(proposal) = request else { return Ok(()) };
@@ -280,6 +290,10 @@ fn check_request(
             "channel {id} has opened meanwhile; close it instead"
         )))
     })
+}
+
+fn find_rejection(view: &AccountView, action_index: Option<u32>) -> Option<&Rejection> {
+    view.rejections.iter().find(|it| Some(it.action_index) == action_index)
 }
 
 fn make_action(engine: &Engine, request: &LedgerRequest) -> Option<Action> {

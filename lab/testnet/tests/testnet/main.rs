@@ -7,6 +7,7 @@ mod hub_transport;
 mod hubs;
 mod key_queries;
 mod power;
+mod ledger_recovery;
 mod quotes;
 
 mod reachability;
