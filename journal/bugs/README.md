@@ -26,13 +26,14 @@
 - [The checker expected a second signature for a lock that was closed](checker-reopened-lock.md)
 - [A long downtime left too little time for three visits in sequence](claim-period-after-a-downtime.md)
 - [A short contact redeemed nothing, and a restored vendor closed its reservations](claims-wait-for-a-poll.md)
+- [One replica's wrong clock moved the ledger's time (R7b)](clock-of-a-new-leader.md)
 - [`prepare` reserved nothing after a close that the payee had not asked for](close-blocks-payee.md)
 - [A peer visits the ledger for the other end (L9)](close-by-proxy.md)
 - [A payment without a route closed a prepared reservation](close-for-a-payment-without-a-route.md)
 - [A relay's close for filed secrets needed four exchanges in one boot](close-for-secrets-in-a-short-contact.md)
 - [Closing 4,096 channels stalled a kiosk](close-of-many-channels.md)
 - [An upgrade during a close marked an intact history as lost](close-without-ranks.md)
-- [Open: a wallet restored in an outage shows a closed channel as closing](closed-channel-shown-as-closing.md)
+- [A wallet restored in an outage showed a closed channel as closing](closed-channel-shown-as-closing.md)
 - [Closed channels stopped a kiosk from accepting new ones](closed-channels-stop-acceptance.md)
 - [A paused node paid late if its client had closed the connection](closed-connection-pays-late.md)
 - [Open invoices multiplied the cost of `channel close --all`](closes-beside-open-invoices.md)
@@ -42,6 +43,7 @@
 - [Open: two relays take the fee of the one between them](colluding-relays.md)
 - [A commented-out row was due](commented-out-row.md)
 - [A filed commit behind 1,024 other expired locks was never read (V14)](commit-behind-many-locks.md)
+- [The checker did not know of a commit whose event a crash had lost](commit-event-lost-in-a-crash.md)
 - [A payment stayed committed although its lock had ended on a closed channel](commit-on-an-unknown-closed-channel.md)
 - [A commit without an offer paid an invoice over an excluded channel](commit-without-an-offer.md)
 - [A refunded payment stayed `committed`](committed-after-refund.md)
@@ -60,6 +62,7 @@
 - ["You own" deducted deposits that the known balance never held](deposit-that-left-no-known-balance.md)
 - [A vendor acknowledged a returned receipt that it discarded (V15)](discarded-receipt-acknowledged.md)
 - [A disconnect dropped a complete request to pay](disconnected-request.md)
+- [The signature of a lost part did not reach the payer (M4c)](displaced-signature.md)
 - [A dispute window lasted only 23 days if it began while the ledger's time lagged](dispute-during-a-clock-lag.md)
 - [`sim` reported a broken promise on a slow disk](drain-with-a-slow-disk.md)
 - [A payee dropped a secret that had arrived in time (P12, L8)](dropped-secret.md)
@@ -83,6 +86,7 @@
 - [A closed channel's old peer made a saved payment answer `failed`](final-ranks-fail-a-saved-payment.md)
 - [`pay --first` stays undecided after a plain reboot (open)](first-id-after-reboot.md)
 - [`pay --first` denied a saved payment, and paid after its timeout](first-id-wrong-answers.md)
+- [The first opening after a recovery was refused](first-opening-after-a-recovery.md)
 - [Offers were ignored long after an uplink had stopped flapping](flapping-uplink.md)
 - [`refund` advised `--force` where that fails too](force-hint-without-the-payer.md)
 - [A forced batch or refund repeated a payment of release 0.2](forced-batch-of-version-2.md)
@@ -274,6 +278,7 @@
 - [Two routes had no method in the bindings](routes-missing-in-bindings.md)
 - [`sim` and `cluster run` disagreed beyond a node's limits](runner-limits.md)
 - [`sell_before_resume` showed `paid` with no money (V3)](sale-before-the-resume.md)
+- [A vendor that lost its disk beside a held claim did not show the sale (V14h)](sale-beside-a-held-claim.md)
 - [A customer could make its payment count as a refund](sale-labeled-as-a-refund.md)
 - [A ledger with a saved clock stopped payments between correct clocks](saved-ledger-time.md)
 - [A saved payment later answered `failed` (S6)](saved-then-failed.md)

@@ -1,4 +1,4 @@
-# Open: a wallet restored in an outage shows a closed channel as closing
+# A wallet restored in an outage showed a closed channel as closing
 
 **Found by** the review of [the fix that sends such a channel's certificate](reservation-on-a-closed-last-hop.md), as its cost.
 
@@ -6,6 +6,7 @@
 
 **Cause.** The peer holds the outcome only from its own account view, which it does not keep and which shows its other channels. The ledger signs a single channel's outcome only for a forwarded request (L9).
 
-**No fix was tried.** The peer's unsigned word would let it choose the payout that the wallet shows. A signed outcome in each view, stored by both ends, needs a new record and a signature for each closed channel.
+**Fix.** For the ledger's recovery, each end now keeps the ledger's signed statement of a close (X2). The peer sends it with its answer to a channel query.
+The wallet takes it like a forwarded outcome of an earlier boot: it shows the channel as closed, and decides no pending lock by it.
 
-**Test.** `known_issues::closed_channels::wallet_restored_in_an_outage_shows_a_closed_channel_as_closed` in `tests/wallet` is expected to fail.
+**Test.** `recovery::frozen_channels::wallet_restored_in_an_outage_shows_a_closed_channel_as_closed` in `tests/wallet`.

@@ -23,9 +23,12 @@ absent peer: earlier invoices stay `checking`, and a relay keeps a recovered loc
 
 **Tests.** `void_answers` in `tests/wallet` and in `lab/conformance`.
 
-## Still open
+## A node that lacks the lost channel (X8)
 
-A node whose channel list lacks the void channel cannot know of it: the ledger does not list it, and the peer sends no certificate of a void channel. It answers as if the channel had never existed.
-No fix was attempted. After an accepted loss, the ledger's list would no longer prove that a channel is absent, and every such node would wait for peers that it may never meet.
+A node whose channel list lacked the lost channel took the ledger's list for complete, and answered as if the channel had never existed. A relay so refunded a lock that it later paid.
+The first guess was that a fix makes such nodes wait for ever. But every wallet must sync within 30 days, so the ledger's list is complete again 30 days after the recovery's end, once the late statements are decided.
 
-**Expected to fail:** `known_issues::relay_without_a_channel_list_is_paid_when_its_void_channel_returns` in `lab/conformance`.
+Until then a view says that it may lack channels, and the node asks the peer, as it does without a ledger. Counting only the unheard accounts would miss a peer that the ledger no longer knows at all.
+The cost is that a recovered lock toward an absent peer without a known open channel waits for up to 30 days after a recovery.
+
+**Tests.** `relay_without_a_channel_list_is_paid_although_the_recovery_ends_without_its_payee`. The model `recovery-ends-without-payee` fails with the defect `TrustRecoveredList`.

@@ -7,4 +7,5 @@
 **Fix.** `adopt` and `reject` succeed without a change if the statement is decided and the records already agree with the command.
 Test: `recovery::repeated_decision_of_a_statement_succeeds_and_the_opposite_one_fails`.
 
-**Open.** `resume-locks`, `end-lock` and `assign` have the same cause. Test: `recovery::repeated_decision_of_a_held_lock_succeeds`.
+`resume-locks` and `end-lock` skip a lock that has that decision, and `assign` a channel that has those payouts.
+Test: `recovery::repeated_decision_of_a_held_lock_succeeds_and_the_opposite_one_fails`.

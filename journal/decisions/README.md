@@ -71,6 +71,7 @@
 - [Resumes after a reboot](reboot-storms.md)
 - [A recovered accept asks for no commit](recovered-accepts.md)
 - [A refund proves that it is one (P14)](refund-token.md)
+- [The draws of a voucher share a last hop or an expiry (V16c to V16e)](related-draws.md)
 - [Replication along an age gradient](replication.md)
 - [Where the wallet reserves money](reservation-policy.md)
 - [Finding channel paths without a global map](route-discovery.md)

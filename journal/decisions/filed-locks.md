@@ -54,10 +54,8 @@ The payout by day 90 needs that offerer's consent on day 60.5, which is day 54.5
 
 ## Still open
 
-- Draws with different expiries on two last hops: `lost_commit_is_paid_although_its_draws_expire_on_different_days`.
-- Two draws with one expiry, of which one was redeemed before the vendor lost its store: `lost_commit_is_paid_whole_although_only_one_of_its_draws_was_redeemed`. The vendor gets 10 of 13 cents.
-  The relay's lock already shows the total, so it files that claim only from day 60, and the next sync of either end can miss the claim expiry. A tester's random walk found it, and the early close had the same gap.
-  A likely fix is that the ledger files a claim on every draw that has a filed commit (V16a).
+The two losses with several draws are [fixed](related-draws.md).
+
 - An offerer that loses its disk *before* it files knows no lock, and consents only after the beneficiary's close. If the beneficiary has rebooted and the two never meet, the payout can miss the claim expiry.
   The committed payment then fails at both ends, and nobody loses money: `commit_is_paid_although_the_offerer_loses_its_disk_before_it_files_the_lock`.
 - A view lists 1,024 filed locks, the largest commits first. A vendor that has lost more than that many locks with undecided commits gets only those.

@@ -61,5 +61,5 @@ That reasoning missed an offerer with an old disk, on any hop. A tester [found t
 - If payer and payee both lose their disks before the payer has filed, a part can still be refunded. Expected to fail: `saved_payment_is_paid_whole_although_payer_and_payee_lose_the_secrets`.
 - The ledger keeps the first proof of a condition. If it pays the first hop of a part with another part's signature, and the payee then loses its record of that part, nobody holds the part's own signature.
   The payee has the money but does not show the sale, which 0.4 did. It needs a disk loss, and closes on two routes, or on one whose part is still open after 30 days. Keeping the settled lock on the last hop would help only routes with one relay.
-  Expected to fail: `split_payment_is_shown_although_the_ledger_paid_the_lost_part_by_another_signature`.
+  A relay now [files that signature](../bugs/displaced-signature.md).
 - Parts that 0.4 left open have their own conditions and no M5. Their payee must meet the payer if it loses its disk.

@@ -3,4 +3,5 @@
 pub(crate) mod funding;
 pub(crate) mod hub;
 pub(crate) mod quotas;
+pub(crate) mod signatures;
 pub(crate) mod voucher_claims;

@@ -40,6 +40,11 @@ impl Ledger {
         Self { state: LedgerState::load(identity.key(), records), identity }
     }
 
+    /// Sets a deliberate defect, for the model checks. An ordinary build has none.
+    pub fn set_experiments(&mut self, experiments: meshpay_protocol::Experiments) {
+        self.state.experiments = experiments;
+    }
+
     /// See [`LedgerState::take_changes`].
     pub fn take_changes(&mut self) -> Vec<(RecordKey, Record)> {
         self.state.take_changes()

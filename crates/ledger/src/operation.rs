@@ -241,7 +241,8 @@ impl LedgerState {
             Action::FileState { channel, evidence, .. } => {
                 self.file_state(requester, *channel, evidence)
             }
-            Action::QueryFilings { .. } => Ok(()),
+            Action::QueryFilings { .. } | Action::QuerySignatures { .. } => Ok(()),
+            Action::FileSignature { condition, proof } => self.file_signature(condition, proof),
             Action::End { channel, index, claim } => {
                 self.end_funding_lock(requester, *channel, *index, claim.as_ref())
             }

@@ -164,6 +164,7 @@ pub enum RecordKey {
     LockDecision(Digest),
     Debt(NodeKey),
     HubFiling((FundingCondition, End)),
+    Signatures(Condition),
 }
 
 /// One stored part of a [`LedgerState`]. Records are replaced and never deleted.
@@ -261,6 +262,8 @@ pub enum Record {
     Debt(#[n(0)] NodeKey, #[n(1)] Amount),
     #[n(91)]
     HubFiling(#[n(0)] FundingCondition, #[cbor(n(1), with = "embedded")] Box<HubFiling>),
+    #[n(92)]
+    Signatures(#[n(0)] Condition, #[n(1)] Vec<Signature>),
 }
 
 impl Record {
@@ -350,11 +353,12 @@ impl LedgerState {
                         ledger.claims.insert(condition, claim);
                     }
                 }
-                Record::Commit(condition, commit) => {
-                    drop(ledger.commits.insert(condition, *commit))
-                }
+                Record::Commit(condition, commit) => ledger.insert_commit(condition, *commit),
                 Record::HeldClaims((id, condition), held) => {
                     _ = ledger.held_claims.entry(id).or_default().insert(condition, held)
+                }
+                Record::Signatures(key, signatures) => {
+                    _ = ledger.signatures.insert(key, signatures)
                 }
                 Record::FundingClose(key, close) => _ = ledger.funding_closes.insert(key, close),
                 Record::HubFiling(condition, filing) => {
@@ -426,6 +430,7 @@ impl LedgerState {
             RecordKey::HeldClaims(key) => {
                 Record::HeldClaims(key, self.held_claims[&key.0][&key.1].clone())
             }
+            RecordKey::Signatures(key) => Record::Signatures(key, self.signatures[&key].clone()),
             RecordKey::FundingClose(key) => Record::FundingClose(key, self.funding_closes[&key]),
             RecordKey::HubFiling(key) => {
                 Record::HubFiling(key.0, Box::new(self.hub_filings[&key].clone()))

@@ -18,6 +18,7 @@ use meshpay_base::Timestamp;
 use meshpay_protocol::NodeKey;
 use meshpay_protocol::codec::hash;
 use meshpay_protocol::ledger::{Epoch, RecoveryReport, Revision};
+use meshpay_protocol::limits::DISPUTE_WINDOW;
 use minicbor::{Decode, Encode};
 
 use crate::records::RecordKey;
@@ -160,6 +161,16 @@ impl LedgerState {
     pub(crate) fn is_heard(&self, account: &NodeKey) -> bool {
         self.get_last_loss().is_none()
             || self.reports.get(account).is_some_and(|it| self.is_since_last_loss(it.epoch))
+    }
+
+    /// Whether lost records may have opened a channel of `account` that these lack. Its peer may be unheard
+    /// or even unknown until every wallet has had to sync, and a late statement waits for the operator (X8).
+    pub(crate) fn may_lack_channels(&self, account: &NodeKey) -> bool {
+        let sync_deadline = self.get_last_loss().map(|loss| {
+            let end_time = self.downtimes.get(&loss.pause_time).copied().unwrap_or(loss.start_time);
+            self.postpone_deadline(end_time + DISPUTE_WINDOW)
+        });
+        sync_deadline.is_some_and(|it| self.time <= it) || self.has_undecided_statement(account)
     }
 
     /// Stores the first `report` of `account` in the current epoch.

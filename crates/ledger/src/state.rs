@@ -11,7 +11,7 @@ use meshpay_protocol::ledger::{
 };
 use meshpay_protocol::message::VoucherCommit;
 use meshpay_protocol::state::{Opening, Side, SignedState};
-use meshpay_protocol::{Amount, ChannelId, Condition, NodeKey, Signature};
+use meshpay_protocol::{Amount, ChannelId, Condition, NodeKey, SecretHash, Signature};
 
 use crate::accounts::replay::SyncPosition;
 use crate::filings::funding::FundingLocation;
@@ -49,10 +49,14 @@ pub struct LedgerState {
     /// The newest state that each party has filed without a close (V9).
     pub(crate) filed_states: BTreeMap<(ChannelId, Side), Box<SignedState>>,
     pub(crate) filings: BTreeMap<Condition, Filing>,
+    /// The signatures of a filed condition other than that of its filing (M4c).
+    pub(crate) signatures: BTreeMap<Condition, Vec<Signature>>,
     /// The highest claim of each condition that was filed by its claim expiry.
     pub(crate) claims: BTreeMap<FundingCondition, Arc<FundingClaim>>,
     /// The filed commit with the highest total of each condition (V14).
     pub(crate) commits: BTreeMap<FundingCondition, VoucherCommit>,
+    /// Index: the conditions of the `commits` with several draws, by their voucher's hash.
+    pub(crate) drawn_conditions: BTreeMap<SecretHash, BTreeSet<FundingCondition>>,
     /// By the channel whose payout they wait for, and their first condition.
     pub(crate) held_claims: BTreeMap<ChannelId, BTreeMap<FundingCondition, HeldClaims>>,
     /// The filed close request with the highest total of each condition (V14).
@@ -112,6 +116,8 @@ pub struct LedgerState {
     pub(crate) timers: BTreeSet<(Timestamp, Timer)>,
     /// Index: the first time at which a claim has expired, before [`postpone_expiry`](Self::postpone_expiry).
     pub(crate) claim_timers: BTreeSet<(Timestamp, Timer)>,
+    /// It is not stored, since only tests set it.
+    pub(crate) experiments: meshpay_protocol::Experiments,
     /// The records changed since [`take_changes`](Self::take_changes); absent if nothing is stored.
     pub(crate) changes: Option<BTreeSet<RecordKey>>,
 }
@@ -138,8 +144,10 @@ impl LedgerState {
             fences: BTreeMap::new(),
             filed_states: BTreeMap::new(),
             filings: BTreeMap::new(),
+            signatures: BTreeMap::new(),
             claims: BTreeMap::new(),
             commits: BTreeMap::new(),
+            drawn_conditions: BTreeMap::new(),
             held_claims: BTreeMap::new(),
             funding_closes: BTreeMap::new(),
             hub_filings: BTreeMap::new(),
@@ -171,6 +179,7 @@ impl LedgerState {
             claimants: BTreeMap::new(),
             timers: BTreeSet::new(),
             claim_timers: BTreeSet::new(),
+            experiments: meshpay_protocol::Experiments::default(),
             changes: None,
         }
     }

@@ -20,11 +20,11 @@ use crate::codec::{Digest, hash};
 use crate::credential::Credential;
 use crate::funding::{
     FundingClaim, FundingClose, FundingCondition, FundingEntry, FundingSet, HubFiling,
-    OpenedCondition,
+    OpenedCondition, get_claim_total,
 };
 use crate::keys::{Identity, NodeKey, Signature};
 use crate::lock::{ChannelId, Lock, LockReference};
-use crate::message::VoucherCommit;
+use crate::message::{VoucherCommit, VoucherOffer};
 use crate::state::{BootNonce, Opening, OperationList, Side, SignedState};
 use crate::terms::{Condition, Proof};
 
@@ -266,6 +266,11 @@ pub enum Action {
     /// Files one end's newest voucher of a hub channel. Until the claim expiry, the ledger completes it with the
     /// filed proofs of its locks, and files the resulting claim (H9).
     FileHubVoucher { condition: FundingCondition, filing: Box<HubFiling> },
+    /// Adds the signature in `proof` to the filing of `condition`. A relay's next hop has settled with it, but
+    /// the ledger has paid the relay with another. It pays nothing (M4c).
+    FileSignature { condition: Condition, proof: Proof },
+    /// Asks for the [`AccountView::signatures`] of `condition` (M4c).
+    QuerySignatures { condition: Condition },
 }
 
 /// An incoming funding lock, as a store that may be old shows it: open, and with no claim above `total`.
@@ -319,6 +324,14 @@ pub struct FundingFilings {
     pub hub_close: Option<Box<HubFiling>>,
 }
 
+impl FundingFilings {
+    /// Returns the offer of the commit, unless the claim has reached its total.
+    pub fn find_undecided_offer(&self) -> Option<&VoucherOffer> {
+        let offer = &self.commit.as_ref()?.offer;
+        (offer.total > get_claim_total(self.claim.as_ref())).then_some(offer)
+    }
+}
+
 /// A funding lock that is open in a state which its offerer has filed. A later state may have ended it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct FiledLock {
@@ -344,6 +357,7 @@ impl Action {
             Self::FileProof { .. }
             | Self::FileClaim { .. }
             | Self::FileHubVoucher { .. }
+            | Self::FileSignature { .. }
             | Self::Settle { .. }
             | Self::End { .. } => Some(hash("filing", self)),
             Self::FileState { channel, lock, .. } => Some(hash("state-filing", &(channel, lock))),
@@ -410,6 +424,8 @@ pub struct AccountView {
     pub filed: Vec<Digest>,
     /// The answers to the sync's [`Action::QueryFilings`].
     pub funding_filings: Vec<FundingFilings>,
+    /// The answers to the sync's [`Action::QuerySignatures`].
+    pub signatures: Vec<(Condition, Vec<Signature>)>,
     /// The funding locks with an undecided commit, in the states that their offerers have filed (V14).
     pub filed_locks: Vec<FiledLock>,
     /// The actions that had no effect.
@@ -429,6 +445,8 @@ pub struct AccountView {
     /// Whether that recovery is running. The ledger has then applied no action, and the view only shows which
     /// statements it has (X3).
     pub is_recovering: bool,
+    /// Whether a peer may still return a channel of the account that `channels` lacks (X8).
+    pub may_lack_channels: bool,
     /// The statements about the account's channels that nodes have returned, by their ids.
     pub statements: BTreeMap<Digest, StatementStatus>,
 }

@@ -18,7 +18,7 @@ use crate::codec::embedded;
 use crate::codec::{Digest, hash};
 use crate::funding::{FundingClaim, FundingCondition, FundingSet};
 use crate::keys::{NodeKey, Signature};
-use crate::ledger::{Certificate, CloseActions, CloseResult, Signed};
+use crate::ledger::{Certificate, ChannelStatement, CloseActions, CloseResult, Signed};
 use crate::lock::{AttemptId, ChannelId, Lock, LockSalt};
 use crate::records::HistoryState;
 use crate::state::{BootNonce, Operation, OperationList, SignedState};
@@ -99,6 +99,8 @@ pub enum Message {
     HubUpdate { channel: ChannelId, echo: Token, update: Update },
     /// [`Message::Handshake`] on a hub channel.
     HubHandshake(Handshake),
+    /// Answers [`Message::ChannelQuery`] for each closed channel with a pending lock (S9).
+    ClosedChannel(Box<ChannelStatement>),
 }
 
 impl Message {

@@ -51,6 +51,7 @@ impl Packet {
             Message::HubUpdate { .. } | Message::HubHandshake(_) => Kind::Hub,
             Message::ChannelQuery => Kind::ChannelQuery,
             Message::Certificate(_)
+            | Message::ClosedChannel(_)
             | Message::ChannelSummary(_)
             | Message::FinalRanks(_)
             | Message::ChannelAnnouncement(_) => Kind::Certificate,

@@ -274,6 +274,12 @@ impl World {
         self.apply_input(node, Input::Boot(self.hosts[node].node.disk.clone()));
     }
 
+    /// Reboots `node` with `defect`, which it keeps from then on.
+    pub fn reboot_with_defect(&mut self, node: NodeIndex, defect: meshpay_protocol::Defect) {
+        self.hosts[node].node.edit(|it| it.config.experiments = Experiments::from_defect(defect));
+        self.reboot(node);
+    }
+
     /// The effects of a boot of `node` that records its history. The world does not change.
     pub fn list_boot_effects(&self, node: NodeIndex) -> Vec<meshpay_protocol::Effect> {
         let mut copy = Node::clone(&self.hosts[node].node);

@@ -81,6 +81,14 @@ pub fn start_restored_beside_closed_channel() -> Network {
     network
 }
 
+#[test]
+fn wallet_restored_in_an_outage_shows_a_closed_channel_as_closed() {
+    let network = start_restored_beside_closed_channel();
+    wait_until("the peer has passed the outcome on", || {
+        find_channel(&network, VENDOR, 2)["phase"] == "closed"
+    });
+}
+
 /// See `journal/bugs/invoice-after-an-isolated-boot.md`.
 #[test]
 #[ignore = "slow"]
@@ -91,7 +99,7 @@ fn invoice_is_final_after_a_boot_without_the_peer_of_a_closed_channel() {
         let wait_for_channels = |network: &Network| {
             wait_until("both peers have answered", || {
                 find_channel(network, VENDOR, 0)["phase"] == "open"
-                    && find_channel(network, VENDOR, 2)["phase"] == "closing"
+                    && find_channel(network, VENDOR, 2)["phase"] == "closed"
             });
         };
         wait_for_channels(&network);

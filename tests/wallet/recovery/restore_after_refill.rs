@@ -149,7 +149,7 @@ fn invoice_of_a_restored_node_is_final_beside_a_closed_channel_without_a_success
     let wait_for_channels = |network: &Network| {
         wait_until("both peers have answered", || {
             find_channel(network, RELAY, 0)["phase"] == "open"
-                && find_channel(network, RELAY, 2)["phase"] == "closing"
+                && find_channel(network, RELAY, 2)["phase"] == "closed"
         });
     };
     wait_for_channels(&network);

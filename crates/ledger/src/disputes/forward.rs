@@ -63,7 +63,7 @@ impl LedgerState {
             let peer = opening.parties[side.opposite()].key;
             let is_newest = self.iter_channels(requester).map(|it| it.get_opening()).all(|other| {
                 other.generation <= opening.generation || other.find_side(&peer).is_none()
-            });
+            }) && !self.may_lack_channels(requester);
             let (outcome, fences) = (outcome.clone(), self.get_fences(id));
             Some(CloseResult {
                 channel: id,

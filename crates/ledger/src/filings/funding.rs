@@ -12,7 +12,7 @@ use meshpay_protocol::funding::{
 use meshpay_protocol::ledger::{Action, FiledLock, FundingFilings};
 use meshpay_protocol::message::VoucherCommit;
 use meshpay_protocol::state::{Side, SignedState};
-use meshpay_protocol::{Amount, ChannelId, End, LockReference, NodeKey};
+use meshpay_protocol::{Amount, ChannelId, End, LockReference, NodeKey, SecretHash};
 use rayon::prelude::*;
 
 use crate::disputes::downtime::get_refund_time;
@@ -90,6 +90,40 @@ impl LedgerState {
         self.claims.insert(*condition, claim.clone());
         self.mark_changed(RecordKey::Claim(*condition));
         self.pay_funding_locks(condition);
+        if let Some(direct) = claim.as_direct() {
+            self.complete_draws(direct.voucher.hash);
+        }
+    }
+
+    /// Indexes `commit` by its voucher if that has several draws.
+    pub(crate) fn insert_commit(&mut self, condition: FundingCondition, commit: VoucherCommit) {
+        let (hash, has_other_draws) = (commit.offer.hash, !commit.offer.other_draws.is_empty());
+        if let Some(old) = self.commits.insert(condition, commit) {
+            remove_from_index(&mut self.drawn_conditions, &old.offer.hash, &condition);
+        }
+        if has_other_draws {
+            self.drawn_conditions.entry(hash).or_default().insert(condition);
+        }
+    }
+
+    /// Files a claim of the voucher with `hash` on each of its draws that has a filed commit. The beneficiary
+    /// may have lost the claim after it redeemed only one draw (V16d).
+    fn complete_draws(&mut self, hash: SecretHash) {
+        let conditions = self.drawn_conditions.get(&hash).cloned().unwrap_or_default();
+        let claims = conditions.iter().filter_map(|it| Some((*it, self.claims.get(it)?.clone())));
+        let has_hash =
+            |claim: &FundingClaim| claim.as_direct().is_some_and(|it| it.voucher.hash == hash);
+        for (source, claim) in Vec::from_iter(claims.filter(|(_, claim)| has_hash(claim))) {
+            for condition in &conditions {
+                if let Some(claim) = claim.convert_to_condition(&source, condition)
+                    && claim.get_total() > get_claim_total(self.claims.get(condition))
+                    && !self.has_claim_expired(condition)
+                    && condition.is_met_by(&claim)
+                {
+                    self.insert_claim(condition, &claim);
+                }
+            }
+        }
     }
 
     pub(crate) fn pay_funding_locks(&mut self, condition: &FundingCondition) {
@@ -112,8 +146,9 @@ impl LedgerState {
             self.charge_filing(requester, FilingSubject::FundingLock(condition))?;
         }
         if self.commits.get(condition).is_none_or(|it| it.offer.total < commit.offer.total) {
-            self.commits.insert(**condition, commit.clone());
+            self.insert_commit(**condition, commit.clone());
             self.mark_changed(RecordKey::Commit(**condition));
+            self.complete_draws(commit.offer.hash);
         }
         Ok(())
     }
@@ -139,13 +174,14 @@ impl LedgerState {
         Ok(())
     }
 
-    /// The answers to the queries among `actions`. A commit that a claim has reached is decided.
+    /// The answers to the queries among `actions`. A commit that a claim has passed is omitted. That of the
+    /// claim itself has the terms of the sale, which the beneficiary may have lost.
     pub(crate) fn answer_filing_queries(&self, actions: &[Action]) -> Vec<FundingFilings> {
         let answer_query = |action: &Action| {
             let Action::QueryFilings { condition } = *action else { return None };
             let claim = self.claims.get(&condition);
             let commit = self.commits.get(&condition);
-            let commit = commit.filter(|it| it.offer.total > get_claim_total(claim)).cloned();
+            let commit = commit.filter(|it| it.offer.total >= get_claim_total(claim)).cloned();
             let close = self.funding_closes.get(&condition).copied();
             let hub_close = self.hub_filings.get(&(condition, End::Payer)).cloned().map(Box::new);
             Some(FundingFilings { condition, claim: claim.cloned(), commit, close, hub_close })

@@ -10,7 +10,7 @@ use meshpay_protocol::funding::{FundingClaim, FundingCondition, get_claim_total}
 use meshpay_protocol::ledger::{Claim, Epoch};
 use meshpay_protocol::limits::{CLOCK_TOLERANCE, MAX_DEADLINE_DISTANCE, MAX_EXPIRY_DISTANCE};
 use meshpay_protocol::state::Side;
-use meshpay_protocol::{Amount, ChannelId, Condition, Lock, Proof};
+use meshpay_protocol::{Amount, ChannelId, Condition, Defect, Lock, Proof};
 use minicbor::{Decode, Encode};
 
 use crate::error::RecoveryError;
@@ -84,6 +84,7 @@ impl LedgerState {
         if self
             .get_last_loss()
             .is_none_or(|loss| loss.start_time + max_distance + CLOCK_TOLERANCE < deadline)
+            || self.experiments.has_defect(Defect::NoLockHold)
         {
             return LockRule::Ordinary;
         }
@@ -169,7 +170,8 @@ impl LedgerState {
     }
 
     /// Decides all hops of each held condition in `ids`, or none if one is not held or is in an undecided
-    /// statement, which may show how the lost records had decided it.
+    /// statement, which may show how the lost records had decided it. Skips the `ids` that have this
+    /// `resolution` already, since a failover can deliver a command twice.
     pub(crate) fn resolve_locks(
         &mut self,
         epoch: Epoch,
@@ -178,7 +180,7 @@ impl LedgerState {
     ) -> Result<(), RecoveryError> {
         let (groups, mut decisions) = (self.group_held_locks(), Vec::new());
         let statement_ids = self.index_undecided_conditions();
-        for id in ids {
+        for id in ids.iter().filter(|id| self.find_resolution(id) != Some(resolution)) {
             let group = groups.get(id).ok_or_else(|| RecoveryError::UnknownItem(id.to_string()))?;
             if let Some(&statement) = statement_ids.get(id) {
                 return Err(RecoveryError::LockInUndecidedStatement { lock: *id, statement });
@@ -201,6 +203,16 @@ impl LedgerState {
             }
         }
         Ok(())
+    }
+
+    /// Returns the operator's decision that is in force for the condition with `id`.
+    fn find_resolution(&self, id: &Digest) -> Option<LockResolution> {
+        match self.lock_decisions.get(id)? {
+            LockDecision::Resumed(epoch) => {
+                self.is_since_last_loss(*epoch).then_some(LockResolution::Resume)
+            }
+            LockDecision::Ended { .. } => Some(LockResolution::End),
+        }
     }
 
     /// Whether channel `id` is not closed although its pair has opened another since, so that lost records

@@ -109,13 +109,18 @@ impl LedgerState {
     }
 
     fn assign_payouts(&mut self, id: ChannelId, payouts: [Amount; 2]) -> Result<(), RecoveryError> {
+        let outcome = Outcome { payouts, ..Outcome::default() };
+        // A failover can deliver a command twice.
+        if self.get_status(id).is_some_and(|status| status.get_outcome() == Some(&outcome)) {
+            return Ok(());
+        }
         let channel = self.channels.get(&id).filter(|_| self.is_close_lost(id));
         let channel = channel.ok_or_else(|| RecoveryError::UnknownItem(id.to_string()))?;
         let total = channel.get_opening().sum_deposits();
         if payouts[0].0.checked_add(payouts[1].0) != Some(total.0) {
             return Err(RecoveryError::WrongTotal(total));
         }
-        self.replace_outcome(id, &Outcome { payouts, ..Outcome::default() }, None, self.time);
+        self.replace_outcome(id, &outcome, None, self.time);
         Ok(())
     }
 }

@@ -107,14 +107,19 @@ fn repeated_decision_of_a_statement_succeeds_and_the_opposite_one_fails() {
 }
 
 #[test]
-#[should_panic(expected = "the second delivery is rejected")]
-fn repeated_decision_of_a_held_lock_succeeds() {
-    let (mut fixture, id) = collect_late_statement();
-    fixture.ledger.apply_recovery_step(RecoveryStep::AdoptStatement(id)).unwrap();
-    let ids = vec![fixture.ledger.build_recovery_status().unwrap().held_locks[0].id];
-    let step = RecoveryStep::ResolveLocks { ids, resolution: LockResolution::End };
-    fixture.ledger.apply_recovery_step(step.clone()).unwrap();
-    assert!(fixture.ledger.apply_recovery_step(step).is_ok(), "the second delivery is rejected");
+fn repeated_decision_of_a_held_lock_succeeds_and_the_opposite_one_fails() {
+    for index in 0..2 {
+        let (mut fixture, id) = collect_late_statement();
+        fixture.ledger.apply_recovery_step(RecoveryStep::AdoptStatement(id)).unwrap();
+        let id = fixture.ledger.build_recovery_status().unwrap().held_locks[0].id;
+        let steps = [LockResolution::End, LockResolution::Resume]
+            .map(|resolution| RecoveryStep::ResolveLocks { ids: vec![id], resolution });
+        fixture.ledger.apply_recovery_step(steps[index].clone()).unwrap();
+        let state = (fixture.get_balances(), fixture.ledger.build_recovery_status());
+        assert_eq!(fixture.ledger.apply_recovery_step(steps[index].clone()), Ok(()));
+        assert!(fixture.ledger.apply_recovery_step(steps[1 - index].clone()).is_err());
+        assert_eq!((fixture.get_balances(), fixture.ledger.build_recovery_status()), state);
+    }
 }
 
 #[test]

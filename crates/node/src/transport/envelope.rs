@@ -488,6 +488,7 @@ pub(crate) fn is_channel_message(message: &Message) -> bool {
             | CloseNotice(_)
             | Message::FinalRanks(_)
             | Message::ChannelAnnouncement(_)
+            | Message::ClosedChannel(_)
     )
 }
 
@@ -508,6 +509,7 @@ fn may_reach_stranger(message: &Message) -> bool {
         | Message::ChannelQuery
         | Message::ChannelSummary(_)
         | Message::Certificate(_)
+        | Message::ClosedChannel(_)
         | Message::ReceiptAck { .. }
         | Message::ReceiptQuery { .. }
         | Message::ReturnedParts(_)
@@ -550,6 +552,7 @@ fn get_transfer_kind(message: &Message) -> Option<TransferKind> {
         Message::Handshake(_) => Some(TransferKind::Handshake),
         Message::CloseActions(_) => Some(TransferKind::CloseActions),
         Message::CloseResult(_) => Some(TransferKind::CloseResult),
+        Message::ClosedChannel(_) => Some(TransferKind::ClosedChannel),
         _ => None,
     }
 }

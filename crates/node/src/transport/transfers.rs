@@ -41,6 +41,7 @@ pub(crate) enum TransferKind {
     Handshake,
     CloseActions,
     CloseResult,
+    ClosedChannel,
 }
 
 /// The channel peer at the other end of a transfer, and the kind of its message.

@@ -49,7 +49,9 @@ pub(super) struct ChannelSet {
     pub lock_offers: Vec<super::LockOffer>,
     /// The key of the node's ledger, which can fund only the void channels that it has certified.
     pub ledger_key: Option<NodeKey>,
-    /// Whether the ledger listed the node's channels in this boot, so that none is missing.
+    /// Whether the ledger has answered a sync in this boot, so that no outcome is older than the boot.
+    pub(super) has_view: bool,
+    /// Whether the ledger listed the node's channels in this boot, so that none is missing (X8).
     pub(super) is_complete: bool,
     /// The peers for which the ledger has said the same in this boot (L9).
     complete_peers: BTreeSet<Address>,
@@ -190,9 +192,13 @@ impl ChannelSet {
         (self[older].copy.record.evidence.state.version > signed_version).then_some(older)
     }
 
-    /// Notes that the ledger has listed every channel. Returns whether that is new in this boot.
-    pub fn mark_complete(&mut self) -> bool {
-        !std::mem::replace(&mut self.is_complete, true)
+    /// Notes a view of the ledger, which lists every channel if it `is_complete`. Returns whether either
+    /// is new in this boot.
+    pub fn record_view(&mut self, is_complete: bool) -> bool {
+        let is_new = !self.has_view || is_complete && !self.is_complete;
+        self.has_view = true;
+        self.is_complete |= is_complete;
+        is_new
     }
 
     /// Notes that the ledger has no later channel with `peer`.

@@ -93,6 +93,8 @@ pub enum Defect {
     NoLedgerFence,
     /// A node returns no statement to a ledger that has lost records, and takes over its listings.
     NoStatements,
+    /// A ledger that has lost records decides the pending locks from before that by the ordinary rules.
+    NoLockHold,
     /// An end never answers the peer's pending list.
     NoCountersignature,
     /// A relay ends its incoming funding lock at the first claim, while the outgoing one is open.
@@ -121,12 +123,18 @@ pub enum Defect {
     VoucherBesideHeldClaim,
     /// A beneficiary ignores the locks that the ledger shows it from its peers' filed states.
     IgnoreFiledLocks,
+    /// A funder draws on virtual channels that differ in both last hop and expiry, as release 0.4 did.
+    UnrelatedDraws,
+    /// A node takes the ledger's list of its channels for complete, also just after a recovery.
+    TrustRecoveredList,
     /// A payer keeps the secret of a set whose open parts it has given up.
     KeepAbortedSecret,
     /// A payer replaces a released part under the same secret.
     ReplaceReleasedPart,
     /// A node does not declare its uncountersigned releases in a close.
     NoDeclaredRelease,
+    /// A relay drops a part's signature although the ledger has paid its incoming lock with another.
+    DropDisplacedProof,
     /// A saved payer deletes its proof when the first part of a set settles.
     DropSetProof,
     /// A hub forwards the locks of a reservation that has expired or ended.
@@ -141,14 +149,24 @@ pub enum Defect {
     FailOnHubRelease,
 }
 
-impl EngineConfig {
-    #[cfg(feature = "defects")]
-    pub(crate) fn has_defect(&self, defect: Defect) -> bool {
-        self.experiments.defect == Some(defect)
+impl Experiments {
+    /// Returns the experiments with `defect`. Without the feature `defects`, there are none.
+    #[cfg_attr(not(feature = "defects"), expect(unused_variables, reason = "the field is absent"))]
+    pub fn from_defect(defect: Defect) -> Self {
+        Self {
+            #[cfg(feature = "defects")]
+            defect: Some(defect),
+        }
     }
 
-    #[cfg(not(feature = "defects"))]
-    pub(crate) fn has_defect(&self, _: Defect) -> bool {
-        false
+    /// Returns whether `defect` is set, which needs the feature `defects`.
+    pub fn has_defect(&self, defect: Defect) -> bool {
+        cfg!(feature = "defects") && *self == Self::from_defect(defect)
+    }
+}
+
+impl EngineConfig {
+    pub(crate) fn has_defect(&self, defect: Defect) -> bool {
+        self.experiments.has_defect(defect)
     }
 }

@@ -130,6 +130,10 @@ fn list_groups(services: &Services, channels: &ChannelSet) -> Vec<ActionGroup> {
         groups.extend(channels.iter_needed_proofs(channel).map(|(lock, proof)| {
             ActionGroup::new(lock.amount, make_proof_filing(lock, proof), false)
         }));
+        groups.extend(channels.iter_displaced_proofs(services, channel).map(|(lock, proof)| {
+            let action = Action::FileSignature { condition: lock.condition, proof: proof.clone() };
+            ActionGroup::new(Amount::ZERO, action, true)
+        }));
     }
     groups.extend(channels.iter_hub_channels().filter_map(|it| prepare_hub_filing(services, it)));
     groups.extend(channels.iter_unconfirmed_claims().map(|(lock, claim)| {

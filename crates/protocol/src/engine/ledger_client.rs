@@ -14,7 +14,7 @@ use super::channel_set::ChannelSet;
 use super::ledger_actions::SyncProgress;
 use super::roles::Roles;
 use super::virtual_channel::{Event, prune_reservations};
-use super::{Effect, Scope, Services};
+use super::{Defect, Effect, Scope, Services};
 use crate::amount::Amount;
 use crate::credential::Credential;
 use crate::keys::NodeKey;
@@ -200,7 +200,9 @@ impl LedgerClient {
         }
         self.order.accept_view(scope.services, view);
         let was_restored = self.is_restored;
-        let is_first_view = scope.channels.mark_complete();
+        let is_complete =
+            !view.may_lack_channels || scope.services.config.has_defect(Defect::TrustRecoveredList);
+        let is_first_view = scope.channels.record_view(is_complete);
         (self.key, self.is_restored) = (Some(signed.signer), false);
         scope.channels.ledger_key = self.key;
         scope.services.clock.set_signed_time(
@@ -262,6 +264,7 @@ impl LedgerClient {
             roles.reconcile_channels(scope, &changed)?;
         }
         roles.handle_virtual_event(scope, Event::LedgerView(view))?;
+        roles.payee.handle_filed_signatures(scope.services, view);
         self.proxy.handle_view(scope, view);
         prune_reservations(scope)?;
         roles.prune_hub_channels(scope);

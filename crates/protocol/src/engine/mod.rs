@@ -161,6 +161,7 @@ impl Engine {
             }
             Message::ChannelQuery => {
                 scope.channels.handle_channel_query(scope.services, sender);
+                ledger_client.send_closed_channels(scope, sender);
                 let is_restored = ledger_client.is_restored();
                 scope.channels.send_summary(scope.services, (sender, nonce), is_restored);
             }
@@ -187,6 +188,9 @@ impl Engine {
             }
             Message::CloseResult(signed) => {
                 ledger_client.handle_close_result(scope, roles, *signed)?
+            }
+            Message::ClosedChannel(statement) => {
+                ledger_client.handle_closed_channel(scope, roles, *statement)?
             }
             Message::Certificate(certificate) => {
                 ledger_client.handle_certificate(scope, roles, *certificate)?;

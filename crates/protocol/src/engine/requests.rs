@@ -344,6 +344,7 @@ impl Engine {
     /// barrier, since it may depend on state that is not durable yet.
     pub fn prepare_sync(&mut self, mut actions: Vec<Action>) -> Signed<SyncRequest> {
         actions.extend(self.roles.payee.iter_filings());
+        actions.extend(self.roles.payee.iter_signature_queries());
         actions.extend(self.roles.payer.list_filings(&self.services));
         actions.extend(
             self.roles.virtual_channels.list_ledger_actions(&self.services, &self.channels),

@@ -1,6 +1,6 @@
 //! The models in which the nodes stay apart for months after a disk loss.
 
-use std::time::Duration;
+use meshpay_protocol::Defect;
 
 use super::Model;
 use super::steps::Fault::{
@@ -42,6 +42,21 @@ pub(super) fn list_absence_models() -> Vec<Model> {
         Model::new("late-lost-commit", 3, 1, &[DiskLoss(&[2])])
             .with_absences()
             .with_preparation(delay_commit_past_expiry),
+        // A voucher can draw on the direct reservation and a relayed one, or on the two relayed ones.
+        Model::new("lost-draws", 3, 1, &[Reboot])
+            .with_channels(&[[0, 1], [1, 2], [0, 2]])
+            .with_absences()
+            .with_preparation(|world| {
+                reserve_with_offsets(world, &[(DIRECT_PATH, 6, 11), (PATH, 3, 10), (PATH, 0, 5)]);
+                lose_paid_draws(world);
+            }),
+        Model::new("lost-draws-of-one-expiry", 3, 1, &[DiskLoss(&[2])])
+            .with_channels(&[[0, 1], [1, 2], [0, 2]])
+            .with_absences()
+            .with_preparation(|world| {
+                reserve_with_offsets(world, &[(DIRECT_PATH, 0, 10), (PATH, 0, 10)]);
+                world.pay_by_voucher([0, 2], 13, None);
+            }),
         hold_claim("filed-lock", &[Reboot, LostAnswer, DelayedSync(&[2])])
             .with_preparation(approach_claim_expiry_without_lock),
         hold_claim("filed-lock-dishonest-funder", &[ForgedVouchers(PATH)]).with_preparation(
@@ -93,14 +108,38 @@ fn approach_claim_expiry(world: &mut World) {
     world.drop_packets();
 }
 
+/// The beneficiary pays a commit with two draws, and loses its disk with the receipt and the claims. Both last
+/// hops have resumed since the latest expiry.
+fn lose_paid_draws(world: &mut World) {
+    world.pay_by_voucher([0, 2], 13, None);
+    world.deliver_one(0, Kind::Funder);
+    world.deliver_one(2, Kind::Beneficiary);
+    world.deliver_matching(|packet| packet.sender == 0);
+    world.drop_packets();
+    world.wipe(2);
+    world.advance_time(7 * DAY);
+    for offerer in [0, 1] {
+        world.sync_ledger(offerer);
+        world.exchange(offerer, 2);
+    }
+    world.drop_packets();
+}
+
+/// Opens a reservation for each path, offset of the funder's clock in days, and capacity.
+fn reserve_with_offsets(world: &mut World, reservations: &[(&[usize], u32, u64)]) {
+    for &(path, offset_days, cents) in reservations {
+        world.set_clock_offset(0, (offset_days * DAY).as_secs().cast_signed());
+        world.reserve(path, cents);
+        world.deliver_all();
+    }
+    world.set_clock_offset(0, 0);
+}
+
 /// The ledger holds the claim of a voucher with two draws. The direct one expires six days later, and its
 /// channel has resumed since. The beneficiary has consented to both payouts.
 fn hold_claim_of_two_draws(world: &mut World) {
-    for (path, offset) in [(DIRECT_PATH, 6 * DAY), (PATH, Duration::ZERO)] {
-        world.set_clock_offset(0, offset.as_secs().cast_signed());
-        world.reserve(path, 10);
-        world.deliver_all();
-    }
+    world.reboot_with_defect(0, Defect::UnrelatedDraws);
+    reserve_with_offsets(world, &[(DIRECT_PATH, 6, 10), (PATH, 0, 10)]);
     world.pay_by_voucher([0, 2], 13, None);
     world.deliver_one(0, Kind::Funder);
     world.deliver_one(2, Kind::Beneficiary);

@@ -1,11 +1,11 @@
-//! The models in which the ledger starts on a backup (X1 to X7).
+//! The models in which the ledger starts on a backup (X1 to X8).
 
 use meshpay_protocol::ledger::Action;
 
 use super::Model;
-use super::steps::Fault::{DiskLoss, LedgerRestore};
+use super::steps::Fault::{DiskLoss, LedgerRestore, Network, Reboot};
 use super::steps::Request::{
-    Close, CloseReservation, PassGracePeriod, Pay, SubmitAction, SyncLedger,
+    Close, CloseReservation, PassGracePeriod, PassSyncInterval, Pay, SubmitAction, SyncLedger,
 };
 use crate::{HOLD_DURATION, Kind, Setup, World};
 
@@ -19,6 +19,22 @@ fn close_last_hop(world: &mut World) {
     [1, 2, 1, 2].into_iter().for_each(|node| world.sync_ledger(node));
     world.take_packets(|packet| packet.get_kind() != Kind::Secret);
     world.back_up_ledger();
+}
+
+/// Both hops are pending in the ledger's backup. The ledger pays them, which only the payee sees, and is restored.
+/// The recovery ends without the payee.
+fn lose_payout_of_last_hop(world: &mut World) {
+    close_last_hop(world);
+    let secret = world.take_packet(0, Kind::Secret);
+    world.close_channel(0, 1, true);
+    [0, 1, 0, 1].into_iter().for_each(|node| world.sync_ledger(node));
+    world.back_up_ledger();
+    world.deliver(&secret);
+    world.sync_ledger(2);
+    world.restore_ledger_backup();
+    [0, 1].into_iter().for_each(|node| world.sync_ledger(node));
+    world.end_recovery();
+    world.drop_packets();
 }
 
 /// The filing of the proof of the payment in [`close_last_hop`].
@@ -36,6 +52,18 @@ pub(super) fn list_recovery_models() -> Vec<Model> {
         Model::new("ledger-loses-opening", 3, 1, &[LedgerRestore])
             .with_preparation(|world| world.back_up_ledger_with(&[[0, 1]]))
             .with_script(&[Pay(PATH, 10)]),
+        // The relay has only its key, and the recovery has ended without its channel with the payee.
+        Model::new("recovery-ends-without-payee", 3, 1, &[Reboot, Network])
+            .with_preparation(|world| {
+                world.pay(PATH, 10);
+                world.deliver_matching(|packet| packet.get_kind() != Kind::Secret);
+                world.deliver_one(0, Kind::Secret);
+                world.drop_packets();
+                world.restore_key(1);
+                world.reset_ledger(&[[0, 1]]);
+                world.end_recovery();
+            })
+            .with_script(&[SyncLedger(1)]),
         Model::new("ledger-loses-close", 2, 2, &[LedgerRestore, DiskLoss(&[1])])
             .with_preparation(|world| {
                 world.back_up_ledger();
@@ -66,6 +94,10 @@ pub(super) fn list_recovery_models() -> Vec<Model> {
         })
         .with_script(&[SyncLedger(2), SyncLedger(1)])
         .with_script(&[SubmitAction(2, Box::new(build_proof_filing()))]),
+        // The operator may adopt the payee's statement at any time, also after the claim expiry (X6).
+        Model::new("late-statement-of-a-paid-hop", 3, 1, &[Reboot, DiskLoss(&[1])])
+            .with_preparation(lose_payout_of_last_hop)
+            .with_script(&[const { PassSyncInterval }; 4]),
         Model::new("ledger-loses-funding-end", 3, 1, &[LedgerRestore])
             .with_preparation(|world| {
                 world.reserve(PATH, 10);

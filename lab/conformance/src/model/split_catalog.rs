@@ -36,6 +36,22 @@ fn commit_parts(world: &mut World) {
     world.deliver_matching(|packet| packet.get_kind() != Kind::Secret);
 }
 
+/// The ledger has paid the relay with the signature of the direct part. The relay has then received the
+/// signature of the other part, and has had a list in which to drop it (M4c).
+fn displace_signature(world: &mut World) {
+    commit_parts(world);
+    let secrets = world.take_packet(0, Kind::Secret);
+    [1, 2].into_iter().for_each(|peer| world.close_channel(0, peer, false));
+    [0, 1, 0, 2].into_iter().for_each(|node| world.sync_ledger(node));
+    world.drop_packets();
+    world.deliver(&secrets);
+    [2, 1].into_iter().for_each(|node| world.sync_ledger(node));
+    world.exchange(1, 2);
+    world.reboot(1);
+    world.exchange(1, 2);
+    world.drop_packets();
+}
+
 /// Two parts are committed. After one [`PassDeadline`], only the relayed one has timed out.
 fn commit_staggered_parts(world: &mut World) {
     accept_first_part(world);
@@ -242,6 +258,9 @@ pub(super) fn list_split_models() -> Vec<Model> {
         create_model("split-absence", 1, &[DiskLoss(&[0, 1, 2])])
             .with_absences()
             .with_preparation(commit_parts),
+        create_model("split-displaced-signature", 2, &[Reboot, DiskLoss(&[2])])
+            .with_preparation(displace_signature)
+            .with_script(&[SyncLedger(1)]),
         create_model("split-dishonest-payee", 1, &[Forgery]).with_preparation(|world| {
             world.make_dishonest(2);
             commit_parts(world);

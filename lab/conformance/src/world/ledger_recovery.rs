@@ -28,7 +28,11 @@ impl World {
         let epoch = self.ledger.get_epoch().map_or(1, |epoch| u64::from_le_bytes(epoch.0) + 1);
         let now = self.get_time();
         self.ledger = backup;
-        self.ledger.edit(|ledger| ledger.start_recovery(now, epoch));
+        let experiments = self.hosts[0].node.config.experiments.clone();
+        self.ledger.edit(|ledger| {
+            ledger.set_experiments(experiments);
+            ledger.start_recovery(now, epoch);
+        });
     }
 
     /// Replaces the ledger's records with those of `earlier`, and starts a recovery.

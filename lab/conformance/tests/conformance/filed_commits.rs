@@ -3,14 +3,14 @@
 use meshpay_conformance::{DAY, Kind, NodeIndex, Setup, Status, World};
 use meshpay_protocol::ledger::Action;
 use meshpay_protocol::message::FunderRequest;
-use meshpay_protocol::{Activity, ChannelPhase, FundingLimits, Identity};
+use meshpay_protocol::{Activity, ChannelPhase, Defect, FundingLimits, Identity};
 
 use crate::PAYMENT;
 use crate::funding::*;
 use crate::voucher::commit_voucher;
 
 /// Lets 120 days pass without a message. Each node syncs with the ledger every 29 days, from its offset on.
-fn run_partition(world: &mut World, offset_days: [u32; 3]) {
+pub fn run_partition(world: &mut World, offset_days: [u32; 3]) {
     for day in 0..120 {
         world.advance_time(DAY);
         for node in FUNDING_PATH.into_iter().filter(|node| day % 29 == offset_days[*node]) {
@@ -203,6 +203,19 @@ fn held_claim_is_secret_until_the_last_hop_is_paid_out() {
 }
 
 #[test]
+fn sale_is_shown_although_the_beneficiary_loses_its_disk_beside_a_held_claim() {
+    for offset_days in [[28, 27, 26], [0, 1, 0], [28, 0, 28], [0, 27, 26]] {
+        let mut world = create_with_held_claim();
+        world.wipe(BENEFICIARY);
+        run_partition(&mut world, offset_days);
+        assert_eq!(world.compute_gain(BENEFICIARY), 4);
+        let sale_count = world.list_activities(BENEFICIARY).into_iter().filter(is_sale).count();
+        assert_eq!(sale_count, 1, "offset_days is {offset_days:?}");
+        assert_eq!(world.assert_heals(), [-4, 0, 4]);
+    }
+}
+
+#[test]
 fn funder_without_a_record_cannot_abort_a_held_claim() {
     let mut world = create_with_held_claim();
     world.wipe(FUNDER);
@@ -213,9 +226,11 @@ fn funder_without_a_record_cannot_abort_a_held_claim() {
     assert_eq!(world.list_activities(BENEFICIARY).iter().filter(|it| is_sale(it)).count(), 1);
 }
 
-/// The ledger holds the claim of a voucher with two draws. The direct one expires six days later.
+/// The ledger holds the claim of a voucher with two draws. The direct one expires six days later, as in a
+/// voucher of release 0.4 or of a dishonest funder.
 fn create_with_held_draws() -> World {
     let mut world = World::new(&Setup::build_graph(&[[0, 1], [1, 2], ENDS]));
+    world.reboot_with_defect(FUNDER, Defect::UnrelatedDraws);
     for (path, offset_days) in [(&ENDS[..], 6), (&FUNDING_PATH, 0)] {
         world.set_clock_offset(FUNDER, offset_days * DAY.as_secs().cast_signed());
         world.reserve(path, CAPACITY);
@@ -409,34 +424,6 @@ fn filed_state_shows_no_sale_for_a_lock_that_a_lost_copy_has_ended() {
 
 /// A known issue (`journal/decisions/filed-locks.md`).
 #[test]
-#[should_panic(expected = "FailedButPaid")]
-fn lost_commit_is_paid_although_its_draws_expire_on_different_days() {
-    let mut world = World::new(&Setup::build_graph(&[[0, 1], [1, 2], ENDS]));
-    // The funder's clock makes the direct reservation expire six days after the other.
-    for (path, offset_days) in [(&ENDS[..], 6), (&FUNDING_PATH, 0)] {
-        world.set_clock_offset(FUNDER, offset_days * DAY.as_secs().cast_signed());
-        world.reserve(path, CAPACITY);
-        world.deliver_all();
-    }
-    let payment = world.pay_by_voucher(ENDS, CAPACITY + 3, None);
-    world.deliver_one(FUNDER, Kind::Funder);
-    world.deliver_one(BENEFICIARY, Kind::Beneficiary);
-    world.deliver_matching(|packet| packet.sender == FUNDER);
-    assert_eq!(world.count_sales(payment), 1);
-    world.drop_packets();
-    world.wipe(BENEFICIARY);
-    world.advance_time(7 * DAY);
-    for offerer in [FUNDER, RELAY] {
-        world.sync_ledger(offerer);
-        world.exchange(offerer, BENEFICIARY);
-    }
-    world.reboot(BENEFICIARY);
-    run_partition(&mut world, [28, 27, 26]);
-    world.assert_heals();
-}
-
-/// A known issue (`journal/decisions/filed-locks.md`).
-#[test]
 #[should_panic(expected = "CommittedButUnpaid")]
 fn commit_is_paid_although_the_offerer_loses_its_disk_before_it_files_the_lock() {
     let mut world = create_open(3);
@@ -466,26 +453,4 @@ fn commit_with_two_draws_closes_no_busy_channel_before_the_beneficiarys_sync() {
         world.sync_ledger(RELAY);
     }
     assert_eq!(world.get_channel(RELAY, BENEFICIARY).phase, ChannelPhase::Open);
-}
-
-/// A known issue (`journal/decisions/filed-locks.md`).
-#[test]
-#[should_panic(expected = "WrongBalance")]
-fn lost_commit_is_paid_whole_although_only_one_of_its_draws_was_redeemed() {
-    let mut world = World::new(&Setup::build_graph(&[[0, 1], [1, 2], ENDS]));
-    for path in [&FUNDING_PATH[..], &ENDS] {
-        world.reserve(path, CAPACITY);
-        world.deliver_all();
-    }
-    let payment = world.pay_by_voucher(ENDS, CAPACITY + 3, None);
-    world.deliver_one(FUNDER, Kind::Funder);
-    world.deliver_one(BENEFICIARY, Kind::Beneficiary);
-    world.deliver_matching(|packet| packet.sender == FUNDER);
-    assert_eq!(world.count_sales(payment), 1);
-    world.drop_packets();
-    world.exchange(RELAY, BENEFICIARY);
-    world.drop_packets();
-    world.wipe(BENEFICIARY);
-    run_partition(&mut world, [25, 22, 21]);
-    world.assert_heals();
 }

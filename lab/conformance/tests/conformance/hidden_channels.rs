@@ -86,8 +86,11 @@ fn superseded_channel_takes_no_lock_or_offer_for_an_invoice() {
         }
         world.drop_packets();
         world.restore_key(BENEFICIARY);
-        world
-            .deliver_matching(|it| matches!(it.get_kind(), Kind::ChannelQuery | Kind::Certificate));
+        // The outcome of the first channel is lost.
+        world.deliver_matching(|it| {
+            matches!(it.get_kind(), Kind::ChannelQuery | Kind::Certificate)
+                && !matches!(it.get_message(), Message::ClosedChannel(_))
+        });
         if !has_successor {
             world.deliver_matching(|it| {
                 matches!(it.get_message(), Message::Handshake(_) | Message::CloseNotice(_))
@@ -172,7 +175,7 @@ fn old_home_refuses_no_commit_whose_lock_is_pending_on_a_channel_which_it_never_
     world.drop_packets();
     world.restore_files(BENEFICIARY);
     run_without_ledger_at_beneficiary(&mut world, |packet| {
-        !matches!(packet.get_message(), Message::Certificate(_))
+        !matches!(packet.get_message(), Message::Certificate(_) | Message::ClosedChannel(_))
     });
     world.deliver(&commit);
     assert_eq!(take_decision(&mut world), None);

@@ -2,7 +2,6 @@
 //! limit exists.
 
 use meshpay_conformance::{DAY, DEPOSIT, Forgery, Kind, Setup, Status, TIMEOUT, World};
-use meshpay_ledger::wire::recovery::RecoveryStep;
 use meshpay_protocol::ledger::Action;
 use meshpay_protocol::state::Operation::{Add, Settle};
 use meshpay_protocol::{Amount, InvoiceStatus};
@@ -208,44 +207,6 @@ fn relay_between_two_colluding_relays_earns_its_fee() {
     assert_eq!([payer, payee].map(|node| world.compute_gain(node)), [-13, 10]);
     assert_eq!([first, last].map(|peer| count_locks(&world, honest, peer)), [0, 0]);
     assert_eq!(world.compute_gain(honest), 1, "the honest relay has no fee");
-}
-
-/// The last relay has only its key, and the ledger has lost its channel with the payee, which is unheard.
-#[test]
-#[should_panic(expected = "the relay has refunded a lock that it pays")]
-fn relay_without_a_channel_list_is_paid_although_the_recovery_ends_without_its_payee() {
-    let mut world = create_settling();
-    world.drop_packets();
-    world.restore_key(RELAY_2);
-    world.reset_ledger(&crate::lost_decisions::CHANNELS[..2]);
-    world.end_recovery();
-    for _ in 0..3 {
-        world.sync_ledger(RELAY_2);
-        world.retransmit(RELAY_2);
-        world.deliver_matching(|packet| !packet.involves(PAYEE));
-    }
-    world.complete_recovery();
-    world.run_until_stable(|_| true).unwrap();
-    assert_eq!(world.compute_gain(PAYEE), PAID[PAYEE]);
-    assert_eq!(world.compute_gain(RELAY_2), 1, "the relay has refunded a lock that it pays");
-}
-
-#[test]
-#[should_panic(expected = "the first opening is rejected")]
-fn first_opening_after_a_dismissed_recovery_succeeds() {
-    let mut world = World::new(&Setup::build_line(2));
-    let closed_id = world.get_channel(0, 1).id;
-    world.close_channel(0, 1, false);
-    world.deliver_all();
-    (0..2).for_each(|_| world.sync_with_honest_nodes());
-    let mut control = world.clone();
-    control.open_channel([0, 1]);
-    assert_ne!(control.get_channel(0, 1).id, closed_id);
-    world.back_up_ledger();
-    world.restore_ledger_backup();
-    world.apply_recovery_step(RecoveryStep::Dismiss).unwrap();
-    world.open_channel([0, 1]);
-    assert_ne!(world.get_channel(0, 1).id, closed_id, "the first opening is rejected");
 }
 
 #[test]

@@ -232,7 +232,8 @@ fn close_without_a_statement_is_decided_by_the_operator_and_by_no_window() {
     let payouts = close
         .parties
         .map(|party| PAID_OUT[usize::from(party.account != world.get_identity(0).key())]);
-    world.apply_recovery_step(assign(payouts)).unwrap();
+    (0..2).for_each(|_| world.apply_recovery_step(assign(payouts)).unwrap());
+    assert!(world.apply_recovery_step(assign([0, 2 * DEPOSIT])).is_err());
     PAIR.into_iter().for_each(|node| world.fund_account(node, DEPOSIT, 1));
     assert_eq!(get_balances(&world), PAID_OUT);
 }

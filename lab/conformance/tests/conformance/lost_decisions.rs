@@ -656,3 +656,49 @@ fn proof_in_a_statement_that_a_second_recovery_adopts_pays_every_held_hop() {
     let gains = PATH.map(|node| world.compute_gain(node));
     assert_eq!(gains, PAID, "the relay has paid a lock that is refunded upstream");
 }
+
+/// The last relay has only its key, and the ledger has lost its channel with the payee. The recovery has ended
+/// while the payee is unheard.
+fn create_relay_without_its_last_hop() -> World {
+    let mut world = create_settling();
+    world.drop_packets();
+    world.restore_key(RELAY_2);
+    world.reset_ledger(&CHANNELS[..2]);
+    world.end_recovery();
+    world
+}
+
+fn sync_without_payee(world: &mut World) {
+    for _ in 0..3 {
+        world.sync_ledger(RELAY_2);
+        world.retransmit(RELAY_2);
+        world.deliver_matching(|packet| !packet.involves(PAYEE));
+    }
+}
+
+#[test]
+fn relay_without_a_channel_list_is_paid_although_the_recovery_ends_without_its_payee() {
+    for has_late_statement in [false, true] {
+        let mut world = create_relay_without_its_last_hop();
+        sync_without_payee(&mut world);
+        if has_late_statement {
+            world.advance_time(29 * DAY);
+            world.sync_ledger(PAYEE);
+            world.advance_time(2 * DAY);
+            sync_without_payee(&mut world);
+        }
+        world.complete_recovery();
+        world.run_until_stable(|_| true).unwrap();
+        assert_eq!(PATH.map(|node| world.compute_gain(node)), PAID);
+    }
+}
+
+#[test]
+fn relay_trusts_the_ledgers_list_30_days_after_the_end_of_a_recovery() {
+    let mut world = create_relay_without_its_last_hop();
+    for (day_count, lock_count) in [(30, 1), (1, 0)] {
+        world.advance_time(day_count * DAY);
+        sync_without_payee(&mut world);
+        assert_eq!(count_locks(&world, RELAY_2, RELAY_1), lock_count);
+    }
+}

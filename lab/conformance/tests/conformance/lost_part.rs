@@ -97,9 +97,7 @@ fn payer_that_aborts_a_part_between_two_disk_losses_gets_no_sale_for_its_receipt
     assert_eq!((world.compute_gain(PAYEE), world.count_sales(PAYMENT)), (4, 0));
 }
 
-/// A known issue (`journal/decisions/one-condition-per-set.md`).
 #[test]
-#[should_panic(expected = "the payee shows the sale")]
 fn split_payment_is_shown_although_the_ledger_paid_the_lost_part_by_another_signature() {
     let (mut world, secrets) = create_committed_parts();
     world.close_channel(PAYER, RELAY_1, false);
@@ -121,9 +119,8 @@ fn split_payment_is_shown_although_the_ledger_paid_the_lost_part_by_another_sign
     assert_eq!(world.count_sales(PAYMENT), 1, "the payee shows the sale");
 }
 
-/// The same known issue with one close: the payer files the other part's signature after 30 days (M3c).
+/// With one close, the payer files the other part's signature after 30 days (M3c).
 #[test]
-#[should_panic(expected = "the payee shows the sale")]
 fn split_payment_is_shown_although_the_payers_filing_paid_the_lost_part() {
     let (mut world, secrets) = create_committed_parts();
     world.close_channel(PAYER, RELAY_1, false);
@@ -146,6 +143,49 @@ fn split_payment_is_shown_although_the_payers_filing_paid_the_lost_part() {
     }
     assert_eq!(PATH.map(|node| world.compute_gain(node)), PAID);
     assert_eq!(world.count_sales(PAYMENT), 1, "the payee shows the sale");
+}
+
+/// The last relay passes the part's signature on, and the first relay's incoming lock is paid already.
+#[test]
+fn split_payment_is_shown_although_the_signature_of_its_lost_part_stops_at_an_earlier_relay() {
+    let channels = [[PAYER, RELAY_1], [RELAY_1, RELAY_2], [RELAY_2, PAYEE], [PAYER, PAYEE]];
+    let mut world = World::new(&Setup::build_graph(&channels));
+    world.start_payment([PAYER, PAYEE], AMOUNT, None);
+    world.start_part(PAYMENT, &PATH, 4);
+    world.start_part(PAYMENT, &[PAYER, PAYEE], 6);
+    world.deliver_matching(|packet| packet.get_kind() != Kind::Secret);
+    let secrets = world.take_packet(PAYER, Kind::Secret);
+    world.close_channel(PAYER, RELAY_1, false);
+    world.close_channel(PAYER, PAYEE, false);
+    [PAYER, RELAY_1, PAYER, PAYEE].into_iter().for_each(|node| world.sync_ledger(node));
+    world.drop_packets();
+    world.deliver(&secrets);
+    [PAYEE, RELAY_1].into_iter().for_each(|node| world.sync_ledger(node));
+    world.exchange(RELAY_2, PAYEE);
+    // The fence of each boot is a list in which a relay can drop the settled lock.
+    for _ in 0..2 {
+        [RELAY_1, RELAY_2].into_iter().for_each(|node| world.reboot(node));
+        world.exchange(RELAY_1, RELAY_2);
+        world.exchange(RELAY_2, PAYEE);
+    }
+    let (state, side) = world.get_state(RELAY_2, PAYEE);
+    assert!(state.sides[side].locks.is_empty());
+    world.wipe(PAYEE);
+    world.drop_packets();
+    for (has_filed, sale_count) in [(false, 0), (true, 1)] {
+        for _ in 0..3 {
+            let nodes = PATH.into_iter().filter(|node| has_filed || *node != RELAY_1);
+            nodes.for_each(|node| world.sync_ledger(node));
+            world.run_until_stable(|_| true).unwrap();
+        }
+        assert_eq!(world.count_sales(PAYMENT), sale_count);
+    }
+    assert_eq!(world.assert_heals(), PAID);
+    pass_intervals(&mut world, 5, &PATH);
+    world.reboot(RELAY_1);
+    world.exchange(RELAY_1, RELAY_2);
+    let (state, side) = world.get_state(RELAY_1, RELAY_2);
+    assert!(state.sides[side].locks.is_empty(), "the relay drops the lock after its claim expiry");
 }
 
 #[test]

@@ -31,6 +31,7 @@ mod ledger_fence;
 mod ledger_recovery;
 mod lost_channels;
 mod lost_decisions;
+mod lost_draws;
 mod lost_filings;
 mod lost_part;
 mod models;

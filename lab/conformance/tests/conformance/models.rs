@@ -89,6 +89,8 @@ mod defects {
         replacing_a_released_part_is_found: ReplaceReleasedPart, "split-released-after-submission", Violation::WrongBalance { node: 1, .. },
         undeclared_release_of_a_proved_part_is_found: NoDeclaredRelease, "split-released-by-relay", Violation::WrongBalance { node: 1, .. },
         dropping_the_proof_of_an_open_part_is_found: DropSetProof, "split-absence", Violation::WrongBalance { .. },
+        dropping_a_displaced_signature_is_found: DropDisplacedProof, "split-displaced-signature", Violation::WrongBalance { node: 2, gain: 10 },
+        deciding_a_lock_of_lost_records_is_found: NoLockHold, "late-statement-of-a-paid-hop", Violation::WrongBalance { .. },
         voided_lost_channel_is_found: NoStatements, "ledger-loses-opening", Violation::WrongBalance { .. } | Violation::WrongHoldings { .. },
         repeated_lost_release_is_found: NoStatements, "ledger-loses-release-of-dishonest-payee", Violation::WrongBalance { .. },
         end_with_an_open_hub_lock_is_found: HubEndWithOpenLock, "hub-close", Violation::WrongBalance { .. },
@@ -99,6 +101,8 @@ mod defects {
         hub_release_without_a_fence_is_found: NoFence, "hub-fence", Violation::WrongBalance { .. },
         failing_on_a_hub_release_is_found: FailOnHubRelease, "hub-false-refusal", Violation::WrongBalance { node: 0, .. },
         missing_hub_filing_is_found: NoHubFiling, "hub-absence", Violation::WrongBalance { .. },
+        trusting_a_recovered_ledgers_list_is_found: TrustRecoveredList, "recovery-ends-without-payee", Violation::WrongBalance { .. } | Violation::WrongHoldings { .. } | Violation::FailedButPaid(_),
+        voucher_with_unrelated_draws_is_found: UnrelatedDraws, "lost-draws", Violation::FailedButPaid(_) | Violation::CommittedButUnpaid(_),
         missing_countersignature_is_found: NoCountersignature, "crossing-payments", Violation::Wedged(_),
     }
 }

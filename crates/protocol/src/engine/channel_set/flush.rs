@@ -13,7 +13,7 @@ use crate::channel::{Channel, Transmission};
 use crate::engine::virtual_channel::find_funding_queue_time;
 use crate::engine::{Context, Defect, Effect, Services, Topic};
 use crate::funding::FundingLock;
-use crate::limits::MAX_HUB_LOCK_COUNT;
+use crate::limits::{MAX_HUB_LOCK_COUNT, OFF_LEDGER_MARGIN};
 use crate::lock::{ChannelId, Lock, ReleaseCause};
 use crate::route::RoutedLock;
 use crate::state::Operation;
@@ -123,7 +123,12 @@ impl ChannelSet {
         };
         let locks = self[id].own_state().locks.iter();
         locks
-            .filter(|(_, entry)| entry.proof.is_some() && is_safe(&entry.lock))
+            .filter(|(_, entry)| {
+                entry.proof.as_ref().is_some_and(|proof| {
+                    is_safe(&entry.lock)
+                        && !self.is_proof_displaced(services, &self[id], &entry.lock, proof)
+                })
+            })
             .map(|(index, _)| *index)
             .collect()
     }
@@ -136,6 +141,35 @@ impl ChannelSet {
         let outgoing = channel.iter_locks(channel.copy.side);
         let paid = outgoing.filter_map(|known| Some((known.lock, known.proof?)));
         paid.filter(|(lock, _)| self.is_proof_needed(channel, lock))
+    }
+
+    /// Yields the settled outgoing locks of `channel` whose signature cannot reach the payer (M4c).
+    pub fn iter_displaced_proofs<'a>(
+        &'a self,
+        services: &'a Services,
+        channel: &'a Channel,
+    ) -> impl Iterator<Item = (&'a Arc<Lock>, &'a Proof)> {
+        let entries = channel.own_state().locks.values();
+        let settled = entries.filter_map(|entry| Some((&entry.lock, entry.proof.as_ref()?)));
+        settled.filter(|(lock, proof)| self.is_proof_displaced(services, channel, lock, proof))
+    }
+
+    /// Whether the ledger has paid the incoming lock of `outgoing` with another signature than that of `proof`,
+    /// and this node may still have to file `proof`. A sync after the claim expiry can be the first to show that.
+    fn is_proof_displaced(
+        &self,
+        services: &Services,
+        channel: &Channel,
+        outgoing: &Lock,
+        proof: &Proof,
+    ) -> bool {
+        let Some(reference) = outgoing.get_reference(&channel.identity) else { return false };
+        let upstream = self.channels.get(&reference.channel).filter(|it| it.is_closed());
+        let mut incoming = upstream.into_iter().flat_map(|it| it.iter_locks(it.peer_side()));
+        incoming.any(|known| {
+            known.index == reference.index && known.proof.is_some_and(|it| it != proof)
+        }) && services.clock.get_signed_time() <= outgoing.get_claim_expiry() + OFF_LEDGER_MARGIN
+            && !services.config.has_defect(Defect::DropDisplacedProof)
     }
 
     /// Whether `outgoing` has an incoming lock that is not known to be resolved for good.

@@ -18,9 +18,11 @@ use crate::codec::{Digest, encode, hash};
 use crate::engine::ledger_actions::list_channel_actions;
 use crate::engine::roles::Roles;
 use crate::engine::{Effect, Scope};
+use crate::funding::FundingSet;
 use crate::keys::{NodeKey, Signature};
 use crate::ledger::{
-    AccountView, Action, CloseActions, CloseResult, Consent, LedgerStatus, ListedChannel, Signed,
+    AccountView, Action, Attestation, ChannelStatement, CloseActions, CloseResult, Consent,
+    LedgerStatus, ListedChannel, Outcome, Signable, Signed,
 };
 use crate::limits::MAX_SYNC_REQUEST_BYTES;
 use crate::lock::ChannelId;
@@ -154,6 +156,88 @@ impl LedgerClient {
         }
     }
 
+    /// Sends `peer` the ledger's statement of each of their closed channels that has a pending lock (S9).
+    pub fn send_closed_channels(&self, scope: &mut Scope<'_>, peer: NodeKey) {
+        for channel in scope.channels.iter_with(peer.to_address()) {
+            if channel.peer().key == peer && channel.awaits_ledger() {
+                let statement = self.statements.build_statement(channel);
+                if statement.close.is_some() {
+                    scope.services.send_to(
+                        peer,
+                        &[],
+                        Message::ClosedChannel(Box::new(statement)),
+                        None,
+                    );
+                }
+            }
+        }
+    }
+
+    /// Takes over the outcome in a `statement` from the channel peer. It may be older than this boot, so
+    /// the channel's pending locks still wait for a sync or a [`CloseResult`].
+    pub fn handle_closed_channel(
+        &mut self,
+        scope: &mut Scope<'_>,
+        roles: &mut Roles,
+        statement: ChannelStatement,
+    ) -> Result<(), StoreError> {
+        let (id, statement_id) = (statement.get_opening().to_channel_id(), statement.to_id());
+        self.handle_certificate(scope, roles, statement.certificate)?;
+        let Some((outcome, attestation)) = statement.close.filter(|(outcome, attestation)| {
+            attestation.body.statement_id == statement_id
+                && outcome.funding.iter().all(FundingSet::is_complete)
+                && self.is_signed_by_ledger(scope, id, attestation)
+        }) else {
+            scope
+                .services
+                .reject_message("the statement has no outcome that the ledger has signed");
+            return Ok(());
+        };
+        if scope.channels.get(id).is_none_or(Channel::is_closed) {
+            return Ok(());
+        }
+        self.adopt_outcome(scope, id, outcome, Some(&attestation))?;
+        scope.verify_store_by_close(id, attestation.body.submitted_ranks);
+        scope.services.outbox.push(Effect::LedgerSyncNeeded);
+        roles.reconcile_channels(scope, &[id])
+    }
+
+    /// Whether `signed`, which is about channel `id`, has the ledger's valid signature. A restored node that
+    /// does not know its ledger's key trusts the signer from which it took the channel (S9).
+    fn is_signed_by_ledger<T: Signable>(
+        &self,
+        scope: &Scope<'_>,
+        id: ChannelId,
+        signed: &Signed<T>,
+    ) -> bool {
+        let certifier = scope.channels.get(id).map(|it| it.get_listing().certificate.signer);
+        Some(signed.signer) == self.key.or(certifier) && signed.verify()
+    }
+
+    /// Stores the verified `outcome` of the known channel `id` if it is newer, and its `attestation`.
+    fn adopt_outcome(
+        &mut self,
+        scope: &mut Scope<'_>,
+        id: ChannelId,
+        outcome: Outcome,
+        attestation: Option<&Signed<Attestation>>,
+    ) -> Result<(), StoreError> {
+        let (channel, status) = (&scope.channels[id], LedgerStatus::Closed(outcome));
+        let is_newer = status.is_newer_than(channel.get_status());
+        if is_newer {
+            self.record_later_payout(channel.copy.side, channel.get_status(), &status);
+            let certificate = channel.get_listing().certificate.clone();
+            update_listing(scope, ListedChannel { certificate, status })?;
+            self.statements.mark_overtaken(id);
+        }
+        if attestation.is_some_and(|it| self.statements.insert_attestation(&scope.channels[id], it))
+            || is_newer
+        {
+            self.store_channel_list(scope);
+        }
+        Ok(())
+    }
+
     /// Takes over an outcome that the ledger signed and the channel peer passed on.
     pub fn handle_close_result(
         &mut self,
@@ -161,10 +245,7 @@ impl LedgerClient {
         roles: &mut Roles,
         signed: Signed<CloseResult>,
     ) -> Result<(), StoreError> {
-        // A restored node that does not know its ledger's key took the channel from this signer (S9).
-        let certifier =
-            scope.channels.get(signed.body.channel).map(|it| it.get_listing().certificate.signer);
-        if Some(signed.signer) != self.key.or(certifier) || !signed.verify() {
+        if !self.is_signed_by_ledger(scope, signed.body.channel, &signed) {
             scope.services.reject_message("the close result is not signed by the ledger");
             return Ok(());
         }
@@ -177,20 +258,8 @@ impl LedgerClient {
             fences,
             attestation,
         } = signed.body;
-        let Some(channel) = scope.channels.get(id) else { return Ok(()) };
-        let (peer, certificate) = (channel.peer_address, channel.get_listing().certificate.clone());
-        let status = LedgerStatus::Closed(outcome);
-        if status.is_newer_than(channel.get_status()) {
-            self.record_later_payout(channel.copy.side, channel.get_status(), &status);
-            update_listing(scope, ListedChannel { certificate, status })?;
-            self.statements.mark_overtaken(id);
-            self.store_channel_list(scope);
-        }
-        if attestation
-            .is_some_and(|it| self.statements.insert_attestation(&scope.channels[id], &it))
-        {
-            self.store_channel_list(scope);
-        }
+        let Some(peer) = scope.channels.get(id).map(|it| it.peer_address) else { return Ok(()) };
+        self.adopt_outcome(scope, id, outcome, attestation.as_ref())?;
         if boot_nonce == scope.services.boot_nonce {
             scope.channels.mark_outcome_current(id);
             if is_newest {

@@ -118,7 +118,7 @@ impl Statements {
         !self.lost_ids.is_empty()
     }
 
-    fn build_statement(&self, channel: &Channel) -> ChannelStatement {
+    pub fn build_statement(&self, channel: &Channel) -> ChannelStatement {
         let close = match (channel.get_status(), self.attestations.get(&channel.id)) {
             (LedgerStatus::Closed(outcome), Some(attestation))
                 if attestation.body.statement_id == hash_listing(channel) =>

@@ -9,13 +9,14 @@ use super::parts::is_same_order;
 use super::{IncomingRecord, Payee, PaymentKey, Phase, load_record};
 use crate::amount::Amount;
 use crate::codec::hash;
-use crate::engine::{Scope, Services, Topic};
-use crate::keys::{Identity, NodeKey};
+use crate::engine::{Effect, Scope, Services, Topic};
+use crate::keys::{Identity, NodeKey, Signature};
+use crate::ledger::{AccountView, Action};
 use crate::limits::{CLAIM_PERIOD, MAX_PART_COUNT};
 use crate::lock::{AttemptId, LockSalt};
 use crate::message::{CompactReceipt, Message};
 use crate::store::{Key, StoreError};
-use crate::terms::{PartLabel, PaymentId, Receipt, Terms, TermsBlinding};
+use crate::terms::{Condition, PartLabel, PaymentId, Receipt, Terms, TermsBlinding};
 
 /// A split payment whose countersigned parts fall short, although no other part is being settled.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
@@ -27,6 +28,12 @@ pub(super) struct ReceiptQuery {
     /// The ledger's time at which the query ends. A first hop may settle as late as the claim expiry.
     #[n(2)]
     expiry: Timestamp,
+    /// Present once the payer has returned a part with another part's signature. The ledger may have the right one.
+    #[cbor(skip)]
+    condition: Option<Condition>,
+    /// The ledger's last answer for `condition`.
+    #[cbor(skip)]
+    filed_signatures: Vec<Signature>,
 }
 
 impl Payee {
@@ -60,7 +67,14 @@ impl Payee {
         }
         let payer_locator =
             self.payments.get(&key).map(|it| it.payer_locator.clone()).unwrap_or_default();
-        let query = ReceiptQuery { key, payer_locator, expiry: terms.deadline + 2 * CLAIM_PERIOD };
+        let expiry = terms.deadline + 2 * CLAIM_PERIOD;
+        let query = ReceiptQuery {
+            key,
+            payer_locator,
+            expiry,
+            condition: None,
+            filed_signatures: Vec::new(),
+        };
         services.outbox.put(Key::ReceiptQuery(key.0, key.1), &query);
         self.receipt_queries.insert(key, query);
         self.send_receipt_query(services, key);
@@ -85,9 +99,29 @@ impl Payee {
         true
     }
 
+    /// Yields a ledger query for each payment that lacks the signature of a part (M4c).
+    pub fn iter_signature_queries(&self) -> impl Iterator<Item = Action> {
+        let conditions = self.receipt_queries.values().filter_map(|query| query.condition);
+        conditions.map(|condition| Action::QuerySignatures { condition })
+    }
+
+    /// Keeps the new signatures in `view`, and asks their payers for the parts again.
+    pub fn handle_filed_signatures(&mut self, services: &mut Services, view: &AccountView) {
+        for (condition, signatures) in &view.signatures {
+            let mut queries = self.receipt_queries.values_mut();
+            if let Some(query) = queries.find(|it| it.condition == Some(*condition))
+                && query.filed_signatures != *signatures
+            {
+                query.filed_signatures.clone_from(signatures);
+                let key = query.key;
+                self.send_receipt_query(services, key);
+            }
+        }
+    }
+
     /// Shows a payment of `payer` as paid if the parts that this store has seen countersigned and those in
-    /// `returned` add up to it. A returned part counts if its signature is the one that leaves this node only
-    /// with that part's settlement, and its last hop shows the lock neither open nor refunded.
+    /// `returned` add up to it. A returned part counts if the payer or the ledger has the signature that leaves
+    /// this node only with that part's settlement, and its last hop shows the lock neither open nor refunded.
     pub fn handle_returned_parts(
         &mut self,
         scope: &mut Scope<'_>,
@@ -119,8 +153,12 @@ impl Payee {
                 .collect(),
             Some(_) => return Ok(()),
         };
+        let filed = self.receipt_queries.get(&key).map_or(&[][..], |it| &it.filed_signatures);
+        let mut lacks_signature = false;
         for (&attempt, (receipt, label)) in &by_id {
-            if let Some(amount) = verify_settled_amount(&scope.services.identity, receipt, *label)
+            let amount = verify_settled_amount(&scope.services.identity, receipt, *label, filed);
+            lacks_signature |= amount.is_none() && !amounts.contains_key(&attempt);
+            if let Some(amount) = amount
                 && is_same_payment(&receipt.terms)
                 && !self.iter_locks(key).any(|(_, tracked)| tracked.attempt == attempt)
                 && !Self::is_lock_refunded(scope, attempt, label.last_hop)
@@ -128,6 +166,13 @@ impl Payee {
             {
                 amounts.insert(attempt, amount);
             }
+        }
+        if let Some(query) = self.receipt_queries.get_mut(&key)
+            && lacks_signature
+            && query.condition.is_none()
+        {
+            query.condition = first.terms.to_condition();
+            scope.services.outbox.push(Effect::LedgerSyncNeeded);
         }
         if amounts.into_values().sum::<Amount>() >= first.terms.amount
             && self.invoices.check_commit(scope, &first.terms)?.is_none()
@@ -138,8 +183,14 @@ impl Payee {
     }
 }
 
-/// The amount of the part with `label`, if `payee` signed `receipt` for the settlement of that part.
-fn verify_settled_amount(payee: &Identity, receipt: &Receipt, label: PartLabel) -> Option<Amount> {
+/// The amount of the part with `label`, if `payee` signed `receipt`, or one of `filed_signatures`, for the
+/// settlement of that part.
+fn verify_settled_amount(
+    payee: &Identity,
+    receipt: &Receipt,
+    label: PartLabel,
+    filed_signatures: &[Signature],
+) -> Option<Amount> {
     let amount = match receipt.terms.blinding? {
         TermsBlinding::Part(_) if label.salt != LockSalt::NONE => label.amount,
         TermsBlinding::SizedPart(_, amount) if label.salt == LockSalt::NONE => amount,
@@ -148,6 +199,7 @@ fn verify_settled_amount(payee: &Identity, receipt: &Receipt, label: PartLabel) 
     let condition = receipt.terms.to_condition()?;
     let expected = Receipt::sign_condition(payee, receipt.terms.clone(), &condition, Some(label));
     // The time of a direct comparison would disclose the expected signature.
-    (hash("signature", &expected.signature) == hash("signature", &receipt.signature))
-        .then_some(amount)
+    let expected_hash = hash("signature", &expected.signature);
+    let mut signatures = filed_signatures.iter().chain([&receipt.signature]);
+    signatures.any(|signature| hash("signature", signature) == expected_hash).then_some(amount)
 }

@@ -345,8 +345,9 @@ impl Beneficiary {
     fn close_query(&mut self, services: &mut Services, reservation: &IncomingReservation) {
         let key = reservation.get_key();
         let lacks_receipts = self.queries.get(&key).is_some_and(|it| *it < reservation.get_total());
-        let claim_expiry = reservation.condition.get_claim_expiry();
-        if lacks_receipts && services.clock.get_signed_time() < claim_expiry {
+        // One sync shows a claim that was filed just before its expiry, and the next one asks for its commit.
+        let query_expiry = reservation.condition.get_claim_expiry() + 2 * OFF_LEDGER_MARGIN;
+        if lacks_receipts && services.clock.get_signed_time() < query_expiry {
             services.history_verifier.verify_source(Source::Funder(key));
         } else {
             self.finish_query(services, reservation);

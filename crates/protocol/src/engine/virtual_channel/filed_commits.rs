@@ -12,7 +12,7 @@ use crate::engine::channel_set::ChannelSet;
 use crate::engine::{Effect, Services};
 use crate::funding::{FundingCondition, FundingLock};
 use crate::ledger::{AccountView, Action, FiledLock, FundingFilings};
-use crate::limits::{CLAIM_PERIOD, OFF_LEDGER_MARGIN};
+use crate::limits::{CLAIM_PERIOD, MAX_EXPIRY_DISTANCE, OFF_LEDGER_MARGIN};
 use crate::lock::ChannelId;
 use crate::route::RoutedLock;
 
@@ -136,9 +136,9 @@ impl ChannelSet {
         if self.commit_queries.advance(&conditions, filings, (time, LOCK_FILING_DELAY)) {
             services.outbox.push(Effect::LedgerSyncNeeded);
         }
-        let totals =
-            filings.iter().filter_map(|it| Some((it.condition, it.commit.as_ref()?.offer.total)));
-        let totals = BTreeMap::from_iter(totals);
+        let offers =
+            filings.iter().filter_map(|it| Some((it.condition, it.find_undecided_offer()?)));
+        let offers = BTreeMap::from_iter(offers);
         let mut indices = std::mem::take(&mut self.committed_lock_indices);
         indices.retain(|id, index| {
             self.get(*id).is_some_and(|it| it.own_state().funding.get_open(*index).is_some())
@@ -146,9 +146,13 @@ impl ChannelSet {
         let mut due_ids = BTreeSet::new();
         for WatchedLock { channel, lock, total, signed_index } in self.iter_watched_locks(time) {
             let condition = lock.condition;
-            if totals.get(&condition).is_none_or(|it| *it <= total)
-                || time < condition.expiry + LOCK_FILING_DELAY
-            {
+            let Some(offer) = offers.get(&condition).filter(|it| it.total > total) else {
+                continue;
+            };
+            // No filed state shows an unsigned lock, and another draw on this channel may expire earlier.
+            let is_urgent = signed_index.is_none() && !offer.other_draws.is_empty();
+            let lead = if is_urgent { MAX_EXPIRY_DISTANCE } else { Duration::ZERO };
+            if time + lead < condition.expiry + LOCK_FILING_DELAY {
                 continue;
             }
             // A held claim needs the payout by the claim expiry. L4 would close a funder's channel later.

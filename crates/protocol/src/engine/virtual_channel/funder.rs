@@ -10,7 +10,7 @@ mod vouchers;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use meshpay_base::{Address, Instant};
+use meshpay_base::{Address, Instant, Timestamp};
 use messages::Reply;
 use minicbor::{Decode, Encode};
 use vouchers::{LiveOffer, VoucherRequest};
@@ -22,7 +22,7 @@ use crate::codec::embedded;
 use crate::engine::channel_set::ChannelSet;
 use crate::engine::payer::VoucherOutcome;
 use crate::engine::recovery::history_verifier::Source;
-use crate::engine::{Effect, Scope, Services};
+use crate::engine::{Defect, Effect, Scope, Services};
 use crate::funding::{
     FundingClaim, FundingCondition, FundingEntry, FundingId, FundingLock, OpenedCondition,
     get_claim_total,
@@ -45,6 +45,10 @@ use crate::terms::PaymentId;
 /// doubles with each reminder.
 const FIRST_REMINDER_UPKEEP_COUNT: u32 = 4;
 
+/// A reservation gives up at most its lifetime divided by this, to share the expiry of an earlier one. That is
+/// one day of [`MAX_EXPIRY_DISTANCE`].
+const EXPIRY_REDUCTION_DIVISOR: u32 = 14;
+
 /// The virtual channels that this node funds.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Funder {
@@ -60,6 +64,8 @@ pub(super) struct Funder {
     /// The reservations of an earlier boot whose beneficiary has not answered in this one (V13).
     queries: BTreeSet<ReservationKey>,
     unacknowledged_receipts: BTreeMap<PaymentId, returned_receipts::UnacknowledgedReceipt>,
+    /// Whether [`Defect::UnrelatedDraws`] is set.
+    allows_unrelated_draws: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
@@ -222,7 +228,8 @@ impl Funder {
             .iter()
             .filter(|it| !it.condition.is_routable() || it.phase == Phase::Opening);
         let queries = queried.map(Reservation::get_key).collect();
-        let mut funder = Self { reservations, queries, ..Self::default() };
+        let allows_unrelated_draws = scope.services.config.has_defect(Defect::UnrelatedDraws);
+        let mut funder = Self { reservations, queries, allows_unrelated_draws, ..Self::default() };
         for key in funder.queries.iter().copied() {
             scope.services.history_verifier.expect_source(Source::Beneficiary(key));
             funder.retransmit(scope.services, key);
@@ -262,14 +269,13 @@ impl Funder {
             return Err(ReleaseCause::TooManyLocks);
         }
         let first_hop = route.first().ok_or(ReleaseCause::UnknownPeer)?.key.to_address();
-        let lifetime = order.lifetime.min(MAX_EXPIRY_DISTANCE);
         let fields = CompactCondition {
             id: match order.is_routable {
                 true => FundingId::new_routable(order.id, scope.services.draw_random()),
                 false => FundingId::new(order.id, scope.services.draw_random()),
             },
             capacity: order.capacity,
-            expiry: scope.services.clock.get_time(scope.now) + lifetime,
+            expiry: self.choose_expiry(order, scope.services.clock.get_time(scope.now)),
         };
         let identity = &scope.services.identity;
         let condition = OpenedCondition::new(fields, identity, End::Payer, order.beneficiary)
@@ -292,6 +298,18 @@ impl Funder {
         reservation.sync_hub_channel(scope);
         self.reservations.put(scope, reservation, false);
         Ok(())
+    }
+
+    /// Returns the expiry for `order` at `time`. It is that of an earlier reservation for the beneficiary if
+    /// that costs little of the lifetime, so that one voucher can draw on both over any last hops (V16c).
+    fn choose_expiry(&self, order: &ReservationOrder, time: Timestamp) -> Timestamp {
+        let lifetime = order.lifetime.min(MAX_EXPIRY_DISTANCE);
+        let range = time + (lifetime - lifetime / EXPIRY_REDUCTION_DIVISOR)..=time + lifetime;
+        let earlier = self.reservations.iter_with(order.beneficiary.to_address());
+        // A routable reservation takes no voucher with draws.
+        let earlier = earlier.filter(|it| !order.is_routable && !it.condition.is_routable());
+        let expiries = earlier.filter(|it| it.phase <= Phase::Open).map(|it| it.condition.expiry);
+        expiries.filter(|expiry| range.contains(expiry)).max().unwrap_or(time + lifetime)
     }
 
     /// Closes the reservation `id`, or repeats its close request. Returns whether it exists.

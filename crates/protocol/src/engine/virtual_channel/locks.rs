@@ -59,7 +59,7 @@ impl ChannelSet {
     pub fn is_caught_up(&self, id: ChannelId) -> bool {
         let channel = &self[id];
         if channel.is_closed() {
-            self.is_complete || self.current_outcomes.contains(&id)
+            self.has_view || self.current_outcomes.contains(&id)
         } else {
             channel.is_resumed && !channel.needs_fence
         }

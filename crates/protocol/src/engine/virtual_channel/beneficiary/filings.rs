@@ -158,6 +158,7 @@ impl Beneficiary {
             (view.time, Duration::ZERO),
         );
         let mut waiting_count = 0;
+        let mut sales = Vec::new();
         let keys = BTreeMap::from_iter(self.reservations.iter_keys().map(|key| (key.digest, key)));
         for filings in &view.funding_filings {
             let Some(&key) = keys.get(&filings.condition.to_digest()) else { continue };
@@ -177,6 +178,10 @@ impl Beneficiary {
                 self.retransmit(scope.services, key);
             }
             waiting_count += usize::from(self.is_end_due(scope.channels, &new, view.time));
+            sales.extend(filings.commit.as_ref().map(|commit| (key, &commit.offer)));
+        }
+        for (key, offer) in sales {
+            self.recover_sale(scope, payee, key, offer)?;
         }
         let due_count = self
             .reservations
@@ -199,7 +204,9 @@ impl Beneficiary {
         time: Timestamp,
     ) -> Result<(), StoreError> {
         let (old, FundingFilings { condition, claim, commit, close, .. }) = (new.clone(), filings);
-        let commit = commit.clone().filter(|it| it.offer.total > old.get_total());
+        let is_undecided =
+            filings.find_undecided_offer().is_some_and(|it| it.total > old.get_total());
+        let commit = commit.clone().filter(|_| is_undecided);
         let total = old.get_total().max(get_claim_total(claim.as_ref()));
         let is_verified = self.is_total_verified(scope.services, (&old, total), *close);
         let message = FunderMessage {

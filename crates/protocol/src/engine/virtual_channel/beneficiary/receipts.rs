@@ -3,12 +3,13 @@
 use super::{Beneficiary, IncomingReservation};
 use crate::amount::Amount;
 use crate::engine::Scope;
-use crate::engine::payee::Payee;
+use crate::engine::payee::{Payability, Payee};
 use crate::keys::NodeKey;
 use crate::limits::{MAX_DRAW_COUNT, OFF_LEDGER_MARGIN};
-use crate::message::{Message, ReturnedVoucher};
+use crate::message::{CompactReceipt, Message, ReturnedVoucher, VoucherOffer};
 use crate::reservation::ReservationKey;
 use crate::store::StoreError;
+use crate::terms::Receipt;
 
 impl IncomingReservation {
     /// Whether the funder's claim of `total` is redeemed or can be. If a higher claim cannot, the accepted
@@ -40,6 +41,47 @@ impl IncomingReservation {
 }
 
 impl Beneficiary {
+    /// Shows the sale of the filed `offer`, if the highest claim of the virtual channel `key` is that of
+    /// `offer`. A claim does not hold the terms, and a lost copy of the store may have signed it (V14h).
+    pub(super) fn recover_sale(
+        &mut self,
+        scope: &mut Scope<'_>,
+        payee: &mut Payee,
+        key: ReservationKey,
+        offer: &VoucherOffer,
+    ) -> Result<(), StoreError> {
+        let Some(reservation) = self.reservations.find(scope, key)? else { return Ok(()) };
+        let condition = reservation.condition;
+        let Some(claim) = reservation.claim else { return Ok(()) };
+        let Some(direct) =
+            claim.as_direct().filter(|it| it.voucher == offer.to_voucher(&condition))
+        else {
+            return Ok(());
+        };
+        let terms = offer.to_terms(&condition);
+        if matches!(payee.check_voucher(scope, &terms)?, Payability::Paid(_)) {
+            return Ok(());
+        }
+        let mut claims = vec![(key.digest, claim.clone())];
+        for draw in &offer.other_draws {
+            let other =
+                self.reservations.find(scope, ReservationKey { digest: draw.condition, ..key })?;
+            let Some(converted) =
+                other.and_then(|it| claim.convert_to_condition(&condition, &it.condition))
+            else {
+                return Ok(());
+            };
+            claims.push((draw.condition, converted));
+        }
+        let receipt = CompactReceipt::new(&Receipt { terms, signature: direct.proof.receipt });
+        self.handle_returned_voucher(
+            scope,
+            payee,
+            condition.funder,
+            ReturnedVoucher { receipt, claims },
+        )
+    }
+
     /// Adopts the claims that `funder` has `returned` with a receipt. The payment shows as paid only if
     /// each of them is redeemed or can be. Until then it sends no acknowledgement, so the funder repeats it.
     pub fn handle_returned_voucher(

@@ -1,8 +1,9 @@
 //! Pays with vouchers: one at a time on each virtual channel (V4, V16).
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
-use meshpay_base::Address;
+use meshpay_base::{Address, Timestamp};
 
 use super::{Funder, Phase, Reply, Reservation};
 use crate::amount::Amount;
@@ -49,9 +50,10 @@ impl LiveOffer {
 struct DrawPlan<'a>(Vec<(&'a Reservation, Amount)>);
 
 impl<'a> DrawPlan<'a> {
-    fn new(reservations: impl Iterator<Item = &'a Reservation>, amount: Amount) -> Option<Self> {
-        let groups = group_by_keys(reservations).into_iter();
-        groups.filter_map(|group| Self::from_group(group, amount)).min_by_key(|plan| plan.0.len())
+    /// Returns the plan with the fewest draws on one of `groups`, and then with the smallest last remainder.
+    fn new(groups: Vec<Vec<&'a Reservation>>, amount: Amount) -> Option<Self> {
+        let plans = groups.into_iter().filter_map(|group| Self::from_group(group, amount));
+        plans.min_by_key(|plan| (plan.0.len(), plan.0.last().map(|(it, _)| it.get_remainder())))
     }
 
     /// Takes `amount` from as few of `unused` as possible. The last draw is on the smallest
@@ -80,21 +82,12 @@ impl<'a> DrawPlan<'a> {
     }
 }
 
-/// The best fit for `amount`, and then each single reservation, since the best fit may have the dearest route.
-fn iter_plans<'a, Candidates: Iterator<Item = &'a Reservation>>(
-    iter_candidates: impl Fn() -> Candidates,
-    amount: Amount,
-) -> impl Iterator<Item = DrawPlan<'a>> {
-    let singles = iter_candidates().filter_map(move |it| DrawPlan::new([it].into_iter(), amount));
-    DrawPlan::new(iter_candidates(), amount).into_iter().chain(singles)
-}
-
-/// Separates one payee's reservations of format 2 from the later ones. Their conditions have other
-/// keys, so no voucher or receipt is valid for both.
-fn group_by_keys<'a>(
-    reservations: impl Iterator<Item = &'a Reservation>,
-) -> [Vec<&'a Reservation>; 2] {
-    reservations.partition(|it| it.condition.blinding.is_none()).into()
+/// What the draws of one voucher have in common (V16c). A held claim needs the payout of every last hop before
+/// the earliest claim expiry, and each last hop closes by the earliest expiry of its own locks (V14d).
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum DrawGroup {
+    LastRelay(Option<Address>),
+    Expiry(Timestamp),
 }
 
 impl Reservation {
@@ -120,6 +113,37 @@ impl Reservation {
 }
 
 impl Funder {
+    /// Lists the subsets of one payee's `reservations` on which one voucher may draw. They overlap.
+    fn group_draws<'a>(
+        &self,
+        reservations: impl Iterator<Item = &'a Reservation>,
+    ) -> Vec<Vec<&'a Reservation>> {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for reservation in reservations {
+            let last_relay = reservation.find_last_relay().filter(|_| !self.allows_unrelated_draws);
+            // The conditions of format 2 have other keys, so no voucher or receipt is valid for both kinds.
+            let is_blinded = reservation.condition.blinding.is_some();
+            for group in
+                [DrawGroup::LastRelay(last_relay), DrawGroup::Expiry(reservation.condition.expiry)]
+            {
+                groups.entry((is_blinded, group)).or_default().push(reservation);
+            }
+        }
+        groups.into_values().collect()
+    }
+
+    /// Yields the best fit for `amount`, and then each single reservation, since the best fit may have the
+    /// most expensive route.
+    fn iter_plans<'a, Candidates: Iterator<Item = &'a Reservation>>(
+        &self,
+        iter_candidates: impl Fn() -> Candidates,
+        amount: Amount,
+    ) -> impl Iterator<Item = DrawPlan<'a>> {
+        let singles =
+            iter_candidates().filter_map(move |it| DrawPlan::from_group(vec![it], amount));
+        DrawPlan::new(self.group_draws(iter_candidates()), amount).into_iter().chain(singles)
+    }
+
     fn iter_usable(&self, payee: NodeKey) -> impl Iterator<Item = &Reservation> {
         let reservations = self.reservations.iter_with(payee.to_address());
         reservations.filter(move |it| {
@@ -131,16 +155,12 @@ impl Funder {
 
     /// The most that one voucher can pay `payee`.
     pub fn get_voucher_limit(&self, payee: NodeKey, suspended_hops: &[Address]) -> Amount {
-        let [clear, blinded] =
-            group_by_keys(self.iter_unsuspended(payee, suspended_hops)).map(|mut group| {
-                group.sort_unstable_by_key(|it| Reverse(it.get_remainder()));
-                group
-                    .into_iter()
-                    .take(MAX_DRAW_COUNT)
-                    .map(Reservation::get_remainder)
-                    .sum::<Amount>()
-            });
-        clear.max(blinded)
+        let groups = self.group_draws(self.iter_unsuspended(payee, suspended_hops));
+        let limits = groups.into_iter().map(|mut group| {
+            group.sort_unstable_by_key(|it| Reverse(it.get_remainder()));
+            group.into_iter().take(MAX_DRAW_COUNT).map(Reservation::get_remainder).sum::<Amount>()
+        });
+        limits.max().unwrap_or_default()
     }
 
     /// The fee of a voucher for `amount` to `payee`, and the last relay of the reservation that would
@@ -152,7 +172,7 @@ impl Funder {
         max_fee: Amount,
         suspended_hops: &[Address],
     ) -> Option<(Amount, Option<Address>)> {
-        let mut plans = iter_plans(|| self.iter_unsuspended(payee, suspended_hops), amount);
+        let mut plans = self.iter_plans(|| self.iter_unsuspended(payee, suspended_hops), amount);
         let plan = plans.find(|plan| plan.compute_fee() <= max_fee)?;
         Some((plan.compute_fee(), plan.0.first()?.0.find_last_relay()))
     }
@@ -177,11 +197,11 @@ impl Funder {
         let alternatives = iter_candidates().filter(is_deferred).filter_map(|deferred| {
             let relay = deferred.find_last_relay();
             DrawPlan::new(
-                iter_candidates().filter(|it| it.find_last_relay() != relay),
+                self.group_draws(iter_candidates().filter(|it| it.find_last_relay() != relay)),
                 request.amount,
             )
         });
-        iter_plans(iter_candidates, request.amount).chain(alternatives).find(|plan| {
+        self.iter_plans(iter_candidates, request.amount).chain(alternatives).find(|plan| {
             plan.compute_fee() <= request.max_fee
                 && !request.deferred_draws.iter().any(|keys| plan.includes_all(keys))
         })
