@@ -24,6 +24,6 @@ row of every later batch.
 **What remains:** The ids are hashes, so a name that 0.2 got in a spelling other than the canonical one must be typed in that spelling again.
 The payee keeps no name. An id that matches no tried spelling looks like that of any other batch, after which `--force` must pay, and the spellings of one name are too many to try: any spacing and punctuation make one.
 
-**Expected to fail:** `forced_batch_finds_a_payment_of_version_2_under_another_spelling`.
+**Later,** the [check for repeats](mistyped-batch-name.md) came to cover lost payments, so such a row fails if its amount is equal: `forced_batch_repeats_no_payment_of_version_2_under_another_spelling`.
 
 The on-time shares of three towns are in [the cost of the fixes](../measurements/cost-of-the-fixes.md).

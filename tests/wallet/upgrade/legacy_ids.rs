@@ -96,10 +96,8 @@ fn payee_lists_every_page_of_paid_ids_only_to_their_payer() {
     }
 }
 
-/// A known issue (`journal/bugs/forced-batch-of-version-2.md`).
 #[test]
-#[should_panic(expected = "the batch has paid twice")]
-fn forced_batch_finds_a_payment_of_version_2_under_another_spelling() {
+fn forced_batch_repeats_no_payment_of_version_2_under_another_spelling() {
     let mut network = Network::start_line(3);
     let path = network.directory.path().join("list.csv");
     std::fs::write(&path, format!("address,amount\n{},2\n", network.nodes[2].get_address()))

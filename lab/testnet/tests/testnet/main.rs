@@ -6,8 +6,8 @@ mod funding_plan;
 mod hub_transport;
 mod hubs;
 mod key_queries;
-mod power;
 mod ledger_recovery;
+mod power;
 mod quotes;
 
 mod reachability;
