@@ -34,7 +34,7 @@ use self::epoch::{Epoch, MAX_WINDOW_COUNT};
 use self::host::{Action, Host, Message, Outputs, Workspace};
 use self::partition::MAX_CELL_COUNT;
 use self::placement::Placement;
-use self::pool::Pool;
+use self::pool::{MAX_THREAD_COUNT, Pool};
 use self::ports::PortChange;
 
 /// The duration of a fault that outlasts the storm and the run. No scenario file can hold it.
@@ -105,7 +105,8 @@ impl<'a, D: Device> Engine<'a, D> {
         let node_count = scenario.nodes.len();
         assert_eq!(devices.len(), node_count, "expected one device per node");
         let now_us = -scenario.settings.pre_storm_us.max(SECOND_US).cast_signed();
-        let thread_count = choose_thread_count(options.thread_count, node_count);
+        let thread_count =
+            choose_thread_count(options.thread_count, node_count).min(MAX_THREAD_COUNT);
         let cell_count =
             if thread_count == 1 { 1 } else { MAX_CELL_COUNT.min(thread_count * CELLS_PER_THREAD) };
         let hosts = (0..).zip(devices).map(|(node, device)| Host::new(node, device)).collect();

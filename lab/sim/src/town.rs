@@ -362,9 +362,8 @@ impl<'a> Town<'a> {
                 && self.tasks.peek_key().is_none_or(|due_us| due_us > until_us)
             {
                 return Ok(());
-            } else {
-                self.observer.handle_progress(self.phase, stop_us);
             }
+            self.observer.handle_progress(self.phase, self.engine.get_now_us());
         }
     }
 

@@ -23,6 +23,8 @@ enum Command {
     /// Sends frames of 500 bytes, one after the other.
     SendFrames(u32),
     Crash,
+    SetRadio(bool),
+    Panic,
 }
 
 /// Reports its inputs. With `is_relay` it also greets each neighbor and passes frames on, so that
@@ -98,6 +100,8 @@ impl Device for Probe {
                 self.unsent_count = count;
                 self.send_next_frame(context);
             }
+            Input::Command(Command::Panic) => panic!("the probe was told to panic"),
+            Input::Command(Command::SetRadio(is_enabled)) => context.set_radio_enabled(is_enabled),
             Input::Command(Command::Crash) => context.inject_fault(FaultKind::Reboot, 0),
         }
     }
@@ -260,4 +264,68 @@ fn thread_count_and_lag_change_nothing_and_the_seed_does() {
         );
     }
     assert!(run_village(2, 1, 0) != expected);
+}
+
+/// Returns the reports of a village of relays, after `prepare` has scheduled its commands.
+fn run_relays(
+    thread_count: usize,
+    device_rate_bps: Option<u64>,
+    prepare: impl Fn(&mut Engine<Probe>, NodeId),
+) -> Vec<(i64, NodeId, String)> {
+    let options =
+        GeneratorOptions { duration_s: Some(60.0), ..GeneratorOptions::new(Preset::Village, 2) };
+    let mut scenario = generate_scenario(&options).unwrap();
+    scenario.settings.link.device_rate_bps = device_rate_bps;
+    let devices = scenario.nodes.iter().map(|_| Probe { is_relay: true, ..Probe::default() });
+    let options = EngineOptions { thread_count, ..EngineOptions::default() };
+    let mut engine = Engine::new(&scenario, options, devices.collect());
+    engine.set_max_lag_us(1_000_000);
+    (0..scenario.nodes.len() as NodeId).for_each(|node| prepare(&mut engine, node));
+    collect_reports(&mut engine, 60_000 * MS)
+}
+
+#[test]
+fn thread_count_changes_nothing_with_switched_radios_or_device_caps() {
+    let switch_radio = |engine: &mut Engine<Probe>, node: NodeId| {
+        for index in 0..20 {
+            let time_us = i64::from(node) * 7919 + index * (300 + i64::from(node % 9) * 300) * MS;
+            engine.schedule_command(time_us, node, Command::SetRadio(index % 2 == 1));
+        }
+    };
+    for device_rate_bps in [None, Some(20_000)] {
+        let expected = run_relays(1, device_rate_bps, switch_radio);
+        assert!(expected.len() > 10_000);
+        assert!(run_relays(6, device_rate_bps, switch_radio) == expected);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the probe was told to panic")]
+fn panic_of_a_device_on_any_thread_ends_the_run() {
+    run_relays(4, None, |engine, node| {
+        if node == 17 {
+            engine.schedule_command(5000 * MS, node, Command::Panic);
+        }
+    });
+}
+
+#[test]
+fn radio_that_is_switched_within_an_epoch_keeps_the_times_of_its_links() {
+    let mut settings = Settings::new("test", 100_000_000);
+    settings.link.loss_rate = 0.0;
+    let mut scenario = Scenario::new(settings, vec![Node::new(NodeKind::Phone); 2]);
+    scenario.contacts =
+        Contacts::Stored(vec![Contact { start_us: 0, end_us: 100_000_000, node_a: 0, node_b: 1 }]);
+    let devices = vec![Probe::default(), Probe::default()];
+    let mut engine = Engine::new(&scenario, EngineOptions::default(), devices);
+    engine.set_max_lag_us(1_000_000);
+    engine.schedule_command(1100 * MS, 0, Command::SetRadio(false));
+    engine.schedule_command(1200 * MS, 1, Command::SendFrames(1));
+    engine.schedule_command(5100 * MS, 0, Command::SetRadio(true));
+    for time_ms in [3099, 3101, 6099, 6101] {
+        engine.schedule_command(time_ms * MS, 1, Command::CountLinks);
+    }
+    let reports = collect_reports(&mut engine, 9000 * MS).into_iter().skip(2);
+    let texts = Vec::from_iter(reports.map(|(_, _, text)| text));
+    assert_eq!(texts, ["1 links", "0 links", "0 links", "1 links"]);
 }

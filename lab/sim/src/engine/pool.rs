@@ -3,10 +3,13 @@
 //! A task lasts microseconds, which is less than waking a thread takes. So an idle thread polls its
 //! own mailbox for a while. Tasks go to the thread that became idle last, so that the threads which
 //! a town cannot keep busy stay asleep.
+//!
+//! No thread waits for the scheduler's lock with a result. It publishes the result, and whichever
+//! thread holds the lock applies all results while the scheduler is in its cache (flat combining).
 
 use std::any::Any;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering, fence};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{JoinHandle, Thread};
 use std::time::{Duration, Instant};
@@ -18,13 +21,20 @@ use super::host::Workspace;
 use super::partition::CellId;
 use super::scheduler::{Scheduler, Task};
 
+/// A set of workers is one `u64`.
+pub(super) const MAX_THREAD_COUNT: usize = 64;
+
 /// How long a thread polls before it sleeps.
 const SPIN_DURATION: Duration = Duration::from_micros(200);
+
+/// The most workers that are being woken at a time.
+const MAX_WAKING_COUNT: u32 = 2;
 
 /// The contents of a mailbox. Smaller values are tasks.
 const POLLING: u32 = u32::MAX;
 const SLEEPING: u32 = u32::MAX - 1;
 const WOKEN: u32 = u32::MAX - 2;
+const FINISHED: u32 = u32::MAX - 3;
 
 /// The worker that calls [`Pool::run_epoch`].
 const MAIN_INDEX: usize = 0;
@@ -33,25 +43,37 @@ const MAIN_INDEX: usize = 0;
 #[repr(align(128))]
 struct Padded<T>(T);
 
+/// Aligned so that attempts to lock it do not slow its holder.
+#[repr(align(128))]
 pub(super) struct State {
     pub scheduler: Scheduler,
     /// The workers that wait at their mailbox, the most recent last.
     idle_indices: Vec<usize>,
     /// The workers that were woken and have not asked for a task yet.
-    waking_count: usize,
+    waking_set: u64,
     panic: Option<Box<dyn Any + Send>>,
-    is_stopped: bool,
+}
+
+/// What a worker did since it last asked for a task.
+#[derive(Default)]
+struct Outcome {
+    cell: Option<CellId>,
+    inputs: Vec<(CellId, i64)>,
+    panic: Option<Box<dyn Any + Send>>,
 }
 
 struct Worker<D: Device> {
     mailbox: Padded<AtomicU32>,
-    thread: Mutex<Option<Thread>>,
+    outcome: Padded<Mutex<Outcome>>,
     workspace: Padded<Mutex<Workspace<D>>>,
+    thread: Mutex<Option<Thread>>,
 }
 
 struct Shared<D: Device> {
     cells: Cells<D>,
-    state: Padded<Mutex<State>>,
+    state: Mutex<State>,
+    /// The workers that have published an outcome and ask for a task.
+    request_set: Padded<AtomicU64>,
     workers: Vec<Worker<D>>,
 }
 
@@ -63,27 +85,24 @@ pub(super) struct Pool<D: Device> {
 impl<D: Device> Pool<D> {
     /// Starts a thread for each of `workspaces` but the first, which is the calling thread's.
     pub fn new(cells: Cells<D>, workspaces: Vec<Workspace<D>>) -> Self {
-        let state = State {
+        let state = Mutex::new(State {
             scheduler: Scheduler::new(cells.get_cell_count()),
-            idle_indices: Vec::new(),
-            waking_count: workspaces.len() - 1,
+            idle_indices: Vec::from_iter(1..workspaces.len()),
+            waking_set: 0,
             panic: None,
-            is_stopped: false,
-        };
+        });
         let create_worker = |workspace| Worker {
-            mailbox: Padded(AtomicU32::new(WOKEN)),
-            thread: Mutex::new(None),
+            mailbox: Padded(AtomicU32::new(POLLING)),
+            outcome: Padded(Mutex::default()),
             workspace: Padded(Mutex::new(workspace)),
+            thread: Mutex::new(None),
         };
         let workers = workspaces.into_iter().map(create_worker).collect();
-        let shared = Arc::new(Shared { cells, state: Padded(Mutex::new(state)), workers });
+        let shared =
+            Arc::new(Shared { cells, state, request_set: Padded(AtomicU64::new(0)), workers });
         let spawn_worker = |index| {
             let shared = Arc::clone(&shared);
-            std::thread::spawn(move || {
-                let mut state = shared.lock_state();
-                state.waking_count -= 1;
-                shared.run_worker(index, state);
-            })
+            std::thread::spawn(move || shared.run_worker(index))
         };
         let threads = (1..shared.workers.len()).map(spawn_worker).collect();
         Self { shared, threads }
@@ -94,7 +113,7 @@ impl<D: Device> Pool<D> {
     }
 
     pub fn lock_state(&self) -> MutexGuard<'_, State> {
-        self.shared.lock_state()
+        lock_mutex(&self.shared.state)
     }
 
     pub fn iter_workspaces(&self) -> impl ExactSizeIterator<Item = MutexGuard<'_, Workspace<D>>> {
@@ -108,9 +127,11 @@ impl<D: Device> Pool<D> {
     /// If a device panics.
     pub fn run_epoch(&self, epoch: Epoch) {
         self.iter_workspaces().for_each(|mut workspace| workspace.epoch = epoch);
-        let mut state = self.lock_state();
-        state.scheduler.start_epoch(epoch);
-        if let Some(payload) = self.shared.run_worker(MAIN_INDEX, state) {
+        self.lock_state().scheduler.start_epoch(epoch);
+        self.shared.request_task(MAIN_INDEX);
+        self.shared.run_worker(MAIN_INDEX);
+        let panic = self.lock_state().panic.take();
+        if let Some(payload) = panic {
             resume_unwind(payload);
         }
     }
@@ -118,13 +139,12 @@ impl<D: Device> Pool<D> {
 
 impl<D: Device> Drop for Pool<D> {
     fn drop(&mut self) {
-        let mut state = self.lock_state();
-        state.is_stopped = true;
-        while let Some(index) = state.idle_indices.pop() {
-            self.shared.wake_worker(&mut state, index);
-        }
-        drop(state);
-        for thread in self.threads.drain(..) {
+        // After a panic, no worker may take a task that remains.
+        self.lock_state().panic = Some(Box::new(()));
+        for (index, thread) in (1..).zip(self.threads.drain(..)) {
+            while !self.shared.finish_worker(&mut lock_mutex(&self.shared.state), index) {
+                std::thread::yield_now();
+            }
             thread.thread().unpark();
             // `run_epoch` has already propagated a device's panic.
             let _ = thread.join();
@@ -133,131 +153,136 @@ impl<D: Device> Drop for Pool<D> {
 }
 
 impl<D: Device> Shared<D> {
-    /// Runs tasks until the pool stops or, on the main thread, until the epoch ends or a device
-    /// panics. Returns that panic.
-    fn run_worker<'a>(
-        &'a self,
-        index: usize,
-        mut state: MutexGuard<'a, State>,
-    ) -> Option<Box<dyn Any + Send>> {
-        let mut inputs = Vec::new();
+    /// Runs tasks until the pool is dropped or, on the main thread, until the epoch ends.
+    fn run_worker(&self, index: usize) {
         loop {
-            let is_finished = state.scheduler.is_epoch_finished() || state.panic.is_some();
-            if state.is_stopped || (is_finished && index == MAIN_INDEX) {
-                state.is_stopped |= state.panic.is_some();
-                return state.panic.take();
+            match self.wait_for_mail(index) {
+                FINISHED => return,
+                WOKEN => {}
+                content => {
+                    let [cell, horizon, ..] = content.to_le_bytes();
+                    self.run_task(index, Task { cell, horizon });
+                }
             }
-            let task = if is_finished { None } else { state.scheduler.start_task() };
-            let sleeper_index = if is_finished {
-                self.wake_main(&mut state)
-            } else {
-                self.hand_out_tasks(&mut state)
-            };
-            if task.is_none() {
-                self.workers[index].mailbox.0.store(POLLING, Ordering::Relaxed);
-                state.idle_indices.push(index);
-            }
-            drop(state);
-            if let Some(sleeper_index) = sleeper_index {
-                lock_mutex(&self.workers[sleeper_index].thread).iter().for_each(Thread::unpark);
-            }
-            let Some(task) = task.or_else(|| self.wait_for_task(index)) else {
-                state = self.lock_state();
-                state.waking_count -= 1;
-                continue;
-            };
-            let result = catch_unwind(AssertUnwindSafe(|| self.run_task(index, task, &mut inputs)));
-            state = self.lock_state();
-            match result {
-                Ok(()) => state.scheduler.finish_task(task.cell, &inputs),
-                Err(payload) => _ = state.panic.get_or_insert(payload),
-            }
-            inputs.clear();
+            self.request_task(index);
         }
     }
 
-    fn run_task(&self, index: usize, task: Task, inputs: &mut Vec<(CellId, i64)>) {
+    fn run_task(&self, index: usize, task: Task) {
+        let outcome = &mut *lock_mutex(&self.workers[index].outcome.0);
         let workspace = &mut *lock_mutex(&self.workers[index].workspace.0);
         let start = Instant::now();
-        self.cells.run_task(task, workspace.epoch, workspace, inputs);
+        let run = || self.cells.run_task(task, workspace.epoch, workspace, &mut outcome.inputs);
+        outcome.panic = catch_unwind(AssertUnwindSafe(run)).err();
+        outcome.cell = Some(task.cell);
         workspace.busy_duration += start.elapsed();
         workspace.task_count += 1;
     }
 
-    /// Gives tasks to the workers that poll. If one remains, it returns a worker to unpark.
-    fn hand_out_tasks(&self, state: &mut State) -> Option<usize> {
+    fn request_task(&self, index: usize) {
+        self.workers[index].mailbox.0.store(POLLING, Ordering::Relaxed);
+        self.request_set.0.fetch_or(1 << index, Ordering::SeqCst);
+        self.serve_requests();
+    }
+
+    /// Serves the published requests, unless another thread holds the lock and so will.
+    fn serve_requests(&self) {
+        while self.request_set.0.load(Ordering::SeqCst) != 0
+            && let Ok(mut state) = self.state.try_lock()
+        {
+            let sleeper_index = self.apply_outcomes(&mut state);
+            drop(state);
+            fence(Ordering::SeqCst);
+            self.unpark_worker(sleeper_index);
+        }
+    }
+
+    /// Applies the published outcomes and hands out tasks. Returns a worker to unpark.
+    fn apply_outcomes(&self, state: &mut State) -> Option<usize> {
+        let mut request_set = self.request_set.0.swap(0, Ordering::SeqCst);
+        state.waking_set &= !request_set;
+        while request_set != 0 {
+            let index = request_set.trailing_zeros() as usize;
+            request_set &= request_set - 1;
+            let outcome = &mut *lock_mutex(&self.workers[index].outcome.0);
+            if let Some(payload) = outcome.panic.take() {
+                state.panic.get_or_insert(payload);
+            } else if let Some(cell) = outcome.cell.take() {
+                state.scheduler.finish_task(cell, &outcome.inputs);
+                outcome.inputs.clear();
+            }
+            state.idle_indices.push(index);
+        }
+        if state.scheduler.is_epoch_finished() || state.panic.is_some() {
+            return self.finish_worker(state, MAIN_INDEX).then_some(MAIN_INDEX);
+        }
         while state.scheduler.has_task() {
             let &index = state.idle_indices.last()?;
             let mailbox = &self.workers[index].mailbox.0;
-            // A worker falls asleep only while it holds the state.
+            // A worker falls asleep only while it holds the lock.
             if mailbox.load(Ordering::Relaxed) == SLEEPING {
-                if state.waking_count > 1 {
+                if state.waking_set.count_ones() >= MAX_WAKING_COUNT {
                     return None;
                 }
-                state.idle_indices.pop();
-                return self.wake_worker(state, index);
+                mailbox.store(WOKEN, Ordering::Release);
+                state.waking_set |= 1 << index;
+                return state.idle_indices.pop();
             }
             let Task { cell, horizon } = state.scheduler.start_task()?;
-            mailbox.store(u16::from_le_bytes([cell, horizon]).into(), Ordering::Release);
+            mailbox.store(u32::from_le_bytes([cell, horizon, 0, 0]), Ordering::Release);
             state.idle_indices.pop();
         }
         None
     }
 
-    fn wake_main(&self, state: &mut State) -> Option<usize> {
-        let position = state.idle_indices.iter().position(|&index| index == MAIN_INDEX)?;
+    /// Makes worker `index` return, once it is unparked. Returns `false` if it is not idle.
+    fn finish_worker(&self, state: &mut State, index: usize) -> bool {
+        let Some(position) = state.idle_indices.iter().position(|&other| other == index) else {
+            return false;
+        };
         state.idle_indices.remove(position);
-        self.wake_worker(state, MAIN_INDEX)
+        self.workers[index].mailbox.0.store(FINISHED, Ordering::Release);
+        true
     }
 
-    /// Ends the wait of a worker that was removed from the idle ones. Returns `index` if the caller
-    /// must unpark it.
-    fn wake_worker(&self, state: &mut State, index: usize) -> Option<usize> {
-        state.waking_count += 1;
-        (self.workers[index].mailbox.0.swap(WOKEN, Ordering::Release) == SLEEPING).then_some(index)
+    fn unpark_worker(&self, index: Option<usize>) {
+        if let Some(index) = index {
+            lock_mutex(&self.workers[index].thread).iter().for_each(Thread::unpark);
+        }
     }
 
-    /// Returns `None` if the worker was woken without a task.
-    fn wait_for_task(&self, index: usize) -> Option<Task> {
+    fn wait_for_mail(&self, index: usize) -> u32 {
         let Worker { mailbox: Padded(mailbox), thread, .. } = &self.workers[index];
         let load_content = || Some(mailbox.load(Ordering::Acquire)).filter(|it| *it < SLEEPING);
-        let content = spin_until(load_content).unwrap_or_else(|| {
-            *lock_mutex(thread) = Some(std::thread::current());
-            let state = self.lock_state();
-            if load_content().is_none() {
-                mailbox.store(SLEEPING, Ordering::Relaxed);
-            }
-            drop(state);
-            loop {
-                match load_content() {
-                    Some(content) => break content,
-                    None => std::thread::park(),
+        let mut start = None;
+        while start.is_none_or(|start: Instant| start.elapsed() < SPIN_DURATION) {
+            for _ in 0..256 {
+                if let Some(content) = load_content() {
+                    return content;
                 }
+                std::hint::spin_loop();
             }
-        });
-        let [cell, horizon] = u16::try_from(content).ok()?.to_le_bytes();
-        Some(Task { cell, horizon })
-    }
-
-    fn lock_state(&self) -> MutexGuard<'_, State> {
-        spin_until(|| self.state.0.try_lock().ok()).unwrap_or_else(|| lock_mutex(&self.state.0))
-    }
-}
-
-/// Polls `get_value` for up to [`SPIN_DURATION`]. After each burst of polls it offers the core to
-/// any other process that needs it.
-fn spin_until<T>(mut get_value: impl FnMut() -> Option<T>) -> Option<T> {
-    let mut start = None;
-    loop {
-        for _ in 0..64 {
-            if let Some(value) = get_value() {
-                return Some(value);
+            start.get_or_insert_with(Instant::now);
+            // The driver's thread holds the lock between epochs, and serves no request.
+            self.serve_requests();
+            // Any other process that needs the core gets it.
+            std::thread::yield_now();
+        }
+        *lock_mutex(thread) = Some(std::thread::current());
+        let mut state = lock_mutex(&self.state);
+        let sleeper_index = self.apply_outcomes(&mut state);
+        if load_content().is_none() {
+            mailbox.store(SLEEPING, Ordering::Relaxed);
+        }
+        drop(state);
+        fence(Ordering::SeqCst);
+        self.unpark_worker(sleeper_index);
+        self.serve_requests();
+        loop {
+            match load_content() {
+                Some(content) => return content,
+                None => std::thread::park(),
             }
-            (0..4).for_each(|_| std::hint::spin_loop());
         }
-        if start.get_or_insert_with(Instant::now).elapsed() > SPIN_DURATION {
-            return None;
-        }
-        std::thread::yield_now();
     }
 }

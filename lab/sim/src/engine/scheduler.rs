@@ -8,7 +8,17 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use super::epoch::{Epoch, NEVER};
-use super::partition::{CellId, CellSet, Distances};
+use super::partition::{CellId, CellSet, Distances, MAX_CELL_COUNT};
+
+/// Every cell id, in order.
+const CELL_IDS: [CellId; MAX_CELL_COUNT] = {
+    let (mut ids, mut index) = ([0; MAX_CELL_COUNT], 0);
+    while index < MAX_CELL_COUNT {
+        ids[index] = index as CellId;
+        index += 1;
+    }
+    ids
+};
 
 /// The permission to run the windows of `cell` before the one with index `horizon`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -98,9 +108,10 @@ impl Scheduler {
         self.running_count += 1;
         self.next_windows[index] = NEVER;
         let others = self.next_windows.iter().zip(self.distances.get_row(cell));
-        let horizon = others.map(|(next, distance)| next.saturating_add(*distance)).min();
+        let horizon =
+            others.map(|(next, distance)| next.saturating_add(*distance)).fold(NEVER, u8::min);
         self.next_windows[index] = window;
-        Some(Task { cell, horizon: horizon.unwrap_or(NEVER) })
+        Some(Task { cell, horizon })
     }
 
     /// Ends the task of `cell`. `inputs` has the time of its next input, and of those that it gave
@@ -129,18 +140,20 @@ impl Scheduler {
         if window == NEVER || self.states[usize::from(cell)] != CellState::Waiting {
             return;
         }
-        // Without branches, so that the compiler vectorizes it. 0 stands for no cell.
-        let others = self.next_windows.iter().zip(self.distances.get_row(cell));
-        let blocker = others.enumerate().fold(0, |latest: u16, (index, (&next, &distance))| {
+        // Both passes have no branches, so that the compiler vectorizes them. 0 stands for no cell.
+        let rank_blocker = |(&next, &distance): (&u8, &u8)| {
             let is_blocker = (next.saturating_add(distance) <= window) & (distance != 0);
-            let key = u16::from(next.wrapping_add(1)) << 8 | index as u16;
-            latest.max(if is_blocker { key } else { 0 })
-        });
-        if blocker == 0 {
+            if is_blocker { next.wrapping_add(1) } else { 0 }
+        };
+        let ranks = self.next_windows.iter().zip(self.distances.get_row(cell)).map(rank_blocker);
+        let max_rank = ranks.clone().fold(0, u8::max);
+        if max_rank == 0 {
             self.states[usize::from(cell)] = CellState::Ready;
             self.ready_cells.push(Reverse((window, cell)));
         } else {
-            self.waiters[usize::from(blocker as CellId)].insert(cell);
+            let blockers =
+                ranks.zip(&CELL_IDS).map(|(rank, &id)| if rank == max_rank { id } else { 0 });
+            self.waiters[usize::from(blockers.fold(0, u8::max))].insert(cell);
         }
     }
 }
