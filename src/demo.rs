@@ -56,12 +56,13 @@ async fn narrate_run(cluster: &mut Cluster, scenario: &Scenario) -> Result<ExitC
     print_line(format!(
         "Three ledger replicas, a link emulator and {} nodes run, each as its own process.\n\
          Channels: Lucia Reyes - harbour kiosk - market kiosk - Jonas - water vendor.\n\
-         The fisher has a channel to the harbour kiosk, but is at sea.\n",
+         The baker has a channel to the market kiosk, and the fisher, who is at sea, to the harbour kiosk.\n",
         identities.len()
     ))?;
     print_line(
         "          Lucia prepares for the storm (`meshpay prepare`) while the internet works",
     )?;
+    cluster.open_hub_channel(town::RESIDENT, town::MARKET_KIOSK, town::HUB_CENTS).await?;
     cluster.start_storm().await?;
     narrator.print_new_events(cluster.get_time(), &cluster.read_history().await?)?;
     print_line("   0.0 s  The storm cuts off the internet and the ledger; only the radio is left")?;
@@ -87,6 +88,7 @@ async fn narrate_run(cluster: &mut Cluster, scenario: &Scenario) -> Result<ExitC
     check_status(scenario, &history, town::PLAIN_PAYMENT, PaymentStatus::Saved)?;
     check_status(scenario, &history, town::UNREACHABLE_PAYMENT, PaymentStatus::Failed)?;
     check_status(scenario, &history, town::RESERVED_PAYMENT, PaymentStatus::Saved)?;
+    check_status(scenario, &history, town::HUB_PAYMENT, PaymentStatus::Saved)?;
     Ok(exit_code)
 }
 

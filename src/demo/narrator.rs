@@ -1,10 +1,11 @@
 //! Turns the demo's records into sentences.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use meshpay_base::Address;
 use meshpay_history::{
-    Entry, FundingLockChange, LockChange, NodeEvent, PaymentStatus, Record, Time,
+    ChannelName, Entry, Fingerprint, FundingLockChange, LockChange, NodeEvent, PaymentStatus,
+    Record, Time,
 };
 use meshpay_runtime::model::format_amount;
 use meshpay_scenario::{NodeId, Scenario};
@@ -17,15 +18,23 @@ pub struct Narrator<'a> {
     /// Indexed by node id.
     addresses: Vec<Address>,
     printed_lines: BTreeSet<(Time, String)>,
+    /// The hub channels, each with its reservation.
+    hub_channels: BTreeMap<ChannelName, Fingerprint>,
 }
 
 impl<'a> Narrator<'a> {
     pub fn new(scenario: &'a Scenario, addresses: Vec<Address>) -> Self {
-        Self { scenario, addresses, printed_lines: BTreeSet::new() }
+        Self { scenario, addresses, printed_lines: BTreeSet::new(), hub_channels: BTreeMap::new() }
     }
 
     /// Prints what `history` and the contacts up to `now` hold, unless it was printed before.
     pub fn print_new_events(&mut self, now: Time, history: &[Record]) -> anyhow::Result<()> {
+        self.hub_channels.extend(history.iter().filter_map(|record| match record.entry {
+            Entry::Node { event: NodeEvent::HubChannel { channel, reservation, .. }, .. } => {
+                Some((channel, reservation))
+            }
+            _ => None,
+        }));
         let mut lines = self.describe_contacts();
         lines.extend(
             history.iter().filter_map(|it| Some((it.time, self.describe_entry(&it.entry)?))),
@@ -94,19 +103,30 @@ impl<'a> Narrator<'a> {
 
     fn describe_event(&self, name: &str, event: &NodeEvent) -> Option<String> {
         match event {
-            NodeEvent::Lock { peer, amount, change: LockChange::Signed, .. } => Some(format!(
-                "  lock: {name} -> {}, {}",
-                self.find_name(*peer)?,
-                format_amount(*amount)
-            )),
+            NodeEvent::Lock { channel, peer, amount, change: LockChange::Signed, .. } => {
+                Some(format!(
+                    "  lock{}: {name} -> {}, {}",
+                    if self.hub_channels.contains_key(channel) {
+                        " on the hub channel"
+                    } else {
+                        ""
+                    },
+                    self.find_name(*peer)?,
+                    format_amount(*amount)
+                ))
+            }
             NodeEvent::Lock { amount, change: LockChange::Recovered, .. } => Some(format!(
                 "  {name} resumes a channel with a lock of {}",
                 format_amount(*amount)
             )),
-            NodeEvent::Reservation { route, capacity, .. } => Some(format!(
-                "{name} reserves {} at the {}",
+            NodeEvent::Reservation { reservation, route, capacity, .. } => Some(format!(
+                "{name} reserves {} at the {}{}",
                 format_amount(*capacity),
-                self.find_name(*route.last()?)?
+                self.find_name(*route.last()?)?,
+                match self.hub_channels.values().any(|it| it == reservation) {
+                    true => ", as her hub: it pays anyone whom that kiosk can reach",
+                    false => "",
+                }
             )),
             NodeEvent::Voucher { .. } => {
                 Some("  voucher: from the reservation, over the link to the payee alone".into())

@@ -2,12 +2,13 @@
 //!
 //! ```text
 //! channels:  Lucia Reyes - harbour kiosk - market kiosk - Jonas - water vendor
-//!                               |
-//!                             fisher (at sea, out of everyone's range)
+//!                               |                |
+//!                        fisher (at sea)       baker
 //! ```
 //!
 //! The two kiosks are out of each other's range. Two passers-by without channels take turns at
-//! bridging them. Near the end every device is switched off but Lucia's and the vendor's.
+//! bridging them. Later every device is switched off but Lucia's and the vendor's. Then the market kiosk,
+//! which is her hub, and the baker return before the others.
 
 use meshpay_scenario::{
     Channel, Contact, Contacts, Fault, FaultKind, Method, Node, NodeId, NodeKind, PastPurchase,
@@ -17,7 +18,7 @@ use meshpay_scenario::{
 /// Lucia Reyes.
 pub const RESIDENT: NodeId = 0;
 const HARBOUR_KIOSK: NodeId = 1;
-/// The relay that the demo kills.
+/// The relay that the demo kills, and the hub.
 pub const MARKET_KIOSK: NodeId = 2;
 const NEIGHBOR: NodeId = 3;
 /// The water vendor.
@@ -25,6 +26,10 @@ pub const VENDOR: NodeId = 4;
 const FISHER: NodeId = 5;
 const FIRST_PASSER_BY: NodeId = 6;
 const SECOND_PASSER_BY: NodeId = 7;
+const BAKER: NodeId = 8;
+
+/// What Lucia reserves at the hub.
+pub const HUB_CENTS: u64 = 800;
 
 /// The payment that nothing but changing links disturbs.
 pub const PLAIN_PAYMENT: u32 = 0;
@@ -35,9 +40,13 @@ pub const UNREACHABLE_PAYMENT: u32 = 2;
 
 /// The payment from the reservation, while the other devices are off.
 pub const RESERVED_PAYMENT: u32 = 3;
+/// The payment through the hub, while the relay between Lucia and the hub is off.
+pub const HUB_PAYMENT: u32 = 4;
 
-const OUTAGE_S: std::ops::Range<u64> = 33..37;
-const DURATION_S: u64 = 54;
+const OUTAGE_S: std::ops::Range<u64> = 33..44;
+/// When the hub and the baker return.
+const MARKET_START_S: u64 = 37;
+const DURATION_S: u64 = 61;
 
 pub fn build_scenario() -> Scenario {
     let mut settings = Settings::new("demo", DURATION_S * SECOND_US);
@@ -55,6 +64,7 @@ pub fn build_scenario() -> Scenario {
         (NodeKind::Phone, "fisher"),
         (NodeKind::Phone, "cyclist"),
         (NodeKind::Phone, "porter"),
+        (NodeKind::Phone, "baker"),
     ];
     let nodes = nodes.map(|(kind, name)| Node { name: name.into(), ..Node::new(kind) });
     let channels = [
@@ -63,6 +73,7 @@ pub fn build_scenario() -> Scenario {
         (MARKET_KIOSK, NEIGHBOR),
         (NEIGHBOR, VENDOR),
         (HARBOUR_KIOSK, FISHER),
+        (MARKET_KIOSK, BAKER),
     ]
     .map(|(node_a, node_b)| Channel {
         node_a,
@@ -71,11 +82,12 @@ pub fn build_scenario() -> Scenario {
         balance_b_cents: 20_000,
     });
     let payments = [
-        // The first two exceed the reservation, so they take a route.
+        // The first two exceed the reservations, so they take a route.
         (5, VENDOR, 4250, 20, Method::Invoice),
         (11, VENDOR, 6000, 22, Method::Invoice),
         (21, FISHER, 900, 5, Method::Address),
         (OUTAGE_S.start + 2, VENDOR, 300, 5, Method::Invoice),
+        (OUTAGE_S.end - 2, BAKER, 450, 5, Method::Invoice),
     ]
     .map(|(time_s, payee, amount_cents, timeout_s, method)| Payment {
         time_us: time_s * SECOND_US,
@@ -86,11 +98,15 @@ pub fn build_scenario() -> Scenario {
         method,
     });
     let others = (0..nodes.len() as NodeId).filter(|node| ![RESIDENT, VENDOR].contains(node));
-    let faults = others.map(|node| Fault {
-        time_us: OUTAGE_S.start * SECOND_US,
-        node,
-        kind: FaultKind::Reboot,
-        duration_us: (OUTAGE_S.end - OUTAGE_S.start) * SECOND_US,
+    let faults = others.map(|node| {
+        let end_s =
+            if [MARKET_KIOSK, BAKER].contains(&node) { MARKET_START_S } else { OUTAGE_S.end };
+        Fault {
+            time_us: OUTAGE_S.start * SECOND_US,
+            node,
+            kind: FaultKind::Reboot,
+            duration_us: (end_s - OUTAGE_S.start) * SECOND_US,
+        }
     });
     Scenario {
         past_purchases: vec![PastPurchase { payer: RESIDENT, payee: VENDOR, amount_cents: 300 }],
@@ -108,6 +124,8 @@ fn build_contacts() -> Vec<Contact> {
         (MARKET_KIOSK, NEIGHBOR, 0, DURATION_S),
         (NEIGHBOR, VENDOR, 0, DURATION_S),
         (RESIDENT, VENDOR, 3, DURATION_S),
+        (MARKET_KIOSK, BAKER, 0, DURATION_S),
+        (RESIDENT, BAKER, MARKET_START_S + 1, DURATION_S),
         (HARBOUR_KIOSK, FIRST_PASSER_BY, 0, 5),
         (MARKET_KIOSK, FIRST_PASSER_BY, 0, 5),
         (HARBOUR_KIOSK, SECOND_PASSER_BY, 2, DURATION_S),

@@ -384,8 +384,11 @@ fn demo_shows_a_payment_a_crash_a_failure_and_the_close() {
     let (_, outage) = output.split_once("off: porter").unwrap();
     let (outage, recovery) = outage.split_once("on: ").unwrap();
     assert!(outage.contains("voucher") && outage.contains("SAVED"), "{output}");
+    let (market, recovery) = recovery.split_once("on: harbour kiosk").unwrap();
+    assert!(market.contains("lock on the hub channel") && market.contains("SAVED"), "{output}");
     let (recovery, _) = recovery.split_once("The storm is over").unwrap();
-    assert_eq!(recovery.matches("channel catches up").count(), 4, "{output}");
+    // The voucher has four hops, and the hub's reservation two.
+    assert_eq!(recovery.matches("channel catches up").count(), 4 + 2, "{output}");
     assert_eq!(town.read_column("results.csv", "hop_count")[0], "4");
     assert_eq!(town.list_processes(""), []);
 }

@@ -1,6 +1,7 @@
 //! Routes, splits, reservations and clocks.
 
 pub mod clocks;
+pub mod hubs;
 pub mod prepared_funds;
 pub mod privacy;
 pub mod reachable_funds;

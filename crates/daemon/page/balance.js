@@ -49,11 +49,17 @@ function createHeadline({ owned_cents, channel_funds_cents, account_time, ...fun
  */
 function createBalanceCard(balance, payees) {
   const reachable = payees.filter((peer) => peer.takes_vouchers);
-  const reclaimedCents = balance.payable_cents - balance.max_sendable_cents;
+  const hubCents = balance.payable_through_hubs_cents;
+  const reclaimedCents = balance.payable_cents - balance.max_sendable_cents - hubCents;
   return createCard(
     "balance",
     ...createHeadline(balance),
     createRow("You can pay anyone now", formatAmount(balance.payable_cents)),
+    hubCents > 0 &&
+      createText(
+        `That includes ${formatAmount(hubCents)} at your hubs, which pays anyone whom they can reach.`,
+        "muted",
+      ),
     reclaimedCents > 0 &&
       createText(
         `That includes ${formatAmount(reclaimedCents)} of your reservations, which a payment takes back if it needs them.`,
@@ -88,10 +94,10 @@ function createPeerCards(peers) {
   const rows = peers.flatMap((peer) => [
     createRow(
       createBadge(peer.key, peer.short_address),
-      formatAmount(peer.balance_cents + peer.reserved_cents),
+      formatAmount(peer.balance_cents + peer.reserved_cents + peer.hub_cents),
     ),
     createText(
-      `${peer.kind ? `Your channel's ${peer.kind}` : "Payee"}: ${peer.contact}`,
+      `${peer.kind ? `Your channel's ${peer.kind}` : peer.hub_cents > 0 ? "Your hub" : "Payee"}: ${peer.contact}`,
       peer.is_in_reach ? "muted" : "muted warning",
     ),
   ]);

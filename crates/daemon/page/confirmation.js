@@ -115,7 +115,8 @@ export function createConfirmation(order, { pay, reserve, leave }, signal) {
     form,
     createButton("Cancel", leave),
     target.amount_cents === null && createPayeeEditor(text, target.payee_key, signal, leave),
-    !order.refund && createReservationForm(reserve),
+    !order.refund && createReservationForm(reserve, false),
+    !order.refund && target.amount_cents === null && createReservationForm(reserve, true),
   ];
 }
 

@@ -166,10 +166,10 @@ function showConfirmation(order, notice) {
   /** @param {PayRequest} request */
   const pay = (request) => showScreen((root, signal) => sendPayment(root, signal, order, request));
   const leave = () => showScreen(showTargetForm);
-  /** @param {number} amount_cents */
-  const reserve = (amount_cents) =>
+  /** @type {OrderActions["reserve"]} */
+  const reserve = (amountCents, isHub) =>
     showScreen(async (root, signal) => {
-      const result = await openReservation(root, signal, order, amount_cents);
+      const result = await openReservation(root, signal, order, amountCents, isHub);
       const reload = () => loadOrder(order.source, order.amountCents, signal);
       showConfirmation(await retryCall(reload, signal), result);
     });

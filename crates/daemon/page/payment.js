@@ -51,6 +51,7 @@ export function createPaymentCard(payment, signal) {
     createRow("To", createBadge(payment.payee_key, payment.payee)),
     createRow("Time", formatTime(payment.created_at)),
     fee_cents !== null && createRow("Relay fee", formatAmount(fee_cents)),
+    payment.hub_reservation_id !== null && createRow("Through hub", payment.path[0]),
     failure && createCard("failure", failure.message),
     failure && createCard("advice", `What to do: ${remedy}`),
     createText(explanation, "muted"),

@@ -17,6 +17,9 @@ import { createBadge } from "./payees.js";
 const OPENING_POLL_INTERVAL_MS = 200;
 const REQUEST_KEY = "reservation";
 
+const HUB_TEXT =
+  "A hub: the money pays anyone whom this device can reach, but not the device itself.";
+
 const PHASE_TEXTS = {
   opening: "Waits for the payee to accept it. Nothing is paid.",
   open: "It can be paid with no other device in reach, until",
@@ -34,17 +37,23 @@ export function createReservationCard(reservation) {
   };
   const cents =
     phase === "open" ? reservation.available_cents : reservation.amount_cents - paid_cents;
+  const phaseText = phase === "open" && reservation.is_hub ? "Open until" : PHASE_TEXTS[phase];
   const isEmpty = phase === "open" && cents === 0;
   return createCard(
     `reservation ${phase}`,
     createRow(createBadge(reservation.peer_key, reservation.peer), formatAmount(cents)),
     reservation.is_automatic &&
       createText("Automatic: the wallet takes it back when you need it elsewhere.", "muted"),
+    reservation.is_hub &&
+      createText(
+        reservation.is_outgoing ? HUB_TEXT : "This device passes it on as a hub.",
+        "muted",
+      ),
     paid_cents > 0 && createRow("Paid from it", formatAmount(paid_cents)),
     !reservation.is_outgoing &&
       unredeemed_cents > 0 &&
       createRow("Not yet in your balance", formatAmount(unredeemed_cents)),
-    createText(isEmpty ? "All of it is spent." : PHASE_TEXTS[phase] + expiry, "muted"),
+    createText(isEmpty ? "All of it is spent." : phaseText + expiry, "muted"),
     failure && createText(`${failure.message} ${failure.remedy}`, "failure"),
     ["opening", "open"].includes(phase) &&
       createElement(
@@ -56,19 +65,27 @@ export function createReservationCard(reservation) {
   );
 }
 
-/** @param {(amountCents: number) => void} reserve */
-export function createReservationForm(reserve) {
-  const amount = Object.assign(createAmountInput("reserved_amount", false), { required: true });
-  const submit = async () => reserve(parseAmount(amount.value));
+/**
+ * @param {OrderActions["reserve"]} reserve
+ * @param {boolean} isHub
+ */
+export function createReservationForm(reserve, isHub) {
+  const [name, title, effect, action] = isHub
+    ? ["hub_amount", "Use this device as a hub", HUB_TEXT, "Reserve at the hub"]
+    : [
+        "reserved_amount",
+        "Reserve money at this payee",
+        "You can then pay this payee with no other device in reach.",
+        "Reserve",
+      ];
+  const amount = Object.assign(createAmountInput(name, false), { required: true });
+  const submit = async () => reserve(parseAmount(amount.value), isHub);
   return createElement(
     "details",
     {},
-    createElement("summary", {}, "Reserve money at this payee"),
-    createText(
-      "You can then pay this payee with no other device in reach. It stays your money.",
-      "muted",
-    ),
-    createForm("Reserve", submit, createElement("label", {}, "Amount to reserve", amount)),
+    createElement("summary", {}, title),
+    createText(`${effect} It stays your money.`, "muted"),
+    createForm(action, submit, createElement("label", {}, "Amount to reserve", amount)),
   );
 }
 
@@ -119,12 +136,14 @@ export function findStoredReservation(isReload) {
  * @param {AbortSignal} signal
  * @param {Order} order
  * @param {number} amountCents
+ * @param {boolean} isHub
  */
-export async function openReservation(root, signal, order, amountCents) {
+export async function openReservation(root, signal, order, amountCents, isHub) {
   setChildren(root, createProgressCard(amountCents));
   const request = {
     target: order.target.address,
     amount_cents: amountCents,
+    is_hub: isHub,
     sent_at_ms: Date.now(),
   };
   const earlierIds = order.reservations.map(({ id }) => id);
@@ -191,8 +210,9 @@ export async function followReservation(root, signal, { request, payeeKey, earli
     return createFailureNotice(request, reservation.failure, signal);
   }
   const { phase } = reservation;
+  const holder = reservation.is_hub ? "hub" : "payee";
   return phase === "open"
-    ? createCard("success", `${amount} is reserved at this payee. Nothing is paid yet.`)
+    ? createCard("success", `${amount} is reserved at this ${holder}. Nothing is paid yet.`)
     : createCard("warning", `Your reservation of ${amount}: ${PHASE_TEXTS[phase]}`);
 }
 

@@ -16,6 +16,7 @@ interface Balance {
   account_time: number | null;
   max_sendable_cents: number;
   payable_cents: number;
+  payable_through_hubs_cents: number;
   locked_cents: number;
   reserved_by_payers_cents: number;
   max_receivable_cents: number;
@@ -51,6 +52,7 @@ interface Peer {
   contact: string;
   balance_cents: number;
   reserved_cents: number;
+  hub_cents: number;
 }
 
 interface Quote {
@@ -109,6 +111,8 @@ interface Payment {
   amount_cents: number;
   fee_cents: number | null;
   memo: string;
+  path: string[];
+  hub_reservation_id: string | null;
   receipt: string | null;
   failure: Failure | null;
 }
@@ -158,6 +162,7 @@ interface Reservation {
   id: string;
   is_outgoing: boolean;
   is_automatic: boolean;
+  is_hub: boolean;
   peer: string;
   peer_key: string;
   phase: "opening" | "open" | "closing" | "closed" | "failed";
@@ -257,7 +262,7 @@ interface Order {
 
 /** A request to reserve, as it is stored until its result is shown. */
 interface StoredReservation {
-  request: { target: string; amount_cents: number; sent_at_ms: number };
+  request: { target: string; amount_cents: number; is_hub: boolean; sent_at_ms: number };
   payeeKey: string;
   /** The reservations at the payee from before the request. */
   earlierIds: string[];
@@ -266,7 +271,7 @@ interface StoredReservation {
 /** What the buttons of a confirmation do. */
 interface OrderActions {
   pay: (request: PayRequest) => void;
-  reserve: (amountCents: number) => void;
+  reserve: (amountCents: number, isHub: boolean) => void;
   leave: () => void;
 }
 

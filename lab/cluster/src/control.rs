@@ -75,6 +75,10 @@ pub(crate) enum Request {
     CreateInvoice { index: u32 },
     /// Kills a node and restarts it after `downtime_ms`. `()`.
     CrashNode { node: NodeId, downtime_ms: u64 },
+    /// Makes `node` reserve at the hub with the static address `target`, unless it has. `bool`: whether that is open.
+    OpenHubChannel { node: NodeId, target: String, amount_cents: u64 },
+    /// `String`: the static address of `node`.
+    GetAddress { node: NodeId },
     /// [`Progress`].
     GetProgress,
     /// `bool`: whether threads queue up for the processors or the disk, or datagrams for the emulator.

@@ -22,6 +22,7 @@ use crate::control::{self, Assignment, Progress, Refusal, Request, call_worker};
 use crate::services::{Emulator, Ledger};
 use crate::worker::{Directories, Worker, lock_directory, remove_path};
 
+const HUB_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// The time that `Start` has to reach every process.
 const START_DELAY_US: u64 = SECOND_US / 2;
 /// How long a worker may be unreachable when the run needs its answer.
@@ -344,6 +345,25 @@ impl Cluster {
         self.emulator.send_command(&Command::PowerOff { node })?;
         let request = Request::CrashNode { node, downtime_ms: downtime.as_millis() as u64 };
         self.workers.call_owner(node, &request).await
+    }
+
+    /// Makes `node` reserve `amount_cents` at `hub`, and returns once that is open or the storm is due.
+    pub async fn open_hub_channel(
+        &mut self,
+        node: NodeId,
+        hub: NodeId,
+        amount_cents: u64,
+    ) -> Result<()> {
+        // The nodes learn their routes first.
+        self.clock.sleep_until(Time(0).subtract_us(self.scenario.settings.pre_storm_us / 2)).await;
+        let target = self.workers.call_owner(hub, &Request::GetAddress { node: hub }).await?;
+        let request = Request::OpenHubChannel { node, target, amount_cents };
+        while self.clock.get_time() < Time(0)
+            && !self.workers.call_owner::<bool>(node, &request).await?
+        {
+            tokio::time::sleep(HUB_POLL_INTERVAL).await;
+        }
+        Ok(())
     }
 
     pub(crate) fn record_entry(&mut self, entry: Entry) {

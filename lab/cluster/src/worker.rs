@@ -285,6 +285,10 @@ impl Worker {
             Request::CrashNode { node, downtime_ms } => {
                 encode_response(run?.request_crash(node, Duration::from_millis(downtime_ms)))
             }
+            Request::OpenHubChannel { node, target, amount_cents } => {
+                encode_response(site?.open_hub_channel(node, target, amount_cents).await)
+            }
+            Request::GetAddress { node } => encode_response(site?.get_address(node).await),
             Request::GetProgress => encode_response(Ok(run?.get_progress())),
             Request::IsSaturated => {
                 let is_lagging = site?.gateways.iter().any(Gateway::is_lagging);

@@ -13,7 +13,7 @@ use crate::support::network::{DEPOSIT_CENTS, FEE_CENTS, Network, Node, PAYMENT_I
 use crate::support::process::{Exit, Process, assert_contains, wait_until};
 
 /// A copy of a directory of one node.
-struct Backup {
+pub struct Backup {
     directory: PathBuf,
     node_index: usize,
 }
@@ -28,7 +28,7 @@ impl Backup {
         backup
     }
 
-    fn copy_directory(node_index: usize, directory: PathBuf) -> Self {
+    pub fn copy_directory(node_index: usize, directory: PathBuf) -> Self {
         let paths = [&directory, &directory.with_extension("backup")];
         assert!(Command::new("cp").arg("-a").args(paths).status().unwrap().success());
         Self { directory, node_index }
@@ -38,7 +38,7 @@ impl Backup {
         Self::create(network, node_index, network.nodes[node_index].home.get_data_directory())
     }
 
-    fn restore(self, network: &mut Network) {
+    pub fn restore(self, network: &mut Network) {
         network.nodes[self.node_index].kill();
         fs::remove_dir_all(&self.directory).unwrap();
         fs::rename(self.directory.with_extension("backup"), &self.directory).unwrap();

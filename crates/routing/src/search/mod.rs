@@ -46,6 +46,10 @@ const CLOCK_ERROR_MARGIN: Duration = Duration::from_secs(3);
 /// How long a payment above the payer's balance waits for a resume, which may raise that balance.
 const RESUME_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// How long a reservation waits although its funded channels are dead ends. The report of a channel
+/// that has just opened takes seconds.
+const DEAD_END_TIMEOUT: Duration = Duration::from_secs(15);
+
 /// An input of a search. A failure names the index in `route` that a lock did not reach, and why.
 pub enum Event<'a> {
     Timeout,
@@ -374,11 +378,10 @@ impl Strategy {
         Ok(())
     }
 
-    /// A search whose routes are all too expensive, at their funding limit or dead ends waits only for
-    /// an answer.
+    /// A search whose routes are all too expensive, or at their funding limit, waits only for an answer.
     fn get_idle_timeout(&self, step: &SearchContext<'_>, plan: &Plan) -> Duration {
-        // A remote payment has the time to wait for money on another channel.
-        let is_dead_end = (step.schedule.is_interactive || step.order.max_open_attempt_count == 1)
+        // A payment may wait for money on another channel, but a reservation is tried again later.
+        let is_dead_end = step.order.max_open_attempt_count == 1
             && step.timers.replan_from.is_some()
             && self.knowledge.failures.iter_hops().next().is_none()
             && step.iter_open_channels().all(|own| !own.is_resuming)
@@ -388,7 +391,8 @@ impl Strategy {
         let is_limited = matches!(last_failure, Some((_, ReleaseCause::FundingLimit)))
             && step.timers.replan_from.is_some();
         match self.whole.get_unaffordable_reason() {
-            None if !is_limited && !is_dead_end => step.schedule.idle_timeout,
+            None if is_dead_end => step.schedule.idle_timeout.min(DEAD_END_TIMEOUT),
+            None if !is_limited => step.schedule.idle_timeout,
             Some(FailureReason::InsufficientFunds { .. }) if step.has_own_locks() => {
                 step.schedule.idle_timeout
             }

@@ -1,18 +1,52 @@
-//! Gives each payer's past purchases to its wallet before the storm.
+//! Gives each payer's past purchases to its wallet before the storm, and opens hub channels.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::{Context, Result};
 use meshpay_history::Time;
 use meshpay_runner::list_past_purchases;
-use meshpay_runtime::model::{PastPurchase, PrepareRequest};
+use meshpay_runtime::model::{PastPurchase, PrepareRequest, ReservationPhase, ReservationRequest};
 use meshpay_scenario::NodeId;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use super::Run;
+use super::{Run, Site};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+impl Site {
+    pub(super) async fn get_address(&self, node: NodeId) -> Result<String> {
+        let node = self.nodes.get(&node).context("the node belongs to another worker")?;
+        Ok(node.client.get_info().await?.address)
+    }
+
+    /// Starts a reservation of `node` at the hub `target`, unless one is under way. Returns whether it is open.
+    pub(super) async fn open_hub_channel(
+        &self,
+        node: NodeId,
+        target: String,
+        amount_cents: u64,
+    ) -> Result<bool> {
+        let client = &self.nodes.get(&node).context("the node belongs to another worker")?.client;
+        let mut reservations = client.list_reservations().await?.into_iter();
+        if let Some(own) =
+            reservations.find(|it| it.is_hub && !it.is_automatic && it.failure.is_none())
+        {
+            return Ok(own.phase == ReservationPhase::Open);
+        }
+        let request = ReservationRequest {
+            target,
+            amount_cents,
+            max_fee_cents: None,
+            timeout_ms: None,
+            sent_at_ms: None,
+            is_hub: true,
+        };
+        client.open_reservation(&request).await?;
+        Ok(false)
+    }
+}
 
 impl Run {
     pub(super) fn spawn_preparations(self: &Arc<Self>, tasks: &mut JoinSet<()>) {
