@@ -196,7 +196,7 @@
 - [An open plan kept a saved name's former address](plan-kept-a-former-address.md)
 - [A preparation silently omitted a named vendor](plan-omits-named-vendor.md)
 - [An embedded node could not start again on its own port](port-held-by-a-child-process.md)
-- [`prepare` waits in vain beside a channel without a route (open)](preparation-beside-a-channel-without-a-route.md)
+- [`prepare` waits in vain beside a channel without a route](preparation-beside-a-channel-without-a-route.md)
 - [A preparation added nothing beside a small reservation that was opening](preparation-beside-a-small-opening-reservation.md)
 - [A restored relay released a paid lock on a channel that returned as closed](proof-for-a-channel-that-returns-closed.md)
 - [A saved payment was refunded after a restore of the ledger and a relay](proof-lost-by-ledger-and-relay.md)
@@ -213,7 +213,7 @@
 - [A quote missed its payee in the first seconds of a network](quote-in-a-new-network.md)
 - [A quote priced a channel that its invoice could not use](quote-of-an-excluded-channel.md)
 - [A quote failed right after a channel peer stopped, and its payment succeeded](quote-right-after-a-channel-peer-stops.md)
-- [Open: a quote does not look for a route around a kiosk that has just stopped](quote-with-one-hint.md)
+- [A quote does not look for a route around a kiosk that has just stopped](quote-with-one-hint.md)
 - [A payment cost ten times its quoted fee](quoted-fee-limit.md)
 - [A quote and its payment disagreed on the reservations to close](quotes-and-released-reservations.md)
 - [One read error on a 0.1 store was reported as corruption](read-error-before-migration.md)
@@ -304,7 +304,7 @@
 - [A payee settled a lock that it had released, at its relay's cost (L10)](signed-release.md)
 - [Upgraded commands blamed the Bearer header](signed-request-to-an-old-node.md)
 - [An amount with a decimal comma was read as a whole amount and a count](split-amount-before-a-count.md)
-- [A split does not take prepared money beside a route that carries a part (open)](split-beside-a-partial-route.md)
+- [A split does not take prepared money beside a route that carries a part](split-beside-a-partial-route.md)
 - [A split row of a batch never took back prepared money](split-row-without-release.md)
 - [A node's own answers to proposals overruled its user](stale-answers-to-proposals.md)
 - [Takings were wrong after a boot on a replaced store](stale-history-index.md)

@@ -19,3 +19,5 @@ or if a recent quote has found routes.
 **Still open:** A payment that no channel in reach covers closes reservations before its search, as one with a single channel does. So does one whose payee has room, but no route.
 A tester showed that a payment to an address also closes one for a full payee, which the docs had denied: only an invoice's payee counts as full.
 Restoring the amount that fits was not tried. `payment_over_one_channel_keeps_the_prepared_reservation_if_it_fails` in `tests/wallet/known_issues/prepared_funds.rs` is expected to panic.
+
+**Since then:** [One funding plan](../decisions/one-funding-plan.md) has replaced this fix, and the open case passes. Its test is in `tests/wallet/payments/second_channel.rs`.

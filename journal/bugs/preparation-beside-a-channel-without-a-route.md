@@ -1,4 +1,4 @@
-# `prepare` waits in vain beside a channel without a route (open)
+# `prepare` waits in vain beside a channel without a route
 
 **Found by** a tester, as a lead, and then reproduced on real processes.
 
@@ -11,3 +11,5 @@
 **Not fixed; rejected without a trial:** Leaving out the channels without a known route, or ending the search early. A query or a later table can still bring a route through the other channel, so either would fail preparations that succeed today.
 
 **Test:** `preparation_ends_after_the_only_channel_with_a_route_is_spent` in `tests/wallet/known_issues/prepared_funds.rs`, which is expected to panic.
+
+**Since then:** [One funding plan](../decisions/one-funding-plan.md) has fixed it, and the test passes.

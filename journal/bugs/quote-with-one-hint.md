@@ -1,4 +1,4 @@
-# Open: a quote does not look for a route around a kiosk that has just stopped
+# A quote does not look for a route around a kiosk that has just stopped
 
 **Found by** a tester that compared quotes with payments on real processes.
 
@@ -9,3 +9,5 @@
 **Tried.** Calling `ask_for_routes` in `Split::divide_amount` while a probe is overdue makes this quote pass, but `quote_waits_for_slow_links_as_long_as_its_timeout_allows` then times out. That failure was not traced.
 
 **Expected to fail:** `quotes::quote_finds_a_kiosk_that_the_address_omits_while_the_other_is_silent` in `lab/testnet`.
+
+**Since then:** [One funding plan](../decisions/one-funding-plan.md) has fixed it, and the test passes.

@@ -20,3 +20,5 @@
 for a payee to which no channel had a route, which it had not done before. The relay [may refuse to reopen it](close-for-a-payment-without-a-route.md), whereas a user can close one by hand.
 
 The on-time shares of three towns are in [the cost of the fixes](../measurements/cost-of-the-fixes.md).
+
+**Since then:** [One funding plan](../decisions/one-funding-plan.md) has replaced this fix, and the open case passes. Its test is in `tests/wallet/payments/second_channel.rs`.

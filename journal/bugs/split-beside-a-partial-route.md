@@ -1,4 +1,4 @@
-# A split does not take prepared money beside a route that carries a part (open)
+# A split does not take prepared money beside a route that carries a part
 
 **Found by** a tester of [the fix for channels without a route](second-channel-without-a-route.md).
 
@@ -12,3 +12,5 @@ now closed the reservation before it failed, and the relay [may refuse to reopen
 **Not tried:** Having the router report its shortfall and the own channels that it has filled. The quotes of a batch would have to add up their shortfalls, or fail rows that the batch then pays.
 
 **Test:** `split_takes_prepared_money_beside_a_route_that_carries_a_part` in `tests/wallet/known_issues/prepared_funds.rs`, which is expected to panic.
+
+**Since then:** [One funding plan](../decisions/one-funding-plan.md) has fixed it, and the test passes.

@@ -57,6 +57,7 @@
 - [Stored records have numbered fields (format 5)](numbered-fields.md)
 - [One balance, and one verdict](one-balance.md)
 - [One condition for all parts of a split payment (M1 to M4, L7)](one-condition-per-set.md)
+- [One plan of routes and closes](one-funding-plan.md)
 - [One planner for payments, quotes and the balance](one-planner.md)
 - [A compact onion, and one-time keys](onion.md)
 - [The payee times out, and nobody else (P11, P12)](payee-timeout.md)

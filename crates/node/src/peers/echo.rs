@@ -28,11 +28,6 @@ impl ControlBody for EchoRequest {
     const KIND: ControlKind = ControlKind::EchoRequest;
 }
 
-/// The quote of an invoice ranks with its payment, which the mesh sends around a silent relay.
-fn get_priority(query: Option<InvoiceQuery>) -> Priority {
-    if query.is_some() { Priority::Lock } else { Priority::Discovery }
-}
-
 impl EchoRequest {
     pub fn address_to(
         &self,
@@ -40,7 +35,7 @@ impl EchoRequest {
         locator: Option<Locator>,
     ) -> OutgoingControlMessage {
         let outgoing =
-            OutgoingControlMessage::new(receiver, get_priority(self.0), Disclosure::Private, self);
+            OutgoingControlMessage::new(receiver, Priority::Discovery, Disclosure::Private, self);
         OutgoingControlMessage { locator, ..outgoing }
     }
 }
@@ -93,6 +88,6 @@ impl EchoReply {
     }
 
     pub fn address_to(&self, receiver: Address) -> OutgoingControlMessage {
-        OutgoingControlMessage::new(receiver, get_priority(self.query), Disclosure::Private, self)
+        OutgoingControlMessage::new(receiver, Priority::Discovery, Disclosure::Private, self)
     }
 }

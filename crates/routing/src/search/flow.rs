@@ -185,10 +185,13 @@ pub fn estimate_max_sendable(
     now: Instant,
     balances: &BTreeMap<Address, Amount>,
 ) -> Amount {
+    // The table may lack a hub, which an earlier payment has left in the cache.
+    let mut graph = shared.cache.get_graph(shared.table.get_graph(), shared.get_tick(now));
+    graph.merge(shared.table.get_graph());
     let mut channels = Vec::from_iter(balances);
     channels.sort_by_key(|(_, balance)| Reverse(**balance));
     let amounts = channels.into_iter().take(MAX_PART_COUNT).map(|(&peer, &balance)| {
-        let fees = shared.fee_demands.get_policy(now, shared.table.get_graph(), peer);
+        let fees = shared.fee_demands.get_policy(now, &graph, peer);
         find_max_amount(balance, |amount| {
             fees.compute_fee(amount).saturating_add(amount) <= balance
         })
