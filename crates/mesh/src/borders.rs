@@ -48,8 +48,10 @@ impl Borders {
     /// Lists what the neighbor on the uplink is offered.
     pub fn list_offers(&self, now: Instant) -> Vec<Offer> {
         let stable = self.entries.iter().filter(|border| border.stable_at <= now);
-        // A change of the count concerns only the phones of that kiosk.
-        stable.map(|border| Offer { kiosk_count: 0, ..border.route.offer }).collect()
+        // A change of these fields concerns only the phones of that kiosk.
+        stable
+            .map(|border| Offer { kiosk_count: 0, is_busy: false, ..border.route.offer })
+            .collect()
     }
 
     /// Selects one route to each component that `routes`, the home route first, do not reach.

@@ -8,8 +8,8 @@ use meshpay_base::{Address, Instant};
 use crate::backbone::RESOLVER_COUNT;
 use crate::expiring_map::ExpiringMap;
 use crate::id::{Boot, KioskId};
-use crate::registrant::REFRESH_INTERVAL;
-use crate::wire::control::{Binding, MAX_REGISTERED_PEER_COUNT};
+use crate::registrant::{MAX_POINTER_INTERVAL, REFRESH_INTERVAL};
+use crate::wire::control::{Binding, MAX_REGISTERED_PEER_COUNT, Registration};
 use crate::wire::packet::Endpoint;
 
 const MAX_BINDING_COUNT: usize = 16_384;
@@ -20,7 +20,8 @@ const WAITER_LIFETIME: Duration = BINDING_LIFETIME;
 pub(crate) const BINDING_LIFETIME: Duration =
     REFRESH_INTERVAL.saturating_mul(5).checked_div(2).unwrap();
 /// How long a former home kiosk, other than a resolver, keeps its forwarding pointer.
-pub(crate) const POINTER_LIFETIME: Duration = Duration::from_secs(15 * 60);
+pub(crate) const POINTER_LIFETIME: Duration =
+    MAX_POINTER_INTERVAL.saturating_add(Duration::from_secs(60));
 
 /// The resolvers that are believed to hold a binding, each with its boot number.
 pub(crate) type Resolvers = [Option<(KioskId, Boot)>; RESOLVER_COUNT];
@@ -36,6 +37,8 @@ pub(crate) struct Visitor {
     pub unconfirmed_count: u8,
     /// When this kiosk noticed that it has no path to the phone.
     pub lost_at: Option<Instant>,
+    /// How long the phone may stay nearby without a path. Zero unless it is idle and has not departed.
+    pub max_silence: Duration,
     /// The channel peers that are told if the phone departs.
     pub peers: Vec<Endpoint>,
 }
@@ -54,6 +57,11 @@ impl Directory {
         self.remote.get(now, &phone).map(|(binding, _)| binding.kiosk)
     }
 
+    /// Returns how long the visitor `phone` may stay nearby without a path. Zero unless it is idle.
+    pub fn get_max_silence(&self, now: Instant, phone: Address) -> Duration {
+        self.visitors.get(now, &phone).map_or(Duration::ZERO, |visitor| visitor.max_silence)
+    }
+
     /// The latest binding of `phone`, here or elsewhere.
     pub fn get_binding(&self, now: Instant, phone: Address) -> Option<Binding> {
         let visitor = self.visitors.get(now, &phone).map(|visitor| visitor.binding);
@@ -63,7 +71,7 @@ impl Directory {
     pub fn insert_visitor(
         &mut self,
         now: Instant,
-        binding: Binding,
+        Registration { binding, max_silence_s, .. }: Registration,
         resolvers: Resolvers,
         peers: &[Endpoint],
     ) {
@@ -73,6 +81,7 @@ impl Directory {
             publish_at: now,
             unconfirmed_count: 0,
             lost_at: None,
+            max_silence: Duration::from_secs(max_silence_s.into()).min(BINDING_LIFETIME),
             peers: peers
                 .iter()
                 .copied()
@@ -110,10 +119,12 @@ impl Directory {
         self.waiters.insert(now, phone, waiters, now + WAITER_LIFETIME);
     }
 
-    /// Makes waiters of the channel peers of the visitor `phone`, once per registration, and returns them.
-    pub fn subscribe_peers(&mut self, now: Instant, phone: Address) -> Vec<Endpoint> {
-        let visitor = self.visitors.get_mut(now, &phone);
-        let peers = visitor.map(|visitor| std::mem::take(&mut visitor.peers)).unwrap_or_default();
+    /// Records that the visitor `phone` has departed. Makes waiters of its channel peers, once per
+    /// registration, and returns them.
+    pub fn record_departure(&mut self, now: Instant, phone: Address) -> Vec<Endpoint> {
+        let Some(visitor) = self.visitors.get_mut(now, &phone) else { return Vec::new() };
+        visitor.max_silence = Duration::ZERO;
+        let peers = std::mem::take(&mut visitor.peers);
         peers.iter().for_each(|peer| self.add_waiter(now, phone, *peer));
         peers
     }

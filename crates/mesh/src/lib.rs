@@ -22,6 +22,7 @@ mod registrant;
 mod reputation;
 mod role;
 mod signature;
+mod solicitation;
 mod timer;
 mod wire;
 

@@ -133,6 +133,10 @@ impl Transport {
         !self.links.is_empty()
     }
 
+    pub fn expect_payment(&mut self, now: Instant) {
+        self.mesh.expect_payment(now);
+    }
+
     pub fn announce_location(&mut self, now: Instant) {
         self.mesh.announce_location(now);
     }

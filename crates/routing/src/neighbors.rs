@@ -18,6 +18,10 @@ use crate::{Output, Radio};
 const FIRST_ROUND_DELAY: Duration = Duration::from_secs(4);
 /// The interval at which a kiosk measures its channels and pulls from the kiosks around it.
 const KIOSK_ROUND_INTERVAL: Duration = Duration::from_secs(12);
+/// Balances change only with payments, so a kiosk's interval is at least this share of the time since
+/// the last one that it saw, up to the limit. Reports of phones must still spread within their lifetime.
+const IDLE_TIME_PER_ROUND_INTERVAL: u32 = 4;
+const MAX_KIOSK_ROUND_INTERVAL: Duration = Duration::from_secs(120);
 /// The interval at which a phone checks whether it has settled.
 const PHONE_ROUND_INTERVAL: Duration = Duration::from_secs(30);
 /// The interval at which a phone pulls the backbone while most hubs are live, and while they are
@@ -45,6 +49,8 @@ pub struct Neighbors {
     phone_asked_at: Option<Tick>,
     anchor: Anchor,
     round_at: Instant,
+    /// When this node last saw a payment or a search.
+    active_at: Instant,
 }
 
 impl Neighbors {
@@ -55,11 +61,20 @@ impl Neighbors {
             phone_asked_at: None,
             anchor: Anchor::default(),
             round_at: now + shared.add_jitter(FIRST_ROUND_DELAY),
+            active_at: now,
         }
     }
 
     pub fn get_next_deadline(&self) -> Instant {
         self.round_at
+    }
+
+    /// Ends a kiosk's longer intervals, because payments are under way.
+    pub fn record_activity(&mut self, shared: &Shared, now: Instant) {
+        self.active_at = now;
+        if shared.config.kind == NodeKind::Kiosk {
+            self.round_at = self.round_at.min(now + KIOSK_ROUND_INTERVAL * 3 / 2);
+        }
     }
 
     pub fn get_size_bytes(&self) -> usize {
@@ -71,8 +86,13 @@ impl Neighbors {
             return;
         }
         let is_kiosk = shared.config.kind == NodeKind::Kiosk;
-        self.round_at = now
-            + shared.add_jitter(if is_kiosk { KIOSK_ROUND_INTERVAL } else { PHONE_ROUND_INTERVAL });
+        let interval = if is_kiosk {
+            let idle_interval = (now - self.active_at) / IDLE_TIME_PER_ROUND_INTERVAL;
+            idle_interval.clamp(KIOSK_ROUND_INTERVAL, MAX_KIOSK_ROUND_INTERVAL)
+        } else {
+            PHONE_ROUND_INTERVAL
+        };
+        self.round_at = now + shared.add_jitter(interval);
         shared.table.publish_own_channels(shared.get_tick(now), radio);
         let kiosks = shared.list_nearby_kiosks(radio);
         if is_kiosk {
@@ -108,11 +128,11 @@ impl Neighbors {
     ) {
         let tick = shared.get_tick(now);
         let report = shared.table.create_report(tick, radio).unwrap_or_default();
-        if let Some(kiosk) = self.anchor.poll_report(now, kiosks, &report) {
+        if report.get_edge_count() > 0
+            && let Some(kiosk) = self.anchor.poll_report(now, kiosks, &report)
+        {
             shared.outputs.push_back(Output::AnnounceLocation);
-            if report.get_edge_count() > 0 {
-                shared.send_message(kiosk, &Message::Report(shared.encode_graph(&report, now)));
-            }
+            shared.send_message(kiosk, &Message::Report(shared.encode_graph(&report, now)));
         }
         let is_live = is_mostly_live(shared.table.get_graph(), radio);
         let interval = PHONE_PULL_INTERVALS[usize::from(!is_live)];

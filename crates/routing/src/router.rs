@@ -92,6 +92,9 @@ impl Router {
     /// Adds or updates one of this node's channels. Call it after every change of a balance.
     pub fn update_channel(&mut self, now: Instant, channel: ChannelInfo) {
         let previous = self.shared.table.update_channel(channel);
+        if previous.is_none_or(|previous| previous.outbound != channel.outbound) {
+            self.neighbors.record_activity(&self.shared, now);
+        }
         if previous.is_none() {
             self.gossip.reset_peer(&mut self.shared, now, channel.peer);
         }
@@ -207,6 +210,7 @@ impl Router {
                 self.import_report(tick, source, &report.to_graph(tick)?, radio);
             }
             Message::Query(query) if self.query_limit.try_consume(now, QUERY_RATE, 1) => {
+                self.neighbors.record_activity(&self.shared, now);
                 answer_query(&mut self.shared, now, source, &query, radio)?;
             }
             Message::Answer { token, graph, is_congested } => {
@@ -238,6 +242,10 @@ impl Router {
         let shared = &mut self.shared;
         shared.table.publish_opened_channels(shared.get_tick(now), radio);
         let graph = shared.table.export_edges(source, scope, since);
+        // Without a reply, a kiosk asks for the changes since the same time again.
+        if scope == Scope::Neighborhood && since != Tick::MIN && graph.get_edge_count() == 0 {
+            return;
+        }
         self.export_limit.consume(now, EXPORTED_EDGE_RATE, graph.get_edge_count());
         if scope == Scope::Full {
             self.export_limit.consume(now, EXPORTED_EDGE_RATE, SKETCH_EDGE_COUNT);

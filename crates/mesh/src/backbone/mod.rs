@@ -127,10 +127,16 @@ impl Backbone {
         self.settled_at.is_some_and(|at| at <= now)
     }
 
-    pub fn build_advertisement(&self) -> Advertisement {
+    /// Whether this kiosk reaches at most half of the known kiosks without phones. Of the two sides of
+    /// a cut, the smaller one asks its phones for bridges.
+    pub fn needs_bridges(&self) -> bool {
+        2 * self.component_members.len() <= self.map.get_entry_count()
+    }
+
+    pub fn build_advertisement(&self, is_busy: bool) -> Advertisement {
         let (kiosk, component, kiosk_count) =
             (self.kiosk, self.component, self.advertised_kiosk_count);
-        [Offer { kiosk, component, hop_count: 0, kiosk_count }].into_iter().collect()
+        [Offer { kiosk, component, hop_count: 0, kiosk_count, is_busy }].into_iter().collect()
     }
 
     pub fn get_next_deadline(&self) -> Option<Instant> {

@@ -71,6 +71,11 @@ impl Replicator {
         self.update_at.is_some()
     }
 
+    /// Whether live routes reach most of the town, and bundles are not in use.
+    pub fn is_town_connected(&self, now: Instant) -> bool {
+        !self.has_demand() && self.is_covered(now)
+    }
+
     /// Whether bundles arrive, and live routes lead to less than half of the known kiosks.
     pub fn is_partitioned(&self, now: Instant) -> bool {
         self.demand.is_present(now)

@@ -322,7 +322,8 @@ impl Link {
         let ready_times = ready_times.chain(self.scheduler.sent_prefix.find_deadline(now));
         let ready_times = ready_times.chain(self.pacer.find_overload_pause_end(now));
         let ready_times = ready_times.chain(self.pacer.find_overdue_time(now));
-        ready_times.filter(|_| self.has_data()).chain(self.sender.get_next_deadline()).min()
+        let timeouts = self.sender.get_next_deadline().into_iter().chain(self.sender.ack_deadline);
+        ready_times.filter(|_| self.has_data()).chain(timeouts).min()
     }
 
     /// Moves every packet that the neighbor may not have read to `output`.

@@ -57,7 +57,8 @@ pub(crate) struct FrameBody {
     pub packets: Vec<Packet>,
     pub payment_byte_count: usize,
     pub is_bulk: bool,
-    /// Whether it ends a message, or holds a part of a resolution, whose loss is to show at once.
+    /// Whether its loss is to show at once: it ends a message that must not wait, or holds a part of
+    /// a resolution.
     pub needs_ack: bool,
     /// Whether it holds a part of a packet that a person may wait for.
     pub is_interactive: bool,
@@ -100,11 +101,22 @@ struct PartialMessage {
     packet: Option<Packet>,
     /// Whether it is of a direct flow, or of the link's handshake.
     is_direct: bool,
+    /// Whether its last frame is acknowledged at once.
+    needs_ack: bool,
+}
+
+#[derive(Debug)]
+struct QueuedLinkMessage {
+    class: LinkMessageClass,
+    bytes: Vec<u8>,
+    needs_ack: bool,
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct Scheduler {
-    link_messages: VecDeque<(LinkMessageClass, Vec<u8>)>,
+    /// Whether upkeep packets ask for no acknowledgement, because the neighbor's own will soon carry one.
+    pub defers_upkeep_acks: bool,
+    link_messages: VecDeque<QueuedLinkMessage>,
     queues: [FairQueue; Stream::ALL.len() - 1],
     partial_messages: [Option<Box<PartialMessage>>; Stream::ALL.len()],
     pub(super) sent_prefix: SentPrefix,
@@ -124,14 +136,16 @@ pub(crate) struct Scheduler {
 }
 
 impl Scheduler {
-    /// Returns false, and drops `message`, if too many link messages are waiting.
-    pub fn push_link_message(&mut self, message: &LinkMessage) -> bool {
+    /// Returns false, and drops `message`, if too many link messages are waiting. Without `needs_ack`,
+    /// a loss is repaired only when the link carries another frame.
+    pub fn push_link_message(&mut self, message: &LinkMessage, needs_ack: bool) -> bool {
         let class = LinkMessageClass::from(message);
-        let mut classes = self.link_messages.iter().map(|it| it.0);
+        let queued = QueuedLinkMessage { class, bytes: encode(message), needs_ack };
+        let mut classes = self.link_messages.iter().map(|it| it.class);
         if class == LinkMessageClass::Advertisement
             && let Some(index) = classes.position(|it| it == class)
         {
-            self.link_messages[index].1 = encode(message);
+            self.link_messages[index] = queued;
             return true;
         }
         if self.link_messages.len() >= MAX_LINK_MESSAGE_COUNT {
@@ -141,7 +155,7 @@ impl Scheduler {
             LinkMessageClass::Handshake => classes.take_while(|it| *it == class).count(),
             _ => self.link_messages.len(),
         };
-        self.link_messages.insert(index, (class, encode(message)));
+        self.link_messages.insert(index, queued);
         self.backlog_bits |= 1 << Stream::Link.get_index();
         true
     }
@@ -197,7 +211,7 @@ impl Scheduler {
     fn has_handshake_backlog(&self) -> bool {
         let partial = &self.partial_messages[Stream::Link.get_index()];
         partial.as_ref().is_some_and(|partial| partial.is_direct)
-            || self.link_messages.front().is_some_and(|it| it.0 == LinkMessageClass::Handshake)
+            || self.link_messages.front().is_some_and(|it| it.class == LinkMessageClass::Handshake)
     }
 
     pub fn has_urgent_backlog(&self) -> bool {
@@ -381,7 +395,8 @@ impl Scheduler {
                 let (is_first, is_last) = (message.offset == 0, end == message.bytes.len());
                 let bytes = &message.bytes[message.offset..end];
                 Record { stream, is_first, is_last, bytes }.encode(&mut body.records);
-                body.needs_ack |= is_last || stream == Stream::Packets(Priority::Resolve);
+                body.needs_ack |=
+                    is_last && message.needs_ack || stream == Stream::Packets(Priority::Resolve);
                 let is_urgent = message.packet.as_ref().is_some_and(|packet| packet.is_urgent);
                 body.is_interactive |= message.is_direct && stream != Stream::Link
                     || stream == Stream::Packets(Priority::Lock)
@@ -411,9 +426,9 @@ impl Scheduler {
             return Some(*partial);
         }
         let Some(priority) = stream.get_priority() else {
-            let (class, bytes) = self.link_messages.pop_front()?;
+            let QueuedLinkMessage { class, bytes, needs_ack } = self.link_messages.pop_front()?;
             let is_direct = class == LinkMessageClass::Handshake;
-            return Some(PartialMessage { bytes, offset: 0, packet: None, is_direct });
+            return Some(PartialMessage { bytes, offset: 0, packet: None, is_direct, needs_ack });
         };
         let (mut packet, flow, wait) =
             self.queues[stream.get_index()].pop(now, &mut self.drop_count)?;
@@ -429,6 +444,8 @@ impl Scheduler {
         } else {
             0
         };
-        Some(PartialMessage { bytes, offset, packet: Some(packet), is_direct })
+        let is_upkeep = priority == Priority::Upkeep || packet.is_control && packet.is_deferrable;
+        let needs_ack = !(is_upkeep && self.defers_upkeep_acks);
+        Some(PartialMessage { bytes, offset, packet: Some(packet), is_direct, needs_ack })
     }
 }

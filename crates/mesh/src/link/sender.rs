@@ -16,6 +16,12 @@ pub(crate) const WINDOW_FRAME_COUNT: usize = 9;
 const MAX_TRANSMISSION_COUNT: u8 = 8;
 /// The consecutive frames that may defer their acknowledgements.
 const MAX_DEFERRED_FRAME_COUNT: usize = 2;
+/// The same if they hold only upkeep.
+const MAX_DEFERRED_UPKEEP_FRAME_COUNT: usize = 4;
+/// Such frames measure no round trip, so a link first takes this many samples.
+const MIN_RTT_SAMPLE_COUNT: u8 = 16;
+/// How long a packet waits for an acknowledgement that it has not asked for. A probe then asks.
+const DEFERRED_ACK_TIMEOUT: Duration = Duration::from_secs(15);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// A timer that is this late shows that the node itself was paused.
 const MAX_TIMER_LAG: Duration = Duration::from_millis(500);
@@ -42,7 +48,7 @@ pub(crate) struct SentFrame {
     pub transmission_count: u8,
     /// Whether it was sent a second time without a timeout.
     pub is_duplicated: bool,
-    /// Whether it asks for no acknowledgement, because it completes no message.
+    /// Whether it asks for no acknowledgement, because it completes no message that needs one.
     pub defers_ack: bool,
     first_sent_at: Option<Instant>,
     state: State,
@@ -64,11 +70,15 @@ pub(crate) struct Sender {
     base_sequence: u8,
     /// Whether the neighbor has acknowledged the first frame.
     pub is_established: bool,
+    /// Whether the first frame answers the neighbor's hello. That is repeated if the answer is lost,
+    /// so the answer needs no acknowledgement.
+    pub is_answering: bool,
     /// The neighbor has stopped acknowledging. Only the oldest frame is sent, as a probe.
     pub is_stalled: bool,
     /// Timeouts of the oldest frame since the neighbor was last heard.
     timeout_count: u8,
     rtt: RttEstimator,
+    rtt_sample_count: u8,
     pub path: DelayEstimator,
     /// How long a full frame occupies the link.
     pub frame_airtime: Duration,
@@ -80,6 +90,8 @@ pub(crate) struct Sender {
     acknowledged_sent_at: Instant,
     /// When the oldest frame was last acknowledged.
     advanced_at: Instant,
+    /// When the link must ask for the acknowledgement of a packet that has deferred it.
+    pub ack_deadline: Option<Instant>,
 }
 
 impl Sender {
@@ -102,8 +114,15 @@ impl Sender {
             self.window.reserve_exact(2);
         }
         let deferred_count = self.window.iter().rev().take_while(|frame| frame.defers_ack).count();
-        let defers_ack =
-            self.is_established && !body.needs_ack && deferred_count < MAX_DEFERRED_FRAME_COUNT;
+        let max_deferred_count = if body.packets.is_empty() {
+            MAX_DEFERRED_FRAME_COUNT
+        } else if self.rtt_sample_count < MIN_RTT_SAMPLE_COUNT {
+            0
+        } else {
+            MAX_DEFERRED_UPKEEP_FRAME_COUNT
+        };
+        let defers_ack = std::mem::take(&mut self.is_answering) && body.packets.is_empty()
+            || self.is_established && !body.needs_ack && deferred_count < max_deferred_count;
         let (first_sent_at, state) = (None, State::Due);
         self.window.push_back(SentFrame {
             sequence,
@@ -171,6 +190,9 @@ impl Sender {
             if frame.transmission_count == 1 {
                 frame.first_sent_at = Some(now);
             }
+            if frame.defers_ack && !frame.body.packets.is_empty() {
+                self.ack_deadline.get_or_insert(now + DEFERRED_ACK_TIMEOUT);
+            }
         }
     }
 
@@ -229,6 +251,7 @@ impl Sender {
             }
             self.path.add_sample(now, now - sent_at);
             radio.rtt.add_sample(now - sent_at);
+            self.rtt_sample_count = self.rtt_sample_count.saturating_add(1);
         }
         if read_count > 0 {
             self.window.drain(..read_count);
@@ -238,6 +261,8 @@ impl Sender {
             }
             (self.base_sequence, self.advanced_at) = (acknowledgement.next_sequence, now);
             (self.is_established, self.is_stalled) = (true, false);
+            let is_waiting = |it: &SentFrame| it.defers_ack && !it.body.packets.is_empty();
+            self.ack_deadline.take_if(|_| !self.window.iter().any(is_waiting));
         }
         // A suspended frame has no timer, so a later frame's arrival shows its loss.
         let overtaken = self.window.iter_mut().rev().skip_while(|f| f.state != State::Acknowledged);

@@ -12,6 +12,7 @@ use super::{Flow, Link, Received, SessionError};
 use crate::congestion::{CONGESTED_QUEUE_DELAY, QueueDelay};
 use crate::handshake::Authentication;
 use crate::id::{KioskId, ShortId};
+use crate::solicitation::Lease;
 use crate::wire::control::{Advertisement, LinkMessage, Offer};
 use crate::wire::frame::Stream;
 use crate::wire::packet::{Endpoint, Packet};
@@ -39,6 +40,8 @@ pub(crate) struct Neighbor {
     pub is_child: bool,
     /// Limits the new offers of this neighbor.
     pub offer_bucket: TokenBucket,
+    /// The neighbor's lease on this node's advertisements.
+    pub lease: Lease,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -58,7 +61,10 @@ struct Slot {
     neighbor: Option<Neighbor>,
     /// A copy of the sender's flag, as of the last [`LinkTable::update_slot`].
     is_stalled: bool,
-
+    /// Whether neither end has had anything to send, so that no hello is queued yet.
+    is_silent: bool,
+    /// The lease that the neighbor was last asked for.
+    requested_lease: Lease,
     sent_advertisement: Advertisement,
     /// The offers of the last [`LinkMessage::Borders`] in each direction.
     sent_borders: Vec<Offer>,
@@ -126,6 +132,7 @@ impl LinkTable {
         }
     }
 
+    /// Adds a link, on which nothing is sent until one of its ends has a message.
     pub fn open(&mut self, id: LinkId, kind: LinkKind, mtu_bytes: usize, session: u16) {
         self.close(id);
         let key = (kind, mtu_bytes.min(super::MAX_MTU_BYTES));
@@ -147,15 +154,25 @@ impl LinkTable {
             radio_index,
             neighbor: None,
             is_stalled: false,
-
+            is_silent: true,
+            requested_lease: Lease::default(),
             sent_advertisement: Advertisement::default(),
             sent_borders: Vec::new(),
             received_borders: Vec::new(),
             request_bucket: TokenBucket::default(),
             link: Box::new(Link::new(mtu_bytes, session, rtt)),
         });
-        self.send_message(id, &self.hello.clone());
         self.has_changed |= kind == LinkKind::Radio;
+    }
+
+    /// Queues the hello of link `id`, unless it has one. Any other message does that too.
+    pub fn send_hello(&mut self, id: LinkId) {
+        if let Some(index) = self.find_index(id)
+            && std::mem::take(&mut self.slots[index].is_silent)
+        {
+            self.slots[index].link.scheduler.push_link_message(&self.hello, true);
+            self.mark_dirty(id);
+        }
     }
 
     /// Removes the link, and returns the address of its neighbor.
@@ -184,6 +201,10 @@ impl LinkTable {
         output: &mut Vec<Received>,
     ) {
         let Some(index) = self.find_index(id) else { return };
+        if self.slots[index].is_silent {
+            self.slots[index].link.sender.is_answering = true;
+            self.send_hello(id);
+        }
         let slot = &mut self.slots[index];
         let radio = &mut self.radios[slot.radio_index].1;
         let session = slot.link.session;
@@ -226,6 +247,7 @@ impl LinkTable {
         let (mtu_bytes, mut pacer) = (link.mtu_bytes, std::mem::take(&mut link.pacer));
         pacer.clear_sequences();
         self.open(id, kind, mtu_bytes, session);
+        self.send_hello(id);
         if let Some(slot) = self.find_slot(id) {
             slot.link.pacer = pacer;
         }
@@ -246,6 +268,9 @@ impl LinkTable {
                 let slot = &mut self.slots[index];
                 let timeout_limit = self.radios[slot.radio_index].1.get_timeout_limit();
                 slot.link.sender.handle_timeout(now, timeout_limit);
+                if slot.link.sender.ack_deadline.take_if(|at| *at <= now).is_some() {
+                    self.send_probe(id);
+                }
                 self.update_slot(index);
             }
         }
@@ -299,7 +324,9 @@ impl LinkTable {
 
     /// Names the neighbor on link `id`. A second hello on one link is ignored.
     pub fn handle_hello(&mut self, id: LinkId, address: Address, kind: NodeKind) {
+        let is_kiosk = matches!(self.hello, LinkMessage::Hello { kind: NodeKind::Kiosk, .. });
         let Some(slot) = self.find_slot(id).filter(|slot| slot.neighbor.is_none()) else { return };
+        slot.link.scheduler.defers_upkeep_acks = is_kiosk && kind == NodeKind::Kiosk;
         let neighbor = *slot.neighbor.insert(Neighbor {
             link: id,
             address,
@@ -309,6 +336,7 @@ impl LinkTable {
             authentication: Authentication::Claimed,
             is_child: false,
             offer_bucket: TokenBucket::default(),
+            lease: Lease::default(),
         });
         self.changes.push_back(LinkChange::Usable { neighbor, is_new: true });
         self.has_changed = true;
@@ -326,6 +354,17 @@ impl LinkTable {
 
     pub fn iter_radio_neighbors(&self) -> impl Iterator<Item = &Neighbor> {
         self.iter_neighbors().filter(|neighbor| neighbor.is_radio)
+    }
+
+    /// Iterates over the radio links whose neighbors are unknown because no hello has arrived yet.
+    pub fn iter_anonymous_links(&self) -> impl Iterator<Item = LinkId> {
+        let slots = self.slots.iter().filter(|it| it.kind == LinkKind::Radio && !it.is_stalled);
+        slots.filter(|slot| slot.neighbor.is_none()).map(|slot| slot.id)
+    }
+
+    /// Whether a radio link is usable, or may be once its ends have exchanged their hellos.
+    pub fn has_radio_link(&self) -> bool {
+        self.iter_radio_neighbors().next().is_some() || self.iter_anonymous_links().next().is_some()
     }
 
     pub fn find_radio_link(&self, address: Address) -> Option<LinkId> {
@@ -353,8 +392,9 @@ impl LinkTable {
     }
 
     pub fn send_message(&mut self, id: LinkId, message: &LinkMessage) {
+        self.send_hello(id);
         if let Some(slot) = self.find_slot(id) {
-            slot.link.scheduler.push_link_message(message);
+            slot.link.scheduler.push_link_message(message, true);
             self.mark_dirty(id);
         }
     }
@@ -439,20 +479,50 @@ impl LinkTable {
         self.slots.iter_mut().for_each(|slot| slot.link.scheduler.remove_superseded(newer));
     }
 
-    /// Sends each usable radio link the result of `build`, unless the neighbor already has it.
+    /// Asks the phones on all radio links for `lease`, unless they were asked for as much.
+    pub fn solicit_neighbors(&mut self, now: Instant, lease: Lease) {
+        let message = LinkMessage::Solicit { lease_s: lease.to_seconds(now), scope: lease.scope };
+        for index in 0..self.slots.len() {
+            let slot = &mut self.slots[index];
+            if slot.kind == LinkKind::Radio
+                && slot.neighbor.is_none_or(|neighbor| neighbor.kiosk.is_none())
+                && lease.replaces(now, slot.requested_lease)
+            {
+                slot.requested_lease = lease;
+                self.send_message(self.ids[index], &message);
+            }
+        }
+    }
+
+    /// Sends each usable radio link the result of `build`, unless the neighbor already has it. Without
+    /// `is_for_all`, a phone that holds no lease gets only the retraction of an outdated one.
     /// Returns whether an advertisement was replaced.
-    pub fn update_advertisements(&mut self, build: impl Fn(LinkId) -> Advertisement) -> bool {
+    pub fn update_advertisements(
+        &mut self,
+        now: Instant,
+        is_for_all: bool,
+        build: impl Fn(LinkId) -> Advertisement,
+    ) -> bool {
         let mut has_sent = false;
-        for slot in self.slots.iter_mut().filter(|s| s.kind == LinkKind::Radio && !s.is_stalled) {
+        let is_usable =
+            |it: &&mut Slot| it.kind == LinkKind::Radio && !it.is_stalled && !it.is_silent;
+        for slot in self.slots.iter_mut().filter(is_usable) {
             let mut advertisement = build(slot.id);
+            let is_solicited = is_for_all
+                || slot.neighbor.is_some_and(|it| it.kiosk.is_some() || it.lease.end > now);
+            if !is_solicited && advertisement != slot.sent_advertisement {
+                advertisement = Advertisement::default();
+            }
             let kiosk = slot.neighbor.filter(|neighbor| neighbor.kiosk.is_some());
             if let Some(offer) = kiosk.and_then(|kiosk| kiosk.advertisement.offers[0]) {
                 advertisement.remove_component(offer.component);
                 slot.sent_advertisement.remove_component(offer.component);
             }
             let message = LinkMessage::Advertisement(advertisement);
+            // A neighbor that misses such a retraction learns of it when it uses the route.
+            let needs_ack = is_solicited || slot.neighbor.is_some_and(|it| it.is_child);
             if advertisement != slot.sent_advertisement
-                && slot.link.scheduler.push_link_message(&message)
+                && slot.link.scheduler.push_link_message(&message, needs_ack)
             {
                 slot.sent_advertisement = advertisement;
                 self.dirty_links.push(slot.id);
@@ -469,7 +539,10 @@ impl LinkTable {
         for slot in self.slots.iter_mut().filter(|slot| !slot.is_stalled) {
             let offers = if Some(slot.id) == uplink { offers } else { &[] };
             if offers != slot.sent_borders
-                && slot.link.scheduler.push_link_message(&LinkMessage::Borders(offers.to_vec()))
+                && slot
+                    .link
+                    .scheduler
+                    .push_link_message(&LinkMessage::Borders(offers.to_vec()), true)
             {
                 slot.sent_borders = offers.to_vec();
                 self.dirty_links.push(slot.id);
@@ -515,7 +588,7 @@ impl LinkTable {
         for slot in self.slots.iter_mut().filter(|slot| is_match(slot)) {
             if slot.neighbor.as_mut().is_some_and(|neighbor| std::mem::take(&mut neighbor.is_child))
             {
-                slot.link.scheduler.push_link_message(&LinkMessage::PathChanged);
+                slot.link.scheduler.push_link_message(&LinkMessage::PathChanged, true);
                 self.dirty_links.push(slot.id);
             }
         }

@@ -34,7 +34,7 @@ fn poll_frames(link: &mut Link, now: Instant) -> Vec<Frame> {
 #[test]
 fn link_messages_do_not_starve_payments() {
     let mut link = create_loaded_link(10);
-    while link.scheduler.push_link_message(&LinkMessage::Lost(vec![Address([0; 6]); 5])) {}
+    while link.scheduler.push_link_message(&LinkMessage::Lost(vec![Address([0; 6]); 5]), true) {}
     let frames = poll_frames(&mut link, START);
     assert_eq!(frames[0].payment_byte_count, 0);
     assert!(frames[1].payment_byte_count > 400);

@@ -83,8 +83,11 @@ impl Mesh {
             for chunk in phones.chunks(MAX_PHONES_PER_MESSAGE) {
                 self.links.send_message(uplink, &LinkMessage::Lost(chunk.to_vec()));
             }
-        } else {
-            self.presence.schedule_departures(now, phones);
+        } else if let Role::Kiosk(kiosk) = &self.role {
+            for phone in phones {
+                let max_silence = kiosk.directory.get_max_silence(now, phone);
+                self.presence.schedule_departure(now, phone, max_silence);
+            }
         }
     }
 
@@ -93,7 +96,7 @@ impl Mesh {
         let link = self.find_host_link(now, phone).or(self.links.find_radio_link(phone));
         let (Role::Kiosk(kiosk), None) = (&mut self.role, link) else { return };
         let Some(binding) = kiosk.directory.get_binding(now, phone) else { return };
-        for peer in kiosk.directory.subscribe_peers(now, phone) {
+        for peer in kiosk.directory.record_departure(now, phone) {
             self.send_control(now, peer, Priority::Discovery, &Control::Departed(binding));
         }
     }

@@ -17,46 +17,63 @@ const ADVERTISEMENT_RATE: Rate =
     Rate { token_interval: Duration::from_millis(100), burst_token_count: 8 };
 
 impl Mesh {
-    pub(super) fn update_routes(&mut self, now: Instant) {
-        match &mut self.role {
-            Role::Phone(phone) => {
-                let old = phone.gradient.get_home().map(|home| (home.offer.kiosk, home.link));
-                let old_routes = phone.gradient.get_routes();
-                phone.gradient.select_routes(now, &self.links, |id| {
-                    self.deliveries.get_reputation(now, id).is_avoided(now)
-                });
-                let new = phone.gradient.get_home().map(|home| (home.offer.kiosk, home.link));
-                let routes = phone.gradient.get_routes();
-                if routes != old_routes {
-                    routes.iter().flatten().for_each(|it| self.challenge_neighbor(now, it.link));
-                    self.update_attachment(now);
-                }
-                self.send_advertisements(now);
-                if new != old {
-                    self.register_after_change(now);
-                }
-                // The children may not notice: the rate limit merges a retraction with the next offer.
-                if new.is_some_and(|new| old.is_none_or(|old| old.0 == new.0 && old.1 != new.1)) {
-                    self.links.notify_children();
-                }
-                if old.is_none() && new.is_some() {
-                    dispatch!(self.presence.handle_attached(now));
-                    self.handle_routes_gained(now);
-                }
-            }
-            Role::Kiosk(kiosk) => {
-                let is_avoided = |id| self.deliveries.get_reputation(now, id).is_faulty(now);
-                if kiosk.backbone.update_adjacencies(now, &mut self.links, is_avoided) {
-                    for (_, link) in Vec::from_iter(kiosk.backbone.iter_adjacent()) {
-                        self.challenge_neighbor(now, link);
-                    }
-                    dispatch!(self.presence.handle_attached(now));
-                    self.update_attachment(now);
-                    self.handle_routes_gained(now);
-                }
-                self.send_advertisements(now);
-            }
+    /// Selects the routes again if the links, the offers or the demand for routes have changed.
+    pub(super) fn update_stale_routes(&mut self, now: Instant) {
+        self.links.has_changed |= self.update_town_connectivity(now);
+        if std::mem::take(&mut self.links.has_changed) && self.config.options.relay {
+            self.update_phone_routes(now);
+            self.update_kiosk_routes(now);
         }
+    }
+
+    fn update_phone_routes(&mut self, now: Instant) {
+        let Role::Phone(phone) = &mut self.role else { return };
+        let old = phone.gradient.get_home().map(|home| (home.offer.kiosk, home.link));
+        let (old_routes, old_offer) = (phone.gradient.get_routes(), phone.get_presumed_home());
+        phone.gradient.select_routes(now, &self.links, |id| {
+            self.deliveries.get_reputation(now, id).is_avoided(now)
+        });
+        phone.update_presumed_home(now, self.solicitation.get_start(now), &self.links);
+        let new = phone.gradient.get_home().map(|home| (home.offer.kiosk, home.link));
+        let has_become_busy = phone.has_busy_home() && old_offer.is_some_and(|it| !it.is_busy);
+        if (phone.gradient.get_routes(), phone.get_presumed_home()) != (old_routes, old_offer) {
+            self.update_attachment(now);
+            self.update_town_connectivity(now);
+            self.challenge_route_neighbors(now);
+        }
+        self.update_solicitation(now);
+        self.send_advertisements(now);
+        if new != old {
+            self.register_after_change(now);
+        } else if has_become_busy {
+            self.register_if_outdated(now);
+        }
+        // The children may not notice: the rate limit merges a retraction with the next offer.
+        if new.is_some_and(|new| old.is_none_or(|old| old.0 == new.0 && old.1 != new.1)) {
+            self.links.notify_children();
+        }
+        if old_offer.is_none() && new.is_some() {
+            dispatch!(self.presence.handle_attached(now));
+            self.handle_routes_gained(now);
+        } else if old.is_none() && old_offer.is_some() && !self.role.is_route_pending() {
+            self.unrouted.extend(self.held.take_matching(|_| true));
+        }
+    }
+
+    fn update_kiosk_routes(&mut self, now: Instant) {
+        let Role::Kiosk(kiosk) = &mut self.role else { return };
+        kiosk.update_load(now, &self.links);
+        let is_avoided = |id| self.deliveries.get_reputation(now, id).is_faulty(now);
+        if kiosk.backbone.update_adjacencies(now, &mut self.links, is_avoided) {
+            for (_, link) in Vec::from_iter(kiosk.backbone.iter_adjacent()) {
+                self.challenge_neighbor(now, link);
+            }
+            dispatch!(self.presence.handle_attached(now));
+            self.update_attachment(now);
+            self.handle_routes_gained(now);
+        }
+        self.update_solicitation(now);
+        self.send_advertisements(now);
     }
 
     fn send_advertisements(&mut self, now: Instant) {
@@ -69,8 +86,10 @@ impl Mesh {
         if ready_at > now {
             return;
         }
-        let has_sent_routes =
-            self.links.update_advertisements(|it| self.role.build_advertisement(it));
+        let is_for_all = self.is_advertising_to_all(now);
+        let has_sent_routes = self
+            .links
+            .update_advertisements(now, is_for_all, |link| self.role.build_advertisement(link));
         let borders = self.role.list_border_offers(now);
         let has_sent_borders = self.links.update_borders(self.role.get_uplink(), &borders);
         if has_sent_routes || has_sent_borders {
@@ -88,17 +107,17 @@ impl Mesh {
         self.events.extend(recovered.into_iter().map(Event::Reachable));
     }
 
-    /// Registers a phone whose path has changed, unless it is idle and its path keeps changing.
+    /// Registers a phone whose path has changed, now or later.
     fn register_after_change(&mut self, now: Instant) {
         let Role::Phone(phone) = &mut self.role else { return };
-        if !self.replicator.has_demand() || phone.admit_registration(now) {
+        if phone.admit_registration(now, self.replicator.has_demand()) {
             self.register(now);
         }
     }
 
-    /// Sends a registration that was held back, because an answer must find this phone.
-    pub(super) fn register_if_deferred(&mut self, now: Instant) {
-        if matches!(&self.role, Role::Phone(phone) if phone.is_registration_deferred()) {
+    /// Renews an outdated registration, because an answer must find this phone.
+    pub(super) fn register_if_outdated(&mut self, now: Instant) {
+        if matches!(&self.role, Role::Phone(phone) if phone.is_registration_outdated(now)) {
             self.register(now);
         }
     }
@@ -106,7 +125,10 @@ impl Mesh {
     /// Sends a phone's registration to its home kiosk.
     pub(super) fn register(&mut self, now: Instant) {
         let Role::Phone(phone) = &mut self.role else { return };
-        let Some((uplink, registration)) = phone.register(now, &mut self.rng) else { return };
+        let Some((uplink, registration)) = phone.register(now, &mut self.rng) else {
+            self.links.has_changed |= phone.is_route_pending();
+            return;
+        };
         // Each loss of the route costs two notices per peer, and some phones lose it every minute.
         let peer_count =
             if phone.registrant.is_stable(now) { MAX_REGISTERED_PEER_COUNT } else { 0 };
@@ -114,6 +136,7 @@ impl Mesh {
         let peers = peers.map(|peer| self.resolve_endpoint(now, peer, None));
         let peers =
             peers.filter(|peer| !self.replicator.is_known_remote(now, peer.kiosk)).collect();
+        self.challenge_neighbor(now, uplink);
         self.links.send_message(uplink, &LinkMessage::Register(registration, peers));
     }
 
@@ -124,16 +147,9 @@ impl Mesh {
         }
     }
 
-    /// Starts testing the uplink. An idle phone would notice its loss only when the driver does, and
-    /// could not receive until then.
-    pub(super) fn mark_active(&mut self, now: Instant) {
-        if let Role::Phone(phone) = &mut self.role {
-            phone.mark_active(now);
-        }
-    }
-
     pub(super) fn run_role_timers(&mut self, now: Instant) {
-        self.links.has_changed |= is_due(self.advertise_at, now);
+        self.links.has_changed |=
+            is_due(self.advertise_at, now) || is_due(self.solicitation.get_next_deadline(), now);
         match &mut self.role {
             Role::Phone(phone) => {
                 let tasks = phone.handle_timeout(now, &mut self.links);

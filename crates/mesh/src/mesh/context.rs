@@ -27,8 +27,13 @@ pub(super) enum Effect {
     NeighborProven(Address),
     NeighborDistrusted(Address),
     HostRouteAdded(Address),
-    UplinkSuspected(LinkId),
-    BypassFound { target: Address, avoided: KioskId, next_hop: Address },
+    /// A search has found this node, so the path from its home kiosk is probably broken.
+    UplinkSuspected,
+    BypassFound {
+        target: Address,
+        avoided: KioskId,
+        next_hop: Address,
+    },
     BypassFailed(BypassRequest),
     Transmit(LinkId, Packet),
     Ping(Address),
@@ -64,9 +69,9 @@ impl Mesh {
             Effect::NeighborProven(address) => self.handle_neighbor_reachable(now, address),
             Effect::NeighborDistrusted(address) => self.retry_held(address),
             Effect::HostRouteAdded(destination) => self.retry_destination(now, destination),
-            Effect::UplinkSuspected(uplink) => {
-                self.handle_path_changed(now, uplink);
-                self.register_if_deferred(now);
+            Effect::UplinkSuspected => {
+                self.register(now);
+                self.links.notify_children();
             }
             Effect::BypassFound { target, avoided, next_hop } => {
                 dispatch!(self.bypass.add_route(now, target, avoided.into(), next_hop))

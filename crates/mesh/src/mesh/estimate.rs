@@ -75,7 +75,8 @@ impl Mesh {
             || location.is_unreachable(now)
             || self.presence.is_departing(destination)
                 && self.find_host_link(now, destination).is_none()
-            || self.links.iter_radio_neighbors().next().is_none()
+                && !self.is_idle_visitor(now, destination)
+            || !self.links.has_radio_link()
         {
             return PathEstimate::Unreachable;
         }
@@ -102,15 +103,13 @@ impl Mesh {
                 let phone_hop_count = || Some(get_hop_count(endpoint.kiosk?)? + 1);
                 get_hop_count(destination.into()).or_else(phone_hop_count)
             }
-            Role::Phone(phone) => match (phone.gradient.get_home(), endpoint.kiosk) {
-                (Some(home), _) if home.offer.kiosk == destination.into() => {
-                    Some(home.offer.hop_count.into())
-                }
+            Role::Phone(phone) => match (phone.get_presumed_home(), endpoint.kiosk) {
+                (Some(home), _) if home.kiosk == destination.into() => Some(home.hop_count.into()),
                 (Some(_), kiosk) if !self.replicator.is_probably_live(now, kiosk) => None,
                 (Some(home), Some(kiosk)) => {
                     let beyond_home =
-                        if kiosk == home.offer.kiosk { 1 } else { DEFAULT_BACKBONE_HOP_COUNT };
-                    observed_hop_count.or(Some(u32::from(home.offer.hop_count) + beyond_home))
+                        if kiosk == home.kiosk { 1 } else { DEFAULT_BACKBONE_HOP_COUNT };
+                    observed_hop_count.or(Some(u32::from(home.hop_count) + beyond_home))
                 }
                 (Some(_), None) => return PathEstimate::Unknown,
                 (None, _) => None,
@@ -148,6 +147,12 @@ impl Mesh {
             && kiosk.backbone.get_distance(phone.into()).is_none()
             && kiosk.directory.find_remote(now, phone).is_none_or(|id| id == self.id)
             && self.find_host_link(now, phone).is_none()
+            && !self.is_idle_visitor(now, phone)
+    }
+
+    /// Whether this kiosk expects a search to find `phone`.
+    fn is_idle_visitor(&self, now: Instant, phone: Address) -> bool {
+        matches!(&self.role, Role::Kiosk(it) if !it.directory.get_max_silence(now, phone).is_zero())
     }
 
     /// The expected delay of a carried message to `destination`, if this node has a report of it or of
@@ -178,7 +183,12 @@ impl Mesh {
         self.role.count_reachable_kiosks()
     }
 
-    /// The neighbors on usable radio links.
+    /// Whether this node has a radio link, even one on which no hello has named the neighbor yet.
+    pub fn has_radio_link(&self) -> bool {
+        self.links.has_radio_link()
+    }
+
+    /// The neighbors on usable radio links. An idle phone does not know its idle neighbors.
     pub fn iter_neighbors(&self) -> impl Iterator<Item = (Address, NodeKind)> {
         self.links.iter_radio_neighbors().map(|neighbor| {
             (
@@ -191,9 +201,7 @@ impl Mesh {
     /// A phone's home kiosk, or the kiosks that a kiosk reaches with no other kiosk between.
     pub fn list_nearby_kiosks(&self) -> Vec<Locator> {
         let kiosks: Vec<_> = match &self.role {
-            Role::Phone(phone) => {
-                phone.gradient.get_home().iter().map(|home| home.offer.kiosk).collect()
-            }
+            Role::Phone(phone) => phone.get_presumed_home().iter().map(|it| it.kiosk).collect(),
             Role::Kiosk(kiosk) => kiosk.backbone.iter_adjacent().map(|(kiosk, _)| kiosk).collect(),
         };
         kiosks.into_iter().map(|kiosk| Locator { kiosk }).collect()

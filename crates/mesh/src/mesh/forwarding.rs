@@ -171,6 +171,7 @@ impl Mesh {
         {
             packet.priority = packet.priority.max(Priority::Lock);
         }
+        self.record_link_use(now, link, &packet);
         self.links.send_packet(now, link, flow, packet);
     }
 
@@ -242,7 +243,7 @@ impl Mesh {
         if let Some(token) = token {
             self.prove_delivery(now, arrival, token);
             if progress.hop_count > 0 {
-                self.mark_active(now);
+                self.record_payment_arrival(now);
             }
         }
     }
@@ -307,7 +308,10 @@ impl Mesh {
             packet.detour.add_failure(bridge);
         }
         let uplink = self.role.get_uplink();
-        let Some(destination) = packet.destination.address else { return uplink };
+        let Some(destination) = packet.destination.address else {
+            self.request_pending_route(now);
+            return uplink;
+        };
         let progress = &mut packet.progress;
         if progress.is_descending || uplink.is_none() {
             let link = self.find_host_link(now, destination);
@@ -318,7 +322,9 @@ impl Mesh {
             self.remove_failed_route(now, destination);
             progress.is_bounced |= std::mem::take(&mut progress.is_descending);
         }
-        if uplink.is_some() {
+        if self.role.is_route_pending() {
+            self.request_pending_route(now);
+        } else if uplink.is_some() {
             if packet.is_local && !self.replicator.is_probably_live(now, packet.destination.kiosk) {
                 self.replicate(now, packet);
             }
@@ -427,9 +433,7 @@ impl Mesh {
         };
         if let Role::Kiosk(kiosk) = &mut self.role
             && packet.destination.kiosk == Some(self.id)
-            && packet
-                .get_control()
-                .is_none_or(|control| matches!(control, Control::Announce(it, _) if it.is_ping))
+            && packet.expects_answer()
         {
             kiosk.directory.add_waiter(now, destination, packet.source);
         }

@@ -43,6 +43,7 @@ impl Mesh {
         else {
             return;
         };
+        self.challenge_neighbor(now, next_link);
         self.links.send_message(next_link, &LinkMessage::Register(registration, peers));
         self.add_registered_route(now, phone, sender);
     }
@@ -58,7 +59,7 @@ impl Mesh {
         registration: Registration,
         peers: &[Endpoint],
     ) {
-        let Registration { binding, former_kiosks, should_publish } = registration;
+        let Registration { binding, former_kiosks, should_publish, max_silence_s } = registration;
         let phone = binding.get_phone();
         let Role::Kiosk(kiosk) = &mut self.role else { return };
         if binding.kiosk != self.id {
@@ -83,10 +84,11 @@ impl Mesh {
             None if should_publish => Resolvers::default(),
             None => kiosk.backbone.find_resolvers(now, phone),
         };
-        kiosk.directory.insert_visitor(now, binding, resolvers, peers);
+        kiosk.directory.insert_visitor(now, registration, resolvers, peers);
         if is_new {
+            let priority = if max_silence_s > 0 { Priority::Upkeep } else { Priority::Discovery };
             for former in former_kiosks.into_iter().flatten().map(Endpoint::from) {
-                self.send_control(now, former, Priority::Discovery, &Control::Moved(binding));
+                self.send_control(now, former, priority, &Control::Moved(binding));
             }
             if should_publish {
                 self.publish_visitors(now);
@@ -127,6 +129,7 @@ impl Mesh {
         if let Role::Kiosk(kiosk) = &mut self.role
             && self.search.get_next_hop(now, neighbor) == Some(neighbor)
             && let Some(visitor) = kiosk.directory.visitors.get_mut(now, &neighbor)
+            && visitor.max_silence.is_zero()
         {
             visitor.lost_at.get_or_insert(now);
         }

@@ -13,6 +13,10 @@ use crate::wire::packet::{MAX_REDIRECT_COUNT, Packet};
 const POINTER_TIMEOUT: Duration = Duration::from_millis(2400);
 /// A kiosk searches its vicinity for a phone that it lost at most this long ago.
 const MAX_SEARCHED_ABSENCE: Duration = Duration::from_secs(8);
+/// A kiosk starts to search for an idle phone at most once in this time.
+const IDLE_SEARCH_INTERVAL: Duration = Duration::from_secs(30);
+/// A packet that has crossed this many links follows no long chain of pointers, which may be a loop.
+const MAX_CHAIN_HOP_COUNT: u8 = 128;
 /// A host route this young is not the one on which a returning packet failed.
 const FRESH_ROUTE_AGE: Duration = Duration::from_millis(60);
 
@@ -21,6 +25,14 @@ pub(super) enum Step {
     Send(LinkId),
     Retarget,
     Hold,
+}
+
+/// Whether `packet` follows another forwarding pointer. A resolver may shorten a long chain, but the
+/// chain from the kiosk that a resolver has named is the only way.
+fn may_follow_pointer(packet: &Packet) -> bool {
+    let progress = packet.progress;
+    progress.redirect_count < MAX_REDIRECT_COUNT
+        || progress.lookup_count > 0 && progress.hop_count < MAX_CHAIN_HOP_COUNT
 }
 
 impl Mesh {
@@ -39,11 +51,20 @@ impl Mesh {
         }
         let Role::Kiosk(kiosk) = &mut self.role else { return Step::Hold };
         if let Some(visitor) = kiosk.directory.visitors.get_mut(now, &phone) {
+            let is_idle = !visitor.max_silence.is_zero();
+            // An idle phone must answer a ping or a table request, or the sender takes it to be absent.
+            let is_searched = if is_idle {
+                packet.expects_answer()
+            } else {
+                !packet.is_control && packet.priority < Priority::Upkeep
+            };
+            if is_idle && !is_searched {
+                packet.destination.kiosk = Some(self.id);
+                return Step::Hold;
+            }
+            visitor.lost_at.take_if(|at| is_idle && now - *at >= IDLE_SEARCH_INTERVAL);
             let absence = now - *visitor.lost_at.get_or_insert(now);
-            if absence < MAX_SEARCHED_ABSENCE
-                && !packet.is_control
-                && packet.priority < Priority::Upkeep
-            {
+            if absence < MAX_SEARCHED_ABSENCE && is_searched {
                 dispatch!(self.search.start_search(now, phone, None));
             }
             if absence < POINTER_TIMEOUT || packet.progress.lookup_count > 0 {
@@ -52,9 +73,10 @@ impl Mesh {
             }
         } else if let Some(home) =
             kiosk.directory.find_remote(now, phone).filter(|home| *home != self.id)
-            && packet.progress.redirect_count < MAX_REDIRECT_COUNT
+            && may_follow_pointer(packet)
         {
-            packet.progress.redirect_count += 1;
+            packet.progress.redirect_count =
+                MAX_REDIRECT_COUNT.min(packet.progress.redirect_count + 1);
             packet.set_target(home);
             return Step::Retarget;
         }

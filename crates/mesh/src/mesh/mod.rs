@@ -1,5 +1,6 @@
 //! The mesh of one node: its inputs and outputs. `context` describes its components.
 
+mod activity;
 mod announcement;
 mod attachment;
 mod authentication;
@@ -44,6 +45,7 @@ use crate::id::{Boot, KioskId};
 use crate::link::{LinkChange, LinkTable, MIN_MTU_BYTES, Received};
 use crate::peers::Peers;
 use crate::role::Role;
+use crate::solicitation::{Lease, Solicitation};
 use crate::timer::find_earliest;
 use crate::wire::control::{Control, LinkMessage};
 use crate::wire::encode;
@@ -79,6 +81,7 @@ pub struct Mesh {
     held: HoldBuffer,
     replicator: Replicator,
     peers: Peers,
+    solicitation: Solicitation,
     advertisement_bucket: TokenBucket,
     /// When a rate limit or an avoidance ends, so that routes and advertisements may change.
     advertise_at: Option<Instant>,
@@ -112,6 +115,7 @@ impl Mesh {
             return_paths: ReturnPaths::default(),
             held: HoldBuffer::default(),
             peers: Peers::default(),
+            solicitation: Solicitation::default(),
             advertisement_bucket: TokenBucket::default(),
             advertise_at: None,
             unrouted: VecDeque::new(),
@@ -128,6 +132,13 @@ impl Mesh {
         if mtu_bytes >= MIN_MTU_BYTES {
             self.authenticator.remove_link(link);
             self.links.open(link, kind, mtu_bytes - FRAME_TAG_BYTES, self.rng.random());
+            // A phone leaves a radio link silent until it needs the neighbor.
+            if kind != LinkKind::Radio
+                || self.config.kind == NodeKind::Kiosk
+                || !self.config.options.relay
+            {
+                self.links.send_hello(link);
+            }
             self.propagate_changes(now);
         }
     }
@@ -185,6 +196,7 @@ impl Mesh {
             self.held.get_next_deadline(),
             self.presence.get_next_deadline(),
             self.advertise_at,
+            self.solicitation.get_next_deadline(),
             self.replicator.get_next_deadline(),
         ])
     }
@@ -238,10 +250,7 @@ impl Mesh {
             self.held.take_matching(|held| packet.supersedes(held));
             self.replicator.purge_superseded(now, &packet);
         }
-        self.register_if_deferred(now);
-        if priority.is_payment() {
-            self.mark_active(now);
-        }
+        self.prepare_for_answer(now, &packet);
         self.unrouted.push_back(packet);
         self.propagate_changes(now);
     }
@@ -249,17 +258,6 @@ impl Mesh {
     /// Ends the bundles of a delivered message whose sender gave it `token`.
     pub fn purge(&mut self, now: Instant, token: PurgeToken) {
         self.replicator.purge(now, token, None);
-    }
-
-    /// Tells the channel peers where this phone is, and tests its uplink for a few seconds. Call it
-    /// when a payment to this node is about to start: the last relay then needs no resolver.
-    pub fn announce_location(&mut self, now: Instant) {
-        if self.role.get_uplink().is_some() {
-            self.mark_active(now);
-            self.register_if_deferred(now);
-            self.send_announcements(now);
-            self.propagate_changes(now);
-        }
     }
 
     /// Where this node is, or was when it last reached a kiosk.
@@ -359,6 +357,11 @@ impl Mesh {
             self.links.has_changed = true;
             return;
         }
+        if let LinkMessage::Solicit { lease_s, scope } = message {
+            neighbor.lease = Lease::from_seconds(now, lease_s, scope);
+            self.links.has_changed = true;
+            return;
+        }
         if let LinkMessage::Borders(offers) = message {
             replace_borders(now, &mut self.links, link, offers);
             self.links.has_changed = true;
@@ -393,6 +396,7 @@ impl Mesh {
             | LinkMessage::Delivered(_)
             | LinkMessage::Advertisement(_)
             | LinkMessage::Borders(_)
+            | LinkMessage::Solicit { .. }
             | LinkMessage::Probe => {}
         }
     }
@@ -400,9 +404,7 @@ impl Mesh {
     /// Brings routes up to date with the links, then routes every packet that may have a new route.
     fn propagate_changes(&mut self, now: Instant) {
         let old_uplink = self.role.get_uplink();
-        if std::mem::take(&mut self.links.has_changed) && self.config.options.relay {
-            self.update_routes(now);
-        }
+        self.update_stale_routes(now);
         while let Some(change) = self.links.changes.pop_front() {
             match change {
                 LinkChange::Usable { neighbor, is_new } => {
@@ -431,6 +433,10 @@ impl Mesh {
         }
         while let Some(packet) = self.unrouted.pop_front() {
             self.route_packet(now, None, packet);
+        }
+        // A packet may have made an idle phone solicit a route.
+        if self.links.has_changed {
+            return self.propagate_changes(now);
         }
         self.unrouted.shrink_to(1);
     }
@@ -461,7 +467,7 @@ impl Mesh {
 
     fn get_endpoint(&self) -> Endpoint {
         let kiosk = match &self.role {
-            Role::Phone(phone) if phone.gradient.get_home().is_some() => {
+            Role::Phone(phone) if phone.get_presumed_home().is_some() => {
                 phone.registrant.get_last_kiosk()
             }
             Role::Phone(_) => self.replicator.get_nearest_kiosk(),
@@ -513,6 +519,7 @@ impl Mesh {
         let source = if is_between_kiosks { self.id.into() } else { self.get_endpoint() };
         let packet =
             Packet::new(priority, source, destination, now + CONTROL_LIFETIME, encode(control));
-        self.unrouted.push_back(Packet { is_control: true, ..packet });
+        let is_deferrable = control.is_deferrable();
+        self.unrouted.push_back(Packet { is_control: true, is_deferrable, ..packet });
     }
 }

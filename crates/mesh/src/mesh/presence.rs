@@ -6,11 +6,11 @@
 //!
 //! A notice holds the phone's latest signed binding, which only the nodes on its way have seen.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use meshpay_base::{Address, Instant, Rate, TokenBucket};
+use meshpay_base::{Address, Deadlines, Instant, Rate, TokenBucket};
 use rand::RngExt;
 
 use super::context::{Context, Effect};
@@ -21,7 +21,7 @@ use crate::wire::control::{Binding, hash_payload};
 
 /// A phone that neither registers again nor leaves a forwarding pointer within this time has departed.
 const DEPARTURE_DELAY: Duration = Duration::from_secs(2);
-const MAX_PENDING_DEPARTURE_COUNT: usize = 1024;
+const MAX_PENDING_DEPARTURE_COUNT: usize = 4096;
 /// The delay from a node's first attachment to its pings. Attached peers have announced themselves
 /// by then.
 const FIRST_PING_DELAY_MS: Range<u64> = 40_000..60_000;
@@ -51,7 +51,7 @@ pub(super) struct Presence {
     ping_at: Option<Instant>,
     has_attached: bool,
     /// The visitors to which a kiosk has lost its path, and when each counts as departed.
-    departures: VecDeque<(Instant, Address)>,
+    departures: Deadlines<Address>,
     notice_buckets: ExpiringMap<Address, TokenBucket, 8192>,
     /// The destinations and payload hashes of this node's recent messages.
     sent_payloads: ExpiringMap<(Address, [u8; 4]), (), 4096>,
@@ -59,7 +59,7 @@ pub(super) struct Presence {
 
 impl Presence {
     pub fn get_next_deadline(&self) -> Option<Instant> {
-        find_earliest([self.ping_at, self.departures.front().map(|entry| entry.0)])
+        find_earliest([self.ping_at, self.departures.get_next()])
     }
 
     /// Records that `peer` is reachable. Returns whether it was absent.
@@ -98,13 +98,15 @@ impl Presence {
 
     /// Whether this kiosk has just lost a path to `phone`, and has not yet reported a departure.
     pub fn is_departing(&self, phone: Address) -> bool {
-        self.departures.iter().any(|entry| entry.1 == phone)
+        self.departures.get(phone).is_some()
     }
 
-    pub fn schedule_departures(&mut self, now: Instant, phones: Vec<Address>) {
-        let space = MAX_PENDING_DEPARTURE_COUNT - self.departures.len();
-        let departures = phones.into_iter().map(|phone| (now + DEPARTURE_DELAY, phone));
-        self.departures.extend(departures.take(space));
+    /// Handles the loss of the path to `phone`, which has promised to register again after `max_silence`.
+    pub fn schedule_departure(&mut self, now: Instant, phone: Address, max_silence: Duration) {
+        if self.departures.len() < MAX_PENDING_DEPARTURE_COUNT {
+            // The phone may notice the loss later than this kiosk.
+            self.departures.set(phone, Some(now + max_silence * 9 / 8 + DEPARTURE_DELAY));
+        }
     }
 
     /// Handles a report that a packet found no route to `peer`.
@@ -167,7 +169,7 @@ impl Presence {
     }
 
     pub fn handle_timeout(&mut self, context: &mut Context) {
-        while let Some((_, phone)) = self.departures.pop_front_if(|entry| entry.0 <= context.now) {
+        while let Some(phone) = self.departures.pop_due(context.now) {
             context.effects.push(Effect::ReportDeparture(phone));
         }
         if self.ping_at.take_if(|at| *at <= context.now).is_some() {
@@ -178,7 +180,7 @@ impl Presence {
     fn send_pings(&mut self, context: &mut Context) {
         for (peer, mut suspect) in std::mem::take(&mut self.suspects) {
             if suspect.ping_at <= context.now {
-                if !is_connected(context.role) {
+                if !is_connected(context.role) || context.role.is_route_pending() {
                     continue;
                 }
                 // The first ping is unanswered. The peer will announce itself when it attaches.

@@ -22,12 +22,15 @@ const MAX_HOST_ROUTE_COUNT: usize = 4096;
 const MAX_ROUTES_PER_NEIGHBOR: usize = 1024;
 /// The lifetime of a host route that a query or reply left.
 const SEARCHED_ROUTE_LIFETIME: Duration = Duration::from_secs(30);
-/// The hop limits of a search's successive queries.
-const KIOSK_HOP_LIMITS: [u8; 2] = [1, 3];
-const PHONE_HOP_LIMITS: [u8; 2] = [2, MAX_HOP_LIMIT];
-const BYPASS_HOP_LIMITS: [u8; 2] = [2, 8];
+/// The hop limits of a search's successive queries. A query crosses one more link to the target, and to
+/// each neighbor that may be the target because it has not sent its hello.
+const KIOSK_HOP_LIMITS: &[u8] = &[1, 3];
+/// The same for an idle phone, which may have walked on to the phones of an adjacent kiosk.
+const IDLE_HOP_LIMITS: &[u8] = &[1, 3, KIOSK_HOP_COST + 2];
+const PHONE_HOP_LIMITS: &[u8] = &[2, MAX_HOP_LIMIT];
+const BYPASS_HOP_LIMITS: &[u8] = &[2, 8];
 /// The same around a neighbor that has not yet been shown to lose packets.
-const TRIAL_HOP_LIMITS: [u8; 2] = [2, 3];
+const TRIAL_HOP_LIMITS: &[u8] = &[2, 3];
 const MAX_HOP_LIMIT: u8 = 16;
 /// A kiosk has many neighbors, so crossing one uses this much of a query's hop limit.
 const KIOSK_HOP_COST: u8 = 3;
@@ -50,6 +53,15 @@ const QUERY_MEMORY: Duration = Duration::from_secs(5);
 /// Exceeds what [`FLOOD_RATE`] admits within [`QUERY_MEMORY`], so the duplicate cache never evicts.
 const MAX_SEEN_QUERY_COUNT: usize = 512;
 
+#[derive(Clone, Copy, Debug)]
+struct PendingSearch {
+    target: Address,
+    bypass: Option<Bypass>,
+    /// The index of the next query's hop limit, and when that query is due.
+    round: usize,
+    due_at: Instant,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Search {
     /// The next hop toward each node, and when it was learned.
@@ -57,8 +69,8 @@ pub(super) struct Search {
     /// Each recent query, and until its reply the node that it came from.
     seen_queries: ExpiringMap<QueryId, (Query, Option<Address>), MAX_SEEN_QUERY_COUNT>,
     recent_targets: ExpiringMap<(Address, Option<Bypass>), (), 64>,
-    /// Searches whose first query has no reply yet, and when their second query is due.
-    unanswered: Vec<(Address, Instant, Option<Bypass>)>,
+    /// The searches that have no reply yet and a wider query left, the earliest first.
+    unanswered: Vec<PendingSearch>,
     search_bucket: TokenBucket,
     upkeep_bucket: TokenBucket,
     flood_bucket: TokenBucket,
@@ -112,7 +124,7 @@ impl Search {
     }
 
     pub fn get_next_deadline(&self) -> Option<Instant> {
-        self.unanswered.first().map(|search| search.1)
+        self.unanswered.first().map(|search| search.due_at)
     }
 
     pub fn get_size_bytes(&self) -> usize {
@@ -128,7 +140,7 @@ impl Search {
     ) {
         let now = context.now;
         self.host_routes.insert(now, destination, (next_hop, now), now + lifetime);
-        self.unanswered.retain(|search| search.0 != destination || search.2.is_some());
+        self.unanswered.retain(|search| search.target != destination || search.bypass.is_some());
         context.effects.push(Effect::HostRouteAdded(destination));
     }
 
@@ -141,12 +153,11 @@ impl Search {
         bypass: Option<Bypass>,
     ) -> bool {
         let now = context.now;
-        if context.links.iter_radio_neighbors().next().is_some()
+        if context.links.has_radio_link()
             && self.recent_targets.get(now, &(target, bypass)).is_none()
             && self.search_bucket.try_consume(now, SEARCH_RATE, 1)
         {
             self.recent_targets.insert(now, (target, bypass), (), now + SEARCH_INTERVAL);
-            self.unanswered.push((target, now + QUERY_INTERVAL, bypass));
             self.send_query(context, target, bypass, 0);
         }
         self.recent_targets.get(now, &(target, bypass)).is_some()
@@ -154,8 +165,8 @@ impl Search {
 
     pub fn handle_timeout(&mut self, context: &mut Context) {
         while self.get_next_deadline().is_some_and(|deadline| deadline <= context.now) {
-            let (target, _, bypass) = self.unanswered.remove(0);
-            self.send_query(context, target, bypass, 1);
+            let PendingSearch { target, bypass, round, .. } = self.unanswered.remove(0);
+            self.send_query(context, target, bypass, round);
         }
     }
 
@@ -175,12 +186,21 @@ impl Search {
                 BYPASS_HOP_LIMITS
             }
             _ if bypass.is_some() => TRIAL_HOP_LIMITS,
+            Role::Kiosk(kiosk) if !kiosk.directory.get_max_silence(now, target).is_zero() => {
+                IDLE_HOP_LIMITS
+            }
             Role::Kiosk(_) => KIOSK_HOP_LIMITS,
             Role::Phone(_) => PHONE_HOP_LIMITS,
         };
+        let Some(&hop_limit) = hop_limits.get(round) else { return };
+        if round + 1 < hop_limits.len() {
+            let (round, due_at) = (round + 1, now + QUERY_INTERVAL * (round as u32 + 1));
+            let index = self.unanswered.partition_point(|search| search.due_at <= due_at);
+            self.unanswered.insert(index, PendingSearch { target, bypass, round, due_at });
+        }
         let id = QueryId(context.rng.random());
         let origin = context.return_paths.find_own_alias(now, target).unwrap_or(address);
-        let query = Query { bypass, ..Query::new(id, origin, target, hop_limits[round] - 1) };
+        let query = Query { bypass, ..Query::new(id, origin, target, hop_limit) };
         self.seen_queries.insert(now, id, (query, Some(address)), now + QUERY_MEMORY);
         self.flood_query(context, None, query);
     }
@@ -188,11 +208,15 @@ impl Search {
     /// Sends `query` to the neighbors. On an overloaded link it would arrive too late, and add to the load.
     fn flood_query(&mut self, context: &mut Context, ingress: Option<LinkId>, query: Query) {
         let neighbors = context.links.iter_responsive_neighbors(context.now);
-        let neighbors = neighbors
-            .filter(|it| Some(it.link) != ingress && !is_avoided(query.bypass, it.address));
-        let mut ranked_links = Vec::from_iter(
-            neighbors.map(|it| ((it.address != query.target, it.kiosk.is_none()), it.link)),
-        );
+        let neighbors = neighbors.filter(|it| {
+            Some(it.link) != ingress
+                && !is_avoided(query.bypass, it.address)
+                && (query.hop_limit > 0 || it.address == query.target)
+        });
+        let ranked =
+            neighbors.map(|it| ((it.address != query.target, it.kiosk.is_none()), it.link));
+        let anonymous = context.links.iter_anonymous_links().map(|link| ((true, true), link));
+        let mut ranked_links = Vec::from_iter(ranked.chain(anonymous));
         let excess_count = ranked_links.len().saturating_sub(MIN_FANOUT);
         if excess_count > 0
             && !self.fanout_bucket.try_consume(context.now, FANOUT_RATE, excess_count)
@@ -217,13 +241,15 @@ impl Search {
         // Only a phone that reaches no kiosk has a reason to search far.
         let max_hop_limit = match (bypass, context.role.get_kiosk_hop_count()) {
             (Some(_), _) => BYPASS_HOP_LIMITS[1],
-            (None, Some(_)) => KIOSK_HOP_LIMITS[1],
+            (None, Some(_)) => IDLE_HOP_LIMITS[2],
             (None, None) => MAX_HOP_LIMIT,
         };
-        let remaining_limit = hop_limit.min(max_hop_limit).checked_sub(hop_cost);
-        let target_link = context.links.find_radio_link(target);
+        let remaining_limit = hop_limit.min(max_hop_limit + 1).saturating_sub(hop_cost);
         let is_target = target == context.config.address;
-        if (remaining_limit.is_none() && target_link.is_none() && !is_target && bypass.is_none())
+        let is_repeated = remaining_limit > 0
+            || context.links.find_radio_link(target).is_some()
+            || hop_limit > 0 && context.links.iter_anonymous_links().next().is_some();
+        if (!is_repeated && !is_target && bypass.is_none())
             || is_avoided(bypass, sender)
             || self.seen_queries.get(context.now, &id).is_some()
             || !self.flood_bucket.try_consume(context.now, FLOOD_RATE, 1)
@@ -232,26 +258,22 @@ impl Search {
         }
         let expires_at = context.now + QUERY_MEMORY;
         self.seen_queries.insert(context.now, id, (query, Some(sender)), expires_at);
-        let uplink = context.role.get_uplink();
-        if uplink.is_none() && matches!(context.role, Role::Phone(_)) {
+        let is_attached = context.role.get_kiosk_hop_count().is_some();
+        if !is_attached {
             self.add_host_route(context, origin, sender, SEARCHED_ROUTE_LIFETIME);
         }
         if is_target {
             send_reply(context, link, id, None);
-            // Being searched for suggests that the path from the home kiosk is broken.
-            if let Some(uplink) = uplink.filter(|_| bypass.is_none()) {
-                context.effects.push(Effect::UplinkSuspected(uplink));
+            if is_attached && bypass.is_none() && matches!(context.role, Role::Phone(_)) {
+                context.effects.push(Effect::UplinkSuspected);
             }
         } else if let Role::Kiosk(kiosk) = &context.role
             && let Some(Bypass { avoided, exit_target: Some(exit_target) }) = bypass
             && exit_target.is_none_or(|it| kiosk.backbone.has_route_without(it, avoided))
         {
             send_reply(context, link, id, context.config.credential);
-        } else if let Some(hop_limit) = remaining_limit {
-            self.flood_query(context, Some(link), Query { hop_limit, ..query });
-        } else if let Some(target_link) = target_link {
-            let query = Query { hop_limit: 0, ..query };
-            context.links.send_message(target_link, &LinkMessage::Query(query));
+        } else if is_repeated {
+            self.flood_query(context, Some(link), Query { hop_limit: remaining_limit, ..query });
         }
     }
 
@@ -286,7 +308,7 @@ impl Search {
         let Some(Bypass { avoided, .. }) = bypass else {
             return self.add_host_route(context, target, sender, SEARCHED_ROUTE_LIFETIME);
         };
-        self.unanswered.retain(|search| (search.0, search.2) != (target, bypass));
+        self.unanswered.retain(|search| (search.target, search.bypass) != (target, bypass));
         context.effects.push(Effect::BypassFound { target, avoided, next_hop: sender });
     }
 }

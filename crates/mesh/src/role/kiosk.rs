@@ -7,7 +7,9 @@ use meshpay_base::{Address, Instant, Rate, TokenBucket};
 use crate::MeshConfig;
 use crate::backbone::Backbone;
 use crate::directory::Directory;
+use crate::expiring_map::ExpiringMap;
 use crate::id::{Boot, KioskId};
+use crate::link::LinkTable;
 use crate::timer::{find_earliest, is_due, schedule_earliest};
 use crate::wire::control::Control;
 use crate::wire::packet::Endpoint;
@@ -22,12 +24,20 @@ const MAX_PUBLISH_DOUBLING_COUNT: u8 = 4;
 const NEXT_RESOLVER_DELAY: Duration = Duration::from_secs(40);
 /// In a smaller component, a bundle whose phone has no known kiosk is not worth a lookup.
 const MIN_LOOKUP_KIOSK_COUNT: usize = 4;
+/// A kiosk is busy once it has passed payment messages to this many phones within [`RECIPIENT_MEMORY`],
+/// and to one of this many neighbors. It stays so down to half of that.
+const MIN_BUSY_RECIPIENT_COUNT: usize = 5;
+const NEIGHBORS_PER_BUSY_RECIPIENT: usize = 4;
+const RECIPIENT_MEMORY: Duration = Duration::from_secs(600);
 
 #[derive(Debug)]
 pub(crate) struct Kiosk {
     id: KioskId,
     pub backbone: Backbone,
     pub directory: Directory,
+    /// See [`Offer::is_busy`](crate::wire::control::Offer::is_busy).
+    pub is_busy: bool,
+    recipients: ExpiringMap<Address, (), 256>,
     publish_at: Option<Instant>,
     publish_bucket: TokenBucket,
 }
@@ -38,6 +48,8 @@ impl Kiosk {
             id: config.address.into(),
             backbone: Backbone::new(now, config, boot),
             directory: Directory::default(),
+            is_busy: false,
+            recipients: ExpiringMap::default(),
             publish_at: None,
             publish_bucket: TokenBucket::default(),
         }
@@ -53,6 +65,22 @@ impl Kiosk {
         let is_live = |target| target != self.id && self.backbone.get_distance(target).is_some();
         let find_home = || self.directory.find_remote(now, destination.address?);
         destination.kiosk.map_or(has_resolvers, is_live) || find_home().is_some_and(is_live)
+    }
+
+    /// Records that this kiosk passes a payment message to `phone`, which is nearby. Returns whether
+    /// that may make it busy.
+    pub fn record_recipient(&mut self, now: Instant, phone: Address) -> bool {
+        let is_new = self.recipients.get(now, &phone).is_none();
+        self.recipients.insert(now, phone, (), now + RECIPIENT_MEMORY);
+        is_new && !self.is_busy
+    }
+
+    /// Brings `is_busy` up to date.
+    pub fn update_load(&mut self, now: Instant, links: &LinkTable) {
+        let share_count = links.iter_radio_neighbors().count() / NEIGHBORS_PER_BUSY_RECIPIENT;
+        let limit = MIN_BUSY_RECIPIENT_COUNT.max(share_count);
+        let count = self.recipients.iter_mut(now).count();
+        self.is_busy = count >= limit || self.is_busy && 2 * count > limit;
     }
 
     pub fn is_publication_due(&self, now: Instant) -> bool {

@@ -41,14 +41,19 @@ impl Role {
     /// The number of radio links to the nearest kiosk: zero at a kiosk, `None` if there is no route.
     pub fn get_kiosk_hop_count(&self) -> Option<u32> {
         let Self::Phone(phone) = self else { return Some(0) };
-        phone.gradient.get_home().map(|home| home.offer.hop_count.into())
+        phone.get_presumed_home().map(|home| home.hop_count.into())
+    }
+
+    /// Whether this is a phone that lacks a route only because it has been idle.
+    pub fn is_route_pending(&self) -> bool {
+        matches!(self, Self::Phone(phone) if phone.is_route_pending())
     }
 
     /// What the neighbor on `link` is offered.
     pub fn build_advertisement(&self, link: LinkId) -> Advertisement {
         match self {
             Self::Phone(phone) => phone.gradient.build_advertisement(link),
-            Self::Kiosk(kiosk) => kiosk.backbone.build_advertisement(),
+            Self::Kiosk(kiosk) => kiosk.backbone.build_advertisement(kiosk.is_busy),
         }
     }
 
@@ -61,9 +66,7 @@ impl Role {
     /// A phone knows this only roughly, from its home kiosk.
     pub fn count_reachable_kiosks(&self) -> usize {
         match self {
-            Self::Phone(phone) => {
-                phone.gradient.get_home().map_or(0, |home| home.offer.kiosk_count.into())
-            }
+            Self::Phone(phone) => phone.get_presumed_home().map_or(0, |it| it.kiosk_count.into()),
             Self::Kiosk(kiosk) => kiosk.backbone.get_reachable_count(),
         }
     }

@@ -1,5 +1,11 @@
 //! A phone: its routes to kiosks, and when it registers, announces itself and tests its uplink.
+//!
+//! Where live routes reach most of the town, a phone without traffic is *idle*. It solicits no routes,
+//! and registers only at a kiosk that it hears itself, or at a *check-in* some time after it has lost
+//! its path. Until then it presumes that its last home is still in reach, and that kiosk searches for it.
+//! At a busy kiosk, searches would cost more, so no phone is idle.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use meshpay_base::{Instant, LinkId, Rate, TokenBucket};
@@ -10,18 +16,30 @@ use crate::gradient::Gradient;
 use crate::id::Boot;
 use crate::link::LinkTable;
 use crate::registrant::Registrant;
+use crate::solicitation::{INDEFINITE, Lease};
 use crate::timer::{find_earliest, is_due};
-use crate::wire::control::Registration;
+use crate::wire::control::{Offer, Registration, SolicitScope};
 
-/// An idle phone registers at most once in this time, divided by the square of the kiosks that its
-/// home reaches. Few packets come down a host route in a small component, and a search repairs it.
+/// Where bundles are in use, a phone without traffic registers at most once in this time, divided by
+/// the square of the kiosks that its home reaches. Few packets come down a host route in a small
+/// component, and a search repairs it.
 const REGISTRATION_INTERVAL: Duration = Duration::from_secs(40);
 /// How long after payment traffic a phone keeps testing its uplink.
-const ACTIVE_TIME: Duration = Duration::from_millis(2500);
+const PROBING_TIME: Duration = Duration::from_millis(2500);
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// How long after its boot a phone is not idle. It covers the first announcements and pings.
+const BOOT_ACTIVE_TIME: Duration = Duration::from_secs(75);
+/// The time from the loss of an idle phone's path to its check-in. It doubles while the phone hears no kiosk.
+const CHECK_IN_DELAY: Range<Duration> = Duration::from_secs(75)..Duration::from_secs(600);
+/// How long an idle phone solicits routes for a check-in or a packet. It also limits the relays.
+const CHECK_IN_LEASE: Duration = Duration::from_secs(6);
+/// How long solicited neighbors may take to offer a route: at least this, and this many round trips.
+/// The neighbors themselves get a sixth of that.
+const MIN_OFFER_TIMEOUT: Duration = Duration::from_millis(400);
+const ROUND_TRIPS_PER_OFFER_TIMEOUT: u32 = 12;
 
 /// When a whole town starts at once, the kiosk map and the resolvers need this long.
-const FIRST_ANNOUNCEMENT_DELAY_MS: std::ops::Range<u64> = 5_000..35_000;
+const FIRST_ANNOUNCEMENT_DELAY_MS: Range<u64> = 5_000..35_000;
 
 /// An announcement follows the registration by this long, so that it cannot overtake it.
 const ANNOUNCEMENT_DELAY_MS: u64 = 100;
@@ -30,7 +48,7 @@ const ANNOUNCEMENT_DELAY_MS: u64 = 100;
 pub(crate) struct DueTasks {
     /// The registration must be renewed.
     pub is_refresh_due: bool,
-    /// The rate limit admits a registration that it held back.
+    /// A registration is no longer deferred.
     pub is_registration_due: bool,
     pub is_announcement_due: bool,
 }
@@ -39,14 +57,30 @@ pub(crate) struct DueTasks {
 pub(crate) struct Phone {
     pub gradient: Gradient,
     pub registrant: Registrant,
-    /// Until when the phone expects payment traffic, and so tests its uplink.
+    /// Whether live routes reach most of the town and bundles are not in use. The mesh keeps it current.
+    pub is_town_connected: bool,
+    /// The offer of the home route. It outlasts the route until a solicitation has found no other.
+    presumed_home: Option<Offer>,
+    /// When `presumed_home` ends, unless a neighbor offers a route.
+    offer_deadline: Option<Instant>,
+    /// When the solicitation goes beyond the neighbors, unless one of them offers a route.
+    widen_at: Option<Instant>,
+    /// Until when the phone is not idle.
     active_until: Instant,
+    /// Until when an idle phone solicits routes.
+    check_in_until: Instant,
+    /// Until when the phone expects payment traffic, and so tests its uplink.
+    probe_until: Instant,
     probe_at: Option<Instant>,
     /// When the channel peers are told the home kiosk.
     announce_at: Option<Instant>,
+    /// Whether the next registration is followed by an announcement.
+    is_announcement_requested: bool,
     registration_bucket: TokenBucket,
-    /// When a registration that the rate limit held back is sent.
+    /// When a deferred registration is sent.
     register_at: Option<Instant>,
+    /// Whether a registration is due, and lacks only a route.
+    is_registration_pending: bool,
 }
 
 impl Phone {
@@ -54,11 +88,19 @@ impl Phone {
         Self {
             gradient: Gradient::default(),
             registrant: Registrant::new(config, boot),
-            active_until: now,
+            is_town_connected: false,
+            presumed_home: None,
+            offer_deadline: None,
+            widen_at: None,
+            active_until: now + BOOT_ACTIVE_TIME,
+            check_in_until: now,
+            probe_until: now,
             probe_at: None,
             announce_at: None,
+            is_announcement_requested: false,
             registration_bucket: TokenBucket::default(),
             register_at: None,
+            is_registration_pending: false,
         }
     }
 
@@ -66,6 +108,7 @@ impl Phone {
         find_earliest([
             self.gradient.get_next_deadline(),
             self.registrant.get_next_deadline(),
+            self.widen_at.or(self.offer_deadline),
             self.probe_at,
             self.register_at,
             self.announce_at,
@@ -73,13 +116,15 @@ impl Phone {
     }
 
     pub fn handle_timeout(&mut self, now: Instant, links: &mut LinkTable) -> DueTasks {
-        links.has_changed |= is_due(self.gradient.get_next_deadline(), now);
+        links.has_changed |= is_due(self.gradient.get_next_deadline(), now)
+            || is_due(self.widen_at.or(self.offer_deadline), now);
         if is_due(self.probe_at, now) {
-            self.probe_at = Some(now + PROBE_INTERVAL).filter(|at| *at <= self.active_until);
+            self.probe_at = Some(now + PROBE_INTERVAL).filter(|at| *at <= self.probe_until);
             if let Some(home) = self.gradient.get_home() {
                 links.send_probe(home.link);
             }
         }
+        self.is_registration_pending |= is_due(self.register_at, now);
         DueTasks {
             is_refresh_due: is_due(self.registrant.get_next_deadline(), now),
             is_registration_due: is_due(self.register_at, now),
@@ -87,42 +132,146 @@ impl Phone {
         }
     }
 
-    /// Tests the uplink for [`ACTIVE_TIME`].
-    pub fn mark_active(&mut self, now: Instant) {
-        self.active_until = now + ACTIVE_TIME;
+    pub fn is_idle(&self, now: Instant) -> bool {
+        self.may_be_idle() && now >= self.active_until
+    }
+
+    pub fn has_busy_home(&self) -> bool {
+        self.presumed_home.is_some_and(|home| home.is_busy)
+    }
+
+    /// Whether the phone is idle unless it has traffic.
+    pub fn may_be_idle(&self) -> bool {
+        self.is_town_connected && !self.has_busy_home()
+    }
+
+    /// Whether the home kiosk is a neighbor.
+    pub fn has_direct_home(&self) -> bool {
+        self.gradient.get_home().is_some_and(|home| home.offer.hop_count == 1)
+    }
+
+    /// Returns the offer of the home route, or of the last one while it is presumed to have a successor.
+    pub fn get_presumed_home(&self) -> Option<Offer> {
+        self.presumed_home
+    }
+
+    /// Whether the phone has no route only because its neighbors have not been asked, or have yet to answer.
+    pub fn is_route_pending(&self) -> bool {
+        self.presumed_home.is_some() && self.gradient.get_home().is_none()
+    }
+
+    /// Returns for how long this phone itself needs advertisements, and from how far.
+    pub fn get_demand(&self, now: Instant) -> Lease {
+        if !self.may_be_idle() {
+            return Lease { end: INDEFINITE, scope: SolicitScope::Routeless };
+        }
+        let end = self.active_until.max(self.check_in_until);
+        let is_unanswered = self.offer_deadline.is_some() && self.widen_at.is_none();
+        let scope = if is_unanswered && end > now {
+            SolicitScope::Routeless
+        } else {
+            SolicitScope::Neighbors
+        };
+        Lease { end, scope }
+    }
+
+    /// Follows the home route. `solicited_since` is the start of the running solicitation.
+    pub fn update_presumed_home(
+        &mut self,
+        now: Instant,
+        solicited_since: Option<Instant>,
+        links: &LinkTable,
+    ) {
+        self.presumed_home = self.gradient.get_home().map(|it| it.offer).or(self.presumed_home);
+        let rtt = links.get_radio_rtt().unwrap_or_default();
+        let timeout = MIN_OFFER_TIMEOUT.max(rtt * ROUND_TRIPS_PER_OFFER_TIMEOUT);
+        let deadline = self.offer_deadline.or(solicited_since.map(|since| since + timeout));
+        self.offer_deadline = deadline.filter(|_| self.is_route_pending());
+        let widen_at = self.offer_deadline.map(|at| at - timeout * 5 / 6);
+        self.widen_at = widen_at.filter(|at| *at > now);
+        if self.offer_deadline.take_if(|at| *at <= now).is_some() {
+            self.presumed_home = None;
+            self.registrant.record_detachment(now);
+        }
+    }
+
+    /// Keeps the phone from being idle for `duration`.
+    pub fn extend_activity(&mut self, now: Instant, duration: Duration) {
+        self.active_until = self.active_until.max(now + duration);
+    }
+
+    /// Solicits routes briefly, even if the phone is idle.
+    pub fn request_routes(&mut self, now: Instant) {
+        if self.check_in_until <= now {
+            self.check_in_until = now + CHECK_IN_LEASE;
+        }
+    }
+
+    /// Tests the uplink for [`PROBING_TIME`].
+    pub fn start_probing(&mut self, now: Instant) {
+        self.probe_until = now + PROBING_TIME;
         self.probe_at.get_or_insert(now + PROBE_INTERVAL);
     }
 
-    /// Whether the phone is active or within [`REGISTRATION_INTERVAL`]. If not, it registers later.
-    pub fn admit_registration(&mut self, now: Instant) -> bool {
+    /// Tells the channel peers the home kiosk after the next registration.
+    pub fn request_announcement(&mut self) {
+        self.is_announcement_requested = true;
+    }
+
+    /// Returns whether the phone registers now that its path has changed. If not, it does so later.
+    /// `has_bundle_demand` if bundles are in use.
+    pub fn admit_registration(&mut self, now: Instant, has_bundle_demand: bool) -> bool {
+        if self.is_idle(now) {
+            let max_silence = self.registrant.get_max_silence();
+            self.register_at.get_or_insert(now + max_silence);
+            return self.is_registration_pending || self.has_direct_home() || max_silence.is_zero();
+        }
         let kiosk_count = self.gradient.get_home().map_or(u16::MAX, |home| home.offer.kiosk_count);
         let token_interval = REGISTRATION_INTERVAL / u32::from(kiosk_count.max(1)).pow(2);
         let rate = Rate { token_interval, burst_token_count: 2 };
-        let is_admitted =
-            now < self.active_until || self.registration_bucket.try_consume(now, rate, 1);
-        self.register_at = (!is_admitted).then(|| self.registration_bucket.get_ready_time(rate));
-        is_admitted
+        self.register_at = None;
+        if has_bundle_demand
+            && now >= self.probe_until
+            && !self.registration_bucket.try_consume(now, rate, 1)
+        {
+            self.register_at = Some(self.registration_bucket.get_ready_time(rate));
+        }
+        self.register_at.is_none()
     }
 
-    pub fn is_registration_deferred(&self) -> bool {
+    /// Whether the home kiosk lacks a path to this phone, or takes it to be idle although it is not.
+    pub fn is_registration_outdated(&self, now: Instant) -> bool {
         self.register_at.is_some()
+            || !(self.is_idle(now)
+                || self.is_registration_pending
+                || self.registrant.get_max_silence().is_zero())
     }
 
-    /// The uplink and the registration to send on it, if the phone has a home kiosk.
+    /// The uplink and the registration to send on it. Without a route, the phone solicits one.
     pub fn register(
         &mut self,
         now: Instant,
         rng: &mut impl RngExt,
     ) -> Option<(LinkId, Registration)> {
         self.register_at = None;
+        self.is_registration_pending = self.gradient.get_home().is_none();
         let Some(home) = self.gradient.get_home() else {
-            self.registrant.detach(now);
+            self.registrant.suspend_refresh();
+            self.request_routes(now);
             return None;
         };
+        let max_silence = if !self.is_idle(now) {
+            Duration::ZERO
+        } else if self.has_direct_home() {
+            CHECK_IN_DELAY.start
+        } else {
+            (2 * self.registrant.get_max_silence()).clamp(CHECK_IN_DELAY.start, CHECK_IN_DELAY.end)
+        };
         let is_first = self.registrant.get_last_kiosk().is_none();
-        let registration = self.registrant.register(now, home.offer.kiosk);
+        let registration =
+            self.registrant.register(now, home.offer.kiosk, max_silence, self.is_town_connected);
         // Peers are usually nearer than the resolvers, so telling them too halves their path.
-        if registration.should_publish {
+        if std::mem::take(&mut self.is_announcement_requested) || registration.should_publish {
             let delay_ms = if is_first {
                 rng.random_range(FIRST_ANNOUNCEMENT_DELAY_MS)
             } else {

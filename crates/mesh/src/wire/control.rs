@@ -61,6 +61,24 @@ pub enum LinkMessage {
     Delivered(PurgeToken),
     /// Travels up the gradient: further components that the sender reaches. Replaces its previous list.
     Borders(Vec<Offer>),
+    /// Asks a phone for its advertisement and every change of it. Replaces the sender's previous lease.
+    Solicit {
+        /// The highest value stands for a lease without an end.
+        lease_s: u16,
+        scope: SolicitScope,
+    },
+}
+
+/// Which phones relay a solicitation. A later variant includes the earlier ones.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum SolicitScope {
+    /// None.
+    #[default]
+    Neighbors,
+    /// Those without a route, because the neighbors have offered the sender none.
+    Routeless,
+    /// This many more in a row, which also offer their routes to all neighbors. A kiosk needs bridges.
+    Bridges(u8),
 }
 
 /// The kiosks that a node can reach without crossing another kiosk.
@@ -97,6 +115,8 @@ pub struct Offer {
     pub hop_count: u8,
     /// About how many kiosks `kiosk` reaches live, itself included.
     pub kiosk_count: u16,
+    /// Whether so many phones of `kiosk` get payment messages that registering costs less than searching.
+    pub is_busy: bool,
 }
 
 impl Offer {
@@ -124,6 +144,9 @@ pub struct Registration {
     pub former_kiosks: [Option<KioskId>; 2],
     /// Whether the resolvers get the binding too.
     pub should_publish: bool,
+    /// How long after the loss of this path the phone registers again. Until then the kiosk searches
+    /// for it, and reports no departure. Zero unless the phone is idle.
+    pub max_silence_s: u16,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -181,6 +204,16 @@ pub enum Control {
     Vicinity(VicinityRecord),
     /// For a channel peer of the phone: its home kiosk has lost it. `Located` follows its return.
     Departed(Binding),
+}
+
+impl Control {
+    /// Whether the repair of a loss on the first link may take some seconds.
+    pub fn is_deferrable(&self) -> bool {
+        match self {
+            Self::MapUpdate(records) => records.iter().all(|record| !record.is_urgent),
+            _ => false,
+        }
+    }
 }
 
 /// Where the sender is.

@@ -242,6 +242,12 @@ impl Packet {
         }
     }
 
+    /// Whether the packet is a node's message or a ping, whose loss tells its source that the
+    /// destination is absent.
+    pub fn expects_answer(&self) -> bool {
+        self.get_control().is_none_or(|it| matches!(it, Control::Announce(it, _) if it.is_ping))
+    }
+
     /// The control message in the payload, if the packet holds a valid one.
     pub fn get_control(&self) -> Option<Control> {
         self.is_control.then(|| super::decode(&self.payload).ok()).flatten()

@@ -39,7 +39,8 @@ impl Network {
 
     /// Makes the phone `node` claim on `link` that it hears `kiosk`.
     fn forge_offer(&mut self, node: usize, link: usize, kiosk: KioskId) {
-        let offer = Offer { kiosk, component: ShortId(7), hop_count: 1, kiosk_count: 1 };
+        let offer =
+            Offer { kiosk, component: ShortId(7), hop_count: 1, kiosk_count: 1, is_busy: false };
         let message = LinkMessage::Advertisement([offer].into_iter().collect());
         self.meshes[node].inject_message(LinkId(link as u32), &message);
         self.drain_outputs(node);

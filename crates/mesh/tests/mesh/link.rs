@@ -78,24 +78,38 @@ fn a_lock_is_forwarded_before_its_end_arrives() {
 }
 
 #[test]
-fn locks_that_meet_on_lossy_links_arrive_intact_and_once() {
-    let mut network = Network::new("KKKKKP");
-    (network.loss_rate, network.mtu_bytes) = (0.02, 182);
-    network.connect_path(&[0, 2, 3, 4, 5]);
-    network.connect(1, 2);
-    network.run_for_ms(20_000);
-    for round in 0..100 {
-        let payloads = [0, 1]
-            .map(|source| Vec::from_iter((0..200 + 7 * round).map(|it| (it * 3 + source) as u8)));
-        for (source, payload) in payloads.iter().enumerate() {
-            network.send(source, create_message(5, payload));
-            network.run_for_ms(round as u64 % 20);
+fn locks_that_meet_on_lossy_links_arrive_intact_and_once_unless_a_link_stalls() {
+    let count_stalls = |network: &Network| -> u64 {
+        network.meshes.iter().map(|mesh| mesh.get_statistics().link_stall_count).sum()
+    };
+    let mut stall_count = 0;
+    for seed in 1..=10 {
+        let mut network = Network::new("KKKKKP");
+        network.set_seed(seed);
+        (network.loss_rate, network.mtu_bytes) = (0.02, 182);
+        network.connect_path(&[0, 2, 3, 4, 5]);
+        network.connect(1, 2);
+        network.run_for_ms(20_000);
+        for round in 0..100 {
+            let earlier_stall_count = count_stalls(&network);
+            let payloads = [0, 1].map(|source| {
+                Vec::from_iter((0..200 + 7 * round).map(|it| (it * 3 + source) as u8))
+            });
+            for (source, payload) in payloads.iter().enumerate() {
+                network.send(source, create_message(5, payload));
+                network.run_for_ms(round as u64 % 20);
+            }
+            network.run_for_ms(2000);
+            // A stalled link's packets are rerouted, although only their acknowledgements may be lost.
+            let max_count = 1 + count_stalls(&network) - earlier_stall_count;
+            for payload in payloads {
+                let count = network.iter_deliveries(5).filter(|it| it.1 == payload).count() as u64;
+                assert!((1..=max_count).contains(&count), "seed {seed}, round {round}: {count}");
+            }
         }
-        network.run_for_ms(2000);
-        for payload in payloads {
-            assert_eq!(network.iter_deliveries(5).filter(|it| it.1 == payload).count(), 1);
-        }
+        stall_count += count_stalls(&network);
     }
+    assert!(stall_count <= 20, "{stall_count} stalls in 1,000 rounds");
 }
 
 #[test]

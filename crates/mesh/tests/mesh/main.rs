@@ -4,6 +4,7 @@ mod aliases;
 mod congestion;
 mod dishonest;
 mod dtn;
+mod idle;
 mod invalid_input;
 mod link;
 mod location;

@@ -483,7 +483,7 @@ impl Node {
         check_amount(amount)?;
         check_memo(memo)?;
         check_timeout(lifetime)?;
-        self.transport.announce_location(now.monotonic);
+        self.transport.expect_payment(now.monotonic);
         Ok(())
     }
 

@@ -89,7 +89,7 @@ impl<'a> PeerView<'a> {
     }
 
     pub fn has_neighbor(&self) -> bool {
-        self.iter_neighbors().next().is_some()
+        self.mesh.has_radio_link()
     }
 
     pub fn get_reachable_kiosk_count(&self) -> usize {

@@ -115,7 +115,7 @@ impl Transport {
         if is_useful && let Some(payload) = self.envelopes.hide_tunneled_sender(payload, receiver) {
             self.start_tunnel_packet(engine, now, id, is_for_beneficiary, payload);
         }
-        is_useful && self.mesh.iter_neighbors().next().is_none()
+        is_useful && !self.mesh.has_radio_link()
     }
 
     /// Lists the other ends of this node's reservations whose tunnel starts with a usable link to `peer`.

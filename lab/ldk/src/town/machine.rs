@@ -99,7 +99,7 @@ impl Machine {
     pub fn announce_location(&mut self, time_us: i64) {
         let now = self.convert_time(time_us);
         if let Power::On(process) = &mut self.power {
-            process.mesh.announce_location(now);
+            process.mesh.expect_payment(now);
         }
     }
 

@@ -112,7 +112,7 @@ impl Device for MeshDevice {
             Input::Link(link, LinkEventKind::Frame(bytes)) => mesh.handle_frame(now, link, &bytes),
             Input::Link(link, LinkEventKind::Drained) => mesh.handle_link_drained(now, link, 1),
             Input::Timeout => mesh.handle_timeout(now),
-            Input::Command(Command::Announce) => mesh.announce_location(now),
+            Input::Command(Command::Announce) => mesh.expect_payment(now),
             Input::Command(Command::Send(step)) => {
                 let locator = mesh.get_locator().map_or(Vec::new(), |locator| encode(&locator));
                 build_message(&self.chains, step, time_us, &locator)

@@ -60,12 +60,12 @@ fn restarted_vendor_and_its_customer_count_only_the_reservation_that_has_resumed
 #[test]
 fn quote_waits_for_slow_links_as_long_as_its_timeout_allows() {
     for (payee, timeout) in [(2, None), (3, Some(Duration::from_secs(60)))] {
-        let mut network = Setup::create_line(payee + 1).start();
-        let address = network.get_address(payee);
+        let mut network = Setup::create_line(payee + 1).boot();
         for node in 0..payee {
             set_delay(&mut network, [node, node + 1], 2400);
         }
-        network.advance_time(Duration::from_secs(10));
+        network.advance_time(Duration::from_secs(70));
+        let address = network.get_address(payee);
         let result = network.request_quote(PAYER, &address, Some(100), timeout);
         assert_eq!(result.map(|quote| quote.fee), Ok(Amount((payee as u64 - 1) * FEE_CENTS)));
     }

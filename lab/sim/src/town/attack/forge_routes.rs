@@ -74,6 +74,7 @@ impl Behavior for RouteForger {
         }
         let others = self.offered_kiosks;
         let offers = home.into_iter().chain(others.into_iter().flatten()).map(|kiosk| Offer {
+            is_busy: false,
             kiosk,
             component: ShortId(!kiosk.0 as u16),
             hop_count: u8::from(kiosk != knowledge.own.address.into()),

@@ -62,7 +62,8 @@ pub(super) fn claim_location(device: &mut Device<'_>, victim: &Target) {
         key: victim.identity.key,
         ..Binding::sign(&device.knowledge.identity, kiosk, u32::MAX)
     };
-    let registration = Registration { binding, former_kiosks: [None; 2], should_publish: true };
+    let registration =
+        Registration { binding, former_kiosks: [None; 2], should_publish: true, max_silence_s: 0 };
     let query = Query::new(
         QueryId(device.random.random()),
         victim.address,
