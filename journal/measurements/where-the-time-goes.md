@@ -1,4 +1,57 @@
 # Where the time of a counter payment goes
 
-The question for more than one machine: do 6,300 real processes at the peak of `storm` spend their time as the simulator says?
-The simulator gives computation no time, so only real processes can show whether processors or disks matter.
+The main job at full size: the first 15 minutes of the morning peak of `storm`, with 6,300 devices and 3,500 counter payments.
+The question for more than one machine was whether real processes spend their time as the simulator says. The simulator gives computation no time, so only they can show whether processors or disks matter.
+
+```sh
+meshpay scenario generate storm --seed 301 --duration-s 4500 --out town
+lab/scripts/cut_scenario.py town 3600 4500 peak
+meshpay sim peak --out simulated --skip-drain
+meshpay cluster run peak --out real --worker ...   # with lab/scripts/machine_time.py on each machine
+```
+
+The real processes ran on six virtual machines with 8 AMD EPYC cores each, and a seventh for the radio emulator and the ledger. Each column is one run, on the channels as given.
+`payments.counter.phases` in `report.json` has the steps. Three figures in a cell are the median, the 90th and the 99th percentile.
+
+## Before hubs (ede9ec83)
+
+| | limit | simulator | 6,300 processes |
+| --- | --- | --- | --- |
+| **on time, %** | 93.8 | 71.0 | 69.9 |
+| seconds from the offer, of the saved payments, until: | | | |
+| the first attempt starts | | 0.05, 0.13, 5.5 | 0.06, 0.16, 5.6 |
+| the attempt starts that is later committed | | 0.05, 1.3, 5.9 | 0.06, 1.7, 6.3 |
+| the vendor accepts | | 0.33, 2.0, 7.0 | 0.44, 2.8, 8.4 |
+| the vendor has the secret | | 0.39, 2.0, 7.0 | 0.50, 2.9, 8.4 |
+| the vendor shows "paid" | | 0.49, 2.3, 7.5 | 0.62, 3.1, 8.9 |
+| **the payer holds the receipt**; the last one | | 0.51, 2.3, 7.5; 17.3 | 0.65, 3.1, 9.0; 18.6 |
+| the same, by a voucher (42% of them) | 0.082 | 0.11, 0.14, 0.19 | 0.13, 0.18, 0.26 |
+| the same, by a route (58%) | median 0.75 | 0.88, 4.0, 10.7 | 1.10, 4.9, 12.0 |
+| computing: share of the six machines' cores | | | 19%, of which two thirds in the kernel |
+| on disk: share of the time in which a machine's disk was busy | | | 1.7%; cores waited for it 0.1% |
+| sending: share of the mean link's rate | | 2.1% | 3.0% |
+| of those bytes, payments | | 15% | 18% |
+| taken by the machines' host | | | 2 to 9% |
+
+**The limits.** 217 payments have an end whose battery is flat, which leaves 93.8%. A router that knew every contact and had no reservations could finish 73.1%.
+The times are [rooflines](../../docs/reference/scenarios.md#bound-ceiling-and-roofline): latency, serialization and commits on idle links. The median route crosses 26 radio links in sequence.
+The routes' roofline is of a sample of all counter payments, so it is not of exactly the same ones.
+
+**The devices wait.** A device uses 0.14% of a core, and its links are 97% idle. The typical payment is within 1.6 times its limit, so faster code, disks or links would add next to nothing to the main number.
+
+**Why the last ones were last.** Of the 1,054 late payments on real processes:
+
+| payments | what they waited for |
+| --- | --- |
+| 551 | A relay that was asleep, flat or out of radio reach. No path of channels had all its nodes in reach within 5 s. |
+| 217 | Nothing: the payer or the vendor had no power. |
+| 145 | A route. One existed, but the search did not find it in time. |
+| 94 | A lock toward a node that the radio did not reach, although another route was live. |
+| 41 | Funds in a channel. |
+| 6 | A queue, or a phone's old address. |
+
+The tail from the 90th percentile on is the same: most of it passes before the successful attempt even starts.
+So the fix is coordination, not less work: a payment must need fewer nodes to be in reach. That is what hubs do. The run kept all five promises.
+
+The processes were 1.1 points below the simulator. The emulator added 4 ms to the median frame, and 19 ms at the 99th percentile, which over 26 links is about half of the routes' extra 0.22 s.
+They also sent 46% more bytes; that was not traced.
