@@ -341,6 +341,11 @@ impl Clock {
         timing.times_left.iter().zip(dates).map(convert).collect()
     }
 
+    /// Forgets the delays of the messages of `peer`, with which this node has no channel any more.
+    pub fn forget_peer(&mut self, peer: Address) {
+        self.transits.remove(&peer);
+    }
+
     fn get_uptime(&self, now: Instant) -> Ticks {
         Ticks::new(now - self.booted_at)
     }

@@ -147,6 +147,8 @@ pub enum Defect {
     HubClaimWithoutProofs,
     /// A funder fails a committed payment when the hub has released its lock.
     FailOnHubRelease,
+    /// A funder takes its history for complete before its hub has answered.
+    TrustStoreWithoutHub,
 }
 
 impl Experiments {

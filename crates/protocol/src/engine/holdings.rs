@@ -188,16 +188,19 @@ impl Engine {
     ) {
         let id = channel.get_hub().map(|hub| hub.record.condition.id.to_reservation_id());
         let Some(view) = id.and_then(|id| reservations.get_mut(&id)) else { return };
-        let mut total = channel.compute_hub_total();
+        let (mut total, mut undecided) = (channel.compute_hub_total(), Amount::ZERO);
         for lock in channel.iter_unresolved_locks() {
             match self.is_payment_saved(store, lock) {
-                Some(false) => continue,
-                Some(true) => {}
-                None => add_amount(&mut holdings.undecided, lock.amount),
+                Some(true) => add_amount(&mut total, lock.amount),
+                Some(false) => {}
+                None => add_amount(&mut undecided, lock.amount),
             }
-            add_amount(&mut total, lock.amount);
         }
         view.paid = view.paid.max(total);
+        // The relays' share of an undecided lock is undecided too.
+        let unspent = view.compute_unspent();
+        view.paid = view.paid.max(total.saturating_add(undecided));
+        add_amount(&mut holdings.undecided, unspent.saturating_sub(view.compute_unspent()));
     }
 
     /// Whether this node's own `lock` carries a saved payment, or a part of one. Returns `None` if the

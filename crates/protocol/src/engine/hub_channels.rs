@@ -184,6 +184,9 @@ impl Roles {
             if scope.channels[*id].is_funder_end() {
                 self.payer.save_hub_payments(scope, *id)?;
             }
+            if scope.channels[*id].is_closed() {
+                self.payer.abandon_hub_attempts(scope, *id);
+            }
         }
         if ids.iter().any(|id| scope.channels[*id].is_closed()) {
             self.prune_hub_channels(scope);

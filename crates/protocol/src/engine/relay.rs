@@ -31,10 +31,14 @@ use crate::terms::Condition;
 pub(super) struct Relay {
     /// The unresolved incoming locks that this boot has forwarded. A route that returns to this node
     /// would freeze one amount on several of its channels. Two parts of a set differ in their salt.
-    forwarded: BTreeMap<(Condition, LockSalt), LockReference>,
-    /// The rank with which each of those arrived, by its channel and index.
-    incoming_ranks: BTreeMap<(ChannelId, u64), u8>,
+    forwarded: BTreeMap<(Condition, LockSalt), RankKey>,
+    /// The rank with which each of those arrived.
+    incoming_ranks: BTreeMap<RankKey, u8>,
 }
+
+/// The ledger channel that an incoming lock counts against, and the lock. For a hub channel that is its last
+/// hop, since one device can open any number of hub channels under new keys.
+type RankKey = (ChannelId, LockReference);
 
 impl Relay {
     /// Forwards, or else releases, a lock that arrived for the first time (P3).
@@ -55,11 +59,13 @@ impl Relay {
             if self.forwarded.contains_key(&key) {
                 return Err(ReleaseCause::InvalidTerms);
             }
-            let rank = self.raise_rank(reference.channel, lock_hints.rank);
+            let hub = scope.channels[reference.channel].get_hub();
+            let source = hub.and_then(|hub| hub.funding_channel).unwrap_or(reference.channel);
+            let rank = self.raise_rank(source, lock_hints.rank);
             let next = scope.channels.get_newest(hop.node).ok_or(ReleaseCause::UnknownPeer)?;
             scope.offer_lock(next.id, Arc::new(outgoing), LockHints { rank, ..lock_hints })?;
-            self.incoming_ranks.insert((reference.channel, reference.index), lock_hints.rank);
-            self.forwarded.insert(key, reference);
+            self.incoming_ranks.insert((source, reference), lock_hints.rank);
+            self.forwarded.insert(key, (source, reference));
             Ok(())
         });
         if let Err(cause) = result {
@@ -70,16 +76,17 @@ impl Relay {
     /// Raises `rank` to the number of forwarded locks from `channel` whose rank was no higher. So
     /// a peer gains nothing by false ranks, and its further locks raise no other payer's.
     fn raise_rank(&self, channel: ChannelId, rank: u8) -> u8 {
-        let others = self.incoming_ranks.range((channel, 0)..=(channel, u64::MAX));
+        let first = (channel, LockReference { channel: ChannelId([0; 8]), index: 0 });
+        let others = self.incoming_ranks.range(first..).take_while(|(key, _)| key.0 == channel);
         rank.max(u8::try_from(others.filter(|other| *other.1 <= rank).count()).unwrap_or(u8::MAX))
     }
 
     /// Notes that the incoming `lock` at `reference` is resolved.
     pub fn forget_lock(&mut self, reference: LockReference, lock: &Lock) {
         let key = (lock.condition, lock.route.get_salt());
-        if self.forwarded.get(&key) == Some(&reference) {
+        if let Some(&rank_key) = self.forwarded.get(&key).filter(|it| it.1 == reference) {
             self.forwarded.remove(&key);
-            self.incoming_ranks.remove(&(reference.channel, reference.index));
+            self.incoming_ranks.remove(&rank_key);
         }
     }
 
@@ -91,13 +98,13 @@ impl Relay {
         scope: &mut Scope<'_>,
         ids: &[ChannelId],
     ) -> BTreeSet<Address> {
-        let is_open = |id, index| {
+        let is_open = |&(_, LockReference { channel: id, index }): &RankKey| {
             scope.channels.get(id).is_some_and(|channel| {
                 !channel.is_closed() && channel.peer_state().get_open_lock(index).is_some()
             })
         };
-        self.forwarded.retain(|_, reference| is_open(reference.channel, reference.index));
-        self.incoming_ranks.retain(|&(id, index), _| is_open(id, index));
+        self.forwarded.retain(|_, rank_key| is_open(rank_key));
+        self.incoming_ranks.retain(|rank_key, _| is_open(rank_key));
         let mut peers = BTreeSet::from_iter(scope.channels.take_answered_peers());
         peers.extend(ids.iter().map(|id| scope.channels[*id].peer_address));
         for (reference, lock, next) in list_relayed_locks(scope.channels) {

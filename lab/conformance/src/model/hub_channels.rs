@@ -9,7 +9,7 @@ use super::steps::Fault::{
 };
 use super::steps::Request::{
     self, Attempt, BackUp, Close, CloseReservation, HubAttempt, Part, PassDeadline, PassExpiry,
-    PassGracePeriod, PassSyncInterval, Pay, PayThroughHub, ReserveAtHub, SyncLedger,
+    PassGracePeriod, PassSyncInterval, Pay, PayThroughHub, Resend, ReserveAtHub, SyncLedger,
 };
 use crate::{Kind, Packet, World};
 
@@ -82,14 +82,16 @@ fn list_honest_models() -> Vec<Model> {
         create_offline_model("hub-payment", 1, &[Network, Reboot, Stall])
             .with_preparation(open)
             .with_script(&[FIRST, PassDeadline]),
-        create_offline_model("hub-two-locks", 0, &[Reboot, DiskLoss(&[0, 2])])
+        create_offline_model("hub-two-locks", 1, &[Reboot, DiskLoss(&[0, 2])])
+            .with_instant_packets(|it| it.involves(2) && it.involves(3))
             .with_preparation(open)
             .with_script(&[FIRST, SECOND]),
         create_model("hub-close", 1, &[Network, Reboot, DiskLoss(&[0, 2])])
             .with_instant_packets(is_of_relay_or_resume)
             .with_preparation(open_and_lock)
             .with_script(&[CloseReservation(0)]),
-        create_model("hub-asks-for-close", 0, &[Reboot, DiskLoss(&[0, 2])])
+        create_model("hub-asks-for-close", 1, &[Reboot, DiskLoss(&[0, 2])])
+            .with_instant_packets(is_of_relay_or_resume)
             .with_preparation(open)
             .with_script(&[FIRST])
             .with_script(&[CloseReservation(2)]),
@@ -99,11 +101,12 @@ fn list_honest_models() -> Vec<Model> {
                 world.deliver_one(3, Kind::Accept);
             })
             .with_script(&[PassGracePeriod]),
-        create_model("hub-expiry", 0, &[Reboot, DiskLoss(&[0, 2])])
+        create_model("hub-expiry", 1, &[Reboot, DiskLoss(&[0, 2])])
+            .with_instant_packets(is_of_relay_or_resume)
             .with_preparation(open_and_lock)
             .with_script(&[PassExpiry]),
         // Both parts have one condition, and so one proof in the hub's claim.
-        create_offline_model("hub-split", 0, &[Reboot, DiskLoss(&[0, 2, 3])])
+        create_offline_model("hub-split", 1, &[Reboot, DiskLoss(&[0, 2, 3])])
             .with_preparation(|world| {
                 open(world);
                 world.start_payment([0, 3], 9, None);
@@ -143,6 +146,11 @@ fn list_disk_models() -> Vec<Model> {
         create_offline_model("hub-second-payment", 1, &[Reboot, DiskLoss(&[0, 2])])
             .with_preparation(open_and_pay)
             .with_script(&[SECOND]),
+        // No ledger channel of the funder shows the payment (S10).
+        create_model("hub-resent-id", 1, &[DiskLoss(&[0])])
+            .with_preparation(open_and_pay)
+            .with_script(&[Resend(3), PassDeadline])
+            .with_script(&[SyncLedger(0)]),
         // The ordinary payment gives the hub a list in which it can drop the proof (H6).
         create_offline_model("hub-dropped-lock", 1, &[DiskLoss(&[2])])
             .with_preparation(open_and_settle)
@@ -166,7 +174,10 @@ fn list_disk_models() -> Vec<Model> {
 
 fn list_ledger_models() -> Vec<Model> {
     let close = |name, ends: [usize; 2]| {
-        create_model(name, 0, &[Reboot, DiskLoss(&[0, 2])])
+        create_model(name, 1, &[DiskLoss(&[0, 2])])
+            .with_instant_packets(|it| {
+                it.involves(1) || !matches!(it.get_kind(), Kind::Hub | Kind::Secret | Kind::Update)
+            })
             .with_preparation(open_and_lock)
             .with_script(&[Close { ends, force: true }, SyncLedger(ends[0])])
     };
@@ -221,6 +232,18 @@ fn list_dishonest_models() -> Vec<Model> {
                 world.make_dishonest(2);
             })
             .with_script(&[FIRST]),
+        // The hub may release one part and keep its voucher, and the payer then offers the amount again (M1b).
+        create_model("hub-dishonest-split", 2, &[Forgery])
+            .with_instant_packets(|it| it.involves(1) || it.involves(3))
+            .with_preparation(|world| {
+                world.reserve_at_hub(FUNDING_PATH, 100);
+                world.deliver_all();
+                world.make_dishonest(2);
+                world.start_payment([0, 3], 9, None);
+                world.start_hub_attempt(0, PATH, Some(4));
+                world.deliver_all();
+            })
+            .with_script(&[HubAttempt(PATH, Some(5)), HubAttempt(PATH, Some(4))]),
         // The hub has the proof and the payee refuses, so only the end of the funding lock decides (H10).
         create_model("hub-false-refusal", 2, &[Forgery])
             .with_instant_packets(|it| it.involves(1))

@@ -243,3 +243,34 @@ fn claim_holds_a_proof_only_if_the_funder_does_not_countersign() {
     world.deliver_all();
     assert_eq!(count_proofs(&world), Some((32, 1)));
 }
+
+#[test]
+fn attempt_fails_when_the_first_hop_ends_before_its_accept() {
+    let mut world = create_open();
+    let payment = world.pay_through_hub(&FIRST_PATH, 10);
+    world.deliver_channel_messages();
+    let end = Operation::End { index: 0, claim: None, reason: None };
+    world.deliver_forged_list([RELAY, FUNDER], Forgery::Concurrent, &[end]);
+    assert_eq!(world.get_causes(payment), [ReleaseCause::UnknownPeer]);
+    deliver_without_relay(&mut world);
+    assert_eq!(world.get_status(payment), Some(Status::Pending));
+    assert_eq!(world.get_channel(HUB, 3).locks, []);
+}
+
+#[test]
+fn hub_channels_over_one_last_hop_share_its_rank() {
+    let mut world = create_open();
+    let ranks = [(); 3].map(|()| {
+        world.reserve_at_hub(&[FUNDER, RELAY, HUB], 2);
+        world.deliver_all();
+        world.pay_through_hub(&FIRST_PATH, 1);
+        world.deliver_one(FUNDER, Kind::Hub);
+        let forward = world.take_packet(HUB, Kind::Update);
+        world.deliver(&forward);
+        world.deliver_channel_messages();
+        world.drop_packets();
+        let timing = forward.get_message().get_update().unwrap().timing.as_ref().unwrap();
+        timing.ranks.first().copied().unwrap_or(0)
+    });
+    assert_eq!(ranks, [0, 1, 2]);
+}

@@ -100,6 +100,8 @@ mod defects {
         early_drop_at_a_hub_is_found: EarlyDrop, "hub-dropped-lock", Violation::WrongBalance { .. },
         hub_release_without_a_fence_is_found: NoFence, "hub-fence", Violation::WrongBalance { .. },
         failing_on_a_hub_release_is_found: FailOnHubRelease, "hub-false-refusal", Violation::WrongBalance { node: 0, .. },
+        trusting_a_store_without_its_hub_is_found: TrustStoreWithoutHub, "hub-resent-id", Violation::FailedButPaid(_),
+        replacing_a_part_that_a_hub_has_released_is_found: ReplaceReleasedPart, "hub-dishonest-split", Violation::WrongBalance { node: 0, .. },
         missing_hub_filing_is_found: NoHubFiling, "hub-absence", Violation::WrongBalance { .. },
         trusting_a_recovered_ledgers_list_is_found: TrustRecoveredList, "recovery-ends-without-payee", Violation::WrongBalance { .. } | Violation::WrongHoldings { .. } | Violation::FailedButPaid(_),
         voucher_with_unrelated_draws_is_found: UnrelatedDraws, "lost-draws", Violation::FailedButPaid(_) | Violation::CommittedButUnpaid(_),

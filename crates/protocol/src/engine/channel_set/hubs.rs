@@ -170,7 +170,11 @@ impl ChannelSet {
     /// Starts the resume of the hub channel `id`, which an earlier boot may have used, unless it is idle at
     /// the hub. The funder's history of sent payments waits for it (S10).
     fn expect_hub_answer(&mut self, services: &mut Services, id: ChannelId) {
-        if self[id].is_funder_end() && !self[id].is_closed() && !self[id].is_resumed {
+        if self[id].is_funder_end()
+            && !self[id].is_closed()
+            && !self[id].is_resumed
+            && !services.config.has_defect(Defect::TrustStoreWithoutHub)
+        {
             services.history_verifier.expect_source(Source::Hub(id));
         }
         self.start_hub_resume(id);
@@ -409,6 +413,10 @@ impl ChannelSet {
             self.busy.remove(&id);
             self.timers.set(id, None);
             services.outbox.delete(Key::HubChannel(id));
+            let peer = channel.peer_address;
+            if self.iter_with(peer).chain(self.iter_hub_channels_with(peer)).next().is_none() {
+                services.clock.forget_peer(peer);
+            }
         }
     }
 }

@@ -11,6 +11,7 @@ use crate::engine::HubChannelView;
 use crate::engine::{Defect, Effect, Scope};
 use crate::keys::{NodeKey, Signature};
 use crate::limits::{MAX_HOP_COUNT, MAX_PARALLEL_ATTEMPT_COUNT, MAX_PART_COUNT};
+use crate::lock::ChannelId;
 use crate::lock::{AttemptId, Lock, LockDetails, LockSalt, ReleaseCause};
 use crate::message::{Message, hash_accept};
 use crate::onion::RouteHop;
@@ -256,6 +257,19 @@ impl Payer {
             report_failed_attempt(scope, part, hop_index, cause);
         }
         self.fail_refused_payments(scope);
+    }
+
+    /// Fails the attempts on the hub channel `id`, whose funding lock has ended without them (H7).
+    pub fn abandon_hub_attempts(&mut self, scope: &mut Scope<'_>, id: ChannelId) {
+        let find_attempt = |payer: &Self| {
+            payer.attempts.values().find(|it| it.channel == Some(id)).map(Attempt::to_id)
+        };
+        while let Some(attempt_id) = find_attempt(self) {
+            self.abandon_attempt(scope, attempt_id, 0, ReleaseCause::UnknownPeer);
+        }
+        for (_, part) in self.aborted_parts.extract_if(.., |_, it| it.channel == Some(id)) {
+            report_failed_attempt(scope, part, 0, ReleaseCause::Aborted);
+        }
     }
 
     /// Fails a signed attempt. A part aborts its set, since the set's proof could pay it on some hop (M1b).

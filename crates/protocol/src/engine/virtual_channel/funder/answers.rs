@@ -234,6 +234,12 @@ impl Funder {
         {
             self.finish_query(scope.services, key);
         }
+        // A hub that still asks for the close may have lost the close flag with its disk (H7).
+        let hub_channel =
+            new.find_hub_channel(scope.channels).filter(|_| old.phase >= Phase::Closing);
+        if let Some(id) = hub_channel.map(|it| it.id).filter(|_| status.expects_answer()) {
+            scope.channels.repeat_hub_update(id);
+        }
         let has_record = !matches!(status, BeneficiaryStatus::Absent | BeneficiaryStatus::Resuming);
         let is_answer_due = status.expects_answer()
             || query.is_some()
