@@ -1,7 +1,8 @@
 //! The models of hub channels. Node 0 funds one through node 1, node 2 is the hub, and node 3 the payee.
 
 use meshpay_protocol::message::hash_refusal;
-use meshpay_protocol::{HistoryState, Message, PaymentStatus};
+use meshpay_protocol::state::Operation;
+use meshpay_protocol::{HistoryState, Message, PaymentStatus, ReleaseCause, ReleaseReason};
 
 use super::Model;
 use super::steps::Fault::{
@@ -232,18 +233,22 @@ fn list_dishonest_models() -> Vec<Model> {
                 world.make_dishonest(2);
             })
             .with_script(&[FIRST]),
-        // The hub may release one part and keep its voucher, and the payer then offers the amount again (M1b).
-        create_model("hub-dishonest-split", 2, &[Forgery])
+        // The hub has released one of two parts, and keeps the voucher that lists both (M1b).
+        create_model("hub-dishonest-split", 1, &[Forgery])
+            .with_channels(&[[0, 1], [1, 2], [2, 3], [0, 3]])
             .with_instant_packets(|it| it.involves(1) || it.involves(3))
             .with_preparation(|world| {
-                world.reserve_at_hub(FUNDING_PATH, 100);
-                world.deliver_all();
+                open(world);
                 world.make_dishonest(2);
                 world.start_payment([0, 3], 9, None);
-                world.start_hub_attempt(0, PATH, Some(4));
-                world.deliver_all();
+                [4, 5].into_iter().for_each(|cents| world.start_hub_attempt(0, PATH, Some(cents)));
+                world.deliver_channel_messages();
+                let reason = ReleaseReason::Clear { cause: ReleaseCause::Aborted, hop_count: 0 };
+                let release = Operation::Release { index: 0, reason };
+                world.deliver_forged_list([2, 0], crate::Forgery::Concurrent, &[release]);
+                world.take_packets(|packet| packet.get_kind() == Kind::Hub);
             })
-            .with_script(&[HubAttempt(PATH, Some(5)), HubAttempt(PATH, Some(4))]),
+            .with_script(&[Part(&[0, 3], 4), Part(&[0, 3], 5)]),
         // The hub has the proof and the payee refuses, so only the end of the funding lock decides (H10).
         create_model("hub-false-refusal", 2, &[Forgery])
             .with_instant_packets(|it| it.involves(1))
