@@ -56,9 +56,8 @@ The first version passed its 11 written sequences. The searches on the real engi
 | An attempt could be committed after its first hop had ended, and a refusal then never failed it. | a review | The end fails the channel's attempts. |
 | One device could open many hub channels, and give each lock the lowest rank. | a review | They share the rank of their last hop. |
 
-Three wrong guesses:
+Two wrong guesses:
 
-- That the close flag protects the hub's money. The defect that ended the lock without it loses nothing, because a resumed hub forwards nothing after the end (H4). The flag only spares a payment in flight.
 - That the models could search every order. Most did not finish in 30 s with one fault, since a boot of the hub resumes three channels at once. Each now keeps the relay away, or delivers some messages at once; other models cover those orders.
 - That the mesh reports a hub's return as it does a channel peer's. It tracks only ledger peers, so a new lock repeats the stalled list itself.
 
