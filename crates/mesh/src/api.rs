@@ -194,6 +194,8 @@ pub enum Event {
     },
     /// A direct link to this node came up, or this tracked peer got a route or moved.
     Reachable(Address),
+    /// This leaf has gained a route to a kiosk, which it may have for only seconds.
+    Attached,
     /// A message from this node found no live route. It may still arrive late. Congestion never
     /// causes this event.
     Undeliverable {

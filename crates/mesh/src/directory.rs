@@ -19,12 +19,19 @@ const WAITER_LIFETIME: Duration = BINDING_LIFETIME;
 /// How long the binding of a phone, and the host routes to it, outlive its last registration.
 pub(crate) const BINDING_LIFETIME: Duration =
     REFRESH_INTERVAL.saturating_mul(5).checked_div(2).unwrap();
+/// The same for the binding of a leaf, which may sleep for longer than a payment's timeout.
+const LEAF_BINDING_LIFETIME: Duration = Duration::from_secs(36 * 3600);
 /// How long a former home kiosk, other than a resolver, keeps its forwarding pointer.
 pub(crate) const POINTER_LIFETIME: Duration =
     MAX_POINTER_INTERVAL.saturating_add(Duration::from_secs(60));
 
 /// The resolvers that are believed to hold a binding, each with its boot number.
 pub(crate) type Resolvers = [Option<(KioskId, Boot)>; RESOLVER_COUNT];
+
+/// How long the home kiosk and the resolvers keep `binding`.
+pub(crate) fn get_binding_lifetime(binding: Binding) -> Duration {
+    if binding.is_leaf { LEAF_BINDING_LIFETIME } else { BINDING_LIFETIME }
+}
 
 /// A phone whose home is this kiosk.
 #[derive(Debug)]
@@ -89,7 +96,12 @@ impl Directory {
                 .take(MAX_REGISTERED_PEER_COUNT)
                 .collect(),
         };
-        self.visitors.insert(now, binding.get_phone(), visitor, now + BINDING_LIFETIME);
+        self.visitors.insert(
+            now,
+            binding.get_phone(),
+            visitor,
+            now + get_binding_lifetime(binding),
+        );
     }
 
     /// Stores a binding to another kiosk for at least `lifetime`. Returns false if a binding that is

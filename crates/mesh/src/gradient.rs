@@ -33,6 +33,8 @@ const MAX_OFFER_DEBT: u32 = 8 * MAX_OFFER_COUNT as u32;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Distrust {
     None,
+    /// The neighbor will soon sleep.
+    Leaf,
     Uncertified,
     /// The neighbor or the kiosk has lost packets.
     Avoided,
@@ -228,6 +230,7 @@ fn build_route(neighbor: &Neighbor, offer: Offer, is_avoided: &impl Fn(KioskId) 
     let distrust = match neighbor.authentication {
         _ if is_avoided(neighbor.address.into()) || is_avoided(offer.kiosk) => Distrust::Avoided,
         Authentication::Uncertified => Distrust::Uncertified,
+        _ if neighbor.is_leaf => Distrust::Leaf,
         _ => Distrust::None,
     };
     let offer = Offer { hop_count: offer.hop_count.saturating_add(1), ..offer };

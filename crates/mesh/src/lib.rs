@@ -15,6 +15,7 @@ mod handshake;
 mod hold;
 mod id;
 mod link;
+mod mailbox;
 mod mesh;
 mod meter;
 mod peers;

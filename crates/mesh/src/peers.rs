@@ -18,6 +18,8 @@ const CORRESPONDENT_LIFETIME: Duration = Duration::from_secs(3600);
 const FRESH_LOCATION_AGE: Duration = Duration::from_secs(60);
 /// How long a report that a node is unreachable is believed.
 const UNREACHABLE_TIME: Duration = Duration::from_secs(15);
+/// How long after its last message a leaf counts as awake.
+const LEAF_AWAKE_TIME: Duration = Duration::from_secs(45);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct PeerLocation {
@@ -31,6 +33,8 @@ pub(crate) struct PeerLocation {
     failed_at: Option<Instant>,
     /// The home kiosk of this node that was last announced to the peer.
     announced_kiosk: Option<KioskId>,
+    /// Present if the node is a leaf: until when it counts as awake.
+    awake_until: Option<Instant>,
     /// How widely the node spread its latest message. An answer needs as much.
     pub spread: Spread,
     /// What the node's latest packet met on its way.
@@ -52,6 +56,14 @@ impl PeerLocation {
     /// Whether the node was heard over a live path within [`FRESH_LOCATION_AGE`].
     pub fn is_recently_live(&self, now: Instant) -> bool {
         self.hop_count.is_some() && self.heard_at.is_some_and(|at| now - at < FRESH_LOCATION_AGE)
+    }
+
+    pub fn is_leaf(&self) -> bool {
+        self.awake_until.is_some()
+    }
+
+    pub fn is_asleep(&self, now: Instant) -> bool {
+        self.awake_until.is_some_and(|until| until <= now)
     }
 
     pub fn is_unreachable(&self, now: Instant) -> bool {
@@ -101,15 +113,37 @@ impl Peers {
         }
     }
 
-    /// The channel peers that were not yet told that this node is at `kiosk`. They now count as told.
-    pub fn take_uninformed(&mut self, kiosk: Option<KioskId>) -> Vec<Address> {
+    /// The channel peers that were not yet told that this node is at `kiosk`, or with `is_for_all` all
+    /// of them. They now count as told.
+    pub fn take_uninformed(&mut self, kiosk: Option<KioskId>, is_for_all: bool) -> Vec<Address> {
         let peers = self.channel_peers.iter_mut().map(|(address, peer)| (*address, &mut peer.1));
         let mut uninformed = Vec::new();
-        for (address, peer) in peers.filter(|(_, peer)| peer.announced_kiosk != kiosk) {
+        for (address, peer) in peers.filter(|(_, peer)| is_for_all || peer.announced_kiosk != kiosk)
+        {
             peer.announced_kiosk = kiosk;
             uninformed.push(address);
         }
         uninformed
+    }
+
+    /// Records whether the channel peer `address`, which has just been heard, is a leaf.
+    pub fn set_leaf(&mut self, now: Instant, address: Address, is_leaf: bool) {
+        if let Some((NodeKind::Phone, location)) = self.channel_peers.get_mut(&address) {
+            location.awake_until = is_leaf.then(|| now + LEAF_AWAKE_TIME);
+        }
+    }
+
+    /// Records that the channel peer `address` is a leaf that its home kiosk does not reach.
+    pub fn record_sleep(&mut self, now: Instant, address: Address) {
+        if let Some((NodeKind::Phone, location)) = self.channel_peers.get_mut(&address) {
+            location.awake_until = Some(now);
+        }
+    }
+
+    /// Counts the channel peers that are leaves, and those that are phones.
+    pub fn count_leaves(&self) -> [usize; 2] {
+        let phones = self.channel_peers.values().filter(|(kind, _)| *kind == NodeKind::Phone);
+        [phones.clone().filter(|(_, location)| location.is_leaf()).count(), phones.count()]
     }
 
     pub fn get_channel_peer_count(&self) -> usize {
@@ -163,7 +197,7 @@ impl Peers {
     }
 
     /// Records that `address` is reachable, at `kiosk` if given. Returns whether it was reported
-    /// unreachable before.
+    /// unreachable before, or counted as asleep.
     pub fn record_success(
         &mut self,
         now: Instant,
@@ -175,8 +209,14 @@ impl Peers {
         let (kiosk, heard_at) =
             if kiosk.is_some() { (kiosk, Some(now)) } else { (old.kiosk, old.heard_at) };
         let hop_count = hop_count.or(old.hop_count);
-        self.set(now, address, PeerLocation { kiosk, heard_at, hop_count, failed_at: None, ..old });
-        old.failed_at.is_some()
+        let awake_until = old.awake_until.map(|_| now + LEAF_AWAKE_TIME);
+        let failed_at = None;
+        self.set(
+            now,
+            address,
+            PeerLocation { kiosk, heard_at, hop_count, failed_at, awake_until, ..old },
+        );
+        old.failed_at.is_some() || old.is_asleep(now)
     }
 
     pub fn record_failure(&mut self, now: Instant, address: Address) {

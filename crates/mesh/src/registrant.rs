@@ -41,6 +41,8 @@ pub(crate) const MAX_POINTER_INTERVAL: Duration = Duration::from_secs(3600);
 const UNSTABLE_TIME: Duration = Duration::from_secs(180);
 /// The shortest interval at which a stationary phone renews its registration.
 pub(crate) const REFRESH_INTERVAL: Duration = Duration::from_secs(2 * 3600);
+/// The same for a leaf, which also publishes each new home at once.
+pub(crate) const LEAF_REFRESH_INTERVAL: Duration = Duration::from_secs(4 * 3600);
 /// Leaves sequence numbers to a phone whose clock is far ahead.
 const MAX_FIRST_SEQUENCE: u64 = 3 << 30;
 
@@ -49,6 +51,7 @@ pub(crate) struct Registrant {
     identity: Identity,
     /// That of the latest binding.
     pub sequence: u32,
+    pub is_leaf: bool,
     /// Differs between phones, so that those which boot together do not refresh together.
     refresh_interval: Duration,
     current: Option<Registration>,
@@ -70,6 +73,7 @@ impl Registrant {
             identity: config.identity.clone(),
             sequence: (config.boot_time.0 / 2).min(MAX_FIRST_SEQUENCE) as u32,
             refresh_interval: REFRESH_INTERVAL + REFRESH_INTERVAL * u32::from(boot.0 % 256) / 256,
+            is_leaf: false,
             current: None,
             anchor: None,
             unpublished_kiosks: Vec::new(),
@@ -99,6 +103,11 @@ impl Registrant {
             (self.sequence, self.publish_at) = (binding.sequence, now);
         }
         is_hiding
+    }
+
+    /// Makes the next registration publish a binding with `is_leaf`.
+    pub fn set_leaf(&mut self, now: Instant, is_leaf: bool) {
+        (self.is_leaf, self.publish_at) = (is_leaf, now);
     }
 
     /// Returns how long after the loss of its path the phone has promised to register again.
@@ -139,7 +148,8 @@ impl Registrant {
         if self.anchor != Some(kiosk) && !self.unpublished_kiosks.contains(&kiosk) {
             self.unpublished_kiosks.push(kiosk);
         }
-        let should_publish = now >= self.publish_at
+        let should_publish = self.is_leaf
+            || now >= self.publish_at
             || self.unpublished_kiosks.len() > policy.max_unpublished_kiosk_count;
         let distant_anchor = self.anchor.filter(|it| *it != kiosk && Some(*it) != previous);
         let move_count = self.unreported_move_count + 1;
@@ -149,7 +159,8 @@ impl Registrant {
         if should_publish {
             self.anchor = Some(kiosk);
             self.unpublished_kiosks.clear();
-            self.refresh_at = now + self.refresh_interval;
+            self.refresh_at =
+                now + if self.is_leaf { LEAF_REFRESH_INTERVAL } else { self.refresh_interval };
         } else {
             self.refresh_at = self.refresh_at.min(now + MAX_POINTER_INTERVAL);
         }
@@ -157,7 +168,7 @@ impl Registrant {
         self.publish_at =
             if is_anchor { self.refresh_at } else { self.refresh_at.min(now + policy.dwell_time) };
         self.sequence = self.sequence.saturating_add(1);
-        let binding = Binding::sign(&self.identity, kiosk, self.sequence);
+        let binding = Binding::sign_with_role(&self.identity, kiosk, self.sequence, self.is_leaf);
         *self.current.insert(Registration {
             binding,
             former_kiosks: [previous, anchor],

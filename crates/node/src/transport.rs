@@ -137,6 +137,14 @@ impl Transport {
         self.mesh.expect_payment(now);
     }
 
+    pub fn set_leaf(&mut self, now: Instant, is_leaf: bool) {
+        self.mesh.set_leaf(now, is_leaf);
+    }
+
+    pub fn handle_wake(&mut self, now: Instant) {
+        self.mesh.handle_wake(now);
+    }
+
     pub fn announce_location(&mut self, now: Instant) {
         self.mesh.announce_location(now);
     }

@@ -92,6 +92,11 @@ pub trait Radio {
         false
     }
 
+    /// Whether most phones sleep between their own payments, as far as this node knows.
+    fn is_sleep_common(&self) -> bool {
+        false
+    }
+
     /// The age of the freshest report of `destination`, if there is any.
     fn get_contact_age(&self, _destination: Address) -> Option<Duration> {
         None

@@ -32,6 +32,8 @@ const DEFAULT_DELAY_MS: u32 = 220;
 const UNLOCATED_PHONE_MS: u32 = 150;
 /// Charged per phone whose position was reported.
 const LOCATED_PHONE_MS: u32 = 10;
+/// Charged per phone that relays, where most phones sleep.
+const SLEEPING_RELAY_MS: u32 = 1500;
 /// How fast a reported phone is expected to move away.
 const DRIFT_SECONDS_PER_MS: u32 = 12;
 /// The cost of a hop that has no radio path.
@@ -61,6 +63,7 @@ pub struct CostModel {
     reaches: Vec<Reach>,
     live_hub_share: f32,
     default_delay_ms: u32,
+    is_sleep_common: bool,
 }
 
 impl CostModel {
@@ -74,6 +77,7 @@ impl CostModel {
             reaches,
             live_hub_share: 1.0,
             default_delay_ms: DEFAULT_DELAY_MS,
+            is_sleep_common: false,
         }
     }
 
@@ -90,7 +94,9 @@ impl CostModel {
             estimate_reaches(graph, own, radio);
         let default_delay_ms =
             DEFAULT_DELAY_MS.max(link_latency_ms.unwrap_or(0) * DEFAULT_LINK_COUNT);
-        let mut model = Self { now, own, scale: 1, reaches, live_hub_share, default_delay_ms };
+        let is_sleep_common = radio.is_sleep_common();
+        let mut model =
+            Self { now, own, scale: 1, reaches, live_hub_share, default_delay_ms, is_sleep_common };
         if let Some(ends) = ends
             && !model.is_outage_rare()
         {
@@ -198,6 +204,10 @@ impl CostModel {
                 if edge.get_ends()[1 - side] == target {
                     let delay_ms = self.get_delay_ms(graph, edge) as f32;
                     add_penalty(&mut cost, (LAST_HOP_EXTRA_DELAY_FACTOR * delay_ms) as u32);
+                } else if self.is_sleep_common
+                    && !graph.get_edge_vertices(edge)[1 - side].is_kiosk()
+                {
+                    self.add_penalty(&mut cost, SLEEPING_RELAY_MS);
                 }
                 cost
             })

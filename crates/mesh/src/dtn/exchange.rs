@@ -42,7 +42,7 @@ impl Replicator {
         &mut self,
         now: Instant,
         links: &mut LinkTable,
-        Neighbor { link, address, kiosk, .. }: Neighbor,
+        Neighbor { link, address, kiosk, is_leaf, .. }: Neighbor,
         is_new: bool,
     ) {
         self.close_session(now, link);
@@ -56,7 +56,9 @@ impl Replicator {
         let Some(bit) = 1u64.checked_shl((used_bits | self.closed_bits).trailing_ones()) else {
             return;
         };
-        self.sessions.push(Session::new(link, address, is_kiosk, bit, !is_new));
+        let mut session = Session::new(link, address, is_kiosk, bit, !is_new);
+        session.is_leaf = is_leaf;
+        self.sessions.push(session);
         // One end sends its table and the other the differences. The other begins at its next update.
         if self.address < address {
             self.send_tables(now, links, Some(link));

@@ -34,7 +34,7 @@ impl Replicator {
         let max_live_age_s = self.find_max_live_age_s(now_s);
         let holder = self.describe_holder(now, is_congested);
         let (mut all_bits, mut uplink_bit) = (0, 0);
-        for session in &self.sessions {
+        for session in self.sessions.iter().filter(|session| !session.is_leaf) {
             all_bits |= session.bit;
             uplink_bit |=
                 if Some(session.link) == self.attachment.uplink { session.bit } else { 0 };

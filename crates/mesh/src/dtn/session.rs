@@ -16,6 +16,8 @@ pub(crate) struct Session {
     pub link: LinkId,
     pub neighbor: Address,
     pub is_kiosk: bool,
+    /// Whether the neighbor is offered only the bundles that are for itself.
+    pub is_leaf: bool,
     /// This session's bit in [`Bundle::offered_bits`](super::bundle::Bundle::offered_bits).
     pub bit: u64,
     /// Whether either end has sent its whole age table.
@@ -42,6 +44,7 @@ impl Session {
             link,
             neighbor,
             is_kiosk,
+            is_leaf: false,
             bit,
             has_ages,
             is_urgent: false,

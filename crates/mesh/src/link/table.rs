@@ -38,6 +38,8 @@ pub(crate) struct Neighbor {
     pub advertisement: Advertisement,
     /// Whether a registration came from this neighbor since this node's path last changed.
     pub is_child: bool,
+    /// Whether the neighbor takes only the bundles that are for itself.
+    pub is_leaf: bool,
     /// Limits the new offers of this neighbor.
     pub offer_bucket: TokenBucket,
     /// The neighbor's lease on this node's advertisements.
@@ -114,7 +116,7 @@ pub(crate) struct LinkTable {
 impl LinkTable {
     pub fn new(address: Address, kind: NodeKind) -> Self {
         Self {
-            hello: LinkMessage::Hello { address, kind },
+            hello: LinkMessage::Hello { address, kind, is_leaf: false },
             slots: Vec::new(),
             ids: Vec::new(),
             radios: Vec::new(),
@@ -323,7 +325,7 @@ impl LinkTable {
     }
 
     /// Names the neighbor on link `id`. A second hello on one link is ignored.
-    pub fn handle_hello(&mut self, id: LinkId, address: Address, kind: NodeKind) {
+    pub fn handle_hello(&mut self, id: LinkId, address: Address, kind: NodeKind, is_leaf: bool) {
         let is_kiosk = matches!(self.hello, LinkMessage::Hello { kind: NodeKind::Kiosk, .. });
         let Some(slot) = self.find_slot(id).filter(|slot| slot.neighbor.is_none()) else { return };
         slot.link.scheduler.defers_upkeep_acks = is_kiosk && kind == NodeKind::Kiosk;
@@ -335,11 +337,31 @@ impl LinkTable {
             advertisement: Advertisement::default(),
             authentication: Authentication::Claimed,
             is_child: false,
+            is_leaf,
             offer_bucket: TokenBucket::default(),
             lease: Lease::default(),
         });
         self.changes.push_back(LinkChange::Usable { neighbor, is_new: true });
         self.has_changed = true;
+    }
+
+    /// Tells the present and future neighbors whether this node is a leaf.
+    pub fn set_leaf(&mut self, is_leaf: bool) {
+        if let LinkMessage::Hello { is_leaf: flag, .. } = &mut self.hello {
+            *flag = is_leaf;
+        }
+        let hello = self.hello.clone();
+        self.ids.clone().into_iter().for_each(|id| self.send_message(id, &hello));
+        self.has_changed = true;
+    }
+
+    /// Records what a hello on link `id` says, and reports a change like the end of a stall.
+    pub fn set_neighbor_leaf(&mut self, id: LinkId, is_leaf: bool) {
+        if let Some(neighbor) = self.get_neighbor_mut(id).filter(|it| it.is_leaf != is_leaf) {
+            neighbor.is_leaf = is_leaf;
+            let neighbor = *neighbor;
+            self.changes.push_back(LinkChange::Usable { neighbor, is_new: false });
+        }
     }
 
     /// The neighbor on link `id`, even if the link is stalled.

@@ -32,6 +32,9 @@ impl Mesh {
 
     /// Tells the channel peers where this phone is.
     pub fn announce_location(&mut self, now: Instant) {
+        if let Role::Phone(phone) = &mut self.role {
+            phone.repeat_wake_announcement(now);
+        }
         self.register_if_outdated(now);
         match &mut self.role {
             Role::Phone(phone) if phone.is_route_pending() => phone.request_announcement(),

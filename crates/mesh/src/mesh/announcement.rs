@@ -14,15 +14,31 @@ const MAX_PHONES_PER_MESSAGE: usize = 64;
 impl Mesh {
     /// Tells a phone's home kiosk to the channel peers that were last told another.
     pub(super) fn send_announcements(&mut self, now: Instant) {
-        for peer in self.peers.take_uninformed(self.get_endpoint().kiosk) {
-            self.send_announcement(now, peer, false);
+        let is_wake = match &mut self.role {
+            Role::Phone(phone)
+                if phone.gradient.get_home().is_none() && phone.is_wake_unannounced =>
+            {
+                return;
+            }
+            Role::Phone(phone) => std::mem::take(&mut phone.is_wake_unannounced),
+            Role::Kiosk(_) => false,
+        };
+        for peer in self.peers.take_uninformed(self.get_endpoint().kiosk, is_wake) {
+            if !self.is_asleep(now, peer) {
+                self.send_announcement(now, peer, false);
+            }
         }
     }
 
     pub(super) fn send_announcement(&mut self, now: Instant, peer: Address, is_ping: bool) {
         let sequence =
             if let Role::Phone(phone) = &self.role { phone.registrant.sequence } else { 0 };
-        let announcement = Announcement { kiosk: self.get_endpoint().kiosk, sequence, is_ping };
+        let announcement = Announcement {
+            kiosk: self.get_endpoint().kiosk,
+            sequence,
+            is_ping,
+            is_leaf: self.role.is_leaf(),
+        };
         if let Some(tag) = self.derive_announcement_tag(peer, peer, announcement) {
             let control = Control::Announce(announcement, tag);
             let destination = self.resolve_endpoint(now, peer, None);
@@ -49,6 +65,9 @@ impl Mesh {
             .filter(|_| self.peers.advance_sequence(now, peer, announcement.sequence));
         let hop_count = Some(packet.progress.hop_count).filter(|count| *count > 0);
         self.record_location(now, peer, kiosk, hop_count);
+        if kiosk == announcement.kiosk {
+            self.peers.set_leaf(now, peer, announcement.is_leaf);
+        }
         if announcement.is_ping {
             self.send_announcement(now, peer, false);
         }

@@ -52,6 +52,9 @@ impl Mesh {
         if new.is_some_and(|new| old.is_none_or(|old| old.0 == new.0 && old.1 != new.1)) {
             self.links.notify_children();
         }
+        if old.is_none() && new.is_some() && self.role.is_leaf() {
+            self.events.push_back(Event::Attached);
+        }
         if old_offer.is_none() && new.is_some() {
             dispatch!(self.presence.handle_attached(now));
             self.handle_routes_gained(now);
@@ -130,8 +133,9 @@ impl Mesh {
             return;
         };
         // Each loss of the route costs two notices per peer, and some phones lose it every minute.
-        let peer_count =
-            if phone.registrant.is_stable(now) { MAX_REGISTERED_PEER_COUNT } else { 0 };
+        // The peers of a leaf expect its departure.
+        let is_reported = phone.registrant.is_stable(now) && !phone.registrant.is_leaf;
+        let peer_count = if is_reported { MAX_REGISTERED_PEER_COUNT } else { 0 };
         let peers = self.peers.iter_channel_peers().take(peer_count);
         let peers = peers.map(|peer| self.resolve_endpoint(now, peer, None));
         let peers =

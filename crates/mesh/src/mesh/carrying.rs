@@ -4,9 +4,9 @@ use meshpay_base::{Address, Instant, LinkId};
 
 use super::bypass::is_for_resolver;
 use super::{Mesh, Role};
-use crate::PathEstimate;
 use crate::dtn::{Attachment, Selection};
 use crate::wire::packet::Packet;
+use crate::{PathEstimate, Priority};
 
 impl Mesh {
     /// Whether most of the town is reached only by bundles, and those are in use.
@@ -48,6 +48,10 @@ impl Mesh {
     /// Stores a bundle from the neighbor on `link`.
     pub(super) fn accept_bundle(&mut self, now: Instant, link: LinkId, packet: Packet) {
         let destination = packet.destination.address;
+        if let Some(binding) = self.find_sleeping_leaf(now, &packet) {
+            let priority = Priority::RemoteLock;
+            self.store_in_mailbox(now, binding.get_phone(), Packet { priority, ..packet.clone() });
+        }
         if let Some(id) = self.replicator.accept(now, link, packet)
             && matches!(self.role, Role::Kiosk(_))
         {

@@ -30,6 +30,8 @@ const AGE_PER_KIOSK: Duration = Duration::from_secs(10);
 const AGE_PER_LINK: Duration = Duration::from_secs(3);
 /// The least delay of a packet that has no live route.
 const MIN_CARRY_DELAY: Duration = Duration::from_secs(10);
+/// The expected wait until a leaf wakes.
+const LEAF_CARRY_DELAY: Duration = Duration::from_secs(1200);
 
 impl Mesh {
     /// What to expect of a message sent to `destination` now. A kiosk knows its distance to every
@@ -73,6 +75,7 @@ impl Mesh {
         let location = self.peers.get(now, destination);
         if !self.config.options.relay
             || location.is_unreachable(now)
+            || location.is_asleep(now)
             || self.presence.is_departing(destination)
                 && self.find_host_link(now, destination).is_none()
                 && !self.is_idle_visitor(now, destination)
@@ -163,6 +166,9 @@ impl Mesh {
         destination: Address,
         locator: Option<Locator>,
     ) -> Option<Duration> {
+        if self.peers.get(now, destination).is_asleep(now) {
+            return Some(LEAF_CARRY_DELAY);
+        }
         let endpoint = self.resolve_endpoint(now, destination, locator);
         Some(self.replicator.estimate_contact_age(now, endpoint)? + MIN_CARRY_DELAY)
     }

@@ -407,6 +407,9 @@ impl Mesh {
         let held_since = *packet.held_since.get_or_insert(now);
         // A route is usually repaired or found within the delay.
         if now - held_since >= REPORT_DELAY || packet.bundle.is_some() {
+            if let Some(binding) = self.find_sleeping_leaf(now, &packet) {
+                return self.keep_for_leaf(now, binding, packet);
+            }
             self.replicate(now, &mut packet);
         }
         if now - held_since >= REPORT_DELAY {

@@ -45,7 +45,7 @@ impl Mesh {
 
     /// Sets what the hellos of new links claim.
     pub fn set_hello(&mut self, address: Address, kind: NodeKind) {
-        self.links.hello = LinkMessage::Hello { address, kind };
+        self.links.hello = LinkMessage::Hello { address, kind, is_leaf: false };
     }
 
     pub fn get_own_endpoint(&self) -> Endpoint {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use meshpay_base::{Address, Instant, LinkId};
 
 use super::{Mesh, Role, dispatch};
-use crate::directory::{BINDING_LIFETIME, POINTER_LIFETIME, Resolvers};
+use crate::directory::{BINDING_LIFETIME, POINTER_LIFETIME, Resolvers, get_binding_lifetime};
 use crate::id::KioskId;
 use crate::wire::WireError;
 use crate::wire::control::{Binding, Control, LinkMessage, Registration};
@@ -200,7 +200,14 @@ impl Mesh {
                     let destination = Endpoint::new(phone, Some(binding.kiosk));
                     self.send_control(now, destination, Priority::Upkeep, &Control::Located(later));
                 }
-                self.store_binding(now, binding, BINDING_LIFETIME);
+                // A leaf that has rebooted does not know which kiosk keeps its packets.
+                if let Some(old) = known.filter(|old| {
+                    old.is_leaf && old.kiosk != binding.kiosk && old.sequence < binding.sequence
+                }) {
+                    let pointer = Control::Moved(binding);
+                    self.send_control(now, old.kiosk.into(), Priority::Upkeep, &pointer);
+                }
+                self.store_binding(now, binding, get_binding_lifetime(binding));
                 let home = binding.kiosk.into();
                 self.send_control(now, home, Priority::Upkeep, &Control::Published { phone });
             }

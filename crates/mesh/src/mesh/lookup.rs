@@ -51,6 +51,12 @@ impl Mesh {
         }
         let Role::Kiosk(kiosk) = &mut self.role else { return Step::Hold };
         if let Some(visitor) = kiosk.directory.visitors.get_mut(now, &phone) {
+            // A leaf's new home or its resolvers tell this kiosk when it has moved.
+            if visitor.binding.is_leaf {
+                visitor.lost_at.get_or_insert(now);
+                packet.destination.kiosk = Some(self.id);
+                return Step::Hold;
+            }
             let is_idle = !visitor.max_silence.is_zero();
             // An idle phone must answer a ping or a table request, or the sender takes it to be absent.
             let is_searched = if is_idle {

@@ -12,6 +12,7 @@ mod estimate;
 mod forwarding;
 #[cfg(feature = "interception")]
 pub mod interception;
+mod leaf;
 mod location;
 mod lookup;
 mod policing;
@@ -323,11 +324,12 @@ impl Mesh {
 
     fn handle_message(&mut self, now: Instant, link: LinkId, message: Received) {
         match message {
-            Received::Link(LinkMessage::Hello { address, kind }) => {
+            Received::Link(LinkMessage::Hello { address, kind, is_leaf }) => {
                 if address != self.config.address && self.links.get_neighbor_mut(link).is_none() {
-                    self.links.handle_hello(link, address, kind);
+                    self.links.handle_hello(link, address, kind, is_leaf);
                     dispatch!(self.authenticator.handle_new_neighbor(now, link));
                 }
+                self.links.set_neighbor_leaf(link, is_leaf);
             }
             Received::Link(LinkMessage::Identity { identity, nonce }) => {
                 dispatch!(self.authenticator.handle_identity(now, link, identity, nonce))
@@ -450,10 +452,12 @@ impl Mesh {
         self.peers.clear_failure(now, address);
         self.presence.mark_present(address);
         self.events.push_back(Event::Reachable(address));
+        self.release_mailbox(now, address);
         self.retry_held(address);
     }
 
     fn retry_destination(&mut self, now: Instant, address: Address) {
+        self.release_mailbox(now, address);
         if self.links.find_radio_link(address).is_none() {
             self.route_bundles(now, Selection::Destination(address));
         }

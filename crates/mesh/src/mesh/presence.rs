@@ -122,6 +122,10 @@ impl Presence {
         {
             return;
         }
+        if binding.is_leaf {
+            self.suspects.remove(&peer);
+            return context.peers.record_sleep(context.now, peer);
+        }
         let mut bucket = self.notice_buckets.get(context.now, &peer).copied().unwrap_or_default();
         let is_believed = bucket.try_consume(context.now, NOTICE_RATE, 1);
         let expires_at = context.now + NOTICE_RATE.token_interval * 4;
@@ -135,6 +139,7 @@ impl Presence {
 
     fn mark_absent(&mut self, context: &mut Context, peer: Address, ping_interval: Duration) {
         if context.peers.is_phone(peer)
+            && !context.peers.get(context.now, peer).is_leaf()
             && is_connected(context.role)
             && !self.is_absent(context.role, peer)
         {
@@ -180,7 +185,11 @@ impl Presence {
     fn send_pings(&mut self, context: &mut Context) {
         for (peer, mut suspect) in std::mem::take(&mut self.suspects) {
             if suspect.ping_at <= context.now {
-                if !is_connected(context.role) || context.role.is_route_pending() {
+                // A leaf announces itself when it wakes.
+                if !is_connected(context.role)
+                    || context.role.is_route_pending()
+                    || context.peers.get(context.now, peer).is_leaf()
+                {
                     continue;
                 }
                 // The first ping is unanswered. The peer will announce itself when it attaches.

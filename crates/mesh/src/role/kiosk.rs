@@ -10,6 +10,7 @@ use crate::directory::Directory;
 use crate::expiring_map::ExpiringMap;
 use crate::id::{Boot, KioskId};
 use crate::link::LinkTable;
+use crate::mailbox::Mailbox;
 use crate::timer::{find_earliest, is_due, schedule_earliest};
 use crate::wire::control::Control;
 use crate::wire::packet::Endpoint;
@@ -38,6 +39,7 @@ pub(crate) struct Kiosk {
     /// See [`Offer::is_busy`](crate::wire::control::Offer::is_busy).
     pub is_busy: bool,
     recipients: ExpiringMap<Address, (), 256>,
+    pub mailbox: Mailbox,
     publish_at: Option<Instant>,
     publish_bucket: TokenBucket,
 }
@@ -50,6 +52,7 @@ impl Kiosk {
             directory: Directory::default(),
             is_busy: false,
             recipients: ExpiringMap::default(),
+            mailbox: Mailbox::default(),
             publish_at: None,
             publish_bucket: TokenBucket::default(),
         }

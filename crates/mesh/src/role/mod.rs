@@ -49,6 +49,10 @@ impl Role {
         matches!(self, Self::Phone(phone) if phone.is_route_pending())
     }
 
+    pub fn is_leaf(&self) -> bool {
+        matches!(self, Self::Phone(phone) if phone.registrant.is_leaf)
+    }
+
     /// What the neighbor on `link` is offered.
     pub fn build_advertisement(&self, link: LinkId) -> Advertisement {
         match self {
@@ -59,8 +63,10 @@ impl Role {
 
     /// Lists the borders that the neighbor on the uplink is offered.
     pub fn list_border_offers(&self, now: Instant) -> Vec<Offer> {
-        let Self::Phone(phone) = self else { return Vec::new() };
-        phone.gradient.borders.list_offers(now)
+        match self {
+            Self::Phone(phone) if !self.is_leaf() => phone.gradient.borders.list_offers(now),
+            _ => Vec::new(),
+        }
     }
 
     /// A phone knows this only roughly, from its home kiosk.

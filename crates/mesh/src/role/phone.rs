@@ -17,7 +17,7 @@ use crate::id::Boot;
 use crate::link::LinkTable;
 use crate::registrant::Registrant;
 use crate::solicitation::{INDEFINITE, Lease};
-use crate::timer::{find_earliest, is_due};
+use crate::timer::{find_earliest, is_due, schedule_earliest};
 use crate::wire::control::{Offer, Registration, SolicitScope};
 
 /// Where bundles are in use, a phone without traffic registers at most once in this time, divided by
@@ -43,6 +43,10 @@ const FIRST_ANNOUNCEMENT_DELAY_MS: Range<u64> = 5_000..35_000;
 
 /// An announcement follows the registration by this long, so that it cannot overtake it.
 const ANNOUNCEMENT_DELAY_MS: u64 = 100;
+
+/// A phone that has been a leaf repeats its announcement for an invoice after this long, since a channel
+/// peer that has missed or forgotten the last one takes it to be asleep.
+const WAKE_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(30);
 
 /// What a phone's timers ask of the mesh.
 pub(crate) struct DueTasks {
@@ -81,6 +85,10 @@ pub(crate) struct Phone {
     register_at: Option<Instant>,
     /// Whether a registration is due, and lacks only a route.
     is_registration_pending: bool,
+    /// When the phone last woke as a leaf, changed its role, or repeated that announcement.
+    pub woke_at: Option<Instant>,
+    /// Whether the channel peers have not been told of that yet.
+    pub is_wake_unannounced: bool,
 }
 
 impl Phone {
@@ -101,6 +109,8 @@ impl Phone {
             registration_bucket: TokenBucket::default(),
             register_at: None,
             is_registration_pending: false,
+            woke_at: None,
+            is_wake_unannounced: false,
         }
     }
 
@@ -213,6 +223,13 @@ impl Phone {
         self.probe_at.get_or_insert(now + PROBE_INTERVAL);
     }
 
+    /// Makes the next announcement go to all channel peers, if one of them may take the phone to be asleep.
+    pub fn repeat_wake_announcement(&mut self, now: Instant) {
+        if self.woke_at.is_some_and(|at| now - at >= WAKE_ANNOUNCEMENT_INTERVAL) {
+            (self.woke_at, self.is_wake_unannounced) = (Some(now), true);
+        }
+    }
+
     /// Tells the channel peers the home kiosk after the next registration.
     pub fn request_announcement(&mut self) {
         self.is_announcement_requested = true;
@@ -231,6 +248,7 @@ impl Phone {
         let rate = Rate { token_interval, burst_token_count: 2 };
         self.register_at = None;
         if has_bundle_demand
+            && !self.is_wake_unannounced
             && now >= self.probe_until
             && !self.registration_bucket.try_consume(now, rate, 1)
         {
@@ -260,7 +278,7 @@ impl Phone {
             self.request_routes(now);
             return None;
         };
-        let max_silence = if !self.is_idle(now) {
+        let max_silence = if !self.is_idle(now) || self.registrant.is_leaf {
             Duration::ZERO
         } else if self.has_direct_home() {
             CHECK_IN_DELAY.start
@@ -271,13 +289,16 @@ impl Phone {
         let registration =
             self.registrant.register(now, home.offer.kiosk, max_silence, self.is_town_connected);
         // Peers are usually nearer than the resolvers, so telling them too halves their path.
-        if std::mem::take(&mut self.is_announcement_requested) || registration.should_publish {
-            let delay_ms = if is_first {
+        if std::mem::take(&mut self.is_announcement_requested)
+            || registration.should_publish
+            || self.is_wake_unannounced
+        {
+            let delay_ms = if is_first && !self.is_wake_unannounced {
                 rng.random_range(FIRST_ANNOUNCEMENT_DELAY_MS)
             } else {
                 ANNOUNCEMENT_DELAY_MS
             };
-            self.announce_at.get_or_insert(now + Duration::from_millis(delay_ms));
+            schedule_earliest(&mut self.announce_at, now + Duration::from_millis(delay_ms));
         }
         Some((home.link, registration))
     }

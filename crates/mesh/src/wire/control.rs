@@ -25,10 +25,12 @@ pub const MAX_REGISTERED_PEER_COUNT: usize = 8;
 /// A message for a neighbor.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LinkMessage {
-    /// The first message on a link.
+    /// The first message on a link. A repeat changes only `is_leaf`.
     Hello {
         address: Address,
         kind: NodeKind,
+        /// Whether the sender takes only the bundles that are for itself.
+        is_leaf: bool,
     },
     /// Replaces the sender's previous advertisement.
     Advertisement(Advertisement),
@@ -133,6 +135,8 @@ pub struct Binding {
     pub kiosk: KioskId,
     /// The highest one of a phone counts, over all its boots.
     pub sequence: u32,
+    /// Whether the phone may sleep, and wants `kiosk` to keep its packets.
+    pub is_leaf: bool,
     pub signature: Signature,
 }
 
@@ -224,6 +228,8 @@ pub struct Announcement {
     pub sequence: u32,
     /// Whether the receiver is to answer with its own announcement.
     pub is_ping: bool,
+    /// Whether the sender will soon be asleep.
+    pub is_leaf: bool,
 }
 
 /// Overrides the edges of a [`KioskRecord`] in the maps of nearby kiosks.

@@ -13,8 +13,12 @@ pub const UNSIGNED: Signature = Signature([0; 64]);
 
 impl Binding {
     pub fn sign(phone: &Identity, kiosk: KioskId, sequence: u32) -> Self {
-        let signature = phone.sign(&hash("binding", &(kiosk, sequence)));
-        Self { key: phone.key(), kiosk, sequence, signature }
+        Self::sign_with_role(phone, kiosk, sequence, false)
+    }
+
+    pub fn sign_with_role(phone: &Identity, kiosk: KioskId, sequence: u32, is_leaf: bool) -> Self {
+        let binding = Self { key: phone.key(), kiosk, sequence, is_leaf, signature: UNSIGNED };
+        Self { signature: phone.sign(&binding.to_digest()), ..binding }
     }
 
     pub fn get_phone(&self) -> Address {
@@ -22,7 +26,11 @@ impl Binding {
     }
 
     pub(crate) fn is_authentic(&self) -> bool {
-        verify_signature(self.key, hash("binding", &(self.kiosk, self.sequence)), self.signature)
+        verify_signature(self.key, self.to_digest(), self.signature)
+    }
+
+    fn to_digest(self) -> Digest {
+        hash("binding", &(self.kiosk, self.sequence, self.is_leaf))
     }
 }
 

@@ -9,8 +9,8 @@ use proptest::test_runner::RngSeed;
 use crate::network::Network;
 
 const LINK_STREAM: u8 = 7;
-/// A frame that opens session 7 and holds the hello of a node whose kind is the last byte.
-const HELLO_FRAME: [u8; 15] = [0x83, 0, 0, 0, 7, 0xf8, 8, 0, 9, 9, 9, 9, 9, 9, 0];
+/// A frame that opens session 7 and holds the hello of a node whose kind is byte 14, and which is no leaf.
+const HELLO_FRAME: [u8; 16] = [0x83, 0, 0, 0, 7, 0xf8, 9, 0, 9, 9, 9, 9, 9, 9, 0, 0];
 
 /// A valid frame around one complete, arbitrary message.
 fn build_frame(sequence: u8, stream: u8, message: &[u8]) -> Vec<u8> {

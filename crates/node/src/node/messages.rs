@@ -67,6 +67,9 @@ impl Node {
             TransportEvent::PathChanged { peer, is_reachable: true } => {
                 self.handle_reachable(now, store, peer)
             }
+            TransportEvent::Attached => {
+                self.pathfinder.router.handle_reachability_changed(now.monotonic)
+            }
             TransportEvent::PathChanged { is_reachable: false, .. } => {}
         }
         Ok(())

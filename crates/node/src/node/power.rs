@@ -11,8 +11,12 @@ use crate::power::{DeviceStatus, MAX_INVOICE_AWAKE_TIME, PowerState, REQUEST_AWA
 
 impl Node {
     pub(super) fn set_device_status(&mut self, now: Instant, device: DeviceStatus) {
-        self.power.set_device_status(now, device);
+        let has_woken = self.power.set_device_status(now, device);
         self.update_power_state(now);
+        // The system may have suspended the node before it fell asleep.
+        if has_woken && self.power.get_state() == PowerState::Awake {
+            self.transport.handle_wake(now);
+        }
     }
 
     pub(super) fn update_power_state(&mut self, now: Instant) {
@@ -25,10 +29,12 @@ impl Node {
         if new == old {
             return;
         }
+        self.transport.set_leaf(now, new != PowerState::Relaying);
         if let PowerState::Asleep { check_in_at } = new {
             self.outputs.push(Output::Radio(RadioState::Off { check_in_at }));
         } else if let PowerState::Asleep { .. } = old {
             self.outputs.push(Output::Radio(RadioState::On));
+            self.transport.handle_wake(now);
         }
     }
 

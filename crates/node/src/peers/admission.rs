@@ -46,6 +46,10 @@ impl Admission for PeerView<'_> {
     }
 
     fn admit(&self, offer: &LockOffer) -> Result<Duration, ReleaseCause> {
+        // A leaf's silence says nothing, and a lock behind a pending list can still be released.
+        if offer.time_left > MAX_INTERACTIVE_TIMEOUT && self.mesh.is_asleep(self.now, offer.peer) {
+            return Ok(offer.time_left);
+        }
         let delay = match self.estimate_path(offer.peer) {
             // The router has judged the whole route, and may know better from a probe.
             _ if offer.is_own => Duration::ZERO,

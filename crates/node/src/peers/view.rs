@@ -153,6 +153,10 @@ impl Radio for PeerView<'_> {
         self.mesh.is_congested(self.now)
     }
 
+    fn is_sleep_common(&self) -> bool {
+        self.mesh.is_sleep_common()
+    }
+
     fn get_contact_age(&self, destination: Address) -> Option<Duration> {
         self.mesh.get_contact_age(self.now, destination)
     }

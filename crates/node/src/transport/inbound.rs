@@ -24,6 +24,8 @@ pub(crate) enum TransportEvent {
     Received { source: Address, content: Result<Content, Rejection>, delivery: Option<Delivery> },
     /// The mesh has found or lost its way to `peer`.
     PathChanged { peer: Address, is_reachable: bool },
+    /// This leaf has gained a route to a kiosk.
+    Attached,
 }
 
 /// What a payload held for the layers above.
@@ -100,6 +102,10 @@ impl Transport {
                         Reply::Control(control) => Content::Reply { sender: source, control },
                     });
                 TransportEvent::Received { source, content, delivery: None }
+            }
+            Event::Attached => {
+                self.sender.retransmitter.handle_attached(now);
+                TransportEvent::Attached
             }
             Event::Reachable(peer) => {
                 self.handle_reachable(engine, now, peer);

@@ -219,6 +219,14 @@ impl Retransmitter {
         });
     }
 
+    /// Brings forward every timer of a leaf that has reached a kiosk. It first waits for the messages
+    /// that were kept for it, which may be the answers.
+    pub fn handle_attached(&mut self, now: Instant) {
+        for receiver in Vec::from_iter(self.by_receiver.keys().copied()) {
+            self.handle_reachable(now, receiver, false);
+        }
+    }
+
     /// The running timers of the messages to `receiver` as the other end of a reservation.
     pub fn iter_reservation_topics(&self, receiver: Address) -> impl Iterator<Item = Topic> {
         let topics = self.by_receiver.get(&receiver).into_iter().flat_map(|it| &it.all).copied();

@@ -106,6 +106,12 @@ impl Failures {
         self.entries.iter().map(|entry| entry.excluded_until).filter(|&until| until > now).min()
     }
 
+    /// The end of the next exclusion of a hop that was out of reach.
+    pub fn get_next_retry(&self, now: Instant) -> Option<Instant> {
+        let unreachable = self.entries.iter().filter(|it| it.cause == ReleaseCause::Unreachable);
+        unreachable.map(|entry| entry.excluded_until).filter(|&until| until > now).min()
+    }
+
     /// The failed hops with their causes, newest first.
     pub fn iter_hops(&self) -> impl Iterator<Item = ([Address; 2], ReleaseCause)> {
         self.entries.iter().rev().map(|entry| (entry.hop, entry.cause))

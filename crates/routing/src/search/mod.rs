@@ -179,6 +179,7 @@ impl Search {
     ) -> Result<(), FailureReason> {
         let Self { order, timers, queued_at, strategy } = self;
         let (schedule, give_up_at) = (order.get_schedule(now), order.get_give_up_time());
+        let schedule = if radio.is_sleep_common() { schedule.adapt_to_sleep() } else { schedule };
         let may_send = budget.may_send || schedule.is_interactive || now < timers.in_flight_until;
         (timers.wake_at, timers.replan_from) = (give_up_at, None);
         let step = &mut SearchContext {

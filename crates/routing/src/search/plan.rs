@@ -22,6 +22,8 @@ const PENDING_HUB_PENALTY_MS: u32 = 800;
 /// Added to each relay that is a phone without a known live path, while a hub could pay. A lock toward
 /// a sleeping phone cannot be withdrawn.
 const UNHEARD_PHONE_PENALTY_MS: u32 = 1000;
+/// What a deferred lock is expected to wait for each phone that relays it.
+const PHONE_RELAY_DELAY_MS: u32 = 3_600_000;
 const FUNDING_SHARE_DIVISOR: u64 = 4;
 const POOR_PATH_RELAY_COUNT: usize = 2;
 /// The paths that a search asks for and keeps if it needs alternatives.
@@ -84,6 +86,16 @@ impl Plan {
                 && let Some((edge, side)) = graph.find_edge(payer, channel.peer)
             {
                 costs[edge][side] = BLOCKED;
+            }
+        }
+        if step.schedule.is_deferred {
+            for (edge, costs) in graph.get_edges().iter().zip(&mut costs) {
+                for (side, cost) in costs.iter_mut().enumerate() {
+                    let target = graph.get_edge_vertices(edge)[1 - side];
+                    if !target.is_kiosk() && target.address != payee {
+                        add_penalty(cost, PHONE_RELAY_DELAY_MS);
+                    }
+                }
             }
         }
         let max_hop_count = step.shared.config.max_hop_count.into();
@@ -315,6 +327,11 @@ impl Plan {
                     .any(|edge| self.model.get_reported_delay_ms(&self.graph, edge).is_none())
         };
         path.windows(2).filter(is_unlocated).count()
+    }
+
+    pub fn has_phone_relay(&self, path: &[Hop]) -> bool {
+        let mut relays = path.iter().skip(1).map(|hop| self.get_hop_ends(*hop)[0]);
+        relays.any(|relay| self.graph.is_phone(relay))
     }
 
     /// Whether `path` is missing, or so risky that the search needs many alternatives.

@@ -11,10 +11,15 @@ pub const INTERACTIVE_DURATION: Duration = Duration::from_secs(5);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(700);
 /// How long a search whose routes are too expensive or too narrow waits for answers with others.
 pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+/// A payment with a longer timeout can outlast the sleep of its payee.
+const MIN_DEFERRED_TIMEOUT: Duration = Duration::from_secs(300);
 
 #[derive(Clone, Copy)]
 pub struct Schedule {
     pub is_interactive: bool,
+    /// Whether the payee and the payer may sleep before the accept. No probe can confirm a route then,
+    /// and a lock that gets no answer is probably waiting for the payee.
+    pub is_deferred: bool,
     /// From the start until the search gives up.
     pub give_up_delay: Duration,
     /// The least wait for an attempt before the next one starts beside it.
@@ -38,6 +43,7 @@ impl Schedule {
         if is_invoice && (is_short || elapsed < INTERACTIVE_DURATION) {
             return Self {
                 is_interactive: true,
+                is_deferred: false,
                 give_up_delay: if is_short {
                     timeout.min(INTERACTIVE_GIVE_UP_DELAY)
                 } else {
@@ -53,6 +59,7 @@ impl Schedule {
         }
         Self {
             is_interactive: false,
+            is_deferred: false,
             give_up_delay: timeout,
             hedge_delay: (timeout / 20).clamp(MIN_RETRY_DELAY, Duration::from_secs(6)),
             retry_delay: (timeout / 100).clamp(MIN_RETRY_DELAY, Duration::from_secs(10)),
@@ -60,6 +67,22 @@ impl Schedule {
             query_delay: (timeout / 100).clamp(MIN_RETRY_DELAY, Duration::from_secs(5)),
             idle_timeout: timeout / 2,
             max_parallel_count: 3,
+        }
+    }
+
+    /// This schedule in a town where most phones sleep.
+    pub fn adapt_to_sleep(self) -> Self {
+        let timeout = self.give_up_delay;
+        if self.is_interactive || timeout < MIN_DEFERRED_TIMEOUT {
+            return self;
+        }
+        Self {
+            is_deferred: true,
+            hedge_delay: timeout / 8,
+            retry_delay: Duration::from_secs(2),
+            query_delay: Duration::from_secs(2),
+            idle_timeout: timeout,
+            ..self
         }
     }
 

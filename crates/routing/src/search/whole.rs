@@ -332,6 +332,9 @@ impl WholePayment {
         path: &[path::Hop],
     ) -> Option<Instant> {
         let (now, order, is_interactive) = (step.now, step.order, step.schedule.is_interactive);
+        if step.schedule.is_deferred {
+            return self.wait_for_kiosk_route(step, knowledge, plan, path);
+        }
         let sent_count = knowledge.probes.get_sent_count();
         // Without the exception, a relay's limit on probes would cap a stream of payments to a phone.
         let may_be_absent = plan.graph.is_phone(order.payee)
@@ -364,6 +367,25 @@ impl WholePayment {
         };
         let wait_until = *self.waiting_since.get_or_insert(now) + timeout;
         (now < wait_until && sent_count < MAX_PROBE_COUNT).then_some(wait_until)
+    }
+
+    /// Returns until when a deferred lock on `path` waits. One that only kiosks relay leaves at once,
+    /// since the payer may be awake for seconds. A phone may hold one for hours, so that lock waits for
+    /// the answers to the queries, and for a hop that was only out of reach.
+    fn wait_for_kiosk_route(
+        &mut self,
+        step: &SearchContext<'_>,
+        knowledge: &SearchCache,
+        plan: &Plan,
+        path: &[path::Hop],
+    ) -> Option<Instant> {
+        if !plan.has_phone_relay(path) {
+            return None;
+        }
+        let since = *self.waiting_since.get_or_insert(step.now);
+        let retry_at = knowledge.failures.get_next_retry(step.now);
+        let retry_at = retry_at.filter(|_| step.now < since + step.schedule.hedge_delay);
+        retry_at.or(Some(since + MIN_CONFIRMATION_TIMEOUT).filter(|until| step.now < *until))
     }
 
     /// Probes the cheapest routes that overlap little, if a round is due.

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use meshpay_node::api::{PayRequest, Request, Wait};
 use meshpay_node::{DeviceStatus, PowerMode, PowerState};
-use meshpay_protocol::PaymentStatus;
-use meshpay_testnet::{Setup, TestNetwork};
+use meshpay_protocol::{PaymentId, PaymentStatus};
+use meshpay_testnet::{DiskState, Setup, TestNetwork};
 
 const MINUTE: Duration = Duration::from_secs(60);
 const PAYER: usize = 0;
+const PAYEE: usize = 4;
 
 /// Starts a line of nodes in which `leaves` never relay, and returns once those sleep.
 fn start_with_leaves(mut setup: Setup, leaves: &[usize]) -> TestNetwork {
@@ -98,4 +99,72 @@ fn phone_that_its_system_suspends_relays_only_after_minutes_of_use() {
     assert!(is_relaying(&mut network, PAYER));
     network.report_device_status(PAYER, status);
     assert!(!is_relaying(&mut network, PAYER));
+}
+
+/// Two sleeping phones with a line of three kiosks between them. Neither phone has a link.
+fn start_apart() -> TestNetwork {
+    let mut network = start_with_leaves(Setup::create_line(5), &[PAYER, PAYEE]);
+    [[PAYER, 1], [3, PAYEE]].into_iter().for_each(|ends| network.disconnect_nodes(ends));
+    network.advance_time(60 * MINUTE);
+    network
+}
+
+/// Gives `phone` a link to `kiosk` and a lit screen for 15 s, and then lets 2 hours pass.
+fn visit_kiosk(network: &mut TestNetwork, phone: usize, kiosk: usize) {
+    let ends = [phone.min(kiosk), phone.max(kiosk)];
+    network.report_device_status(phone, DeviceStatus { is_screen_on: true, ..Default::default() });
+    network.connect_nodes(ends);
+    network.advance_time(Duration::from_secs(15));
+    network.disconnect_nodes(ends);
+    network.report_device_status(phone, DeviceStatus::default());
+    network.advance_time(120 * MINUTE);
+}
+
+/// Starts a payment with a day's timeout while the payer has no link.
+fn start_remote_payment(network: &mut TestNetwork) -> PaymentId {
+    let target = network.get_address(PAYEE);
+    let request = network.build_pay_request(&target, Some(500));
+    let request = PayRequest { timeout: 1440 * MINUTE, wait: Wait::None, ..request };
+    let id = request.id;
+    network.send_payment(PAYER, request);
+    id
+}
+
+fn is_saved(network: &mut TestNetwork, id: PaymentId) -> bool {
+    matches!(network.get_payment_status(PAYER, id), PaymentStatus::Saved { .. })
+}
+
+#[test]
+fn phones_that_are_never_awake_together_save_a_payment_in_five_wakes_at_any_kiosks() {
+    for kiosks in [[1, 3, 1, 3, 1], [2, 1, 3, 2, 1]] {
+        let mut network = start_apart();
+        let id = start_remote_payment(&mut network);
+        for (phone, kiosk) in [PAYER, PAYEE, PAYER, PAYEE, PAYER].into_iter().zip(kiosks) {
+            assert!(!is_saved(&mut network, id));
+            visit_kiosk(&mut network, phone, kiosk);
+        }
+        assert!(is_saved(&mut network, id), "not saved after visits to the kiosks {kiosks:?}");
+    }
+}
+
+#[test]
+fn reboot_of_every_kiosk_delays_a_payment_to_a_sleeping_phone_by_one_wake_of_each_end() {
+    let mut network = start_apart();
+    let id = start_remote_payment(&mut network);
+    visit_kiosk(&mut network, PAYER, 1);
+    (1..=3).for_each(|kiosk| network.restart_node(kiosk, DiskState::Intact));
+    network.advance_time(10 * MINUTE);
+    for _ in 0..3 {
+        visit_kiosk(&mut network, PAYEE, 3);
+        visit_kiosk(&mut network, PAYER, 1);
+    }
+    assert!(is_saved(&mut network, id));
+}
+
+#[test]
+fn payment_to_a_sleeping_phone_locks_its_amount_once() {
+    let mut network = start_apart();
+    start_remote_payment(&mut network);
+    (0..3).for_each(|_| visit_kiosk(&mut network, PAYER, 1));
+    assert_eq!(network.list_channels(PAYER)[0].locks.len(), 1);
 }
