@@ -50,6 +50,9 @@ pub struct Args {
     // after the drain; turn it on for parameter sweeps (`journal/measurements/simulator-speed.md`).
     #[arg(long, conflicts_with = "fuzz")]
     skip_drain: bool,
+    /// Give each phone a fixed random charge, so that those below power.min_battery_percent sleep
+    #[arg(long, conflicts_with = "fuzz")]
+    random_batteries: bool,
     /// Change a setting of every node, such as max_hop_count=4. Repeatable
     #[arg(long = "set", value_name = "KEY=VALUE")]
     settings: Vec<Setting>,
@@ -113,6 +116,7 @@ fn simulate_scenario(args: &Args, path: &Path, directory: &Path) -> anyhow::Resu
         },
         config: build_node_config(&scenario, &args.settings)?,
         skips_drain: args.skip_drain,
+        has_random_batteries: args.random_batteries,
         ..TownOptions::default()
     };
     let (_, report) = record_run(args, Arc::new(scenario), &options, directory)?;

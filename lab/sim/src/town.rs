@@ -78,6 +78,8 @@ pub struct TownOptions {
     /// Whether nodes read the monotonic clock, which stands still in a suspend. It is a deliberate
     /// defect, which shows that the checker notices a timeout that ignores a suspend.
     pub ignores_suspend: bool,
+    /// Whether each app reports a random charge in the storm, which stays the same. Otherwise none does.
+    pub has_random_batteries: bool,
     /// Whether clients repeat finished payments after each restart and after the drain, which must
     /// change nothing.
     pub repeats_finished_payments: bool,
@@ -254,6 +256,7 @@ impl<'a> Town<'a> {
                 Machine::new(MachineSetup {
                     config: NodeConfig { kind, ..config.unwrap_or(&options.config).clone() },
                     ignores_suspend: options.ignores_suspend,
+                    has_random_battery: options.has_random_batteries,
                     identity,
                     channel_list,
                     seed: meshpay_protocol::codec::hash("simulated-machine", &(seed, node as u64))

@@ -139,6 +139,7 @@ pub fn generate_case(seed: u64, settings: &[Setting]) -> Result<Case, SettingErr
         disruptions: generator.draw_disruptions(&mut scenario, &hub_pairs, &can_lose_disk),
         reservation_requests,
         ignores_suspend: false,
+        has_random_batteries: false,
         skips_drain: false,
     };
     scenario.faults.extend(generator.draw_suspends(&scenario.payments));

@@ -61,6 +61,7 @@ pub(super) struct MachineSetup {
     pub crash_plan: CrashPlan,
     pub records_frames: bool,
     pub ignores_suspend: bool,
+    pub has_random_battery: bool,
 }
 
 pub(super) struct Machine {
@@ -90,7 +91,7 @@ impl Machine {
             attacker: None,
             disk: Disk::new(setup.disk, setup.channel_list, random.random()),
             crashes: CrashInjector::new(setup.crash_plan, random.random()),
-            power: PowerDriver::default(),
+            power: PowerDriver::new(setup.has_random_battery.then(|| random.random_range(0..100))),
             recorder: setup.records_frames.then(FrameRecorder::default),
             open_requests: BTreeSet::new(),
             config: setup.config,
@@ -236,8 +237,17 @@ impl Machine {
             context.get_now(),
         )?);
         self.power.set_radio_enabled(context, true);
-        let report = self.power.report_boot();
-        self.run_node(context, report)
+        let report = self.power.report_status();
+        match context.get_time_us() {
+            time_us @ ..0 => {
+                if let Some(report) = report {
+                    context
+                        .schedule_command(time_us.unsigned_abs(), Command::Input(Box::new(report)));
+                }
+                self.process_outputs(context)
+            }
+            _ => self.run_node(context, report),
+        }
     }
 
     fn process_outputs(&mut self, context: &mut Context<'_>) -> Result<(), Box<dyn Error>> {

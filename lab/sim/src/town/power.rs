@@ -14,6 +14,7 @@ pub(super) struct PowerDriver {
     /// Whether the system has ever suspended the app. An app remembers that across boots, and cannot
     /// know it before.
     has_been_suspended: bool,
+    battery_percent: Option<u8>,
     has_power: bool,
     is_suspended: bool,
     is_radio_off: bool,
@@ -23,17 +24,30 @@ pub(super) struct PowerDriver {
 }
 
 impl PowerDriver {
+    pub fn new(battery_percent: Option<u8>) -> Self {
+        Self { battery_percent, ..Self::default() }
+    }
+
     /// The report of a suspend's start or end. The screen goes off at the instant at which the process
     /// freezes, so the node has no time to prepare.
     pub fn report_screen(&mut self, is_screen_on: bool) -> Input {
         self.has_been_suspended = true;
-        let is_background_restricted = true;
-        Input::Device(DeviceStatus { is_screen_on, is_background_restricted, ..Default::default() })
+        self.build_report(is_screen_on)
     }
 
-    /// The report that follows a boot, if the app has anything to report.
-    pub fn report_boot(&mut self) -> Option<Input> {
-        self.has_been_suspended.then(|| self.report_screen(true))
+    fn build_report(&self, is_screen_on: bool) -> Input {
+        Input::Device(DeviceStatus {
+            is_screen_on,
+            battery_percent: self.battery_percent,
+            is_charging: false,
+            is_background_restricted: self.has_been_suspended,
+        })
+    }
+
+    /// The report at the start of the storm, when the chargers stop, and after a later boot, if the app has anything to report.
+    pub fn report_status(&self) -> Option<Input> {
+        let has_report = self.has_been_suspended || self.battery_percent.is_some();
+        has_report.then(|| self.build_report(self.has_been_suspended))
     }
 
     pub fn set_radio_enabled<C, R>(&mut self, context: &mut Context<'_, C, R>, is_enabled: bool) {
