@@ -46,7 +46,7 @@ pub struct PowerOptions {
 
 impl Default for PowerOptions {
     fn default() -> Self {
-        Self { mode: PowerMode::Auto, min_battery_percent: 40, check_in_interval_s: 1800 }
+        Self { mode: PowerMode::Auto, min_battery_percent: 20, check_in_interval_s: 1800 }
     }
 }
 

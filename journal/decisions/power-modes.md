@@ -1,0 +1,3 @@
+# Power modes and the mailbox
+
+In progress.
