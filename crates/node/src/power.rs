@@ -18,6 +18,8 @@ const MAX_EXTENSION: Duration = Duration::from_secs(60);
 pub(crate) const MAX_INVOICE_AWAKE_TIME: Duration = Duration::from_secs(900);
 /// While a payment or a lock is open, the interval of the check-ins starts at this and doubles.
 const FIRST_BUSY_INTERVAL: Duration = Duration::from_secs(120);
+/// How long it then stays awake in a town without live routes, where a carrier passes within seconds.
+const MAX_CARRIER_WAIT: Duration = Duration::from_secs(3600);
 
 /// The user's choice of when a phone relays. A kiosk always does.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,6 +75,16 @@ pub enum PowerState {
     Asleep { check_in_at: Instant },
 }
 
+/// What a leaf that could sleep is waiting for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Workload {
+    Idle,
+    /// A payment or a lock is open, and a kiosk keeps its next message.
+    AwaitsMailbox,
+    /// A payment or a lock is open, and its next message probably comes as a bundle.
+    AwaitsCarrier,
+}
+
 #[derive(Debug)]
 pub(crate) struct Power {
     kind: NodeKind,
@@ -85,6 +97,8 @@ pub(crate) struct Power {
     extended_until: Instant,
     /// The next interval of the check-ins while a payment or a lock is open.
     busy_interval: Duration,
+    /// The end of the present or last wait for a carrier, until the leaf is idle or used again.
+    carrier_deadline: Option<Instant>,
     state: PowerState,
 }
 
@@ -98,6 +112,7 @@ impl Power {
             awake_until: now + REQUEST_AWAKE_TIME,
             extended_until: now,
             busy_interval: FIRST_BUSY_INTERVAL,
+            carrier_deadline: None,
             state: PowerState::Relaying,
         }
     }
@@ -124,7 +139,7 @@ impl Power {
     /// Wakes a leaf for `duration`, because its user wants something.
     pub fn keep_awake(&mut self, now: Instant, duration: Duration) {
         self.awake_until = self.awake_until.max(now + duration);
-        self.busy_interval = FIRST_BUSY_INTERVAL;
+        (self.busy_interval, self.carrier_deadline) = (FIRST_BUSY_INTERVAL, None);
     }
 
     /// Keeps a leaf awake for the answer to a payment message that has arrived.
@@ -144,8 +159,8 @@ impl Power {
         }
     }
 
-    /// Brings the state up to date. `is_busy` says whether a payment or a lock is open.
-    pub fn update_state(&mut self, now: Instant, is_busy: impl FnOnce() -> bool) {
+    /// Brings the state up to date.
+    pub fn update_state(&mut self, now: Instant, get_workload: impl FnOnce() -> Workload) {
         let is_available = !self.device.is_background_restricted
             || self.device.is_screen_on && now - self.screen_changed_at >= MIN_RELAY_SCREEN_TIME;
         if self.kind == NodeKind::Kiosk || self.may_relay() && is_available {
@@ -161,13 +176,26 @@ impl Power {
         if self.device.is_screen_on || now < self.get_sleep_time() {
             self.state = PowerState::Awake;
         } else if !self.is_asleep() {
-            let mut interval = Duration::from_secs(self.options.check_in_interval_s.into());
-            if is_busy() {
-                interval = interval.min(self.busy_interval);
-                self.busy_interval = 2 * interval;
-            }
-            self.state = PowerState::Asleep { check_in_at: now + interval };
+            self.state = self.choose_idle_state(now, get_workload());
         }
+    }
+
+    /// The state of a leaf whose awake time has ended.
+    fn choose_idle_state(&mut self, now: Instant, workload: Workload) -> PowerState {
+        let mut interval = Duration::from_secs(self.options.check_in_interval_s.into());
+        if workload == Workload::Idle {
+            self.carrier_deadline = None;
+        } else if workload == Workload::AwaitsCarrier
+            && !self.device.is_background_restricted
+            && now < *self.carrier_deadline.get_or_insert(now + MAX_CARRIER_WAIT)
+        {
+            self.extended_until = now + QUIET_TIME;
+            return PowerState::Awake;
+        } else {
+            interval = interval.min(self.busy_interval);
+            self.busy_interval = 2 * interval;
+        }
+        PowerState::Asleep { check_in_at: now + interval }
     }
 
     /// Whether the user and the battery allow relaying.

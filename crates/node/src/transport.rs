@@ -137,6 +137,10 @@ impl Transport {
         self.mesh.expect_payment(now);
     }
 
+    pub fn is_town_connected(&self, now: Instant) -> bool {
+        self.mesh.is_town_connected(now)
+    }
+
     pub fn set_leaf(&mut self, now: Instant, is_leaf: bool) {
         self.mesh.set_leaf(now, is_leaf);
     }

@@ -14,6 +14,11 @@ impl Mesh {
         self.replicator.is_partitioned(now)
     }
 
+    /// Whether live routes reach most of the town, and bundles are not in use.
+    pub fn is_town_connected(&self, now: Instant) -> bool {
+        self.replicator.is_town_connected(now)
+    }
+
     /// Whether a message to `destination` would probably be replicated.
     pub fn is_probably_carried(&self, now: Instant, destination: Address) -> bool {
         match self.estimate_path(now, destination, None) {

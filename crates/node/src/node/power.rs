@@ -7,7 +7,9 @@ use meshpay_base::Instant;
 use super::Node;
 use crate::api::Request;
 use crate::api::io::{Output, RadioState};
-use crate::power::{DeviceStatus, MAX_INVOICE_AWAKE_TIME, PowerState, REQUEST_AWAKE_TIME};
+use crate::power::{
+    DeviceStatus, MAX_INVOICE_AWAKE_TIME, PowerState, REQUEST_AWAKE_TIME, Workload,
+};
 
 impl Node {
     pub(super) fn set_device_status(&mut self, now: Instant, device: DeviceStatus) {
@@ -22,8 +24,13 @@ impl Node {
     pub(super) fn update_power_state(&mut self, now: Instant) {
         let (old, engine) = (self.power.get_state(), &self.engine);
         self.power.update_state(now, || {
-            engine.iter_active_payments().len() > 0
-                || engine.iter_channels().any(|it| it.is_pending || !it.locks.is_empty())
+            let is_busy = engine.iter_active_payments().len() > 0
+                || engine.iter_channels().any(|it| it.is_pending || !it.locks.is_empty());
+            match (is_busy, self.transport.is_town_connected(now)) {
+                (false, _) => Workload::Idle,
+                (true, true) => Workload::AwaitsMailbox,
+                (true, false) => Workload::AwaitsCarrier,
+            }
         });
         let new = self.power.get_state();
         if new == old {
