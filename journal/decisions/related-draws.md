@@ -24,7 +24,9 @@ The vendor does not enforce V16c. A funder that breaks it gains only if the vend
 
 ## Checks
 
-`lost_draws.rs` runs each case with 8 schedules of ledger syncs. The models `lost-draws` and `lost-draws-of-one-expiry` pass, and the first fails with the defect `UnrelatedDraws`.
+`lost_draws.rs` runs each case with 9 schedules of ledger syncs. A throwaway sweep ran four cases with 280 schedules each, and none lost money.
+Without the close from day 16, 22 of the 280 did for a lock without a countersignature; the first 8 schedules had all missed that.
+ The models `lost-draws` and `lost-draws-of-one-expiry` pass, and the first fails with the defect `UnrelatedDraws`.
 
 ## Cost, and what remains
 

@@ -12,7 +12,7 @@ use crate::funding::*;
 const CENTS: u64 = CAPACITY + 3;
 
 /// The days of each node's first ledger sync in a partition.
-const SYNC_OFFSETS: [[u32; 3]; 8] = [
+const SYNC_OFFSETS: [[u32; 3]; 9] = [
     [28, 27, 26],
     [25, 22, 21],
     [0, 1, 0],
@@ -21,6 +21,7 @@ const SYNC_OFFSETS: [[u32; 3]; 8] = [
     [14, 14, 2],
     [2, 15, 3],
     [7, 3, 14],
+    [15, 5, 3],
 ];
 
 /// Opens one reservation along [`FUNDING_PATH`], and one along `later_path` whose funder's clock is
