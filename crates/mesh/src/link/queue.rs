@@ -16,9 +16,11 @@ const DIRECT_FLOW_WEIGHT: usize = 16;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Flow {
     /// This node's messages for the link's neighbor. Those without a topic are a flow apart: they
-    /// do not supersede each other, so answers to replayed messages can pile up.
+    /// do not supersede each other, so answers to replayed messages can pile up. So are those under
+    /// an alias: their number grows with the payments, and must not displace a channel's one message.
     Direct {
         has_topic: bool,
+        has_alias: bool,
     },
     /// This node's other messages.
     Own,

@@ -70,9 +70,10 @@ fn slow_driver_gets_one_data_frame_at_a_time() {
 #[test]
 fn direct_flow_outweighs_a_transit_flow() {
     let mut queue = queue::FairQueue::default();
-    for (flow, is_local) in
-        [(Flow::Link(LinkId(1)), false), (Flow::Direct { has_topic: false }, true)]
-    {
+    for (flow, is_local) in [
+        (Flow::Link(LinkId(1)), false),
+        (Flow::Direct { has_topic: false, has_alias: false }, true),
+    ] {
         for _ in 0..10 {
             queue.push(START, flow, Packet { is_local, ..create_packet() }, usize::MAX);
         }

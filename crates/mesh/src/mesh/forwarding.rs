@@ -154,7 +154,8 @@ impl Mesh {
             None if self.links.find_direct_link(packet.destination, self.is_source(&packet))
                 == Some(link) =>
             {
-                Flow::Direct { has_topic: packet.topic.is_some() }
+                let has_alias = packet.source.get_alias().is_some();
+                Flow::Direct { has_topic: packet.topic.is_some(), has_alias }
             }
             None => Flow::Own,
         };

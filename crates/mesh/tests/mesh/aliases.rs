@@ -42,3 +42,23 @@ fn owner_of_an_alias_is_told_that_its_message_found_no_route() {
     let expected = Event::Undeliverable { destination: get_address(UNLINKED_NODE) };
     assert_eq!(list_events(&send_from_alias(UNLINKED_NODE), 0), [expected]);
 }
+
+/// A payer's messages for its payments use an alias, and those of its channel with the same neighbor do not.
+#[test]
+fn messages_under_an_alias_do_not_displace_another_for_the_same_neighbor() {
+    let mut network = Network::new("KK");
+    network.connect(0, 1);
+    network.run_for_ms(5000);
+    // Together they exceed the limit of any queue.
+    for topic in 1..=1000 {
+        network.send_from(
+            0,
+            Some(ALIAS),
+            Message { topic: Some(topic), ..create_message(1, &[0; 400]) },
+        );
+    }
+    network.send(0, Message { topic: Some(0), ..create_message(1, b"resume") });
+    network.run_for_ms(30_000);
+    let index = network.iter_deliveries(1).position(|(_, payload)| payload == b"resume");
+    assert!(index.is_some_and(|index| index < 30), "the delivery's index is {index:?}");
+}
