@@ -215,7 +215,7 @@ impl Router {
             }
             Message::Answer { token, graph, is_congested } => {
                 let graph = graph.to_graph(tick)?;
-                let event = Event::Answer { graph: &graph, is_congested };
+                let event = Event::Answer { responder: source, graph: &graph, is_congested };
                 if let Some(search) = self.shared.query_tokens.take_search(token) {
                     self.update_search(now, search, radio, event);
                 }

@@ -144,6 +144,12 @@ impl Discovery {
         }
     }
 
+    pub fn ask_payee_once(&mut self, step: &mut SearchContext<'_>, question: &Question<'_>) {
+        if !self.asked.contains(&step.order.payee) {
+            self.send_query(step, question, step.order.payee, false);
+        }
+    }
+
     /// Gets a recent answer from a node nearby before the payer locks. Returns until when to wait.
     pub fn wait_for_neighbor(
         &mut self,

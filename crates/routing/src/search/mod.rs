@@ -39,6 +39,7 @@ use crate::context::Shared;
 use crate::fees::Part;
 use crate::graph::Graph;
 use crate::probe::RelayReport;
+use crate::wallet::sum_returned;
 use crate::{QuoteOptions, Radio, SearchId, SearchRequest};
 
 /// A deadline that another node finds expired this long before its time shows a wrong clock.
@@ -46,6 +47,9 @@ const CLOCK_ERROR_MARGIN: Duration = Duration::from_secs(3);
 /// How long a payment above the payer's balance waits for a resume, which may raise that balance.
 const RESUME_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// How long a customer waits although the payee's channels, or her own, are known to lack the amount.
+/// Another payment's lock may still be refunded.
+const REFUSAL_DELAY: Duration = Duration::from_millis(1500);
 /// How long a reservation waits although its funded channels are dead ends. The report of a channel
 /// that has just opened takes seconds.
 const DEAD_END_TIMEOUT: Duration = Duration::from_secs(15);
@@ -54,6 +58,7 @@ const DEAD_END_TIMEOUT: Duration = Duration::from_secs(15);
 pub enum Event<'a> {
     Timeout,
     Answer {
+        responder: Address,
         graph: &'a Graph,
         is_congested: bool,
     },
@@ -224,6 +229,10 @@ struct Strategy {
     has_had_link: bool,
     /// Whether the last split ended with an attempt of the whole amount.
     has_split_chosen_whole: bool,
+    /// Whether a split among the hubs has started.
+    has_tried_hubs: bool,
+    /// Whether the payee has answered a query, and so has confirmed the balances in its hints.
+    has_payee_answered: bool,
 }
 
 impl Strategy {
@@ -234,7 +243,8 @@ impl Strategy {
     ) -> Result<(), FailureReason> {
         match event {
             Event::Timeout => {}
-            Event::Answer { graph, is_congested } => {
+            Event::Answer { responder, graph, is_congested } => {
+                self.has_payee_answered |= responder == step.order.payee;
                 if is_congested {
                     self.whole.handle_congestion(step.now);
                 }
@@ -351,6 +361,13 @@ impl Strategy {
             self.start_split(Purpose::Payment, step.now);
             return self.advance(step, max_edge_count);
         }
+        if self.prefers_hub_split(step, &plan) {
+            self.start_split(Purpose::HubPayment, step.now);
+            return self.advance(step, max_edge_count);
+        }
+        if self.is_refused_by_payee_channels(step, &plan) {
+            return Err(self.diagnose_failure(step, &plan));
+        }
         if self.is_stalled(step, &plan) {
             self.start_split(Purpose::StalledPayment, step.now);
             return self.advance(step, max_edge_count);
@@ -404,10 +421,21 @@ impl Strategy {
     /// Ends the search if no own channel can cover the amount, however its open locks resolve.
     fn check_own_channels(&self, step: &mut SearchContext<'_>) -> Result<(), FailureReason> {
         let attempts = self.whole.get_attempts();
-        let funds = step.iter_open_channels().map(|own| own.outbound.saturating_add(own.locked));
-        // A released attempt may be followed by a split.
-        let limit = if attempts.has_started() { Some(funds.sum()) } else { funds.max() };
-        if !attempts.get_open().is_empty() || limit >= Some(step.order.amount) {
+        let limit = {
+            let funds =
+                step.iter_open_channels().map(|own| own.outbound.saturating_add(own.locked));
+            // A released attempt may be followed by a split.
+            if attempts.has_started() { Some(funds.sum()) } else { funds.max() }
+        };
+        // Only the refund of another payment could help, and a customer waits.
+        let refusal_at = step.order.started_at + REFUSAL_DELAY;
+        let is_short = step.schedule.is_interactive
+            && !attempts.has_started()
+            && step.sum_reclaimable_balances() < step.order.amount;
+        step.schedule_wake(is_short.then_some(refusal_at));
+        let may_be_covered =
+            limit >= Some(step.order.amount) && !(is_short && refusal_at <= step.now);
+        if !attempts.get_open().is_empty() || may_be_covered {
             return Ok(());
         }
         let resume_deadline = step.order.started_at + RESUME_TIMEOUT;
@@ -460,6 +488,52 @@ impl Strategy {
                 && self.whole.get_attempts().get_open().is_empty()
                 && !self.whole.get_attempts().is_exhausted()
                 && diagnose_own_channels(step).is_some()
+    }
+
+    /// Whether a customer waits, her best route passes a phone that may sleep, and her hubs could pay
+    /// together without such a phone.
+    fn prefers_hub_split(&self, step: &SearchContext<'_>, plan: &Plan) -> bool {
+        if self.has_tried_hubs
+            || !step.schedule.is_interactive
+            || step.iter_hubs().next().is_none()
+            || !self.may_start_split(step)
+        {
+            return false;
+        }
+        let unheard_hops = plan.list_unheard_hops(step);
+        let path = plan.find_path(&plan.costs).unwrap_or_default();
+        path.iter().any(|hop| unheard_hops.contains(hop)) && {
+            let split = Split::new(Purpose::HubPayment, Vec::new(), step.now);
+            split.may_suffice(step, &self.create_split_plan(step, &split))
+        }
+    }
+
+    fn create_split_plan(&self, step: &SearchContext<'_>, split: &Split) -> Plan {
+        let mut plan = self.knowledge.create_split_plan(step);
+        plan.block_hops(step.order.iter_excluded_hops());
+        if split.get_purpose() == Purpose::HubPayment {
+            plan.block_unheard_phones(step);
+            plan.costs = plan.block_nodes(|reach| !reach.may_be_live());
+        }
+        for attempt in self.whole.get_attempts().get_open() {
+            plan.penalize_route(&attempt.route);
+        }
+        plan
+    }
+
+    /// Whether the payee has confirmed that its channels cannot receive the amount. An open attempt may
+    /// itself hold the room.
+    fn is_refused_by_payee_channels(&mut self, step: &mut SearchContext<'_>, plan: &Plan) -> bool {
+        if !step.schedule.is_interactive || !is_payee_full(step, plan) {
+            return false;
+        }
+        let question = self.knowledge.create_question(plan, step.order.amount);
+        self.knowledge.discovery.ask_payee_once(step, &question);
+        let refusal_at = step.order.started_at + REFUSAL_DELAY;
+        step.schedule_wake(refusal_at);
+        self.has_payee_answered
+            && refusal_at <= step.now
+            && self.whole.get_attempts().get_open().is_empty()
     }
 
     /// Whether the routes that need no close make no progress, and reclaimed money would open another.
@@ -515,11 +589,9 @@ impl Strategy {
         max_edge_count: usize,
     ) -> Result<(), FailureReason> {
         let Some(mut split) = self.split.take() else { return Ok(()) };
-        let mut plan = self.knowledge.create_split_plan(step);
-        plan.block_hops(step.order.iter_excluded_hops());
-        for attempt in self.whole.get_attempts().get_open() {
-            plan.penalize_route(&attempt.route);
-        }
+        let mut plan = self.create_split_plan(step, &split);
+        let is_optional = split.get_purpose() == Purpose::HubPayment;
+        self.has_tried_hubs |= is_optional;
         let result = if step.now < step.order.get_give_up_time() {
             split.advance(step, &mut self.knowledge, &mut plan)
         } else {
@@ -541,6 +613,10 @@ impl Strategy {
                 self.has_split_chosen_whole = true;
                 FailureReason::Timeout
             }
+            Err(_) if is_optional => {
+                self.knowledge.failures = std::mem::take(&mut self.suspended_failures);
+                return Ok(());
+            }
             Err(reason) if is_needed || !split.can_be_abandoned() => return Err(reason),
             Err(reason) => reason,
         };
@@ -561,6 +637,10 @@ fn lacks_live_channel(step: &SearchContext<'_>, plan: &Plan) -> bool {
 
 /// Whether all channels of an invoice's payee hold too little for it. The balances in an address may be old.
 fn is_payee_full(step: &SearchContext<'_>, plan: &Plan) -> bool {
-    let inbound: Amount = plan.iter_last_hops().map(|hop| plan.get_max_balance(hop)).sum();
+    let balances = plan.iter_last_hops().map(|hop| {
+        let returned = sum_returned(step.get_reclaimable(), plan.get_hop_ends(hop));
+        plan.get_max_balance(hop).saturating_add(returned)
+    });
+    let inbound: Amount = balances.sum();
     inbound < step.order.amount && plan.has_all_last_hops() && step.order.is_invoice
 }

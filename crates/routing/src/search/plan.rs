@@ -19,8 +19,8 @@ use crate::wallet::{Reclaimable, sum_returned};
 const OPEN_ATTEMPT_PENALTY_MS: u32 = 400;
 /// Added to a hub channel that waits for a countersignature or a resume, since its hub may be dead.
 const PENDING_HUB_PENALTY_MS: u32 = 800;
-/// Added to each relay that is a phone without a known live path, while a hub could pay. A lock toward
-/// a sleeping phone cannot be withdrawn.
+/// Added to each relay that is a phone and no neighbor, while a hub could pay. A lock toward a sleeping
+/// phone cannot be withdrawn.
 const UNHEARD_PHONE_PENALTY_MS: u32 = 1000;
 /// What a deferred lock is expected to wait for each phone that relays it.
 const PHONE_RELAY_DELAY_MS: u32 = 3_600_000;
@@ -113,19 +113,31 @@ impl Plan {
             pending_hubs.into_iter().map(|hub| [step.get_payer(), hub]),
             PENDING_HUB_PENALTY_MS,
         );
-        if self.find_live_hub(step).is_none() {
-            return;
-        }
-        for (edge, costs) in self.graph.get_edges().iter().zip(&mut self.costs) {
-            for (side, receiver) in edge.get_ends().into_iter().rev().enumerate() {
-                let vertex = &self.graph.get_vertices()[receiver];
-                if !vertex.is_kiosk()
-                    && vertex.address != step.order.payee
-                    && !matches!(self.model.get_reach(receiver), Reach::Live { .. })
-                {
-                    self.model.add_penalty(&mut costs[side], UNHEARD_PHONE_PENALTY_MS);
-                }
+        if self.find_live_hub(step).is_some() {
+            for hop in self.list_unheard_hops(step) {
+                self.model
+                    .add_penalty(&mut self.costs[hop.edge][hop.side], UNHEARD_PHONE_PENALTY_MS);
             }
+        }
+    }
+
+    /// The hops into the relays that are phones, and neither neighbors nor hubs of the payer. The mesh
+    /// reports a path to such a phone for a while after it has been suspended.
+    pub fn list_unheard_hops(&self, step: &SearchContext<'_>) -> Vec<Hop> {
+        let neighbors = step.radio.get_neighbors();
+        let is_unheard = Vec::from_iter(self.graph.get_vertices().iter().map(|vertex| {
+            !vertex.is_kiosk()
+                && vertex.address != step.order.payee
+                && !step.is_hub(vertex.address)
+                && neighbors.iter().all(|(neighbor, _)| *neighbor != vertex.address)
+        }));
+        let hops = (0..self.costs.len()).flat_map(|edge| [0, 1].map(|side| Hop { edge, side }));
+        hops.filter(|hop| is_unheard[hop.get_target(&self.graph)]).collect()
+    }
+
+    pub fn block_unheard_phones(&mut self, step: &SearchContext<'_>) {
+        for hop in self.list_unheard_hops(step) {
+            self.costs[hop.edge][hop.side] = BLOCKED;
         }
     }
 

@@ -36,6 +36,15 @@ fn start_market() -> TestNetwork {
     setup.start()
 }
 
+/// Silences the relay two links away, while the mesh still reports a path to it.
+fn suspend_relay(network: &mut TestNetwork) {
+    network.disconnect_nodes([PAYER, RELAY]);
+    network.advance_time(Duration::from_secs(10));
+    network.pay_invoice(PAYER, RELAY, 1);
+    network.advance_time(Duration::from_secs(2));
+    network.set_overloaded(RELAY, true);
+}
+
 /// Pays a new invoice of `payee`. Returns the payment's path and duration.
 #[track_caller]
 fn pay_vendor(network: &mut TestNetwork, payee: NodeIndex, cents: u64) -> (Path, Duration) {
@@ -92,11 +101,9 @@ fn no_lock_goes_to_a_sleeping_phone_while_a_hub_can_pay() {
     let mut network = start_market();
     // The ordinary route is as short as the hub's.
     network.open_hub_channel(PAYER, HUB, HUB_CENTS);
-    network.disconnect_nodes([PAYER, RELAY]);
-    network.set_overloaded(RELAY, true);
-    network.advance_time(Duration::from_secs(600));
-    pay_vendor(&mut network, FAR_VENDOR, 300);
-    assert_eq!(network.list_channels(PAYER)[0].locks, []);
+    suspend_relay(&mut network);
+    pay_vendor(&mut network, FAR_VENDOR, HUB_CENTS - 100);
+    assert!(!network.list_channels(PAYER)[0].is_pending);
 }
 
 #[test]
@@ -188,4 +195,19 @@ fn hub_channel_is_in_no_address_and_no_table() {
     network.restart_node(RELAY, DiskState::Intact);
     network.advance_time(Duration::from_secs(600));
     assert_eq!(get_views(&mut network), expected);
+}
+
+#[test]
+fn two_hubs_pay_together_before_a_lock_goes_to_a_sleeping_phone() {
+    let mut network = start_market();
+    [HUB, SECOND_HUB]
+        .into_iter()
+        .for_each(|hub| _ = network.open_hub_channel(PAYER, hub, HUB_CENTS));
+    suspend_relay(&mut network);
+    let (path, duration) = pay_vendor(&mut network, VENDOR, HUB_CENTS * 3 / 2);
+    assert!(
+        path.part_count == 2 && duration < Duration::from_millis(500),
+        "{path:?} in {duration:?}"
+    );
+    assert!(!network.list_channels(PAYER)[0].is_pending);
 }

@@ -8,6 +8,7 @@ mod hubs;
 mod key_queries;
 mod ledger_recovery;
 mod power;
+mod quick_refusals;
 mod quotes;
 
 mod reachability;
