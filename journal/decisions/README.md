@@ -65,6 +65,7 @@
 - [The payee times out, and nobody else (P11, P12)](payee-timeout.md)
 - [The payment ids of release 0.2 stay](payment-ids-of-0-2.md)
 - [Finding phones, and knowing when they are gone](phone-location.md)
+- [One plan by expected use](plan-by-expected-use.md)
 - [Power modes and the mailbox](power-modes.md)
 - [Preparing for an outage](preparation.md)
 - [Messages that name neither end](private-messages.md)

@@ -95,7 +95,7 @@ fn describe_preparation(
     };
     let rows = plan.reservations.iter().map(|planned| {
         [
-            payees.format_node(planned.payee_key),
+            payees.format_node(planned.payee_key) + if planned.is_hub { " (hub)" } else { "" },
             planned.purchase_count.to_string(),
             format_amount(planned.existing_cents),
             format_amount(planned.amount_cents),

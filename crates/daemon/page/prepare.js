@@ -35,9 +35,11 @@ function hasLostName({ key, savedName }) {
 }
 
 /** @param {PlannedReservation} planned */
-function createPlanCard({ payee, payee_key, purchase_count, existing_cents, amount_cents }) {
-  const reason =
+function createPlanCard(planned) {
+  const { payee, payee_key, is_hub, purchase_count, existing_cents, amount_cents } = planned;
+  const purchaseText =
     purchase_count > 0 ? formatCount(purchase_count, "purchase") : "No purchase with this wallet";
+  const reason = is_hub ? "A hub, which pays the vendors in its reach" : purchaseText;
   return createCard(
     "plan",
     createRow(createBadge(payee_key, payee), amount_cents > 0 && `+${formatAmount(amount_cents)}`),

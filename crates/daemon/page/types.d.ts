@@ -71,6 +71,7 @@ interface PlannedReservation {
   payee: string;
   payee_key: string;
   purchase_count: number;
+  is_hub: boolean;
   existing_cents: number;
   amount_cents: number;
 }

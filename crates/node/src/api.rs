@@ -162,7 +162,7 @@ pub struct Preparation {
     pub reservations: Vec<PlannedReservation>,
     /// The most that the wallet reserves in all.
     pub budget: Amount,
-    /// The most that it adds in the next 15 minutes, at vendors that channel peers name meanwhile.
+    /// The most that it adds in the next 15 minutes, at vendors and hubs that channel peers name meanwhile.
     pub vendor_budget: Amount,
     pub room: ReceivingRoom,
 }
@@ -171,6 +171,8 @@ pub struct Preparation {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PlannedReservation {
     pub payee: NodeKey,
+    /// Whether `payee` is a hub, whose reservations pay the vendors in its reach.
+    pub is_hub: bool,
     /// The known purchases there, up to 32. Zero for a vendor that only channel peers know of.
     pub purchase_count: u32,
     /// What the open reservations there hold already.

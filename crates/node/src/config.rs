@@ -70,12 +70,21 @@ pub struct ReservationOptions {
     pub budget_percent: u8,
     /// Whether the wallet reserves at advertising vendors that the user has never paid.
     pub reserve_ahead: bool,
-    /// Whether a busy vendor tells other nodes its address and its typical amount.
+    /// Whether the wallet also reserves at hubs, which pay the vendors in their reach.
+    pub use_hubs: bool,
+    /// Whether a busy vendor tells other nodes its address, its typical amount and its hubs, and a
+    /// phone tells its frequent contacts its address.
     pub advertise: bool,
 }
 
 impl Default for ReservationOptions {
     fn default() -> Self {
-        Self { enabled: true, budget_percent: 50, reserve_ahead: true, advertise: true }
+        Self {
+            enabled: true,
+            budget_percent: 50,
+            reserve_ahead: true,
+            use_hubs: true,
+            advertise: true,
+        }
     }
 }

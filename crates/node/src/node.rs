@@ -182,7 +182,17 @@ impl Node {
             Input::LinkUp { link, kind, mtu_bytes } => {
                 self.transport.handle_link_up(instant, link, kind, mtu_bytes)
             }
-            Input::LinkDown { link } => self.transport.handle_link_down(instant, link),
+            Input::LinkDown { link } => {
+                let context =
+                    NodeContext::new(now, store, &self.transport, &self.peers.reachability);
+                self.policy_driver.handle_link_end(&self.engine, context);
+                self.timer_deadline = self
+                    .timer_deadline
+                    .into_iter()
+                    .chain(self.policy_driver.get_next_deadline())
+                    .min();
+                self.transport.handle_link_down(instant, link)
+            }
             Input::Frame { link, bytes } => self.transport.handle_frame(instant, link, &bytes),
             Input::LinkDrained { link, frame_count } => {
                 self.transport.handle_link_drained(instant, link, frame_count)

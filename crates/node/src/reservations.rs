@@ -1,6 +1,7 @@
 //! Opens and closes reservations, and finds their routes.
 
 pub(crate) mod policy;
+mod refusals;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -13,7 +14,8 @@ use meshpay_protocol::{
     ReservationPhase, ReservationView, RouteHop,
 };
 
-use self::policy::is_prepared_reservation;
+use self::policy::{is_automatic_reservation, is_prepared_reservation};
+use self::refusals::{LockSize, RefusedHops};
 use crate::context::NodeContext;
 use crate::pathfinding::RouteRequest;
 use crate::peers::PeerView;
@@ -24,6 +26,12 @@ const MAX_FAILED_COUNT: usize = 32;
 /// The most funding locks of one reservation. Each costs as much radio traffic as a payment, and a
 /// search of hours would otherwise offer dozens to a beneficiary that has no room.
 const MAX_FUNDING_LOCK_COUNT: usize = 4;
+
+/// An automatic reservation holds the relays' funds on every hop, so after a refusal it takes no route
+/// with more than this many further hops. A smaller amount on the short route is more useful.
+const MAX_DETOUR_HOP_COUNT: usize = 1;
+/// How long it then waits over the internet for another route.
+const ONLINE_DETOUR_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The router knows only radio paths, so it takes a route over the internet for a carried one. It is
 /// given the time for that, and asked again at short intervals while the peers fill its table.
@@ -80,6 +88,14 @@ struct ReservationSearch {
     lacked_key: bool,
     /// Present if the search is meant for the internet. It ends then, or when the internet fails.
     online_deadline: Option<Instant>,
+    /// If it is automatic and a hop had no room: the fewest hops of such a route, and the latest refusal.
+    refusal: Option<(usize, FailureReason)>,
+}
+
+impl ReservationSearch {
+    fn get_lock_size(&self) -> LockSize {
+        LockSize { priority: self.order.id.get_priority(), capacity: self.order.capacity }
+    }
 }
 
 /// What a node keeps of reservations besides the engine's records. A boot loses it.
@@ -87,6 +103,7 @@ struct ReservationSearch {
 pub(crate) struct Reservations {
     searches: BTreeMap<ReservationId, ReservationSearch>,
     failed: VecDeque<ReservationView>,
+    refused_hops: RefusedHops,
     actions: VecDeque<ReservationAction>,
     online_retry_at: Option<Instant>,
     /// Whether the internet was up at the last start or retry of a search.
@@ -178,16 +195,18 @@ impl Reservations {
             online_deadline,
             request,
             lacked_key: false,
+            refusal: None,
         };
         self.searches.insert(id, search);
         Ok(view)
     }
 
-    /// Makes the search of `id` end with its first refused funding lock.
-    pub fn disable_retries(&mut self, id: ReservationId) {
-        self.searches.entry(id).and_modify(|search| {
-            (search.remaining_lock_count, search.remaining_fee_retry_count) = (1, 0)
-        });
+    /// Makes the search of `id` end once `lock_count` funding locks are refused, for whatever cause.
+    pub fn limit_lock_count(&mut self, id: ReservationId, lock_count: usize) {
+        if let Some(search) = self.searches.get_mut(&id) {
+            search.remaining_lock_count = lock_count;
+            search.remaining_fee_retry_count = 0;
+        }
     }
 
     /// Continues or ends the searches that are meant for the internet.
@@ -258,18 +277,26 @@ impl Reservations {
         route: &[RouteHop],
         is_affordable: bool,
     ) {
-        let Some(order) = self.searches.get(&id).map(|it| it.order.clone()) else {
-            return;
-        };
+        let Some(search) = self.searches.get(&id) else { return };
         if !is_affordable {
             return self.abandon_reservation(engine, id, FailureReason::Cancelled);
         }
-        let result = engine.start_reservation(context.as_engine_context(), &order, route);
+        let (now, nodes) =
+            (context.now.monotonic, Vec::from_iter(route.iter().map(|hop| hop.key.to_address())));
+        if let Some((hop_count, reason)) = search.refusal
+            && route.len() > hop_count + MAX_DETOUR_HOP_COUNT
+        {
+            return self.abandon_reservation(engine, id, reason);
+        }
+        let refusal = self.refused_hops.find_refusal(now, &nodes, search.get_lock_size());
+        if let Some(hop_index) = refusal.filter(|_| is_automatic_reservation(id)) {
+            return self.report_refusal(now, id, nodes, hop_index, ReleaseCause::FundingLimit);
+        }
+        let result = engine.start_reservation(context.as_engine_context(), &search.order, route);
         if let Err(cause) = result {
-            let route = route.iter().map(|hop| hop.key.to_address()).collect();
             self.actions.push_back(ReservationAction::ReportFailedRoute {
                 id,
-                route,
+                route: nodes,
                 hop_index: 0,
                 cause,
             });
@@ -283,6 +310,14 @@ impl Reservations {
         id: ReservationId,
         reason: FailureReason,
     ) {
+        let refusal = self.searches.get(&id).and_then(|search| search.refusal);
+        let reason = match (reason, refusal) {
+            (
+                FailureReason::Timeout | FailureReason::NoRoute | FailureReason::NoLiquidity,
+                Some((_, refusal)),
+            ) => refusal,
+            _ => reason,
+        };
         let view = self.finish_reservation_search(id, None);
         if let Some(view) = view.filter(|_| engine.iter_reservations().all(|it| it.id != id)) {
             self.fail_reservation(view, reason);
@@ -293,6 +328,7 @@ impl Reservations {
     pub fn handle_failed_funding(
         &mut self,
         engine: &Engine,
+        now: Instant,
         view: ReservationView,
         hop_index: usize,
         cause: ReleaseCause,
@@ -306,22 +342,42 @@ impl Reservations {
             search.remaining_lock_count -= 1;
         }
         let is_last = search.remaining_lock_count == 0;
-        let (id, route) = (view.id, path.nodes.clone());
+        if is_lack_of_room(cause) {
+            self.refused_hops.record_refusal(now, &path.nodes, hop_index, search.get_lock_size());
+        }
+        self.report_refusal(now, view.id, path.nodes.clone(), hop_index, cause);
+        if is_last {
+            self.abandon_reservation(
+                engine,
+                view.id,
+                describe_refusal(&path.nodes, hop_index, cause),
+            );
+        }
+    }
+
+    /// Tells the search of `id` that the node before `route[hop_index]` refuses its lock with `cause`.
+    fn report_refusal(
+        &mut self,
+        now: Instant,
+        id: ReservationId,
+        route: Vec<Address>,
+        hop_index: usize,
+        cause: ReleaseCause,
+    ) {
+        if let Some(search) = self.searches.get_mut(&id)
+            && is_automatic_reservation(id)
+            && is_lack_of_room(cause)
+        {
+            let hop_count = search.refusal.map_or(usize::MAX, |it| it.0).min(route.len());
+            search.refusal = Some((hop_count, describe_refusal(&route, hop_index, cause)));
+            search.online_deadline = search.online_deadline.map(|_| now + ONLINE_DETOUR_TIMEOUT);
+        }
         self.actions.push_back(ReservationAction::ReportFailedRoute {
             id,
             route,
             hop_index,
             cause,
         });
-        if is_last {
-            let [sender, receiver] = [hop_index, hop_index + 1].map(|position| match position {
-                0 => Party::Payer,
-                _ if position >= path.nodes.len() => Party::Payee,
-                _ => Party::Relay(path.nodes[position - 1]),
-            });
-            let reason = FailureReason::HopFailed { sender, receiver, cause };
-            self.abandon_reservation(engine, view.id, reason);
-        }
     }
 
     /// Tells the clients of the new phase in `view`.
@@ -349,4 +405,18 @@ impl Reservations {
         self.failed.truncate(MAX_FAILED_COUNT);
         self.actions.push_back(ReservationAction::Announce(Box::new(view)));
     }
+}
+
+/// Whether a smaller reservation, or one with a higher priority, may pass a hop that refuses with `cause`.
+fn is_lack_of_room(cause: ReleaseCause) -> bool {
+    matches!(cause, ReleaseCause::FundingLimit | ReleaseCause::NoLiquidity)
+}
+
+fn describe_refusal(route: &[Address], hop_index: usize, cause: ReleaseCause) -> FailureReason {
+    let [sender, receiver] = [hop_index, hop_index + 1].map(|position| match position {
+        0 => Party::Payer,
+        _ if position >= route.len() => Party::Payee,
+        _ => Party::Relay(route[position - 1]),
+    });
+    FailureReason::HopFailed { sender, receiver, cause }
 }

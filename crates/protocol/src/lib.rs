@@ -53,7 +53,8 @@ pub use records::{
 };
 pub use refund::RefundToken;
 pub use reservation::{
-    ReservationId, ReservationKey, ReservationOrder, ReservationPhase, ReservationView,
+    AutomaticTag, FundingPriority, ReservationId, ReservationKey, ReservationOrder,
+    ReservationPhase, ReservationView,
 };
 pub use route::{ReleaseReason, Route, RoutedLock};
 pub use store::{Entry, MemoryStore, Store, StoreError, WriteBatch, migration};

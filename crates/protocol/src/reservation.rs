@@ -27,6 +27,81 @@ impl ReservationId {
     }
 }
 
+/// How many purchases the funder expects of each reserved cent. Where funds are scarce, a relay
+/// forwards only the higher priorities (V2c).
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
+    Encode,
+    Decode,
+)]
+#[cbor(index_only)]
+pub enum FundingPriority {
+    #[default]
+    #[n(0)]
+    Low,
+    #[n(1)]
+    Medium,
+    #[n(2)]
+    High,
+}
+
+impl FundingPriority {
+    /// The lowest first.
+    pub const ALL: [Self; 3] = [Self::Low, Self::Medium, Self::High];
+
+    /// Returns the share of a channel up to which a lock of this priority is forwarded, if that of any
+    /// lock is `max_percent`.
+    pub fn scale_percent(self, max_percent: u8) -> u8 {
+        (u16::from(max_percent) * (2 + self as u16) / 4) as u8
+    }
+}
+
+/// Starts the id of each reservation that a wallet has chosen by itself. The byte after it holds an
+/// [`AutomaticTag`].
+const AUTOMATIC_PREFIX: [u8; 2] = [0xa0, 0x70];
+
+/// Why a wallet has opened a reservation by itself. It is part of the id, so it outlasts a lost disk,
+/// and the relays see it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AutomaticTag {
+    /// Whether it prepares for an outage that has not begun.
+    pub is_prepared: bool,
+    /// Whether the user has paid neither the beneficiary nor, for a hub, any of its vendors.
+    pub is_speculative: bool,
+    pub priority: FundingPriority,
+}
+
+impl ReservationId {
+    /// Returns `None` if the funder's user has opened the reservation.
+    pub fn get_tag(self) -> Option<AutomaticTag> {
+        let flags = *self.0.strip_prefix(&AUTOMATIC_PREFIX)?.first()?;
+        let priority = *FundingPriority::ALL.iter().rev().nth(usize::from(flags >> 2))?;
+        Some(AutomaticTag { is_prepared: flags & 1 != 0, is_speculative: flags & 2 != 0, priority })
+    }
+
+    /// Marks this random id with `tag`.
+    pub fn with_tag(mut self, tag: AutomaticTag) -> Self {
+        let rank = FundingPriority::High as u8 - tag.priority as u8;
+        self.0[..2].copy_from_slice(&AUTOMATIC_PREFIX);
+        self.0[2] = rank << 2 | u8::from(tag.is_speculative) << 1 | u8::from(tag.is_prepared);
+        self
+    }
+
+    /// A reservation that a user has opened has the highest priority.
+    pub fn get_priority(self) -> FundingPriority {
+        self.get_tag().map_or(FundingPriority::High, |tag| tag.priority)
+    }
+}
+
 /// Ends the id of every virtual channel whose vouchers must be bound (V12). Format version 2 drew
 /// these bytes at random.
 pub(crate) const BINDING_TAG: [u8; 4] = *b"bnd3";

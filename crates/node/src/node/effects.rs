@@ -1,6 +1,6 @@
 //! Carries out the engine's effects .
 
-use meshpay_base::{Instant, Now};
+use meshpay_base::Now;
 use meshpay_protocol::{Effect, Payment, PaymentStatus, Store};
 
 use super::Node;
@@ -38,7 +38,7 @@ impl Node {
                 Effect::Send(outgoing) => {
                     self.transport.send_message(&self.engine, instant, outgoing)
                 }
-                Effect::Payment(payment) => self.announce_payment(instant, payment),
+                Effect::Payment(payment) => self.announce_payment(now, payment),
                 Effect::AttemptFailed { id, part: Some(amount), route, hop_index, cause } => {
                     self.policy_driver.policy.handle_failed_attempt(id, cause);
                     // The new plan needs the refunded balance, whose own effect comes later.
@@ -64,16 +64,21 @@ impl Node {
                     })
                 }
                 Effect::Reservation(view) => {
-                    self.policy_driver.observe_reservation(instant, &view);
                     self.reservations.announce_reservation(view);
-                    self.run_reservation_actions(instant);
+                    self.run_reservation_actions(now);
                 }
                 Effect::CloseRequested(payee) => {
                     self.policy_driver.observe_close_request(&mut self.engine, now, payee)
                 }
                 Effect::FundingFailed { view, hop_index, cause } => {
-                    self.reservations.handle_failed_funding(&self.engine, *view, hop_index, cause);
-                    self.run_reservation_actions(instant);
+                    self.reservations.handle_failed_funding(
+                        &self.engine,
+                        instant,
+                        *view,
+                        hop_index,
+                        cause,
+                    );
+                    self.run_reservation_actions(now);
                 }
                 Effect::Received(receipt) => {
                     self.outputs.push(Output::Wallet(WalletEvent::Received(receipt)))
@@ -93,11 +98,9 @@ impl Node {
         has_effect
     }
 
-    fn announce_payment(&mut self, now: Instant, payment: Box<Payment>) {
-        self.pathfinder.handle_status(now, &payment);
-        self.policy_driver.policy.handle_payment_status(now, &payment);
-
-        self.policy_driver.schedule_restorations();
+    fn announce_payment(&mut self, now: Now, payment: Box<Payment>) {
+        self.pathfinder.handle_status(now.monotonic, &payment);
+        self.policy_driver.observe_payment(&self.engine, now, &payment);
         if payment.status != PaymentStatus::Pending {
             self.payments.dispatcher.remove_payment(payment.order.id);
         }

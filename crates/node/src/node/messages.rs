@@ -15,7 +15,7 @@ use crate::peers::control_sender::{KeyReply, KeySources};
 use crate::peers::echo::{EchoReply, EchoRequest};
 use crate::peers::own_address::AddressBuilder;
 use crate::peers::paid_ids::{PaidIdQuery, PaidIdReply};
-use crate::reservations::policy::VendorList;
+use crate::reservations::policy::{AdvertRequest, VendorList};
 use crate::transport::Priority;
 use crate::transport::control::{ControlKind, ControlMessage, Disclosure, OutgoingControlMessage};
 use crate::transport::inbound::{Content, TransportEvent};
@@ -150,6 +150,11 @@ impl Node {
                 self.peers.reachability.record_path_echo(instant, id);
                 self.pathfinder.router.handle_reachability_changed(instant);
             }
+            Content::YieldRequest(id) => {
+                self.call_reservations(now, store, |engine, reservations, driver, context| {
+                    driver.handle_yield_request(engine, reservations, context, id)
+                })
+            }
             Content::None => {}
         }
         Ok(())
@@ -174,9 +179,25 @@ impl Node {
             ControlKind::Probe => self.handle_probe(instant, source, control.decode_body()?)?,
             ControlKind::Advert => {
                 let advert = control.decode_body()?;
-                self.call_reservations(now, store, |engine, reservations, driver, context| {
-                    driver.handle_advert(engine, reservations, context, source, advert)
-                });
+                let context =
+                    NodeContext::new(now, store, &self.transport, &self.peers.reachability);
+                self.policy_driver.handle_advert(&self.engine, context, source, advert);
+            }
+            ControlKind::AdvertRequest => {
+                let AdvertRequest = control.decode_body()?;
+                self.peers.reachability.admit_echo_request(instant, source)?;
+                let context =
+                    NodeContext::new(now, store, &self.transport, &self.peers.reachability);
+                let (peers, router) = (context.peers, &self.pathfinder.router);
+                let own_address =
+                    AddressBuilder { key: self.key, kind: self.config.kind, peers, router };
+                let advert = self.policy_driver.answer_advert_request(
+                    &self.engine,
+                    context,
+                    &own_address,
+                    source,
+                );
+                self.send_control_messages(instant, Vec::from_iter(advert));
             }
             ControlKind::Vendors => {
                 let VendorList(listings) = control.decode_body()?;

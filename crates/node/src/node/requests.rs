@@ -18,6 +18,7 @@ use crate::api::{
     ApiError, CloseMode, DEFAULT_QUOTE_TIMEOUT, IdUse, InvoiceView, MAX_HISTORY_PAGE_SIZE,
     MAX_PAST_PURCHASE_COUNT, MIN_TIMEOUT, NodeInfo, PayRequest, Request, Response, Wait,
 };
+use crate::context::NodeContext;
 use crate::ledger_sync::LedgerRequest;
 use crate::pathfinding::RouteRequest;
 use crate::payments::funds::compute_funds;
@@ -97,7 +98,9 @@ impl Node {
                         engine.create_invoice(context, amount, memo, lifetime)
                     })
                     .map_err(convert_request_error)?;
-                self.policy_driver.observe_sale(&self.engine, now, amount);
+                self.call_reservations(now, store, |engine, _, driver, context| {
+                    driver.observe_sale(engine, context, amount)
+                });
                 return self.describe_invoice(now, store, record.id);
             }
             Request::ReplaceInvoice { id, amount, memo, lifetime } => {
@@ -371,13 +374,11 @@ impl Node {
             let max_fee = get_fee_limit(amount, request.max_fee);
             self.transport.remember_key(payee.key);
             self.learn_keys([payee.key]);
-            self.policy_driver.observe_payment(
-                &self.engine,
-                now,
-                id,
-                &payee,
-                is_invoice.then_some(amount),
-            );
+            if is_invoice {
+                let context =
+                    NodeContext::new(now, store, &self.transport, &self.peers.reachability);
+                self.policy_driver.observe_purchase(&self.engine, context, id, &payee, amount);
+            }
             let search = RouteRequest {
                 payee: payee.key,
                 hints: payee.hints,

@@ -42,11 +42,12 @@ impl Node {
         let context = NodeContext::new(now, store, &self.transport, &self.peers.reachability);
         let result =
             call(&mut self.engine, &mut self.reservations, &mut self.policy_driver, context);
-        self.run_reservation_actions(now.monotonic);
+        self.run_reservation_actions(now);
         result
     }
 
-    pub(super) fn run_reservation_actions(&mut self, now: Instant) {
+    pub(super) fn run_reservation_actions(&mut self, clocks: Now) {
+        let now = clocks.monotonic;
         while let Some(action) = self.reservations.poll_action() {
             match action {
                 ReservationAction::StartSearch(id, request) => {
@@ -78,6 +79,7 @@ impl Node {
                     self.pathfinder.router.handle_reachability_changed(now)
                 }
                 ReservationAction::Announce(view) => {
+                    self.policy_driver.observe_reservation(&self.engine, clocks, &view);
                     self.outputs.push(Output::Wallet(WalletEvent::Reservation(view)))
                 }
             }
@@ -104,6 +106,10 @@ impl Node {
         if let Some(channel) = self.engine.get_channel_with(peer) {
             self.transport.update_channel_peer(&channel);
             self.pathfinder.update_channel(now, peer, &channel);
+            let peers = PeerView::new(now, &self.transport, &self.peers.reachability);
+            for id in self.policy_driver.choose_relay_yields(&self.engine, peers, &channel) {
+                self.transport.send_yield_request(&self.engine, now, id);
+            }
         }
     }
 
@@ -165,7 +171,7 @@ impl Node {
             }
             RouterAction::GiveUp(SearchSubject::Reservation(id), reason) => {
                 self.reservations.abandon_reservation(&self.engine, id, reason);
-                self.run_reservation_actions(instant);
+                self.run_reservation_actions(now);
             }
             RouterAction::Attempt(SearchSubject::Payment(id), _) => {
                 self.start_attempt(now, store, id, &route, None)

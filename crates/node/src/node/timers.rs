@@ -123,7 +123,7 @@ impl Node {
             }
             NodeTimer::ReservationSearches => {
                 self.reservations.retry_online_searches(&self.engine, peers);
-                self.run_reservation_actions(instant);
+                self.run_reservation_actions(now);
             }
             NodeTimer::ReservationPolicy => {
                 let (context, router) =
@@ -136,7 +136,7 @@ impl Node {
                     context,
                     &own_address,
                 );
-                self.run_reservation_actions(instant);
+                self.run_reservation_actions(now);
                 self.send_control_messages(instant, listings);
             }
             NodeTimer::Engine => {

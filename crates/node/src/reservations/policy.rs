@@ -1,145 +1,173 @@
 //! Decides where the wallet reserves money, how much, and when it takes the money back.
 //!
-//! The policy opens a reservation in preparation for an outage, after a purchase that was slow, and
-//! ahead of time at a vendor that advertises itself. It changes only the reservations that it has
-//! opened, and a purchase that fails changes none. `journal/decisions/reservation-policy.md` compares the
-//! alternatives.
+//! One plan by expected use covers vendors, frequent contacts and hubs: [`forecast`] predicts the
+//! purchases, [`allocation`] divides the money, and [`plan`] compares that with the reservations. This
+//! module decides when to plan. The policy changes only the reservations that it has opened.
+//! `journal/decisions/plan-by-expected-use.md` compares the alternatives.
 
 mod advert;
+mod advertiser;
+mod allocation;
+mod attempts;
+mod coverage;
 mod directory;
 mod driver;
+mod encounters;
+mod forecast;
 mod funds;
 mod history;
+mod plan;
 mod preparation;
 mod record;
-
 mod restoration;
+mod statistics;
 #[cfg(test)]
 mod tests;
+mod vendor;
+mod yielding;
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
-use meshpay_base::{Address, Instant, Timestamp};
+use meshpay_base::{Instant, NodeKind, Timestamp};
 use meshpay_protocol::text::Contact;
 use meshpay_protocol::{
-    Amount, FailureReason, NodeKey, Path, Payment, PaymentId, PaymentStatus, ReleaseCause,
-    ReservationId, ReservationPhase, ReservationView,
+    Amount, AutomaticTag, FailureReason, FundingPriority, NodeKey, Party, Payment, PaymentId,
+    PaymentStatus, ReleaseCause, ReservationId, ReservationPhase, ReservationView,
 };
 
-pub(crate) use self::advert::Advert;
-use self::directory::VendorDirectory;
-pub(crate) use self::directory::{Listing, VendorList};
+pub(crate) use self::advert::AdvertRequest;
+use self::advert::{Advert, make_hub_contact};
+use self::coverage::Coverage;
+pub(crate) use self::directory::VendorList;
 pub(crate) use self::driver::{PolicyDriver, measure_funds};
+use self::forecast::CandidateKey;
 pub use self::funds::is_automatic_reservation;
 pub(crate) use self::funds::{Funds, is_prepared_reservation};
-use self::funds::{Origin, get_remainder, get_unspent, take_percent};
-use self::history::PurchaseHistory;
-use self::preparation::FollowUp;
 use self::record::PolicyRecord;
 use crate::config::ReservationOptions;
 
-/// A purchase that takes this long is slow.
-const SLOW_PURCHASE_TIME: Duration = Duration::from_secs(3);
-/// One that takes this long had no live route.
-const CARRIED_PURCHASE_TIME: Duration = Duration::from_secs(120);
-const MAX_ADVERTISER_COUNT: usize = 32;
+/// A purchase that takes this long is late.
+const LATE_PURCHASE_TIME: Duration = Duration::from_secs(3);
+/// The wallet opens nothing while a smaller share of its purchases is expected to be late. Each
+/// reservation costs as many messages as several payments.
+const MIN_LATE_SHARE: f32 = 0.3;
+/// The late share that is assumed without evidence: unless the user has prepared for an outage, and if
+/// the wallet's money needs no other phone. That wallet leaves the relays' funds to those whose money does.
+const UNPREPARED_LATE_SHARE: f32 = 0.2;
+const KIOSK_CHANNEL_LATE_SHARE: f32 = 0.65;
 const MAX_WATCHED_PURCHASE_COUNT: usize = 64;
-/// A reservation that has paid nothing for this long is closed, unless it is kept for an outage.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(4 * 86_400);
-const UPKEEP_INTERVAL: Duration = Duration::from_secs(3600);
-/// A payee gets another reservation when its reservations hold less than this share of the target.
-const REFILL_PERCENT: u64 = 60;
-/// No reservation is opened for less than this share of the target.
-const MIN_CAPACITY_PERCENT: u64 = 60;
-/// A remainder below this share of another open reservation at the same payee is closed.
-const REMAINDER_PERCENT: u64 = 15;
-/// The share of the budget for payees that the user has never paid.
-const SPECULATIVE_BUDGET_PERCENT: u64 = 50;
-/// The share of the budget for one payee.
-const PAYEE_BUDGET_PERCENT: u64 = 50;
-/// What a plan leaves of that for fees. A relay with as much money takes no more than that share.
-const FEE_MARGIN_PERCENT: u64 = 2;
-/// No stranger's advert is followed while this many reservations are opening or have just failed.
-const MAX_OPENING_COUNT: usize = 4;
+/// The most reservations that open at a time, unless the user prepares.
+const MAX_OPENING_COUNT: usize = 6;
+/// The time between two plans of a wallet that reserves, if nothing else happens.
+const PLAN_INTERVAL: Duration = Duration::from_secs(6 * 3600);
+/// How long a plan waits for further changes: over the internet, and over the radio.
+const ONLINE_PLAN_DELAY: Duration = Duration::from_secs(1);
+const RADIO_PLAN_DELAY: Duration = Duration::from_secs(5);
+/// No plan is made for this long after a failed purchase, so that the user can repeat it with the same
+/// reservations. The same holds after the start of a purchase, until it is paid.
+const UNPAID_PURCHASE_PLAN_DELAY: Duration = Duration::from_secs(600);
+/// A node that sees congestion makes its plan this much later.
+const CONGESTED_PLAN_DELAY: Duration = Duration::from_secs(120);
+/// The first plan of a boot waits for the channels' resumes.
+const BOOT_PLAN_DELAY: Duration = Duration::from_secs(600);
+const COVERAGE_SAMPLE_INTERVAL: Duration = Duration::from_secs(600);
+
+/// A reservation that the policy opens.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Opening {
+    pub contact: Contact,
+    pub is_hub: bool,
+    pub capacity: Amount,
+    pub tag: AutomaticTag,
+}
 
 /// What the policy asks of the node.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Action {
-    Open { payee: Contact, capacity: Amount, origin: Origin },
+    Open(Opening),
     Close(ReservationId),
-}
-
-/// How much of the town a node reaches by live routes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Coverage {
-    /// One slow purchase is taken as an exception.
-    Connected,
-    /// Every purchase is slow, a reservation is expensive to open, and vendors advertise.
-    Partitioned,
-    Unknown,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Outcome {
     PaidByRoute,
-    PaidByVoucher { is_automatic: bool },
+    /// By a voucher or through a hub, which does not show whether a route was live.
+    PaidByReservation,
     Failed,
 }
 
 #[derive(Clone, Debug)]
 struct Purchase {
     id: PaymentId,
-    payee: Contact,
     started_at: Instant,
+    /// The coverage at its start.
+    coverage: Coverage,
     /// Whether a channel lacked funds for it. A reservation would only take more of them.
     lacked_liquidity: bool,
-    /// How and when it ended.
-    end: Option<(Outcome, Instant)>,
-}
-
-/// The most that the wallet reserves, and what is left of that.
-struct Budget {
-    total: Amount,
-    room: Amount,
-    /// What is left for payees that the user has never paid.
-    speculative_room: Amount,
-}
-
-impl Budget {
-    fn get_room(&self, has_paid: bool) -> Amount {
-        if has_paid { self.room } else { self.room.min(self.speculative_room) }
-    }
 }
 
 #[derive(Clone, Debug)]
 pub(crate) struct ReservationPolicy {
     pub options: ReservationOptions,
+    own_key: NodeKey,
+    kind: NodeKind,
     record: PolicyRecord,
-    /// The purchases that are not evaluated yet.
+    /// The purchases that have not ended.
     purchases: Vec<Purchase>,
-    /// The senders of the latest adverts, the latest first.
-    advertisers: VecDeque<Address>,
-    follow_up: Option<FollowUp>,
-    upkeep_at: Option<Instant>,
+    /// The latest measurement, and the time of the latest that counted as a sample.
+    coverage: Coverage,
+    sampled_at: Option<Instant>,
+    /// Whether the latest plan saw a channel with a kiosk.
+    has_kiosk_channel: bool,
+    plan_at: Option<Instant>,
+    planned_at: Option<Instant>,
+    /// No plan is made before this time.
+    paused_until: Instant,
+    /// When new listings change the plan, after a preparation.
+    follow_up: Option<Range<Instant>>,
+    /// [`plan::Plan::values`] of the latest plan.
+    values: BTreeMap<ReservationId, f32>,
 }
 
 impl ReservationPolicy {
-    fn new(options: ReservationOptions, record: PolicyRecord, now: Instant) -> Self {
-        let upkeep_at = Some(now + UPKEEP_INTERVAL);
+    fn new(
+        options: ReservationOptions,
+        (own_key, kind): (NodeKey, NodeKind),
+        record: PolicyRecord,
+    ) -> Self {
         Self {
             options,
+            own_key,
+            kind,
             record,
             purchases: Vec::new(),
-            advertisers: VecDeque::new(),
+            coverage: Coverage::Unknown,
+            sampled_at: None,
+            has_kiosk_channel: false,
+            plan_at: None,
+            planned_at: None,
+            paused_until: Instant(0),
             follow_up: None,
-            upkeep_at,
+            values: BTreeMap::new(),
         }
     }
 
     /// Whether the wallet opens reservations by itself.
     pub fn is_enabled(&self) -> bool {
         self.record.is_enabled.unwrap_or(self.options.enabled)
+    }
+
+    /// Returns the rank of the reservation `view`. A payment that needs money closes the lowest first.
+    pub fn get_rank(&self, view: &ReservationView) -> impl Ord + use<> {
+        let value = self.values.get(&view.id).copied().unwrap_or(0.0);
+        (value.to_bits(), self.record.history.count_purchases(view.peer.to_address()))
+    }
+
+    /// Returns the fee of each relay of the reservation `id`, if that has several relays.
+    pub fn get_relay_fees(&self, id: ReservationId) -> &[Amount] {
+        self.record.release.relay_fees.get(&id).map_or(&[], Vec::as_slice)
     }
 
     /// Notes that an attempt of the payment `id` was released with `cause`.
@@ -149,59 +177,111 @@ impl ReservationPolicy {
         }
     }
 
-    /// Whether the user's choices allow `action`, which may have been planned before them.
-    fn is_allowed(&self, time: Timestamp, action: &Action) -> bool {
-        let Action::Open { payee, .. } = action else { return true };
-        self.is_enabled() && !self.record.is_blocked(payee.key.to_address(), time)
+    /// Whether the users' choices and the earlier attempts allow a new reservation of `key`.
+    fn may_reserve(&self, time: Timestamp, key: CandidateKey) -> bool {
+        !self.record.is_blocked(key.address, time) && self.record.attempts.is_due(time, key)
     }
 
-    fn get_next_deadline(&self) -> Option<Instant> {
-        let ends = self.purchases.iter().filter_map(|purchase| purchase.end);
-        ends.map(|(_, ended_at)| ended_at).chain(self.upkeep_at).min()
+    /// Returns the address of the payee, listed vendor or hub `key`.
+    fn find_contact(&self, key: NodeKey) -> Option<Contact> {
+        let listed = self.record.directory.iter_others().find_map(|listing| {
+            let Advert { vendor, hubs, .. } = &listing.advert;
+            let is_hub = hubs.iter().any(|hub| hub.key == key);
+            let hub_contact = is_hub.then(|| make_hub_contact(key, vendor.hints.clone()));
+            (vendor.key == key).then(|| vendor.clone()).or(hub_contact)
+        });
+        self.record.find_contact(key.to_address()).cloned().or(listed)
     }
 
-    fn get_follow_up_deadline(&self) -> Option<Instant> {
-        self.follow_up.as_ref().filter(|_| self.is_enabled()).map(|follow_up| follow_up.due_at)
+    /// Returns the late share that the wallet expects of an outage before it has seen one.
+    fn assume_late_share(&self, time: Timestamp) -> f32 {
+        match (self.record.is_prepared(time), self.has_kiosk_channel) {
+            (false, _) => UNPREPARED_LATE_SHARE,
+            (true, true) => KIOSK_CHANNEL_LATE_SHARE,
+            (true, false) => 1.0,
+        }
     }
 
-    fn end_preparation(&mut self) {
-        self.follow_up = None;
+    /// Returns the share of the purchases that the wallet expects no live route to pay in time.
+    fn estimate_late_share(&self, time: Timestamp) -> f32 {
+        let assumption = self.assume_late_share(time);
+        if self.coverage == Coverage::Online && self.record.is_prepared(time) {
+            return assumption;
+        }
+        self.record.coverage.estimate_late_share(time, assumption)
     }
 
-    fn schedule_upkeep(&mut self, now: Instant) {
-        self.upkeep_at.get_or_insert(now + UPKEEP_INTERVAL);
+    /// Whether the wallet expects enough late purchases to open reservations.
+    fn is_reserving(&self, time: Timestamp) -> bool {
+        self.is_enabled() && self.estimate_late_share(time) >= MIN_LATE_SHARE
     }
 
-    /// Notes the start of a payment. Only one of an invoice is a purchase.
-    fn handle_payment_start(
+    fn record_coverage(&mut self, (now, time): (Instant, Timestamp), coverage: Coverage) {
+        self.coverage = coverage;
+        let is_due = self.sampled_at.is_none_or(|at| now >= at + COVERAGE_SAMPLE_INTERVAL);
+        if is_due && !matches!(coverage, Coverage::Online | Coverage::Unknown) {
+            self.sampled_at = Some(now);
+            self.record.coverage.record_coverage(time, coverage, self.assume_late_share(time));
+        }
+    }
+
+    fn get_plan_deadline(&self) -> Option<Instant> {
+        self.plan_at.map(|due_at| due_at.max(self.paused_until))
+    }
+
+    /// Has the next plan made at `due_at` at the latest.
+    fn schedule_plan(&mut self, due_at: Instant) {
+        self.plan_at = self.plan_at.into_iter().chain([due_at]).min();
+    }
+
+    /// Has the next plan made soon, after a change that further ones may follow.
+    fn schedule_prompt_plan(&mut self, now: Instant) {
+        let is_online = self.coverage == Coverage::Online;
+        let due_at = now + if is_online { ONLINE_PLAN_DELAY } else { RADIO_PLAN_DELAY };
+        self.schedule_plan(self.follow_up.as_ref().map_or(due_at, |it| it.start.max(due_at)));
+    }
+
+    fn handle_new_listings(&mut self, now: Instant) {
+        if self.follow_up.as_ref().is_some_and(|follow_up| now < follow_up.end) {
+            self.schedule_prompt_plan(now);
+        }
+    }
+
+    /// Notes the start of the payment `id` of an invoice.
+    fn handle_purchase_start(
         &mut self,
         (now, time): (Instant, Timestamp),
         id: PaymentId,
         payee: &Contact,
-        purchase_amount: Option<Amount>,
+        amount: Amount,
     ) {
         let address = payee.key.to_address();
-        let Some(amount) = purchase_amount else {
-            return self.record.history.record_use(time, address);
-        };
         self.record.history.record_purchase(time, address, amount);
         self.record.save_contact(payee);
-        if self.is_enabled() && self.purchases.len() < MAX_WATCHED_PURCHASE_COUNT {
-            let payee = payee.clone();
-            let purchase =
-                Purchase { id, payee, started_at: now, lacked_liquidity: false, end: None };
-            self.purchases.push(purchase);
+        self.paused_until = now + UNPAID_PURCHASE_PLAN_DELAY;
+        self.record.attempts.reset_delay(CandidateKey { address, is_hub: false });
+        if self.purchases.len() < MAX_WATCHED_PURCHASE_COUNT {
+            let coverage = self.coverage;
+            self.purchases.push(Purchase {
+                id,
+                started_at: now,
+                coverage,
+                lacked_liquidity: false,
+            });
         }
     }
 
-    pub fn handle_payment_status(&mut self, now: Instant, payment: &Payment) {
+    /// Returns whether `payment` is a purchase that has now ended.
+    fn handle_payment_status(&mut self, times: (Instant, Timestamp), payment: &Payment) -> bool {
         if let PaymentStatus::Saved { .. } = payment.status {
-            self.delay_restorations(now);
+            self.delay_restorations(times.0);
         }
         let outcome = match &payment.status {
-            PaymentStatus::Pending | PaymentStatus::Committed { .. } => return,
-            PaymentStatus::Saved { path: Some(Path { reservation: Some(id), .. }), .. } => {
-                Outcome::PaidByVoucher { is_automatic: is_automatic_reservation(*id) }
+            PaymentStatus::Pending | PaymentStatus::Committed { .. } => return false,
+            PaymentStatus::Saved { path: Some(path), .. }
+                if path.reservation.or(path.hub_reservation).is_some() =>
+            {
+                Outcome::PaidByReservation
             }
             PaymentStatus::Saved { .. } => Outcome::PaidByRoute,
             PaymentStatus::Failed(reason, _)
@@ -212,202 +292,112 @@ impl ReservationPolicy {
             }
             _ => Outcome::Failed,
         };
-        self.record_outcome(now, payment.order.id, outcome);
+        self.handle_purchase_end(times, payment.order.id, outcome)
     }
 
-    fn record_outcome(&mut self, now: Instant, id: PaymentId, outcome: Outcome) {
-        if let Some(purchase) = self.purchases.iter_mut().find(|purchase| purchase.id == id) {
-            purchase.end.get_or_insert((outcome, now));
-        }
-    }
-
-    /// Handles one due timer. `get_funds` is called only if a decision depends on it.
-    fn handle_timeout(
+    /// Returns whether the payment `id` was a purchase that had not ended.
+    fn handle_purchase_end(
         &mut self,
         (now, time): (Instant, Timestamp),
-        coverage: Coverage,
-        get_funds: impl FnOnce() -> Funds,
-    ) -> Vec<Action> {
-        if let Some(index) = self.purchases.iter().position(|purchase| purchase.end.is_some()) {
-            let purchase = self.purchases.remove(index);
-            if self.evaluate_purchase(time, &purchase, coverage) && self.is_enabled() {
-                return self.refill(&get_funds(), purchase.payee, None);
-            }
-        } else if self.upkeep_at.take_if(|upkeep_at| *upkeep_at <= now).is_some() {
-            return self.close_unused(now, &get_funds());
+        id: PaymentId,
+        outcome: Outcome,
+    ) -> bool {
+        let Some(index) = self.purchases.iter().position(|it| it.id == id) else { return false };
+        let Purchase { started_at, coverage, lacked_liquidity, .. } = self.purchases.remove(index);
+        let is_slow = now - started_at >= LATE_PURCHASE_TIME;
+        let is_late = match outcome {
+            _ if lacked_liquidity && coverage != Coverage::Partitioned => None,
+            Outcome::PaidByRoute => Some(is_slow),
+            Outcome::PaidByReservation => None,
+            // With a live kiosk, the cause is usually an empty channel or an absent payee.
+            Outcome::Failed if matches!(coverage, Coverage::Online | Coverage::Connected) => None,
+            Outcome::Failed => (is_slow || coverage == Coverage::Partitioned).then_some(true),
+        };
+        if let Some(is_late) = is_late {
+            self.record.coverage.record_purchase(time, is_late);
         }
-        Vec::new()
+        // A phone may be awake only around its purchases.
+        self.paused_until =
+            if outcome == Outcome::Failed { now + UNPAID_PURCHASE_PLAN_DELAY } else { now };
+        self.schedule_plan(now);
+        true
     }
 
-    /// Records the speed of the finished `purchase`. Returns whether its payee needs a reservation.
-    fn evaluate_purchase(
-        &mut self,
-        time: Timestamp,
-        purchase: &Purchase,
-        coverage: Coverage,
-    ) -> bool {
-        let (history, Some((outcome, ended_at))) = (&mut self.record.history, purchase.end) else {
-            return false;
-        };
-        let (duration, is_connected) =
-            (ended_at - purchase.started_at, coverage == Coverage::Connected);
-        let is_slow =
-            duration >= SLOW_PURCHASE_TIME && !(purchase.lacked_liquidity && is_connected);
-        // In a connected town, a timeout is usually due to an empty channel or an absent payee.
-        let is_radio_failure =
-            outcome == Outcome::Failed && is_slow && !is_connected && !purchase.lacked_liquidity;
-        if outcome == Outcome::PaidByRoute || is_radio_failure {
-            history.record_speed(time, is_slow);
-        }
-        match outcome {
-            Outcome::PaidByRoute if is_connected => {
-                !purchase.lacked_liquidity && history.is_often_slow(time)
-            }
-            // Most first purchases at a payee that does not advertise are also the last.
-            Outcome::PaidByRoute
-                if coverage == Coverage::Partitioned || duration >= CARRIED_PURCHASE_TIME =>
+    /// Notes the new phase of this wallet's reservation `view`.
+    fn handle_reservation(&mut self, (now, time): (Instant, Timestamp), view: &ReservationView) {
+        let (Some(tag), key) = (view.id.get_tag(), CandidateKey::from_view(view)) else { return };
+        let attempts = &mut self.record.attempts;
+        match view.phase {
+            ReservationPhase::Open => attempts.reset_delay(key),
+            ReservationPhase::Failed(FailureReason::HopFailed { receiver, cause, .. })
+                if super::is_lack_of_room(cause) =>
             {
-                let address = purchase.payee.key.to_address();
-                history.may_be_slow(time)
-                    && (history.get_rank(address).0 > 1 || self.advertisers.contains(&address))
-            }
-            Outcome::PaidByRoute => is_slow || history.is_often_slow(time),
-            Outcome::PaidByVoucher { is_automatic } => {
-                if is_connected {
-                    history.is_often_slow(time)
-                } else {
-                    is_automatic || history.has_recent_slow_purchase(time)
+                // A higher priority is admitted further, and is earned by a smaller amount.
+                let next = FundingPriority::ALL.into_iter().find(|it| *it > tag.priority);
+                attempts.raise_priority(time, key, next.unwrap_or(FundingPriority::High));
+                // The routes to all hubs start alike.
+                if let Some(next) = next.filter(|_| key.is_hub && receiver != Party::Payee) {
+                    attempts.raise_priority(time, CandidateKey::ANY_HUB, next);
+                }
+                match next {
+                    Some(_) => attempts.reset_delay(key),
+                    None => attempts.extend_delay(time, key),
                 }
             }
-            Outcome::Failed => false,
-        }
-    }
-
-    /// Considers a reservation at a vendor that is a radio neighbor now.
-    fn handle_advert(
-        &mut self,
-        time: Timestamp,
-        coverage: Coverage,
-        advert: Advert,
-        get_funds: impl FnOnce() -> Funds,
-    ) -> Vec<Action> {
-        let (address, history) = (advert.vendor.key.to_address(), &self.record.history);
-        self.advertisers.truncate(MAX_ADVERTISER_COUNT - 1);
-        self.advertisers.push_front(address);
-        if !self.is_enabled()
-            || !(self.options.reserve_ahead && advert.has_room || history.has_paid(address))
-            || coverage == Coverage::Connected && !history.is_often_slow(time)
-            || !history.is_ready_for_advert(time, address)
-        {
-            return Vec::new();
-        }
-        let funds = get_funds();
-        let opening = funds.iter_automatic().filter(|it| it.phase == ReservationPhase::Opening);
-        let failed = history
-            .iter_recent_attempts(time)
-            .filter(|payee| funds.reservations.iter().all(|view| view.peer.to_address() != *payee));
-        if opening.count() + failed.count() >= MAX_OPENING_COUNT && !history.has_paid(address) {
-            return Vec::new();
-        }
-        self.refill(&funds, advert.vendor, advert.typical_amount)
-    }
-
-    /// Returns the rank of the reservation `view`. A payment that needs money closes the lowest first.
-    pub fn get_rank(&self, view: &ReservationView) -> impl Ord + use<> {
-        self.record.history.get_rank(view.peer.to_address())
-    }
-
-    /// Returns the fee of each relay of the reservation `id`, if that has several relays.
-    pub fn get_relay_fees(&self, id: ReservationId) -> &[Amount] {
-        self.record.release.relay_fees.get(&id).map_or(&[], Vec::as_slice)
-    }
-
-    /// Opens a reservation at `payee`, unless those there hold enough or the budget has no room.
-    fn refill(&mut self, funds: &Funds, payee: Contact, advertised: Option<Amount>) -> Vec<Action> {
-        let address = payee.key.to_address();
-        let target = self.record.history.compute_target(address, advertised);
-        let capacity = self.allocate(funds, &mut self.compute_budget(funds), payee.key, target);
-        Vec::from_iter(capacity.map(|capacity| {
-            self.record.history.record_attempt(funds.time, address);
-            self.record.save_contact(&payee);
-            Action::Open { payee, capacity, origin: Origin::Learned }
-        }))
-    }
-
-    /// Takes from `budget` the capacity of one more reservation at `payee`, if that needs one. A
-    /// channel peer is paid without relays anyway.
-    fn allocate(
-        &self,
-        funds: &Funds,
-        budget: &mut Budget,
-        payee: NodeKey,
-        target: Amount,
-    ) -> Option<Amount> {
-        let address = payee.to_address();
-        let has_paid = self.record.history.has_paid(address);
-        let payee_budget = take_percent(budget.total, PAYEE_BUDGET_PERCENT - FEE_MARGIN_PERCENT);
-        let target = target.min(payee_budget);
-        let remainder = funds.iter_at(payee).map(get_remainder).sum();
-        let payee_room = payee_budget.saturating_sub(remainder);
-        let capacity = target.min(budget.get_room(has_paid)).min(payee_room);
-        if self.record.is_blocked(address, funds.time)
-            || funds.channel_balances.iter().any(|it| it.0 == payee && it.1 >= target)
-            || funds.iter_at(payee).any(|view| view.phase == ReservationPhase::Opening)
-            || remainder >= take_percent(target, REFILL_PERCENT)
-            || capacity < take_percent(target, MIN_CAPACITY_PERCENT)
-        {
-            return None;
-        }
-        budget.room = budget.room.saturating_sub(capacity);
-        if !has_paid {
-            budget.speculative_room = budget.speculative_room.saturating_sub(capacity);
-        }
-        Some(capacity)
-    }
-
-    fn compute_budget(&self, funds: &Funds) -> Budget {
-        let total = take_percent(funds.sum_total(), self.options.budget_percent.min(100).into());
-        let views = funds.reservations.iter();
-        let speculative =
-            views.clone().filter(|view| !self.record.history.has_paid(view.peer.to_address()));
-        Budget {
-            total,
-            room: total.saturating_sub(views.map(get_unspent).sum()),
-            speculative_room: take_percent(total, SPECULATIVE_BUDGET_PERCENT)
-                .saturating_sub(speculative.map(get_unspent).sum()),
-        }
-    }
-
-    /// Whether the reservation `id` fits the budget beside those that have a funding lock. The user
-    /// may have spent money since its search began.
-    fn is_within_budget(&self, funds: &Funds, id: ReservationId) -> bool {
-        let Some(own) = funds.reservations.iter().find(|view| view.id == id) else { return true };
-        let total = self.compute_budget(funds).total;
-        let views = funds.reservations.iter().filter(|view| view.id == id || view.path.is_some());
-        let at_payee = views.clone().filter(|view| view.peer == own.peer).map(get_remainder);
-        at_payee.sum::<Amount>() <= take_percent(total, PAYEE_BUDGET_PERCENT)
-            && views.map(get_remainder).sum::<Amount>() <= total
-    }
-
-    /// Closes the idle reservations, and the small remainders that have a successor.
-    fn close_unused(&mut self, now: Instant, funds: &Funds) -> Vec<Action> {
-        let mut actions = Vec::new();
-        for view in funds.iter_automatic() {
-            let (address, history) = (view.peer.to_address(), &mut self.record.history);
-            let largest = funds.iter_at(view.peer).map(ReservationView::get_available).max();
-            if Origin::from_id(view.id) == Some(Origin::Learned)
-                && history.get_idle_time(funds.time, address) >= IDLE_TIMEOUT
-            {
-                history.suppress_adverts(funds.time + IDLE_TIMEOUT, address);
-                actions.push(Action::Close(view.id));
-            } else if get_remainder(view)
-                < take_percent(largest.unwrap_or_default(), REMAINDER_PERCENT)
-            {
-                actions.push(Action::Close(view.id));
-            } else {
-                self.schedule_upkeep(now);
+            ReservationPhase::Failed(_) => {}
+            ReservationPhase::Opening | ReservationPhase::Closing | ReservationPhase::Closed => {
+                return;
             }
         }
+        self.schedule_prompt_plan(now);
+    }
+
+    /// Makes a new plan, and returns its first actions.
+    fn run_plan(&mut self, now: Instant, funds: &Funds) -> Vec<Action> {
+        self.planned_at = Some(now);
+        self.has_kiosk_channel = !funds.kiosk_peers.is_empty();
+        let (time, is_reserving) = (funds.time, self.is_reserving(funds.time));
+        self.plan_at = None;
+        if !is_reserving && funds.iter_automatic().next().is_none() {
+            return Vec::new();
+        }
+        let is_online = self.coverage == Coverage::Online;
+        let is_following_up = is_online && self.follow_up.as_ref().is_some_and(|it| now < it.end);
+        // Over the internet, a failed search is repeated once the routing table has grown.
+        self.plan_at =
+            Some(now + if is_following_up { 10 * ONLINE_PLAN_DELAY } else { PLAN_INTERVAL });
+        let plan = self.build_plan(funds, self.estimate_late_share(time));
+        self.values = plan.values;
+
+        let mut actions = Vec::new();
+        for (id, key) in plan.surplus {
+            // A spent reservation may have a successor at once.
+            if funds.reservations.iter().any(|view| view.id == id && view.paid == Amount::ZERO) {
+                self.record.attempts.extend_delay(time, key);
+            }
+            actions.push(Action::Close(id));
+        }
+        let opening = funds.iter_automatic().filter(|view| view.phase == ReservationPhase::Opening);
+        let free_count =
+            if is_reserving { MAX_OPENING_COUNT.saturating_sub(opening.count()) } else { 0 };
+        let is_prepared = is_online && self.record.is_prepared(time);
+        for addition in plan.additions.into_iter().take(free_count) {
+            self.record.attempts.delay_retry(time, addition.candidate.get_key(), is_online);
+            actions.push(Action::Open(addition.into_opening(is_prepared)));
+        }
         actions
+    }
+
+    /// Decides whether to close the reservation `id`, of which a relay lacks the funds for payments.
+    /// That raises the price of its path to the highest.
+    fn handle_yield_request(&mut self, funds: &Funds, id: ReservationId) -> Option<Action> {
+        let view = funds.iter_automatic().find(|view| view.id == id)?;
+        let (time, key) = (funds.time, CandidateKey::from_view(view));
+        self.values = self.build_plan(funds, self.estimate_late_share(time)).values;
+        self.record.attempts.raise_priority(time, key, FundingPriority::High);
+        (*self.values.get(&id)? < 1.0).then(|| {
+            self.record.attempts.extend_delay(time, key);
+            Action::Close(id)
+        })
     }
 }

@@ -22,6 +22,7 @@ pub(crate) enum ControlKind {
     EchoReply,
     Advert,
     Vendors,
+    AdvertRequest,
 }
 
 /// A component's own message type.

@@ -53,6 +53,8 @@ pub(crate) enum Content {
     Key(NodeKey),
     /// The packet of [`Transport::send_path_echo`] has returned.
     PathEcho(ReservationId),
+    /// A relay of this node's reservation lacks funds for payments.
+    YieldRequest(ReservationId),
     /// The transport has handled the payload itself.
     None,
 }

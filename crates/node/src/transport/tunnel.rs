@@ -28,8 +28,17 @@ pub(super) struct TunnelPacket {
     is_for_beneficiary: bool,
     /// How many more relays may pass it on. Locks that share an id could form a cycle.
     hop_limit: u8,
-    /// An encrypted protocol message. Without one, the beneficiary returns the packet.
-    payload: Vec<u8>,
+    payload: TunnelPayload,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum TunnelPayload {
+    /// The beneficiary returns it.
+    Echo,
+    /// An encrypted protocol message.
+    Message(Vec<u8>),
+    /// A relay asks the funder to close the reservation, because payments lack its funds.
+    YieldRequest,
 }
 
 impl TunnelPacket {
@@ -43,14 +52,24 @@ impl ControlBody for TunnelPacket {
     const KIND: ControlKind = ControlKind::Tunnel;
 
     fn is_well_formed(&self) -> bool {
-        self.payload.len() <= MAX_PAYLOAD_BYTES
+        match &self.payload {
+            TunnelPayload::Echo => true,
+            TunnelPayload::Message(bytes) => bytes.len() <= MAX_PAYLOAD_BYTES,
+            TunnelPayload::YieldRequest => !self.is_for_beneficiary,
+        }
     }
 }
 
 impl Transport {
     /// Sends an empty packet to the beneficiary of the reservation `id`. It returns as [`Content::PathEcho`].
     pub fn send_path_echo(&mut self, engine: &Engine, now: Instant, id: ReservationId) {
-        self.start_tunnel_packet(engine, now, id, true, Vec::new());
+        self.start_tunnel_packet(engine, now, id, true, TunnelPayload::Echo);
+    }
+
+    /// Asks the funder of the reservation `id`, which this node relays, to close it. The request arrives
+    /// as [`Content::YieldRequest`] if the path to the funder is live.
+    pub fn send_yield_request(&mut self, engine: &Engine, now: Instant, id: ReservationId) {
+        self.start_tunnel_packet(engine, now, id, false, TunnelPayload::YieldRequest);
     }
 
     /// Forwards the tunnel packet in `control` from `source`, or returns its content if it is for this node.
@@ -67,23 +86,26 @@ impl Transport {
         if hops[1 - next_index] != Some(FundingHop::Peer(source)) {
             return Err(Rejection::NoTunnel);
         }
-        match hops[next_index].ok_or(Rejection::NoTunnel)? {
-            FundingHop::Peer(peer) => {
+        match (hops[next_index].ok_or(Rejection::NoTunnel)?, &packet.payload) {
+            (FundingHop::Peer(peer), _) => {
                 let hop_limit = packet.hop_limit.checked_sub(1).ok_or(Rejection::NoTunnel)?;
                 let packet = TunnelPacket { hop_limit, ..packet };
                 self.send_tunnel_packet(engine, now, peer, &packet);
                 // A late echo would report a path as live that is not.
-                if !packet.payload.is_empty() {
+                if matches!(packet.payload, TunnelPayload::Message(_)) {
                     self.tunnel_queue.record_packet(now, peer, packet);
                 }
             }
-            FundingHop::End if !packet.payload.is_empty() => {
-                return self.open_tunneled_payload(engine, now, source, &packet.payload);
+            (FundingHop::End, TunnelPayload::Message(bytes)) => {
+                return self.open_tunneled_payload(engine, now, source, bytes);
             }
-            FundingHop::End if packet.is_for_beneficiary => {
-                self.start_tunnel_packet(engine, now, packet.id, false, Vec::new());
+            (FundingHop::End, TunnelPayload::Echo) if packet.is_for_beneficiary => {
+                self.start_tunnel_packet(engine, now, packet.id, false, TunnelPayload::Echo);
             }
-            FundingHop::End => return Ok(Content::PathEcho(packet.id)),
+            (FundingHop::End, TunnelPayload::Echo) => return Ok(Content::PathEcho(packet.id)),
+            (FundingHop::End, TunnelPayload::YieldRequest) => {
+                return Ok(Content::YieldRequest(packet.id));
+            }
         }
         Ok(Content::None)
     }
@@ -113,7 +135,13 @@ impl Transport {
         let is_useful = matches!(hop, Some(FundingHop::Peer(peer))
             if peer != receiver.to_address() && has_internet_link(&self.mesh, now, peer));
         if is_useful && let Some(payload) = self.envelopes.hide_tunneled_sender(payload, receiver) {
-            self.start_tunnel_packet(engine, now, id, is_for_beneficiary, payload);
+            self.start_tunnel_packet(
+                engine,
+                now,
+                id,
+                is_for_beneficiary,
+                TunnelPayload::Message(payload),
+            );
         }
         is_useful && !self.mesh.has_radio_link()
     }
@@ -151,7 +179,7 @@ impl Transport {
         now: Instant,
         id: ReservationId,
         is_for_beneficiary: bool,
-        payload: Vec<u8>,
+        payload: TunnelPayload,
     ) {
         if let Some(FundingHop::Peer(peer)) =
             engine.find_funding_hops(id)[usize::from(is_for_beneficiary)]

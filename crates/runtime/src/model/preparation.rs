@@ -47,7 +47,7 @@ pub struct Preparation {
     pub reservations: Vec<PlannedReservation>,
     /// The most that the wallet reserves in all.
     pub budget_cents: u64,
-    /// The most that it adds in the next 15 minutes, at vendors that channel peers name meanwhile.
+    /// The most that it adds in the next 15 minutes, at vendors and hubs that channel peers name meanwhile.
     pub vendor_budget_cents: u64,
     /// The past payees that `reservations` omits because the budget, or the limit on the number of
     /// reservations, has no room for them.
@@ -65,6 +65,9 @@ pub struct PlannedReservation {
     pub payee: Address,
     #[schema(value_type = String)]
     pub payee_key: NodeKey,
+    /// Whether the node is a hub, whose reservations pay the vendors in its reach.
+    #[serde(default)]
+    pub is_hub: bool,
     /// The invoices that the wallet has paid there, and the `purchases` of the request.
     pub purchase_count: u32,
     /// What the open reservations there hold already.
@@ -135,6 +138,7 @@ impl Preparation {
         let reservations = funded.iter().map(|it| PlannedReservation {
             payee: it.payee.to_address(),
             payee_key: it.payee,
+            is_hub: it.is_hub,
             purchase_count: count_purchases(it.payee),
             existing_cents: it.existing.0,
             amount_cents: it.amount.0,

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use meshpay_node::api::Request;
 use meshpay_protocol::{Amount, PaymentStatus, ReservationPhase};
 use meshpay_testnet::{DEPOSIT_CENTS, FEE_CENTS, NodeIndex, Setup, TestNetwork};
 
@@ -34,6 +35,8 @@ fn payment_closes_only_the_reservation_on_the_channel_of_its_route() {
 #[test]
 fn payment_closes_no_more_reservations_than_it_needs() {
     let mut network = start_network(6, &[[PAYER, 1], [1, 2], [1, 3], [1, 4], [1, 5]]);
+    // Otherwise the wallet's next plan takes the other reservations back for its empty balance.
+    network.send_request(PAYER, Request::SetAutomaticReservations { is_enabled: false }).unwrap();
     let reserved_cents = [2, 3, 4].map(|vendor| network.prepare_reservation(PAYER, vendor));
     let free_cents = network.get_info(PAYER).funds.max_sendable.0;
     network.pay_invoice(PAYER, 5, free_cents);

@@ -1,5 +1,6 @@
 //! The behavior of whole nodes, on a virtual clock.
 
+mod automatic_reservations;
 mod closes;
 mod contacts;
 mod funding_plan;

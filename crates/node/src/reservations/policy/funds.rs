@@ -3,40 +3,15 @@
 use meshpay_base::Timestamp;
 use meshpay_protocol::{Amount, NodeKey, ReservationId, ReservationPhase, ReservationView};
 
-/// Why the policy opened a reservation. It is part of the id, and so outlasts a lost disk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Origin {
-    /// A purchase or an advert.
-    Learned = 0,
-    /// The preparation for an outage.
-    Prepared = 1,
-}
-
-impl Origin {
-    fn get_id_prefix(self) -> [u8; 3] {
-        [0xa0, 0x70, self as u8]
-    }
-
-    /// Marks the random `id` with this origin.
-    pub fn tag_id(self, mut id: ReservationId) -> ReservationId {
-        let prefix = self.get_id_prefix();
-        id.0[..prefix.len()].copy_from_slice(&prefix);
-        id
-    }
-
-    /// `None` if the user opened the reservation `id`.
-    pub fn from_id(id: ReservationId) -> Option<Self> {
-        [Self::Learned, Self::Prepared].into_iter().find(|it| id.0.starts_with(&it.get_id_prefix()))
-    }
-}
+use super::forecast::CandidateKey;
 
 /// Whether a wallet chose the reservation `id` by itself, and closes it when it needs the money.
 pub fn is_automatic_reservation(id: ReservationId) -> bool {
-    Origin::from_id(id).is_some()
+    id.get_tag().is_some()
 }
 
 pub(crate) fn is_prepared_reservation(id: ReservationId) -> bool {
-    Origin::from_id(id) == Some(Origin::Prepared)
+    id.get_tag().is_some_and(|tag| tag.is_prepared)
 }
 
 /// The wallet's money at one time.
@@ -47,6 +22,8 @@ pub(crate) struct Funds {
     pub balance: Amount,
     /// The part of `balance` in the channel with each peer.
     pub channel_balances: Vec<(NodeKey, Amount)>,
+    /// The kiosks among those peers.
+    pub kiosk_peers: Vec<NodeKey>,
     /// What the funding locks on its channels hold, those that it relays too.
     pub offered: Amount,
     /// The reservations that this node funds, from the search for a route to the end of the lock
@@ -63,8 +40,17 @@ impl Funds {
         })
     }
 
-    pub fn iter_at(&self, payee: NodeKey) -> impl Iterator<Item = &ReservationView> {
-        self.reservations.iter().filter(move |view| view.peer == payee)
+    /// Returns what the channel with `peer` can send, if there is one.
+    pub(super) fn get_channel_balance(&self, peer: NodeKey) -> Amount {
+        self.channel_balances.iter().filter(|it| it.0 == peer).map(|it| it.1).sum()
+    }
+
+    /// The reservations of `key` that are opening or open, the user's own too.
+    pub(super) fn iter_usable(&self, key: CandidateKey) -> impl Iterator<Item = &ReservationView> {
+        self.reservations.iter().filter(move |view| {
+            CandidateKey::from_view(view) == key
+                && matches!(view.phase, ReservationPhase::Opening | ReservationPhase::Open)
+        })
     }
 
     fn iter_closing(&self) -> impl Iterator<Item = &ReservationView> {
@@ -91,8 +77,8 @@ pub(super) fn take_percent(amount: Amount, percent: u64) -> Amount {
 /// What `view` can pay now or once it is open.
 pub(super) fn get_remainder(view: &ReservationView) -> Amount {
     match view.phase {
-        ReservationPhase::Opening => view.capacity,
-        _ => view.get_available(),
+        ReservationPhase::Opening | ReservationPhase::Open => get_unspent(view),
+        _ => Amount::ZERO,
     }
 }
 

@@ -4,265 +4,155 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use meshpay_base::{Address, Timestamp};
+use meshpay_base::{Address, NodeKind, Timestamp};
 use meshpay_protocol::Amount;
 use minicbor::{Decode, Encode};
 
+use super::statistics::{DecayingCount, MEAN_WINDOW_COUNT, MeanAmount};
+
 const MAX_PAYEE_COUNT: usize = 128;
-/// A mean weighs its latest value at least as one in this many.
-const MEAN_WINDOW_COUNT: f32 = 32.0;
 /// The typical purchase that a new wallet assumes, and as how many purchases it counts.
 const PRIOR_AMOUNT: Amount = Amount(400);
 const PRIOR_WEIGHT: f32 = 2.0;
-/// As how many purchases the wallet's mean counts in the mean of one payee.
-const WALLET_WEIGHT: f32 = 8.0;
-/// A reservation's target in typical amounts: before any purchase, and with each further one.
-const TARGET_FACTORS: [f32; 6] = [2.4, 3.0, 3.5, 4.0, 4.5, 5.0];
-/// An advert may state at most this many of the wallet's own typical amounts.
-const MAX_ADVERTISED_FACTOR: f32 = 2.0;
-const SPEED_HALF_LIFE: Duration = Duration::from_secs(2 * 86_400);
+/// As how many purchases the wallet's mean, and an advertised amount, count in the mean of one payee.
+const WALLET_WEIGHT: f32 = 4.0;
+const ADVERTISED_WEIGHT: f32 = 8.0;
+/// An advertised amount counts as at most this many times above or below the wallet's typical one.
+const MAX_ADVERTISED_FACTOR: u64 = 3;
+/// Habits change with an outage, so a new purchase counts as this many more than an old one.
+const RECENT_PURCHASE_WEIGHT: f32 = 3.0;
+const RECENT_HALF_LIFE: Duration = Duration::from_secs(3 * 86_400);
+/// The other purchases at a payee count half after each such time without a further one.
+const HABIT_HALF_LIFE: Duration = Duration::from_secs(14 * 86_400);
 /// Sales count as if a day had no night.
-const SALE_HALF_LIFE: Duration = Duration::from_secs(86_400);
-/// One slow purchase has this weight after two half-lives.
-const MIN_RECENT_SLOW_WEIGHT: f32 = 0.25;
-/// Purchases are often slow if more than one recent one was, and at least this share of them.
-const MIN_SLOW_SHARE: f32 = 0.3;
-/// After an attempt, a vendor's adverts are ignored for this long. It doubles with each attempt
-/// since the last purchase there.
-const FIRST_RETRY_DELAY: Duration = Duration::from_secs(2 * 3600);
-const MAX_RETRY_DOUBLING_COUNT: u8 = 4;
-const RECENT_ATTEMPT_AGE: Duration = Duration::from_secs(3600);
+pub(super) const SALE_HALF_LIFE: Duration = Duration::from_secs(86_400);
 
-/// A geometric mean, which a rare large amount moves little.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Encode, Decode)]
-struct MeanAmount {
-    #[n(0)]
-    logarithm: f32,
-    #[n(1)]
-    weight: f32,
-}
-
-impl MeanAmount {
-    fn new(amount: Amount, weight: f32) -> Self {
-        Self { logarithm: (amount.0.max(1) as f32).ln(), weight }
-    }
-
-    fn merge(self, other: Self) -> Self {
-        let weight = self.weight + other.weight;
-        let logarithm = self.logarithm + (other.logarithm - self.logarithm) * other.weight / weight;
-        Self { logarithm, weight: weight.min(MEAN_WINDOW_COUNT) }
-    }
-
-    fn add_amount(&mut self, amount: Amount) {
-        *self = self.merge(Self::new(amount, 1.0));
-    }
-
-    fn multiply(self, factor: f32) -> Amount {
-        Amount((self.logarithm.exp() * factor).round() as u64).clamp(Amount(1), Amount::MAX)
-    }
-}
-
-/// A count of events whose weights halve with each half-life.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Encode, Decode)]
-struct DecayingCount {
-    #[n(0)]
-    weight: f32,
-    #[n(1)]
-    time: Timestamp,
-}
-
-impl DecayingCount {
-    fn get_weight(self, time: Timestamp, half_life: Duration) -> f32 {
-        self.weight
-            * (-(time.0.saturating_sub(self.time.0) as f32) / half_life.as_secs_f32()).exp2()
-    }
-
-    fn increment(&mut self, time: Timestamp, half_life: Duration) {
-        *self = Self { weight: self.get_weight(time, half_life) + 1.0, time };
-    }
-}
-
+/// The numbers 2 and 3 were fields of format 4.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Encode, Decode)]
 struct PayeeRecord {
     /// Its weight is the number of purchases.
     #[n(0)]
     amount: MeanAmount,
-    /// The last payment, or the last reservation.
+    /// The time of the last purchase.
     #[n(1)]
     used_at: Timestamp,
-    /// The reservations since the last purchase.
-    #[n(2)]
-    attempt_count: u8,
-    /// Until then its adverts are ignored.
-    #[n(3)]
-    retry_at: Timestamp,
+    /// The purchases that this wallet has paid.
+    #[cbor(n(4), default)]
+    recent_purchases: DecayingCount,
 }
 
+impl PayeeRecord {
+    fn get_visit_weight(&self, time: Timestamp) -> f32 {
+        let purchases = DecayingCount::new(self.used_at, self.amount.weight);
+        purchases.get_weight(time, HABIT_HALF_LIFE)
+            + RECENT_PURCHASE_WEIGHT * self.recent_purchases.get_weight(time, RECENT_HALF_LIFE)
+    }
+}
+
+/// The numbers 1 and 2 were fields of format 4.
 #[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
 pub(crate) struct PurchaseHistory {
     #[n(0)]
     purchase_amount: MeanAmount,
-    /// The purchases by a route, and the slow ones among them.
-    #[n(1)]
-    routed_purchases: DecayingCount,
-    #[n(2)]
-    slow_purchases: DecayingCount,
     #[n(3)]
     payees: BTreeMap<Address, PayeeRecord>,
     #[n(4)]
     sale_amount: MeanAmount,
     #[n(5)]
     sales: DecayingCount,
-    /// Whether anything has changed since it was last stored.
-    #[cbor(skip)]
-    pub is_changed: bool,
 }
 
 impl PurchaseHistory {
-    /// Returns the entry of `address`, for which the least valuable one may have to go.
-    fn update_payee(&mut self, time: Timestamp, address: Address) -> &mut PayeeRecord {
+    /// Adds a purchase to the entry of `address`, for which the least valuable one may have to go.
+    fn add_amount(
+        &mut self,
+        time: Timestamp,
+        address: Address,
+        amount: Amount,
+    ) -> &mut PayeeRecord {
+        let get_rank = |payee: &PayeeRecord| payee.get_visit_weight(time).to_bits();
         if self.payees.len() >= MAX_PAYEE_COUNT
             && !self.payees.contains_key(&address)
-            && let Some(&evicted) = self.payees.keys().min_by_key(|it| self.payees[*it].used_at)
+            && let Some((&evicted, _)) = self.payees.iter().min_by_key(|it| get_rank(it.1))
         {
             self.payees.remove(&evicted);
         }
-        self.is_changed = true;
-        self.payees
-            .entry(address)
-            .or_insert(PayeeRecord { used_at: time, ..PayeeRecord::default() })
+        self.purchase_amount.add_amount(amount);
+        let payee = self.payees.entry(address).or_default();
+        payee.amount.add_amount(amount);
+        payee.used_at = time;
+        payee
     }
 
     pub fn record_purchase(&mut self, time: Timestamp, address: Address, amount: Amount) {
-        self.purchase_amount.add_amount(amount);
-        let payee = self.update_payee(time, address);
-        *payee = PayeeRecord { amount: payee.amount, used_at: time, ..PayeeRecord::default() };
-        payee.amount.add_amount(amount);
+        let payee = self.add_amount(time, address, amount);
+        payee.recent_purchases.add_weight(time, RECENT_HALF_LIFE, 1.0);
     }
 
     /// Adopts the past purchases `amounts` at `address`, unless as many are known. A repeat of the
     /// same list so changes nothing.
     pub fn import_purchases(&mut self, time: Timestamp, address: Address, amounts: &[Amount]) {
         let amounts = &amounts[..amounts.len().min(MEAN_WINDOW_COUNT as usize)];
-        for amount in amounts.iter().skip(self.get_rank(address).0 as usize) {
-            self.record_purchase(time, address, *amount);
+        for amount in amounts.iter().skip(self.count_purchases(address) as usize) {
+            self.add_amount(time, address, *amount);
         }
-    }
-
-    /// Notes a payment to `address` that is no purchase.
-    pub fn record_use(&mut self, time: Timestamp, address: Address) {
-        if self.payees.contains_key(&address) {
-            self.update_payee(time, address).used_at = time;
-        }
-    }
-
-    pub fn record_speed(&mut self, time: Timestamp, is_slow: bool) {
-        self.routed_purchases.increment(time, SPEED_HALF_LIFE);
-        if is_slow {
-            self.slow_purchases.increment(time, SPEED_HALF_LIFE);
-        }
-        self.is_changed = true;
-    }
-
-    /// Notes that a reservation at `address` starts to open.
-    pub fn record_attempt(&mut self, time: Timestamp, address: Address) {
-        let payee = self.update_payee(time, address);
-        let delay = FIRST_RETRY_DELAY * (1 << payee.attempt_count.min(MAX_RETRY_DOUBLING_COUNT));
-        (payee.used_at, payee.retry_at) = (time, time + delay);
-        payee.attempt_count = payee.attempt_count.saturating_add(1);
-    }
-
-    /// The payees at which a reservation has started to open within [`RECENT_ATTEMPT_AGE`].
-    pub fn iter_recent_attempts(&self, time: Timestamp) -> impl Iterator<Item = Address> {
-        let recent = self.payees.iter().filter(move |(_, it)| {
-            it.attempt_count > 0 && (it.used_at..it.used_at + RECENT_ATTEMPT_AGE).contains(&time)
-        });
-        recent.map(|(address, _)| *address)
-    }
-
-    pub fn suppress_adverts(&mut self, retry_at: Timestamp, address: Address) {
-        self.update_payee(retry_at, address).retry_at = retry_at;
     }
 
     pub fn record_sale(&mut self, time: Timestamp, amount: Amount) {
         self.sale_amount.add_amount(amount);
-        self.sales.increment(time, SALE_HALF_LIFE);
-        self.is_changed = true;
+        self.sales.add_weight(time, SALE_HALF_LIFE, 1.0);
     }
 
     /// Returns roughly the number of sales of the last day, and their typical amount.
     pub fn get_sales(&self, time: Timestamp) -> (f32, Option<Amount>) {
-        let typical_amount =
-            (self.sale_amount.weight > 0.0).then(|| self.sale_amount.multiply(1.0));
+        let typical_amount = (self.sale_amount.weight > 0.0).then(|| self.sale_amount.to_amount());
         (self.sales.get_weight(time, SALE_HALF_LIFE), typical_amount)
     }
 
-    /// About how much a customer would reserve at this node after one purchase.
-    pub fn estimate_customer_target(&self) -> Amount {
-        MeanAmount::new(PRIOR_AMOUNT, PRIOR_WEIGHT)
-            .merge(self.sale_amount)
-            .multiply(TARGET_FACTORS[1])
+    /// Returns the typical amount of this node's sales, also before the first.
+    pub fn estimate_sale_amount(&self) -> Amount {
+        MeanAmount::new(PRIOR_AMOUNT, PRIOR_WEIGHT).merge(self.sale_amount).to_amount()
     }
 
-    /// False for a node that only sells.
-    pub fn is_buyer(&self) -> bool {
-        self.purchase_amount.weight > 0.0 || self.sale_amount.weight == 0.0
+    /// Whether a node of `kind` is expected to make purchases. Without any, that is a phone without sales.
+    pub fn is_buyer(&self, kind: NodeKind) -> bool {
+        self.purchase_amount.weight > 0.0
+            || kind == NodeKind::Phone && self.sale_amount.weight == 0.0
     }
 
     pub fn has_paid(&self, address: Address) -> bool {
-        self.get_rank(address).0 > 0
+        self.count_purchases(address) > 0
     }
 
-    /// Returns the number of purchases at `address`, and its last use.
-    pub fn get_rank(&self, address: Address) -> (u32, Timestamp) {
-        let payee = self.payees.get(&address).copied().unwrap_or_default();
-        (payee.amount.weight as u32, payee.used_at)
+    /// Returns the number of purchases at `address`, up to [`MEAN_WINDOW_COUNT`].
+    pub fn count_purchases(&self, address: Address) -> u32 {
+        self.payees.get(&address).map_or(0, |payee| payee.amount.weight as u32)
     }
 
-    /// Returns the time since the last use of `address`. Without a record, or after the clock was
-    /// set back, that time starts now.
-    pub fn get_idle_time(&mut self, time: Timestamp, address: Address) -> Duration {
-        match self.payees.get(&address) {
-            Some(payee) if payee.used_at <= time => Duration::from_secs(time.0 - payee.used_at.0),
-            _ => {
-                self.update_payee(time, address).used_at = time;
-                Duration::ZERO
-            }
-        }
+    /// Returns the purchases at `address`, weighted by their age.
+    pub fn get_visit_weight(&self, time: Timestamp, address: Address) -> f32 {
+        self.payees.get(&address).map_or(0.0, |payee| payee.get_visit_weight(time))
     }
 
-    pub fn has_recent_slow_purchase(&self, time: Timestamp) -> bool {
-        self.slow_purchases.get_weight(time, SPEED_HALF_LIFE) >= MIN_RECENT_SLOW_WEIGHT
+    pub fn sum_visit_weights(&self, time: Timestamp) -> f32 {
+        self.payees.values().map(|payee| payee.get_visit_weight(time)).sum()
     }
 
-    pub fn is_often_slow(&self, time: Timestamp) -> bool {
-        self.slow_purchases.get_weight(time, SPEED_HALF_LIFE) > 1.0 && self.may_be_slow(time)
+    /// Returns the typical amount of the user's purchases.
+    pub fn get_typical_amount(&self) -> Amount {
+        MeanAmount::new(PRIOR_AMOUNT, PRIOR_WEIGHT).merge(self.purchase_amount).to_amount()
     }
 
-    /// Whether the recent purchases, and one slow one that the doubt counts as, were often slow.
-    pub fn may_be_slow(&self, time: Timestamp) -> bool {
-        let [slow_weight, weight] = [self.slow_purchases, self.routed_purchases]
-            .map(|count| count.get_weight(time, SPEED_HALF_LIFE) + 1.0);
-        slow_weight >= MIN_SLOW_SHARE * weight
-    }
-
-    /// Whether an advert of `address` is worth a reservation.
-    pub fn is_ready_for_advert(&self, time: Timestamp, address: Address) -> bool {
-        self.is_buyer()
-            && self.may_be_slow(time)
-            && self.payees.get(&address).is_none_or(|payee| payee.retry_at <= time)
-    }
-
-    /// Returns how much to reserve at `address`, whose typical sale may be `advertised`.
-    pub fn compute_target(&self, address: Address, advertised: Option<Amount>) -> Amount {
-        let wallet = MeanAmount::new(PRIOR_AMOUNT, PRIOR_WEIGHT).merge(self.purchase_amount);
+    /// Returns the typical amount of a purchase at `address`, whose own claim is `advertised`.
+    pub fn estimate_amount(&self, address: Address, advertised: Option<Amount>) -> Amount {
+        let typical = self.get_typical_amount();
         let own = self.payees.get(&address).map(|payee| payee.amount).unwrap_or_default();
-        let typical = match advertised {
-            Some(amount) if own.weight == 0.0 => {
-                MeanAmount::new(amount.min(wallet.multiply(MAX_ADVERTISED_FACTOR)), 1.0)
-            }
-            _ => MeanAmount { weight: WALLET_WEIGHT, ..wallet }.merge(own),
-        };
-        typical.multiply(TARGET_FACTORS[(own.weight as usize).min(TARGET_FACTORS.len() - 1)])
+        let advertised = advertised.map(|amount| {
+            let max_cents = typical.0.saturating_mul(MAX_ADVERTISED_FACTOR);
+            let cents = amount.0.clamp(typical.0 / MAX_ADVERTISED_FACTOR, max_cents);
+            MeanAmount::new(Amount(cents), ADVERTISED_WEIGHT)
+        });
+        let mean = MeanAmount::new(typical, WALLET_WEIGHT).merge(own);
+        mean.merge(advertised.unwrap_or_default()).to_amount()
     }
 }

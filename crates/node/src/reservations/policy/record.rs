@@ -3,12 +3,18 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use meshpay_base::{Address, Timestamp};
+use meshpay_protocol::limits::MAX_EXPIRY_DISTANCE;
 use meshpay_protocol::text::Contact;
 use meshpay_protocol::{Amount, Engine, ReservationId, Store, StoreError};
 use minicbor::{Decode, Encode};
 
-use super::PurchaseHistory;
+use super::attempts::Attempts;
+use super::coverage::CoverageHistory;
+use super::directory::VendorDirectory;
+use super::encounters::Encounters;
+use super::history::PurchaseHistory;
 use super::restoration::Restoration;
+use super::vendor::HubReach;
 
 const MAX_CONTACT_COUNT: usize = 48;
 
@@ -27,6 +33,19 @@ pub(crate) struct PolicyRecord {
     contacts: VecDeque<Contact>,
     #[n(4)]
     pub release: ReleaseRecord,
+    #[cbor(n(5), default)]
+    pub directory: VendorDirectory,
+    #[cbor(n(6), default)]
+    pub attempts: Attempts,
+    #[cbor(n(7), default)]
+    pub encounters: Encounters,
+    #[cbor(n(8), default)]
+    pub coverage: CoverageHistory,
+    #[cbor(n(9), default)]
+    pub hub_reach: HubReach,
+    /// The time of the user's latest preparation for an outage.
+    #[n(10)]
+    pub prepared_at: Option<Timestamp>,
 }
 
 /// What the wallet needs to take reserved money back for a payment, and to undo that.
@@ -50,6 +69,11 @@ impl PolicyRecord {
 
     pub fn store_record(&self, engine: &mut Engine) {
         engine.put_wallet_record(self);
+    }
+
+    /// Whether the reservations of a preparation may still be open.
+    pub fn is_prepared(&self, time: Timestamp) -> bool {
+        self.prepared_at.is_some_and(|prepared_at| time < prepared_at + MAX_EXPIRY_DISTANCE)
     }
 
     pub fn is_blocked(&self, payee: Address, time: Timestamp) -> bool {
@@ -107,7 +131,8 @@ mod tests {
         let payees = BTreeMap::from([(payee, (mean, 900u64, 0u8, 0u64))]);
         let history = (mean, count, count, payees, mean, count);
         let mut record = migrate_record(2, &history);
-        assert_eq!(record.history.get_rank(payee), (2, Timestamp(900)));
+        assert_eq!(record.history.count_purchases(payee), 2);
+        assert_eq!(record.history.get_visit_weight(Timestamp(900), payee), 2.0);
         assert_eq!(record.history.get_sales(time), (1.0, Some(Amount(500))));
 
         let contact = Contact {

@@ -5,12 +5,13 @@ use std::time::Duration;
 use meshpay_base::Instant;
 use meshpay_protocol::text::Contact;
 use meshpay_protocol::{
-    Amount, NodeKey, PaymentId, PaymentStatus, ReservationId, ReservationPhase, ReservationView,
+    Amount, AutomaticTag, FundingPriority, NodeKey, PaymentId, PaymentStatus, ReservationId,
+    ReservationPhase, ReservationView,
 };
 use minicbor::{Decode, Encode};
 
 use super::funds::get_unspent;
-use super::{Action, Funds, Origin, ReservationPolicy};
+use super::{Funds, Opening, ReservationPolicy};
 
 /// The time from the first search to the second. It triples with each, so the searches span 14 hours.
 const MIN_RETRY_INTERVAL: Duration = Duration::from_secs(5);
@@ -33,6 +34,8 @@ pub(crate) struct Restoration {
     was_enabled: bool,
     #[n(5)]
     search_count: u32,
+    #[cbor(n(6), default)]
+    is_hub: bool,
     /// The earliest start of the next search. A boot resets it.
     #[cbor(skip)]
     pub retry_at: Option<Instant>,
@@ -41,7 +44,7 @@ pub(crate) struct Restoration {
 impl ReservationPolicy {
     /// Records that the reservation `view` is closed for the payment `payment_id`.
     pub(super) fn add_restoration(&mut self, payment_id: PaymentId, view: &ReservationView) {
-        let Some(payee) = self.record.find_contact(view.peer.to_address()).cloned() else { return };
+        let Some(payee) = self.find_contact(view.peer) else { return };
         let (closed_id, capacity, was_enabled) = (view.id, get_unspent(view), self.is_enabled());
         let restoration = Restoration {
             payment_id,
@@ -50,6 +53,7 @@ impl ReservationPolicy {
             capacity,
             was_enabled,
             search_count: 0,
+            is_hub: view.is_routable,
             retry_at: None,
         };
         self.record.release.restorations.push(restoration);
@@ -79,7 +83,7 @@ impl ReservationPolicy {
         now: Instant,
         funds: &Funds,
         statuses: Vec<Option<PaymentStatus>>,
-        mut start_search: impl FnMut(&Contact, Amount, Origin) -> Option<ReservationId>,
+        mut start_search: impl FnMut(&Opening) -> Option<ReservationId>,
     ) -> bool {
         let (old_count, mut has_searched) = (statuses.len(), false);
         let restorations = std::mem::take(&mut self.record.release.restorations);
@@ -102,16 +106,19 @@ impl ReservationPolicy {
                 self.record.release.restorations.push(restoration);
             } else if let Some(status) = status
                 && (matches!(status, PaymentStatus::Failed(..)) || take_balance(capacity))
-                && let Some(origin) = Origin::from_id(closed_id)
+                && let Some(tag) = closed_id.get_tag()
                 && search_count < MAX_SEARCH_COUNT
             {
                 let payee = &restoration.payee;
                 let is_blocked = self.record.is_blocked(payee.key.to_address(), funds.time);
-                let action = Action::Open { payee: payee.clone(), capacity, origin };
-                if self.is_allowed(funds.time, &action) || !was_enabled && !is_blocked {
+                // Its path has had room for it.
+                let tag = AutomaticTag { priority: FundingPriority::High, ..tag };
+                let opening =
+                    Opening { contact: payee.clone(), is_hub: restoration.is_hub, capacity, tag };
+                if !is_blocked && (self.is_enabled() || !was_enabled) {
                     has_searched = true;
                     self.record.release.restorations.push(Restoration {
-                        closed_id: start_search(payee, capacity, origin).unwrap_or(closed_id),
+                        closed_id: start_search(&opening).unwrap_or(closed_id),
                         search_count: search_count + 1,
                         retry_at: Some(now + MIN_RETRY_INTERVAL * 3u32.pow(search_count)),
                         ..restoration

@@ -107,9 +107,18 @@ impl ChannelSet {
             if exceeds_share(held_count, 1, (FUNDING_SLOT_COUNT + 1 - used_count) as u64) {
                 return Err(ReleaseCause::TooManyLocks);
             }
+            let priority = lock.condition.id.to_reservation_id().get_priority();
+            let max_channel_percent = priority.scale_percent(limits.max_channel_percent);
+            let scaled_limits = FundingLimits { max_channel_percent, ..*limits };
             let locked: Amount = channel.iter_unresolved_locks().map(|it| it.amount).sum();
             if rest.0 < PAYMENT_HEADROOM_FACTOR * locked.0 && context.admission.is_partitioned()
-                || self.exceeds_limits(limits, channel, channel.copy.side, &lock, &uncommitted)
+                || self.exceeds_limits(
+                    &scaled_limits,
+                    channel,
+                    channel.copy.side,
+                    &lock,
+                    &uncommitted,
+                )
                 || self.exceeds_source_share(limits, channel, source, &uncommitted)
             {
                 return Err(ReleaseCause::FundingLimit);

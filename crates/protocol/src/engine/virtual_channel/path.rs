@@ -4,7 +4,7 @@ use meshpay_base::Address;
 
 use crate::reservation::ReservationId;
 use crate::route::RoutedLock;
-use crate::{ChannelId, Engine};
+use crate::{Amount, ChannelId, Engine};
 
 /// What follows this node on the path of a reservation, in one direction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,6 +24,17 @@ impl Engine {
             let entry = channel.get_funding_set(offerer).get(location.index)?;
             (offerer == channel.copy.side && !entry.is_ended).then_some(location.channel)
         })
+    }
+
+    /// Lists the other funders' reservations whose open lock this node offers on the channel `id`, with
+    /// what each lock holds.
+    pub fn list_forwarded_reservations(&self, id: ChannelId) -> Vec<(ReservationId, Amount)> {
+        let Some(channel) = self.channels.get(id) else { return Vec::new() };
+        let entries = channel.get_funding_set(channel.copy.side).iter().map(|(_, entry)| entry);
+        let forwarded = entries.filter(|it| !it.is_ended && !it.lock.is_own(&channel.identity));
+        forwarded
+            .map(|it| (it.lock.condition.id.to_reservation_id(), it.get_locked_amount()))
+            .collect()
     }
 
     /// The hops toward the funder and toward the beneficiary of the reservation `id`. One is `None`

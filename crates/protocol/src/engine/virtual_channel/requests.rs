@@ -55,9 +55,10 @@ impl Engine {
         self.roles.virtual_channels.beneficiary.list_awaited_peers(&self.channels)
     }
 
-    /// A new name for a reservation.
+    /// A new name for a reservation, which has no [`AutomaticTag`](crate::AutomaticTag).
     pub fn draw_reservation_id(&mut self) -> ReservationId {
-        ReservationId(self.services.draw_random())
+        let mut ids = std::iter::repeat_with(|| ReservationId(self.services.draw_random()));
+        ids.find(|id| id.get_tag().is_none()).expect("the iterator is endless")
     }
 
     /// Offers a funding lock for `order` along `route`, which is as in

@@ -1,0 +1,202 @@
+//! Compares the wallet's reservations with the forecast, and decides which to open and to close.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use meshpay_protocol::limits::MAX_EXPIRY_DISTANCE;
+use meshpay_protocol::{
+    Amount, AutomaticTag, FundingPriority, ReservationId, ReservationPhase, ReservationView,
+};
+
+use super::allocation::{Bid, Budget, Prices, allocate_budget};
+use super::forecast::{Candidate, CandidateKey};
+use super::funds::{get_remainder, get_unspent, take_percent};
+use super::{Coverage, Funds, MIN_LATE_SHARE, Opening, ReservationPolicy};
+
+/// The share of the budget for candidates that only unverified claims speak for.
+const SPECULATIVE_BUDGET_PERCENT: u64 = 50;
+/// The share of the budget for one node.
+const NODE_BUDGET_PERCENT: u64 = 50;
+/// What a plan leaves of that for fees. A relay with as much money takes no more than that share.
+const FEE_MARGIN_PERCENT: u64 = 2;
+/// A refill must add this share of what a payee's reservations hold. One voucher draws on all of them.
+const MIN_REFILL_PERCENT: u64 = 45;
+/// The same at a hub, where one lock must fit into one reservation.
+const MIN_HUB_REFILL_PERCENT: u64 = 100;
+/// A reservation is closed if its gain is this many times below the price.
+const CLOSE_FACTOR: f32 = 3.0;
+/// Until this age, a reservation is valued as if all routes could fail again.
+const OUTAGE_MEMORY: Duration = Duration::from_secs(4 * 86_400);
+
+/// A reservation that the plan adds.
+#[derive(Clone, Debug)]
+pub(super) struct Addition {
+    pub candidate: Candidate,
+    pub capacity: Amount,
+    pub priority: FundingPriority,
+}
+
+impl Addition {
+    pub fn into_opening(self, is_prepared: bool) -> Opening {
+        let Candidate { contact, is_hub, is_speculative, .. } = self.candidate;
+        let tag = AutomaticTag { is_prepared, is_speculative, priority: self.priority };
+        Opening { contact, is_hub, capacity: self.capacity, tag }
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Plan {
+    /// The most useful first.
+    pub additions: Vec<Addition>,
+    /// The candidates that hold nothing, because the budget has no room.
+    pub unfunded: Vec<Candidate>,
+    /// The automatic reservations whose money is more useful elsewhere.
+    pub surplus: Vec<(ReservationId, CandidateKey)>,
+    /// For each open automatic reservation, the expected gain of each cent over the highest base price.
+    pub values: BTreeMap<ReservationId, f32>,
+}
+
+impl ReservationPolicy {
+    /// Plans for a town in which `late_share` of the purchases have no timely live route.
+    pub(super) fn build_plan(&self, funds: &Funds, late_share: f32) -> Plan {
+        let mut candidates = self.forecast_purchases(funds);
+        if funds.kiosk_peers.is_empty() && late_share >= MIN_LATE_SHARE {
+            // Without a kiosk channel, a hub is also the shorter route, so it pays timely purchases too.
+            let hubs = candidates.iter_mut().filter(|candidate| candidate.is_hub);
+            hubs.for_each(|hub| hub.demand.share /= late_share);
+        }
+        let typical_amount = self.record.history.get_typical_amount();
+        let prices = Prices { total: funds.sum_total(), typical_amount, late_share };
+        let (bidders, bids): (Vec<&Candidate>, Vec<Bid>) =
+            candidates.iter().filter_map(|it| Some((it, self.make_bid(funds, it)?))).unzip();
+        let allocation = allocate_budget(&bids, prices, self.compute_budget(funds), funds.balance);
+
+        let mut plan = Plan::default();
+        let max_capacity = funds.channel_balances.iter().map(|it| it.1).max().unwrap_or_default();
+        let max_capacity = take_percent(max_capacity, 100 - FEE_MARGIN_PERCENT);
+        for grant in &allocation.grants {
+            let (candidate, bid) = (bidders[grant.bid_index], bids[grant.bid_index]);
+            let percent =
+                if candidate.is_hub { MIN_HUB_REFILL_PERCENT } else { MIN_REFILL_PERCENT };
+            let capacity = grant.amount.min(max_capacity);
+            // A channel peer's route would be that channel, which pays it anyway.
+            if capacity > funds.get_channel_balance(candidate.contact.key)
+                && capacity >= take_percent(bid.held, percent)
+                && capacity >= take_percent(bid.demand.typical_amount, 50)
+            {
+                let (candidate, priority) = (candidate.clone(), grant.priority);
+                plan.additions.push(Addition { candidate, capacity, priority });
+            }
+        }
+        let unfunded = allocation.unfunded_indices.iter().filter(|it| bids[**it].held.0 == 0);
+        plan.unfunded = unfunded.map(|index| bidders[*index].clone()).collect();
+        self.value_reservations(&mut plan, funds, &candidates, prices, allocation.unfunded_gain);
+        plan
+    }
+
+    /// Returns `None` if no reservation may start to open at `candidate` now.
+    fn make_bid(&self, funds: &Funds, candidate: &Candidate) -> Option<Bid> {
+        let key = candidate.get_key();
+        let is_opening = funds.iter_usable(key).any(|view| view.phase == ReservationPhase::Opening);
+        let min_priority =
+            self.record.attempts.get_min_priority(funds.time, key, self.coverage.reaches_town());
+        // On slow links, the messages of a reservation delay other payments.
+        let min_priority =
+            if self.coverage == Coverage::Slow { FundingPriority::High } else { min_priority };
+        (!is_opening && self.may_reserve(funds.time, key)).then_some(Bid {
+            demand: candidate.demand,
+            held: funds.iter_usable(key).map(get_remainder).sum(),
+            priority: candidate.min_priority?.max(min_priority),
+            is_speculative: candidate.is_speculative,
+        })
+    }
+
+    /// Sets the `values` and the `surplus` of `plan`.
+    fn value_reservations(
+        &self,
+        plan: &mut Plan,
+        funds: &Funds,
+        candidates: &[Candidate],
+        prices: Prices,
+        unfunded_gain: f32,
+    ) {
+        let mut views = Vec::from_iter(funds.iter_automatic());
+        views.retain(|view| view.phase == ReservationPhase::Open);
+        views.sort_by_key(|view| get_remainder(view));
+        let mut balance = funds.balance;
+        // Beyond the budget, a close makes no room.
+        let reserved: Amount = funds.reservations.iter().map(get_unspent).sum();
+        let mut unfunded_gain =
+            if reserved <= self.get_total_budget(funds) { unfunded_gain } else { 0.0 };
+        for view in views {
+            let (key, remainder) = (CandidateKey::from_view(view), get_remainder(view));
+            let is_kept = |it: &&ReservationView| plan.surplus.iter().all(|(id, _)| *id != it.id);
+            let held: Amount = funds.iter_usable(key).filter(is_kept).map(get_remainder).sum();
+            let demand = candidates.iter().find(|it| it.get_key() == key).map(|it| it.demand);
+            let gain = demand.map(|it| it.estimate_gain(held.saturating_sub(remainder), held));
+            let expected_gain = prices.late_share * gain.unwrap_or(0.0);
+            let tag = view.id.get_tag().expect("the reservation is automatic");
+            let is_recent = funds.time + MAX_EXPIRY_DISTANCE < view.expiry + OUTAGE_MEMORY;
+            let possible_gain = match gain {
+                // The user has seen it in the plan of a preparation.
+                _ if tag.is_prepared
+                    && !tag.is_speculative
+                    && !view.is_routable
+                    && view.paid.0 == 0 =>
+                {
+                    f32::MAX
+                }
+                // A wallet that has lost its record knows nothing against the reservation.
+                gain if tag.is_prepared || is_recent => gain.unwrap_or(f32::MAX),
+                _ => expected_gain,
+            };
+            let balance_price = match self.coverage.reaches_town() {
+                true => prices.compute_balance_price(balance),
+                false => 0.0,
+            };
+            let is_displaced = gain.is_some() && CLOSE_FACTOR * expected_gain < unfunded_gain;
+            let is_useless = CLOSE_FACTOR * possible_gain
+                < prices.get_base_price(FundingPriority::Low)
+                && !(self.coverage == Coverage::Slow && is_recent);
+            let is_needed = is_displaced || CLOSE_FACTOR * expected_gain < balance_price;
+            if remainder == Amount::ZERO || is_useless || is_needed && self.is_enabled() {
+                plan.surplus.push((view.id, key));
+                balance = balance.saturating_add(remainder);
+                // The next plan sees whether the returned money suffices.
+                unfunded_gain = 0.0;
+            }
+            let value = expected_gain / prices.get_base_price(FundingPriority::High);
+            plan.values.insert(view.id, value);
+        }
+    }
+
+    /// Returns the most that the wallet reserves in all.
+    pub(super) fn get_total_budget(&self, funds: &Funds) -> Amount {
+        take_percent(funds.sum_total(), self.options.budget_percent.min(100).into())
+    }
+
+    pub(super) fn compute_budget(&self, funds: &Funds) -> Budget {
+        let (total, views) = (self.get_total_budget(funds), funds.reservations.iter());
+        let speculative = views.clone().filter(|view| {
+            let is_tagged = view.id.get_tag().is_none_or(|tag| tag.is_speculative);
+            is_tagged && !self.record.history.has_paid(view.peer.to_address())
+        });
+        Budget {
+            room: total.saturating_sub(views.map(get_unspent).sum()),
+            speculative_room: take_percent(total, SPECULATIVE_BUDGET_PERCENT)
+                .saturating_sub(speculative.map(get_unspent).sum()),
+            max_held: take_percent(total, NODE_BUDGET_PERCENT - FEE_MARGIN_PERCENT),
+        }
+    }
+
+    /// Whether the reservation `id` fits the budget beside those that have a funding lock. The user
+    /// may have spent money since its search began.
+    pub(super) fn is_within_budget(&self, funds: &Funds, id: ReservationId) -> bool {
+        let Some(own) = funds.reservations.iter().find(|view| view.id == id) else { return true };
+        let total = self.get_total_budget(funds);
+        let views = funds.reservations.iter().filter(|view| view.id == id || view.path.is_some());
+        let at_node = views.clone().filter(|view| view.peer == own.peer).map(get_remainder);
+        at_node.sum::<Amount>() <= take_percent(total, NODE_BUDGET_PERCENT)
+            && views.map(get_remainder).sum::<Amount>() <= total
+    }
+}

@@ -1,0 +1,98 @@
+//! Chooses the other wallets' reservations whose close a relay or a vendor asks for, because payments
+//! along live routes lack their funds. Only automatic reservations are chosen.
+
+use std::time::Duration;
+
+use meshpay_base::Instant;
+use meshpay_protocol::{
+    Amount, ChannelId, ChannelView, Engine, ReservationId, ReservationPhase, ReservationView,
+};
+
+use super::funds::{get_unspent, is_automatic_reservation};
+use super::vendor::Inbound;
+use crate::fifo_map::FifoMap;
+
+/// A vendor keeps room for this many typical sales, since its customers may be asleep for hours.
+const VENDOR_ROOM_SALE_COUNT: u64 = 40;
+/// The time between two rounds of requests on one channel, and between two requests for one reservation.
+const CHANNEL_INTERVAL: Duration = Duration::from_secs(30);
+const RESERVATION_INTERVAL: Duration = Duration::from_secs(1800);
+/// The most requests of one round.
+const MAX_REQUEST_COUNT: usize = 16;
+
+/// The requests that this node has sent as a relay.
+#[derive(Debug, Default)]
+pub(super) struct RelayYields {
+    channel_times: FifoMap<ChannelId, Instant, 64>,
+    reservation_times: FifoMap<ReservationId, Instant, 512>,
+}
+
+impl RelayYields {
+    /// Whether funding locks hold more of `channel` than payments can use, and a round is due.
+    pub fn is_due(&self, now: Instant, channel: &ChannelView) -> bool {
+        channel.own_balance < channel.funding.outgoing_amount
+            && self
+                .channel_times
+                .get(&channel.id)
+                .is_none_or(|time| now >= *time + CHANNEL_INTERVAL)
+    }
+
+    /// Chooses reservations whose close would leave payments more of `channel` than funding locks hold.
+    pub fn choose_reservations(
+        &mut self,
+        engine: &Engine,
+        now: Instant,
+        channel: &ChannelView,
+    ) -> Vec<ReservationId> {
+        self.channel_times.insert(channel.id, now);
+        let mut locks = engine.list_forwarded_reservations(channel.id);
+        locks.retain(|(id, _)| {
+            self.reservation_times.get(id).is_none_or(|time| now >= *time + RESERVATION_INTERVAL)
+        });
+        let excess = channel.funding.outgoing_amount.saturating_sub(channel.own_balance);
+        let ids = choose_least_useful(locks, excess);
+        for id in &ids {
+            self.reservation_times.insert(*id, now);
+        }
+        ids
+    }
+}
+
+/// Chooses the reservations at this vendor whose close restores its room for sales of `sale_amount`.
+pub(super) fn choose_vendor_yields(
+    engine: &Engine,
+    inbound: &Inbound,
+    sale_amount: Amount,
+) -> Vec<ReservationId> {
+    let balance: Amount = inbound.iter_kiosk_channels().map(|channel| channel.balance).sum();
+    let reserved: Amount = inbound.iter_kiosk_channels().map(|channel| channel.reserved).sum();
+    let needed = Amount(sale_amount.0.saturating_mul(VENDOR_ROOM_SALE_COUNT));
+    let missing = needed.min(balance.saturating_add(reserved)).saturating_sub(balance);
+    if missing == Amount::ZERO || reserved < balance {
+        return Vec::new();
+    }
+    let views = engine.iter_incoming_reservations().filter(|view| !view.is_routable);
+    let (open, closing): (Vec<ReservationView>, _) =
+        views.partition(|view| view.phase == ReservationPhase::Open);
+    // Some funders never answer, so only half of the requested money counts.
+    let returning = Amount(closing.iter().map(get_unspent).sum::<Amount>().0 / 2);
+    let locks = open.iter().map(|view| (view.id, get_unspent(view))).collect();
+    choose_least_useful(locks, missing.saturating_sub(returning))
+}
+
+/// Takes automatic reservations of `locks` until they hold `amount`: the lowest priority first, and
+/// then the largest, since each close costs the same messages.
+fn choose_least_useful(
+    mut locks: Vec<(ReservationId, Amount)>,
+    amount: Amount,
+) -> Vec<ReservationId> {
+    locks.retain(|(id, _)| is_automatic_reservation(*id));
+    locks.sort_by_key(|(id, held)| (id.get_priority(), std::cmp::Reverse(*held)));
+    let mut missing = amount;
+    let chosen = locks.into_iter().map_while(|(id, held)| {
+        let is_needed = missing > Amount::ZERO;
+        missing = missing.saturating_sub(held);
+        is_needed.then_some(id)
+    });
+    chosen.take(MAX_REQUEST_COUNT).collect()
+}
