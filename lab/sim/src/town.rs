@@ -41,7 +41,7 @@ use self::clients::Clients;
 pub(crate) use self::crash::draw_log_uniform;
 pub use self::crash::{CrashCounts, CrashPlan, CrashPoint};
 pub use self::disk::DiskOptions;
-pub use self::disruptions::{Cancellation, Disruptions, ForcedClose, Misbehavior};
+pub use self::disruptions::{Cancellation, Disruptions, ForcedClose, Misbehavior, SparseSyncs};
 pub use self::ledger_restore::LedgerRestore;
 use self::machine::{Machine, MachineSetup, Report};
 pub use self::reservations::ReservationRequest;
@@ -219,6 +219,8 @@ struct Town<'a> {
     openings: Vec<Opening>,
     ledger: Ledger,
     ledger_restore: Option<ledger_restore::RestoreProgress>,
+    /// The only node that reaches the ledger, during an absence with [`Disruptions::sparse_syncs`].
+    only_online_node: Option<NodeId>,
     clients: Clients,
     invoices: Invoices,
     drain_pairs: DrainPairs,
@@ -286,6 +288,7 @@ impl<'a> Town<'a> {
                 .ledger_restore
                 .map(|plan| ledger_restore::RestoreProgress::new(plan, empty_ledger)),
             ledger,
+            only_online_node: None,
             clients: Clients::new(scenario, options.repeats_finished_payments),
             invoices: Invoices::default(),
             drain_pairs: DrainPairs::default(),

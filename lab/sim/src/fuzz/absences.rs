@@ -2,13 +2,15 @@
 //! its two hops, a payee between two parts, or a beneficiary before it has redeemed a voucher.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use meshpay_history::{Entry, Fingerprint, LockChange, NodeEvent, PaymentName, Record};
 use meshpay_scenario::{Contact, Contacts, FaultKind, NodeId, merge_contacts};
-use rand::seq::IndexedRandom;
+use rand::RngExt;
+use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::case::{Case, Generator, cut_between_sides};
-use crate::town::Observer;
+use crate::town::{Observer, SparseSyncs};
 
 /// Collects the times at which a relay has paid its next hop and is not paid itself.
 #[derive(Default)]
@@ -108,6 +110,14 @@ pub(super) fn list_unpaid_beneficiaries(case: &Case) -> Vec<(u64, NodeId)> {
 }
 
 impl Generator {
+    /// Draws the slowest syncs for most cases. Their first round falls anywhere relative to the expiries.
+    pub(super) fn draw_sparse_syncs(&mut self) -> Option<SparseSyncs> {
+        let mut nodes = Vec::from_iter(0..self.node_count);
+        nodes.shuffle(&mut self.random);
+        let first_delay = Duration::from_secs(self.random.random_range(1..=29) * 86_400);
+        self.random.random_bool(0.8).then_some(SparseSyncs { first_delay, nodes })
+    }
+
     /// Wipes one of `candidates` at its time, and cuts its `contacts` for the rest of the storm.
     pub(super) fn isolate_unpaid_node(
         &mut self,

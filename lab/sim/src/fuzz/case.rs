@@ -160,6 +160,9 @@ pub fn generate_case(seed: u64, settings: &[Setting]) -> Result<Case, SettingErr
         case.options.disruptions =
             Disruptions { has_absence, ledger_return_us, ..Disruptions::default() };
         case.options.forces_closes = true;
+        if has_absent_hub || has_absent_beneficiary {
+            case.options.disruptions.sparse_syncs = generator.draw_sparse_syncs();
+        }
         if has_absent_hub {
             generator.isolate_unpaid_hub(&mut case, contacts, &can_lose_disk);
         } else {
@@ -177,7 +180,7 @@ pub fn generate_case(seed: u64, settings: &[Setting]) -> Result<Case, SettingErr
         generator.interrupt_split_payment(&mut case, contacts, &can_lose_disk);
     }
     generator.draw_sync_faults(&mut case);
-    if LEDGER_RESTORE_SEEDS.contains(&seed) || has_hubs && seed.is_multiple_of(3) {
+    if LEDGER_RESTORE_SEEDS.contains(&seed) || HUB_SEEDS.contains(&seed) && seed.is_multiple_of(3) {
         generator.draw_ledger_restore(&mut case);
     }
     Ok(case)

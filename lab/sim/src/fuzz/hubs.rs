@@ -89,10 +89,42 @@ impl Generator {
             requests
                 .extend(drawn.into_iter().map(|it| ReservationRequest { is_routable: true, ..it }));
             let payments = self.draw_hub_payments(funder, &payees, capacity_cents);
+            requests.extend(self.draw_interrupting_closes(
+                [funder, hub],
+                capacity_cents,
+                &payments,
+            ));
             scenario.payments.extend(&payments);
             pairs.push(HubPair { funder, hub, payments });
         }
         (pairs, requests)
+    }
+
+    /// Lets either end close the hub channel while one of `payments` is likely to have a lock on it, and the funder
+    /// open another one.
+    fn draw_interrupting_closes(
+        &mut self,
+        [funder, hub]: [NodeId; 2],
+        capacity_cents: u64,
+        payments: &[Payment],
+    ) -> Vec<ReservationRequest> {
+        let mut requests = Vec::new();
+        for _ in 0..self.random.random_range(0..=3) {
+            let time_us =
+                self.choose_value(payments).time_us + self.draw_scale(20_000..2 * SECOND_US);
+            let [node, peer] = self.choose_value(&[[funder, hub], [funder, hub], [hub, funder]]);
+            let time_us = time_us.min(self.duration_us - 1).cast_signed();
+            let close =
+                ReservationRequest { time_us, node, peer, amount_cents: None, is_routable: true };
+            let time_us =
+                (time_us + 2 * SECOND_US.cast_signed()).min(self.duration_us.cast_signed() - 1);
+            let amount_cents = Some(capacity_cents);
+            requests.extend([
+                close,
+                ReservationRequest { time_us, node: funder, peer: hub, amount_cents, ..close },
+            ]);
+        }
+        requests
     }
 
     /// Some bursts exceed the lock slots of a hub channel, and some amounts its capacity, so that they are split.

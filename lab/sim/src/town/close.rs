@@ -6,12 +6,12 @@ use std::time::Duration;
 use meshpay_history::Entry;
 use meshpay_node::api::{ChannelView, CloseMode, Request};
 use meshpay_protocol::ledger::{LedgerStatus, Outcome};
-use meshpay_protocol::limits::{CLAIM_PERIOD, DISPUTE_WINDOW};
+use meshpay_protocol::limits::{CLAIM_PERIOD, DISPUTE_WINDOW, MAX_EXPIRY_DISTANCE};
 use meshpay_runner::build_payout_entry;
 use meshpay_scenario::{Channel, Fault, NodeId, SECOND_US};
 
 use super::tasks::Purpose;
-use super::{Phase, Town, TownError};
+use super::{Phase, SparseSyncs, Town, TownError};
 
 /// The time between two rounds of ledger syncs.
 const ROUND_US: u64 = 2 * SECOND_US;
@@ -21,6 +21,9 @@ const MAX_COOPERATIVE_ROUND_COUNT: usize = 150;
 
 /// The ledger's clock advances by this much at a time, so that no node stays away for 30 days.
 const LEDGER_STEP: Duration = Duration::from_secs(20 * 86_400);
+
+/// The time between two syncs of a node with [`SparseSyncs`].
+const SPARSE_SYNC_INTERVAL: Duration = Duration::from_secs(29 * 86_400);
 
 /// From the storm's end to the first step of an absence. It exceeds every fault of the fault search.
 const ABSENCE_DELAY_US: u64 = 200 * SECOND_US;
@@ -92,6 +95,9 @@ impl Town<'_> {
     /// Keeps all nodes apart until every lock has expired, and records the closes that they start (L4).
     pub(super) fn run_absence(&mut self) -> Result<(), TownError> {
         self.run_for(ABSENCE_DELAY_US)?;
+        if let Some(syncs) = &self.disruptions.sparse_syncs {
+            self.run_sparse_syncs(syncs)?;
+        }
         self.pass_claim_expiries(&Vec::from_iter(0..self.openings.len()))?;
         for (index, channel) in self.scenario.channels.iter().enumerate() {
             let status = self.ledger.get_status(self.openings[index].to_channel_id());
@@ -99,6 +105,23 @@ impl Town<'_> {
                 self.push_record(Entry::ForcedClose { node: channel.node_a, peer: channel.node_b });
             }
         }
+        Ok(())
+    }
+
+    /// Lets the ledger's clock pass the claim expiry of every reservation, with only the rounds of `syncs`.
+    fn run_sparse_syncs(&mut self, syncs: &SparseSyncs) -> Result<(), TownError> {
+        let end_time = self.ledger.get_time() + MAX_EXPIRY_DISTANCE + CLAIM_PERIOD;
+        let mut delay = syncs.first_delay;
+        while self.ledger.get_time() < end_time {
+            self.ledger.advance_time(self.ledger.get_time() + delay);
+            for &node in &syncs.nodes {
+                self.only_online_node = Some(node);
+                self.send_request(node, Request::SyncLedger, Purpose::Ignored);
+                self.run_for(2 * ROUND_US)?;
+            }
+            delay = SPARSE_SYNC_INTERVAL;
+        }
+        self.only_online_node = None;
         Ok(())
     }
 

@@ -2,6 +2,7 @@
 //! unilateral closes during the storm.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use meshpay_history::Entry;
 use meshpay_node::NodeConfig;
@@ -52,6 +53,15 @@ pub enum Cancellation {
     },
 }
 
+/// The slowest syncs that the fault model allows: each node is online once in 29 days, and no two at once.
+#[derive(Clone, Debug)]
+pub struct SparseSyncs {
+    /// From the storm to the first round of syncs; at most 29 days.
+    pub first_delay: Duration,
+    /// The order of the nodes in each round. A node learns what a later one has filed only in the next round.
+    pub nodes: Vec<NodeId>,
+}
+
 /// The default is none.
 #[derive(Clone, Debug, Default)]
 pub struct Disruptions {
@@ -72,6 +82,8 @@ pub struct Disruptions {
     /// Whether the storm is followed by months of the ledger's time, in which the nodes reach only the
     /// ledger. `ledger_return_us` must be within the storm.
     pub has_absence: bool,
+    /// When the nodes reach the ledger in that absence. Without it, all of them sync repeatedly every 20 days.
+    pub sparse_syncs: Option<SparseSyncs>,
     /// The restore of the ledger, if there is one.
     pub ledger_restore: Option<super::LedgerRestore>,
 }

@@ -38,7 +38,9 @@ impl Town<'_> {
         sync_request: Box<Signed<SyncRequest>>,
     ) {
         let answer_us = time_us + LEDGER_ROUND_TRIP_US;
-        let result = if !self.is_ledger_reachable(answer_us) && self.phase != Phase::Close {
+        let result = if !self.is_ledger_reachable(answer_us) && self.phase != Phase::Close
+            || self.only_online_node.is_some_and(|online| online != node)
+        {
             Err("the internet is down".to_owned())
         } else if let Some(fault) = self.draw_sync_fault(time_us) {
             match fault {
