@@ -78,6 +78,7 @@ pub enum NodeEvent {
     /// The node is an end of a hub channel, which runs on a virtual channel from its funder to its beneficiary.
     /// This precedes each of its states that is not `Updated`. Its states and locks are reported like any others.
     HubChannel {
+        /// This end's own name for it. The two ends share only `reservation`.
         channel: ChannelName,
         peer: Address,
         is_funder: bool,

@@ -224,7 +224,8 @@ impl Checker {
         Ok(())
     }
 
-    /// Adds the hub channel `name` between `nodes`, the funder and the hub, unless it is known.
+    /// Adds the hub channel on `reservation` between `nodes`, the funder and the hub, unless it is known. One end
+    /// calls it `name`.
     fn add_hub_channel(
         &mut self,
         name: ChannelName,

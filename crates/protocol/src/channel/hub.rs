@@ -121,7 +121,7 @@ impl Channel {
         self.get_hub().is_some() && !self.is_hub_end()
     }
 
-    /// Returns the id that both ends use in messages and histories.
+    /// Returns the id that both ends use in messages.
     pub fn get_name(&self) -> ChannelId {
         self.get_hub().map_or(self.id, |hub| hub.name)
     }

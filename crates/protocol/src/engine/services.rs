@@ -42,8 +42,6 @@ pub(super) struct Services {
     /// The running time in the ledger's last view of this boot.
     pub ledger_running_time: Option<Anchor>,
     rejected_message_count: u64,
-    /// The name of each hub channel by this node's id, if the engine records a history.
-    pub hub_channel_names: BTreeMap<ChannelId, ChannelId>,
 }
 
 impl Services {
@@ -71,7 +69,6 @@ impl Services {
             history_period_end: None,
             ledger_running_time: None,
             rejected_message_count: 0,
-            hub_channel_names: BTreeMap::new(),
         }
     }
 

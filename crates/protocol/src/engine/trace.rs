@@ -11,7 +11,6 @@ use crate::channel::{Channel, FundingEvent, FundingStep, LockEvent, LockStep};
 use crate::codec::hash;
 use crate::funding::FundingCondition;
 use crate::funding::FundingEntry;
-use crate::lock::ChannelId;
 use crate::lock::{AttemptId, Lock, ReleaseCause};
 use crate::message::VoucherOffer;
 use crate::records::Path;
@@ -51,7 +50,7 @@ fn describe_lock(
     cause: Option<ReleaseCause>,
 ) -> NodeEvent {
     NodeEvent::Lock {
-        channel: ChannelName(channel.get_name().0),
+        channel: ChannelName(channel.id.0),
         peer: channel.peer_address,
         outgoing,
         index,
@@ -71,7 +70,7 @@ fn describe_funding_lock(
 ) -> NodeEvent {
     let lock = &entry.lock;
     NodeEvent::FundingLock {
-        channel: ChannelName(channel.get_name().0),
+        channel: ChannelName(channel.id.0),
         peer: channel.peer_address,
         outgoing,
         index,
@@ -87,12 +86,7 @@ fn describe_funding_lock(
 impl Services {
     fn trace_all<I: IntoIterator<Item = NodeEvent>>(&mut self, describe: impl FnOnce() -> I) {
         if self.config.record_history {
-            for mut event in describe() {
-                if let NodeEvent::Lock { reference: Some((source, _)), .. } = &mut event
-                    && let Some(name) = self.hub_channel_names.get(&ChannelId(source.0))
-                {
-                    *source = ChannelName(name.0);
-                }
+            for event in describe() {
                 self.outbox.push(Effect::History(Box::new(event)));
             }
         }
@@ -102,17 +96,10 @@ impl Services {
         self.trace_all(|| [describe()]);
     }
 
-    /// Makes the history refer to the hub channel `channel` by the name that both ends know.
-    pub fn name_hub_channel(&mut self, channel: &Channel) {
-        if self.config.record_history {
-            self.hub_channel_names.insert(channel.id, channel.get_name());
-        }
-    }
-
     pub fn trace_state(&mut self, channel: &Channel, cause: StateCause) {
         if let Some(hub) = channel.get_hub().filter(|_| cause != StateCause::Updated) {
             self.trace(|| NodeEvent::HubChannel {
-                channel: ChannelName(channel.get_name().0),
+                channel: ChannelName(channel.id.0),
                 peer: channel.peer_address,
                 is_funder: channel.is_funder_end(),
                 reservation: Fingerprint(hub.record.condition.to_digest().truncate()),
@@ -129,7 +116,7 @@ impl Services {
             });
             let pending_list = copy.record.pending_list.as_ref();
             NodeEvent::State {
-                channel: ChannelName(channel.get_name().0),
+                channel: ChannelName(channel.id.0),
                 peer: channel.peer_address,
                 cause,
                 version: copy.state.version,

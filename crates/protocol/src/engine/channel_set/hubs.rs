@@ -155,7 +155,6 @@ impl ChannelSet {
         channel.is_resumed = services.config.has_defect(Defect::NoResume);
         self.hubs.by_peer.insert((channel.peer_address, id));
         self.hubs.funded.extend(channel.is_funder_end().then_some(id));
-        services.name_hub_channel(&channel);
         if channel.is_closed() {
             self.hubs.closed.insert(id);
             self.hubs.decided.insert(id);
