@@ -166,7 +166,8 @@ fn timeout_that_ignores_a_suspend_breaks_promise_4() {
 /// Each test gives every node one deliberate bug, and expects the checker to name the promise.
 mod defects {
     use meshpay_sim::fuzz::{
-        ABSENCE_SEEDS, Failure, LEDGER_RESTORE_SEEDS, SPLIT_ABSENCE_SEEDS, UNANSWERED_SEEDS,
+        ABSENCE_SEEDS, Failure, HUB_ABSENCE_SEEDS, HUB_SEEDS, LEDGER_RESTORE_SEEDS,
+        SPLIT_ABSENCE_SEEDS, UNANSWERED_SEEDS, VOUCHER_ABSENCE_SEEDS,
     };
     use meshpay_sim::town::Misbehavior;
 
@@ -273,6 +274,26 @@ mod defects {
     #[test]
     fn filing_no_proof_for_the_wiped_payee_of_a_split_payment_breaks_promise_2() {
         assert_caught_from(SPLIT_ABSENCE_SEEDS.start, "no_backup_filing", 2);
+    }
+
+    #[test]
+    #[ignore = "slow"]
+    fn ending_a_hub_reservation_with_an_open_lock_breaks_promise_2() {
+        assert_caught_from(HUB_SEEDS.start, "hub_end_with_open_lock", 2);
+    }
+
+    #[test]
+    #[ignore = "slow"]
+    fn filing_no_hub_voucher_breaks_promise_2() {
+        assert_caught_from(HUB_ABSENCE_SEEDS.start, "no_hub_filing", 2);
+    }
+
+    #[test]
+    #[ignore = "slow"]
+    fn ignoring_a_filed_lock_or_leaving_no_held_claim_breaks_promise_1() {
+        for defect in ["ignore_filed_locks", "no_conditional_claim"] {
+            assert_caught_from(VOUCHER_ABSENCE_SEEDS.start, defect, 1);
+        }
     }
 
     #[test]

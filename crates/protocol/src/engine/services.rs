@@ -1,6 +1,5 @@
 //! What every component of the engine uses: the identity, randomness, the outbox and the history.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use meshpay_base::{Address, Instant, Now, Timestamp};
