@@ -51,7 +51,12 @@ impl Run {
 
     /// Returns whether an absent or dishonest node holds a lock that keeps the hub from ending `reservation`.
     pub(crate) fn is_end_blocked(&self, reservation: &Reservation) -> bool {
-        self.iter_blocking_locks(reservation).any(|lock| !self.is_hash_cooperative(lock.hash))
+        self.iter_blocking_locks(reservation).any(|lock| {
+            // Without the payer's event, the route may continue on any channel of the hub.
+            let is_route_known = self.find_attempt(lock).is_some_and(|it| !it.route.is_empty());
+            !self.is_hash_cooperative(lock.hash)
+                || !is_route_known && !self.has_cooperative_channels(lock.receiver)
+        })
     }
 
     /// Iterates over the funding locks under the hub `channel` that its end at `side` offered or received.

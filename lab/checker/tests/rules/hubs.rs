@@ -157,6 +157,21 @@ fn only_an_absent_node_may_keep_the_reservation_from_ending() {
 }
 
 #[test]
+fn lock_without_a_reported_route_may_wait_for_any_absent_peer_of_the_hub() {
+    for (is_absent, expected) in [(true, &[][..]), (false, &[LockBound])] {
+        let mut history = History::new_with_hub(&[]);
+        history
+            .records
+            .retain(|it| !matches!(it.entry, Entry::Node { event: NodeEvent::Attempt { .. }, .. }));
+        history.add_lock(HUB_CHANNEL, HUB_CENTS).push_reply(Failed, None);
+        if is_absent {
+            history.push_fault(PAYEE, FaultKind::Reboot, 1e9);
+        }
+        history.close_channels().assert_violations(expected);
+    }
+}
+
+#[test]
 fn states_of_a_hub_channel_keep_the_capacity_and_agree() {
     for (balances, expected) in [
         ([CAPACITY, 1], &[ConstantTotal, OnePendingState][..]),
