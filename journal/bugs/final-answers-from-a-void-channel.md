@@ -29,6 +29,7 @@ A node whose channel list lacked the lost channel took the ledger's list for com
 The first guess was that a fix makes such nodes wait for ever. But every wallet must sync within 30 days, so the ledger's list is complete again 30 days after the recovery's end, once the late statements are decided.
 
 Until then a view says that it may lack channels, and the node asks the peer, as it does without a ledger. Counting only the unheard accounts would miss a peer that the ledger no longer knows at all.
-The cost is that a recovered lock toward an absent peer without a known open channel waits for up to 30 days after a recovery.
+The first version also distrusted the list for heard peers, and the complete search of `ledger-loses-decision` found a lock that then waited for an exchange on a closed channel.
+The cost is that a recovered lock toward an absent and unheard peer without a known open channel waits for up to 30 days after a recovery.
 
 **Tests.** `relay_without_a_channel_list_is_paid_although_the_recovery_ends_without_its_payee`. The model `recovery-ends-without-payee` fails with the defect `TrustRecoveredList`.

@@ -165,12 +165,24 @@ impl LedgerState {
 
     /// Whether lost records may have opened a channel of `account` that these lack. Its peer may be unheard
     /// or even unknown until every wallet has had to sync, and a late statement waits for the operator (X8).
-    pub(crate) fn may_lack_channels(&self, account: &NodeKey) -> bool {
+    fn may_lack_channels(&self, account: &NodeKey) -> bool {
         let sync_deadline = self.get_last_loss().map(|loss| {
             let end_time = self.downtimes.get(&loss.pause_time).copied().unwrap_or(loss.start_time);
             self.postpone_deadline(end_time + DISPUTE_WINDOW)
         });
         sync_deadline.is_some_and(|it| self.time <= it) || self.has_undecided_statement(account)
+    }
+
+    /// Lists the channel peers of `account` that can return no further channel with it, or returns `None` if
+    /// no wallet can (X8).
+    pub(crate) fn list_complete_peers(&self, account: &NodeKey) -> Option<Vec<NodeKey>> {
+        self.may_lack_channels(account).then(|| {
+            let parties = self.iter_channels(account).flat_map(|it| it.get_opening().parties);
+            let peers = parties.map(|party| party.key).filter(|key| key != account);
+            let heard =
+                peers.filter(|key| self.is_heard(key) && !self.has_undecided_statement(key));
+            Vec::from_iter(BTreeSet::from_iter(heard))
+        })
     }
 
     /// Stores the first `report` of `account` in the current epoch.

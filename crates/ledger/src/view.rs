@@ -84,7 +84,7 @@ impl LedgerState {
             attestations: BTreeMap::new(),
             epoch: self.get_epoch(),
             is_recovering: self.is_recovering(),
-            may_lack_channels: self.may_lack_channels(&request.signer),
+            complete_peers: self.list_complete_peers(&request.signer),
             statements: self.list_statement_statuses(&request.signer),
             sequence: self.get_last_sync(&request.signer).map_or(0, |it| it.sequence),
             revision: None,

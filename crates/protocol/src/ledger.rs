@@ -445,8 +445,9 @@ pub struct AccountView {
     /// Whether that recovery is running. The ledger has then applied no action, and the view only shows which
     /// statements it has (X3).
     pub is_recovering: bool,
-    /// Whether a peer may still return a channel of the account that `channels` lacks (X8).
-    pub may_lack_channels: bool,
+    /// Present while an unheard wallet may return a channel that `channels` lacks. It is then complete only
+    /// for these peers (X8).
+    pub complete_peers: Option<Vec<NodeKey>>,
     /// The statements about the account's channels that nodes have returned, by their ids.
     pub statements: BTreeMap<Digest, StatementStatus>,
 }

@@ -61,9 +61,10 @@ impl LedgerState {
             let submitted_ranks = self.submitted_ranks.get(&id).copied();
             let opening = channel.get_opening();
             let peer = opening.parties[side.opposite()].key;
-            let is_newest = self.iter_channels(requester).map(|it| it.get_opening()).all(|other| {
-                other.generation <= opening.generation || other.find_side(&peer).is_none()
-            }) && !self.may_lack_channels(requester);
+            let is_newest =
+                self.iter_channels(requester).map(|it| it.get_opening()).all(|other| {
+                    other.generation <= opening.generation || other.find_side(&peer).is_none()
+                }) && self.list_complete_peers(&peer).is_none_or(|it| it.contains(requester));
             let (outcome, fences) = (outcome.clone(), self.get_fences(id));
             Some(CloseResult {
                 channel: id,

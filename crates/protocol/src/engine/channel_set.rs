@@ -192,12 +192,16 @@ impl ChannelSet {
         (self[older].copy.record.evidence.state.version > signed_version).then_some(older)
     }
 
-    /// Notes a view of the ledger, which lists every channel if it `is_complete`. Returns whether either
-    /// is new in this boot.
-    pub fn record_view(&mut self, is_complete: bool) -> bool {
-        let is_new = !self.has_view || is_complete && !self.is_complete;
-        self.has_view = true;
-        self.is_complete |= is_complete;
+    /// Notes a view of the ledger, which lists every channel, or only those with `complete_peers`. Returns
+    /// whether any of that is new in this boot.
+    pub fn record_view(&mut self, complete_peers: Option<&[NodeKey]>) -> bool {
+        let mut is_new = !std::mem::replace(&mut self.has_view, true);
+        match complete_peers {
+            Some(peers) => peers
+                .iter()
+                .for_each(|peer| is_new |= self.complete_peers.insert(peer.to_address())),
+            None => is_new |= !std::mem::replace(&mut self.is_complete, true),
+        }
         is_new
     }
 

@@ -200,9 +200,9 @@ impl LedgerClient {
         }
         self.order.accept_view(scope.services, view);
         let was_restored = self.is_restored;
-        let is_complete =
-            !view.may_lack_channels || scope.services.config.has_defect(Defect::TrustRecoveredList);
-        let is_first_view = scope.channels.record_view(is_complete);
+        let is_trusted = scope.services.config.has_defect(Defect::TrustRecoveredList);
+        let is_first_view =
+            scope.channels.record_view(view.complete_peers.as_deref().filter(|_| !is_trusted));
         (self.key, self.is_restored) = (Some(signed.signer), false);
         scope.channels.ledger_key = self.key;
         scope.services.clock.set_signed_time(
