@@ -5,6 +5,7 @@ mod absence;
 mod closing;
 mod exchange;
 mod flush;
+mod hub_reminders;
 mod hubs;
 mod locks;
 mod storage;

@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use meshpay_base::{Address, Instant, Timestamp};
 use meshpay_history::StateCause;
@@ -28,10 +27,6 @@ use crate::lock::{ChannelId, Lock, ReleaseCause};
 use crate::reservation::ReservationId;
 use crate::route::RoutedLock;
 use crate::store::{Key, Store, StoreError, decode_record};
-
-/// The first and the longest interval at which a funder repeats its update while a lock is open. A hub on an
-/// old disk may not know of the lock, and resumes only when it is called.
-const REMINDER_INTERVALS: [Duration; 2] = [Duration::from_secs(5), Duration::from_secs(3600)];
 
 /// The hub channels of which this node is either end.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -186,6 +181,26 @@ impl ChannelSet {
         }
     }
 
+    fn create_hub_channel(&mut self, services: &mut Services, funding: &HubFunding<'_>) {
+        let record = HubRecord::new(*funding.condition, funding.peer_locator.to_vec());
+        let copy = ChannelCopyRecord::new(&record.to_opening());
+        let id = self
+            .insert_hub_channel(services, record, copy, CloseIntent::None)
+            .expect("this node is an end of its reservation");
+        let channel = self.touch(id);
+        channel.is_dirty = true;
+        if funding.is_recovered {
+            let is_hub_end = channel.is_hub_end();
+            channel.get_hub_mut().expect("it is a hub channel").record.may_be_old = is_hub_end;
+            self.expect_hub_answer(services, id);
+        }
+    }
+
+    /// Returns whether the last hop `id` of a hub channel has shown this boot all that the hub has signed there (S5).
+    fn has_last_hop_answered(&self, id: Option<ChannelId>) -> bool {
+        id.is_some_and(|id| self.get(id).is_some() && self.is_caught_up(id))
+    }
+
     /// Creates, updates or closes the hub channel of a routable reservation.
     pub fn sync_hub_channel(&mut self, services: &mut Services, funding: &HubFunding<'_>) {
         let id = services.identity.derive_hub_channel_id(funding.condition);
@@ -193,22 +208,10 @@ impl ChannelSet {
             if funding.has_ended {
                 return;
             }
-            let record = HubRecord::new(*funding.condition, funding.peer_locator.to_vec());
-            let copy = ChannelCopyRecord::new(&record.to_opening());
-            self.insert_hub_channel(services, record, copy, CloseIntent::None)
-                .expect("this node is an end of its reservation");
-            let channel = self.touch(id);
-            channel.is_dirty = true;
-            if funding.is_recovered {
-                let is_hub_end = channel.is_hub_end();
-                channel.get_hub_mut().expect("it is a hub channel").record.may_be_old = is_hub_end;
-                self.expect_hub_answer(services, id);
-            }
+            self.create_hub_channel(services, funding);
         }
-        let is_confirmed = self[id].is_resumed
-            && funding
-                .funding_channel
-                .is_some_and(|it| self.get(it).is_some() && self.is_caught_up(it));
+        let is_confirmed =
+            self[id].is_resumed && self.has_last_hop_answered(funding.funding_channel);
         let channel = self.hubs.channels.get_mut(&id).expect("the channel is known");
         let (old_intent, needed_resume) = (channel.close_intent, channel.needs_resume());
         let old = channel.get_hub().expect("it is a hub channel").clone();
@@ -269,10 +272,8 @@ impl ChannelSet {
     ) -> Result<(), ReleaseCause> {
         let Some(hub) = self[id].get_hub() else { return Ok(()) };
         let has_defect = |defect| services.config.has_defect(defect);
-        let is_confirmed = !hub.record.may_be_old
-            || hub
-                .funding_channel
-                .is_some_and(|it| self.get(it).is_some() && self.is_caught_up(it));
+        let is_confirmed =
+            !hub.record.may_be_old || self.has_last_hop_answered(hub.funding_channel);
         let is_current = is_confirmed && !self[id].is_below_claim();
         let checks_reservation = !has_defect(Defect::HubForwardAfterClose);
         if checks_reservation && lock.deadline.max(time) > hub.record.condition.expiry {
@@ -324,46 +325,10 @@ impl ChannelSet {
 
     /// Makes the funder set its close flag on the hub channel `id`. The reservation follows (H7).
     pub fn close_hub_channel(&mut self, id: ChannelId) {
-        if !self[id].is_closing() || self[id].close_intent == CloseIntent::None {
+        if self[id].close_intent == CloseIntent::None {
             let channel = self.touch(id);
             channel.close_intent = CloseIntent::Cooperative;
             channel.is_dirty = true;
-        }
-    }
-
-    /// Repeats the funder's update on the hub channel `id`. A hub that has rebooted answers with a resume.
-    pub fn repeat_hub_update(&mut self, id: ChannelId) {
-        if self[id].is_resumed && !self[id].expects_reply() {
-            self.touch(id).request_transmission(Transmission::Update);
-        }
-    }
-
-    /// Repeats the updates for the open locks at `hub`, which has come into reach.
-    pub(super) fn remind_hub(&mut self, hub: Address) {
-        let has_reminder = |it: &&Channel| it.get_hub().is_some_and(|it| it.reminder.is_some());
-        let waiting = self.iter_hub_channels_with(hub).filter(has_reminder);
-        for id in Vec::from_iter(waiting.map(|channel| channel.id)) {
-            self.repeat_hub_update(id);
-        }
-    }
-
-    /// Schedules the funder's reminder while channel `id` has an open lock, and sends it when it is due.
-    pub(super) fn poll_hub_reminder(&mut self, now: Instant, id: ChannelId) {
-        let channel = self.touch(id);
-        let is_waiting = channel.is_funder_end()
-            && !channel.is_closed()
-            && channel.own_state().iter_open_locks().next().is_some();
-        let Some(hub) = channel.get_hub_mut() else { return };
-        let [first_interval, max_interval] = REMINDER_INTERVALS;
-        match hub.reminder {
-            _ if !is_waiting => hub.reminder = None,
-            None => hub.reminder = Some((now + first_interval, first_interval)),
-            Some((due_at, interval)) if due_at <= now => {
-                let interval = (2 * interval).min(max_interval);
-                hub.reminder = Some((now + interval, interval));
-                self.repeat_hub_update(id);
-            }
-            Some(_) => {}
         }
     }
 
