@@ -192,6 +192,8 @@ pub enum Event {
         /// The sender's bytes.
         payload: Vec<u8>,
     },
+    /// This kiosk's map, for [`Mesh::restore_map`](crate::Mesh::restore_map) at the next boot.
+    StoreMap(Vec<u8>),
     /// A direct link to this node came up, or this tracked peer got a route or moved.
     Reachable(Address),
     /// This leaf has gained a route to a kiosk, which it may have for only seconds.

@@ -88,7 +88,7 @@ impl Node {
             options: config.mesh.clone(),
             ..MeshConfig::new(identity.clone(), kind)
         };
-        let mesh = Mesh::new(mesh_config, derive_seed("mesh"), now.monotonic);
+        let mut mesh = Mesh::new(mesh_config, derive_seed("mesh"), now.monotonic);
         let max_hop_count = config.max_hop_count.min(MAX_HOP_COUNT) as u8;
         let router_config = RouterConfig {
             address,
@@ -118,9 +118,12 @@ impl Node {
             derive_seed("engine"),
         )?;
         let mut keys = KeyDirectory::default();
-        // The table is advice and is learned again, so a boot does not depend on reading it.
+        // The table and the map are advice and are learned again, so a boot does not depend on them.
         if let Ok(Some(bytes)) = engine.load_routing_table(store) {
             router.restore_table(&keys.restore_from_table(bytes)).ok();
+        }
+        if let Ok(Some(bytes)) = engine.load_kiosk_map(store) {
+            mesh.restore_map(now.monotonic, &bytes).ok();
         }
         let mut node = Self {
             key,

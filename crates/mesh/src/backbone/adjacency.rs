@@ -29,6 +29,8 @@ pub(crate) struct PendingRecord {
     pub is_urgent: bool,
     /// Whether the receiver may lack the kiosk's key or credential.
     pub needs_identity: bool,
+    /// Whether the receiver's summary has shown that it lacks the record.
+    pub is_requested: bool,
 }
 
 #[derive(Debug)]
@@ -43,6 +45,10 @@ pub(crate) struct Adjacency {
     pub pending_records: BTreeMap<KioskId, PendingRecord>,
     /// Limits the summaries from the other end, each of which may ask for the whole map.
     pub summary_bucket: TokenBucket,
+    /// Limits the flooded records of kiosks beyond the region.
+    pub distant_bucket: TokenBucket,
+    /// Until when the pending records are only such that `distant_bucket` has held back.
+    pub throttled_until: Instant,
     /// When to send the other end a summary of the map.
     pub summary_at: Instant,
 }
@@ -104,9 +110,20 @@ impl Adjacencies {
             down_since: now,
             pending_records: BTreeMap::new(),
             summary_bucket: TokenBucket::default(),
+            distant_bucket: TokenBucket::default(),
+            throttled_until: Instant(0),
             summary_at: now,
         });
         self.entries.last_mut()
+    }
+
+    /// Adds an adjacency that counts as down only from `awaited_until`, unless it has an entry.
+    pub fn insert_awaited(&mut self, awaited_until: Instant, kiosk: KioskId, cost: u8) {
+        if self.entries.iter().all(|adjacency| adjacency.kiosk != kiosk)
+            && let Some(adjacency) = self.get_or_insert(awaited_until, kiosk)
+        {
+            (adjacency.cost, adjacency.summary_at) = (cost, Instant(0));
+        }
     }
 
     /// Derives the adjacencies from the neighbors and their offers. A bridge counts only if

@@ -10,7 +10,7 @@ use super::origin::Origin;
 use crate::Priority;
 use crate::id::{KioskId, is_sequence_newer};
 use crate::timer::schedule_earliest;
-use crate::wire::control::{Control, KioskRecord};
+use crate::wire::control::{Control, KioskRecord, SummaryKind};
 
 /// Each known kiosk adds this much to the interval between a kiosk's ordinary records, so the
 /// flooding rate does not depend on the size of the town.
@@ -31,6 +31,11 @@ const UPDATES_PER_FLUSH: usize = 5;
 /// Summaries repair lost updates. Their interval is this many record intervals.
 const SUMMARY_INTERVAL_FACTOR: u32 = 15;
 const SUMMARY_RATE: Rate = Rate { token_interval: Duration::from_secs(10), burst_token_count: 4 };
+/// A kiosk's *region* holds the kiosks up to this path cost.
+const REGION_RADIUS: u16 = 6 * LINK_COST as u16;
+/// The ordinary records from beyond the region that one adjacency floods. The others wait, the farthest
+/// longest, and a newer record replaces a waiting one. Distant kiosks need only the direction.
+const DISTANT_RECORD_RATE: Rate = Rate::per_second(1, 16);
 /// The uncertified kiosks that a certified one keeps in its map.
 const MAX_UNCERTIFIED_KIOSK_COUNT: usize = 128;
 
@@ -66,7 +71,7 @@ impl Backbone {
         if let Some((known, identity)) = self.map.get_origin_mut(kiosk).zip(record.identity)
             && known.accept_credential(identity, ledger_key)
         {
-            self.queue_record(now, kiosk, PendingRecord { is_urgent: true, needs_identity: true });
+            self.queue_record(now, kiosk, true, true);
         }
         let known = self.map.get_origin(kiosk);
         let is_urgent = record.is_urgent || known.is_none();
@@ -81,15 +86,24 @@ impl Backbone {
         }
     }
 
-    /// A record from before this boot is overridden with a higher sequence number.
+    /// A record from before this boot is overridden with a higher sequence number. One that is only
+    /// newer than the stored map stands until this boot's record is due.
     fn handle_own_record(&mut self, now: Instant, record: &KioskRecord) {
         let is_current = record.sequence == self.sequence && record.boot == self.boot;
         if !is_current
             && !is_sequence_newer(self.sequence, record.sequence)
             && record.is_signed_by(self.config.identity.key())
         {
+            if !self.is_boot_unannounced() {
+                self.is_record_overridden = true;
+            } else if record.sequence == self.sequence {
+                return;
+            } else {
+                let identity = self.config.get_public_identity();
+                self.map.insert(now, Origin::new(identity, self.config.ledger_key, record.clone()));
+                self.await_advertised_edges();
+            }
             self.sequence = record.sequence;
-            self.is_record_overridden = true;
             self.schedule_recomputation(now + URGENT_FLUSH_DELAY);
         }
     }
@@ -100,7 +114,7 @@ impl Backbone {
         now: Instant,
         sender: KioskId,
         mut sequences: Vec<(KioskId, u16)>,
-        is_reply: bool,
+        kind: SummaryKind,
     ) -> Option<Outgoing> {
         if !self.adjacencies.get_or_insert(now, sender)?.summary_bucket.try_consume(
             now,
@@ -108,6 +122,12 @@ impl Backbone {
             1,
         ) {
             return None;
+        }
+        let is_restarting = self.checkpointer.is_restarting(now);
+        // A neighbor that has not just booted shows that the town's phones count on this resolver.
+        if kind == SummaryKind::Request && is_restarting && self.is_boot_unannounced() {
+            self.is_record_overridden = true;
+            self.schedule_recomputation(now + URGENT_FLUSH_DELAY);
         }
         sequences.sort_unstable();
         self.update_tree(now, Duration::ZERO);
@@ -119,20 +139,29 @@ impl Backbone {
                 let pending = PendingRecord {
                     is_urgent: false,
                     needs_identity: index.is_none() && kiosk != sender,
+                    is_requested: true,
                 };
-                is_newer(sequence, index.map(|index| sequences[index].1))
+                let is_covered = kind != SummaryKind::Regional || index.is_some() || kiosk == sender;
+                (is_covered && is_newer(sequence, index.map(|index| sequences[index].1)))
                     .then_some((kiosk, pending))
             }));
         let adjacency = self.adjacencies.get_or_insert(now, sender)?;
         // A summary is not authenticated, so it withdraws no urgent record.
         adjacency.pending_records.retain(|_, pending| pending.is_urgent);
         adjacency.pending_records.extend(missing);
-        let is_summary_due = adjacency.summary_at <= now;
+        let is_summary_due = adjacency.summary_at <= now && !is_restarting;
         self.schedule_flush(now + URGENT_FLUSH_DELAY);
         let lacks_records = sequences
             .iter()
             .any(|&(kiosk, sequence)| is_newer(sequence, self.map.get_sequence(kiosk)));
-        (lacks_records && !is_reply && !is_summary_due).then(|| self.build_summary(sender, true))
+        let reply_kind = match kind {
+            _ if is_summary_due => None,
+            SummaryKind::Request => lacks_records.then_some(SummaryKind::Reply),
+            // The sender's map may be as old as its outage.
+            SummaryKind::Regional => (!is_restarting).then_some(SummaryKind::Request),
+            SummaryKind::Reply => None,
+        };
+        reply_kind.map(|kind| self.build_summary(sender, kind))
     }
 
     /// The records worth sending to `receiver`: its own, and those of reachable kiosks. An advertised
@@ -149,13 +178,19 @@ impl Backbone {
     }
 
     /// The own record is left out, so that the receiver returns the copy that it holds.
-    fn build_summary(&self, receiver: KioskId, is_reply: bool) -> Outgoing {
-        let sequences = self.map.iter_sequences().filter(|entry| entry.0 != self.kiosk);
+    fn build_summary(&self, receiver: KioskId, kind: SummaryKind) -> Outgoing {
+        let sequences = self.map.iter_sequences().filter(|&(kiosk, _)| {
+            kiosk != self.kiosk && (kind != SummaryKind::Regional || self.is_in_region(kiosk))
+        });
         (
             receiver,
             Priority::Discovery,
-            Control::MapSummary { sequences: sequences.collect(), is_reply },
+            Control::MapSummary { sequences: sequences.collect(), kind },
         )
+    }
+
+    fn is_in_region(&self, kiosk: KioskId) -> bool {
+        self.get_distance(kiosk).is_some_and(|distance| distance <= REGION_RADIUS)
     }
 
     fn store_record(&mut self, now: Instant, origin: Origin, is_urgent: bool) {
@@ -163,7 +198,7 @@ impl Backbone {
         let needs_identity =
             self.map.get_origin(kiosk).is_none_or(|known| known.identity != origin.identity);
         if self.map.insert(now, origin) {
-            self.queue_record(now, kiosk, PendingRecord { is_urgent, needs_identity });
+            self.queue_record(now, kiosk, is_urgent, needs_identity);
         }
     }
 
@@ -171,12 +206,14 @@ impl Backbone {
         &mut self,
         now: Instant,
         kiosk: KioskId,
-        PendingRecord { is_urgent, needs_identity }: PendingRecord,
+        is_urgent: bool,
+        needs_identity: bool,
     ) {
+        let is_restarting = self.checkpointer.is_restarting(now);
         for adjacency in &mut self.adjacencies.entries {
             let pending = adjacency.pending_records.entry(kiosk).or_default();
             pending.is_urgent |= is_urgent;
-            pending.needs_identity |= needs_identity || adjacency.summary_at <= now;
+            pending.needs_identity |= needs_identity || adjacency.summary_at <= now && !is_restarting;
         }
         self.schedule_flush(now + if is_urgent { URGENT_FLUSH_DELAY } else { BATCH_FLUSH_DELAY });
         self.handle_map_change(now, is_urgent);
@@ -189,7 +226,11 @@ impl Backbone {
     /// Schedules the flush of the pending records or of the next summary, not before `earliest`.
     pub(super) fn schedule_next_flush(&mut self, earliest: Instant) {
         let get_due_time = |adjacency: &Adjacency| {
-            if adjacency.pending_records.is_empty() { adjacency.summary_at } else { earliest }
+            if adjacency.pending_records.is_empty() {
+                return adjacency.summary_at;
+            }
+            // Distant records that their rate holds back leave in batches.
+            adjacency.summary_at.min(adjacency.throttled_until)
         };
         if let Some(due_at) = self.adjacencies.iter_live().map(get_due_time).min() {
             self.schedule_flush(due_at.max(earliest));
@@ -210,9 +251,20 @@ impl Backbone {
             // A record is of use only together with those on the path to its kiosk.
             let mut kiosks = Vec::from_iter(adjacency.pending_records.keys().copied());
             kiosks.sort_by_cached_key(|kiosk| self.map.get_distance(&self.tree, *kiosk));
-            for chunk in kiosks.chunks(RECORDS_PER_UPDATE).take(UPDATES_PER_FLUSH) {
+            let max_count = RECORDS_PER_UPDATE * UPDATES_PER_FLUSH;
+            let admitted = kiosks.into_iter().filter(|kiosk| {
+                let PendingRecord { is_urgent, is_requested, .. } = adjacency.pending_records[kiosk];
+                is_urgent
+                    || is_requested
+                    || self.map.get_distance(&self.tree, *kiosk) <= Some(REGION_RADIUS)
+                    || adjacency.distant_bucket.try_consume(now, DISTANT_RECORD_RATE, 1)
+            });
+            let kiosks = Vec::from_iter(admitted.take(max_count));
+            let is_throttled = kiosks.len() < max_count.min(adjacency.pending_records.len());
+            adjacency.throttled_until = if is_throttled { now + BATCH_FLUSH_DELAY } else { now };
+            for chunk in kiosks.chunks(RECORDS_PER_UPDATE) {
                 let records = chunk.iter().filter_map(|kiosk| {
-                    let PendingRecord { is_urgent, needs_identity } =
+                    let PendingRecord { is_urgent, needs_identity, .. } =
                         adjacency.pending_records.remove(kiosk)?;
                     let origin = self.map.get_origin(*kiosk)?;
                     let identity = needs_identity.then_some(origin.identity);
@@ -222,13 +274,15 @@ impl Backbone {
             }
             if adjacency.summary_at <= now {
                 adjacency.summary_at = now + summary_interval;
-                output.push(self.build_summary(receiver, false));
+                let is_restarting = self.checkpointer.is_restarting(now);
+                let kind = if is_restarting { SummaryKind::Regional } else { SummaryKind::Request };
+                output.push(self.build_summary(receiver, kind));
             }
         }
         self.schedule_next_flush(now + BACKLOG_FLUSH_DELAY);
     }
 
-    fn get_record_interval(&self) -> Duration {
+    pub(super) fn get_record_interval(&self) -> Duration {
         (RECORD_INTERVAL_PER_KIOSK * self.get_kiosk_count() as u32).max(MIN_RECORD_INTERVAL)
     }
 
@@ -243,7 +297,7 @@ impl Backbone {
         if let Some(at) = self.adjacencies.entries.iter().filter_map(get_withdrawal_time).min() {
             self.schedule_recomputation(at);
         }
-        if edges == advertised && !self.is_record_overridden {
+        if edges == advertised && !self.is_record_overridden && !self.is_boot_unannounced() {
             return;
         }
         let is_urgent = self.is_record_overridden
@@ -254,6 +308,7 @@ impl Backbone {
         let allowed_at = if is_urgent {
             urgent_at.min(self.next_record_at)
         } else if now >= self.next_record_at
+            && !self.is_boot_unannounced()
             && self.is_minor_change(&advertised, &edges, LINK_COST.into())
         {
             self.next_record_at + self.get_record_interval() * MINOR_INTERVAL_FACTOR

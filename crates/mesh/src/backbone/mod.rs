@@ -3,6 +3,7 @@
 
 mod adjacency;
 mod bucket_queue;
+mod checkpoint;
 mod flooding;
 mod map;
 mod origin;
@@ -15,13 +16,14 @@ use meshpay_base::{Address, Instant, LinkId, TokenBucket};
 
 use self::adjacency::Adjacencies;
 pub(crate) use self::adjacency::LINK_COST;
+use self::checkpoint::Checkpointer;
 pub(crate) use self::flooding::Outgoing;
 use self::map::{KioskMap, MAX_KIOSK_COUNT, MIN_BRIDGE_COST, PathTree};
 use self::origin::Origin;
 use crate::MeshConfig;
 use crate::id::{Boot, KioskId, ShortId, hash_bytes};
 use crate::link::LinkTable;
-use crate::timer::schedule_earliest;
+use crate::timer::{find_earliest, schedule_earliest};
 use crate::wire::control::{Advertisement, KioskRecord, Offer};
 use crate::wire::signed::UNSIGNED;
 
@@ -46,6 +48,7 @@ pub(crate) struct Backbone {
     kiosk: KioskId,
     boot: Boot,
     map: KioskMap,
+    checkpointer: Checkpointer,
     adjacencies: Adjacencies,
     /// Shortest paths over the live adjacencies and the other kiosks' records.
     tree: PathTree,
@@ -79,6 +82,7 @@ impl Backbone {
             boot,
             tree: map.compute_tree(std::iter::empty()),
             map,
+            checkpointer: Checkpointer::new(now),
             adjacencies: Adjacencies::default(),
             tree_stale_since: None,
             component_members: vec![kiosk],
@@ -140,7 +144,7 @@ impl Backbone {
     }
 
     pub fn get_next_deadline(&self) -> Option<Instant> {
-        self.flush_at.into_iter().chain(self.recomputation_at).min()
+        find_earliest([self.flush_at, self.recomputation_at, self.checkpointer.due_at])
     }
 
     /// Follows a change of the neighbors or their offers. Returns whether the adjacencies changed.
@@ -251,6 +255,7 @@ impl Backbone {
     }
 
     fn handle_map_change(&mut self, now: Instant, is_urgent: bool) {
+        self.checkpointer.record_change(now);
         self.tree_stale_since.get_or_insert(now);
         let urgent_delay = URGENT_RECOMPUTATION_DELAY
             .max(URGENT_RECOMPUTATION_DELAY_PER_KIOSK * self.get_kiosk_count() as u32);

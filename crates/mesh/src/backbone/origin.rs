@@ -40,6 +40,12 @@ impl Origin {
         }
     }
 
+    /// The origin that an earlier boot has stored, if `record` is well formed and has its identity.
+    pub fn restore(record: KioskRecord, is_certified: bool) -> Option<Self> {
+        let identity = record.identity.filter(|_| is_well_formed(&record.edges))?;
+        Some(Self { is_certified, ..Self::new(identity, None, record) })
+    }
+
     /// The successor of `known`, if `record` is newer, authentic and within its kiosk's rate. Of two
     /// keys with one id, the certified one wins, and otherwise the first.
     pub fn accept_record(

@@ -95,7 +95,8 @@ impl Backbone {
         self.vicinity_sequence = self.vicinity_sequence.wrapping_add(1);
         let record = VicinityRecord {
             kiosk: self.kiosk,
-            boot: self.boot,
+            // Other kiosks accept it only with the boot number of the record that they hold.
+            boot: self.map.get_origin(self.kiosk).map_or(self.boot, |own| own.record.boot),
             sequence: self.vicinity_sequence,
             base_sequence: self.sequence,
             hop_limit: VICINITY_HOP_COUNT - 1,

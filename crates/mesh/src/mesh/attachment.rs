@@ -168,6 +168,7 @@ impl Mesh {
             }
             Role::Kiosk(kiosk) => {
                 let mut outgoing = Vec::new();
+                self.events.extend(kiosk.backbone.poll_checkpoint(now).map(Event::StoreMap));
                 let mut is_publication_due = kiosk.is_publication_due(now);
                 if kiosk.backbone.handle_timeout(now, &mut outgoing) {
                     self.links.has_changed = true;

@@ -184,9 +184,9 @@ impl Mesh {
             (Control::Vicinity(record), _, Some(sender)) => {
                 self.handle_vicinity_record(now, sender, &record)
             }
-            (Control::MapSummary { sequences, is_reply }, Role::Kiosk(kiosk), Some(sender)) => {
+            (Control::MapSummary { sequences, kind }, Role::Kiosk(kiosk), Some(sender)) => {
                 if let Some((_, priority, reply)) =
-                    kiosk.backbone.handle_summary(now, sender, sequences, is_reply)
+                    kiosk.backbone.handle_summary(now, sender, sequences, kind)
                 {
                     self.send_control(now, sender.into(), priority, &reply);
                 }

@@ -53,14 +53,14 @@ use crate::wire::encode;
 use crate::wire::packet::{Endpoint, Packet};
 use crate::{
     Alias, Event, Frame, Locator, MAX_PAYLOAD_BYTES, MeshConfig, MeshStatistics, Message, Priority,
-    PurgeToken,
+    PurgeToken, WireError,
 };
 
 /// A carried location must be this much later than a live packet to override it.
 const LOCATION_MARGIN: Duration = Duration::from_secs(5);
 const CONTROL_LIFETIME: Duration = Duration::from_secs(20);
 
-/// The mesh of one node. It keeps no durable state.
+/// The mesh of one node. Only a kiosk's map outlasts a boot.
 ///
 /// After each `handle_*` or `send` call, drain [`poll_event`](Self::poll_event) and
 /// [`poll_frame`](Self::poll_frame), then read [`get_next_deadline`](Self::get_next_deadline).
@@ -126,6 +126,15 @@ impl Mesh {
         };
         mesh.update_attachment(now);
         mesh
+    }
+
+    /// Takes the bytes of an earlier boot's [`Event::StoreMap`], before the first link. Invalid ones
+    /// change nothing.
+    pub fn restore_map(&mut self, now: Instant, bytes: &[u8]) -> Result<(), WireError> {
+        match &mut self.role {
+            Role::Kiosk(kiosk) => kiosk.backbone.restore_map(now, bytes),
+            Role::Phone(_) => Ok(()),
+        }
     }
 
     /// Starts using `link`. A link whose `mtu_bytes` is below [`MIN_MTU_BYTES`] is ignored.

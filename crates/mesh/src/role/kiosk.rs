@@ -27,8 +27,8 @@ const NEXT_RESOLVER_DELAY: Duration = Duration::from_secs(40);
 const MIN_LOOKUP_KIOSK_COUNT: usize = 4;
 /// A kiosk is busy once it has passed payment messages to this many phones within [`RECIPIENT_MEMORY`],
 /// and to one of this many neighbors. It stays so down to half of that.
-const MIN_BUSY_RECIPIENT_COUNT: usize = 5;
-const NEIGHBORS_PER_BUSY_RECIPIENT: usize = 4;
+const MIN_BUSY_RECIPIENT_COUNT: usize = 8;
+const NEIGHBORS_PER_BUSY_RECIPIENT: usize = 2;
 const RECIPIENT_MEMORY: Duration = Duration::from_secs(600);
 
 #[derive(Debug)]

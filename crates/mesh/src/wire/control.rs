@@ -189,7 +189,7 @@ pub enum Control {
     /// Kiosk records that the receiver may lack.
     MapUpdate(Vec<KioskRecord>),
     /// The sequence numbers of the sender's kiosk records. The receiver sends what is newer.
-    MapSummary { sequences: Vec<(KioskId, u16)>, is_reply: bool },
+    MapSummary { sequences: Vec<(KioskId, u16)>, kind: SummaryKind },
     /// For a resolver of the phone.
     Publish(Binding),
     /// Confirms `Publish`.
@@ -208,6 +208,15 @@ pub enum Control {
     Vicinity(VicinityRecord),
     /// For a channel peer of the phone: its home kiosk has lost it. `Located` follows its return.
     Departed(Binding),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SummaryKind {
+    /// Lists the whole map. The receiver replies if that shows a record which it lacks.
+    Request,
+    Reply,
+    /// Lists only the region of a kiosk that has just booted with a stored map.
+    Regional,
 }
 
 impl Control {

@@ -8,13 +8,13 @@ use crate::network::{Network, create_message, get_address, get_key};
 const KIOSK_COUNT: usize = 12;
 const ALICE: usize = KIOSK_COUNT;
 const BOB: usize = KIOSK_COUNT + 1;
-/// The first of four phones that only relay.
+/// The first of seven phones that only relay.
 const RELAY: usize = KIOSK_COUNT + 2;
 
 /// A ring of kiosks, whose link `i` joins the kiosks `i` and `i + 1`. Alice is at kiosk 0, and Bob and
 /// the first relay are at kiosk 5. All three are idle. Returns Bob's link too.
 fn build_idle_town() -> (Network, usize) {
-    let mut network = Network::new(&format!("{}PPPPPP", "K".repeat(KIOSK_COUNT)));
+    let mut network = Network::new(&format!("{}PPPPPPPPP", "K".repeat(KIOSK_COUNT)));
     network.meshes[0].add_peer(get_key(BOB), NodeKind::Phone);
     network.meshes[BOB].add_peer(get_key(0), NodeKind::Kiosk);
     network.connect_path(&Vec::from_iter((0..KIOSK_COUNT).chain([0])));
@@ -155,11 +155,11 @@ fn idle_phone_is_found_after_every_move_of_a_long_walk() {
 #[test]
 fn phones_of_a_busy_kiosk_are_not_idle_until_its_payments_end() {
     let (mut network, _) = build_idle_town();
-    for phone in RELAY + 1..RELAY + 4 {
+    for phone in RELAY + 1..RELAY + 7 {
         network.connect(phone, 5);
     }
     network.run_for_ms(1000);
-    assert!((BOB..RELAY + 4).all(|phone| network.is_delivered(0, phone, 500)));
+    assert!((BOB..RELAY + 7).all(|phone| network.is_delivered(0, phone, 500)));
     for (delay_ms, is_idle) in [(60_000, false), (600_000, true)] {
         network.run_for_ms(delay_ms);
         // A kiosk measures its load when its links change.

@@ -71,6 +71,7 @@ impl Node {
                 self.pathfinder.router.handle_reachability_changed(now.monotonic)
             }
             TransportEvent::PathChanged { is_reachable: false, .. } => {}
+            TransportEvent::StoreMap(bytes) => self.engine.store_kiosk_map(&bytes),
         }
         Ok(())
     }

@@ -26,6 +26,8 @@ pub(crate) enum TransportEvent {
     PathChanged { peer: Address, is_reachable: bool },
     /// This leaf has gained a route to a kiosk.
     Attached,
+    /// The mesh's map of the kiosks, for the next boot.
+    StoreMap(Vec<u8>),
 }
 
 /// What a payload held for the layers above.
@@ -109,6 +111,7 @@ impl Transport {
                 self.sender.retransmitter.handle_attached(now);
                 TransportEvent::Attached
             }
+            Event::StoreMap(bytes) => TransportEvent::StoreMap(bytes),
             Event::Reachable(peer) => {
                 self.handle_reachable(engine, now, peer);
                 TransportEvent::PathChanged { peer, is_reachable: true }

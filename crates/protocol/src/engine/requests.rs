@@ -33,6 +33,16 @@ impl Engine {
         Ok(self.services.outbox.get::<ByteVec>(store, Key::RoutingTable)?.map(Vec::from))
     }
 
+    /// Stores the mesh's map of the kiosks with the next commit.
+    pub fn store_kiosk_map(&mut self, bytes: &[u8]) {
+        self.services.outbox.put(Key::KioskMap, &<&ByteSlice>::from(bytes));
+    }
+
+    /// The bytes of the last [`store_kiosk_map`](Self::store_kiosk_map).
+    pub fn load_kiosk_map(&self, store: &dyn Store) -> Result<Option<Vec<u8>>, StoreError> {
+        Ok(self.services.outbox.get::<ByteVec>(store, Key::KioskMap)?.map(Vec::from))
+    }
+
     /// Sets where this node is. Locks and requests to close carry it to the payee.
     pub fn set_locator(&mut self, locator: Vec<u8>) {
         self.roles.payer.set_locator(locator);

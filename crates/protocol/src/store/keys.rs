@@ -54,6 +54,8 @@ define_keys! {
     FundingLock(channel_id: ChannelId, side: Side, index: [u8; 8]) = 14,
     /// The router's table, which the engine does not interpret.
     RoutingTable = 15,
+    /// The mesh's map of the kiosks, which the engine does not interpret.
+    KioskMap = 90,
     /// A virtual channel at its funder. Each kind of record is followed by its finished kind.
     Reservation(reservation: ReservationKey) = 16,
     FinishedReservation(reservation: ReservationKey) = 17,
