@@ -51,7 +51,7 @@ impl LinkKeys {
     ) -> Option<Self> {
         let is_first = identity.key() < neighbor.key;
         let nonces = if is_first { [own_nonce, nonce] } else { [nonce, own_nonce] };
-        let secret = identity.derive_pair_secret(&neighbor.key, &hash("link-keys", &nonces))?;
+        let secret = identity.derive_link_secret(&neighbor.key, &hash("link-keys", &nonces))?;
         let [sending, receiving] = [is_first, !is_first]
             .map(|half| SipHasher24::new_with_key(&secret.as_chunks().0[usize::from(half)]));
         Some(Self { neighbor, sending, receiving })

@@ -31,6 +31,13 @@ impl<K: Copy + Ord, V, const CAPACITY: usize> FifoMap<K, V, CAPACITY> {
         Some(value)
     }
 
+    /// Removes the oldest keys for as long as their values are `is_expired`.
+    pub fn remove_expired(&mut self, is_expired: impl Fn(&V) -> bool) {
+        while let Some(key) = self.keys_by_age.pop_front_if(|key| is_expired(&self.values[key])) {
+            self.values.remove(&key);
+        }
+    }
+
     /// Returns whether `key` is new. An existing key gets `value` and keeps its age.
     pub fn insert(&mut self, key: K, value: V) -> bool {
         if self.values.insert(key, value).is_some() {

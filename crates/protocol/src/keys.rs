@@ -1,7 +1,7 @@
 //! Identity keys, signatures and pairwise encryption.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, LazyLock, Mutex, PoisonError};
 
 use chacha20::ChaCha20;
@@ -22,6 +22,17 @@ use crate::codec::{Digest, encode, hash};
 
 /// The number of pairwise keys that an identity caches.
 const PAIR_KEY_CACHE_SIZE: usize = 4096;
+/// The same for the keys of links. A phone keeps meeting new neighbors, which would fill the first cache.
+const LINK_KEY_CACHE_SIZE: usize = 64;
+
+type PairKey = Zeroizing<[u8; 32]>;
+
+#[derive(Default)]
+struct PairKeyCache {
+    lasting: BTreeMap<NodeKey, PairKey>,
+    /// The most recently used last.
+    for_links: VecDeque<(NodeKey, PairKey)>,
+}
 const DECOMPRESSED_KEY_COUNT: usize = 64;
 
 /// The length of a truncated HMAC. Each forgery attempt costs a message.
@@ -87,7 +98,7 @@ pub struct Identity {
 
 struct Secrets {
     signing_key: SigningKey,
-    pair_keys: Mutex<BTreeMap<NodeKey, Zeroizing<[u8; 32]>>>,
+    pair_keys: Mutex<PairKeyCache>,
 }
 
 impl Identity {
@@ -128,12 +139,33 @@ impl Identity {
         other: &NodeKey,
         context: &Digest,
     ) -> Option<Zeroizing<[u8; 32]>> {
-        let mut key = Zeroizing::new([0; 32]);
-        Hkdf::<Sha256>::from_prk(&*self.derive_pair_key(other)?)
-            .ok()?
-            .expand(&context.0, &mut *key)
-            .ok()?;
-        Some(key)
+        let mut cache = self.secrets.pair_keys.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(pair_key) = cache.lasting.get(other) {
+            return expand_pair_key(pair_key, context);
+        }
+        let pair_key = self.take_pair_key(&mut cache, other)?;
+        if cache.lasting.len() >= PAIR_KEY_CACHE_SIZE {
+            cache.lasting.pop_first();
+        }
+        expand_pair_key(cache.lasting.entry(*other).or_insert(pair_key), context)
+    }
+
+    /// As [`Self::derive_pair_secret`], for a neighbor that this node may never meet again.
+    pub fn derive_link_secret(
+        &self,
+        other: &NodeKey,
+        context: &Digest,
+    ) -> Option<Zeroizing<[u8; 32]>> {
+        let mut cache = self.secrets.pair_keys.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(pair_key) = cache.lasting.get(other) {
+            return expand_pair_key(pair_key, context);
+        }
+        let pair_key = self.take_pair_key(&mut cache, other)?;
+        if cache.for_links.len() >= LINK_KEY_CACHE_SIZE {
+            cache.for_links.pop_front();
+        }
+        cache.for_links.push_back((*other, pair_key.clone()));
+        expand_pair_key(&pair_key, context)
     }
 
     /// A hash of `value` that only this identity can compute.
@@ -151,10 +183,10 @@ impl Identity {
         Zeroizing::new(self.secrets.signing_key.to_scalar())
     }
 
-    fn derive_pair_key(&self, other: &NodeKey) -> Option<Zeroizing<[u8; 32]>> {
-        let mut cache = self.secrets.pair_keys.lock().unwrap_or_else(PoisonError::into_inner);
-        if let Some(pair_key) = cache.get(other) {
-            return Some(pair_key.clone());
+    /// Removes the key that is shared with `other` from the cache of links, or else computes it.
+    fn take_pair_key(&self, cache: &mut PairKeyCache, other: &NodeKey) -> Option<PairKey> {
+        if let Some(index) = cache.for_links.iter().position(|entry| entry.0 == *other) {
+            return cache.for_links.remove(index).map(|entry| entry.1);
         }
         // X25519, computed on the Edwards curve in 60% of the Montgomery ladder's time.
         let scalar = Zeroizing::new(self.secrets.signing_key.to_scalar_bytes());
@@ -162,13 +194,14 @@ impl Identity {
             Zeroizing::new(other.decompress()?.to_edwards().mul_clamped(*scalar).to_montgomery());
         let salt = hash("pair", &(self.key.min(*other), self.key.max(*other)));
         let (extracted, _) = Hkdf::<Sha256>::extract(Some(&salt.0), shared.as_bytes());
-        let pair_key = Zeroizing::new(<[u8; 32]>::from(extracted));
-        if cache.len() >= PAIR_KEY_CACHE_SIZE {
-            cache.pop_first();
-        }
-        cache.insert(*other, pair_key.clone());
-        Some(pair_key)
+        Some(Zeroizing::new(extracted.into()))
     }
+}
+
+fn expand_pair_key(pair_key: &PairKey, context: &Digest) -> Option<Zeroizing<[u8; 32]>> {
+    let mut key = Zeroizing::new([0; 32]);
+    Hkdf::<Sha256>::from_prk(&**pair_key).ok()?.expand(&context.0, &mut *key).ok()?;
+    Some(key)
 }
 
 impl std::fmt::Debug for Identity {
@@ -274,6 +307,18 @@ mod tests {
     use sha2::{Digest as _, Sha512};
 
     use super::*;
+
+    #[test]
+    fn link_secrets_equal_pair_secrets_and_keep_few_keys() {
+        let (own, context) = (Identity::from_seed(&[0; 32]), hash("test", &0));
+        for index in (1..=200).chain(190..=200) {
+            let other = Identity::from_seed(&[index; 32]);
+            let expected = other.derive_pair_secret(&own.key(), &context).unwrap();
+            assert_eq!(own.derive_link_secret(&other.key(), &context), Some(expected));
+        }
+        let cache = own.secrets.pair_keys.lock().unwrap();
+        assert_eq!((cache.lasting.len(), cache.for_links.len()), (0, LINK_KEY_CACHE_SIZE));
+    }
 
     /// Covers every pair of a key and an R of small, mixed or prime order.
     #[test]

@@ -228,7 +228,7 @@ impl Replicator {
         };
         let is_new = self.store.get_record(id).is_none();
         if is_new {
-            self.store.record_delivery(id, commitment);
+            self.store.record_delivery(id, commitment, packet.expires_at);
         }
         is_new
     }
@@ -358,7 +358,8 @@ impl Replicator {
     }
 
     fn schedule_scan(&mut self, at: Instant) {
-        if !self.store.is_empty() {
+        // A store without bundles still has tombstones to expire, which a full scan does.
+        if !self.store.is_empty() || self.store.is_allocated() && self.full_scan_at <= at {
             schedule_earliest(&mut self.scan_at, at);
         }
     }

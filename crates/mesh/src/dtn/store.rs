@@ -1,6 +1,7 @@
 //! The bundles that a node holds, and those that it knows to be obsolete.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use hashbrown::HashTable;
 use meshpay_base::{Address, Instant};
@@ -11,6 +12,8 @@ use crate::PurgeToken;
 use crate::wire::dtn::{Commitment, DeltaList, LandmarkId};
 
 const BASE_TOMBSTONE_COUNT: usize = 6144;
+/// A tombstone outlasts its bundle by this long, since each link rounds the lifetime of a copy.
+const TOMBSTONE_MARGIN: Duration = Duration::from_secs(1200);
 /// A bundle is evicted as if it had been inactive for this much longer per excess level. If it went
 /// before those that stopped long ago, its neighbors would offer it again at once.
 const EXCESS_PENALTY_S: Seconds = 150;
@@ -45,8 +48,8 @@ pub(crate) struct Store {
     triggers: Vec<Trigger>,
     /// Hashed by the id's prefix, which is all that an inventory or a purge gives.
     records: HashTable<(BundleId, Record)>,
-    /// The ids of the records that are not `Held`, the oldest first.
-    tombstones: VecDeque<BundleId>,
+    /// The ids of the records that are not `Held`, the oldest first, and when their bundles expire.
+    tombstones: VecDeque<(BundleId, Instant)>,
     base_max_bytes: usize,
     max_bytes: usize,
     max_tombstone_count: usize,
@@ -72,6 +75,11 @@ impl Store {
 
     pub fn is_empty(&self) -> bool {
         self.bundles.is_empty()
+    }
+
+    /// Whether the store holds any memory.
+    pub fn is_allocated(&self) -> bool {
+        self.records.capacity() > 0
     }
 
     pub fn get_record(&self, id: BundleId) -> Option<Record> {
@@ -189,8 +197,8 @@ impl Store {
         }
     }
 
-    pub fn record_delivery(&mut self, id: BundleId, commitment: Commitment) {
-        self.insert_tombstone(id, Record::Delivered(commitment));
+    pub fn record_delivery(&mut self, id: BundleId, commitment: Commitment, expires_at: Instant) {
+        self.insert_tombstone(id, Record::Delivered(commitment), expires_at);
     }
 
     /// Ends the bundles that `token` opens. Returns the union of their `offered_bits`, or `None` if
@@ -206,16 +214,32 @@ impl Store {
                     Record::Purged(_) => false,
                 });
             let Some((id, record)) = found else { return offered_bits };
-            *offered_bits.get_or_insert(0) |= match record {
-                Record::Held(index) => self.remove(index as usize).offered_bits,
-                _ => u64::MAX,
-            };
-            self.insert_tombstone(id, Record::Purged(token));
+            if let Record::Held(index) = record {
+                let bundle = self.remove(index as usize);
+                *offered_bits.get_or_insert(0) |= bundle.offered_bits;
+                self.insert_tombstone(id, Record::Purged(token), bundle.expires_at);
+            } else {
+                offered_bits = Some(u64::MAX);
+                self.set_record(id, Record::Purged(token));
+            }
         }
     }
 
+    /// Drops the bundles and the tombstones that have expired, and frees the memory of a past peak.
     pub fn remove_expired(&mut self, now: Instant) {
         self.remove_matching(|bundle| bundle.expires_at <= now);
+        while let Some((id, _)) = self.tombstones.pop_front_if(|it| it.1 + TOMBSTONE_MARGIN <= now) {
+            self.remove_record(id);
+        }
+        if self.bundles.capacity() > 4 * self.bundles.len() {
+            self.bundles.shrink_to(2 * self.bundles.len());
+            self.triggers.shrink_to(2 * self.triggers.len());
+        }
+        if self.records.capacity() > 4 * self.records.len() {
+            let hash_entry = |entry: &(BundleId, Record)| hash_prefix(entry.0.get_prefix());
+            self.records.shrink_to(2 * self.records.len(), hash_entry);
+            self.tombstones.shrink_to(2 * self.tombstones.len());
+        }
     }
 
     /// Frees an eighth of the store, so that a full store is not searched at every insertion. The
@@ -249,9 +273,6 @@ impl Store {
                 self.remove(index);
             }
         }
-        if self.bundles.capacity() > 4 * self.bundles.len() {
-            self.bundles.shrink_to(2 * self.bundles.len());
-        }
     }
 
     fn remove(&mut self, index: usize) -> Bundle {
@@ -265,12 +286,12 @@ impl Store {
         bundle
     }
 
-    fn insert_tombstone(&mut self, id: BundleId, record: Record) {
+    fn insert_tombstone(&mut self, id: BundleId, record: Record, expires_at: Instant) {
         if self.set_record(id, record) {
-            self.tombstones.push_back(id);
+            self.tombstones.push_back((id, expires_at));
         }
         if self.tombstones.len() > self.max_tombstone_count
-            && let Some(oldest) = self.tombstones.pop_front()
+            && let Some((oldest, _)) = self.tombstones.pop_front()
         {
             self.remove_record(oldest);
         }
@@ -312,6 +333,24 @@ mod tests {
     use super::*;
     use crate::Priority;
     use crate::wire::packet::{Endpoint, Packet};
+
+    #[test]
+    fn purged_bundles_leave_no_memory_once_their_copies_have_expired() {
+        let (mut store, address) = (Store::new(1 << 20), Address([1; 6]));
+        let (end, expires_at) = (Endpoint::new(address, None), Instant(3_600_000_000));
+        for index in 0..1000u64 {
+            let token = PurgeToken(index.to_le_bytes());
+            let packet = Packet::new(Priority::Lock, end, end, expires_at, vec![0; 100]);
+            let packet = Packet { commitment: Some(token.into()), ..packet };
+            let id = BundleId::from_packet(&packet).unwrap();
+            store.insert(Instant(0), Bundle::new(Instant(0), id, address, packet));
+        }
+        assert!((0..1000u64).all(|index| store.purge(PurgeToken(index.to_le_bytes())).is_some()));
+        store.remove_expired(expires_at);
+        assert_eq!((store.records.len(), store.bundles.capacity()), (1000, 0));
+        store.remove_expired(expires_at + TOMBSTONE_MARGIN);
+        assert!(!store.is_allocated() && store.tombstones.capacity() == 0);
+    }
 
     #[test]
     fn excess_bundle_outlasts_only_a_long_inactive_one() {

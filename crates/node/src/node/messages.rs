@@ -288,7 +288,7 @@ impl Node {
         }
         let peers = PeerView::new(now, &self.transport, &self.peers.reachability);
         let check_hop = |next, terms| router.check_probe(next, terms, &peers);
-        if let Some(step) = self.probes.handle_message(source, message, check_hop) {
+        if let Some(step) = self.probes.handle_message(now, source, message, check_hop) {
             self.execute_probe_step(now, step);
         }
         Ok(())

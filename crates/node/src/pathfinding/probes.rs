@@ -3,7 +3,9 @@
 //! The payee confirms a probe directly. A refusal, and the reports of a survey, return along the route,
 //! and only the payer can read them.
 
-use meshpay_base::Address;
+use std::time::Duration;
+
+use meshpay_base::{Address, Instant};
 use meshpay_protocol::limits::MAX_HOP_COUNT;
 use meshpay_protocol::onion::{
     Layer, Onion, add_route_fees, derive_hop_secret, read_report, wrap_report, write_report,
@@ -19,6 +21,8 @@ use crate::transport::control::{ControlBody, ControlKind};
 
 /// The probes of which a payer, and a relay, await the result.
 const OPEN_PROBE_COUNT: usize = 1024;
+/// How long a relay awaits the reports of a probe. One that arrives at its payee returns none.
+const FORWARDED_PROBE_LIFETIME: Duration = Duration::from_secs(120);
 /// A MAC and the longest [`HopReport`], whose [`RelayReport`] has three integers.
 const SLOT_BYTES: usize = MAC_BYTES + 1 + 3 * 10;
 
@@ -68,6 +72,7 @@ struct ForwardedProbe {
     secret: SharedSecret,
     terms: ProbeTerms,
     report: RelayReport,
+    forwarded_at: Instant,
 }
 
 impl Probes {
@@ -102,13 +107,15 @@ impl Probes {
     /// Handles an authenticated `message` of `sender`. `check_hop` tests the channel to a next node.
     pub fn handle_message(
         &mut self,
+        now: Instant,
         sender: Address,
         message: ProbeMessage,
         check_hop: impl FnOnce(Address, ProbeTerms) -> HopReport,
     ) -> Option<ProbeStep> {
+        self.forwarded.remove_expired(|probe| now - probe.forwarded_at > FORWARDED_PROBE_LIFETIME);
         match message {
             ProbeMessage::Probe(onion, terms) => {
-                self.forward_probe(sender, &onion, terms, check_hop)
+                self.forward_probe(now, sender, &onion, terms, check_hop)
             }
             ProbeMessage::Reports(_, bytes) if bytes.len() < SLOT_BYTES => None,
             ProbeMessage::Reports(_, bytes) if bytes.len() > MAX_HOP_COUNT * SLOT_BYTES => None,
@@ -119,7 +126,7 @@ impl Probes {
             }
             ProbeMessage::Reports(id, bytes) => {
                 self.forwarded.get(&id).filter(|probe| probe.peers[1] == sender)?;
-                let ForwardedProbe { peers, secret, terms, report } = self.forwarded.remove(&id)?;
+                let ForwardedProbe { peers, secret, terms, report, .. } = self.forwarded.remove(&id)?;
                 let bytes = add_layer(&secret, terms.is_survey.then_some(Ok(report)), bytes);
                 Some(ProbeStep::SendToPeer(peers[0], ProbeMessage::Reports(id, bytes)))
             }
@@ -138,6 +145,7 @@ impl Probes {
 
     fn forward_probe(
         &mut self,
+        now: Instant,
         sender: Address,
         (key, onion): &(NodeKey, Onion),
         terms: ProbeTerms,
@@ -155,7 +163,7 @@ impl Probes {
                 match check_hop(hop.node, terms) {
                     Ok(report) => {
                         let probe =
-                            ForwardedProbe { peers: [sender, hop.node], secret, terms, report };
+                            ForwardedProbe { peers: [sender, hop.node], secret, terms, report, forwarded_at: now };
                         // A probe that arrives again is on a route with a cycle.
                         self.forwarded
                             .get(&id)
@@ -242,8 +250,31 @@ mod tests {
             index = keys.iter().position(|key| key.to_address() == receiver).unwrap();
             let report = (index != refusing_index).then(|| create_report(index));
             step = nodes[index]
-                .handle_message(sender, message, |_, _| report.ok_or(ReleaseCause::NoLiquidity));
+                .handle_message(Instant(0), sender, message, |_, _| report.ok_or(ReleaseCause::NoLiquidity));
         }
+    }
+
+    #[test]
+    fn relay_forgets_the_probes_that_have_arrived() {
+        let identities = [0, 1, 2].map(|index| Identity::from_seed(&[index; 32]));
+        let hops = [1, 2].map(|index| RouteHop { key: identities[index].key(), fee: Amount(1) });
+        let [mut payer, mut relay, _] = identities.map(|identity| Probes::new(identity, [1; 32]));
+        let terms = ProbeTerms { amount: Amount(5), is_interactive: true, is_survey: false };
+        let mut ids = Vec::new();
+        for time_s in [0, 100, 200] {
+            let route = hops.iter().map(RouteHop::to_hop).collect();
+            let request = ProbeRequest { search: SearchId(1), route, terms };
+            let Some(ProbeStep::SendToPeer(_, message @ ProbeMessage::Probe((key, _), _))) =
+                payer.start_probe(request, &hops)
+            else {
+                panic!("the payer sent no probe");
+            };
+            let (now, sender) = (Instant(time_s * 1_000_000), payer.identity.address());
+            relay.handle_message(now, sender, message, |_, _| Ok(create_report(1)));
+            ids.push(key.to_address());
+        }
+        let is_known = ids.iter().map(|id| relay.forwarded.get(id).is_some());
+        assert_eq!(Vec::from_iter(is_known), [false, true, true]);
     }
 
     #[test]
