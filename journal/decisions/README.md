@@ -53,6 +53,7 @@
 - [Why no check saw the lost proofs and claims](long-absences.md)
 - [A node that has lost history says so (S10, P13)](lost-history.md)
 - [Presets in which phones are the vendors](market-presets.md)
+- [Why a node's memory grew](memory-growth.md)
 - [Migration from format version 1](migration.md)
 - [Model checks that run the real code](model-checks.md)
 - [No clock refunds a lock](no-clock-refunds.md)
@@ -87,6 +88,7 @@
 - [The operator states what the product used to guess](stated-intent.md)
 - [Stop-and-wait channels across a partition](stop-and-wait.md)
 - [A log in front of redb](store-log.md)
+- [The kiosk map across boots](stored-map.md)
 - [The preset `storm`](storm-preset.md)
 - [One strict reader for rosters and payout lists](strict-money-tables.md)
 - [The node's timers, port and connections](suspend-and-connections.md)

@@ -5,9 +5,9 @@ use std::time::Duration;
 use meshpay_base::{Address, LinkId};
 use serde::{Deserialize, Serialize};
 
-use crate::WireError;
 use crate::id::KioskId;
 use crate::wire::packet::Progress;
+use crate::{DropCounts, DropReason, WireError};
 
 /// The largest payload of one message.
 pub const MAX_PAYLOAD_BYTES: usize = 512 * 1024;
@@ -241,25 +241,17 @@ pub struct MeshStatistics {
     pub bundle_transfer_count: u64,
     /// Bundles dropped because the store was full.
     pub bundle_eviction_count: u64,
-    /// Packets dropped because no route appeared in time.
-    pub no_route_drop_count: u64,
-    /// Packets dropped because a queue was full, or held them for too long.
-    pub queue_drop_count: u64,
-    /// Packets dropped at the hop limit.
-    pub hop_limit_drop_count: u64,
+    /// Frames, link messages and packets that had no effect, by their reason.
+    pub drop_counts: DropCounts,
     /// Links that stopped acknowledging before the driver reported their end.
     pub link_stall_count: u64,
     /// The most frames of classes below `Lock` that one `Resolve` packet waited for on a link,
     /// without their retransmissions.
     pub max_resolve_wait_frame_count: u32,
-    /// Link messages and packets refused because the neighbor exceeded its rate.
-    pub rate_limited_count: u64,
     /// Neighbors whose proof of their address was wrong or late.
     pub unproven_neighbor_count: u64,
     /// Packets that arrived only because this node sent a copy around its next hop.
     pub recovered_count: u64,
-    /// Frames and messages that did not decode.
-    pub invalid_count: u64,
     /// The frame version of the latest neighbor that speaks another than [`FRAME_VERSION`](crate::FRAME_VERSION).
     /// The two exchange nothing.
     pub incompatible_version: Option<u8>,
@@ -268,8 +260,13 @@ pub struct MeshStatistics {
 }
 
 impl MeshStatistics {
+    /// Counts and logs one input of the kind `input`.
+    pub(crate) fn record_drop(&mut self, input: &'static str, reason: DropReason) {
+        self.drop_counts.record_drops(input, reason, 1);
+    }
+
     pub(crate) fn record_error(&mut self, error: WireError) {
-        self.invalid_count += 1;
+        self.record_drop(error.as_str(), DropReason::Invalid);
         if let WireError::UnsupportedVersion(version) = error {
             self.incompatible_version = Some(version);
         }

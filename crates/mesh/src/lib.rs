@@ -8,6 +8,7 @@ mod config;
 mod congestion;
 mod delivery;
 mod directory;
+mod drops;
 mod dtn;
 mod expiring_map;
 mod gradient;
@@ -33,6 +34,7 @@ pub use api::{
 };
 pub use config::{MeshConfig, MeshOptions};
 pub use congestion::CONGESTED_QUEUE_DELAY;
+pub use drops::{DropCounts, DropReason};
 pub use link::MIN_MTU_BYTES;
 pub use mesh::Mesh;
 #[cfg(feature = "interception")]

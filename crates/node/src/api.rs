@@ -344,6 +344,8 @@ pub struct Statistics {
     pub rejected_message_count: u64,
     /// All dropped messages, by reason.
     pub rejection_counts: RejectionCounts,
+    /// What the mesh has dropped, by reason.
+    pub mesh_drop_counts: meshpay_mesh::DropCounts,
     pub commit_count: u64,
 }
 

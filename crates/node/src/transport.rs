@@ -242,6 +242,7 @@ impl Transport {
         Statistics {
             link_count: self.links.len(),
             resolve_wait_frame_count: self.mesh.get_statistics().max_resolve_wait_frame_count,
+            mesh_drop_counts: self.mesh.get_statistics().drop_counts,
             mesh_state_bytes: self.mesh.get_state_size_bytes(),
             payment_message_count: self.payment_message_count,
             payment_message_bytes: self.payment_message_bytes,

@@ -355,7 +355,8 @@ mod tests {
                 point.to_montgomery().mul_clamped(own.secrets.signing_key.to_scalar_bytes());
             let salt = hash("pair", &(own.key.min(key), own.key.max(key)));
             let (expected, _) = Hkdf::<Sha256>::extract(Some(&salt.0), shared.as_bytes());
-            assert_eq!(own.derive_pair_key(&key).unwrap()[..], expected[..]);
+            let pair_key = own.take_pair_key(&mut PairKeyCache::default(), &key);
+            assert_eq!(pair_key.unwrap()[..], expected[..]);
         }
     }
 }

@@ -182,16 +182,16 @@ impl Gossip {
         }
     }
 
-    /// Imports a table from `source`, if that is a channel peer.
+    /// Imports a table from `source`, if that is a channel peer, and returns whether it is.
     pub fn handle_table(
         &mut self,
         shared: &mut Shared,
         now: Instant,
         source: Address,
         graph: &Graph,
-    ) {
+    ) -> bool {
         let tick = shared.get_tick(now);
-        let Some(cursor) = self.peers.get_mut(&source) else { return };
+        let Some(cursor) = self.peers.get_mut(&source) else { return false };
         (cursor.exchanged_at, cursor.has_answered) = (Some(tick), true);
         let previous_count = shared.table.get_foreign_edge_count();
         if shared.table.import_edges(source, graph, tick) {
@@ -200,5 +200,6 @@ impl Gossip {
         if shared.table.get_foreign_edge_count() > previous_count && !shared.table.is_sufficient() {
             self.pull_interval = MIN_PULL_INTERVAL.max(self.pull_interval / 2);
         }
+        true
     }
 }

@@ -36,7 +36,7 @@ pub use api::{
 };
 pub use config::{RouterConfig, RouterOptions};
 pub use probe::{ProbeRequest, ProbeResult, ProbeTerms, RelayReport};
-pub use router::Router;
+pub use router::{MessageError, Router};
 pub use search::MAX_INTERACTIVE_TIMEOUT;
 pub use wallet::{HubChannel, PathTest, Reclaimable, ReservedFunds, select_balance};
 pub use wire::{DecodeError, MAX_MESSAGE_BYTES};

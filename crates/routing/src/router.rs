@@ -34,6 +34,20 @@ const TABLE_REQUEST_EDGE_COUNT: usize = 20;
 /// The edges that take as many bytes as a sketch.
 const SKETCH_EDGE_COUNT: usize = 16;
 
+/// Why a routing message had no effect.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum MessageError {
+    /// It does not decode.
+    #[error(transparent)]
+    Malformed(#[from] DecodeError),
+    /// The rate limit of its kind is exceeded.
+    #[error("the rate limit of this kind of routing message is exceeded")]
+    RateLimit,
+    /// It answers no open request, or only a channel peer or a named sender may send it.
+    #[error("the routing message was not requested of this sender")]
+    Unsolicited,
+}
+
 /// Finds channel paths and decides when to try them.
 ///
 /// After each call, drain [`Self::poll_output`] and read [`Self::get_next_deadline`].
@@ -147,7 +161,7 @@ impl Router {
         source: Address,
         payload: &[u8],
         radio: &dyn Radio,
-    ) -> Result<(), DecodeError> {
+    ) -> Result<(), MessageError> {
         self.dispatch_message(now, source, decode_value(payload)?, radio)
     }
 
@@ -158,10 +172,10 @@ impl Router {
         alias: Address,
         payload: &[u8],
         radio: &dyn Radio,
-    ) -> Result<(), DecodeError> {
+    ) -> Result<(), MessageError> {
         match decode_value(payload)? {
             query @ Message::Query(_) => self.dispatch_message(now, alias, query, radio),
-            _ => Ok(()),
+            _ => Err(MessageError::Unsolicited),
         }
     }
 
@@ -196,11 +210,15 @@ impl Router {
         source: Address,
         message: Message,
         radio: &dyn Radio,
-    ) -> Result<(), DecodeError> {
+    ) -> Result<(), MessageError> {
         let tick = self.shared.get_tick(now);
         let is_peer = self.shared.table.get_own_channels().contains_key(&source);
         match message {
             Message::TableRequest { scope, max_age_seconds } => {
+                if !self.export_limit.try_consume(now, EXPORTED_EDGE_RATE, TABLE_REQUEST_EDGE_COUNT)
+                {
+                    return Err(MessageError::RateLimit);
+                }
                 let since = max_age_seconds.map_or(Tick::MIN, |age| tick.subtract_seconds(age));
                 self.answer_table_request(now, source, scope, since, radio);
             }
@@ -216,14 +234,14 @@ impl Router {
             Message::Answer { token, graph, is_congested } => {
                 let graph = graph.to_graph(tick)?;
                 let event = Event::Answer { responder: source, graph: &graph, is_congested };
-                if let Some(search) = self.shared.query_tokens.take_search(token) {
-                    self.update_search(now, search, radio, event);
-                }
+                let search = self.shared.query_tokens.take_search(token);
+                self.update_search(now, search.ok_or(MessageError::Unsolicited)?, radio, event);
             }
             Message::Sketch(sketch) if is_peer => {
                 self.gossip.handle_sketch(&mut self.shared, now, &sketch)
             }
-            Message::Sketch(_) | Message::Report(_) | Message::Query(_) => {}
+            Message::Sketch(_) => return Err(MessageError::Unsolicited),
+            Message::Report(_) | Message::Query(_) => return Err(MessageError::RateLimit),
         }
         Ok(())
     }
@@ -236,9 +254,6 @@ impl Router {
         since: Tick,
         radio: &dyn Radio,
     ) {
-        if !self.export_limit.try_consume(now, EXPORTED_EDGE_RATE, TABLE_REQUEST_EDGE_COUNT) {
-            return;
-        }
         let shared = &mut self.shared;
         shared.table.publish_opened_channels(shared.get_tick(now), radio);
         let graph = shared.table.export_edges(source, scope, since);
@@ -261,7 +276,7 @@ impl Router {
         graph: &WireGraph,
         is_reply: bool,
         radio: &dyn Radio,
-    ) -> Result<(), DecodeError> {
+    ) -> Result<(), MessageError> {
         let tick = self.shared.get_tick(now);
         let graph = graph.to_graph(tick)?;
         self.prepare_import(tick, radio);
@@ -271,9 +286,10 @@ impl Router {
         {
             self.shared.fee_demands.remove_policy(source);
         }
-        if !(is_reply && self.neighbors.handle_reply(&mut self.shared, tick, source, &graph, radio))
-        {
-            self.gossip.handle_table(&mut self.shared, now, source, &graph);
+        let is_from_neighbor =
+            is_reply && self.neighbors.handle_reply(&mut self.shared, tick, source, &graph, radio);
+        if !is_from_neighbor && !self.gossip.handle_table(&mut self.shared, now, source, &graph) {
+            return Err(MessageError::Unsolicited);
         }
         self.announce_relays(source, &graph);
         Ok(())

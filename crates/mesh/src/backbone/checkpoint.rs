@@ -70,7 +70,8 @@ impl Backbone {
         for StoredOrigin { record, is_certified } in origins {
             map.insert(now, Origin::restore(record, is_certified).ok_or(WireError::Malformed)?);
         }
-        let own = map.get_origin(self.kiosk).filter(|own| own.identity.key == self.config.identity.key());
+        let own =
+            map.get_origin(self.kiosk).filter(|own| own.identity.key == self.config.identity.key());
         let own = own.ok_or(WireError::Malformed)?;
         self.sequence = own.record.sequence;
         self.is_record_overridden = own.identity != self.config.get_public_identity();

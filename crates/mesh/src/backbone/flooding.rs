@@ -44,7 +44,14 @@ pub(crate) type Outgoing = (KioskId, Priority, Control);
 
 impl Backbone {
     /// Stores the records of a `MapUpdate` from `sender`, and queues the new ones for flooding.
-    pub fn handle_update(&mut self, now: Instant, sender: KioskId, records: Vec<KioskRecord>) {
+    /// Returns how many new ones it has refused.
+    pub fn handle_update(
+        &mut self,
+        now: Instant,
+        sender: KioskId,
+        records: Vec<KioskRecord>,
+    ) -> u64 {
+        let mut refused_count = 0;
         for record in records {
             let known = self.map.get_sequence(record.kiosk);
             if record.kiosk == self.kiosk {
@@ -53,7 +60,10 @@ impl Backbone {
             }
             let is_outdated = known.is_some_and(|known| is_sequence_newer(known, record.sequence));
             let (kiosk, lacks_key) = (record.kiosk, known.is_none() && record.identity.is_none());
+            let sequence = record.sequence;
             self.accept_record(now, record);
+            refused_count +=
+                u64::from(!is_outdated && self.map.get_sequence(kiosk) != Some(sequence));
             let mut entries = self.adjacencies.entries.iter_mut();
             if let Some(adjacency) = entries.find(|entry| entry.kiosk == sender && !is_outdated) {
                 adjacency.pending_records.remove(&kiosk);
@@ -64,6 +74,7 @@ impl Backbone {
                 }
             }
         }
+        refused_count
     }
 
     fn accept_record(&mut self, now: Instant, record: KioskRecord) {
@@ -141,7 +152,8 @@ impl Backbone {
                     needs_identity: index.is_none() && kiosk != sender,
                     is_requested: true,
                 };
-                let is_covered = kind != SummaryKind::Regional || index.is_some() || kiosk == sender;
+                let is_covered =
+                    kind != SummaryKind::Regional || index.is_some() || kiosk == sender;
                 (is_covered && is_newer(sequence, index.map(|index| sequences[index].1)))
                     .then_some((kiosk, pending))
             }));
@@ -213,7 +225,8 @@ impl Backbone {
         for adjacency in &mut self.adjacencies.entries {
             let pending = adjacency.pending_records.entry(kiosk).or_default();
             pending.is_urgent |= is_urgent;
-            pending.needs_identity |= needs_identity || adjacency.summary_at <= now && !is_restarting;
+            pending.needs_identity |=
+                needs_identity || adjacency.summary_at <= now && !is_restarting;
         }
         self.schedule_flush(now + if is_urgent { URGENT_FLUSH_DELAY } else { BATCH_FLUSH_DELAY });
         self.handle_map_change(now, is_urgent);
@@ -253,7 +266,8 @@ impl Backbone {
             kiosks.sort_by_cached_key(|kiosk| self.map.get_distance(&self.tree, *kiosk));
             let max_count = RECORDS_PER_UPDATE * UPDATES_PER_FLUSH;
             let admitted = kiosks.into_iter().filter(|kiosk| {
-                let PendingRecord { is_urgent, is_requested, .. } = adjacency.pending_records[kiosk];
+                let PendingRecord { is_urgent, is_requested, .. } =
+                    adjacency.pending_records[kiosk];
                 is_urgent
                     || is_requested
                     || self.map.get_distance(&self.tree, *kiosk) <= Some(REGION_RADIUS)

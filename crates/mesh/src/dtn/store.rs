@@ -228,7 +228,8 @@ impl Store {
     /// Drops the bundles and the tombstones that have expired, and frees the memory of a past peak.
     pub fn remove_expired(&mut self, now: Instant) {
         self.remove_matching(|bundle| bundle.expires_at <= now);
-        while let Some((id, _)) = self.tombstones.pop_front_if(|it| it.1 + TOMBSTONE_MARGIN <= now) {
+        while let Some((id, _)) = self.tombstones.pop_front_if(|it| it.1 + TOMBSTONE_MARGIN <= now)
+        {
             self.remove_record(id);
         }
         if self.bundles.capacity() > 4 * self.bundles.len() {

@@ -107,6 +107,7 @@ pub(crate) struct LinkTable {
     pub queue_delay: QueueDelay,
     /// The mean of what the headers of all received packets claim.
     claimed_delay: QueueDelay,
+    /// The packets that the queues have dropped. The owner resets it.
     pub drop_count: u64,
     pub stall_count: u64,
     /// See [`MeshStatistics`](crate::MeshStatistics).

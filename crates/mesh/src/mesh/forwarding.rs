@@ -12,7 +12,7 @@ use crate::id::KioskId;
 use crate::link::Flow;
 use crate::wire::control::{Control, hash_payload};
 use crate::wire::packet::{Endpoint, Packet};
-use crate::{Arrival, Event, Locator, MAX_SHORT_PAYLOAD_BYTES, Priority, PurgeToken};
+use crate::{Arrival, DropReason, Event, Locator, MAX_SHORT_PAYLOAD_BYTES, Priority, PurgeToken};
 
 /// A bundle that arrives within this many seconds has crossed a live path.
 const MAX_LIVE_BUNDLE_AGE_S: u16 = 1;
@@ -20,12 +20,15 @@ const MAX_LIVE_BUNDLE_AGE_S: u16 = 1;
 impl Mesh {
     /// Handles a packet that arrived on `link`.
     pub(super) fn handle_packet(&mut self, now: Instant, link: LinkId, mut packet: Packet) {
-        let Some(&mut neighbor) = self.links.get_neighbor_mut(link) else { return };
+        let Some(&mut neighbor) = self.links.get_neighbor_mut(link) else {
+            return self.statistics.record_drop("packet", DropReason::UnknownNeighbor);
+        };
         let may_relay = neighbor.is_radio && self.config.options.relay;
         let is_destination = self.is_destination(&packet);
-        if (is_destination || may_relay)
-            && dispatch!(self.policer.admit_packet(now, neighbor, &mut packet, is_destination))
-        {
+        if !is_destination && !may_relay {
+            return self.statistics.record_drop("packet", DropReason::NotRelayed);
+        }
+        if dispatch!(self.policer.admit_packet(now, neighbor, &mut packet, is_destination)) {
             packet.progress.hop_count =
                 packet.progress.hop_count.saturating_add(neighbor.is_radio.into());
             self.links.record_arrival(now, link, &mut packet);
@@ -103,8 +106,7 @@ impl Mesh {
             return self.deliver(now, ingress, packet);
         }
         if packet.progress.hop_count == u8::MAX {
-            self.statistics.hop_limit_drop_count += 1;
-            return;
+            return self.statistics.record_drop("packet", DropReason::HopLimit);
         }
         if self.is_source(&packet) && packet.bundle.is_none() && packet.source.get_alias().is_none()
         {
@@ -271,7 +273,7 @@ impl Mesh {
         let link = self.return_paths.find_link(now, &self.links, alias);
         match link.filter(|link| Some(*link) != ingress && packet.progress.hop_count < u8::MAX) {
             Some(link) => self.enqueue_packet(now, link, ingress, packet),
-            None => self.statistics.no_route_drop_count += 1,
+            None => self.statistics.record_drop("reply", DropReason::NoRoute),
         }
     }
 
@@ -422,7 +424,7 @@ impl Mesh {
         let dropped = if is_over { Some(packet) } else { self.held.push(now, held_since, packet) };
         match dropped {
             Some(mut packet) if packet.may_be_carried() => self.replicate(now, &mut packet),
-            Some(_) => self.statistics.no_route_drop_count += 1,
+            Some(_) => self.statistics.record_drop("packet", DropReason::NoRoute),
             None => {}
         }
     }

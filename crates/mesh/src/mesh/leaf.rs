@@ -76,7 +76,7 @@ impl Mesh {
             Role::Kiosk(kiosk) if packet.may_be_carried() => {
                 kiosk.mailbox.insert(now, leaf, packet)
             }
-            _ => self.statistics.no_route_drop_count += 1,
+            _ => self.statistics.record_drop("packet", crate::DropReason::NoRoute),
         }
     }
 

@@ -10,7 +10,7 @@ use crate::id::KioskId;
 use crate::wire::WireError;
 use crate::wire::control::{Binding, Control, LinkMessage, Registration};
 use crate::wire::packet::{Endpoint, Packet};
-use crate::{Event, Priority};
+use crate::{DropReason, Event, Priority};
 
 impl Mesh {
     /// Leaves a host route to the phone, and passes the registration toward its kiosk.
@@ -24,8 +24,7 @@ impl Mesh {
     ) {
         let (phone, kiosk) = (registration.binding.get_phone(), registration.binding.kiosk);
         if !self.search.has_route_space(now, phone, sender) {
-            self.statistics.rate_limited_count += 1;
-            return;
+            return self.statistics.record_drop("registration", DropReason::RateLimit);
         }
         if !registration.binding.is_authentic() {
             return self.statistics.record_error(WireError::Unauthenticated);
@@ -41,7 +40,7 @@ impl Mesh {
         let Some(next_link) =
             next_link.filter(|next| *next != link && phone != self.config.address)
         else {
-            return;
+            return self.statistics.record_drop("registration", DropReason::NoRoute);
         };
         self.challenge_neighbor(now, next_link);
         self.links.send_message(next_link, &LinkMessage::Register(registration, peers));
@@ -63,7 +62,7 @@ impl Mesh {
         let phone = binding.get_phone();
         let Role::Kiosk(kiosk) = &mut self.role else { return };
         if binding.kiosk != self.id {
-            return;
+            return self.statistics.record_drop("registration", DropReason::NoRoute);
         }
         let known = kiosk.directory.get_binding(now, phone);
         if let Some(later) = known.filter(|it| *it != binding && it.sequence >= binding.sequence) {
@@ -179,7 +178,12 @@ impl Mesh {
                 self.handle_announcement(now, packet, announcement, commitment)
             }
             (Control::MapUpdate(records), Role::Kiosk(kiosk), Some(sender)) => {
-                kiosk.backbone.handle_update(now, sender, records);
+                let count = kiosk.backbone.handle_update(now, sender, records);
+                self.statistics.drop_counts.record_drops(
+                    "kiosk record",
+                    DropReason::RefusedRecord,
+                    count,
+                );
             }
             (Control::Vicinity(record), _, Some(sender)) => {
                 self.handle_vicinity_record(now, sender, &record)

@@ -52,8 +52,8 @@ use crate::wire::control::{Control, LinkMessage};
 use crate::wire::encode;
 use crate::wire::packet::{Endpoint, Packet};
 use crate::{
-    Alias, Event, Frame, Locator, MAX_PAYLOAD_BYTES, MeshConfig, MeshStatistics, Message, Priority,
-    PurgeToken, WireError,
+    Alias, DropReason, Event, Frame, Locator, MAX_PAYLOAD_BYTES, MeshConfig, MeshStatistics,
+    Message, Priority, PurgeToken, WireError,
 };
 
 /// A carried location must be this much later than a live packet to override it.
@@ -213,7 +213,10 @@ impl Mesh {
 
     /// The next frame to transmit. It never exceeds the link's queue.
     pub fn poll_frame(&mut self, now: Instant) -> Option<Frame> {
-        self.links.poll_frame(now).map(|frame| self.authenticator.tag_frame(frame))
+        let frame = self.links.poll_frame(now);
+        let drop_count = std::mem::take(&mut self.links.drop_count);
+        self.statistics.drop_counts.record_drops("packet", DropReason::QueueLimit, drop_count);
+        frame.map(|frame| self.authenticator.tag_frame(frame))
     }
 
     /// The next event for the node.
@@ -311,7 +314,6 @@ impl Mesh {
     /// The counters since the boot.
     pub fn get_statistics(&self) -> MeshStatistics {
         MeshStatistics {
-            queue_drop_count: self.links.drop_count,
             link_stall_count: self.links.stall_count,
             max_resolve_wait_frame_count: self.links.max_resolve_wait_frame_count,
             bundle_count: self.replicator.stored_count,
@@ -357,11 +359,16 @@ impl Mesh {
     }
 
     fn handle_link_message(&mut self, now: Instant, link: LinkId, message: LinkMessage) {
-        let neighbor = self.links.get_neighbor_mut(link);
-        let is_accepted = self.config.options.relay || matches!(message, LinkMessage::Dtn(_));
-        let Some(neighbor) = neighbor.filter(|n| n.is_radio && is_accepted) else {
-            return;
+        let Some(neighbor) = self.links.get_neighbor_mut(link) else {
+            return self.statistics.record_drop("link message", DropReason::UnknownNeighbor);
         };
+        if message == LinkMessage::Probe {
+            return;
+        }
+        let is_accepted = self.config.options.relay || matches!(message, LinkMessage::Dtn(_));
+        if !neighbor.is_radio || !is_accepted {
+            return self.statistics.record_drop("link message", DropReason::NotRelayed);
+        }
         let sender = neighbor.address;
         if let LinkMessage::Advertisement(advertisement) = message {
             replace_advertisement(now, neighbor, advertisement);
@@ -382,8 +389,7 @@ impl Mesh {
             return self.handle_delivery_proof(now, sender, token);
         }
         if !self.links.admit_request(now, link) {
-            self.statistics.rate_limited_count += 1;
-            return;
+            return self.statistics.record_drop("link message", DropReason::RateLimit);
         }
         self.propagate_changes(now);
         match message {

@@ -10,6 +10,7 @@ use std::time::Duration;
 use meshpay_base::LinkId;
 
 use super::context::{Context, Effect};
+use crate::DropReason;
 use crate::handshake::Authentication;
 use crate::link::Neighbor;
 use crate::meter::Meter;
@@ -73,7 +74,9 @@ impl Policer {
         if packet.is_excess() {
             context.effects.push(Effect::Challenge(neighbor.link));
         }
-        context.statistics.rate_limited_count += u64::from(!is_admitted);
+        if !is_admitted {
+            context.statistics.record_drop("packet", DropReason::RateLimit);
+        }
         is_admitted
     }
 }

@@ -10,6 +10,7 @@ use meshpay_protocol::{Credential, Signature};
 use rand::RngExt;
 
 use super::context::{Context, Effect};
+use crate::DropReason;
 use crate::expiring_map::ExpiringMap;
 use crate::link::LinkTable;
 use crate::role::Role;
@@ -252,9 +253,11 @@ impl Search {
         if (!is_repeated && !is_target && bypass.is_none())
             || is_avoided(bypass, sender)
             || self.seen_queries.get(context.now, &id).is_some()
-            || !self.flood_bucket.try_consume(context.now, FLOOD_RATE, 1)
         {
             return;
+        }
+        if !self.flood_bucket.try_consume(context.now, FLOOD_RATE, 1) {
+            return context.statistics.record_drop("query", DropReason::RateLimit);
         }
         let expires_at = context.now + QUERY_MEMORY;
         self.seen_queries.insert(context.now, id, (query, Some(sender)), expires_at);

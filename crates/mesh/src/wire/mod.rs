@@ -37,6 +37,19 @@ pub enum WireError {
     Unauthenticated,
 }
 
+impl WireError {
+    /// Names the kind of input for a log.
+    pub(crate) fn as_str(self) -> &'static str {
+        match self {
+            Self::UnsupportedVersion(_) => "frame of another version",
+            Self::Truncated => "truncated frame or message",
+            Self::TooLong { .. } => "oversized frame or message",
+            Self::Malformed => "malformed message",
+            Self::Unauthenticated => "unauthenticated frame or message",
+        }
+    }
+}
+
 impl From<bytes::TryGetError> for WireError {
     fn from(_: bytes::TryGetError) -> Self {
         Self::Truncated

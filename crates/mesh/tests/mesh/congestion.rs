@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meshpay_base::NodeKind;
-use meshpay_mesh::{CONGESTED_QUEUE_DELAY, Event, Message, PathEstimate, Priority};
+use meshpay_mesh::{CONGESTED_QUEUE_DELAY, DropReason, Event, Message, PathEstimate, Priority};
 
 use crate::network::{Network, create_carried_message, create_message, get_address, get_key};
 
@@ -69,7 +69,7 @@ fn congestion_reaches_the_source_and_is_no_missing_route() {
     assert!(network.is_delivered(3, 0, 500));
     assert!(network.find_delivery(3, b"lock").is_some());
     let (source, now, destination) = (&network.meshes[0], network.now, get_address(3));
-    assert!(source.get_statistics().queue_drop_count > 0);
+    assert!(source.get_statistics().drop_counts.get_count(DropReason::QueueLimit) > 0);
     assert!(source.get_queue_delay(now, destination) >= CONGESTED_QUEUE_DELAY);
     assert!(matches!(source.estimate_path(now, destination, None), PathEstimate::Live { .. }));
     assert!(!network.events.iter().any(|event| matches!(event.2, Event::Undeliverable { .. })));

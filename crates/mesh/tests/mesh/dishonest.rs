@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use meshpay_base::{LinkId, NodeKind};
 use meshpay_mesh::interception::*;
-use meshpay_mesh::{Carry, Locator, Message, PathEstimate, Priority, WireError};
+use meshpay_mesh::{Carry, DropReason, Locator, Message, PathEstimate, Priority, WireError};
 
 use crate::network::*;
 
@@ -398,7 +398,8 @@ fn flood_from_an_uncertified_neighbor_is_demoted_and_limited() {
     // At most 8 packets stay within the quota, which kiosk 1 drops, and the later ones are refused.
     let demoted_count = network.iter_deliveries(2).count();
     assert!((100..=120).contains(&demoted_count), "{demoted_count}");
-    let refused_count = network.meshes[0].get_statistics().rate_limited_count as usize;
+    let refused_count =
+        network.meshes[0].get_statistics().drop_counts.get_count(DropReason::RateLimit) as usize;
     assert!(demoted_count + refused_count >= 292, "{refused_count}");
 }
 
@@ -435,7 +436,9 @@ fn flood_of_any_class_and_label_delays_no_other_class() {
         flood_for_one_second(&mut network);
         let is_delivered = |index| network.find_delivery(2, &[index; 200]).is_some();
         assert!((1..=6).all(is_delivered), "{priority:?} flood with load_step {load_step}");
-        assert!(network.meshes[0].get_statistics().queue_drop_count > 0);
+        assert!(
+            network.meshes[0].get_statistics().drop_counts.get_count(DropReason::QueueLimit) > 0
+        );
         assert!(!network.meshes[5].is_congested(network.now));
     }
 }

@@ -1,12 +1,13 @@
 //! A neighbor that sends garbage.
 
 use meshpay_base::{LinkId, LinkKind};
-use meshpay_mesh::WireError;
+use meshpay_mesh::interception::Packet;
+use meshpay_mesh::{DropReason, Priority, WireError};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
-use crate::network::Network;
+use crate::network::{Network, create_message};
 
 const LINK_STREAM: u8 = 7;
 /// A frame that opens session 7 and holds the hello of a node whose kind is byte 14, and which is no leaf.
@@ -70,7 +71,7 @@ proptest! {
 fn the_test_hello_is_accepted() {
     let (network, _) = build_network(1, false);
     assert_eq!(network.meshes[1].iter_neighbors().count(), 3);
-    assert_eq!(network.meshes[1].get_statistics().invalid_count, 0);
+    assert_eq!(network.meshes[1].get_statistics().drop_counts.get_count(DropReason::Invalid), 0);
 }
 
 #[test]
@@ -113,7 +114,7 @@ fn a_neighbor_that_floods_requests_is_rate_limited() {
             &build_frame((index + 1) as u8, LINK_STREAM, &query),
         );
     }
-    assert!(network.meshes[1].get_statistics().rate_limited_count > 500);
+    assert!(network.meshes[1].get_statistics().drop_counts.get_count(DropReason::RateLimit) > 500);
     assert!(network.is_delivered(0, 3, 1000));
 }
 
@@ -122,4 +123,27 @@ fn a_link_with_too_small_an_mtu_is_ignored() {
     let mut network = Network::new("P");
     network.meshes[0].handle_link_up(network.now, LinkId(0), LinkKind::Radio, 3);
     assert_eq!(network.meshes[0].poll_frame(network.now), None);
+}
+
+#[test]
+fn dropped_packets_are_counted_by_their_reason() {
+    let mut network = Network::new("KKP");
+    network.options.relay = false;
+    network.meshes[2] = network.create_mesh(2);
+    network.connect_path(&[0, 1, 2]);
+    network.run_for_ms(5000);
+    network.send(0, create_message(9, b"absent"));
+    let (source, destination) =
+        (network.meshes[1].get_own_endpoint(), network.meshes[0].get_own_endpoint());
+    let expires_at = network.now + std::time::Duration::from_secs(10);
+    let packet = Packet::new(Priority::Lock, source, destination, expires_at, vec![0]);
+    let count_drops = |network: &Network, node: usize, reason| {
+        network.meshes[node].get_statistics().drop_counts.get_count(reason)
+    };
+    let earlier_count = count_drops(&network, 2, DropReason::NotRelayed);
+    network.meshes[1].inject_packet(network.now, LinkId(1), packet);
+    network.drain_outputs(1);
+    network.run_for_ms(10_000);
+    assert_eq!(count_drops(&network, 2, DropReason::NotRelayed), earlier_count + 1);
+    assert_eq!((0..2).map(|node| count_drops(&network, node, DropReason::NoRoute)).sum::<u64>(), 1);
 }

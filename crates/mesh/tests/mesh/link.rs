@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use meshpay_base::{LinkId, LinkKind};
-use meshpay_mesh::{Event, MAX_PAYLOAD_BYTES, MIN_MTU_BYTES, Message, PathEstimate, Priority};
+use meshpay_mesh::{
+    DropReason, Event, MAX_PAYLOAD_BYTES, MIN_MTU_BYTES, Message, PathEstimate, Priority,
+};
 
 use crate::network::{Network, create_message, get_address};
 
@@ -178,7 +180,7 @@ fn a_sender_that_floods_under_changing_addresses_gets_only_its_share() {
         }
         assert!(network.is_delivered(8, 1, 300));
     }
-    assert!(network.meshes[0].get_statistics().queue_drop_count > 0);
+    assert!(network.meshes[0].get_statistics().drop_counts.get_count(DropReason::QueueLimit) > 0);
 }
 
 #[test]

@@ -11,4 +11,5 @@ mod location;
 mod network;
 mod recovery;
 mod routing;
+mod stored_map;
 mod uncertified;

@@ -188,6 +188,26 @@ impl Network {
         }
     }
 
+    /// Restarts `nodes` at once, each with the map that it has last stored.
+    pub fn reboot_with_maps(&mut self, nodes: &[usize]) {
+        let has_end = |link: &Link| link.is_open && link.ends.iter().any(|it| nodes.contains(it));
+        let links = Vec::from_iter((0..self.links.len()).filter(|it| has_end(&self.links[*it])));
+        // No end hears of another's shutdown, so the stored maps still have these links.
+        links.iter().for_each(|link| self.links[*link].is_open = false);
+        for &node in nodes {
+            self.meshes[node] = self.create_mesh(node);
+            let bytes = self.events.iter().rev().find_map(|event| match event {
+                (_, source, Event::StoreMap(bytes)) if *source == node => Some(bytes),
+                _ => None,
+            });
+            self.meshes[node].restore_map(self.now, bytes.expect("a stored map")).unwrap();
+        }
+        for link in links {
+            self.disconnect(link);
+            self.connect(self.links[link].ends[0], self.links[link].ends[1]);
+        }
+    }
+
     /// Restarts `node` so fast that no link ends, as on UDP. Frames of its last boot may still arrive.
     pub fn reboot_unnoticed(&mut self, node: usize) {
         self.meshes[node] = self.create_mesh(node);

@@ -1,6 +1,6 @@
 //! Paths between kiosks, and meshes without kiosks.
 
-use meshpay_mesh::{Event, Locator, PathEstimate};
+use meshpay_mesh::{DropReason, Event, Locator, PathEstimate};
 
 use crate::network::{Network, create_message, get_address};
 
@@ -76,7 +76,13 @@ fn a_packet_for_a_kiosk_that_is_cut_off_stops_and_is_reported() {
     network.run_for_ms(2000);
     let expected = Event::Undeliverable { destination: get_address(5) };
     assert!(network.events.iter().any(|event| event.1 == 0 && event.2 == expected));
-    assert!(network.meshes.iter().all(|mesh| mesh.get_statistics().hop_limit_drop_count == 0));
+    assert!(
+        network.meshes.iter().all(|mesh| mesh
+            .get_statistics()
+            .drop_counts
+            .get_count(DropReason::HopLimit)
+            == 0)
+    );
     network.connect_path(&[4, 5, 6]);
     network.run_for_ms(200);
     assert!(network.find_delivery(5, b"waits").is_some());

@@ -1,6 +1,7 @@
 //! The quotas of neighbors that have no credential.
 
 use meshpay_base::NodeKind;
+use meshpay_mesh::DropReason;
 
 use crate::network::{LEDGER, Network, create_message, get_credential, get_key};
 
@@ -59,7 +60,8 @@ fn channel_peers_that_flood_share_one_quota() {
         (2..10).for_each(|phone| network.send(phone, create_message(1, &[0; 1000])));
         network.run_for_ms(100);
     }
-    let refused_count = network.meshes[0].get_statistics().rate_limited_count;
+    let refused_count =
+        network.meshes[0].get_statistics().drop_counts.get_count(DropReason::RateLimit);
     assert!(refused_count > 1600, "{refused_count}");
 }
 

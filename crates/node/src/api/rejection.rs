@@ -21,11 +21,23 @@ pub enum Rejection {
     NoTunnel,
     /// The message is authentic, and breaks a rule of the payment protocol.
     ProtocolViolation,
+    /// The routing message answers no open request, or its sender is no channel peer.
+    Unsolicited,
+}
+
+impl From<meshpay_routing::MessageError> for Rejection {
+    fn from(error: meshpay_routing::MessageError) -> Self {
+        match error {
+            meshpay_routing::MessageError::Malformed(_) => Self::Malformed,
+            meshpay_routing::MessageError::RateLimit => Self::RequestRateLimit,
+            meshpay_routing::MessageError::Unsolicited => Self::Unsolicited,
+        }
+    }
 }
 
 impl Rejection {
     /// Every reason, in the order of the discriminants.
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Undecryptable,
         Self::Malformed,
         Self::UnexpectedKind,
@@ -34,6 +46,7 @@ impl Rejection {
         Self::Replayed,
         Self::NoTunnel,
         Self::ProtocolViolation,
+        Self::Unsolicited,
     ];
 
     /// A stable name for logs and metrics.
@@ -47,6 +60,7 @@ impl Rejection {
             Self::Replayed => "replayed",
             Self::NoTunnel => "no_tunnel",
             Self::ProtocolViolation => "protocol_violation",
+            Self::Unsolicited => "unsolicited",
         }
     }
 }
@@ -67,8 +81,10 @@ impl RejectionCounts {
     }
 
     /// Sums the invalid and rate-limited messages. A tunnel packet that crosses the close of its
-    /// reservation is neither.
+    /// reservation is neither, and nor is a late or repeated routing message.
     pub(crate) fn sum_invalid(&self) -> u64 {
-        self.0.iter().sum::<u64>() - self.get_count(Rejection::NoTunnel)
+        self.0.iter().sum::<u64>()
+            - self.get_count(Rejection::NoTunnel)
+            - self.get_count(Rejection::Unsolicited)
     }
 }

@@ -139,7 +139,7 @@ impl Node {
                     .pathfinder
                     .router
                     .handle_anonymous_message(instant, alias, &payload, &peers);
-                result.or(Err(Rejection::Malformed))?;
+                result.map_err(Rejection::from)?;
             }
             Content::Reply { sender, control } => {
                 let RoutingMessage { payload, keys } = control.decode_body()?;
@@ -268,10 +268,7 @@ impl Node {
         payload: &[u8],
     ) -> Result<(), Rejection> {
         let peers = PeerView::new(now, &self.transport, &self.peers.reachability);
-        self.pathfinder
-            .router
-            .handle_message(now, source, payload, &peers)
-            .or(Err(Rejection::Malformed))
+        self.pathfinder.router.handle_message(now, source, payload, &peers).map_err(Rejection::from)
     }
 
     fn handle_probe(

@@ -126,7 +126,8 @@ impl Probes {
             }
             ProbeMessage::Reports(id, bytes) => {
                 self.forwarded.get(&id).filter(|probe| probe.peers[1] == sender)?;
-                let ForwardedProbe { peers, secret, terms, report, .. } = self.forwarded.remove(&id)?;
+                let ForwardedProbe { peers, secret, terms, report, .. } =
+                    self.forwarded.remove(&id)?;
                 let bytes = add_layer(&secret, terms.is_survey.then_some(Ok(report)), bytes);
                 Some(ProbeStep::SendToPeer(peers[0], ProbeMessage::Reports(id, bytes)))
             }
@@ -162,8 +163,13 @@ impl Probes {
                 let terms = ProbeTerms { amount: terms.amount.saturating_sub(hop.fee), ..terms };
                 match check_hop(hop.node, terms) {
                     Ok(report) => {
-                        let probe =
-                            ForwardedProbe { peers: [sender, hop.node], secret, terms, report, forwarded_at: now };
+                        let probe = ForwardedProbe {
+                            peers: [sender, hop.node],
+                            secret,
+                            terms,
+                            report,
+                            forwarded_at: now,
+                        };
                         // A probe that arrives again is on a route with a cycle.
                         self.forwarded
                             .get(&id)
@@ -249,8 +255,9 @@ mod tests {
             let sender = keys[index].to_address();
             index = keys.iter().position(|key| key.to_address() == receiver).unwrap();
             let report = (index != refusing_index).then(|| create_report(index));
-            step = nodes[index]
-                .handle_message(Instant(0), sender, message, |_, _| report.ok_or(ReleaseCause::NoLiquidity));
+            step = nodes[index].handle_message(Instant(0), sender, message, |_, _| {
+                report.ok_or(ReleaseCause::NoLiquidity)
+            });
         }
     }
 

@@ -6,8 +6,8 @@ use std::time::Duration;
 use meshpay_base::{Address, Instant, NodeKind};
 use meshpay_protocol::{Amount, FailureReason, FeePolicy, Hop, ReleaseCause};
 use meshpay_routing::{
-    ChannelInfo, Output, PathEstimate, ProbeResult, Radio, Router, RouterConfig, RouterOptions,
-    SearchId, SearchRequest,
+    ChannelInfo, MessageError, Output, PathEstimate, ProbeResult, Radio, Router, RouterConfig,
+    RouterOptions, SearchId, SearchRequest,
 };
 
 pub const MAX_HOP_COUNT: u8 = 6;
@@ -362,7 +362,8 @@ impl Network {
                 assert!(router.get_next_deadline().is_none_or(|deadline| deadline > now));
             }
             Event::Message(source, payload) => {
-                router.handle_message(now, get_address(source), &payload, &radio).unwrap();
+                let result = router.handle_message(now, get_address(source), &payload, &radio);
+                assert!(!matches!(result, Err(MessageError::Malformed(_))), "{result:?}");
             }
             Event::Probe(payer, index, result) => self.forward_probe(node, payer, index, result),
             Event::ProbeEnded(result) => router.handle_probe_result(now, &result, &radio),

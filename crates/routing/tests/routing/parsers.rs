@@ -6,8 +6,8 @@ use meshpay_base::{Address, Instant, NodeKind};
 use meshpay_protocol::Amount;
 use meshpay_protocol::ReleaseCause;
 use meshpay_routing::{
-    ChannelInfo, DecodeError, MAX_MESSAGE_BYTES, Output, PathEstimate, Radio, Router, RouterConfig,
-    RouterOptions, SearchId, SearchRequest,
+    ChannelInfo, DecodeError, MAX_MESSAGE_BYTES, MessageError, Output, PathEstimate, Radio, Router,
+    RouterConfig, RouterOptions, SearchId, SearchRequest,
 };
 use proptest::prelude::*;
 use proptest::sample::Index;
@@ -158,21 +158,25 @@ fn errors_name_the_version_and_the_size() {
     let mut router = create_router(2);
     let mut handle_payload =
         |payload: &[u8]| router.handle_message(NOW, get_address(1), payload, &RADIO);
-    assert_eq!(handle_payload(&[9, 0]), Err(DecodeError::UnknownVersion(9)));
+    assert_eq!(handle_payload(&[9, 0]), Err(DecodeError::UnknownVersion(9).into()));
     let size = MAX_MESSAGE_BYTES + 1;
-    assert_eq!(handle_payload(&vec![1; size]), Err(DecodeError::TooLong(size)));
+    assert_eq!(handle_payload(&vec![1; size]), Err(DecodeError::TooLong(size).into()));
 }
 
 #[test]
 fn repeated_requests_are_rate_limited() {
+    let mut limited_count = 0;
     for payload in collect_valid_messages() {
         let mut router = create_router(2);
         for index in 0..2000 {
             let now = NOW + Duration::from_micros(index);
-            router.handle_message(now, get_address(1), &payload, &RADIO).unwrap();
+            let result = router.handle_message(now, get_address(1), &payload, &RADIO);
+            assert!(!matches!(result, Err(MessageError::Malformed(_))));
+            limited_count += usize::from(result == Err(MessageError::RateLimit));
         }
         assert!(take_payloads(&mut router).len() < 500, "payload {payload:?}");
     }
+    assert!(limited_count > 0);
 }
 
 fn create_request(payee: Address, hints: &[u8], amount_cents: u64) -> SearchRequest<'_> {

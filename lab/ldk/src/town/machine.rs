@@ -287,7 +287,9 @@ impl Process {
             {
                 (source, None)
             }
-            Event::Reachable(_) | Event::Replied { .. } | Event::StoreMap(_) => return Ok(()),
+            Event::Reachable(_) | Event::Replied { .. } | Event::Attached | Event::StoreMap(_) => {
+                return Ok(());
+            }
             Event::Undeliverable { destination } => {
                 let path = DeliveryPath::estimate(&self.mesh, now, destination, None);
                 let streams = self.streams.values_mut().filter(|entry| entry.0 == destination);

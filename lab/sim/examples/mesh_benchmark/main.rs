@@ -12,7 +12,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use meshpay_base::NodeKind;
-use meshpay_mesh::{MeshConfig, MeshStatistics};
+use meshpay_mesh::{DropReason, MeshConfig, MeshStatistics};
 use meshpay_scenario::{Method, NodeId, SECOND_US, Scenario};
 use meshpay_sim::engine::{Engine, EngineOptions, EventKind};
 
@@ -244,11 +244,11 @@ fn print_costs(scenario: &Scenario, engine: &mut Engine<MeshDevice>, end_us: i64
             sum(|s| s.forwarded_count),
             sum(|s| s.held_count),
             sum(|s| s.link_stall_count),
-            sum(|s| s.rate_limited_count),
-            sum(|s| s.invalid_count),
-            sum(|s| s.no_route_drop_count),
-            sum(|s| s.queue_drop_count),
-            sum(|s| s.hop_limit_drop_count),
+            sum(|s| s.drop_counts.get_count(DropReason::RateLimit)),
+            sum(|s| s.drop_counts.get_count(DropReason::Invalid)),
+            sum(|s| s.drop_counts.get_count(DropReason::NoRoute)),
+            sum(|s| s.drop_counts.get_count(DropReason::QueueLimit)),
+            sum(|s| s.drop_counts.get_count(DropReason::HopLimit)),
             sum(|s| s.bundle_count),
             sum(|s| s.bundle_transfer_count),
             sum(|s| s.bundle_eviction_count),
