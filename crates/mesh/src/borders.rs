@@ -8,9 +8,7 @@ use std::time::Duration;
 
 use meshpay_base::Instant;
 
-use crate::gradient::{
-    Distrust, MAX_HOME_HOP_COUNT, Route, iter_border_candidates, iter_candidates,
-};
+use crate::gradient::{Distrust, MAX_HOME_HOP_COUNT, Route, iter_border_candidates};
 use crate::id::KioskId;
 use crate::link::LinkTable;
 use crate::wire::control::{MAX_BORDER_COUNT, Offer};
@@ -55,11 +53,13 @@ impl Borders {
     }
 
     /// Selects one route to each component that `routes`, the home route first, do not reach.
+    /// `offered` holds the routes in the neighbors' advertisements.
     pub fn select_routes(
         &mut self,
         now: Instant,
         links: &LinkTable,
         routes: &[Option<Route>],
+        offered: &[Route],
         is_avoided: &impl Fn(KioskId) -> bool,
     ) {
         let is_border = |route: &Route| {
@@ -68,7 +68,7 @@ impl Borders {
                 && route.distrust != Distrust::Avoided
                 && routes.iter().flatten().all(|other| !other.offer.has_same_target(route.offer))
         };
-        let found = iter_candidates(now, links, is_avoided).map(|route| (route, STABLE_TIME));
+        let found = offered.iter().map(|route| (*route, STABLE_TIME));
         let relayed = iter_border_candidates(now, links, is_avoided).map(|it| (it, Duration::ZERO));
         let candidates = found.chain(relayed).filter(|(route, _)| is_border(route));
         let mut entries = Vec::from_iter(candidates.map(|(route, delay)| {

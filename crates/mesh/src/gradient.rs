@@ -94,14 +94,17 @@ impl Gradient {
         is_avoided: impl Fn(KioskId) -> bool,
     ) {
         self.hold_downs.retain(|(_, until)| *until > now);
+        let candidates = Vec::from_iter(iter_candidates(now, links, &is_avoided));
         let mut selected = [None::<Route>; MAX_OFFER_COUNT];
         for index in 0..MAX_OFFER_COUNT {
             let max_hop_count = if index == 0 { MAX_HOME_HOP_COUNT } else { MAX_FOREIGN_HOP_COUNT };
-            let best = iter_candidates(now, links, &is_avoided)
-                .filter(|route| route.offer.hop_count <= max_hop_count && self.is_feasible(route))
+            let best = candidates
+                .iter()
+                .copied()
                 .filter(|route| {
                     selected.iter().flatten().all(|it| !it.offer.has_same_target(route.offer))
                 })
+                .filter(|route| route.offer.hop_count <= max_hop_count && self.is_feasible(route))
                 .min_by_key(|route| self.rank_route(route, index == 0));
             selected[index] = best;
             if best.is_none() {
@@ -118,11 +121,9 @@ impl Gradient {
                 self.hold_downs.push((old.offer, now + hold_down));
             }
         }
-        let has_refused =
-            iter_candidates(now, links, &is_avoided).any(|route| !self.is_feasible(&route));
-        self.deadline =
-            self.hold_downs.iter().map(|(_, until)| *until).min().filter(|_| has_refused);
-        self.borders.select_routes(now, links, &self.routes, &is_avoided);
+        let hold_down_end = self.hold_downs.iter().map(|(_, until)| *until).min();
+        self.deadline = hold_down_end.filter(|_| candidates.iter().any(|it| !self.is_feasible(it)));
+        self.borders.select_routes(now, links, &self.routes, &candidates, &is_avoided);
     }
 
     /// The home route first.
