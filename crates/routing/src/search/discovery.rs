@@ -88,6 +88,10 @@ impl Discovery {
         }
     }
 
+    pub fn has_answer(&self) -> bool {
+        self.has_answer
+    }
+
     /// Whether a query was answered or has timed out.
     pub fn has_asked(&self) -> bool {
         self.has_answer || self.round_count > 1

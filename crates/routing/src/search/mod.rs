@@ -18,7 +18,7 @@ mod whole;
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant};
-use meshpay_protocol::{Amount, FailureReason, ReleaseCause};
+use meshpay_protocol::{Amount, FailureReason, Party, ReleaseCause};
 
 use self::diagnosis::{
     awaits_payee, diagnose_open_attempts, diagnose_own_channels, diagnose_routes,
@@ -508,6 +508,30 @@ impl Strategy {
         }
     }
 
+    /// Whether a customer waits, and a split has failed with `reason` after a relay has refused the whole
+    /// amount. Its exact balances then cover every known route, so no further attempt would pass.
+    fn is_shortage_certain(&self, step: &SearchContext<'_>, reason: FailureReason) -> bool {
+        let mut failures =
+            self.suspended_failures.iter_hops().chain(self.knowledge.failures.iter_hops());
+        step.schedule.is_interactive
+            && step.order.timeout <= MAX_INTERACTIVE_TIMEOUT
+            && matches!(
+                reason,
+                FailureReason::NoLiquidity
+                    | FailureReason::HopFailed {
+                        sender: Party::Relay(_),
+                        cause: ReleaseCause::NoLiquidity,
+                        ..
+                    }
+            )
+            && self.whole.get_attempts().get_open().is_empty()
+            && self.suspended_failures.iter_hops().next().is_some()
+            && failures.all(|(hop, cause)| {
+                hop[0] != step.get_payer() && cause == ReleaseCause::NoLiquidity
+            })
+            && step.iter_open_channels().all(|own| step.radio.estimate_path(own.peer).may_be_live())
+    }
+
     fn create_split_plan(&self, step: &SearchContext<'_>, split: &Split) -> Plan {
         let mut plan = self.knowledge.create_split_plan(step);
         plan.block_hops(step.order.iter_excluded_hops());
@@ -616,6 +640,12 @@ impl Strategy {
             Err(_) if is_optional => {
                 self.knowledge.failures = std::mem::take(&mut self.suspended_failures);
                 return Ok(());
+            }
+            Err(reason) if self.is_shortage_certain(step, reason) => {
+                let refusal = self.suspended_failures.iter_hops().next();
+                return Err(
+                    refusal.map_or(reason, |(hop, cause)| step.describe_hop_failure(hop, cause))
+                );
             }
             Err(reason) if is_needed || !split.can_be_abandoned() => return Err(reason),
             Err(reason) => reason,

@@ -4,7 +4,7 @@
 //! probes the routes that it means to use for their exact balances and fees. If those fall short or stay
 //! silent, it also counts reclaimable reservations, and a payment closes the ones that its parts need.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant};
@@ -24,12 +24,17 @@ use super::schedule::ANSWER_TIMEOUT;
 use super::step::{SearchContext, iter_hops};
 use crate::cache::Loads;
 use crate::fees::{Part, sum_fees};
+use crate::path::BLOCKED;
 use crate::probe::RelayReport;
 use crate::wallet::{Reclaimable, sum_returned};
 use crate::{Output, Quote};
 
 /// Added to each hop without a report once the probes are stalled, so that any other route is preferred.
 const SILENT_HOP_PENALTY_MS: u32 = 10_000;
+/// The most hubs that a split probes beside those of its parts.
+const MAX_SPARE_HUB_COUNT: usize = 3;
+/// How long a customer waits for wider routes after the first answer. It covers two rounds of queries.
+const WIDER_ROUTE_TIMEOUT: Duration = Duration::from_millis(1300);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Purpose {
@@ -253,6 +258,19 @@ impl Split {
         let is_short = flow.sum_amounts() < amount;
         if can_probe && is_short {
             routes.extend(self.compute_flow(step, plan, amount, Estimate::Total, &[]).parts);
+        }
+        if can_probe && step.schedule.is_interactive && !self.purpose.is_quote() {
+            // A customer does not wait for a better route once the reported ones suffice.
+            let reported = self.compute_flow(step, plan, amount, Estimate::Zero, &[]);
+            if !self.reported.is_empty()
+                && amount <= reported.sum_amounts()
+                && self.check_fees(step, &reported.parts).is_ok()
+            {
+                return Ok(reported.parts);
+            }
+            if !is_short && !routes.iter().all(|part| self.is_reported(part)) {
+                routes.extend(list_hub_routes(step, plan, &routes));
+            }
         }
         if self.purpose == Purpose::HubPayment {
             let is_overdue = self.silent_since.is_some()
@@ -603,6 +621,13 @@ impl Split {
             _ if is_resuming || awaits_live_path || retry_at.is_some() => {
                 step.schedule.idle_timeout
             }
+            _ if step.schedule.is_interactive
+                && !self.purpose.is_quote()
+                && knowledge.discovery.has_answer()
+                && !step.radio.is_congested() =>
+            {
+                WIDER_ROUTE_TIMEOUT
+            }
             _ => ANSWER_TIMEOUT.min(step.schedule.idle_timeout),
         };
         if self.shortfall.is_none_or(|(best, _)| best < flow.sum_amounts()) {
@@ -665,6 +690,20 @@ impl Split {
         }
         Ok(whole)
     }
+}
+
+/// The shortest route through each live hub that `routes` do not start with. Its probe shows a substitute
+/// for a silent hub in the same round trip.
+fn list_hub_routes(step: &SearchContext<'_>, plan: &Plan, routes: &[Part]) -> Vec<Part> {
+    let mut hubs = BTreeSet::from_iter(step.iter_hubs().map(|hub| hub.channel.peer));
+    hubs.retain(|&hub| plan.is_live(hub) && routes.iter().all(|part| part.hops[0].node != hub));
+    let paths = hubs.into_iter().filter_map(|hub| {
+        let (edge, _) = plan.graph.find_edge(step.get_payer(), hub)?;
+        plan.find_path_through(edge, |hop| plan.costs[hop.edge][hop.side] != BLOCKED)
+    });
+    let parts =
+        paths.map(|path| Part { hops: plan.price_path(step, &path, Amount(1)), amount: Amount(1) });
+    parts.take(MAX_SPARE_HUB_COUNT).collect()
 }
 
 /// When a split stops waiting, since a result in time is better than a timeout.

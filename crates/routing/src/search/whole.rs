@@ -150,6 +150,9 @@ impl WholePayment {
         }
         // A hub that has rebooted releases the first lock, which resumes its channel (H5).
         if failure == (1, ReleaseCause::Restarted) && step.is_hub(route[0]) {
+            if check_affordable(step, &attempt.hops).is_ok() && !self.attempts.is_exhausted() {
+                self.start_attempt(step, attempt.hops, attempt.delay);
+            }
             return true;
         }
         self.record_failure(step, knowledge, route, failure);

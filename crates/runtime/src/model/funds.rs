@@ -394,8 +394,13 @@ impl Funds {
 
     /// The most that one payment to `payee` can deliver now, from reservations or along routes.
     pub fn find_payable_cents(&self, payee: NodeKey) -> u64 {
-        let peer = self.peers.iter().find(|peer| peer.key == payee && peer.takes_vouchers);
-        self.balance.payable_cents.max(peer.map_or(0, |peer| peer.reserved_cents))
+        let peer = self.peers.iter().find(|peer| peer.key == payee && peer.is_in_reach);
+        // A channel peer takes no fee of a payment to itself.
+        let direct_cents = peer.map_or(0, |peer| {
+            let balance_cents = peer.balance_cents.min(self.get_part_cents(FundsState::Available));
+            balance_cents.max(if peer.takes_vouchers { peer.reserved_cents } else { 0 })
+        });
+        self.balance.payable_cents.max(direct_cents)
     }
 
     /// Returns a sentence on each part of the money that routes cannot spend now, to append to a

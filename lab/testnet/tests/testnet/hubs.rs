@@ -211,3 +211,20 @@ fn two_hubs_pay_together_before_a_lock_goes_to_a_sleeping_phone() {
     );
     assert!(!network.list_channels(PAYER)[0].is_pending);
 }
+
+#[test]
+fn split_avoids_a_silent_hub_within_one_round_of_probes() {
+    for silent_hub in [HUB, SECOND_HUB] {
+        let mut network = start_market();
+        for hub in [HUB, HUB, SECOND_HUB, SECOND_HUB] {
+            network.open_hub_channel(PAYER, hub, HUB_CENTS / 2);
+        }
+        suspend_relay(&mut network);
+        network.set_overloaded(silent_hub, true);
+        let (path, duration) = pay_vendor(&mut network, VENDOR, HUB_CENTS * 3 / 4);
+        assert!(
+            path.part_count == 2 && duration < Duration::from_millis(500),
+            "{path:?} in {duration:?}"
+        );
+    }
+}

@@ -83,3 +83,15 @@ fn payment_above_the_balance_fails_within_two_seconds_beside_a_stuck_lock() {
     let reason = expect_refusal(&mut network, &invoice, 30);
     assert!(matches!(reason, FailureReason::InsufficientFunds { .. }), "{reason:?}");
 }
+
+#[test]
+fn payment_fails_within_two_seconds_if_its_only_relay_lacks_the_money() {
+    let mut network = Setup::create_line(4).start();
+    network.pay_invoice(KIOSK, 2, DEPOSIT_CENTS - 1000);
+    let (_, invoice) = network.create_invoice(3, 2000);
+    let reason = expect_refusal(&mut network, &invoice, 30);
+    assert!(
+        matches!(reason, FailureReason::HopFailed { cause: ReleaseCause::NoLiquidity, .. }),
+        "{reason:?}"
+    );
+}
