@@ -7,15 +7,15 @@ use meshpay_protocol::{Amount, ReleaseCause};
 
 use super::discovery::{Discovery, Question};
 use super::failures::Failures;
+use super::hubs::measure_hub_channels;
 use super::plan::Plan;
 use super::probing::Probes;
 use super::schedule::INTERACTIVE_DURATION;
 use super::step::SearchContext;
 use crate::concealment::Concealment;
 use crate::context::Shared;
-use crate::graph::{EdgeState, Graph, Vertex};
+use crate::graph::Graph;
 use crate::query::{Direction, select_access_edges};
-use crate::table::estimate_lock_delay;
 use crate::units::{Delay, Liquidity};
 use crate::wire::decode_hints;
 
@@ -181,18 +181,4 @@ impl SearchCache {
         });
         step.shared.cache.insert_edges(&observed);
     }
-}
-
-/// The edges from the payer to its hubs, each with the widest channel between the two.
-fn measure_hub_channels(step: &SearchContext<'_>) -> Graph {
-    let channels = step.iter_hubs().filter_map(|hub| step.find_own_channel(hub.channel.peer));
-    let edges = channels.map(|channel| {
-        let state = EdgeState {
-            liquidity: [channel.outbound, channel.inbound].map(Liquidity::from_amount),
-            delay: estimate_lock_delay(channel, step.radio.estimate_path(channel.peer)),
-        };
-        (Vertex::new(channel.peer, channel.peer_kind), state)
-    });
-    let payer = Vertex::new(step.get_payer(), step.shared.config.kind);
-    Graph::from_star(payer, edges.collect(), step.shared.get_tick(step.now))
 }

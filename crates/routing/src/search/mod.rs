@@ -6,11 +6,13 @@ mod diagnosis;
 mod discovery;
 mod failures;
 mod flow;
+mod hubs;
 mod knowledge;
 mod plan;
 mod probing;
 mod reclaim;
 mod schedule;
+mod shortage;
 mod split;
 mod step;
 mod whole;
@@ -18,7 +20,7 @@ mod whole;
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant};
-use meshpay_protocol::{Amount, FailureReason, Party, ReleaseCause};
+use meshpay_protocol::{Amount, FailureReason, ReleaseCause};
 
 use self::diagnosis::{
     awaits_payee, diagnose_open_attempts, diagnose_own_channels, diagnose_routes,
@@ -31,6 +33,7 @@ use self::plan::Plan;
 use self::reclaim::has_reclaimable_path;
 use self::schedule::ANSWER_TIMEOUT;
 pub use self::schedule::{INTERACTIVE_DURATION, MAX_INTERACTIVE_TIMEOUT};
+use self::shortage::is_payee_full;
 use self::split::{Purpose, Split};
 pub use self::step::Timers;
 use self::step::{Order, SearchContext};
@@ -39,17 +42,11 @@ use crate::context::Shared;
 use crate::fees::Part;
 use crate::graph::Graph;
 use crate::probe::RelayReport;
-use crate::wallet::sum_returned;
 use crate::{QuoteOptions, Radio, SearchId, SearchRequest};
 
 /// A deadline that another node finds expired this long before its time shows a wrong clock.
 const CLOCK_ERROR_MARGIN: Duration = Duration::from_secs(3);
-/// How long a payment above the payer's balance waits for a resume, which may raise that balance.
-const RESUME_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// How long a customer waits although the payee's channels, or her own, are known to lack the amount.
-/// Another payment's lock may still be refunded.
-const REFUSAL_DELAY: Duration = Duration::from_millis(1500);
 /// How long a reservation waits although its funded channels are dead ends. The report of a channel
 /// that has just opened takes seconds.
 const DEAD_END_TIMEOUT: Duration = Duration::from_secs(15);
@@ -418,34 +415,6 @@ impl Strategy {
         }
     }
 
-    /// Ends the search if no own channel can cover the amount, however its open locks resolve.
-    fn check_own_channels(&self, step: &mut SearchContext<'_>) -> Result<(), FailureReason> {
-        let attempts = self.whole.get_attempts();
-        let limit = {
-            let funds =
-                step.iter_open_channels().map(|own| own.outbound.saturating_add(own.locked));
-            // A released attempt may be followed by a split.
-            if attempts.has_started() { Some(funds.sum()) } else { funds.max() }
-        };
-        // Only the refund of another payment could help, and a customer waits.
-        let refusal_at = step.order.started_at + REFUSAL_DELAY;
-        let is_short = step.schedule.is_interactive
-            && !attempts.has_started()
-            && step.sum_reclaimable_balances() < step.order.amount;
-        step.schedule_wake(is_short.then_some(refusal_at));
-        let may_be_covered =
-            limit >= Some(step.order.amount) && !(is_short && refusal_at <= step.now);
-        if !attempts.get_open().is_empty() || may_be_covered {
-            return Ok(());
-        }
-        let resume_deadline = step.order.started_at + RESUME_TIMEOUT;
-        if step.now < resume_deadline && step.iter_open_channels().any(|own| own.is_resuming) {
-            step.schedule_wake(resume_deadline);
-            return Ok(());
-        }
-        diagnose_own_channels(step).map_or(Ok(()), Err)
-    }
-
     fn diagnose_failure(&self, step: &SearchContext<'_>, plan: &Plan) -> FailureReason {
         let (open_attempts, failures) =
             (self.whole.get_attempts().get_open(), &self.knowledge.failures);
@@ -508,30 +477,6 @@ impl Strategy {
         }
     }
 
-    /// Whether a customer waits, and a split has failed with `reason` after a relay has refused the whole
-    /// amount. Its exact balances then cover every known route, so no further attempt would pass.
-    fn is_shortage_certain(&self, step: &SearchContext<'_>, reason: FailureReason) -> bool {
-        let mut failures =
-            self.suspended_failures.iter_hops().chain(self.knowledge.failures.iter_hops());
-        step.schedule.is_interactive
-            && step.order.timeout <= MAX_INTERACTIVE_TIMEOUT
-            && matches!(
-                reason,
-                FailureReason::NoLiquidity
-                    | FailureReason::HopFailed {
-                        sender: Party::Relay(_),
-                        cause: ReleaseCause::NoLiquidity,
-                        ..
-                    }
-            )
-            && self.whole.get_attempts().get_open().is_empty()
-            && self.suspended_failures.iter_hops().next().is_some()
-            && failures.all(|(hop, cause)| {
-                hop[0] != step.get_payer() && cause == ReleaseCause::NoLiquidity
-            })
-            && step.iter_open_channels().all(|own| step.radio.estimate_path(own.peer).may_be_live())
-    }
-
     fn create_split_plan(&self, step: &SearchContext<'_>, split: &Split) -> Plan {
         let mut plan = self.knowledge.create_split_plan(step);
         plan.block_hops(step.order.iter_excluded_hops());
@@ -543,21 +488,6 @@ impl Strategy {
             plan.penalize_route(&attempt.route);
         }
         plan
-    }
-
-    /// Whether the payee has confirmed that its channels cannot receive the amount. An open attempt may
-    /// itself hold the room.
-    fn is_refused_by_payee_channels(&mut self, step: &mut SearchContext<'_>, plan: &Plan) -> bool {
-        if !step.schedule.is_interactive || !is_payee_full(step, plan) {
-            return false;
-        }
-        let question = self.knowledge.create_question(plan, step.order.amount);
-        self.knowledge.discovery.ask_payee_once(step, &question);
-        let refusal_at = step.order.started_at + REFUSAL_DELAY;
-        step.schedule_wake(refusal_at);
-        self.has_payee_answered
-            && refusal_at <= step.now
-            && self.whole.get_attempts().get_open().is_empty()
     }
 
     /// Whether the routes that need no close make no progress, and reclaimed money would open another.
@@ -663,14 +593,4 @@ fn lacks_live_channel(step: &SearchContext<'_>, plan: &Plan) -> bool {
         (widest.max(own.outbound), total.saturating_add(own.outbound))
     });
     step.schedule.is_interactive && widest < step.order.amount && step.order.amount < total
-}
-
-/// Whether all channels of an invoice's payee hold too little for it. The balances in an address may be old.
-fn is_payee_full(step: &SearchContext<'_>, plan: &Plan) -> bool {
-    let balances = plan.iter_last_hops().map(|hop| {
-        let returned = sum_returned(step.get_reclaimable(), plan.get_hop_ends(hop));
-        plan.get_max_balance(hop).saturating_add(returned)
-    });
-    let inbound: Amount = balances.sum();
-    inbound < step.order.amount && plan.has_all_last_hops() && step.order.is_invoice
 }

@@ -17,11 +17,6 @@ use crate::wallet::{Reclaimable, sum_returned};
 
 /// Added to each hop and each relay of an open attempt, so that a hedge avoids what may be stuck.
 const OPEN_ATTEMPT_PENALTY_MS: u32 = 400;
-/// Added to a hub channel that waits for a countersignature or a resume, since its hub may be dead.
-const PENDING_HUB_PENALTY_MS: u32 = 800;
-/// Added to each relay that is a phone and no neighbor, while a hub could pay. A lock toward a sleeping
-/// phone cannot be withdrawn.
-const UNHEARD_PHONE_PENALTY_MS: u32 = 1000;
 /// What a deferred lock is expected to wait for each phone that relays it.
 const PHONE_RELAY_DELAY_MS: u32 = 3_600_000;
 const FUNDING_SHARE_DIVISOR: u64 = 4;
@@ -105,42 +100,6 @@ impl Plan {
         plan
     }
 
-    /// Makes a route prefer a hub that answers to a silent one, and to a phone that may be asleep.
-    fn add_hub_penalties(&mut self, step: &SearchContext<'_>) {
-        let hubs = step.iter_hubs().filter_map(|hub| step.find_own_channel(hub.channel.peer));
-        let pending_hubs = BTreeSet::from_iter(hubs.filter(|it| it.is_pending).map(|it| it.peer));
-        self.penalize_hops(
-            pending_hubs.into_iter().map(|hub| [step.get_payer(), hub]),
-            PENDING_HUB_PENALTY_MS,
-        );
-        if self.find_live_hub(step).is_some() {
-            for hop in self.list_unheard_hops(step) {
-                self.model
-                    .add_penalty(&mut self.costs[hop.edge][hop.side], UNHEARD_PHONE_PENALTY_MS);
-            }
-        }
-    }
-
-    /// The hops into the relays that are phones, and neither neighbors nor hubs of the payer. The mesh
-    /// reports a path to such a phone for a while after it has been suspended.
-    pub fn list_unheard_hops(&self, step: &SearchContext<'_>) -> Vec<Hop> {
-        let neighbors = step.radio.get_neighbors();
-        let is_unheard = Vec::from_iter(self.graph.get_vertices().iter().map(|vertex| {
-            !vertex.is_kiosk()
-                && vertex.address != step.order.payee
-                && !step.is_hub(vertex.address)
-                && neighbors.iter().all(|(neighbor, _)| *neighbor != vertex.address)
-        }));
-        let hops = (0..self.costs.len()).flat_map(|edge| [0, 1].map(|side| Hop { edge, side }));
-        hops.filter(|hop| is_unheard[hop.get_target(&self.graph)]).collect()
-    }
-
-    pub fn block_unheard_phones(&mut self, step: &SearchContext<'_>) {
-        for hop in self.list_unheard_hops(step) {
-            self.costs[hop.edge][hop.side] = BLOCKED;
-        }
-    }
-
     /// Whether a message to the node at `address` may arrive without being carried.
     pub fn may_be_live(&self, address: Address) -> bool {
         self.graph.find_vertex(address).is_none_or(|it| self.model.get_reach(it).may_be_live())
@@ -166,16 +125,6 @@ impl Plan {
         if amount < balances.sum() {
             self.block_hops(absent.into_iter().map(|peer| [step.get_payer(), peer]));
         }
-    }
-
-    /// The nearest hub that covers the amount, and that a message is expected to reach at once.
-    pub fn find_live_hub(&self, step: &SearchContext<'_>) -> Option<Address> {
-        let hubs = step.iter_hubs().map(|hub| hub.channel.peer).filter(|&hub| self.is_live(hub));
-        let costs = hubs.filter_map(|hub| {
-            let (edge, side) = self.graph.find_edge(self.payer, hub)?;
-            Some((self.costs[edge][side], hub)).filter(|(cost, _)| *cost != BLOCKED)
-        });
-        costs.min().map(|(_, hub)| hub)
     }
 
     pub fn block_hops(&mut self, hops: impl Iterator<Item = [Address; 2]>) {

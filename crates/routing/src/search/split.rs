@@ -4,7 +4,9 @@
 //! probes the routes that it means to use for their exact balances and fees. If those fall short or stay
 //! silent, it also counts reclaimable reservations, and a payment closes the ones that its parts need.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod substitute;
+
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant};
@@ -15,24 +17,18 @@ use super::diagnosis::{
     awaits_payee, diagnose_carried_hop, diagnose_own_channels, diagnose_shortfall,
 };
 use super::flow::{Capacities, Division, Flow, add_loads};
+use super::hubs::list_hub_routes;
 use super::knowledge::SearchCache;
 use super::plan::Plan;
-use super::reclaim::{
-    CLOSE_TIMEOUT, Candidates, FundedFlow, is_outstanding, list_needed_closes, select_closes,
-};
+use super::reclaim::Candidates;
 use super::schedule::ANSWER_TIMEOUT;
 use super::step::{SearchContext, iter_hops};
 use crate::cache::Loads;
 use crate::fees::{Part, sum_fees};
-use crate::path::BLOCKED;
 use crate::probe::RelayReport;
 use crate::wallet::{Reclaimable, sum_returned};
 use crate::{Output, Quote};
 
-/// Added to each hop without a report once the probes are stalled, so that any other route is preferred.
-const SILENT_HOP_PENALTY_MS: u32 = 10_000;
-/// The most hubs that a split probes beside those of its parts.
-const MAX_SPARE_HUB_COUNT: usize = 3;
 /// How long a customer waits for wider routes after the first answer. It covers two rounds of queries.
 const WIDER_ROUTE_TIMEOUT: Duration = Duration::from_millis(1300);
 
@@ -339,145 +335,8 @@ impl Split {
         }
     }
 
-    /// The time from which the echo requests along reservations count. The quotes of a batch close
-    /// nothing, and do not each wait for a path that is known not to answer.
-    fn get_test_start(&self, step: &SearchContext<'_>) -> Instant {
-        step.find_batch().map_or(self.started_at, |batch| batch.started_at)
-    }
-
-    /// Looks for other parts of `amount` than those of `free`, which need no close but fall short or
-    /// lack reports. Returns the parts to start, which are none while the split waits for them, or
-    /// `None` if there is no substitute. It adds the routes that need a probe to `routes`.
-    fn find_substitute(
-        &mut self,
-        step: &mut SearchContext<'_>,
-        knowledge: &mut SearchCache,
-        plan: &mut Plan,
-        candidates: &Candidates,
-        (free, routes): (&Flow, &mut Vec<Part>),
-        amount: Amount,
-    ) -> Result<Option<Vec<Part>>, FailureReason> {
-        let stalled_at =
-            *self.blocked_since.get_or_insert(step.now) + step.schedule.get_stall_delay();
-        let (is_stalled, missing) =
-            (stalled_at <= step.now, amount.saturating_sub(free.sum_amounts()));
-        let unreported = Vec::from_iter(routes.iter().filter(|part| !self.is_reported(part)));
-        step.schedule_wake(stalled_at);
-        if self.purpose == Purpose::MaxQuote || missing == Amount::ZERO && !is_stalled {
-            return Ok(None);
-        }
-        if is_stalled {
-            for part in &unreported {
-                let route = part.get_route();
-                let hops = iter_hops(step.get_payer(), &route);
-                let silent_hops = hops.filter(|hop| !self.reported.contains_key(hop));
-                plan.penalize_hops(silent_hops, SILENT_HOP_PENALTY_MS);
-            }
-        }
-        let may_free_routes_suffice = !unreported.is_empty();
-        let select = |reservations: &[&Reclaimable], estimate| {
-            select_closes(step, plan, reservations, amount, |closes| {
-                self.compute_flow(step, plan, amount, estimate, closes)
-            })
-        };
-        let all = candidates.list_all();
-        let Some(best) = select(&all, Estimate::High)
-            .or_else(|| select(&all, Estimate::Total).filter(|it| !self.is_verified(it)))
-        else {
-            return Ok(None);
-        };
-        // A channel that has not resumed since the boot may hold the missing money.
-        let resume_deadline = self.started_at + 2 * step.schedule.get_stall_delay();
-        let resuming_balance =
-            step.iter_open_channels().filter(|own| own.is_resuming).map(|own| own.outbound).sum();
-        let awaits_resume =
-            step.now < resume_deadline && (Amount(1)..=resuming_balance).contains(&missing);
-        let is_ready = |it: &FundedFlow| {
-            self.is_verified(it)
-                && (it.closes.is_empty() || !awaits_resume && candidates.have_answered(&it.closes))
-        };
-        if is_stalled
-            && !is_ready(&best)
-            && let Some(answered) = select(&candidates.list_answered(), Estimate::Zero)
-            && is_ready(&answered)
-        {
-            return self.start_closes(step, plan, answered).map(Some);
-        }
-        // An answer may bring a route for the free money.
-        let lacks_answer = missing > Amount::ZERO
-            && amount <= free.own_balance
-            && !knowledge.discovery.has_asked();
-        if is_ready(&best) && (is_stalled || !may_free_routes_suffice && !lacks_answer) {
-            return self.start_closes(step, plan, best).map(Some);
-        }
-        if lacks_answer || is_stalled && !plan.has_all_last_hops() {
-            ask_for_routes(step, knowledge, plan, free, missing);
-        }
-        let mut needs_closes = !best.closes.is_empty();
-        routes.extend(best.flow.parts);
-        if is_stalled {
-            // The fewest closes may still leave a silent route, which more money avoids.
-            let detour = self.compute_flow(step, plan, amount, Estimate::Total, &all);
-            needs_closes |= !list_needed_closes(step, plan, &detour, &all).is_empty();
-            routes.extend(detour.parts);
-        }
-        if needs_closes {
-            candidates.request_tests(step);
-            step.schedule_wake(resume_deadline);
-            step.schedule_replan();
-        }
-        let needs_payee = needs_closes && !self.has_payee_answered;
-        self.send_probes(step, knowledge, plan, routes, needs_payee);
-        Ok(Some(Vec::new()))
-    }
-
     fn is_reported(&self, part: &Part) -> bool {
         part.hops.windows(2).all(|hop| self.reported.contains_key(&[hop[0].node, hop[1].node]))
-    }
-
-    /// Whether the probes show that the parts of `funded` would arrive.
-    fn is_verified(&self, funded: &FundedFlow) -> bool {
-        funded.flow.parts.iter().all(|part| self.is_reported(part))
-            && (funded.closes.is_empty() || self.has_payee_answered)
-    }
-
-    /// Returns the parts of `funded`, or none if this payment must first close its reservations.
-    fn start_closes(
-        &mut self,
-        step: &mut SearchContext<'_>,
-        plan: &Plan,
-        FundedFlow { flow, closes }: FundedFlow,
-    ) -> Result<Vec<Part>, FailureReason> {
-        if self.purpose.is_quote() {
-            return diagnose_direct_part(step, plan, &flow).map_or(Ok(flow.parts), Err);
-        }
-        if closes.is_empty() {
-            return Ok(flow.parts);
-        }
-        self.check_fees(step, &flow.parts)?;
-        let reservations = closes.iter().map(|close| close.id).collect();
-        step.shared.outputs.push_back(Output::Reclaim { search: step.order.id, reservations });
-        self.purpose = Purpose::Payment;
-        self.awaited_closes = (closes, step.now + CLOSE_TIMEOUT);
-        self.wait_for_closes(step);
-        Ok(Vec::new())
-    }
-
-    /// Adds the money of the finished closes to the reports. Returns whether the split waits for more.
-    fn wait_for_closes(&mut self, step: &mut SearchContext<'_>) -> bool {
-        let (closes, deadline) = &mut self.awaited_closes;
-        for close in closes.extract_if(.., |close| !is_outstanding(step, close.id)) {
-            for (hop, amount) in close.returned {
-                self.reported.entry(hop).and_modify(|it| *it = it.saturating_add(amount));
-            }
-        }
-        if closes.is_empty() || *deadline <= step.now {
-            return false;
-        }
-        step.schedule_wake(*deadline);
-        step.timers.replan_from = Some(step.now);
-        self.silent_since = None;
-        true
     }
 
     /// Returns the fees of `parts` and the open parts, if they are within the limit.
@@ -690,20 +549,6 @@ impl Split {
         }
         Ok(whole)
     }
-}
-
-/// The shortest route through each live hub that `routes` do not start with. Its probe shows a substitute
-/// for a silent hub in the same round trip.
-fn list_hub_routes(step: &SearchContext<'_>, plan: &Plan, routes: &[Part]) -> Vec<Part> {
-    let mut hubs = BTreeSet::from_iter(step.iter_hubs().map(|hub| hub.channel.peer));
-    hubs.retain(|&hub| plan.is_live(hub) && routes.iter().all(|part| part.hops[0].node != hub));
-    let paths = hubs.into_iter().filter_map(|hub| {
-        let (edge, _) = plan.graph.find_edge(step.get_payer(), hub)?;
-        plan.find_path_through(edge, |hop| plan.costs[hop.edge][hop.side] != BLOCKED)
-    });
-    let parts =
-        paths.map(|path| Part { hops: plan.price_path(step, &path, Amount(1)), amount: Amount(1) });
-    parts.take(MAX_SPARE_HUB_COUNT).collect()
 }
 
 /// When a split stops waiting, since a result in time is better than a timeout.
