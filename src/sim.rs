@@ -1,5 +1,6 @@
 //! `meshpay sim`: runs a scenario, or the fault search, on a virtual clock.
 
+mod checkpoints;
 #[cfg(target_os = "linux")]
 mod huge_pages;
 
@@ -18,8 +19,11 @@ use meshpay_runner::{Setting, build_node_config};
 use meshpay_scenario::{SECOND_US, Scenario, convert_seconds};
 use meshpay_sim::engine::{EngineOptions, Profile};
 use meshpay_sim::fuzz::{self, Case};
-use meshpay_sim::town::{Observer, Phase, TownOptions, TownResult, run_town};
+use meshpay_sim::town::{
+    Checkpoint, Observer, Phase, TownOptions, TownResult, resume_town, run_town,
+};
 
+use self::checkpoints::CheckpointWriter;
 use crate::console::{print_diagnostic, print_line};
 
 /// The time between two progress lines when standard error is not a terminal.
@@ -53,6 +57,12 @@ pub struct Args {
     /// Give each phone a fixed random charge, so that those below power.min_battery_percent sleep
     #[arg(long, conflicts_with = "fuzz")]
     random_batteries: bool,
+    /// Continue the interrupted run in DIR from its last checkpoint. Every device reboots then
+    #[arg(long, conflicts_with = "fuzz")]
+    resume: bool,
+    /// The time of the storm between two checkpoints, rounded up to 300 s
+    #[arg(long = "checkpoint-interval", value_name = "SECONDS", value_parser = parse_seconds, default_value = "86400", conflicts_with = "fuzz")]
+    checkpoint_interval_us: u64,
     /// Change a setting of every node, such as max_hop_count=4. Repeatable
     #[arg(long = "set", value_name = "KEY=VALUE")]
     settings: Vec<Setting>,
@@ -117,6 +127,8 @@ fn simulate_scenario(args: &Args, path: &Path, directory: &Path) -> anyhow::Resu
         config: build_node_config(&scenario, &args.settings)?,
         skips_drain: args.skip_drain,
         has_random_batteries: args.random_batteries,
+        checkpoint_interval_us: Some(args.checkpoint_interval_us)
+            .filter(|&interval_us| interval_us < scenario.settings.duration_us || args.resume),
         ..TownOptions::default()
     };
     let (_, report) = record_run(args, Arc::new(scenario), &options, directory)?;
@@ -141,13 +153,27 @@ fn record_run(
         is_checked: !options.skips_drain,
         ..RunOptions::default()
     };
+    let mut recorder = Recorder::start(Arc::clone(&scenario), run_options, directory)?;
+    let (mut checkpoints, mut checkpoint) = (None, None);
+    if options.checkpoint_interval_us.is_some() {
+        let run_id = checkpoints::compute_run_id(&scenario, options);
+        if args.resume {
+            checkpoint = Some(checkpoints::read_checkpoint(directory, run_id, &mut recorder)?);
+        }
+        let start_us = checkpoint.as_ref().map(Checkpoint::get_time_us);
+        checkpoints = Some(CheckpointWriter::start(directory, run_id, start_us)?);
+    }
     let mut observer = RecordingObserver {
-        recorder: Recorder::start(Arc::clone(&scenario), run_options, directory)?,
+        recorder,
+        checkpoints,
         progress: Progress::new(scenario.settings.duration_us / SECOND_US, "s"),
         phase_starts: Vec::new(),
         profile: Profile::default(),
     };
-    let result = run_town(&scenario, options, &mut observer)?;
+    let result = match checkpoint {
+        Some(checkpoint) => resume_town(&scenario, options, checkpoint, &mut observer),
+        None => run_town(&scenario, options, &mut observer),
+    }?;
     observer.log_phases();
     let extra = BTreeMap::from([
         ("frame_counts".to_owned(), serde_json::to_value(result.frame_counts)?),
@@ -159,6 +185,7 @@ fn record_run(
         activities: result.activities.clone(),
         extra,
     })?;
+    observer.checkpoints.map(CheckpointWriter::remove_files).transpose()?;
     print_line(&report)?;
     Ok((result, report))
 }
@@ -232,6 +259,7 @@ impl Progress {
 
 struct RecordingObserver {
     recorder: Recorder,
+    checkpoints: Option<CheckpointWriter>,
     progress: Progress,
     /// The real time at which each phase was first seen.
     phase_starts: Vec<(Phase, Duration)>,
@@ -264,7 +292,16 @@ impl RecordingObserver {
 
 impl Observer for RecordingObserver {
     fn handle_record(&mut self, record: Record) {
+        if let Some(checkpoints) = &mut self.checkpoints {
+            checkpoints.push_record(&record);
+        }
         self.recorder.push(record);
+    }
+
+    fn handle_checkpoint(&mut self, checkpoint: Checkpoint) {
+        if let Some(checkpoints) = &mut self.checkpoints {
+            checkpoints.push_checkpoint(checkpoint);
+        }
     }
 
     fn handle_profile(&mut self, profile: Profile) {

@@ -374,3 +374,54 @@ fn drain_waits_for_the_commits_of_a_slow_disk() {
     edit_scenario(&directory, "scenario.toml", "[fees]", "[disk]\nfsync_ms = 6000\n[fees]");
     assert_eq!(simulate_town(&directory, &["status"]), ["saved"]);
 }
+
+/// Starts `meshpay` with `arguments`, and kills it once `out` has a checkpoint and a finished day.
+fn interrupt_run(directory: &Path, arguments: &str) {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_meshpay"));
+    command.current_dir(directory).env("XDG_CACHE_HOME", directory.join("cache"));
+    let mut child = command.args(arguments.split(' ')).spawn().unwrap();
+    let paths = ["out/checkpoint/state", "out/partial_days.csv"].map(|name| directory.join(name));
+    while !paths.iter().all(|path| path.exists()) {
+        assert_eq!(child.try_wait().unwrap(), None, "the run ended before it was interrupted");
+        std::thread::sleep(std::time::Duration::from_millis(1));
+    }
+    child.kill().unwrap();
+    child.wait().unwrap();
+}
+
+#[test]
+#[ignore = "slow"]
+fn interrupted_run_has_its_finished_days_and_resumes_from_its_checkpoint() {
+    // At the checkpoint, the third payment waits for its payee, which sleeps, and node 2 has no power.
+    let payments = "100,0,4,100,30,invoice\n200,0,4,5000,30,invoice\n86390,0,4,20,3000,address\n\
+                    90000,0,4,30,30,invoice\n";
+    let directory = write_chain(payments, "86000,4,suspend,500,0\n86395,2,reboot,20,0\n");
+    let path = directory.path();
+    edit_scenario(&directory, "scenario.toml", "200", "172700");
+    edit_scenario(&directory, "contacts.csv", "200", "172700");
+    interrupt_run(path, "sim town --out out");
+    let columns = ["day", "counter_offered", "counter_on_time", "affordable_offered"];
+    assert_eq!(read_columns(&directory, "partial_days.csv", &columns), ["1 2 1 1"]);
+
+    let expect_refusal = |arguments: &str, expected_text: &str| {
+        let stderr = String::from_utf8(run_meshpay(path, arguments, 2).stderr).unwrap();
+        assert!(stderr.contains(expected_text), "{stderr}");
+    };
+    expect_refusal("sim town --out out", "continue it with --resume");
+    expect_refusal("sim town --out out --resume --seed 9", "is from another scenario");
+    expect_refusal("sim town --out other --resume", "no checkpoint");
+
+    run_meshpay(path, "sim town --out out --resume", 0);
+    run_meshpay(path, "check out", 0);
+    let expected = ["saved true", "failed false", "failed false", "saved true"];
+    assert_eq!(read_columns(&directory, "results.csv", &["status", "on_time"]), expected);
+    assert_eq!(read_columns(&directory, "results.csv", &["reason"])[2], "interrupted");
+    assert!(!path.join("out/checkpoint").exists() && !path.join("out/partial_days.csv").exists());
+
+    run_meshpay(path, "sim town --out whole", 0);
+    let [resumed, whole] = ["out", "whole"]
+        .map(|name| std::fs::read_to_string(path.join(name).join("history.jsonl")).unwrap());
+    let first_difference = resumed.lines().zip(whole.lines()).find(|(left, right)| left != right);
+    let expected_start = r#"{"time_s":86399.999999,"type":"fault","node":0,"kind":"reboot""#;
+    assert!(first_difference.unwrap().0.starts_with(expected_start), "{first_difference:?}");
+}

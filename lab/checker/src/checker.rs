@@ -158,6 +158,11 @@ impl Checker {
         Ok(())
     }
 
+    /// Returns what the records so far say. It is not judged yet.
+    pub fn get_run(&self) -> &Run {
+        &self.run
+    }
+
     /// Ends the history. Returns the verdict, and the run that it is based on.
     pub fn finish(mut self) -> (Verdict, Run) {
         let run = &mut self.run;

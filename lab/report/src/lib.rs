@@ -9,6 +9,7 @@ mod figures;
 mod html;
 mod limits;
 mod options;
+mod partial_days;
 mod recorder;
 mod rows;
 mod run_checker;

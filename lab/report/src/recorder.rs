@@ -13,6 +13,7 @@ use meshpay_scenario::{Scenario, StagedOutput};
 
 use crate::figures::{Analysis, StateSamples};
 use crate::limits::{Limits, load_limits};
+use crate::partial_days::PartialDays;
 use crate::{Error, HistoryFormat, Report, RunChecker, RunMeasurements, RunOptions, html, rows};
 
 /// The files of a result directory. One that has the first is complete.
@@ -35,6 +36,7 @@ pub struct Recorder {
     options: RunOptions,
     output: StagedOutput,
     samples: StateSamples,
+    days: PartialDays,
     batch: Vec<Record>,
     sender: SyncSender<Vec<Record>>,
     checker_thread: JoinHandle<Result<(Verdict, Run), Error>>,
@@ -58,9 +60,15 @@ impl Recorder {
         }?;
         let (sender, receiver) = sync_channel::<Vec<Record>>(QUEUE_BATCH_COUNT);
         let inputs = (Arc::clone(&scenario), options.clone());
+        let mut days = PartialDays::new(directory);
         let checker_thread = thread::spawn(move || {
             let mut checker = RunChecker::with_writer(&inputs.0, &inputs.1, writer);
-            receiver.iter().flatten().for_each(|record| checker.push(&record));
+            for record in receiver.iter().flatten() {
+                checker.push(&record);
+                if let Some(run) = checker.get_run() {
+                    days.update_file(&inputs.0, run, record.time);
+                }
+            }
             checker.finish_run()
         });
         let inputs = (Arc::clone(&scenario), options.cache_directory.clone());
@@ -70,6 +78,7 @@ impl Recorder {
             scenario,
             options,
             output,
+            days: PartialDays::new(directory),
             batch: Vec::new(),
             sender,
             checker_thread,
@@ -83,8 +92,9 @@ impl Recorder {
         if matches!(record.entry, Entry::Sample { .. }) {
             self.samples.add_sample(&self.scenario, &record);
         }
+        let ends_day = self.days.advance_to(record.time);
         self.batch.push(record);
-        if self.batch.len() >= BATCH_RECORD_COUNT {
+        if ends_day || self.batch.len() >= BATCH_RECORD_COUNT {
             self.send_batch();
         }
     }
@@ -118,6 +128,7 @@ impl Recorder {
         let page = html::render_page(&analysis, &report);
         write_file(directory, "report.html", |file| file.write_all(page.as_bytes()))?;
         self.output.commit(&RESULT_NAMES)?;
+        self.days.remove_file();
         Ok(report)
     }
 

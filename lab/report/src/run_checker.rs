@@ -61,6 +61,11 @@ impl RunChecker {
         self.append_record(record);
     }
 
+    /// Returns what the records so far say, unless one was invalid.
+    pub(crate) fn get_run(&self) -> Option<&Run> {
+        self.checker.as_ref().ok().map(Checker::get_run)
+    }
+
     /// Ends the history and judges it.
     pub fn finish(self) -> Result<Verdict, Error> {
         Ok(self.finish_run()?.0)

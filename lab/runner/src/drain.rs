@@ -43,7 +43,7 @@ impl DrainPairs {
 }
 
 /// The attempts whose lock is still open at the payer, each with its payment's index.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, serde::Serialize, serde::Deserialize)]
 pub struct OpenAttempts(BTreeMap<Fingerprint, u32>);
 
 impl OpenAttempts {

@@ -102,9 +102,20 @@ impl<'a, D: Device> Engine<'a, D> {
     ///
     /// If the number of `devices` is not the scenario's node count.
     pub fn new(scenario: &'a Scenario, options: EngineOptions, devices: Vec<D>) -> Self {
+        let start_us = -scenario.settings.pre_storm_us.max(SECOND_US).cast_signed();
+        Self::start_at(scenario, options, devices, start_us)
+    }
+
+    /// As [`Self::new`], with the clock at `now_us`. A fault that started earlier holds for the rest
+    /// of its time, without an event, and one that changes the disk continues as a reboot.
+    pub fn start_at(
+        scenario: &'a Scenario,
+        options: EngineOptions,
+        devices: Vec<D>,
+        now_us: i64,
+    ) -> Self {
         let node_count = scenario.nodes.len();
         assert_eq!(devices.len(), node_count, "expected one device per node");
-        let now_us = -scenario.settings.pre_storm_us.max(SECOND_US).cast_signed();
         let thread_count =
             choose_thread_count(options.thread_count, node_count).min(MAX_THREAD_COUNT);
         let cell_count =
@@ -132,11 +143,34 @@ impl<'a, D: Device> Engine<'a, D> {
             parallel_duration: Duration::ZERO,
         };
         engine.topology.set_impairments(options.impairments);
-        for node in 0..node_count as NodeId {
-            engine.topology.set_node_running(now_us, node, true);
-            engine.send_message(now_us, node, Message::Action(Action::FirstBoot));
-        }
+        engine.boot_devices();
         engine
+    }
+
+    /// Schedules the first boot of each device, under the faults that started before it.
+    fn boot_devices(&mut self) {
+        let (now_us, storm_end_us) =
+            (self.now_us, self.scenario.settings.duration_us.cast_signed());
+        let past_count = self.faults.partition_point(|fault| fault.time_us.cast_signed() < now_us);
+        let (freezes, other_faults): (Vec<_>, Vec<_>) = (self.faults.drain(..past_count))
+            .filter_map(|fault| clamp_fault(fault, fault.time_us.cast_signed(), storm_end_us))
+            .filter(|fault| get_fault_end_us(fault) >= now_us)
+            .partition(|fault| matches!(fault.kind, FaultKind::Pause | FaultKind::Suspend));
+        other_faults.into_iter().for_each(|fault| self.continue_fault(fault));
+        for node in 0..self.is_running.len() as NodeId {
+            self.topology.set_node_running(now_us, node, true);
+            self.send_message(now_us, node, Message::Action(Action::FirstBoot));
+        }
+        freezes.into_iter().for_each(|fault| self.continue_fault(fault));
+    }
+
+    fn continue_fault(&mut self, mut fault: Fault) {
+        if fault.kind.is_power_loss() {
+            fault.kind = FaultKind::Reboot;
+            self.is_running[fault.node as usize] = false;
+        }
+        self.interrupt_links(&fault);
+        self.send_message(self.now_us, fault.node, Message::Action(Action::ContinueFault(fault)));
     }
 
     /// Lets the devices run for up to `lag_us` after an event before the driver learns of it, so that
@@ -174,6 +208,11 @@ impl<'a, D: Device> Engine<'a, D> {
     pub fn summarize_traffic(&mut self, now_us: i64) -> Traffic {
         let counters = self.merge_counters();
         self.topology.summarize_traffic(counters, now_us)
+    }
+
+    /// Counts the traffic and the frames from before [`Self::start_at`].
+    pub fn add_earlier_traffic(&mut self, traffic: &Traffic, frame_counts: FrameCounts) {
+        self.counters.add_summary(traffic, frame_counts);
     }
 
     /// Returns the use of real time so far.
@@ -343,7 +382,7 @@ impl<'a, D: Device> Engine<'a, D> {
 
     fn interrupt_links(&mut self, fault: &Fault) {
         let start_us = fault.time_us.cast_signed();
-        let end_us = start_us + fault.duration_us.max(1).cast_signed();
+        let end_us = get_fault_end_us(fault);
         if fault.kind.is_power_loss() {
             self.topology.interrupt_power(fault.node, start_us, end_us);
         } else if fault.kind == FaultKind::Suspend {
@@ -371,6 +410,11 @@ fn clamp_fault(fault: Fault, time_us: i64, storm_end_us: i64) -> Option<Fault> {
         fault.duration_us.min(remaining_us)
     };
     Some(Fault { time_us: time_us.unsigned_abs(), duration_us, ..fault })
+}
+
+/// Returns when `fault` ends. It lasts at least a microsecond.
+fn get_fault_end_us(fault: &Fault) -> i64 {
+    (fault.time_us + fault.duration_us.max(1)).cast_signed()
 }
 
 fn choose_thread_count(requested_count: usize, node_count: usize) -> usize {

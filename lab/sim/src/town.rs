@@ -4,6 +4,7 @@
 //! records and traffic counters, and judges nothing.
 
 mod attack;
+mod checkpoint;
 mod clients;
 mod close;
 mod crash;
@@ -37,6 +38,7 @@ use meshpay_scenario::{NodeId, SECOND_US, Scenario};
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 
+pub use self::checkpoint::Checkpoint;
 use self::clients::Clients;
 pub(crate) use self::crash::draw_log_uniform;
 pub use self::crash::{CrashCounts, CrashPlan, CrashPoint};
@@ -87,6 +89,10 @@ pub struct TownOptions {
     pub forces_closes: bool,
     /// Whether the run ends with the storm, so that its history cannot be judged.
     pub skips_drain: bool,
+    /// The time of the storm between two calls of [`Observer::handle_checkpoint`], rounded up to
+    /// whole sampling intervals. A checkpoint holds nothing of crash plans, replays, disruptions
+    /// or reservation requests.
+    pub checkpoint_interval_us: Option<u64>,
 }
 
 /// The stage of a run.
@@ -109,6 +115,9 @@ pub trait Observer {
 
     /// Learns that the run has reached `time_us`.
     fn handle_progress(&mut self, _phase: Phase, _time_us: i64) {}
+
+    /// Takes the state that follows the records so far. The run goes on unchanged.
+    fn handle_checkpoint(&mut self, _checkpoint: Checkpoint) {}
 
     /// Learns where the real time of the finished run has gone.
     fn handle_profile(&mut self, _profile: Profile) {}
@@ -146,6 +155,9 @@ pub enum TownError {
     /// The ledger refused the scenario's channels.
     #[error("the ledger cannot open the scenario's channels")]
     Provision(#[from] RequestError),
+    /// The state of a checkpoint is not what this version writes.
+    #[error("the checkpoint cannot be decoded: {0}")]
+    Checkpoint(String),
     /// A node cannot use what it stored.
     #[error("node {node} cannot use its store at {time}: {cause}")]
     Store {
@@ -165,11 +177,29 @@ pub fn run_town(
     observer: &mut dyn Observer,
 ) -> Result<TownResult, TownError> {
     observer.handle_progress(Phase::PreStorm, i64::MIN);
-    let mut town = Town::new(scenario, options, observer)?;
+    let mut town = Town::new(scenario, options, observer, None)?;
     town.schedule_reservations(&options.reservation_requests);
     town.run_pre_storm()?;
+    finish_town(town, options)
+}
+
+/// Continues a run of `scenario` with the same `options` from `checkpoint`. Every device reboots
+/// then, and the history says so. `observer` gets only the records after the checkpoint.
+pub fn resume_town(
+    scenario: &Scenario,
+    options: &TownOptions,
+    checkpoint: Checkpoint,
+    observer: &mut dyn Observer,
+) -> Result<TownResult, TownError> {
+    let mut town = Town::new(scenario, options, observer, Some(&checkpoint))?;
+    town.restore_checkpoint(checkpoint, options.engine.seed)?;
+    finish_town(town, options)
+}
+
+/// Runs the storm from the present time, and the phases after it.
+fn finish_town(mut town: Town<'_>, options: &TownOptions) -> Result<TownResult, TownError> {
     town.install_attackers(options.engine.seed);
-    let traffic = town.run_storm()?;
+    let traffic = town.run_storm(options.checkpoint_interval_us)?;
     let activities = town.list_activities();
     let (mut busy_nodes, mut forced_indices) = (Vec::new(), Vec::new());
     if !options.skips_drain {
@@ -221,6 +251,10 @@ struct Town<'a> {
     ledger_restore: Option<ledger_restore::RestoreProgress>,
     /// The only node that reaches the ledger, during an absence with [`Disruptions::sparse_syncs`].
     only_online_node: Option<NodeId>,
+    /// The ledger's records, once a checkpoint has them. The storm does not change them.
+    ledger_records: Vec<Vec<u8>>,
+    /// By node, the bytes of the payment messages that it created before the storm.
+    pre_storm_bytes: Vec<u64>,
     clients: Clients,
     invoices: Invoices,
     drain_pairs: DrainPairs,
@@ -241,6 +275,7 @@ impl<'a> Town<'a> {
         scenario: &'a Scenario,
         options: &'a TownOptions,
         observer: &'a mut dyn Observer,
+        checkpoint: Option<&Checkpoint>,
     ) -> Result<Self, TownError> {
         let seed = options.engine.seed;
         let layout = runner::build_town(scenario, seed);
@@ -273,10 +308,17 @@ impl<'a> Town<'a> {
         for fault in scenario.faults.iter().copied().chain(options.disruptions.iter_restores()) {
             machines[fault.node as usize].expect_fault(&fault);
         }
+        let engine = match checkpoint {
+            Some(checkpoint) => {
+                checkpoint.restore_machines(&mut machines)?;
+                Engine::start_at(scenario, options.engine, machines, checkpoint.time_us)
+            }
+            None => Engine::new(scenario, options.engine, machines),
+        };
         Ok(Self {
             scenario,
             observer,
-            engine: Engine::new(scenario, options.engine, machines),
+            engine,
             disruptions: &options.disruptions,
             locked_channels: HashSet::new(),
             phase: Phase::PreStorm,
@@ -289,6 +331,8 @@ impl<'a> Town<'a> {
                 .map(|plan| ledger_restore::RestoreProgress::new(plan, empty_ledger)),
             ledger,
             only_online_node: None,
+            ledger_records: Vec::new(),
+            pre_storm_bytes: Vec::new(),
             clients: Clients::new(scenario, options.repeats_finished_payments),
             invoices: Invoices::default(),
             drain_pairs: DrainPairs::default(),
@@ -317,26 +361,31 @@ impl<'a> Town<'a> {
             self.push_record(runner::build_identity_entry(node, key, is_dishonest));
         }
         self.schedule_preparation();
+        self.schedule_address_requests();
         self.schedule_payments();
         self.schedule_disruptions();
-        for fault in self.scenario.faults.iter().filter(|fault| fault.kind.is_power_loss()) {
-            let end_us = fault.get_interval().end_us.min(self.scenario.settings.duration_us);
-            self.tasks.push(end_us.cast_signed(), Task::EndEpoch);
-        }
-        self.run_until(-1)
+        self.run_until(-1)?;
+        self.pre_storm_bytes = self.list_originated_bytes();
+        Ok(())
     }
 
-    fn run_storm(&mut self) -> Result<Traffic, TownError> {
+    fn run_storm(&mut self, checkpoint_interval_us: Option<u64>) -> Result<Traffic, TownError> {
         self.start_phase(Phase::Storm);
         let duration_us = self.scenario.settings.duration_us;
-        let pre_storm_bytes = self.list_originated_bytes();
-        let sample_times = (SAMPLE_INTERVAL_US..duration_us).step_by(SAMPLE_INTERVAL_US as usize);
+        let first_us = self.engine.get_now_us().max(0).unsigned_abs() + SAMPLE_INTERVAL_US;
+        let sample_times = (first_us..duration_us).step_by(SAMPLE_INTERVAL_US as usize);
+        let checkpoint_interval_us =
+            checkpoint_interval_us.map(|us| us.max(1).next_multiple_of(SAMPLE_INTERVAL_US));
         for time_us in sample_times.chain([duration_us]) {
             self.run_until(time_us.cast_signed() - 1)?;
             self.sample_nodes();
+            if time_us < duration_us && checkpoint_interval_us.is_some_and(|us| time_us % us == 0) {
+                let checkpoint = self.take_checkpoint();
+                self.observer.handle_checkpoint(checkpoint);
+            }
         }
         let mut traffic = self.engine.summarize_traffic(duration_us.cast_signed());
-        let byte_counts = self.list_originated_bytes().into_iter().zip(pre_storm_bytes);
+        let byte_counts = self.list_originated_bytes().into_iter().zip(&self.pre_storm_bytes);
         for (node, (end_bytes, start_bytes)) in traffic.nodes.iter_mut().zip(byte_counts) {
             node.originated_payment_bytes = end_bytes - start_bytes;
         }

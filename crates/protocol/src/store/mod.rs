@@ -63,7 +63,7 @@ impl WriteBatch {
 }
 
 /// A [`Store`] in memory, for simulations and tests.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub struct MemoryStore(BTreeMap<Vec<u8>, Vec<u8>>);
 
 impl MemoryStore {

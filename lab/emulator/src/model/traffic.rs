@@ -7,7 +7,7 @@ use meshpay_scenario::{NodeId, SECOND_US, Scenario};
 const MAX_PERMILLE: u64 = 1000;
 
 /// The frames of a whole run, on radio and internet links.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct FrameCounts {
     /// Accepted by a link's queue.
     pub sent: u64,
@@ -66,10 +66,14 @@ impl TrafficCounters {
 
     /// Adds the counters of another part of the run.
     pub fn merge(&mut self, other: &Self) {
-        self.frames.sent += other.frames.sent;
-        self.frames.lost += other.frames.lost;
-        self.frames.dropped += other.frames.dropped;
-        let other = &other.summary;
+        self.add_summary(&other.summary, other.frames);
+    }
+
+    /// Adds the totals of another part of the run.
+    pub fn add_summary(&mut self, other: &Traffic, frames: FrameCounts) {
+        self.frames.sent += frames.sent;
+        self.frames.lost += frames.lost;
+        self.frames.dropped += frames.dropped;
         self.summary.link_count += other.link_count;
         for (node, added) in self.summary.nodes.iter_mut().zip(&other.nodes) {
             node.sent_bytes += added.sent_bytes;

@@ -13,7 +13,9 @@ use super::cell::Envelope;
 use super::device::Requests;
 use super::epoch::Epoch;
 use super::ports::{PortChange, PortEvent, Ports};
-use super::{Context, Device, Event, EventKind, Input, PERMANENT_US, clamp_fault};
+use super::{
+    Context, Device, Event, EventKind, Input, PERMANENT_US, clamp_fault, get_fault_end_us,
+};
 
 /// The most frame bytes that wait for a paused node.
 const MAX_HELD_FRAME_BYTES: usize = 64 * 1024;
@@ -67,6 +69,8 @@ pub(super) enum Action<C> {
         boot_index: u32,
     },
     StartFault(Fault),
+    /// The rest of a fault that started before the engine did. It has no event.
+    ContinueFault(Fault),
     EndFault(FaultKind),
 }
 
@@ -248,12 +252,14 @@ impl<D: Device> Host<D> {
         action: Action<D::Command>,
     ) {
         match action {
+            Action::FirstBoot if self.power_fault_count > 0 => {}
             Action::FirstBoot => self.boot_device(workspace, time_us),
             Action::OwnCommand { boot_index, .. } if boot_index != self.boot_index => {}
             Action::Command(command) | Action::OwnCommand { command, .. } => {
                 self.offer_input(workspace, time_us, Input::Command(command));
             }
             Action::StartFault(fault) => self.start_fault(workspace, time_us, fault),
+            Action::ContinueFault(fault) => self.apply_fault(workspace, time_us, fault),
             Action::EndFault(kind) => self.end_fault(workspace, time_us, kind),
         }
     }
@@ -283,15 +289,19 @@ impl<D: Device> Host<D> {
 
     /// Starts a `fault` that has passed [`clamp_fault`].
     fn start_fault(&mut self, workspace: &mut Workspace<D>, time_us: i64, fault: Fault) {
-        if fault.duration_us != PERMANENT_US {
-            let end_us = time_us + fault.duration_us.max(1).cast_signed();
-            self.schedule_action(end_us, Action::EndFault(fault.kind));
-        }
         workspace.outputs.events.push(Event {
             time_us,
             node: self.node,
             kind: EventKind::Fault(fault),
         });
+        self.apply_fault(workspace, time_us, fault);
+    }
+
+    fn apply_fault(&mut self, workspace: &mut Workspace<D>, time_us: i64, fault: Fault) {
+        if fault.duration_us != PERMANENT_US {
+            let end_us = get_fault_end_us(&fault);
+            self.schedule_action(end_us, Action::EndFault(fault.kind));
+        }
         match fault.kind {
             FaultKind::Attack(_) => self.offer_input(workspace, time_us, Input::Timeout),
             FaultKind::Pause => self.pause_count += 1,

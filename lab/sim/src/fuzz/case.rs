@@ -141,6 +141,7 @@ pub fn generate_case(seed: u64, settings: &[Setting]) -> Result<Case, SettingErr
         ignores_suspend: false,
         has_random_batteries: false,
         skips_drain: false,
+        checkpoint_interval_us: None,
     };
     scenario.faults.extend(generator.draw_suspends(&scenario.payments));
     scenario.faults.extend(generator.draw_clock_errors());

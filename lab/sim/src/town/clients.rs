@@ -12,6 +12,7 @@ use meshpay_protocol::{
 };
 use meshpay_runner::{self as runner, OpenAttempts, build_payment_id, parse_payment_id};
 use meshpay_scenario::{Method, NodeId, SECOND_US, Scenario};
+use serde::{Deserialize, Serialize};
 
 use super::machine::Command;
 use super::tasks::{Purpose, Task};
@@ -28,17 +29,20 @@ const RECONNECT_ENTRY_COUNT: usize = 256;
 const REPEATED_PAYMENT_COUNT: usize = 6;
 
 /// A payment between its start and its first request.
+#[derive(Serialize, Deserialize)]
 enum Preparation {
     AwaitsInvoice,
     HasTarget(String),
 }
 
 /// A payment that was requested, as its payer's client knows it.
+#[derive(Serialize, Deserialize)]
 struct Order {
     target: String,
     status: Option<meshpay_history::PaymentStatus>,
 }
 
+#[derive(Serialize, Deserialize)]
 pub(super) struct Clients {
     pub addresses: HashMap<NodeId, String>,
     preparations: BTreeMap<u32, Preparation>,
@@ -48,6 +52,7 @@ pub(super) struct Clients {
     open_attempts: OpenAttempts,
     paid_hashes: HashSet<SecretHash>,
     /// By node id, the requests without a reply.
+    #[serde(skip)]
     requests: Vec<BTreeMap<RequestId, Purpose>>,
     next_request_id: u64,
     repeats_finished_payments: bool,
@@ -89,15 +94,32 @@ impl Clients {
 }
 
 impl Town<'_> {
-    pub(super) fn schedule_payments(&mut self) {
-        let payments = &self.scenario.payments;
+    pub(super) fn schedule_address_requests(&mut self) {
         let mut payees = runner::list_address_payees(self.scenario);
         payees.extend(super::attack::list_targets(self.scenario));
         for node in payees {
             self.tasks.push(ADDRESS_TIME_US, Task::FetchAddress { node });
         }
-        for (index, payment) in (0..).zip(payments) {
-            self.tasks.push(payment.time_us.cast_signed(), Task::Start { index });
+    }
+
+    /// Schedules the payments, and the clients' reconnections, from now on.
+    pub(super) fn schedule_payments(&mut self) {
+        let Scenario { payments, faults, settings, .. } = self.scenario;
+        let starts = (0..).zip(payments).map(|(index, it)| (it.time_us, Task::Start { index }));
+        let restarts = (faults.iter().filter(|fault| fault.kind.is_power_loss()))
+            .map(|fault| (fault.get_interval().end_us.min(settings.duration_us), Task::EndEpoch));
+        for (time_us, task) in starts.chain(restarts) {
+            if time_us.cast_signed() >= self.engine.get_now_us() {
+                self.tasks.push(time_us.cast_signed(), task);
+            }
+        }
+    }
+
+    /// Continues with the `clients` of a checkpoint, whose requests a power loss at `time_us` ended.
+    pub(super) fn restore_clients(&mut self, time_us: i64, clients: Clients) {
+        self.clients = Clients { requests: std::mem::take(&mut self.clients.requests), ..clients };
+        for index in Vec::from_iter(self.clients.preparations.keys().copied()) {
+            self.abandon_payment(time_us, index, "node_down");
         }
     }
 

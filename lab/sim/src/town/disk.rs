@@ -8,6 +8,7 @@ use meshpay_runtime::{DatabaseError, RedbStore};
 use meshpay_scenario::{Fault, FaultKind};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
+use serde::{Deserialize, Serialize};
 
 use super::faulty_backend::FaultyBackend;
 
@@ -28,10 +29,20 @@ pub enum DiskOptions {
 }
 
 /// The content of a data directory.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 enum Image {
     Memory(MemoryStore),
     Redb(Vec<u8>),
+}
+
+/// What a checkpoint keeps of a [`Disk`].
+#[derive(Serialize, Deserialize)]
+pub(super) struct DiskSnapshot {
+    image: Image,
+    channel_list: ChannelList,
+    pre_storm_channel_list: Option<ChannelList>,
+    backup_times: BTreeSet<i64>,
+    backups: BTreeMap<i64, Image>,
 }
 
 pub(super) struct Disk {
@@ -62,6 +73,26 @@ impl Disk {
             backups: BTreeMap::new(),
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
         }
+    }
+
+    /// Returns the durable content, which lacks the commit in progress.
+    pub fn take_snapshot(&self) -> DiskSnapshot {
+        DiskSnapshot {
+            image: self.copy_image(),
+            channel_list: self.channel_list.clone(),
+            pre_storm_channel_list: self.pre_storm_channel_list.clone(),
+            backup_times: self.backup_times.clone(),
+            backups: self.backups.clone(),
+        }
+    }
+
+    /// Replaces the content of a disk that is not open.
+    pub fn restore_snapshot(&mut self, snapshot: DiskSnapshot) {
+        self.image = snapshot.image;
+        self.channel_list = snapshot.channel_list;
+        self.pre_storm_channel_list = snapshot.pre_storm_channel_list;
+        self.backup_times = snapshot.backup_times;
+        self.backups = snapshot.backups;
     }
 
     pub fn open_store(&mut self) -> Result<(), DatabaseError> {
@@ -161,14 +192,18 @@ impl Disk {
         }
     }
 
+    fn copy_image(&self) -> Image {
+        match &self.database {
+            Some((_, backend)) => Image::Redb(backend.copy_durable_bytes()),
+            None => self.image.clone(),
+        }
+    }
+
     fn take_backups(&mut self, until_us: i64) {
         while let Some(&time_us) = self.backup_times.first().filter(|time_us| **time_us <= until_us)
         {
             self.backup_times.pop_first();
-            let image = match &self.database {
-                Some((_, backend)) => Image::Redb(backend.copy_durable_bytes()),
-                None => self.image.clone(),
-            };
+            let image = self.copy_image();
             self.backups.entry(time_us).or_insert(image);
         }
     }

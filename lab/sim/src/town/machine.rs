@@ -9,6 +9,7 @@ use meshpay_emulator::model::LinkEventKind;
 use meshpay_history::{DeviceActivity, NodeEvent};
 use meshpay_node::api::{ApiError, PayRequest, Request, Response, Statistics, Wait, WalletEvent};
 use meshpay_node::{Input, Node, NodeConfig, Output, RadioState, RequestId};
+use meshpay_protocol::codec::hash;
 use meshpay_protocol::ledger::{ChannelList, Signed, SyncRequest};
 use meshpay_protocol::{Identity, InvoiceId, Receipt, ReservationView};
 use meshpay_scenario::{Fault, FaultKind};
@@ -17,7 +18,7 @@ use rand::{RngExt, SeedableRng};
 
 use super::attack::Attacker;
 use super::crash::{CrashCounts, CrashInjector, CrashPlan, CrashPoint};
-use super::disk::{Disk, DiskOptions};
+use super::disk::{Disk, DiskOptions, DiskSnapshot};
 use super::power::PowerDriver;
 use super::replay::{FrameRecorder, Recording};
 use crate::engine::{self, Device};
@@ -64,6 +65,14 @@ pub(super) struct MachineSetup {
     pub has_random_battery: bool,
 }
 
+/// What outlasts a power loss of a [`Machine`].
+#[derive(serde::Serialize, serde::Deserialize)]
+pub(super) struct MachineSnapshot {
+    disk: DiskSnapshot,
+    power: PowerDriver,
+    originated_bytes: u64,
+}
+
 pub(super) struct Machine {
     /// Absent while the power is off.
     node: Option<Node>,
@@ -108,6 +117,24 @@ impl Machine {
         if let FaultKind::StaleDisk { age_us } = fault.kind {
             self.disk.schedule_backup(fault.time_us.cast_signed() - age_us.cast_signed());
         }
+    }
+
+    pub fn take_snapshot(&self, time_us: i64) -> MachineSnapshot {
+        MachineSnapshot {
+            disk: self.disk.take_snapshot(),
+            power: self.power.take_snapshot(time_us),
+            originated_bytes: self.get_originated_bytes(),
+        }
+    }
+
+    /// Makes a machine that has not run continue from the `snapshot` of `time_us`.
+    pub fn restore_snapshot(&mut self, snapshot: MachineSnapshot, time_us: i64) {
+        self.disk.restore_snapshot(snapshot.disk);
+        self.power = snapshot.power;
+        self.earlier_originated_bytes = snapshot.originated_bytes;
+        // No boot may repeat the nonces of one before the snapshot.
+        let seed = (self.random.random::<[u8; 32]>(), time_us);
+        self.random = Xoshiro256PlusPlus::from_seed(hash("resumed-machine", &seed).0);
     }
 
     pub fn set_attacker(&mut self, attacker: Attacker) {

@@ -9,7 +9,7 @@ use crate::engine::{self, Context};
 /// An input after this long without one wakes the processor.
 const IDLE_TIME_US: i64 = 100_000;
 
-#[derive(Default)]
+#[derive(Default, serde::Serialize, serde::Deserialize)]
 pub(super) struct PowerDriver {
     /// Whether the system has ever suspended the app. An app remembers that across boots, and cannot
     /// know it before.
@@ -83,6 +83,17 @@ impl PowerDriver {
             }
             Output::Commit(_) => self.activity.commit_count += 1,
             _ => {}
+        }
+    }
+
+    /// Returns the state after a power loss at `time_us`, for a new engine, whose radios are on.
+    pub fn take_snapshot(&self, time_us: i64) -> Self {
+        Self {
+            has_been_suspended: self.has_been_suspended,
+            battery_percent: self.battery_percent,
+            counted_until_us: time_us,
+            activity: self.get_activity(time_us),
+            ..Self::default()
         }
     }
 

@@ -11,7 +11,7 @@ use super::Town;
 use super::tasks::Purpose;
 
 /// The invoices of all payees.
-#[derive(Default)]
+#[derive(Default, serde::Serialize, serde::Deserialize)]
 pub(super) struct Invoices {
     /// By payment index.
     ids: HashMap<u32, InvoiceId>,
