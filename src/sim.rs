@@ -118,6 +118,7 @@ fn simulate_scenario(args: &Args, path: &Path, directory: &Path) -> anyhow::Resu
         meshpay_runner::truncate_scenario(&mut scenario, until_us);
     }
     crate::scenario::state_cost(&scenario);
+    scenario.cache_contacts();
     let options = TownOptions {
         engine: EngineOptions {
             seed: args.seed.unwrap_or(scenario.settings.seed),

@@ -404,7 +404,7 @@ fn interrupted_run_has_its_finished_days_and_resumes_from_its_checkpoint() {
     assert_eq!(read_columns(&directory, "partial_days.csv", &columns), ["1 2 1 1"]);
 
     let expect_refusal = |arguments: &str, expected_text: &str| {
-        let stderr = String::from_utf8(run_meshpay(path, arguments, 2).stderr).unwrap();
+        let stderr = String::from_utf8(run_meshpay(path, arguments, 1).stderr).unwrap();
         assert!(stderr.contains(expected_text), "{stderr}");
     };
     expect_refusal("sim town --out out", "continue it with --resume");

@@ -11,23 +11,23 @@ use meshpay_scenario::{Contact, Scenario};
 use crate::{Error, RunOptions};
 
 /// Checks a runner's records, together with those that follow from the scenario.
-pub struct RunChecker {
+pub struct RunChecker<'a> {
     /// The first error ends the history.
     checker: Result<Checker, Error>,
     /// The header and the channels, until the first record dates them.
     opening_entries: Vec<Entry>,
-    contacts: Peekable<std::vec::IntoIter<Contact>>,
+    contacts: Peekable<Box<dyn Iterator<Item = Contact> + Send + 'a>>,
     writer: Option<Writer>,
 }
 
-impl RunChecker {
+impl<'a> RunChecker<'a> {
     /// Starts a history that is not stored.
-    pub fn new(scenario: &Scenario, options: &RunOptions) -> Self {
+    pub fn new(scenario: &'a Scenario, options: &RunOptions) -> Self {
         Self::with_writer(scenario, options, None)
     }
 
     pub(crate) fn with_writer(
-        scenario: &Scenario,
+        scenario: &'a Scenario,
         options: &RunOptions,
         writer: Option<Writer>,
     ) -> Self {
@@ -41,7 +41,7 @@ impl RunChecker {
         Self {
             checker: Checker::new(header.clone()).map_err(Error::from),
             opening_entries: [Entry::Header(header)].into_iter().chain(channels).collect(),
-            contacts: list_neighbor_contacts(scenario).into_iter().peekable(),
+            contacts: iter_neighbor_contacts(scenario).peekable(),
             writer,
         }
     }
@@ -90,9 +90,9 @@ impl RunChecker {
     }
 }
 
-/// Lists the contacts that can carry an exchange: those of channel peers, and those of a payer and
+/// Iterates over the contacts that can carry an exchange: those of channel peers, and those of a payer and
 /// its payee from their first payment on.
-fn list_neighbor_contacts(scenario: &Scenario) -> Vec<Contact> {
+fn iter_neighbor_contacts(scenario: &Scenario) -> Box<dyn Iterator<Item = Contact> + Send + '_> {
     let channels = scenario.channels.iter().map(|channel| (channel.node_a, channel.node_b, 0));
     let payments = scenario.payments.iter().map(|p| (p.payer, p.payee, p.time_us));
     let mut start_times = HashMap::new();
@@ -101,11 +101,11 @@ fn list_neighbor_contacts(scenario: &Scenario) -> Vec<Contact> {
             start_times.entry((node_a.min(node_b), node_a.max(node_b))).or_insert(time_us);
         *start_us = time_us.min(*start_us);
     }
-    let is_relevant = |contact: &Contact| {
+    let is_relevant = move |contact: &Contact| {
         let start_us = start_times.get(&(contact.node_a, contact.node_b));
         start_us.is_some_and(|&start_us| start_us < contact.end_us)
     };
-    scenario.iter_contacts().filter(is_relevant).collect()
+    Box::new(scenario.iter_contacts().filter(is_relevant))
 }
 
 /// Reads the history in `directory` and judges it.

@@ -2,7 +2,7 @@
 
 use rayon::slice::ParallelSliceMut;
 
-use crate::{GeneratorOptions, NodeId};
+use crate::{ContactCache, GeneratorOptions, NodeId};
 
 /// Two nodes are in radio range during `start_us..end_us`. A contact that starts at 0 needs no
 /// set-up. Contacts order by start time.
@@ -26,6 +26,8 @@ pub enum Contacts {
     Stored(Vec<Contact>),
     /// The contacts of a generated town, computed anew for each pass over them.
     Generated(GeneratorOptions),
+    /// Those contacts after [`Scenario::cache_contacts`](crate::Scenario::cache_contacts).
+    Cached(ContactCache),
 }
 
 /// Joins the contacts of each unordered pair that overlap or touch, removes empty ones, and sorts

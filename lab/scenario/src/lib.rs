@@ -4,6 +4,7 @@
 //! `docs/reference/scenarios.md` describes the files.
 
 mod bound;
+mod contact_cache;
 mod contacts;
 mod economy;
 mod faults;
@@ -23,6 +24,7 @@ pub use bound::{
     BOUND_LIMITS_US, Bound, BoundSummary, Optimum, PaymentBound, Shares, compute_bound,
     compute_exact_bound, compute_partial_bound, compute_roofline, compute_voucher_roofline_us,
 };
+pub use contact_cache::ContactCache;
 pub use contacts::{Contact, Contacts, merge_contacts};
 pub use faults::{Attack, Fault, FaultKind, FaultTimeline, SkewChange};
 pub use generator::{FaultClass, GeneratorOptions, Preset, generate_scenario};

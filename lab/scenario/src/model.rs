@@ -6,7 +6,7 @@ use meshpay_base::NodeKind;
 use serde::{Deserialize, Serialize};
 
 use crate::generator::stream_contacts;
-use crate::{Contact, Contacts, Fault, FaultTimeline, Settings};
+use crate::{Contact, ContactCache, Contacts, Fault, FaultTimeline, Settings};
 
 /// A node's index in [`Scenario::nodes`].
 pub type NodeId = u32;
@@ -58,6 +58,16 @@ impl Scenario {
             Contacts::Generated(options) => {
                 Box::new(stream_contacts(options, self.settings.duration_us))
             }
+            Contacts::Cached(cache) => Box::new(cache.iter()),
+        }
+    }
+
+    /// Starts to compute generated contacts once, in the background, for all later passes. The
+    /// duration must not change afterwards.
+    pub fn cache_contacts(&mut self) {
+        if let Contacts::Generated(options) = &self.contacts {
+            let cache = ContactCache::start(options.clone(), self.settings.duration_us);
+            self.contacts = Contacts::Cached(cache);
         }
     }
 

@@ -73,7 +73,11 @@ impl Scenario {
 
     fn format_settings(&self) -> Result<String, toml::ser::Error> {
         let text = self.settings.to_toml()?;
-        let Contacts::Generated(options) = &self.contacts else { return Ok(text) };
+        let options = match &self.contacts {
+            Contacts::Stored(_) => return Ok(text),
+            Contacts::Generated(options) => options,
+            Contacts::Cached(cache) => &cache.options,
+        };
         let generator = GeneratorTable { version: GENERATOR_VERSION, options: options.clone() };
         Ok(format!("{text}\n{}", toml::to_string(&GeneratorSection { generator })?))
     }

@@ -108,14 +108,14 @@ impl fmt::Display for Summary {
     }
 }
 
-struct CaseObserver {
-    checker: RunChecker,
+struct CaseObserver<'a> {
+    checker: RunChecker<'a>,
     coverage: Coverage,
     /// The last status of each payment.
     statuses: BTreeMap<u32, PaymentStatus>,
 }
 
-impl Observer for CaseObserver {
+impl Observer for CaseObserver<'_> {
     fn handle_record(&mut self, record: Record) {
         use meshpay_history::NodeEvent::{Attempt, FundingLock, Lock, Voucher};
         let name = match &record.entry {
