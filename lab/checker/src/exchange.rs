@@ -62,7 +62,7 @@ impl Run {
     }
 
     /// As [`find_exchange_window`](Self::find_exchange_window), for the ends of `channel`. An end of a hub channel
-    /// can exchange nothing until its own hop has shown it the funding lock.
+    /// can exchange nothing unless its own hop shows the funding lock open.
     pub(crate) fn find_channel_window(
         &self,
         channel: &Channel,
@@ -72,7 +72,8 @@ impl Run {
             let window = self.find_exchange_window(channel.nodes, start)?;
             start = window.0;
             for end in channel.ends.iter().filter(|_| channel.reservation_index.is_some()) {
-                start = start.max(find_interval(&end.loaded_intervals, window.0)?.0);
+                // The first interval that outlasts the window.
+                start = start.max(find_interval(&end.loaded_intervals, window.1)?.0);
             }
             if start == window.0 {
                 return Some(window);

@@ -223,6 +223,11 @@ pub(crate) fn handle_report(run: &mut Run, findings: &mut Findings, report: &Fun
     let resume_count = channel.ends[channel.get_side(node)].resume_times.len();
     let is_ended = change == FundingLockChange::Ended;
     let end = FundingEnd { time, total, is_ended, resume_count };
+    let hub_index = run.reservations[run.funding_locks[index].reservation_index].hub_channel_index;
+    let hub_channel = hub_index.map(|index| &mut run.channels[index]);
+    if let Some(channel) = hub_channel.filter(|it| is_ended && it.nodes[end_index] == node) {
+        channel.ends[end_index].unload(time);
+    }
     let previous = run.funding_locks[index].ends[end_index].replace(end);
     let previous = previous.filter(|it| run.get_node(node).find_disk_loss(it.time).is_none());
     let is_successor = previous.is_none_or(|previous| match previous.is_ended {

@@ -74,7 +74,8 @@ pub(crate) struct EndState {
     gap_times: Vec<Time>,
     /// When the end resumed; sorted. It reports every open funding lock after each time.
     pub resume_times: Vec<Time>,
-    /// From the first state on each of the end's disks until the loss of that disk; disjoint and sorted.
+    /// From the first state on each of the end's disks until the loss of that disk, or the end of the funding lock
+    /// under a hub channel; disjoint and sorted.
     pub loaded_intervals: Vec<(Time, Time)>,
     /// When the end could have signed a list and had none pending; disjoint and sorted.
     pub idle_intervals: Vec<(Time, Time)>,
@@ -86,7 +87,14 @@ impl EndState {
         self.recent_states.back()
     }
 
-    /// Returns whether the end has reported a state since its last disk loss.
+    /// Notes that the end no longer has the channel from `time` on.
+    pub fn unload(&mut self, time: Time) {
+        if let Some((_, end)) = self.loaded_intervals.last_mut() {
+            *end = time.min(*end);
+        }
+    }
+
+    /// Returns whether the end has the channel, by its last report.
     pub fn is_loaded(&self) -> bool {
         self.loaded_intervals.last().is_some_and(|(_, end)| *end == Time::MAX)
     }
@@ -115,7 +123,7 @@ impl EndState {
         if cause == StateCause::Resumed {
             self.resume_times.push(time);
         }
-        if !self.is_loaded() {
+        if cause != StateCause::Updated && !self.is_loaded() {
             self.loaded_intervals.push((time, Time::MAX));
         }
         self.set_idle(time, cause != StateCause::Loaded && state.pending_list.is_none());
@@ -174,9 +182,7 @@ pub(crate) fn handle_power_loss(run: &mut Run, node: NodeId, time: Time, is_disk
             end.unrecovered_loss_time.get_or_insert(time);
             end.gap_times.push(time);
             end.recent_states.clear();
-            if let Some((_, end_time)) = end.loaded_intervals.last_mut() {
-                *end_time = time.min(*end_time);
-            }
+            end.unload(time);
             end.versions.push(VersionChange { time, version: 0, signed_version: 0 });
             // The copy that a restarted peer would have caught up with is gone.
             let peer_floor = &mut channel.ends[1 - side].resume_floor;

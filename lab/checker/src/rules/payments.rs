@@ -220,8 +220,8 @@ impl Case<'_> {
         let mut locks = run.iter_locks(attempt.hash).filter(|it| it.receiver == request.payee);
         (attempt.commit_time.is_some() || attempt.is_commit_loaded)
             && locks.any(|lock| {
-                // A crash can drop the events of a lock that stays pending until the ledger refunds it.
-                lock.outcome == Outcome::Open
+                // A crash can drop the events of an accepted lock that stays pending until the ledger refunds it.
+                lock.outcome == Outcome::Open && attempt.accept_time.is_some()
                     || lock.get_close_time().get_elapsed_us(lock.sign_time) >= grace_us
             })
     }

@@ -220,6 +220,19 @@ fn restarted_hub_owes_an_exchange_only_if_its_funder_has_a_list_pending() {
 }
 
 #[test]
+fn ended_hub_channel_owes_no_exchange_although_two_old_disks_return_it_later() {
+    let mut history = History::new_with_hub(&[]);
+    history
+        .push_reply(Failed, None)
+        .sign_list(HUB_CHANNEL)
+        .set_time(1.0)
+        .change_funding_lock(0, 0, Ended);
+    history.set_time(10.0).push_contact(PAYER, HUB, 30.0).set_time(40.0);
+    history.reboot_hub_end(HUB, FaultKind::StaleDisk).reboot_hub_end(PAYER, FaultKind::StaleDisk);
+    history.set_time(50.0).end_hub_channel(0).assert_violations(&[]);
+}
+
+#[test]
 fn lost_voucher_is_excused_only_if_the_funder_lies_or_loses_its_disk_too() {
     let violations = &[RelayCovered, NodeBalance][..];
     for (dishonest_nodes, nodes, expected) in

@@ -282,14 +282,19 @@ fn committed_payment_may_fail_once_its_lock_has_waited_for_the_grace_period() {
 }
 
 #[test]
-fn committed_payment_may_fail_if_its_unreported_last_lock_is_left_to_the_ledger() {
-    let mut history = History::new(&[]);
-    history.add_lock(0, AMOUNT + FEE).report_lock(1, 0, AMOUNT, Signed);
-    history.report_commit().push_reply(Committed, None).set_time(900.0);
-    for node in [PAYER, PAYEE] {
-        history.push(Entry::ForcedClose { node, peer: RELAY });
+fn committed_payment_may_fail_if_its_accepted_but_unreported_last_lock_is_left_to_the_ledger() {
+    for (is_accepted, expected) in [(true, &[][..]), (false, &[FinalStatus])] {
+        let mut history = History::new(&[]);
+        history.add_lock(0, AMOUNT + FEE).report_lock(1, 0, AMOUNT, Signed);
+        if is_accepted {
+            history.report_accept();
+        }
+        history.report_commit().push_reply(Committed, None).set_time(900.0);
+        for node in [PAYER, PAYEE] {
+            history.push(Entry::ForcedClose { node, peer: RELAY });
+        }
+        history.push_reply(Failed, None).close_channels().assert_violations(expected);
     }
-    history.push_reply(Failed, None).close_channels().assert_violations(&[]);
 }
 
 #[test]

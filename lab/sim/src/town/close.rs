@@ -128,13 +128,19 @@ impl Town<'_> {
     /// Lets the ledger's clock pass the dispute window and the claim expiries. Both ends sync the
     /// ledger before each step.
     fn pass_claim_expiries(&mut self, indices: &[usize]) -> Result<(), TownError> {
-        let end_time = self.ledger.get_time() + DISPUTE_WINDOW + CLAIM_PERIOD + LEDGER_STEP;
+        let duration = DISPUTE_WINDOW + CLAIM_PERIOD + LEDGER_STEP;
+        let (mut end_time, mut epoch) =
+            (self.ledger.get_time() + duration, self.ledger.get_epoch());
         while self.ledger.get_time() < end_time {
             for _ in 0..=self.scenario.settings.max_hop_count {
                 self.request_syncs(indices);
                 self.run_for(ROUND_US)?;
             }
             self.finish_ledger_recovery()?;
+            // A recovery postpones the windows and expiries that were running (L2).
+            if std::mem::replace(&mut epoch, self.ledger.get_epoch()) != epoch {
+                end_time = self.ledger.get_time() + duration;
+            }
             self.ledger.advance_time(self.ledger.get_time() + LEDGER_STEP);
         }
         Ok(())
