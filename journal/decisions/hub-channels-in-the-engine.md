@@ -15,7 +15,7 @@ The rules are in [Hub channels](../../docs/internals/hub-channels.md).
 | --- | --- | --- |
 | Where is the voucher? | It is the funder's ordinary channel signature, over a digest that also covers the balance and the locks. | A second signature: 64 more bytes and one more verification per update, and a second thing to store and to resume. |
 | Where are the channels kept? | In a second map, which only `get` and the set of busy channels see. | The map of ledger channels: about 40 loops over it would each need a filter, and would grow with a kiosk's funders. |
-| What is a channel's id? | A private digest at each end. Messages and histories use a shared name. | The shared name. A funder could find a ledger channel with the same 8 bytes in 2^32 steps, and so redirect the hub's resolutions. |
+| What is a channel's id? | A private digest at each end. Messages use a shared name. | The shared name. A funder could find a ledger channel with the same 8 bytes in 2^32 steps, and so redirect the hub's resolutions. |
 | Does it pay the hub itself? | No (H1b). A vendor that is a hub needs an ordinary reservation too. | The study allowed it. Every invoice of the hub would then wait for all its funders after a boot, and P10, P12 and L10 would need a second form. |
 | Who resumes after a boot? | The funder at once, and the hub only for an unresolved lock or after a detected loss. | A lazy funder: its history of sent payments would stay unverified, and its first payment would wait. An eager hub: a message to each sleeping funder. |
 | When does the hub redeem? | After the countersignature, or with proofs at the next upkeep. | At the settlement, which was built first. Every claim then showed each relay the lock's condition. |

@@ -207,6 +207,10 @@ fn finish_town(mut town: Town<'_>, options: &TownOptions) -> Result<TownResult, 
             town.run_absence()?;
         }
         busy_nodes = town.run_drain()?;
+        if options.disruptions.has_absence {
+            // A node that has lost its disk finds its expired locks only in the drain.
+            town.record_started_closes();
+        }
         if options.repeats_finished_payments {
             town.repeat_finished_payments()?;
         }

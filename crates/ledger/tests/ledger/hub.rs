@@ -90,6 +90,7 @@ fn claim_pays_the_balance_and_only_the_proven_locks() {
     let voucher = sign_voucher(&condition, 10, &[(1, 3), (2, 5), (1, 3)]);
     let claim = build_claim(&voucher, (1, 3));
     assert_eq!(decode(&encode(&claim)), Ok(claim.clone()));
+    assert_eq!(encode(&claim).len(), 100 + 2 * 170 + 22, "two proven locks and an unproven one");
     fixture.apply(B, Action::FileClaim { condition: *condition, claim });
     assert_hub_is_paid(&fixture, 16);
 }

@@ -99,13 +99,18 @@ impl Town<'_> {
             self.run_sparse_syncs(syncs)?;
         }
         self.pass_claim_expiries(&Vec::from_iter(0..self.openings.len()))?;
+        self.record_started_closes();
+        Ok(())
+    }
+
+    /// Records each channel that a node has begun to close without its client (L4).
+    pub(super) fn record_started_closes(&mut self) {
         for (index, channel) in self.scenario.channels.iter().enumerate() {
             let status = self.ledger.get_status(self.openings[index].to_channel_id());
             if !matches!(status, Some(LedgerStatus::Open)) {
                 self.push_record(Entry::ForcedClose { node: channel.node_a, peer: channel.node_b });
             }
         }
-        Ok(())
     }
 
     /// Lets the ledger's clock pass the claim expiry of every reservation, with only the rounds of `syncs`.
