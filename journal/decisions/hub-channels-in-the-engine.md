@@ -36,14 +36,17 @@ The attack therefore needs a vendor's channel that is unchanged since the image,
 
 | event | 5 hub channels | 5,000 | messages |
 | --- | --- | --- | --- |
-| an ordinary payment through the same node | 0.58 ms | 0.56 ms | 8 |
-| a payment through the hub, and its redeem | 1.03 ms | 1.25 ms | 10 |
-| the first one after the hub's boot, with the resume and the released attempt | 1.4 ms | 1.7 ms | 17 |
-| the hub's boot | 2.6 ms | 1.2 s | 12, none for a hub channel |
+| an ordinary payment through the same node | 0.59 ms | 0.62 ms | 8 |
+| a payment through the hub, and its redeem | 1.03 ms | 1.09 ms | 10 |
+| the first one after the hub's boot, with the resume and the released attempt | 1.2 ms | 1.5 ms | 17 |
+| the hub's boot | 2.0 ms | 1.3 s | 12, none for a hub channel |
 
-These figures precede the later redeem. Forwarding the recovered first lock would save no round trip, since it would have to wait for the hub channel's fence.
+Redeeming after the countersignature by itself lowered a payment from 1,800 to 1,630 bytes on the wire, and from 6,324 to 5,812 stored.
+Forwarding the recovered first lock would save no round trip, since it would have to wait for the hub channel's fence.
 
 ## What the models found
+
+The 31 searches visit 3.9 million states in 6 CPU minutes, and find each of 10 defects.
 
 The first version passed its 11 written sequences. The searches on the real engine then found four faults, and a review two more.
 

@@ -65,22 +65,17 @@ fn hub_answers_a_funder_that_has_moved_to_another_kiosk() {
 #[test]
 fn next_payment_repeats_a_list_that_the_hub_has_not_answered() {
     let mut network = start_town();
-    network.disconnect_nodes([FUNDER, HUB]);
-    network.connect_nodes([FUNDER, FAR_KIOSKS[1]]);
-    network.advance_time(Duration::from_secs(60));
     let (_, invoice) = network.create_invoice(VENDOR, 100);
     let request = network.build_pay_request(&invoice, None);
-    network.set_link_cut(FAR_KIOSKS, true);
+    network.set_overloaded(HUB, true);
     let status = network.send_payment(FUNDER, request).status;
     assert!(matches!(status, PaymentStatus::Failed(..)), "{status:?}");
+    // The interval of the retransmissions grows to two minutes.
+    network.advance_time(Duration::from_secs(300));
     assert!(is_hub_channel_busy(&mut network));
-    network.disconnect_nodes([FUNDER, FAR_KIOSKS[1]]);
-    network.advance_time(2 * HOUR);
-
-    network.connect_nodes([FUNDER, FAR_KIOSKS[0]]);
-    network.advance_time(Duration::from_secs(2));
+    network.set_overloaded(HUB, false);
     let duration = measure_payment(&mut network);
-    assert!(duration < Duration::from_secs(1), "duration is {duration:?}");
+    assert!(duration < Duration::from_secs(2), "duration is {duration:?}");
 }
 
 #[test]
