@@ -46,7 +46,7 @@ Forwarding the recovered first lock would save no round trip, since it would hav
 
 ## What the models found
 
-The 31 searches visit 3.9 million states in 6 CPU minutes, and find each of 10 defects.
+The 31 searches visit 3.5 million states in 6 CPU minutes, and find each of 10 defects.
 
 The first version passed its 11 written sequences. The searches on the real engine then found four faults, and a review two more.
 
