@@ -274,3 +274,60 @@ fn hub_channels_over_one_last_hop_share_its_rank() {
     });
     assert_eq!(ranks, [0, 1, 2]);
 }
+
+/// Returns the number of settled locks that the hub keeps on its channel with node 3, after a further list there.
+fn count_kept_proofs(world: &mut World) -> usize {
+    world.pay(&[HUB, 3], 1);
+    world.deliver_matching(|packet| !packet.involves(FUNDER));
+    let (state, side) = world.get_state(HUB, 3);
+    // The lock of this payment stays until the next list.
+    state.sides[side].locks.len() - 1
+}
+
+#[test]
+fn hub_drops_a_proof_once_the_funder_has_countersigned() {
+    let mut world = create_open();
+    pay_without_relay(&mut world, &FIRST_PATH, 10);
+    world.reboot(HUB);
+    assert_eq!(count_kept_proofs(&mut world), 0);
+}
+
+#[test]
+#[should_panic(expected = "the proof keeps its slot")]
+fn hub_without_its_disk_drops_the_proof_of_an_ended_channel() {
+    let mut world = create_open();
+    pay_without_relay(&mut world, &FIRST_PATH, 10);
+    world.close_reservation(FUNDER, 0);
+    world.run_until_stable(|_| true).unwrap();
+    world.wipe(HUB);
+    world.sync_ledger(HUB);
+    world.run_until_stable(|_| true).unwrap();
+    assert_eq!(count_kept_proofs(&mut world), 0, "the proof keeps its slot");
+}
+
+#[test]
+#[should_panic(expected = "the proof keeps its slot")]
+fn hub_drops_a_redeemed_proof_although_the_funder_never_countersigns() {
+    let mut world = create_open();
+    world.pay_through_hub(&FIRST_PATH, 10);
+    world.deliver_matching(|packet| packet.get_kind() != Kind::Hub || packet.sender == FUNDER);
+    world.advance_time(Duration::from_secs(3600));
+    world.deliver_matching(|packet| !packet.involves(FUNDER));
+    assert_eq!(world.list_funding_locks(RELAY, HUB)[0].get_total().0, 11);
+    assert_eq!(count_kept_proofs(&mut world), 0, "the proof keeps its slot");
+}
+
+/// A limit of the promises: the channel with the second payee shows no loss, and no other peer answers.
+#[test]
+#[should_panic(expected = "the capacity is spent twice")]
+fn hub_on_an_old_image_refuses_a_lying_funder() {
+    let mut world = create_open();
+    [FUNDER, HUB].into_iter().for_each(|node| world.back_up(node));
+    assert_eq!(pay_without_relay(&mut world, &FIRST_PATH, CAPACITY - 1), Some(Status::Saved));
+    [FUNDER, HUB].into_iter().for_each(|node| world.restore(node));
+    let is_in_reach = |packet: &Packet| !packet.involves(RELAY) && !packet.involves(3);
+    world.deliver_matching(is_in_reach);
+    let payment = world.pay_through_hub(&SECOND_PATH, CAPACITY - 1);
+    world.deliver_matching(is_in_reach);
+    assert_ne!(world.get_status(payment), Some(Status::Saved), "the capacity is spent twice");
+}
