@@ -10,8 +10,8 @@ use meshpay_base::{Address, Instant};
 use meshpay_protocol::limits::{MAX_EXPIRY_DISTANCE, MAX_HOP_COUNT, MAX_RESERVATION_COUNT};
 use meshpay_protocol::text::Contact;
 use meshpay_protocol::{
-    Amount, Engine, FailureReason, Party, Refusal, ReleaseCause, ReservationId, ReservationOrder,
-    ReservationPhase, ReservationView, RouteHop,
+    Admission, Amount, Engine, FailureReason, FundingPriority, Party, Refusal, ReleaseCause,
+    ReservationId, ReservationOrder, ReservationPhase, ReservationView, RouteHop,
 };
 
 use self::policy::{is_automatic_reservation, is_prepared_reservation};
@@ -26,6 +26,9 @@ const MAX_FAILED_COUNT: usize = 32;
 /// The most funding locks of one reservation. Each costs as much radio traffic as a payment, and a
 /// search of hours would otherwise offer dozens to a beneficiary that has no room.
 const MAX_FUNDING_LOCK_COUNT: usize = 4;
+/// An automatic reservation has one fewer, since a smaller one follows it. It has this many with the
+/// lowest priority, and in a partition, where each lock is carried over every hop and back.
+const MAX_CHEAP_LOCK_COUNT: usize = 2;
 
 /// An automatic reservation holds the relays' funds on every hop, so after a refusal it takes no route
 /// with more than this many further hops. A smaller amount on the short route is more useful.
@@ -190,7 +193,15 @@ impl Reservations {
         let search = ReservationSearch {
             order,
             view: view.clone(),
-            remaining_lock_count: MAX_FUNDING_LOCK_COUNT,
+            remaining_lock_count: match id.get_tag() {
+                None => MAX_FUNDING_LOCK_COUNT,
+                Some(tag)
+                    if tag.priority == FundingPriority::Low || context.peers.is_partitioned() =>
+                {
+                    MAX_CHEAP_LOCK_COUNT
+                }
+                Some(_) => MAX_FUNDING_LOCK_COUNT - 1,
+            },
             remaining_fee_retry_count: MAX_HOP_COUNT,
             online_deadline,
             request,
@@ -199,14 +210,6 @@ impl Reservations {
         };
         self.searches.insert(id, search);
         Ok(view)
-    }
-
-    /// Makes the search of `id` end once `lock_count` funding locks are refused, for whatever cause.
-    pub fn limit_lock_count(&mut self, id: ReservationId, lock_count: usize) {
-        if let Some(search) = self.searches.get_mut(&id) {
-            search.remaining_lock_count = lock_count;
-            search.remaining_fee_retry_count = 0;
-        }
     }
 
     /// Continues or ends the searches that are meant for the internet.

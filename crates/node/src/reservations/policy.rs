@@ -225,6 +225,11 @@ impl ReservationPolicy {
         }
     }
 
+    /// Returns this wallet's offset within `spread`, so that the wallets of a town do not plan at once.
+    fn compute_jitter(&self, spread: Duration) -> Duration {
+        spread.mul_f32(f32::from(self.own_key.0[0]) / 256.0)
+    }
+
     fn get_plan_deadline(&self) -> Option<Instant> {
         self.plan_at.map(|due_at| due_at.max(self.paused_until))
     }

@@ -139,8 +139,6 @@ pub(super) struct Allocation {
     pub grants: Vec<Grant>,
     /// The gain per cent of the most useful step for which the budget had no room.
     pub unfunded_gain: f32,
-    /// The bids that got nothing only because the budget had no room.
-    pub unfunded_indices: Vec<usize>,
 }
 
 /// Gives each typical amount of `budget` to the bid at which it pays the most purchases, while that
@@ -175,7 +173,6 @@ pub(super) fn allocate_budget(
             if step > budget.room {
                 allocation.unfunded_gain = allocation.unfunded_gain.max(gain);
             }
-            allocation.unfunded_indices.extend(grant_index.is_none().then_some(bid_index));
             continue;
         }
         budget.room = budget.room.saturating_sub(step);

@@ -8,8 +8,8 @@ use meshpay_base::{Address, Instant, NodeKind, Now, Timestamp};
 use meshpay_protocol::limits::MAX_RESERVATION_COUNT;
 use meshpay_protocol::text::Contact;
 use meshpay_protocol::{
-    Activity, Admission, Amount, ChannelView, Engine, Identity, NodeKey, Payment, PaymentId,
-    Refusal, ReservationId, ReservationPhase, ReservationView, RouteHop, Store, StoreError,
+    Activity, Amount, ChannelView, Engine, Identity, NodeKey, Payment, PaymentId, Refusal,
+    ReservationId, ReservationPhase, ReservationView, RouteHop, Store, StoreError,
 };
 use meshpay_routing::Radio;
 
@@ -28,8 +28,6 @@ use crate::transport::control::OutgoingControlMessage;
 /// How long a reservation looks for routes: over the radio, and in a preparation.
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(2 * 3600);
 const PREPARATION_TIMEOUT: Duration = Duration::from_secs(120);
-/// The funding locks of a reservation in a partition, where each is carried over every hop and back.
-const MAX_CARRIED_LOCK_COUNT: usize = 2;
 /// The record is stored this long after a change, so that a burst of payments writes it once.
 const STORE_DELAY: Duration = Duration::from_secs(30);
 /// The history entries in which a preparation looks for payees whose address the record lacks.
@@ -395,9 +393,6 @@ fn start_search(
         timeout: if tag.is_prepared { PREPARATION_TIMEOUT } else { SEARCH_TIMEOUT },
     };
     reservations.open_reservation(engine, context, request)?;
-    if context.peers.is_partitioned() {
-        reservations.limit_lock_count(id, MAX_CARRIED_LOCK_COUNT);
-    }
     Ok(id)
 }
 

@@ -29,7 +29,7 @@ const HUB_FAILURE_PROBABILITY: f32 = 0.1;
 const RELAYED_REACH: f32 = 0.9;
 const UNLISTED_REACH: f32 = 0.7;
 /// A hub that has a reservation is preferred to another that would serve this many times as much.
-const EXISTING_HUB_FACTOR: f32 = 1.5;
+const EXISTING_HUB_FACTOR: f32 = 3.0;
 const MAX_HUB_COUNT: usize = 16;
 /// A channel with this many typical amounts needs no reservation beside it.
 const MIN_CHANNEL_STEP_COUNT: u64 = 3;

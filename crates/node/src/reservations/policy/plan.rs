@@ -23,6 +23,9 @@ const FEE_MARGIN_PERCENT: u64 = 2;
 const MIN_REFILL_PERCENT: u64 = 45;
 /// The same at a hub, where one lock must fit into one reservation.
 const MIN_HUB_REFILL_PERCENT: u64 = 100;
+/// The smallest reservation, as a share of the typical amount. A hub channel costs more messages to open.
+const MIN_SIZE_PERCENT: u64 = 50;
+const MIN_HUB_SIZE_PERCENT: u64 = 200;
 /// A reservation is closed if its gain is this many times below the price.
 const CLOSE_FACTOR: f32 = 3.0;
 /// Until this age, a reservation is valued as if all routes could fail again.
@@ -48,7 +51,7 @@ impl Addition {
 pub(super) struct Plan {
     /// The most useful first.
     pub additions: Vec<Addition>,
-    /// The candidates that hold nothing, because the budget has no room.
+    /// The candidates that neither hold nor get anything.
     pub unfunded: Vec<Candidate>,
     /// The automatic reservations whose money is more useful elsewhere.
     pub surplus: Vec<(ReservationId, CandidateKey)>,
@@ -76,20 +79,26 @@ impl ReservationPolicy {
         let max_capacity = take_percent(max_capacity, 100 - FEE_MARGIN_PERCENT);
         for grant in &allocation.grants {
             let (candidate, bid) = (bidders[grant.bid_index], bids[grant.bid_index]);
-            let percent =
-                if candidate.is_hub { MIN_HUB_REFILL_PERCENT } else { MIN_REFILL_PERCENT };
+            let (refill_percent, size_percent) = match candidate.is_hub {
+                true => (MIN_HUB_REFILL_PERCENT, MIN_HUB_SIZE_PERCENT),
+                false => (MIN_REFILL_PERCENT, MIN_SIZE_PERCENT),
+            };
             let capacity = grant.amount.min(max_capacity);
             // A channel peer's route would be that channel, which pays it anyway.
             if capacity > funds.get_channel_balance(candidate.contact.key)
-                && capacity >= take_percent(bid.held, percent)
-                && capacity >= take_percent(bid.demand.typical_amount, 50)
+                && capacity >= take_percent(bid.held, refill_percent)
+                && capacity >= take_percent(bid.demand.typical_amount, size_percent)
             {
                 let (candidate, priority) = (candidate.clone(), grant.priority);
                 plan.additions.push(Addition { candidate, capacity, priority });
             }
         }
-        let unfunded = allocation.unfunded_indices.iter().filter(|it| bids[**it].held.0 == 0);
-        plan.unfunded = unfunded.map(|index| bidders[*index].clone()).collect();
+        let is_unfunded = |(candidate, bid): &(&Candidate, Bid)| {
+            bid.held == Amount::ZERO
+                && plan.additions.iter().all(|it| it.candidate.get_key() != candidate.get_key())
+        };
+        plan.unfunded =
+            bidders.into_iter().zip(bids).filter(is_unfunded).map(|(it, _)| it.clone()).collect();
         self.value_reservations(&mut plan, funds, &candidates, prices, allocation.unfunded_gain);
         plan
     }

@@ -15,8 +15,10 @@ use crate::api::PlannedReservation;
 /// For this long after a preparation, each new listing changes the plan. A vendor lists itself once its
 /// customers have prepared, which they may be doing at the same time.
 const FOLLOW_UP_TIME: Duration = Duration::from_secs(900);
-/// The next plan waits until the vendors have counted their customers.
-const FIRST_FOLLOW_UP_DELAY: Duration = Duration::from_secs(12);
+/// The next plan waits until the vendors have counted their customers. The wallets spread it, so that the
+/// later ones learn from the listings which vendors have no room.
+const MIN_FOLLOW_UP_DELAY: Duration = Duration::from_secs(10);
+const FOLLOW_UP_SPREAD: Duration = Duration::from_secs(15);
 
 /// Where a wallet would reserve, and how much.
 #[derive(Debug)]
@@ -43,9 +45,10 @@ impl ReservationPolicy {
         self.has_kiosk_channel = !funds.kiosk_peers.is_empty();
         self.record.prepared_at = Some(funds.time);
         self.record.attempts.reset_delays();
-        self.follow_up = Some(now + FIRST_FOLLOW_UP_DELAY..now + FOLLOW_UP_TIME);
+        let follow_up_at = now + MIN_FOLLOW_UP_DELAY + self.compute_jitter(FOLLOW_UP_SPREAD);
+        self.follow_up = Some(follow_up_at..now + FOLLOW_UP_TIME);
         self.paused_until = now;
-        self.schedule_plan(now + FIRST_FOLLOW_UP_DELAY);
+        self.schedule_plan(follow_up_at);
 
         // The plan adds what would be missing even if every opening reservation succeeded.
         let mut opened_funds = funds.clone();

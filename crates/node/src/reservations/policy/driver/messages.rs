@@ -278,7 +278,7 @@ impl PolicyDriver {
     }
 
     fn schedule_settled_plan(&mut self, now: Instant) {
-        let jitter = f32::from(self.policy.own_key.0[0]) / 256.0;
-        self.policy.schedule_plan(now + MIN_SETTLING_DELAY + SETTLING_SPREAD.mul_f32(jitter));
+        let jitter = self.policy.compute_jitter(SETTLING_SPREAD);
+        self.policy.schedule_plan(now + MIN_SETTLING_DELAY + jitter);
     }
 }
