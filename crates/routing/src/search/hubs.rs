@@ -9,20 +9,17 @@ use super::plan::Plan;
 use super::step::SearchContext;
 use crate::fees::Part;
 use crate::graph::{EdgeState, Graph, Vertex};
-use crate::path::{BLOCKED, Hop};
+use crate::path::BLOCKED;
 use crate::table::estimate_lock_delay;
 use crate::units::Liquidity;
 
 /// Added to a hub channel that waits for a countersignature or a resume, since its hub may be dead.
 const PENDING_HUB_PENALTY_MS: u32 = 800;
-/// Added to each relay that is a phone and no neighbor, while a hub could pay. A lock toward a sleeping
-/// phone cannot be withdrawn.
-const UNHEARD_PHONE_PENALTY_MS: u32 = 1000;
 /// The most hubs that a split probes beside those of its parts.
 const MAX_SPARE_HUB_COUNT: usize = 3;
 
 impl Plan {
-    /// Makes a route prefer a hub that answers to a silent one, and to a phone that may be asleep.
+    /// Makes a route prefer a hub that answers to a silent one.
     pub fn add_hub_penalties(&mut self, step: &SearchContext<'_>) {
         let hubs = step.iter_hubs().filter_map(|hub| step.find_own_channel(hub.channel.peer));
         let pending_hubs = BTreeSet::from_iter(hubs.filter(|it| it.is_pending).map(|it| it.peer));
@@ -30,32 +27,6 @@ impl Plan {
             pending_hubs.into_iter().map(|hub| [step.get_payer(), hub]),
             PENDING_HUB_PENALTY_MS,
         );
-        if self.find_live_hub(step).is_some() {
-            for hop in self.list_unheard_hops(step) {
-                self.model
-                    .add_penalty(&mut self.costs[hop.edge][hop.side], UNHEARD_PHONE_PENALTY_MS);
-            }
-        }
-    }
-
-    /// The hops into the relays that are phones, and neither neighbors nor hubs of the payer. The mesh
-    /// reports a path to such a phone for a while after it has been suspended.
-    pub fn list_unheard_hops(&self, step: &SearchContext<'_>) -> Vec<Hop> {
-        let neighbors = step.radio.get_neighbors();
-        let is_unheard = Vec::from_iter(self.graph.get_vertices().iter().map(|vertex| {
-            !vertex.is_kiosk()
-                && vertex.address != step.order.payee
-                && !step.is_hub(vertex.address)
-                && neighbors.iter().all(|(neighbor, _)| *neighbor != vertex.address)
-        }));
-        let hops = (0..self.costs.len()).flat_map(|edge| [0, 1].map(|side| Hop { edge, side }));
-        hops.filter(|hop| is_unheard[hop.get_target(&self.graph)]).collect()
-    }
-
-    pub fn block_unheard_phones(&mut self, step: &SearchContext<'_>) {
-        for hop in self.list_unheard_hops(step) {
-            self.costs[hop.edge][hop.side] = BLOCKED;
-        }
     }
 
     /// The nearest hub that covers the amount, and that a message is expected to reach at once.

@@ -226,8 +226,6 @@ struct Strategy {
     has_had_link: bool,
     /// Whether the last split ended with an attempt of the whole amount.
     has_split_chosen_whole: bool,
-    /// Whether a split among the hubs has started.
-    has_tried_hubs: bool,
     /// Whether the payee has answered a query, and so has confirmed the balances in its hints.
     has_payee_answered: bool,
 }
@@ -358,10 +356,6 @@ impl Strategy {
             self.start_split(Purpose::Payment, step.now);
             return self.advance(step, max_edge_count);
         }
-        if self.prefers_hub_split(step, &plan) {
-            self.start_split(Purpose::HubPayment, step.now);
-            return self.advance(step, max_edge_count);
-        }
         if self.is_refused_by_payee_channels(step, &plan) {
             return Err(self.diagnose_failure(step, &plan));
         }
@@ -459,31 +453,9 @@ impl Strategy {
                 && diagnose_own_channels(step).is_some()
     }
 
-    /// Whether a customer waits, her best route passes a phone that may sleep, and her hubs could pay
-    /// together without such a phone.
-    fn prefers_hub_split(&self, step: &SearchContext<'_>, plan: &Plan) -> bool {
-        if self.has_tried_hubs
-            || !step.schedule.is_interactive
-            || step.iter_hubs().next().is_none()
-            || !self.may_start_split(step)
-        {
-            return false;
-        }
-        let unheard_hops = plan.list_unheard_hops(step);
-        let path = plan.find_path(&plan.costs).unwrap_or_default();
-        path.iter().any(|hop| unheard_hops.contains(hop)) && {
-            let split = Split::new(Purpose::HubPayment, Vec::new(), step.now);
-            split.may_suffice(step, &self.create_split_plan(step, &split))
-        }
-    }
-
-    fn create_split_plan(&self, step: &SearchContext<'_>, split: &Split) -> Plan {
+    fn create_split_plan(&self, step: &SearchContext<'_>) -> Plan {
         let mut plan = self.knowledge.create_split_plan(step);
         plan.block_hops(step.order.iter_excluded_hops());
-        if split.get_purpose() == Purpose::HubPayment {
-            plan.block_unheard_phones(step);
-            plan.costs = plan.block_nodes(|reach| !reach.may_be_live());
-        }
         for attempt in self.whole.get_attempts().get_open() {
             plan.penalize_route(&attempt.route);
         }
@@ -543,9 +515,7 @@ impl Strategy {
         max_edge_count: usize,
     ) -> Result<(), FailureReason> {
         let Some(mut split) = self.split.take() else { return Ok(()) };
-        let mut plan = self.create_split_plan(step, &split);
-        let is_optional = split.get_purpose() == Purpose::HubPayment;
-        self.has_tried_hubs |= is_optional;
+        let mut plan = self.create_split_plan(step);
         let result = if step.now < step.order.get_give_up_time() {
             split.advance(step, &mut self.knowledge, &mut plan)
         } else {
@@ -566,10 +536,6 @@ impl Strategy {
                 }
                 self.has_split_chosen_whole = true;
                 FailureReason::Timeout
-            }
-            Err(_) if is_optional => {
-                self.knowledge.failures = std::mem::take(&mut self.suspended_failures);
-                return Ok(());
             }
             Err(reason) if self.is_shortage_certain(step, reason) => {
                 let refusal = self.suspended_failures.iter_hops().next();

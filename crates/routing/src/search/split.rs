@@ -37,9 +37,6 @@ pub enum Purpose {
     Payment,
     /// A payment that one own channel covers, but whose attempts or routes make no progress.
     StalledPayment,
-    /// A payment whose only routes pass a phone that may sleep, while its hubs cover it together. It
-    /// gives way to those routes as soon as it falls short or its probes are overdue.
-    HubPayment,
     Quote,
     /// A quote for the most that can be sent.
     MaxQuote,
@@ -105,16 +102,6 @@ impl Split {
             shortfall: None,
             has_quoted: false,
         })
-    }
-
-    pub fn get_purpose(&self) -> Purpose {
-        self.purpose
-    }
-
-    /// Whether the table's balances let `plan` carry the amount.
-    pub fn may_suffice(&self, step: &SearchContext<'_>, plan: &Plan) -> bool {
-        let amount = step.order.amount;
-        amount <= self.compute_flow(step, plan, amount, Estimate::High, &[]).sum_amounts()
     }
 
     /// Whether the search may still pay the whole amount on one route instead.
@@ -267,15 +254,6 @@ impl Split {
             if !is_short && !routes.iter().all(|part| self.is_reported(part)) {
                 routes.extend(list_hub_routes(step, plan, &routes));
             }
-        }
-        if self.purpose == Purpose::HubPayment {
-            let is_overdue = self.silent_since.is_some()
-                && knowledge.probes.get_reply_deadline(step.now).is_none();
-            if is_short || is_overdue {
-                return Err(FailureReason::Timeout);
-            }
-            let is_waiting = self.wait_for_reports(step, knowledge, plan, &routes);
-            return Ok(if is_waiting { Vec::new() } else { flow.parts });
         }
         let is_unreported = !routes.iter().all(|part| self.is_reported(part));
         let candidates = Candidates::new(step, self.get_test_start(step));

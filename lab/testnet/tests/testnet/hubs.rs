@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use meshpay_base::NodeKind;
+use meshpay_node::PowerMode;
 use meshpay_node::api::Request;
 use meshpay_protocol::{Amount, FailureReason, Path, PaymentStatus};
 use meshpay_testnet::{DEPOSIT_CENTS, DiskState, FEE_CENTS, NodeIndex, Setup, TestNetwork};
@@ -20,6 +21,10 @@ const HUB_CENTS: u64 = 2000;
 
 /// Starts a market in which every node hears the payer and both hubs.
 fn start_market() -> TestNetwork {
+    start_market_with(PowerMode::Relay)
+}
+
+fn start_market_with(payer_mode: PowerMode) -> TestNetwork {
     let channels = [
         [PAYER, RELAY],
         [RELAY, HUB],
@@ -33,6 +38,7 @@ fn start_market() -> TestNetwork {
     let links = [&channels[..], &payer_links, &[[HUB, FAR_VENDOR]]].concat();
     let mut setup = Setup { links, ..Setup::create(6, &channels) };
     [RELAY, VENDOR].into_iter().for_each(|node| setup.configs[node].kind = NodeKind::Phone);
+    setup.configs[PAYER].power.mode = payer_mode;
     setup.start()
 }
 
@@ -98,7 +104,7 @@ fn first_payment_after_a_reboot_of_the_hub_is_repeated_at_once() {
 
 #[test]
 fn no_lock_goes_to_a_sleeping_phone_while_a_hub_can_pay() {
-    let mut network = start_market();
+    let mut network = start_market_with(PowerMode::Leaf);
     // The ordinary route is as short as the hub's.
     network.open_hub_channel(PAYER, HUB, HUB_CENTS);
     suspend_relay(&mut network);
@@ -198,28 +204,14 @@ fn hub_channel_is_in_no_address_and_no_table() {
 }
 
 #[test]
-fn two_hubs_pay_together_before_a_lock_goes_to_a_sleeping_phone() {
-    let mut network = start_market();
-    [HUB, SECOND_HUB]
-        .into_iter()
-        .for_each(|hub| _ = network.open_hub_channel(PAYER, hub, HUB_CENTS));
-    suspend_relay(&mut network);
-    let (path, duration) = pay_vendor(&mut network, VENDOR, HUB_CENTS * 3 / 2);
-    assert!(
-        path.part_count == 2 && duration < Duration::from_millis(500),
-        "{path:?} in {duration:?}"
-    );
-    assert!(!network.list_channels(PAYER)[0].is_pending);
-}
-
-#[test]
 fn split_avoids_a_silent_hub_within_one_round_of_probes() {
     for silent_hub in [HUB, SECOND_HUB] {
         let mut network = start_market();
         for hub in [HUB, HUB, SECOND_HUB, SECOND_HUB] {
             network.open_hub_channel(PAYER, hub, HUB_CENTS / 2);
         }
-        suspend_relay(&mut network);
+        network.stop_node(RELAY);
+        network.advance_time(Duration::from_secs(30));
         network.set_overloaded(silent_hub, true);
         let (path, duration) = pay_vendor(&mut network, VENDOR, HUB_CENTS * 3 / 4);
         assert!(
