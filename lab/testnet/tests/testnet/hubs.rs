@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use meshpay_base::NodeKind;
 use meshpay_node::PowerMode;
-use meshpay_node::api::Request;
+use meshpay_node::api::{PayRequest, Request, Wait};
 use meshpay_protocol::{Amount, FailureReason, Path, PaymentStatus};
 use meshpay_testnet::{DEPOSIT_CENTS, DiskState, FEE_CENTS, NodeIndex, Setup, TestNetwork};
 
@@ -219,4 +219,28 @@ fn split_avoids_a_silent_hub_within_one_round_of_probes() {
             "{path:?} in {duration:?}"
         );
     }
+}
+
+#[test]
+fn hub_pays_while_a_voucher_waits_behind_an_undecided_one() {
+    let mut network = start_market();
+    let id = network.open_reservation(PAYER, VENDOR, HUB_CENTS);
+    let reservation = network.list_reservations(PAYER).into_iter().find(|view| view.id == id);
+    let is_under_hub = reservation.unwrap().path.unwrap().nodes[1] == network.get_info(HUB).address;
+    let [last_relay, hub] = if is_under_hub { [HUB, SECOND_HUB] } else { [SECOND_HUB, HUB] };
+    let hub_id = network.open_hub_channel(PAYER, hub, HUB_CENTS);
+    [RELAY, last_relay].into_iter().for_each(|node| network.stop_node(node));
+    network.advance_time(Duration::from_secs(30));
+
+    // The vendor restarts before the commit arrives, and decides it only after its last relay has answered.
+    let (_, invoice) = network.create_invoice(VENDOR, 100);
+    let request = PayRequest { wait: Wait::Decided, ..network.build_pay_request(&invoice, None) };
+    let first_id = network.send_payment(PAYER, request).order.id;
+    network.restart_node(VENDOR, DiskState::Intact);
+    network.advance_time(Duration::from_secs(10));
+    assert!(matches!(network.get_payment_status(PAYER, first_id), PaymentStatus::Committed { .. }));
+
+    let (path, duration) = pay_vendor(&mut network, VENDOR, 300);
+    assert_eq!(path.hub_reservation, Some(hub_id));
+    assert!(duration < Duration::from_secs(2), "duration is {duration:?}");
 }
