@@ -39,6 +39,7 @@
 - [The ledger holds a claim until its last hop is paid out (V14f)](held-claims.md)
 - [Why the checks missed hidden old disks](hidden-old-disks.md)
 - [A hub channel is a channel with another backing (H1 to H7, H10)](hub-channels-in-the-engine.md)
+- [The claims of a hub channel, their filings and their checks (H2, H3, H8, H9)](hub-claims.md)
 - [Routes that start at a hub, and a quick refusal](hub-routes.md)
 - [Idle phones](idle-phones.md)
 - [Parts that wait for other parts (M1, M2, P5)](incomplete-sets.md)
