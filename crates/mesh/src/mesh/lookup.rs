@@ -15,6 +15,8 @@ const POINTER_TIMEOUT: Duration = Duration::from_millis(2400);
 const MAX_SEARCHED_ABSENCE: Duration = Duration::from_secs(8);
 /// A kiosk starts to search for an idle phone at most once in this time.
 const IDLE_SEARCH_INTERVAL: Duration = Duration::from_secs(30);
+/// That search is wide, so it is not repeated: only the packets within this time start it.
+const IDLE_SEARCH_TIME: Duration = Duration::from_secs(1);
 /// A packet that has crossed this many links follows no long chain of pointers, which may be a loop.
 const MAX_CHAIN_HOP_COUNT: u8 = 128;
 /// A host route this young is not the one on which a returning packet failed.
@@ -70,7 +72,8 @@ impl Mesh {
             }
             visitor.lost_at.take_if(|at| is_idle && now - *at >= IDLE_SEARCH_INTERVAL);
             let absence = now - *visitor.lost_at.get_or_insert(now);
-            if absence < MAX_SEARCHED_ABSENCE && is_searched {
+            let search_time = if is_idle { IDLE_SEARCH_TIME } else { MAX_SEARCHED_ABSENCE };
+            if absence < search_time && is_searched {
                 dispatch!(self.search.start_search(now, phone, None));
             }
             if absence < POINTER_TIMEOUT || packet.progress.lookup_count > 0 {

@@ -129,6 +129,19 @@ fn idle_phone_behind_a_relay_of_a_distant_kiosk_is_reachable_after_its_check_in(
 }
 
 #[test]
+fn kiosk_searches_once_for_an_idle_phone_that_is_gone() {
+    let (mut network, link) = build_idle_town();
+    network.disconnect(link);
+    let relay_link = network.connect(RELAY + 1, 5);
+    network.run_for_ms(1000);
+    network.send(0, create_message(BOB, b"lost"));
+    network.run_for_ms(1500);
+    let frame_count = network.links[relay_link].frames.len();
+    network.run_for_ms(8000);
+    assert_eq!(network.links[relay_link].frames.len(), frame_count);
+}
+
+#[test]
 fn idle_phone_that_misses_its_check_in_has_departed() {
     let (mut network, link) = build_idle_town();
     network.disconnect(link);
