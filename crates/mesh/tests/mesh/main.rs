@@ -6,6 +6,7 @@ mod dishonest;
 mod dtn;
 mod idle;
 mod invalid_input;
+mod leaf;
 mod link;
 mod location;
 mod network;

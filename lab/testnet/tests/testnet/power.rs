@@ -168,3 +168,18 @@ fn payment_to_a_sleeping_phone_locks_its_amount_once() {
     (0..3).for_each(|_| visit_kiosk(&mut network, PAYER, 1));
     assert_eq!(network.list_channels(PAYER)[0].locks.len(), 1);
 }
+
+#[test]
+fn leaf_without_a_route_waits_one_hour_for_a_carrier_unless_its_system_suspends_it() {
+    for (is_background_restricted, expected_states) in [(false, [true, false]), (true, [false; 2])] {
+        let mut network = start_apart();
+        let status = DeviceStatus { is_background_restricted, ..DeviceStatus::default() };
+        network.report_device_status(PAYER, status);
+        start_remote_payment(&mut network);
+        let states = [55, 10].map(|minute_count| {
+            network.advance_time(minute_count * MINUTE);
+            network.is_radio_on(PAYER)
+        });
+        assert_eq!(states, expected_states, "is_background_restricted: {is_background_restricted}");
+    }
+}
