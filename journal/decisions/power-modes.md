@@ -37,4 +37,38 @@ The rows are cumulative. The first is the session's first commit, on the simulat
 Each leaf costs about its share of the town's payments, since it is also missing as an end and as a channel relay. So the default is to relay, down to 20%, where phones enter their own saving mode; the first guess was 40%.
 Where no live routes cover the town, a leaf with an open payment or lock stays awake for up to an hour, for an estimated 0.35% of its battery.
 
-**Tests.** `lab/testnet/tests/testnet/power.rs`, and the unit tests of `crates/mesh/src/mailbox.rs`.
+The last column also includes the idle phones of that day's mesh.
+
+## An idle process
+
+Voluntary context switches of all threads in 120 s, of a real node with one UDP neighbor and no API client:
+
+| node | wakeups |
+| --- | --- |
+| before | 1,215 |
+| a relay | 247 |
+| a sleeping leaf | 0 |
+
+Discovery lists the interfaces only when a beacon is due, and a sleeping leaf stops its link driver. The heartbeat that detects pauses runs only while an API connection is open:
+no request can be older than its connection, whose age the kernel reports. A timer that the kernel cancels at a resume or a step of the clock marks a suspend. That last path has no test, since it needs a real suspend.
+
+## Halving the bytes of a scattered town failed
+
+The same `scattered`, cut at 3,600 s. A trace of a quarter of the bundles showed 200 copies of each among 420 nodes, and 36% of their bytes after the delivery. Bundles over 1,200 bytes were 4% of the bundles and 24% of the bytes.
+
+| change | committed, % | median phone, MB an hour |
+| --- | --- | --- |
+| none | 65.8 | 4.28 |
+| slack divided by the square of a bundle's size beyond 200 bytes | 62.7 | 3.49 |
+| `reservations.enabled=false` | 68.2 | 2.58 |
+
+On an earlier commit and until 5,400 s, a budget of 2 MB an hour saved 11% of the bytes and lost 12 points. Neither change to the mesh was kept. The largest item is the policy's: it opened 3,461 reservations for 667 payments,
+and they pay only on later days. Bytes are not what costs the battery: the estimate fell only from 11.87 to 11.77% a day without them.
+
+## What remains
+
+- A payer's restart ends its uncommitted payments (P2). That is the largest cause of failure with a day's timeout in `storm`: 156 of 1,566. Storing the secret earlier changes the recovery rules, and needs the models.
+- A relay reserves no funds for counter payments against deferred locks. They held at most 1.5% of the capacity in `storm`, and without the payments with a day's timeout the counter had 78.3% for 78.0%.
+- The simulator reports the screen at the instant of a suspend, so a simulated leaf never gets its last 10 s, nor a check-in while it is suspended.
+
+**Tests.** `lab/testnet/tests/testnet/power.rs`, `crates/mesh/tests/mesh/leaf.rs`, `tests/wallet/api/power.rs`, and the unit tests of `crates/mesh/src/mailbox.rs`.
