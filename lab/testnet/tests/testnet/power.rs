@@ -171,7 +171,8 @@ fn payment_to_a_sleeping_phone_locks_its_amount_once() {
 
 #[test]
 fn leaf_without_a_route_waits_one_hour_for_a_carrier_unless_its_system_suspends_it() {
-    for (is_background_restricted, expected_states) in [(false, [true, false]), (true, [false; 2])] {
+    for (is_background_restricted, expected_states) in [(false, [true, false]), (true, [false; 2])]
+    {
         let mut network = start_apart();
         let status = DeviceStatus { is_background_restricted, ..DeviceStatus::default() };
         network.report_device_status(PAYER, status);
