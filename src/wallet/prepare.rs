@@ -114,6 +114,9 @@ fn describe_preparation(
         let (payee, failure) = (payees.format_node(result.peer_key), result.failure.as_ref()?);
         Some(format!("{payee}: {} {}", failure.message, failure.remedy))
     }));
+    lines.extend(results.iter().any(|result| result.failure.is_some()).then(|| {
+        "Where a relay had no room, a repeat of this command tries a smaller amount.".into()
+    }));
     lines.extend((plan.unfunded_payee_count > 0).then(|| {
         let (budget, payee_count) = (format_amount(plan.budget_cents), plan.unfunded_payee_count);
         format!("The budget of {budget} has no room for {payee_count} of your past payees.")

@@ -83,6 +83,8 @@ pub(super) struct Prices {
     pub typical_amount: Amount,
     /// The share of the purchases that no live route pays in time.
     pub late_share: f32,
+    /// Whether the wallet has seen that its live routes reach the town.
+    pub reaches_town: bool,
 }
 
 impl Prices {
@@ -159,7 +161,9 @@ pub(super) fn allocate_budget(
     let mut allocation = Allocation::default();
     while let Some((gain, std::cmp::Reverse(bid_index), start)) = queue.pop() {
         let (bid, gain) = (&bids[bid_index], f32::from_bits(gain));
-        let net_gain = gain - prices.compute_balance_price(balance);
+        // Otherwise a wallet with little money would have nothing at its own vendors.
+        let is_exempt = start == Amount::ZERO && !bid.is_speculative && !prices.reaches_town;
+        let net_gain = if is_exempt { gain } else { gain - prices.compute_balance_price(balance) };
         let mut priorities = FundingPriority::ALL.into_iter();
         let earned = priorities.rfind(|priority| net_gain >= prices.get_base_price(*priority));
         let Some(priority) = earned.filter(|priority| *priority >= bid.priority) else { continue };
@@ -167,7 +171,7 @@ pub(super) fn allocate_budget(
             if bid.is_speculative { budget.room.min(budget.speculative_room) } else { budget.room };
         let step = bid.demand.typical_amount.min(budget.max_held.saturating_sub(start));
         let grant_index = allocation.grants.iter().position(|grant| grant.bid_index == bid_index);
-        if step.0 * 2 < bid.demand.typical_amount.0 {
+        if step.0 * 2 < bid.demand.typical_amount.min(budget.max_held).0.max(1) {
             continue;
         } else if step > room {
             if step > budget.room {

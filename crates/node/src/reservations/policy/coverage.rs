@@ -25,8 +25,10 @@ const CONNECTED_LATE_SHARE: f32 = 0.05;
 const RELAYED_FACTOR: f32 = 0.6;
 /// As how many samples the late share counts that the wallet assumes without evidence.
 const ASSUMPTION_WEIGHT: f32 = 0.05;
-/// The backbone share that is assumed before an outage, and as how many samples it counts.
-const PRIOR_BACKBONE_SHARE: f32 = 0.5;
+/// The backbone share that is assumed before an outage, and as how many samples it counts. A wallet with
+/// a kiosk channel is late mostly where the kiosks do not reach each other.
+const PRIOR_BACKBONE_SHARE: f32 = 0.7;
+const KIOSK_CHANNEL_BACKBONE_SHARE: f32 = 0.2;
 const PRIOR_BACKBONE_WEIGHT: f32 = 0.5;
 
 /// What a node's live routes reach at one instant.
@@ -125,13 +127,10 @@ impl CoverageHistory {
     }
 
     /// Returns the share of the time during which the kiosks around the user reach most others.
-    pub fn estimate_backbone_share(&self, time: Timestamp) -> f32 {
-        self.backbone_samples.get_mean(
-            time,
-            SAMPLE_HALF_LIFE,
-            PRIOR_BACKBONE_SHARE,
-            PRIOR_BACKBONE_WEIGHT,
-        )
+    pub fn estimate_backbone_share(&self, time: Timestamp, has_kiosk_channel: bool) -> f32 {
+        let prior =
+            if has_kiosk_channel { KIOSK_CHANNEL_BACKBONE_SHARE } else { PRIOR_BACKBONE_SHARE };
+        self.backbone_samples.get_mean(time, SAMPLE_HALF_LIFE, prior, PRIOR_BACKBONE_WEIGHT)
     }
 
     pub fn estimate_late_share(&self, time: Timestamp, assumption: f32) -> f32 {

@@ -191,7 +191,8 @@ impl ReservationPolicy {
         payees: &mut [Payee],
         has_channel: impl Fn(NodeKey) -> bool,
     ) -> Vec<Candidate> {
-        let backbone_share = self.record.coverage.estimate_backbone_share(funds.time);
+        let backbone_share =
+            self.record.coverage.estimate_backbone_share(funds.time, !funds.kiosk_peers.is_empty());
         let offered_keys = payees.iter().flat_map(Payee::list_hubs).map(|hub| hub.key);
         let mut keys = BTreeSet::from_iter(
             offered_keys.chain(funds.kiosk_peers.iter().copied().filter(|key| has_channel(*key))),

@@ -69,10 +69,16 @@ impl ReservationPolicy {
             hubs.for_each(|hub| hub.demand.share /= late_share);
         }
         let typical_amount = self.record.history.get_typical_amount();
-        let prices = Prices { total: funds.sum_total(), typical_amount, late_share };
+        let prices = Prices {
+            total: funds.sum_total(),
+            typical_amount,
+            late_share,
+            reaches_town: self.coverage.reaches_town(),
+        };
         let (bidders, bids): (Vec<&Candidate>, Vec<Bid>) =
             candidates.iter().filter_map(|it| Some((it, self.make_bid(funds, it)?))).unzip();
-        let allocation = allocate_budget(&bids, prices, self.compute_budget(funds), funds.balance);
+        let budget = self.compute_budget(funds);
+        let allocation = allocate_budget(&bids, prices, budget, funds.balance);
 
         let mut plan = Plan::default();
         let max_capacity = funds.channel_balances.iter().map(|it| it.1).max().unwrap_or_default();
@@ -87,7 +93,8 @@ impl ReservationPolicy {
             // A channel peer's route would be that channel, which pays it anyway.
             if capacity > funds.get_channel_balance(candidate.contact.key)
                 && capacity >= take_percent(bid.held, refill_percent)
-                && capacity >= take_percent(bid.demand.typical_amount, size_percent)
+                && capacity
+                    >= take_percent(bid.demand.typical_amount, size_percent).min(budget.max_held)
             {
                 let (candidate, priority) = (candidate.clone(), grant.priority);
                 plan.additions.push(Addition { candidate, capacity, priority });
@@ -109,9 +116,14 @@ impl ReservationPolicy {
         let is_opening = funds.iter_usable(key).any(|view| view.phase == ReservationPhase::Opening);
         let min_priority =
             self.record.attempts.get_min_priority(funds.time, key, self.coverage.reaches_town());
-        // On slow links, the messages of a reservation delay other payments.
-        let min_priority =
-            if self.coverage == Coverage::Slow { FundingPriority::High } else { min_priority };
+        // On slow or carried links, the messages of a reservation delay other payments.
+        let min_priority = min_priority.max(match self.coverage {
+            Coverage::Slow => FundingPriority::High,
+            Coverage::Partitioned if candidate.is_hub || candidate.is_speculative => {
+                FundingPriority::Medium
+            }
+            _ => FundingPriority::Low,
+        });
         (!is_opening && self.may_reserve(funds.time, key)).then_some(Bid {
             demand: candidate.demand,
             held: funds.iter_usable(key).map(get_remainder).sum(),
@@ -159,7 +171,7 @@ impl ReservationPolicy {
                 gain if tag.is_prepared || is_recent => gain.unwrap_or(f32::MAX),
                 _ => expected_gain,
             };
-            let balance_price = match self.coverage.reaches_town() {
+            let balance_price = match prices.reaches_town {
                 true => prices.compute_balance_price(balance),
                 false => 0.0,
             };

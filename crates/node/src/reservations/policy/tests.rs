@@ -281,6 +281,13 @@ fn sizes_follow_the_visits_the_listings_the_amounts_and_the_wallets_money() {
 }
 
 #[test]
+fn wallet_with_less_money_than_three_purchases_reserves_a_quarter_at_its_vendor() {
+    let mut wallet = Wallet::new(700, Coverage::Unknown);
+    wallet.buy(1, PRICE, Route::Slow);
+    assert_eq!(wallet.sum_held(1), 168);
+}
+
+#[test]
 fn repeated_preparation_adds_nothing_and_its_reservations_outlast_fast_purchases() {
     let mut wallet = Wallet::new(100_000, Coverage::Online);
     wallet.receive_adverts([create_advert(3, 50, &[(HUB, 50)])]);
@@ -482,14 +489,14 @@ fn connected_town_takes_prepared_money_back_only_from_a_wallet_that_lacks_it() {
 }
 
 #[test]
-fn on_slow_links_only_the_most_useful_reservations_open() {
+fn on_carried_and_slow_links_only_the_more_useful_reservations_at_strangers_open() {
     let list_priorities = |coverage| {
         let mut wallet = Wallet::new(100_000, coverage);
         wallet.policy.record.prepared_at = Some(START);
         wallet.receive_adverts([create_advert(1, 100, &[]), create_advert(2, 1, &[])]);
         Vec::from_iter(wallet.openings.iter().map(|(_, opening)| opening.tag.priority))
     };
-    assert_eq!(list_priorities(Coverage::Partitioned), [FundingPriority::Low; 2]);
+    assert_eq!(list_priorities(Coverage::Partitioned), [FundingPriority::Medium]);
     assert_eq!(list_priorities(Coverage::Slow), [FundingPriority::High]);
 }
 
