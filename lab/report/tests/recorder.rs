@@ -206,8 +206,8 @@ fn on_time_share_needs_both_clients_and_excludes_the_drain() {
     assert!(lines[0].starts_with(
         "index,status,reason,decided_s,finished_s,payee_confirmed_s,hop_count,fee,path,"
     ));
-    assert_eq!(lines[4], "3,failed,no_liquidity,70.25,70.25,,,,,false,liquidity,search,0,1");
-    assert_eq!(lines[5], "4,saved,,101,130,102,,0,,true,,,0,1");
+    assert_eq!(lines[4], "3,failed,no_liquidity,70.25,70.25,,,,,false,liquidity,search,0,1,0");
+    assert_eq!(lines[5], "4,saved,,101,130,102,,0,,true,,,0,1,0");
 }
 
 #[test]
@@ -227,7 +227,7 @@ fn payment_is_affordable_unless_earlier_saved_payments_have_spent_the_money() {
     assert_eq!((counter.shares.on_time, counter.affordable_count), (0.5, 3));
     assert_eq!(counter.on_time_of_affordable, Some(2.0 / 3.0));
     let results = fixture.read_file("results.csv");
-    let flags: Vec<_> = results.lines().filter_map(|line| line.rsplit(',').next()).collect();
+    let flags: Vec<_> = results.lines().filter_map(|line| line.rsplit(',').nth(1)).collect();
     assert_eq!(flags, ["is_affordable", "1", "1", "1", "0"]);
 }
 
@@ -248,7 +248,7 @@ fn cause_follows_the_radio_during_the_longest_wait() {
         fixture.push_reply(130.0, 0, Failed, Some("timeout"));
         let report = fixture.record_run().unwrap();
         assert_eq!(report.payments.counter.not_on_time_by_cause, BTreeMap::from([(expected, 1)]));
-        assert!(fixture.read_file("results.csv").ends_with(&format!("{expected},lock,0,1\n")));
+        assert!(fixture.read_file("results.csv").ends_with(&format!("{expected},lock,0,1,0\n")));
     }
 }
 
@@ -378,7 +378,7 @@ fn voucher_payment_has_its_funding_path_and_frees_what_is_redeemed() {
         (report.load.peak_funding_share, report.load.locked_cent_seconds),
         (Some(0.01), 0.0)
     );
-    assert!(fixture.read_file("results.csv").contains(",1,0,0-1,true,,,1,1\n"));
+    assert!(fixture.read_file("results.csv").contains(",1,0,0-1,true,,,1,1,0\n"));
 }
 
 #[test]
