@@ -106,6 +106,8 @@ pub enum Entry {
     Restart { node: NodeId },
     /// During the storm, the client of `node` asked for a unilateral close of its channel to `peer`.
     ForcedClose { node: NodeId, peer: NodeId },
+    /// The runner has advanced the ledger's clock past the claim expiry of every lock so far, in seconds of this history.
+    ClaimPeriodSkipped,
     /// The size of a running node's state.
     Sample {
         node: NodeId,

@@ -71,6 +71,7 @@ impl Checker {
             funding_locks: Vec::new(),
             reservation_indices: HashMap::new(),
             drain_time: None,
+            claim_skip_time: None,
             channel_indices: HashMap::new(),
             locks_by_hash: HashMap::new(),
             attempts_by_hash: HashMap::new(),
@@ -142,6 +143,7 @@ impl Checker {
             Entry::ForcedClose { node, peer } => {
                 self.get_channel_mut(node, peer)?.0.forced_close_time.get_or_insert(time);
             }
+            Entry::ClaimPeriodSkipped => self.run.claim_skip_time = Some(time),
             Entry::Sample { node, .. } => self.get_node_mut(node).map(drop)?,
             Entry::Drain => self.run.drain_time = self.run.drain_time.or(Some(time)),
             Entry::FinalView { node, peer, own_balance, peer_balance, open_lock_count } => {

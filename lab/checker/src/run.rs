@@ -27,6 +27,8 @@ pub struct Run {
     pub funding_locks: Vec<FundingLock>,
     /// When the drain started.
     pub drain_time: Option<Time>,
+    /// When the runner last advanced the ledger's clock past every claim expiry.
+    pub claim_skip_time: Option<Time>,
     pub(crate) nodes: Vec<Node>,
     pub(crate) channel_indices: HashMap<(NodeId, NodeId), usize>,
     pub(crate) reservation_indices: HashMap<Fingerprint, usize>,

@@ -1,6 +1,6 @@
 //! The rules and the result of applying them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use meshpay_history::{NodeId, Time};
@@ -258,8 +258,8 @@ pub struct Verdict {
     pub committed_at_deadline_count: usize,
     /// The payments whose answer at the deadline was `recovering`.
     pub recovering_at_deadline_count: usize,
-    /// The hub channels whose first hop ended or was lost while the last hop stayed open, until the ledger ends it.
-    pub abandoned_hub_channel_count: usize,
+    /// The ends of the funding locks that stayed open under a hub channel whose first hop had ended or was lost.
+    pub abandoned_nodes: BTreeSet<NodeId>,
 }
 
 impl Verdict {

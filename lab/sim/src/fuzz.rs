@@ -218,12 +218,11 @@ fn count_hub_coverage(run: &Run, coverage: &mut Coverage) {
 pub fn find_failure(case: &Case, result: &TownResult, verdict: Verdict) -> Option<Failure> {
     let is_excused = verdict.outside_guarantee_count > 0;
     // If both ends of a first hop forget it, no node can tell the hub. The payouts must still be complete.
-    let needs_ledger = case.may_exceed_guarantee && verdict.abandoned_hub_channel_count > 0;
+    let needs_ledger = |node| is_excused && verdict.abandoned_nodes.contains(node);
     if verdict.has_violation() || (is_excused && !case.may_exceed_guarantee) {
         Some(Failure::Violation(Box::new(verdict)))
-    } else if !result.busy_nodes.is_empty()
+    } else if !result.busy_nodes.iter().all(needs_ledger)
         && case.options.disruptions.allows_full_drain()
-        && !needs_ledger
     {
         Some(Failure::Wedged(format!(
             "nodes {:?} have a busy channel after the drain",

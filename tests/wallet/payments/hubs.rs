@@ -219,3 +219,60 @@ fn every_balance_is_right_after_the_hub_returns_with_an_old_disk() {
 fn every_balance_is_right_after_the_hub_returns_with_an_empty_disk() {
     [false, true].into_iter().for_each(|it| kill_hub_in_mid_payment(Disk::Empty, it));
 }
+
+/// Restarts the resident from `disk` after two purchases that no relay has seen, and repeats one of them.
+fn repeat_payment_after_disk_loss(disk: Disk) {
+    let mut network = start_market();
+    open_hub_channel(&network);
+    network.nodes[RESIDENT].kill();
+    let directory = network.nodes[RESIDENT].home.get_data_directory();
+    let backup = Backup::copy_directory(RESIDENT, directory);
+    network.nodes[RESIDENT].start();
+    let (vendor, price) = (network.nodes[VENDORS[0]].get_address(), format!("{PRICE_CENTS}c"));
+    let arguments = ["pay", &vendor, &price, "--id", PAYMENT_ID];
+    let invoice = create_invoice(&network, VENDORS[2]);
+    wait_until("the resident is back", || {
+        network.nodes[RESIDENT].run(&["pay", &invoice, "--quote"]).code == Some(0)
+    });
+    stop_relays(&mut network);
+    let receipt = get_text(&network.nodes[RESIDENT].run_json(&arguments)["receipt"]);
+    network.nodes[RESIDENT].run_json(&["pay", &invoice]);
+    match disk {
+        Disk::Intact => unreachable!("`disk` must be old or empty"),
+        Disk::Old => backup.restore(&mut network),
+        Disk::Empty => wipe_store(&mut network.nodes[RESIDENT]),
+    }
+    let resident = &network.nodes[RESIDENT];
+    assert_eq!(resident.run_json(&arguments)["status"], "saved");
+    // The balances show whether this pays the invoice again.
+    resident.run(&["pay", &invoice, "--timeout=3"]);
+    let verdict = resident.run_json(&["receipt", "verify", &receipt, "--payee", &vendor]);
+    assert_eq!(verdict["receipt"]["amount_cents"], PRICE_CENTS);
+    check_balances(&mut network, &[VENDORS[0], VENDORS[2]]);
+}
+
+#[test]
+#[ignore = "slow"]
+fn payment_id_pays_once_after_the_funder_has_lost_its_disk() {
+    [Disk::Old, Disk::Empty].into_iter().for_each(repeat_payment_after_disk_loss);
+}
+
+#[test]
+#[ignore = "slow"]
+#[should_panic(expected = "the payment to an address waits for the absent peer")]
+fn hub_channels_pay_an_address_together_while_a_wider_channel_is_out_of_reach() {
+    let mut network = start_market();
+    let hub = network.nodes[HUB].get_address();
+    for _ in 0..4 {
+        network.nodes[RESIDENT].run_json(&["reservation", "open", "--hub", &hub, "5.00"]);
+    }
+    stop_relays(&mut network);
+    let (resident, vendor) = (&network.nodes[RESIDENT], &network.nodes[VENDORS[0]]);
+    wait_until("the relay is out of reach", || {
+        resident.run_json(&["balance"])["payable_cents"].as_i64() < Some(2000)
+    });
+    let payment = resident.run_json(&["pay", &vendor.create_invoice("6.00", "").1]);
+    assert_eq!(payment["part_count"], 2);
+    let exit = resident.run(&["pay", &vendor.get_address(), "6.00"]);
+    assert_eq!(exit.code, Some(0), "the payment to an address waits for the absent peer");
+}

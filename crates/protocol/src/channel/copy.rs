@@ -182,6 +182,13 @@ impl ChannelCopy {
         Some((HubVoucher { body, signature: (*signature)? }, self.get_signed_rank()))
     }
 
+    /// Iterates over the indices of the locks that the peer's newest voucher lists, in its order (H2).
+    pub fn iter_voucher_indices(&self) -> impl Iterator<Item = u64> {
+        let (SignedState { state, list, .. }, peer) = (&self.record.evidence, self.side.opposite());
+        let pending = iter_adds(state, peer, list.as_deref().unwrap_or_default());
+        state.sides[peer].iter_open_locks().chain(pending).map(|(index, _)| index)
+    }
+
     /// Checks the peer's `list` against `base` (C2, H1).
     fn validate_peer_list(
         &self,

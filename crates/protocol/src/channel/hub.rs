@@ -11,7 +11,7 @@ use minicbor::{Decode, Encode};
 use super::{Backing, Channel, Resolution};
 use crate::amount::Amount;
 use crate::codec::embedded;
-use crate::funding::{FundingClaim, FundingCondition, OpenedCondition, get_claim_total};
+use crate::funding::{FundingClaim, FundingCondition, HubLock, OpenedCondition, get_claim_total};
 use crate::keys::Identity;
 use crate::ledger::{Claim, LedgerStatus, LockOutcome, Outcome};
 use crate::lock::{ChannelId, Lock};
@@ -96,6 +96,13 @@ impl Identity {
     }
 }
 
+fn take_proof(resolution: Resolution) -> Option<Proof> {
+    match resolution {
+        Resolution::Settle(proof) => Some(proof),
+        Resolution::Release(_) => None,
+    }
+}
+
 impl Channel {
     pub fn get_hub(&self) -> Option<&HubBacking> {
         match &self.backing {
@@ -154,21 +161,30 @@ impl Channel {
         settled.map(|(_, lock)| lock.amount).chain([self.own_state().balance]).sum()
     }
 
+    /// Builds the hub's claim from the funder's newest voucher. With `uses_proofs`, each lock that the hub settles
+    /// counts with the proof of its own forward, since the parts of a set differ in their signatures (H3, M4a).
+    pub fn build_hub_claim(&self, uses_proofs: bool) -> Option<Arc<FundingClaim>> {
+        let (voucher, _) = self.copy.to_hub_voucher()?;
+        let mut indices = self.copy.iter_voucher_indices().filter(|_| uses_proofs);
+        voucher.to_claim(|_| take_proof(self.find_hub_resolution(indices.next()?)?))
+    }
+
     /// Returns the proof with which the hub has settled, or will settle, a lock with `condition`.
     pub fn find_hub_proof(&self, condition: &Condition) -> Option<Proof> {
-        self.iter_hub_resolutions(*condition).find_map(|resolution| match resolution {
-            Resolution::Settle(proof) => Some(proof),
-            Resolution::Release(_) => None,
-        })
+        self.iter_hub_resolutions(*condition).find_map(take_proof)
     }
 
     /// Iterates over the hub's resolutions of the locks with `condition` in the committed state.
     pub fn iter_hub_resolutions(&self, condition: Condition) -> impl Iterator<Item = Resolution> {
         let locks = self.peer_state().locks.iter();
-        locks.filter(move |(_, it)| it.lock.condition == condition).filter_map(|(index, entry)| {
-            let settlement = entry.proof.clone().map(Resolution::Settle);
-            settlement.or_else(|| self.get_resolution(*index, &entry.lock))
-        })
+        let matching = locks.filter(move |(_, it)| it.lock.condition == condition);
+        matching.filter_map(|(index, _)| self.find_hub_resolution(*index))
+    }
+
+    fn find_hub_resolution(&self, index: u64) -> Option<Resolution> {
+        let entry = self.peer_state().locks.get(&index)?;
+        let settlement = entry.proof.clone().map(Resolution::Settle);
+        settlement.or_else(|| self.get_resolution(index, &entry.lock))
     }
 
     /// Returns whether the hub has decided the resolution of every open lock (H7).
@@ -201,8 +217,19 @@ impl Channel {
 
     /// Computes what became of the funder's locks, when its funding lock has ended with `claim` (H10).
     pub fn compute_hub_outcome(&self, claim: Option<&FundingClaim>) -> Outcome {
+        // The parts of a set share their condition, and their payee may need each signature back (M4b).
+        let mut unmatched = match claim {
+            Some(FundingClaim::Hub(claim)) => Vec::from_iter(claim.iter_proven_locks()),
+            _ => Vec::new(),
+        };
+        unmatched.retain(|(_, it)| self.iter_vouched_locks().all(|(.., proof)| proof != Some(it)));
+        let mut take_claimed_proof = |lock: &Lock| {
+            let is_same = |it: &HubLock| (it.condition, it.amount) == (lock.condition, lock.amount);
+            let position = unmatched.iter().position(|(it, _)| is_same(it));
+            position.map(|it| unmatched.remove(it).1).or_else(|| claim?.find_proof(&lock.condition))
+        };
         let locks = self.iter_vouched_locks().map(|(index, lock, proof)| {
-            let proof = proof.or_else(|| claim?.find_proof(&lock.condition));
+            let proof = proof.or_else(|| take_claimed_proof(lock));
             let claim = proof.cloned().map_or(Claim::Refunded, Claim::Paid);
             LockOutcome { offerer: self.copy.side, index, lock: lock.clone(), claim }
         });

@@ -12,7 +12,7 @@ use super::recovery::history_verifier::{BootIndex, HistoryScope};
 use super::views::describe_channel;
 use crate::amount::Amount;
 use crate::channel::{Channel, Resolution};
-use crate::funding::{FundingEntry, get_claim_total};
+use crate::funding::{FundingClaim, FundingEntry, get_claim_total};
 use crate::lock::{Lock, LockReference};
 use crate::records::{HistoryState, PaymentStatus};
 use crate::reservation::{ReservationId, ReservationPhase, ReservationView};
@@ -225,6 +225,13 @@ impl Engine {
     fn is_forward_prepaid(&self, lock: &Lock) -> Option<bool> {
         let LockReference { channel, index } = lock.get_reference(&self.services.identity)?;
         let upstream = self.channels.get(channel)?;
+        // The ledger can complete a hub's claim while the forward is open (H9).
+        if let Some(FundingClaim::Hub(claim)) =
+            upstream.get_hub().and_then(|it| it.claim.as_deref())
+            && claim.counts_every_lock(&lock.condition)
+        {
+            return Some(true);
+        }
         let incoming = (upstream.iter_locks(upstream.peer_side()))
             .find(|it| it.index == index && it.lock.condition == lock.condition)?;
         Some(incoming.proof.is_some() || self.has_forward_proof(upstream, index, incoming.lock))

@@ -129,8 +129,8 @@ impl HubVoucher {
         verify_voucher(condition, *balance, &self.body.hash_locks(), state_hash, &self.signature)
     }
 
-    /// Builds the claim that counts each lock for which `find_proof` returns a proof (H3). The proofs are not
-    /// verified. Returns `None` if the total is zero.
+    /// Builds the claim that counts each lock for which `find_proof` returns a proof (H3). It is called once per
+    /// lock, in order, and the proofs are not verified. Returns `None` if the total is zero.
     pub fn to_claim(
         &self,
         mut find_proof: impl FnMut(&Condition) -> Option<Proof>,
@@ -184,6 +184,12 @@ impl HubClaim {
             }
             LockStatus::Unproven(_) => None,
         })
+    }
+
+    /// Returns whether the voucher lists a lock with `condition`, and each such lock counts.
+    pub fn counts_every_lock(&self, condition: &Condition) -> bool {
+        let unproven = LockStatus::Unproven(ConditionHash::new(condition));
+        self.find_proof(condition).is_some() && self.locks.iter().all(|(it, _)| *it != unproven)
     }
 
     pub(super) fn find_proof(&self, condition: &Condition) -> Option<&Proof> {

@@ -3,7 +3,9 @@
 //! A hub channel has no final view and no payout. The total of its last hop takes their role: it decides the
 //! locks that were unresolved at the end, and must equal the sum of the settled ones.
 
-use meshpay_history::{PaymentStatus, Time};
+use std::collections::BTreeSet;
+
+use meshpay_history::{NodeId, PaymentStatus, Time};
 
 use crate::guarantee::Exclusion;
 use crate::verdict::{Context, Findings, Subject};
@@ -136,11 +138,15 @@ pub(super) fn end_channels(run: &mut Run) {
     }
 }
 
-/// Counts the hub channels whose last hop is open although the first hop is gone. No close flag can then reach the
-/// hub, so only the ledger ends that hop (H7, H8).
-pub(super) fn count_abandoned_channels(run: &Run) -> usize {
+/// Lists the ends of the open funding locks under each hub channel whose first hop is gone. No close flag can then
+/// reach the hub, so only the ledger ends them (H7, H8).
+pub(super) fn list_abandoned_nodes(run: &Run) -> BTreeSet<NodeId> {
     let is_open = |channel, side| run.iter_own_hops(channel, side).any(FundingLock::is_open);
-    run.channels.iter().filter(|it| is_open(it, HUB_SIDE) && !is_open(it, FUNDER_SIDE)).count()
+    let channels =
+        run.channels.iter().filter(|it| is_open(it, HUB_SIDE) && !is_open(it, FUNDER_SIDE));
+    let reservations = channels.filter_map(|it| Some(&run.reservations[it.reservation_index?]));
+    let locks = reservations.flat_map(|it| run.iter_funding_locks(it));
+    locks.filter(|lock| lock.is_open()).flat_map(|lock| lock.nodes).collect()
 }
 
 /// Returns the hub's disk loss after which it never heard its absent funder, if it left the last hop to the ledger.
@@ -219,6 +225,13 @@ fn check_funder_debit(
 }
 
 impl Channel {
+    /// Returns whether this is a hub channel that has ended before the funder's list of `sign_time` was committed.
+    pub(super) fn has_ended_with_pending_list(&self, sign_time: Time) -> bool {
+        let versions = &self.ends[FUNDER_SIDE].versions;
+        let signed = versions.iter().rfind(|it| it.time <= sign_time).map_or(0, |it| it.version);
+        self.end_time < Time::MAX && versions.last().is_none_or(|it| it.version <= signed)
+    }
+
     /// Returns whether an exchange from `time` on must complete the pending version. A restarted hub resumes an
     /// idle hub channel only when its funder calls (H5); the lock bound covers one with an open lock.
     pub(super) fn is_exchange_expected(&self, run: &Run, time: Time) -> bool {

@@ -76,7 +76,7 @@ fn decide_outcome(run: &Run, index: usize, findings: &mut Findings) -> Option<Ou
     }
     let is_excused = nodes[0].find_disk_loss(lock.sign_time).is_some()
         || was_voided_before_report(run, lock)
-        || channel.end_time < Time::MAX
+        || channel.has_ended_with_pending_list(lock.sign_time)
         || run.drain_time.is_none();
     findings.check_rule(Rule::NothingForgotten, context, is_excused, || {
         format!("{} was signed, but entered neither end's state", lock.describe())

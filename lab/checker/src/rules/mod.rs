@@ -43,7 +43,7 @@ pub(crate) fn check_run(
         locks,
         committed_at_deadline_count: payments::count_answers(run, PaymentStatus::Committed),
         recovering_at_deadline_count: payments::count_answers(run, PaymentStatus::Recovering),
-        abandoned_hub_channel_count: hubs::count_abandoned_channels(run),
+        abandoned_nodes: hubs::list_abandoned_nodes(run),
         ..findings.build_verdict()
     }
 }

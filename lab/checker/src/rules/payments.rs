@@ -96,11 +96,14 @@ impl Case<'_> {
             && self.iter_attempts().all(|attempt| self.run.is_hash_cooperative(attempt.hash))
     }
 
-    /// Returns whether the payment is unpaid, and waits for the end of a reservation that an absent or dishonest node
-    /// holds up. A committed lock on a hub channel fails only then (H10).
+    /// Returns whether the payment is unpaid on every hop, and waits for the end of a reservation that an absent or
+    /// dishonest node holds up. A committed lock on a hub channel fails only then (H10).
     fn awaits_blocked_reservation(&self) -> bool {
         let Self { run, payment, .. } = *self;
-        let attempts = self.iter_attempts().filter(|attempt| attempt.commit_time.is_some());
+        let attempts = self.iter_attempts().filter(|attempt| {
+            attempt.commit_time.is_some()
+                && run.iter_locks(attempt.hash).all(|lock| lock.outcome != Outcome::Settled)
+        });
         let mut reservations =
             attempts.filter_map(|it| Some(&run.reservations[it.hub_reservation_index?]));
         payment.paid.is_none()
@@ -209,20 +212,26 @@ impl Case<'_> {
         let loss_time = self.run.get_node(self.request.payer).find_disk_loss(start_time);
         !self.is_honest()
             || loss_time.into_iter().chain(self.payment.cancel_time).any(|it| it <= time)
-            || self.iter_attempts().any(|attempt| self.has_missed_grace_period(attempt))
+            || self.iter_attempts().any(|attempt| self.has_missed_grace_period(attempt, time))
     }
 
-    /// Returns whether `attempt` was committed, and its lock waited at the payee for the whole
+    /// Returns whether `attempt` was committed, and by `time` its lock had waited at the payee for the whole
     /// grace period (P11).
-    fn has_missed_grace_period(&self, attempt: &Attempt) -> bool {
+    fn has_missed_grace_period(&self, attempt: &Attempt, time: Time) -> bool {
         let Self { run, request, .. } = *self;
         let [grace_us, _] = request.compute_grace_periods_us(attempt.start_time);
         let mut locks = run.iter_locks(attempt.hash).filter(|it| it.receiver == request.payee);
         (attempt.commit_time.is_some() || attempt.is_commit_loaded)
             && locks.any(|lock| {
                 // A crash can drop the events of an accepted lock that stays pending until the ledger refunds it.
-                lock.outcome == Outcome::Open && attempt.accept_time.is_some()
-                    || lock.get_close_time().get_elapsed_us(lock.sign_time) >= grace_us
+                let end_time = match lock.outcome {
+                    Outcome::Open if attempt.accept_time.is_some() => time,
+                    _ => time.min(lock.get_close_time()),
+                };
+                end_time.get_elapsed_us(lock.sign_time) >= grace_us
+                    || run
+                        .claim_skip_time
+                        .is_some_and(|it| (lock.sign_time..=end_time).contains(&it))
             })
     }
 

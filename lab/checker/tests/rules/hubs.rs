@@ -289,6 +289,20 @@ fn undelivered_lock_is_void_only_once_the_reservation_has_ended() {
 }
 
 #[test]
+fn end_of_the_reservation_excuses_no_lock_that_a_later_version_lacks() {
+    let mut history = History::new_with_hub(&[]);
+    history.report_lock(HUB_CHANNEL, 0, HUB_CENTS, Signed).push_reply(Failed, None).set_time(1.0);
+    for side in 0..2 {
+        history.get_end(HUB_CHANNEL, side).version += 1;
+        history.report_state(HUB_CHANNEL, side, Updated);
+    }
+    history
+        .change_funding_lock(0, 0, Ended)
+        .close_channels()
+        .assert_violations(&[NothingForgotten]);
+}
+
+#[test]
 fn reports_of_one_hub_channel_must_name_the_same_ends() {
     let mut history = History::new_with_hub(&[]);
     let result = history.declare_hub_channel(PAYEE, PAYER).check_records();
@@ -296,12 +310,12 @@ fn reports_of_one_hub_channel_must_name_the_same_ends() {
 }
 
 #[test]
-fn last_hop_that_outlasts_its_first_hop_is_a_violation_and_is_counted() {
+fn last_hop_that_outlasts_its_first_hop_is_a_violation_and_names_its_ends() {
     let mut history = History::new(&[]);
     history
         .push_reply(Failed, None)
         .change_funding_lock(0, 0, Added)
         .change_funding_lock(1, 0, Added);
     history.declare_hub_channel(PAYER, PAYEE).change_funding_lock(0, 0, Ended).close_channels();
-    assert_eq!(history.assert_violations(&[LockBound]).abandoned_hub_channel_count, 1);
+    assert_eq!(history.assert_violations(&[LockBound]).abandoned_nodes, [RELAY, PAYEE].into());
 }

@@ -298,6 +298,25 @@ fn committed_payment_may_fail_if_its_accepted_but_unreported_last_lock_is_left_t
 }
 
 #[test]
+fn open_last_lock_excuses_a_failure_only_after_the_grace_period_or_the_claim_period() {
+    let cases = [(900.0, false, &[][..]), (300.0, true, &[]), (300.0, false, &[FinalStatus])];
+    for (failure_s, is_skipped, expected) in cases {
+        for change in [Signed, meshpay_history::LockChange::Added] {
+            let mut history = History::new(&[]);
+            history.add_lock(0, AMOUNT + FEE).report_lock(1, 0, AMOUNT, change);
+            history.report_accept().report_commit().push_reply(Committed, None).set_time(failure_s);
+            if is_skipped {
+                history.push(Entry::ClaimPeriodSkipped);
+            }
+            for node in [PAYER, PAYEE] {
+                history.push(Entry::ForcedClose { node, peer: RELAY });
+            }
+            history.push_reply(Failed, None).close_channels().assert_violations(expected);
+        }
+    }
+}
+
+#[test]
 fn grace_period_of_an_uncommitted_attempt_excuses_no_failure() {
     let mut history = History::new_locked(&[]);
     history.push_reply(Committed, None).set_time(630.0).release_locks();

@@ -6,7 +6,8 @@ use meshpay_protocol::{HistoryState, Message, PaymentStatus, ReleaseCause, Relea
 
 use super::Model;
 use super::steps::Fault::{
-    self, DiskLoss, FileRestore, ForgedPayment, Forgery, KeyRestore, Network, Reboot, Stall,
+    self, DiskLoss, FileRestore, ForgedPayment, Forgery, KeyRestore, LedgerRestore, Network,
+    Reboot, Stall,
 };
 use super::steps::Request::{
     self, Attempt, BackUp, Close, CloseReservation, HubAttempt, Part, PassDeadline, PassExpiry,
@@ -327,5 +328,30 @@ pub(super) fn list_walk_models() -> Vec<Model> {
             prepare(world);
             world.make_dishonest(2);
         }),
+        create_split_walk("hubs-split", &[Network, Reboot, DiskLoss(&[0, 1, 2, 3, 4])]),
+        create_split_walk("hubs-ledger-restore", &[Network, Reboot, LedgerRestore]),
     ]
+}
+
+/// Node 0 splits a payment over two hub channels at node 2 and one at node 4, while the channels around them close.
+fn create_split_walk(name: &'static str, faults: &[Fault]) -> Model {
+    Model::new(name, 5, 6, faults)
+        .with_channels(&[[0, 1], [1, 2], [2, 3], [1, 4], [4, 3]])
+        .with_preparation(|world| {
+            world.reserve_at_hub(FUNDING_PATH, 60);
+            world.reserve_at_hub(&[0, 1, 4], 60);
+            world.deliver_all();
+            world.back_up_ledger();
+            world.start_payment([0, 3], 9, None);
+            world.start_hub_attempt(0, PATH, Some(2));
+            world.reserve_at_hub(FUNDING_PATH, 50);
+            world.deliver_all();
+        })
+        .with_script(&[HubAttempt(PATH, Some(3)), HubAttempt(&[0, 4, 3], Some(4))])
+        .with_script(&[PayThroughHub(&[0, 2, 1], 4), PayThroughHub(&[0, 4, 1, 2], 4)])
+        .with_script(&[0, 1, 2, 3, 2, 1, 0].map(BackUp))
+        .with_script(&[Close { ends: [0, 1], force: true }, SyncLedger(0), SyncLedger(1)])
+        .with_script(&[Close { ends: [2, 1], force: false }, SyncLedger(2), SyncLedger(1)])
+        .with_script(&[Close { ends: [3, 2], force: true }, SyncLedger(3), SyncLedger(2)])
+        .with_script(&[PassGracePeriod, PassExpiry, PassSyncInterval, PassSyncInterval])
 }

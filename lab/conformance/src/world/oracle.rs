@@ -200,9 +200,14 @@ impl World {
     /// The honest funder and the honest hub of each hub channel that both have.
     pub(super) fn list_hub_ends(&self) -> Vec<[NodeIndex; 2]> {
         let ends = self.observations.reservation_paths.iter().map(|it| [it[0], it[it.len() - 1]]);
-        let has_channel =
-            |node, peer| self.is_honest(node) && self.find_hub_channel(node, peer).is_some();
-        ends.filter(|&[funder, hub]| has_channel(funder, hub) && has_channel(hub, funder)).collect()
+        let find_condition = |node, peer| {
+            self.find_hub_condition(node, peer).filter(|_| self.is_honest(node)).map(|it| *it)
+        };
+        // A pair can have several hub channels, and each end finds another one first.
+        let is_shared = |&[funder, hub]: &[NodeIndex; 2]| {
+            find_condition(funder, hub).is_some_and(|it| Some(it) == find_condition(hub, funder))
+        };
+        ends.filter(is_shared).collect()
     }
 
     /// What must hold in every state.

@@ -331,3 +331,60 @@ fn hub_on_an_old_image_refuses_a_lying_funder() {
     world.deliver_matching(is_in_reach);
     assert_ne!(world.get_status(payment), Some(Status::Saved), "the capacity is spent twice");
 }
+
+const PAYEE: NodeIndex = 3;
+
+/// The payee has settled two of three parts, and has lost both with its disk. The funder has set its close flag.
+fn create_lost_parts() -> World {
+    let mut world = World::new(&Setup::build_graph(&[[0, 1], [1, 2], [2, 3], [2, 4], [4, 3]]));
+    world.reserve_at_hub(&[FUNDER, RELAY, HUB], CAPACITY);
+    world.deliver_all();
+    let payment = world.start_payment([FUNDER, PAYEE], 10, None);
+    world.start_hub_attempt(payment, &FIRST_PATH, Some(4));
+    (0..2).for_each(|_| world.start_hub_attempt(payment, &[FUNDER, HUB, 4, PAYEE], Some(3)));
+    world.deliver_matching(|packet| packet.get_kind() != Kind::Secret);
+    world.close_reservation(FUNDER, 0);
+    world.deliver_matching(|packet| packet.get_kind() != Kind::Secret);
+    world.deliver_one(FUNDER, Kind::Secret);
+    world.exchange(4, PAYEE);
+    // The fence of a boot is a list in which node 4 can drop the settled parts.
+    for _ in 0..2 {
+        world.reboot(4);
+        world.exchange(HUB, 4);
+        world.exchange(4, PAYEE);
+    }
+    world.drop_packets();
+    world.wipe(PAYEE);
+    world
+}
+
+/// Ends the reservation while the funder misses every settlement, so that only the final claim returns signatures.
+fn assert_sale_is_shown(world: &mut World) {
+    for _ in 0..3 {
+        world.advance_time(Duration::from_secs(3600));
+        world.run_until_stable(|it| !it.involves(FUNDER) || !it.involves(HUB)).unwrap();
+    }
+    assert_eq!(world.get_reservation(FUNDER, 0), None);
+    for _ in 0..3 {
+        world.sync_with_honest_nodes();
+        world.run_until_stable(|_| true).unwrap();
+    }
+    assert_eq!(world.compute_gain(PAYEE), 10);
+    assert_eq!(world.count_sales(0), 1, "the payee shows the sale");
+}
+
+#[test]
+fn claim_returns_the_signature_of_each_lost_part() {
+    assert_sale_is_shown(&mut create_lost_parts());
+}
+
+#[test]
+#[should_panic(expected = "the payee shows the sale")]
+fn split_payment_is_shown_although_the_ledger_completed_the_claim_with_one_signature() {
+    let mut world = create_lost_parts();
+    world.pass_expiry();
+    [FUNDER, HUB, FUNDER].into_iter().for_each(|node| world.sync_ledger(node));
+    world.advance_time(32 * meshpay_conformance::DAY);
+    world.sync_ledger(HUB);
+    assert_sale_is_shown(&mut world);
+}

@@ -1,7 +1,7 @@
 //! What the ends of a hub channel file at the ledger, and when a hub ends its funding lock unasked (H8, H9).
 //! Node 0 funds the hub, node 3, through the relays 1 and 2, and pays node 4.
 
-use meshpay_conformance::{Forgery, Kind, NodeIndex, Packet, Setup, Status, World};
+use meshpay_conformance::{DAY, Forgery, Kind, NodeIndex, Packet, Setup, Status, World};
 use meshpay_protocol::state::Operation;
 
 use crate::filings::{pass_intervals, pass_intervals_in_contact};
@@ -159,4 +159,15 @@ fn hub_ends_the_lock_of_an_absent_funder_only_after_a_resume_in_this_boot() {
         assert_eq!(is_last_hop_open(&world), has_rebooted);
         assert_eq!(world.assert_heals(), [-11, 0, 0, 1, 10]);
     }
+}
+
+#[test]
+fn hub_does_not_count_an_open_forward_that_its_claim_has_paid() {
+    let mut world = create_unproven();
+    pass_intervals(&mut world, 1, &ALL_NODES);
+    world.advance_time(15 * DAY);
+    [PAYEE, HUB].into_iter().for_each(|node| world.sync_ledger(node));
+    assert_eq!(world.get_reservation(HUB, 0).unwrap().paid.0, 11);
+    assert_eq!(world.get_channel(HUB, PAYEE).locks.len(), 1);
+    assert_eq!(world.compute_owned_gain(HUB), 1);
 }

@@ -99,6 +99,7 @@ impl Town<'_> {
             self.run_sparse_syncs(syncs)?;
         }
         self.pass_claim_expiries(&Vec::from_iter(0..self.openings.len()))?;
+        self.push_record(Entry::ClaimPeriodSkipped);
         self.record_started_closes();
         Ok(())
     }

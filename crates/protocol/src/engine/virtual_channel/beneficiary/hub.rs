@@ -43,8 +43,7 @@ impl IncomingReservation {
         };
         let uses_proofs =
             uses_proofs && !scope.services.config.has_defect(Defect::HubClaimWithoutProofs);
-        let find_proof = |condition: &_| channel.find_hub_proof(condition).filter(|_| uses_proofs);
-        let claim = channel.copy.to_hub_voucher().and_then(|(it, _)| it.to_claim(find_proof));
+        let claim = channel.build_hub_claim(uses_proofs);
         self.claim = claim.filter(|it| it.get_total() > self.get_total()).or(self.claim.take());
     }
 
