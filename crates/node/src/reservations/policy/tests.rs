@@ -496,7 +496,7 @@ fn on_carried_and_slow_links_only_the_more_useful_reservations_at_strangers_open
         wallet.receive_adverts([create_advert(1, 100, &[]), create_advert(2, 1, &[])]);
         Vec::from_iter(wallet.openings.iter().map(|(_, opening)| opening.tag.priority))
     };
-    assert_eq!(list_priorities(Coverage::Partitioned), [FundingPriority::Medium]);
+    assert_eq!(list_priorities(Coverage::Partitioned), [FundingPriority::Medium; 2]);
     assert_eq!(list_priorities(Coverage::Slow), [FundingPriority::High]);
 }
 
