@@ -16,6 +16,10 @@ The ledger has only one proof per condition, so a claim that it completes still 
 | Keep and file each displaced signature, as a relay does (M4c) | A funder can hand the hub a claim with one signature, and so hold a vendor's lock slot for 120 days without closing a channel. |
 | Name each lock's index in the voucher | The relays would learn the number of payments. |
 
+**A hub and a wiped funder exchanged messages without end.** The hub asked for the close. The funder had no record, and answered with a close request and a total of zero. The hub ignores that request (H7), and sent
+its higher claim with the same status, which the funder answered again, until its first hop returned the record. A hub now leaves the delivery of its claim to the hops.
+Test: `close_request_to_a_funder_without_a_record_starts_no_message_loop`.
+
 **The checker.** Four excuses were wider than the limits of the promises:
 
 | excuse | was | is |

@@ -388,3 +388,14 @@ fn split_payment_is_shown_although_the_ledger_completed_the_claim_with_one_signa
     world.sync_ledger(HUB);
     assert_sale_is_shown(&mut world);
 }
+
+#[test]
+fn close_request_to_a_funder_without_a_record_starts_no_message_loop() {
+    let mut world = create_open();
+    pay_without_relay(&mut world, &FIRST_PATH, 10);
+    world.wipe(FUNDER);
+    world.drop_packets();
+    world.close_reservation(HUB, 0);
+    assert_eq!(world.run_until_stable(|packet| !packet.involves(RELAY)), Ok(()));
+    assert_eq!(world.assert_heals(), [-11, 0, 1, 10, 0]);
+}

@@ -199,12 +199,16 @@ impl Beneficiary {
     ) -> Result<bool, StoreError> {
         let offer = message.request.as_ref().and_then(FunderRequest::get_offer);
         let mut known_total = message.claim.get_total();
+        // A hub's claim reaches the funder by the first hop. A funder without a record cannot store it, and
+        // would answer each copy with another close request (V7a).
+        let is_synced = match reservation.condition.is_routable() {
+            true => known_total <= reservation.get_total(),
+            false => known_total == reservation.get_total(),
+        };
         match (&reaction, offer) {
             (Reaction::Waiting, _) => return Ok(false),
             // Otherwise the answer draws the claim, or delivers it.
-            (Reaction::Ignored, _) if known_total == reservation.get_total() && echo.is_none() => {
-                return Ok(false);
-            }
+            (Reaction::Ignored, _) if is_synced && echo.is_none() => return Ok(false),
             // The funder completes the claim of its own commit from the receipt.
             (Reaction::Decided(VoucherDecision::Paid(_)), Some(offer))
                 if !matches!(message.request, Some(FunderRequest::Offer(_))) =>
