@@ -247,7 +247,16 @@ impl KioskMap {
 
     /// The shortest paths from the owner. `own_edges` replace the edges of its record.
     pub fn compute_tree(&self, own_edges: impl Iterator<Item = (KioskId, u8)>) -> PathTree {
+        self.prefetch_entries();
         self.run_dijkstra(own_edges, &[], None, |index| self.get_current_edges(index))
+    }
+
+    /// Reads each entry's allocations in a loop whose cache misses overlap, unlike those of a search.
+    fn prefetch_entries(&self) {
+        for entry in &self.entries {
+            let is_certified = entry.origin.as_ref().map(|origin| origin.is_certified);
+            std::hint::black_box((is_certified, entry.edges.iter().next()));
+        }
     }
 
     /// The shortest path to `target` without `failed_edges`, from `target` back to the first hop.
