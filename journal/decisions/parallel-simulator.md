@@ -31,6 +31,30 @@ Device caps couple all links without a delay, so such a scenario still has one w
 | Cells, with the scheduler behind a spin lock | `port-halder --duration-s 120 --pre-storm-s 30` took 14.2 and 17.1 s in its epochs with 256 cells, and 18.2 s with 96. In `storm`, 30% of all CPU time waited for the lock. The host was noisy. |
 | The same with flat combining and a vectorized search for the blocking cell | Kept. The same run took 10.5 s, but idle phones landed in between: its work fell from 169 to 149 s. Work over time rose from 11.9 to 14.2. |
 | One pass over generated contacts, shared through a cache | Kept. A pass costs 2.2 ms per simulated second, or half an hour for `ten-days`. The engine, the checker's start and the report each waited for their own. |
+| Prefetch the kiosk map before its search | Kept. The search fell from 12.1 to 5.1% of a one-thread profile of `storm`. Other changes of the mesh lay between the two profiles, but `compute_component`, which follows each search, stayed at 1.4%. Its effect on the real time was not measured. |
+
+The pool, on `storm --duration-s 1800 --pre-storm-s 30` without past purchases, in seconds from 300 to 900 s of the storm:
+
+| threads | polling for 200 µs (kept) | 40 µs | a cell prefers its last thread |
+| --- | --- | --- | --- |
+| 32 | 7.2, 7.8 | 8.7 | 6.9; 9.1 with 40 µs, 11.5 with 2 ms |
+| 16 | 6.4 | | 7.1 |
+| 8 | 6.5 | | |
+
+The preference for the last thread gained nothing beyond the noise, and was dropped. Up to 300 s, with the boot, 32, 16 and 8 threads took 9.0, 10.1 and 14.9 s.
+
+## Against 79fe7d01
+
+The target of 4 times is **missed**. `port-halder --seed 301 --duration-s 480`, with drain, history and report, alternately, each with its default threads (12 and 32):
+
+| | 79fe7d01 | d77854bd |
+| --- | --- | --- |
+| real time, s | 92.9, 101.8, 101.5 | 64.9, 74.3, 71.9 |
+| before the storm, storm, drain, close (first run) | 13.4, 35.9, 39.3, 3.6 | 5.3, 28.8, 25.9, 4.2 |
+| CPU time, s | 845, 908, 912 | 755, 774, 774 |
+
+That is 1.4 times, for all changes of the product and the simulator together. The new run has 459 to 510 s of work, and keeps 8 threads busy on average. Its critical path was not counted.
+In the drain, the links between channel peers put every cell next to every other, which brings the barrier back.
 
 ## Where the time goes
 
@@ -45,12 +69,13 @@ Seconds per 300 simulated seconds, on the first morning, with idle phones and be
 | threads that work, on average | 5.9 | 6.4 | 8.6 | 7.9 |
 | what 2 hours allow | 2.5 | 2.5 | 2.5 | 2.5 |
 
+At these daytime rates ten days would take 3.5 hours or more for `storm`, and 4 to 5 for `ten-days`, so the target of 2 is **not shown**. Nights and memory were not measured.
 The preparation of `storm` took 67 s for 948 s of work. With 32 threads, the processes used about 16 cores: the rest of that is threads that poll for a task.
 
 **The limit** is the critical path: the real time with unlimited threads and a free scheduler. [A patch](parallel-simulator.patch) on d77854bd counts it, with `CRIT=1`. It runs one window per task,
 and starts each task at the latest virtual end of the tasks that may affect it, with their measured durations. The engine reaches 68 to 79% of that limit, and the limit misses the target.
 
-The path consists of long inputs. In `storm`, on one thread, 27,000 inputs in 300 s took over 150 µs: one per window, and a third of all work. Kiosks had 86% of them, and about 40% of their time
+The path consists of long inshould put most cells next to each other, which would bring the barrier back. In `storm`, on one thread, 27,000 inputs in 300 s took over 150 µs: one per window, and a third of all work. Kiosks had 86% of them, and about 40% of their time
 was the shortest paths and components of the kiosk map. The town is about ten cells wide, so an input that lasts longer than ten ordinary windows stops all of it.
 Shorter inputs at kiosks therefore gain more than any scheduler can.
 

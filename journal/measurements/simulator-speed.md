@@ -40,7 +40,7 @@ machine, a storm of 300 s takes 13.7 s on 4 threads, 10.5 s on 9, 9.9 s on 16 an
 default of one thread per 700 nodes.
 
 Going below that needs nodes that wait only for their radio neighbors, with the link model divided among
-them. It was not built: the simulator and the emulator process would no longer share one link model.
+them. It was [built later](../decisions/parallel-simulator.md), with one link model for the simulator and the emulator process.
 
 ## What was tried
 
