@@ -8,11 +8,11 @@ and a payer waited for probes that a sleeping payee could not answer. A phone th
 ## Options
 
 All runs have seed 1, no drain, and one run each. The town is the second generator's `sleeping` (840 nodes), unprepared, with a day's timeout for the remote payments of its first 4 hours, cut at 8 hours.
-The rows are cumulative. The first is the session's first commit, on the simulator's older engine.
+The rows are cumulative, and the first is `66080115`.
 
 | change | counter, % | remote, % (bound 79.8) | median phone, B an hour | radio kB per saved payment |
 | --- | --- | --- | --- | --- |
-| none | 66.1 | 47.6 | 7,133 | 800 |
+| none | 66.7 | 46.0 | 7,213 | 793 |
 | leaves that never relay, and a mailbox | 64.0 | 47.2 | 3,904 | 459 |
 | an awake leaf relays as a last resort, announces its wake, and the router defers | 66.3 | 56.0 | 4,558 | 441 |
 
@@ -22,6 +22,21 @@ The rows are cumulative. The first is the session's first commit, on the simulat
 - **No rule that moves money changed.** A kiosk that accepts for its sleeping customer would save two of the five wakes, but the payer would then commit without the payee's word.
 - **The mailbox is not on disk.** Senders repeat their messages at each wake, so a kiosk's reboot costs one more wake of each end.
 - **The mesh's timers have no enum.** All of them can wait, so the node skips the mesh's one deadline while it sleeps.
+
+## Result
+
+The preset `storm` with 630 nodes and 2 days, before hub channels:
+
+| run | counter, % | remote, % | remote with a day's timeout, % | median phone, B an hour |
+| --- | --- | --- | --- | --- |
+| first 12 hours, before the power modes and on the simulator's older engine | 70.0 | 61.1 | | 13,110 |
+| first 12 hours | 72.3 | 71.7 | | 7,012 |
+| whole, with the drain; all promises kept | 67.5 | 73.6 | 76.1 | 4,769 |
+
+The whole run has no baseline. Its energy estimate is 3.66% of a battery a day for the median phone, 11.6% for the worst, and 11.9% for the median kiosk.
+The scenario's suspends decide that, not the power modes: `sleeping` gives 3.81% before and after.
+
+No phone is a leaf in `thin` (900 s), `lossy` (600 s) and `burst` (1,400 s), and their shares on time moved by -0.2, +0.7 and -0.2 points.
 
 ## When a phone stops relaying
 
