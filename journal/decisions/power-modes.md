@@ -29,8 +29,8 @@ The preset `storm` with 630 nodes and 2 days, before hub channels:
 
 | run | counter, % | remote, % | remote with a day's timeout, % | median phone, B an hour |
 | --- | --- | --- | --- | --- |
-| first 12 hours, before the power modes and on the simulator's older engine | 70.0 | 61.1 | | 13,110 |
-| first 12 hours | 72.3 | 71.7 | | 7,012 |
+| first 12 hours, before the power modes and on the simulator's older engine | 70.0 | 61.1 | 57.6 | 13,110 |
+| first 12 hours | 72.3 | 71.7 | 71.3 | 7,012 |
 | whole, with the drain; all promises kept | 67.5 | 73.6 | 76.1 | 4,769 |
 
 The whole run has no baseline. Its energy estimate is 3.66% of a battery a day for the median phone, 11.6% for the worst, and 11.9% for the median kiosk.
