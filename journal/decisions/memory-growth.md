@@ -23,4 +23,6 @@ With 252 nodes, whose 12 kiosks make bundles rare, the first two rows were negli
 Tombstones expire 20 minutes after their bundles, and the store then frees what a peak has left. The keys of links have a cache of their own with 64 entries.
 A relay forgets a probe after two minutes.
 
+After one and two days the first two rows together were about 20 kB, in place of 140 and 185, in a build that also had other changes. In it, the index of funding locks and the onions grew by 5 kB a day together, with the reservations that the wallets opened; that was not traced. A whole week was not run again.
+
 The filter of duplicates, the pseudonyms and the known keys still fill up to their limits of 256 to 1,024 entries. They were under 5 kB each after two days.

@@ -24,7 +24,8 @@ struct TrackingPolicy {
     moves_per_anchor_pointer: u8,
 }
 
-/// In a town with many cuts, a chain of pointers would often break.
+/// For a phone that is never idle: at a busy kiosk a chain of pointers delays many payments, and in a
+/// town with many cuts it would often break.
 const EAGER_TRACKING: TrackingPolicy = TrackingPolicy {
     max_unpublished_kiosk_count: 4,
     dwell_time: Duration::from_secs(180),
@@ -135,10 +136,10 @@ impl Registrant {
         now: Instant,
         kiosk: KioskId,
         max_silence: Duration,
-        is_town_connected: bool,
+        may_be_idle: bool,
     ) -> Registration {
         self.is_attached = true;
-        let policy = if is_town_connected { LAZY_TRACKING } else { EAGER_TRACKING };
+        let policy = if may_be_idle { LAZY_TRACKING } else { EAGER_TRACKING };
         let max_silence_s = max_silence.as_secs() as u16;
         let previous = self.get_last_kiosk().filter(|previous| *previous != kiosk);
         if let Some(current) = self.current.filter(|_| previous.is_none() && now < self.publish_at)

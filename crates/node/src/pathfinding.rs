@@ -88,7 +88,9 @@ pub(crate) enum RouterAction {
         peer: Address,
         is_urgent: bool,
     },
-    AnnounceLocation,
+    AnnounceLocation {
+        is_relay: bool,
+    },
     StoreTable(Vec<u8>),
 }
 
@@ -316,7 +318,9 @@ impl Pathfinder {
                     self.subjects.get(&search).map(|&subject| RouterAction::GiveUp(subject, reason))
                 }
                 Output::StoreTable(bytes) => Some(RouterAction::StoreTable(bytes)),
-                Output::AnnounceLocation => Some(RouterAction::AnnounceLocation),
+                Output::AnnounceLocation { is_relay } => {
+                    Some(RouterAction::AnnounceLocation { is_relay })
+                }
                 Output::Probe(request) => Some(RouterAction::Probe(request)),
                 Output::LearnRelays { source, relays } => {
                     Some(RouterAction::LearnRelays(source, relays))

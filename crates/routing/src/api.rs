@@ -236,7 +236,10 @@ pub enum Output {
     /// Store these bytes for [`Router::restore_table`](crate::Router::restore_table) at the next boot.
     StoreTable(Vec<u8>),
     /// This phone has settled: tell its channel peers where it is, unless they know.
-    AnnounceLocation,
+    AnnounceLocation {
+        /// Whether the phone offers itself as a relay between kiosks. If not, an idle one stays silent.
+        is_relay: bool,
+    },
     /// Send a probe, and give its result to [`Router::handle_probe_result`](crate::Router::handle_probe_result).
     Probe(ProbeRequest),
     /// The table has these relays from `source`, which therefore knows their keys.

@@ -128,11 +128,12 @@ impl Neighbors {
     ) {
         let tick = shared.get_tick(now);
         let report = shared.table.create_report(tick, radio).unwrap_or_default();
-        if report.get_edge_count() > 0
-            && let Some(kiosk) = self.anchor.poll_report(now, kiosks, &report)
-        {
-            shared.outputs.push_back(Output::AnnounceLocation);
-            shared.send_message(kiosk, &Message::Report(shared.encode_graph(&report, now)));
+        if let Some(kiosk) = self.anchor.poll_report(now, kiosks, &report) {
+            let is_relay = report.get_edge_count() > 0;
+            shared.outputs.push_back(Output::AnnounceLocation { is_relay });
+            if is_relay {
+                shared.send_message(kiosk, &Message::Report(shared.encode_graph(&report, now)));
+            }
         }
         let is_live = is_mostly_live(shared.table.get_graph(), radio);
         let interval = PHONE_PULL_INTERVALS[usize::from(!is_live)];

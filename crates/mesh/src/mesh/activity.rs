@@ -30,6 +30,11 @@ impl Mesh {
         self.announce_location(now);
     }
 
+    /// Whether this is a phone that is idle unless it has traffic.
+    pub fn may_be_idle(&self) -> bool {
+        matches!(&self.role, Role::Phone(phone) if phone.may_be_idle())
+    }
+
     /// Tells the channel peers where this phone is.
     pub fn announce_location(&mut self, now: Instant) {
         if let Role::Phone(phone) = &mut self.role {
@@ -117,7 +122,7 @@ impl Mesh {
     /// a bridge of them, and where no phone is idle they all would.
     pub(super) fn is_advertising_to_all(&self, now: Instant) -> bool {
         matches!(self.solicitation.get_lease(now).scope, SolicitScope::Bridges(_))
-            || !matches!(&self.role, Role::Phone(phone) if phone.may_be_idle())
+            || !self.may_be_idle()
     }
 
     /// Tells a phone whether it may be idle. Returns whether that has changed.

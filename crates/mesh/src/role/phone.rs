@@ -287,7 +287,7 @@ impl Phone {
         };
         let is_first = self.registrant.get_last_kiosk().is_none();
         let registration =
-            self.registrant.register(now, home.offer.kiosk, max_silence, self.is_town_connected);
+            self.registrant.register(now, home.offer.kiosk, max_silence, self.may_be_idle());
         // Peers are usually nearer than the resolvers, so telling them too halves their path.
         if std::mem::take(&mut self.is_announcement_requested)
             || registration.should_publish

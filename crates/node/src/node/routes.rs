@@ -210,7 +210,11 @@ impl Node {
             RouterAction::ExpediteResume { peer, is_urgent } => {
                 self.transport.expedite_resume(&mut self.engine, instant, peer, is_urgent)
             }
-            RouterAction::AnnounceLocation => self.transport.announce_location(instant),
+            RouterAction::AnnounceLocation { is_relay } => {
+                if is_relay || !self.transport.get_mesh().may_be_idle() {
+                    self.transport.announce_location(instant);
+                }
+            }
             RouterAction::Probe(request) => {
                 if let Some(step) = self.probes.start_probe(request, &route) {
                     self.execute_probe_step(instant, step);

@@ -461,7 +461,7 @@ impl Network {
                     self.attempted_idle_searches.insert(search);
                 }
                 Output::Quote { .. } => {}
-                Output::AnnounceLocation | Output::LearnRelays { .. } => {}
+                Output::AnnounceLocation { .. } | Output::LearnRelays { .. } => {}
                 Output::StoreTable(bytes) => {
                     self.stored_tables.insert(node, bytes);
                 }
