@@ -58,7 +58,7 @@ In the first row a phone's own frames fell from 2,164 to 792, and table requests
 
 - **Idle at the peak saves nothing.** Searches and wake-ups cost as many frames as the registrations did, and a search missed a sixth of the phones that hear no kiosk. So a busy kiosk keeps its phones active.
 - **Lazy publication under load cost `lossy` 1.5 points**, the last row above. We first blamed idleness. Means of three seeds: 87.5% with no phone ever idle, 88.5% with every frame
-  acknowledged, and 89.2% with the old publication and the router's announcement of every settled phone. Phones at a busy kiosk now have those two again.
+  acknowledged, and 89.2% with the old publication and the router's announcement of every settled phone. Phones at a busy kiosk now have those two again, which gives 88.9%, and 87.2% of the remote payments. The other rows were not run again.
 - **Idle phones that check in at once**, as the busy mode, cost as much as active ones: without a spare route, each loss of a path is a solicitation.
 - **Busy from three or five recipients** kept most phones active at a twentieth of the peak.
 - **Leases that are always renewed** were periodic traffic in towns where no phone is ever idle. Such a lease now has no end, and is cancelled.
