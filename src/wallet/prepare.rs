@@ -82,10 +82,9 @@ fn describe_preparation(
     payees: &Payees,
     is_dry_run: bool,
 ) -> Vec<String> {
-    let describe_state = |planned: &PlannedReservation| match results
-        .iter()
-        .find(|result| Some(result.id) == planned.id)
-    {
+    let find_result =
+        |planned: &PlannedReservation| results.iter().find(|result| Some(result.id) == planned.id);
+    let describe_state = |planned: &PlannedReservation| match find_result(planned) {
         Some(result) => get_variant_name(result.phase),
         None if planned.id.is_some() && is_dry_run => "opening".into(),
         None if planned.id.is_some() => "closed".into(),
@@ -98,7 +97,8 @@ fn describe_preparation(
             payees.format_node(planned.payee_key) + if planned.is_hub { " (hub)" } else { "" },
             planned.purchase_count.to_string(),
             format_amount(planned.existing_cents),
-            format_amount(planned.amount_cents),
+            // The node halves an amount for which no route has room.
+            format_amount(find_result(planned).map_or(planned.amount_cents, |it| it.amount_cents)),
             describe_state(planned),
         ]
     });

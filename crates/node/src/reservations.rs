@@ -16,6 +16,7 @@ use meshpay_protocol::{
 
 use self::policy::{is_automatic_reservation, is_prepared_reservation};
 use self::refusals::{LockSize, RefusedHops};
+use crate::api::fee_limit::get_fee_limit;
 use crate::context::NodeContext;
 use crate::pathfinding::RouteRequest;
 use crate::peers::PeerView;
@@ -35,6 +36,10 @@ const MAX_CHEAP_LOCK_COUNT: usize = 2;
 const MAX_DETOUR_HOP_COUNT: usize = 1;
 /// How long it then waits over the internet for another route.
 const ONLINE_DETOUR_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The halvings of a reservation that the user's preparation has named, and the further time for each.
+const MAX_HALVING_COUNT: u8 = 3;
+const ONLINE_HALVING_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// The router knows only radio paths, so it takes a route over the internet for a carried one. It is
 /// given the time for that, and asked again at short intervals while the peers fill its table.
@@ -91,6 +96,8 @@ struct ReservationSearch {
     lacked_key: bool,
     /// Present if the search is meant for the internet. It ends then, or when the internet fails.
     online_deadline: Option<Instant>,
+    /// How often it may start again with half the capacity, once no route has room.
+    remaining_halving_count: u8,
     /// If it is automatic and a hop had no room: the fewest hops of such a route, and the latest refusal.
     refusal: Option<(usize, FailureReason)>,
 }
@@ -206,10 +213,41 @@ impl Reservations {
             online_deadline,
             request,
             lacked_key: false,
+            remaining_halving_count: 0,
             refusal: None,
         };
         self.searches.insert(id, search);
         Ok(view)
+    }
+
+    /// Lets the search of `id` continue with a smaller capacity where no route has room.
+    pub fn allow_halving(&mut self, id: ReservationId) {
+        self.searches
+            .entry(id)
+            .and_modify(|search| search.remaining_halving_count = MAX_HALVING_COUNT);
+    }
+
+    /// Starts the search of `id` anew with half the capacity. Returns whether that is allowed.
+    fn halve_capacity(&mut self, engine: &Engine, id: ReservationId) -> bool {
+        let Some(search) = self.searches.get_mut(&id) else { return false };
+        let capacity = Amount(search.order.capacity.0 / 2);
+        if search.remaining_halving_count == 0
+            || capacity == Amount::ZERO
+            || engine.iter_reservations().any(|view| view.id == id)
+        {
+            return false;
+        }
+        search.remaining_halving_count -= 1;
+        search.order.capacity = capacity;
+        search.view.capacity = capacity;
+        search.request.amount = capacity;
+        search.request.max_fee = search.request.max_fee.min(get_fee_limit(capacity, None));
+        search.remaining_lock_count = MAX_CHEAP_LOCK_COUNT;
+        search.refusal = None;
+        search.online_deadline = search.online_deadline.map(|it| it + ONLINE_HALVING_TIMEOUT);
+        self.actions.push_back(ReservationAction::FinishSearch { id, route: None });
+        self.actions.push_back(ReservationAction::StartSearch(id, search.request.clone()));
+        true
     }
 
     /// Continues or ends the searches that are meant for the internet.
@@ -224,10 +262,12 @@ impl Reservations {
         let deadlines = searches.filter_map(|(id, search)| Some((*id, search.online_deadline?)));
         for (id, deadline) in Vec::from_iter(deadlines) {
             if !has_failed && now < deadline {
-                self.online_retry_at = Some(now + ONLINE_RETRY_INTERVAL);
                 self.retry_dropped_routes(engine, id);
             } else {
                 self.abandon_reservation(engine, id, FailureReason::Timeout);
+            }
+            if self.searches.contains_key(&id) {
+                self.online_retry_at = Some(now + ONLINE_RETRY_INTERVAL);
             }
         }
         self.actions.push_back(ReservationAction::RefreshSearches);
@@ -321,6 +361,11 @@ impl Reservations {
             ) => refusal,
             _ => reason,
         };
+        if matches!(reason, FailureReason::HopFailed { sender: Party::Relay(_), cause, .. } if is_lack_of_room(cause))
+            && self.halve_capacity(engine, id)
+        {
+            return;
+        }
         let view = self.finish_reservation_search(id, None);
         if let Some(view) = view.filter(|_| engine.iter_reservations().all(|it| it.id != id)) {
             self.fail_reservation(view, reason);

@@ -60,6 +60,8 @@ const KIOSK_CHANNEL_LATE_SHARE: f32 = 0.65;
 const MAX_WATCHED_PURCHASE_COUNT: usize = 64;
 /// The most reservations that open at a time, unless the user prepares.
 const MAX_OPENING_COUNT: usize = 6;
+/// The same in a partition, where their messages are replicated.
+const MAX_CARRIED_OPENING_COUNT: usize = 3;
 /// The time between two plans of a wallet that reserves, if nothing else happens.
 const PLAN_INTERVAL: Duration = Duration::from_secs(6 * 3600);
 /// How long a plan waits for further changes: over the internet, and over the radio.
@@ -383,8 +385,12 @@ impl ReservationPolicy {
             actions.push(Action::Close(id));
         }
         let opening = funds.iter_automatic().filter(|view| view.phase == ReservationPhase::Opening);
-        let free_count =
-            if is_reserving { MAX_OPENING_COUNT.saturating_sub(opening.count()) } else { 0 };
+        let max_count = if self.coverage == Coverage::Partitioned {
+            MAX_CARRIED_OPENING_COUNT
+        } else {
+            MAX_OPENING_COUNT
+        };
+        let free_count = if is_reserving { max_count.saturating_sub(opening.count()) } else { 0 };
         let is_prepared = is_online && self.record.is_prepared(time);
         for addition in plan.additions.into_iter().take(free_count) {
             self.record.attempts.delay_retry(time, addition.candidate.get_key(), is_online);

@@ -173,3 +173,18 @@ fn vendor_that_lacks_room_has_the_reservation_of_a_sleeping_customer_closed_when
     });
     network.pay_invoice(6, 5, 2900);
 }
+
+#[test]
+fn preparation_halves_an_amount_that_exceeds_a_relays_share_for_one_funder() {
+    for is_online in [false, true] {
+        let mut setup = Setup::create_line(3);
+        setup.channels[1].deposits[0] = Amount(2000);
+        let mut network = if is_online { start_online(setup) } else { setup.start() };
+        let planned_cents = network.prepare_reservation(PAYER, 2);
+        let capacity = list_open(&mut network, PAYER)[0].capacity;
+        assert!(
+            planned_cents > 500 && (250..=500).contains(&capacity.0),
+            "{planned_cents} {capacity}"
+        );
+    }
+}

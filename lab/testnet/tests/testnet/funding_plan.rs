@@ -50,7 +50,8 @@ fn split_takes_the_money_of_a_reservation_beside_a_narrow_route() {
     let mut network = start_network(6, &[[PAYER, 1], [1, 2], [1, 3], [PAYER, 4], [4, 3], [4, 5]]);
     network.pay_invoice(4, 3, DEPOSIT_CENTS - 1000);
     let reserved_cents = network.prepare_reservation(PAYER, 2);
-    let payment = network.pay_invoice(PAYER, 3, DEPOSIT_CENTS + 1000 - reserved_cents / 2);
+    assert!(reserved_cents > 500, "the payment must need the reservation of {reserved_cents}");
+    let payment = network.pay_invoice(PAYER, 3, DEPOSIT_CENTS + 500);
     let PaymentStatus::Saved { path: Some(path), .. } = payment.status else { unreachable!() };
     assert_eq!((path.part_count, path.fee), (2, Amount(2 * FEE_CENTS)));
 }

@@ -14,7 +14,7 @@ const BALANCE_PAYMENT_COUNT: f32 = 4.0;
 const AMOUNT_VARIANCE: f32 = 1.0;
 /// The least share of the purchases that reserving the whole wallet would have to pay. It stands for
 /// the relays' money, of which a reservation holds as much on every hop.
-const BASE_PRICE: f32 = 0.25;
+const BASE_PRICE: f32 = 0.15;
 /// A wallet with fewer typical amounts has the price of one with this many. Its own lack of money says
 /// little about the relays'.
 const MIN_PRICED_STEP_COUNT: f32 = 25.0;

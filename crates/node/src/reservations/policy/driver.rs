@@ -140,6 +140,10 @@ impl PolicyDriver {
                 let Some(opening) = opening else { continue };
                 let result = self.open_automatic(engine, reservations, context, opening);
                 planned.id = result.inspect_err(|_| planned.amount = Amount::ZERO).ok();
+                // The user waits for this result, and no listing has told of the room at a past payee.
+                if let Some(id) = planned.id.filter(|_| !opening.tag.is_speculative) {
+                    reservations.allow_halving(id);
+                }
             }
             self.store_policy_record(engine);
         }

@@ -497,7 +497,7 @@ fn on_carried_and_slow_links_only_the_more_useful_reservations_at_strangers_open
         Vec::from_iter(wallet.openings.iter().map(|(_, opening)| opening.tag.priority))
     };
     assert_eq!(list_priorities(Coverage::Partitioned), [FundingPriority::Medium; 2]);
-    assert_eq!(list_priorities(Coverage::Slow), [FundingPriority::High]);
+    assert_eq!(list_priorities(Coverage::Slow), [FundingPriority::High; 2]);
 }
 
 #[test]
