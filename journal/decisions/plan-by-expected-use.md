@@ -49,7 +49,7 @@ These were measured against an earlier setting of the other parameters, each by 
   A detour is now one hop at most, and a refusing hop is remembered.
 - **A connected town is a fast one.** On crowded Bluetooth links, the first version closed 1,300 reservations in a town with 1,000 payments, and the second opened 700. Both delayed the payments.
 - **A smaller amount is not worth a try.** The replay gained nothing by halving. But a user's `prepare` then failed whole where its amount exceeded a relay's quarter for one funder, which an outside test found.
-  A preparation now halves at past payees.
+  A preparation now halves at past payees. Over the internet, each such attempt took about 100 s in a test without radio links; the cause is not traced.
 - **The balance's price holds for every wallet.** One with less than four purchases' money reserved nothing, even at its only vendor.
 
 ## The simulator
@@ -67,7 +67,7 @@ Percent on time at the counter and remotely, one run each with seed 1 and no dra
 | `bluetooth --crowded`, 1,260 nodes, 30 minutes | 36 at 79fe7d01 | 36.5; 62.8 |
 | `outage`; `burst`; `lossy`; `thin`, all unprepared, counter | 82.3; 87.4; 89.2; 80.0 | 82.3; 86.6; 87.9; 79.8. The remote payments of `burst` fell from 58.0 to 54.4 |
 
-Runs of `half-connected`, `tight`, and the presets `patchy` and `scattered-days` did not finish in the time that there was, so only the replay speaks for them.
+The first 2 hours of `half-connected` had 53.0; 71.7, with no run of the earlier policy beside it; the replay gives that policy 43 there. Whole runs of `half-connected`, `tight`, and the presets `patchy` and `scattered-days` did not finish in the time that there was, so only the replay speaks for them. It was 4 to 5 points too high for `sleeping` and `prepared`.
 
 The first 4 hours then set the last parameters, in one build. `prepared` has about 370 counter payments there, so a point is noise.
 
