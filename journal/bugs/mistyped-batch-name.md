@@ -21,5 +21,7 @@ must pay. The same holds for any name that a regular payout may have. `--force` 
 
 **Later.** [`--after`](../decisions/stated-intent.md) replaced this check. A code review then found that it read only the wallet's own history, so a mistyped name with `--force` paid again after a disk loss.
 A forced row already asked its recipient for the paid ids. That list now has amounts and deadlines, and the row applies the same rule to the payments that the wallet has lost.
-Their order is that of their deadlines, so a batch with a much longer timeout can appear later than its successor.
+At first their order was that of their deadlines. A second review paid `Week 1` with a timeout of an hour and `Week 2` with 30 s: `Week 2` then seemed the older one, and `Weak 2 --after "Week 1"` paid it again.
+A predecessor now accounts only for the deadlines that precede its own by more than the longest timeout, a day. The cost is one more `--after` for each equal batch of that day.
+The payee's own order would avoid that, but needs a further record for each sale, which earlier releases and a restored payee lack. A payer's clock that goes back by over a day still misorders the two.
 Test: `agency::faults::forced_rerun_under_a_mistyped_name_pays_nothing_after_a_disk_loss`.

@@ -5,6 +5,7 @@
 
 use std::collections::{HashMap, HashSet};
 
+use meshpay_protocol::limits::MAX_TIMEOUT;
 use meshpay_protocol::{NodeKey, PaymentId};
 use meshpay_runtime::model::PayeeRecord;
 
@@ -69,8 +70,9 @@ impl Repeats {
     }
 
     /// Returns why `batch` must not pay `recipient`, if its `records` have an equal payment that the wallet has
-    /// lost and `predecessors` do not account for. The rule is that of [`Self::list_unconfirmed`], in the order
-    /// of the deadlines. A payment that the recipient still settles may have any amount.
+    /// lost and `predecessors` do not account for. A predecessor accounts for its own payments, and for those
+    /// whose deadline precedes its earliest possible start. A payment that the recipient still settles may
+    /// have any amount.
     pub fn describe_lost_repeat(
         &self,
         recipient: &Recipient,
@@ -81,7 +83,8 @@ impl Repeats {
         let is_named = |record: &PayeeRecord| {
             predecessors.iter().any(|name| name.covers_id(recipient.key, record.id))
         };
-        let start = records.iter().filter(|it| is_named(it)).filter_map(|it| it.deadline).max();
+        let deadlines = records.iter().filter(|it| is_named(it)).filter_map(|it| it.deadline);
+        let start = deadlines.max().map(|deadline| deadline.saturating_sub(MAX_TIMEOUT.as_secs()));
         let unconfirmed = records.iter().filter(|record| {
             record.amount_cents.is_none_or(|cents| cents == recipient.amount_cents)
                 && record.deadline.is_none_or(|deadline| Some(deadline) >= start)
@@ -94,7 +97,7 @@ impl Repeats {
         (!is_paid).then(|| {
             format!(
                 "the recipient got the same amount with payment {newest_id}, which this wallet has lost. If \
-                 --batch is mistyped, correct it. To pay once more, pass --after with that payment's batch or id"
+                 --batch is mistyped, correct it. To pay once more, add --after with that payment's batch or id"
             )
         })
     }

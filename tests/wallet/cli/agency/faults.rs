@@ -90,9 +90,9 @@ fn forced_rerun_under_a_mistyped_name_pays_nothing_after_a_disk_loss() {
     for (has_later_batch, expected_code, later_cents) in [(true, 3, 100), (false, 1, 0)] {
         let mut agency = Agency::start();
         agency.write_list(LIST);
-        // The timeouts order the deadlines, although both batches may start within one second.
-        agency.run("Week 1", &["--timeout=30"]).expect_code(0);
-        agency.run("Week 2", &["--timeout=32", "--after=Week 1", "--parallel=1"]).expect_code(0);
+        // The earlier batch has the later deadline.
+        agency.run("Week 1", &["--timeout=3600"]).expect_code(0);
+        agency.run("Week 2", &["--timeout=30", "--after=Week 1", "--parallel=1"]).expect_code(0);
         if has_later_batch {
             agency.network.wait_until_idle();
             agency.write_list("address,amount\n{0},1\n{2},1\n");
@@ -106,7 +106,7 @@ fn forced_rerun_under_a_mistyped_name_pays_nothing_after_a_disk_loss() {
             agency.run("Weak 2", options).expect_code(expected_code);
             agency.expect_received([2000, 2500].map(|cents| cents + later_cents));
         }
-        agency.run("Week 3", &["--force", "--after=Week 2"]).expect_code(0);
+        agency.run("Week 3", &["--force", "--after=Week 1", "--after=Week 2"]).expect_code(0);
         agency.expect_received([3000, 3750].map(|cents| cents + later_cents));
     }
 }
