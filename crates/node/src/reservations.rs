@@ -125,6 +125,11 @@ impl Reservations {
         self.online_retry_at
     }
 
+    /// Returns whether the search of a reservation that a client has requested or prepared is running.
+    pub fn has_requested_search(&self) -> bool {
+        self.searches.keys().any(|&id| !is_automatic_reservation(id) || is_prepared_reservation(id))
+    }
+
     pub fn poll_action(&mut self) -> Option<ReservationAction> {
         self.actions.pop_front()
     }

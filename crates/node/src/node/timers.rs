@@ -86,7 +86,13 @@ impl Node {
             | NodeTimer::PaymentWaiters
             | NodeTimer::PaymentStages
             | NodeTimer::PeerRequests => false,
-            NodeTimer::Engine => self.engine.iter_active_payments().len() == 0,
+            NodeTimer::Engine => {
+                self.engine.iter_active_payments().len() == 0 && !self.engine.has_open_invoice()
+            }
+            // The engine ends the search of a payment, and the router those of other requests.
+            NodeTimer::Router | NodeTimer::ReservationSearches => {
+                self.payments.quotes.is_empty() && !self.reservations.has_requested_search()
+            }
             _ => true,
         }
     }

@@ -83,6 +83,10 @@ impl Quotes {
         self.running.values().filter_map(|quote| quote.wake_at).min()
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.running.is_empty()
+    }
+
     /// Starts the quote `id`. The caller tests its target.
     pub fn start_quote(&mut self, id: RequestId, order: QuoteOrder) {
         self.running.insert(

@@ -184,6 +184,11 @@ impl Engine {
         self.roles.payer.iter_active_payments()
     }
 
+    /// Returns whether an invoice awaits the end of its lifetime.
+    pub fn has_open_invoice(&self) -> bool {
+        self.roles.payee.invoices.get_next_deadline().is_some()
+    }
+
     /// Creates an invoice that takes new locks for `lifetime`, or until the next boot.
     pub fn create_invoice(
         &mut self,

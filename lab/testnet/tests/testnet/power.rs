@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use meshpay_node::api::{PayRequest, Request, Wait};
+use meshpay_node::api::{PayRequest, Request, Response, Wait};
 use meshpay_node::{DeviceStatus, PowerMode, PowerState};
-use meshpay_protocol::{PaymentId, PaymentStatus};
+use meshpay_protocol::{Amount, InvoiceStatus, PaymentId, PaymentStatus, ReservationPhase};
 use meshpay_testnet::{DiskState, Setup, TestNetwork};
 
 const MINUTE: Duration = Duration::from_secs(60);
@@ -63,6 +63,42 @@ fn sleeping_payer_fails_its_payment_at_the_deadline() {
     let status = network.send_payment(PAYER, request).status;
     assert!(matches!(status, PaymentStatus::Failed(..)), "{status:?}");
     assert!(network.get_now().monotonic - start <= 5 * MINUTE);
+}
+
+#[test]
+fn sleeping_funder_fails_its_reservation_at_the_deadline() {
+    let mut network = start_with_leaves(Setup::create_line(3), &[PAYER]);
+    let target = network.get_address(2);
+    [1, 2].into_iter().for_each(|node| network.stop_node(node));
+    let (amount, timeout) = (Amount(500), MINUTE);
+    let request =
+        Request::OpenReservation { target, is_routable: false, amount, max_fee: None, timeout };
+    network.send_request(PAYER, request).unwrap();
+    network.advance_time(timeout + Duration::from_secs(1));
+    let views = network.list_reservations(PAYER);
+    assert!(matches!(views[0].phase, ReservationPhase::Failed(..)), "{views:?}");
+    assert!(network.get_timer_delay(PAYER) > Some(20 * MINUTE));
+}
+
+#[test]
+fn sleeping_payer_answers_its_quote_by_the_deadline() {
+    let mut network = start_with_leaves(Setup::create_line(4), &[PAYER]);
+    let target = network.get_address(3);
+    network.set_link_cut([2, 3], true);
+    let (start, timeout) = (network.get_now().monotonic, 2 * MINUTE);
+    network.request_quote(PAYER, &target, Some(500), Some(timeout)).unwrap_err();
+    assert!(network.get_now().monotonic - start <= timeout);
+}
+
+#[test]
+fn sleeping_payee_expires_its_invoice_at_the_end_of_its_lifetime() {
+    let mut network = start_with_leaves(Setup::create_line(3), &[2]);
+    let (amount, memo, lifetime) = (Amount(500), String::new(), 20 * MINUTE);
+    let response = network.send_request(2, Request::CreateInvoice { amount, memo, lifetime });
+    let Ok(Response::Invoice(view)) = response else { panic!("{response:?}") };
+    network.advance_time(lifetime + Duration::from_secs(1));
+    assert!(!network.is_radio_on(2));
+    assert_eq!(network.get_invoice_status(2, view.record.id), InvoiceStatus::Expired);
 }
 
 #[test]
