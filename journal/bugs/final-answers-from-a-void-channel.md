@@ -33,3 +33,11 @@ The first version also distrusted the list for heard peers, and the complete sea
 The cost is that a recovered lock toward an absent and unheard peer without a known open channel waits for up to 30 days after a recovery.
 
 **Tests.** `relay_without_a_channel_list_is_paid_although_the_recovery_ends_without_its_payee`. The model `recovery-ends-without-payee` fails with the defect `TrustRecoveredList`.
+
+**A skipped peer.** A code review found that `ledger recovery skip` stores a report, so the skipped peer counted as heard. If the ledger knew an earlier channel of the pair, the relay again refunded a lock of 10 cents and then paid it.
+A peer now counts only with a report from a complete channel list, which neither a skip nor a restored wallet gives. A wallet's own report replaces the skip.
+Test: `relay_without_a_channel_list_is_paid_although_the_operator_skips_its_payee`.
+
+**Open.** X8 covers locks, but any view still verifies the history (S10h), so a restored payer denies its payments on a lost channel.
+The same condition there would leave every rebooted wallet `unverified` for 30 days after a recovery, so that each batch needs `--force`. A fix needs the condition for each payee, and was not built.
+Test: `restored_payer_denies_no_payment_on_a_lost_channel_whose_peer_is_unheard`.

@@ -159,8 +159,19 @@ impl LedgerState {
 
     /// Whether the ledger has all statements of `account` since its last loss of records (X7).
     pub(crate) fn is_heard(&self, account: &NodeKey) -> bool {
+        self.get_last_loss().is_none() || self.find_report(account).is_some()
+    }
+
+    /// Returns the report of `account` since the last loss of records.
+    fn find_report(&self, account: &NodeKey) -> Option<&RecoveryReport> {
+        self.reports.get(account).filter(|it| self.is_since_last_loss(it.epoch))
+    }
+
+    /// Returns whether the wallet of `account` has reported with a complete channel list. A skipped or restored
+    /// one may still return a channel (X8).
+    fn has_reported_all_channels(&self, account: &NodeKey) -> bool {
         self.get_last_loss().is_none()
-            || self.reports.get(account).is_some_and(|it| self.is_since_last_loss(it.epoch))
+            || self.find_report(account).is_some_and(|it| it.known_balance.is_some())
     }
 
     /// Whether lost records may have opened a channel of `account` that these lack. Its peer may be unheard
@@ -179,16 +190,19 @@ impl LedgerState {
         self.may_lack_channels(account).then(|| {
             let parties = self.iter_channels(account).flat_map(|it| it.get_opening().parties);
             let peers = parties.map(|party| party.key).filter(|key| key != account);
-            let heard =
-                peers.filter(|key| self.is_heard(key) && !self.has_undecided_statement(key));
-            Vec::from_iter(BTreeSet::from_iter(heard))
+            let complete = peers.filter(|key| {
+                self.has_reported_all_channels(key) && !self.has_undecided_statement(key)
+            });
+            Vec::from_iter(BTreeSet::from_iter(complete))
         })
     }
 
-    /// Stores the first `report` of `account` in the current epoch.
+    /// Stores the first `report` of `account` in the current epoch, and its first with a complete channel list.
     pub(crate) fn insert_report(&mut self, account: NodeKey, report: RecoveryReport) {
         let is_known = self.has_account(&account) || self.statement_ids.contains_key(&account);
-        let is_new = self.reports.get(&account).is_none_or(|it| it.epoch != report.epoch);
+        let is_new = self.reports.get(&account).is_none_or(|it| {
+            it.epoch != report.epoch || it.known_balance.is_none() && report.known_balance.is_some()
+        });
         if is_known && is_new && self.get_epoch() == Some(report.epoch) {
             self.reports.insert(account, report);
             self.mark_changed(RecordKey::Report(account));

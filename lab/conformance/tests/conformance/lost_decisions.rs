@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meshpay_conformance::{DAY, TIMEOUT};
+use meshpay_conformance::{DAY, DEPOSIT, TIMEOUT};
 use meshpay_ledger::wire::recovery::{LockResolution, RecoveryStep};
 use meshpay_ledger::{RecoveryError, RequestError};
 use meshpay_protocol::ledger::Action;
@@ -700,5 +700,51 @@ fn relay_trusts_the_ledgers_list_30_days_after_the_end_of_a_recovery() {
         world.advance_time(day_count * DAY);
         sync_without_payee(&mut world);
         assert_eq!(count_locks(&world, RELAY_2, RELAY_1), lock_count);
+    }
+}
+
+/// As [`create_relay_without_its_last_hop`], but the ledger has an earlier channel of that pair, and the
+/// operator has skipped the payee.
+fn create_relay_with_skipped_payee() -> World {
+    let mut world = create_line();
+    close_last_hop(&mut world);
+    let backup = world.clone();
+    world.open_channel([RELAY_2, PAYEE]);
+    world.deliver_all();
+    world.pay(&PATH, AMOUNT);
+    world.deliver_channel_messages();
+    world.deliver_one(PAYEE, Kind::Accept);
+    world.deliver_one(PAYER, Kind::Secret);
+    world.drop_packets();
+    world.restore_key(RELAY_2);
+    world.restore_ledger(&backup);
+    let step = RecoveryStep::SkipAccount(world.get_identity(PAYEE).key());
+    world.apply_recovery_step(step).unwrap();
+    world.end_recovery();
+    world
+}
+
+#[test]
+fn relay_without_a_channel_list_is_paid_although_the_operator_skips_its_payee() {
+    let mut world = create_relay_with_skipped_payee();
+    sync_without_payee(&mut world);
+    assert_eq!(count_locks(&world, RELAY_2, RELAY_1), 1, "the relay has refunded a forwarded lock");
+    world.complete_recovery();
+    world.run_until_stable(|_| true).unwrap();
+    // The operator enters no books, so the lost channel's deposits are debts.
+    let deposit = DEPOSIT as i64;
+    assert_eq!(PATH.map(|node| world.compute_gain(node)), [-12, 1, 1 - deposit, 10 - deposit]);
+}
+
+#[test]
+fn skipped_account_is_a_complete_peer_once_its_wallet_has_synced() {
+    let mut world = create_line();
+    world.reset_ledger(&CHANNELS);
+    let key = world.get_identity(PAYEE).key();
+    world.apply_recovery_step(RecoveryStep::SkipAccount(key)).unwrap();
+    world.end_recovery();
+    for expected_peers in [vec![], vec![key]] {
+        assert_eq!(world.submit_actions(RELAY_2, Vec::new()).complete_peers, Some(expected_peers));
+        (0..2).for_each(|_| world.sync_ledger(PAYEE));
     }
 }
