@@ -181,3 +181,62 @@ fn old_home_refuses_no_commit_whose_lock_is_pending_on_a_channel_which_it_never_
     assert_eq!(take_decision(&mut world), None);
     assert_eq!(world.assert_heals(), [-4, 0, 4]);
 }
+
+/// Returns the statement of their closed channel with which the relay would answer the beneficiary.
+fn query_closed_channel(world: &World) -> Packet {
+    let mut world = world.clone();
+    world.deliver_forged(BENEFICIARY, RELAY, Message::ChannelQuery);
+    world.take_packets(|packet| matches!(packet.get_message(), Message::ClosedChannel(_))).remove(0)
+}
+
+fn is_last_hop_closed(world: &World) -> bool {
+    matches!(world.get_channel(BENEFICIARY, RELAY).phase, ChannelPhase::Closed { .. })
+}
+
+#[test]
+fn statement_with_changed_payouts_closes_no_channel() {
+    let mut world = create_open(3);
+    close_last_hop(&mut world);
+    let Message::ClosedChannel(statement) = query_closed_channel(&world).get_message().clone()
+    else {
+        unreachable!()
+    };
+    world.make_dishonest(RELAY);
+    world.restore_key(BENEFICIARY);
+    let mut forged = statement.clone();
+    forged.close.as_mut().unwrap().0.payouts = [Amount(1); 2];
+    let mut forged_with_id = forged.clone();
+    forged_with_id.close.as_mut().unwrap().1.body.statement_id = forged.to_id();
+    for (statement, is_valid) in [(forged, false), (forged_with_id, false), (statement, true)] {
+        world.deliver_forged(RELAY, BENEFICIARY, Message::ClosedChannel(statement));
+        assert_eq!(is_last_hop_closed(&world), is_valid);
+    }
+}
+
+#[test]
+fn stale_statement_makes_no_restored_beneficiary_take_a_voucher_on_an_ended_lock() {
+    let mut world = create_open(3);
+    let [_, commit] = commit_voucher(&mut world, 4, None);
+    close_last_hop(&mut world);
+    let statement = query_closed_channel(&world);
+    world.drop_packets();
+    // The funder misses its ledger sync, so the beneficiary ends the lock without the commit (V14c).
+    world.advance_time(33 * DAY);
+    (0..3).for_each(|_| world.sync_ledger(BENEFICIARY));
+    world.sync_ledger(RELAY);
+    assert_eq!(world.get_channel(RELAY, BENEFICIARY).funding.lock_count, 0);
+    world.drop_packets();
+    world.restore_key(BENEFICIARY);
+    for _ in 0..2 {
+        world.deliver(&statement);
+        assert!(is_last_hop_closed(&world));
+        world.deliver(&commit);
+        world.run_until_stable(|packet| !packet.involves(RELAY)).unwrap();
+        assert_eq!(world.count_sales(PAYMENT), 0);
+        assert!(!world.was_shown(PAYMENT, Status::Saved));
+        world.reboot(BENEFICIARY);
+    }
+    world.sync_with_honest_nodes();
+    world.run_until_stable(|_| true).unwrap();
+    assert_eq!((world.get_status(PAYMENT), world.count_sales(PAYMENT)), (Some(Status::Failed), 0));
+}
