@@ -42,7 +42,8 @@ pub enum Check {
     Agreement,
     /// No end is two versions behind the other, or goes back without the loss of its disk.
     Version,
-    /// The fee is the sum of the relays' fees, and at most the payer's maximum.
+    /// The fee is the sum of the relays' fees, and at most the payer's maximum. Through a hub, it
+    /// includes the lock's share of the funding fee, rounded up.
     Fee,
     /// A reservation shows no more as paid than its saved payments, or than its amount.
     Reservation,

@@ -14,7 +14,7 @@ use crate::faults::{EPOCH_OFFSET_S, WEEK_S, correct_clock};
 use crate::network::{NODE_COUNT, Network, list_peers};
 use crate::process::TIMEOUT;
 use crate::record::Order;
-use crate::reservations::{close_reservations, list_reservations, open_reservation};
+use crate::reservations::{Beneficiary, close_reservations, list_reservations, open_reservation};
 
 const AMOUNT_CENTS: u64 = 20;
 const MAX_SETUP_COUNT: usize = 10;
@@ -179,7 +179,8 @@ async fn pay_without_relays(network: &Arc<Network>) {
     let is_reserved = || async {
         let views = list_reservations(network, CUSTOMER).await.unwrap_or_default();
         if views.is_empty() {
-            open_reservation(network, CUSTOMER, VENDOR, 10 * AMOUNT_CENTS).await;
+            let vendor = Beneficiary { node: VENDOR, is_hub: false };
+            open_reservation(network, CUSTOMER, vendor, 10 * AMOUNT_CENTS).await;
         }
         views.iter().any(|view| view.phase == ReservationPhase::Open)
     };

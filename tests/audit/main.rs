@@ -5,6 +5,7 @@ mod checks;
 mod clients;
 mod drills;
 mod faults;
+mod hubs;
 mod links;
 mod money;
 mod mutations;
@@ -54,6 +55,7 @@ async fn short_run_keeps_every_promise_and_every_check_can_fail() {
     let options = Options { seed: 2, round_count: 1, clients_per_node: 2, loses_all_copies: false };
     let (record, failed_checks) = audit_seed(options).await;
     assert_eq!(failed_checks, []);
+    assert!(record.count_hub_payments_under_faults() > 0, "no hub payment overlapped a fault");
     mutations::assert_mutations_are_detected(&record);
 }
 

@@ -1,10 +1,11 @@
 //! The checks of amounts: fees, channel totals, ledger accounts and exported histories.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use meshpay_runtime::model::{Channel, ChannelPhase, Event, Payment, PaymentPart};
 
 use crate::checks::{Check, Findings};
+use crate::hubs::{Changes, HubChannel, list_hub_channels, list_roundings, sum_fee_changes};
 use crate::network::{DEPOSIT_CENTS, FEE_RATE_PPM, NODE_COUNT, get_base_fee_cents, list_peers};
 use crate::record::{Order, PaymentId, Record};
 
@@ -27,7 +28,11 @@ pub fn check_money(
     views: &HashMap<PaymentId, Vec<&Payment>>,
     findings: &mut Findings,
 ) {
-    check_conservation(record, views, findings);
+    let (transfers, unknown_orders) = list_transfers(record, views, findings);
+    let parts = transfers.values().map(|transfer| (transfer.order, transfer.parts[0]));
+    let hub_channels = list_hub_channels(record, parts, findings);
+    check_reservations(record, &transfers, &hub_channels, &unknown_orders, findings);
+    check_conservation(record, &transfers, &hub_channels, &unknown_orders, findings);
     check_totals(record, findings);
     let healed_ends = record.accounts.iter().flat_map(|account| &account.healed_channels);
     let closed_count = healed_ends.filter(|end| end.phase == ChannelPhase::Closed).count();
@@ -36,7 +41,7 @@ pub fn check_money(
     });
     for node in 0..NODE_COUNT {
         check_agreement(record, node, findings);
-        check_statement(record, node, findings);
+        check_statement(record, node, &hub_channels, findings);
     }
 }
 
@@ -48,21 +53,38 @@ fn compute_fee_cents(relay: usize, outgoing_cents: u64) -> u64 {
     get_base_fee_cents(relay) + outgoing_cents * FEE_RATE_PPM / 1_000_000
 }
 
-/// Returns each node of the path of `part`, from the payee backwards, with the amount of its
-/// incoming lock if the payee's is `amount_cents`.
-fn list_locks(record: &Record, part: &PaymentPart, amount_cents: u64) -> Vec<(usize, u64)> {
+/// Returns each node of `route`, from the last backwards, with the amount of its incoming lock if
+/// the last one's is `amount_cents`.
+pub fn list_lock_amounts(route: &[usize], amount_cents: u64) -> Vec<(usize, u64)> {
     let mut locks: Vec<(usize, u64)> = Vec::new();
-    for address in part.path.iter().rev() {
-        let node = record.accounts.iter().position(|it| it.info.short_address == *address).unwrap();
+    for &node in route.iter().rev() {
         let add_fee = |&(_, cents): &(usize, u64)| cents + compute_fee_cents(node, cents);
         locks.push((node, locks.last().map_or(amount_cents, add_fee)));
     }
     locks
 }
 
+/// Applies [`list_lock_amounts`] to the path of `part`.
+pub fn list_locks(record: &Record, part: &PaymentPart, amount_cents: u64) -> Vec<(usize, u64)> {
+    let route = Vec::from_iter(part.path.iter().map(|&address| record.find_node(address)));
+    list_lock_amounts(&route, amount_cents)
+}
+
+/// Returns each relay of `locks` with its fee, once `spent_cents` of the last lock are spent. A lock
+/// pays the same share of its amount, rounded down.
+pub fn list_relay_fees(locks: &[(usize, u64)], spent_cents: u64) -> Vec<(usize, u64)> {
+    let compute_payout = |cents| cents * spent_cents / locks[0].1;
+    let hops = locks.iter().zip(&locks[1..]);
+    hops.map(|(&(_, outgoing), &(relay, incoming))| {
+        (relay, compute_payout(incoming) - compute_payout(outgoing))
+    })
+    .collect()
+}
+
 /// Parts of saved payments that share their locks: one along a route, or all on one reservation.
 struct Transfer<'a> {
-    payer: usize,
+    /// The order of the first part.
+    order: &'a Order,
     /// The amount of the last lock.
     capacity_cents: u64,
     parts: Vec<&'a PaymentPart>,
@@ -73,16 +95,8 @@ impl Transfer<'_> {
         self.parts.iter().map(|part| part.amount_cents).sum()
     }
 
-    /// Returns each relay with its fee. A lock pays the share of its amount that has been spent,
-    /// rounded down.
     fn list_relay_fees(&self, record: &Record) -> Vec<(usize, u64)> {
-        let locks = list_locks(record, self.parts[0], self.capacity_cents);
-        let compute_payout = |cents| cents * self.sum_amounts() / self.capacity_cents;
-        let hops = locks.iter().zip(&locks[1..]);
-        hops.map(|(&(_, outgoing), &(relay, incoming))| {
-            (relay, compute_payout(incoming) - compute_payout(outgoing))
-        })
-        .collect()
+        list_relay_fees(&list_locks(record, self.parts[0], self.capacity_cents), self.sum_amounts())
     }
 }
 
@@ -112,22 +126,50 @@ fn list_transfers<'a>(
             let reservation = record.reservations.get(&name);
             findings.require(
                 Check::Reservation,
-                reservation.is_some() == part.reservation_id.is_some(),
+                reservation.is_some_and(|it| !it.is_hub) == part.reservation_id.is_some(),
                 || format!("no end listed a reservation of {view:?}"),
             );
             let capacity_cents = reservation.map_or(part.amount_cents, |it| it.amount_cents);
-            let transfer = Transfer { payer: order.payer, capacity_cents, parts: Vec::new() };
+            let transfer = Transfer { order, capacity_cents, parts: Vec::new() };
             transfers.entry(name).or_insert(transfer).parts.push(part);
         }
     }
     (transfers, unknown_orders)
 }
 
+fn check_reservations(
+    record: &Record,
+    transfers: &HashMap<String, Transfer>,
+    hub_channels: &BTreeMap<String, HubChannel>,
+    unknown_orders: &[&Order],
+    findings: &mut Findings,
+) {
+    for (id, reservation) in &record.reservations {
+        let (saved_cents, unknown_cents): (u64, u64) = if reservation.is_hub {
+            // A lock on a hub channel also holds the fees of its path.
+            let orders = unknown_orders.iter().filter(|it| record.is_hub_funder(it.payer, id));
+            let lock_bounds = orders.map(|it| it.amount_cents + it.request.max_fee_cents.unwrap());
+            (hub_channels.get(id).map_or(0, |it| it.total_cents), lock_bounds.sum())
+        } else {
+            let amounts = unknown_orders.iter().map(|order| order.amount_cents);
+            (transfers.get(id).map_or(0, Transfer::sum_amounts), amounts.sum())
+        };
+        let exposed_cents = hub_channels.get(id).map_or(0, |it| it.exposed_cents);
+        let is_met = reservation.paid_cents <= saved_cents + unknown_cents
+            && saved_cents - exposed_cents <= reservation.amount_cents;
+        findings.require(Check::Reservation, is_met, || {
+            format!("{saved_cents} cents are saved on {reservation:?}")
+        });
+    }
+}
+
 /// Computes each node's account from the saved payments alone. The result is exact, except for the
-/// fees of payments whose path is unknown.
+/// fees of payments whose path is unknown, and for hub channels whose ends both lost their disks.
 fn check_conservation(
     record: &Record,
-    views: &HashMap<PaymentId, Vec<&Payment>>,
+    transfers: &HashMap<String, Transfer>,
+    hub_channels: &BTreeMap<String, HubChannel>,
+    unknown_orders: &[&Order],
     findings: &mut Findings,
 ) {
     let mut expected: Vec<i64> =
@@ -138,46 +180,52 @@ fn check_conservation(
         expected[order.payer] -= order.amount_cents as i64;
         expected[order.payee] += order.amount_cents as i64;
     }
-    let (transfers, unknown_orders) = list_transfers(record, views, findings);
-    for order in &unknown_orders {
+    hub_channels.values().for_each(|channel| channel.add_exposure(&mut slacks));
+    for order in unknown_orders {
         let max_fee_cents = order.request.max_fee_cents.unwrap();
         slacks[order.payer][0] += max_fee_cents as i64;
+        // Through a hub, one relay can be both under the hub channel and on the path.
+        let has_hub = record.reservations.keys().any(|id| record.is_hub_funder(order.payer, id));
+        let fee_count = if has_hub { 2 } else { 1 };
         // On a reservation, it also moves the rounding of the other payments by a cent.
         for relay in iter_relays() {
             slacks[relay][0] += 1;
             slacks[relay][1] +=
-                1 + compute_fee_cents(relay, order.amount_cents + max_fee_cents) as i64;
+                1 + fee_count * compute_fee_cents(relay, order.amount_cents + max_fee_cents) as i64;
         }
     }
     for transfer in transfers.values() {
-        let fees = transfer.list_relay_fees(record);
+        let (payer, fees) = (transfer.order.payer, transfer.list_relay_fees(record));
         let fee_cents: u64 = fees.iter().map(|&(_, cents)| cents).sum();
         let shown_cents: u64 = transfer.parts.iter().map(|part| part.fee_cents).sum();
-        let unknown_count = unknown_orders.iter().filter(|it| it.payer == transfer.payer).count();
+        let unknown_count = unknown_orders.iter().filter(|it| it.payer == payer).count();
         let tolerance = if transfer.parts[0].reservation_id.is_some() { unknown_count } else { 0 };
-        findings.require(Check::Fee, shown_cents.abs_diff(fee_cents) <= tolerance as u64, || {
+        // `list_hub_channels` has checked the fee of a part through a hub.
+        let is_met = transfer.parts[0].hub_reservation_id.is_some()
+            || shown_cents.abs_diff(fee_cents) <= tolerance as u64;
+        findings.require(Check::Fee, is_met, || {
             format!("fees of {shown_cents} cents; expected {fees:?} for {:?}", transfer.parts)
         });
-        expected[transfer.payer] -= fee_cents as i64;
+        expected[payer] -= fee_cents as i64;
         fees.iter().for_each(|&(relay, cents)| expected[relay] += cents as i64);
     }
-    let unknown_cents: u64 = unknown_orders.iter().map(|order| order.amount_cents).sum();
-    for (name, reservation) in &record.reservations {
-        let saved_cents = transfers.get(name).map_or(0, Transfer::sum_amounts);
-        let is_met = reservation.paid_cents <= saved_cents + unknown_cents
-            && saved_cents <= reservation.amount_cents;
-        findings.require(Check::Reservation, is_met, || {
-            format!("{saved_cents} cents are saved on {reservation:?}")
+    let accounts: Changes =
+        std::array::from_fn(|node| record.accounts[node].info.balance.account_cents as i64);
+    // One choice of the hub channels' routes must explain all accounts together.
+    let list_mismatches = |changes: Changes| {
+        let ranges = (0..NODE_COUNT).map(|node| {
+            let cents = expected[node] + changes[node];
+            (node, cents - slacks[node][0]..=cents + slacks[node][1])
+        });
+        Vec::from_iter(ranges.filter(|(node, range)| !range.contains(&accounts[*node])))
+    };
+    let choices = sum_fee_changes(hub_channels.values()).into_iter();
+    for (node, range) in choices.map(list_mismatches).min_by_key(Vec::len).unwrap() {
+        findings.require(Check::Conservation, false, || {
+            format!("node {node} ends with {} cents; expected {range:?}", accounts[node])
         });
     }
-    let accounts = record.accounts.iter().map(|it| it.info.balance.account_cents as i64);
-    for (node, actual) in accounts.clone().enumerate() {
-        let range = expected[node] - slacks[node][0]..=expected[node] + slacks[node][1];
-        findings.require(Check::Conservation, range.contains(&actual), || {
-            format!("node {node} ends with {actual} cents; expected {range:?}")
-        });
-    }
-    let total: i64 = accounts.sum();
+    let total: i64 = accounts.iter().sum();
     findings.require(Check::Conservation, total == supply, || {
         format!("the accounts hold {total} cents; expected {supply}")
     });
@@ -224,7 +272,12 @@ fn check_agreement(record: &Record, node: usize, findings: &mut Findings) {
 }
 
 /// The history of a node that lost its disk may be incomplete, but not wrong.
-fn check_statement(record: &Record, node: usize, findings: &mut Findings) {
+fn check_statement(
+    record: &Record,
+    node: usize,
+    hub_channels: &BTreeMap<String, HubChannel>,
+    findings: &mut Findings,
+) {
     let (statement, is_complete) = (&record.accounts[node].statement, !record.has_lost_disk(node));
     let mut unlisted = HashMap::new();
     for order in record.orders.iter().filter(|order| order.is_saved()) {
@@ -240,7 +293,7 @@ fn check_statement(record: &Record, node: usize, findings: &mut Findings) {
             "sent" => take_amount("sent").is_some_and(|cents| row.change_cents <= -cents),
             "received" => take_amount("received") == Some(row.change_cents),
             "relay_fee" => row.change_cents > 0,
-            "adjustment" => !is_complete,
+            "adjustment" => !is_complete || row.change_cents > 0,
             kind => !["locked", "reserved", "relayed", "unredeemed"].contains(&kind),
         };
         findings.require(Check::Statement, is_met, || format!("node {node} lists {row:?}"));
@@ -251,6 +304,13 @@ fn check_statement(record: &Record, node: usize, findings: &mut Findings) {
             unlisted.len(),
             unlisted.keys().next()
         )
+    });
+    let adjustments = statement.iter().filter(|row| row.kind == "adjustment");
+    let adjustment_cents: i64 = adjustments.map(|row| row.change_cents).sum();
+    let roundings = list_roundings(hub_channels, node);
+    let is_met = !is_complete || roundings.contains(&adjustment_cents);
+    findings.require(Check::Statement, is_met, || {
+        format!("node {node} adjusts {adjustment_cents} cents; expected one of {roundings:?}")
     });
     let sum: i64 = statement.iter().map(|row| row.change_cents).sum();
     findings.require(Check::Statement, sum == 0, || {

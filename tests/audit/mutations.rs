@@ -1,9 +1,11 @@
 //! Shows that each check can fail: one change to a passing record must make it report.
 
-use meshpay_runtime::model::{ChannelPhase, Event, Invoice, InvoiceStatus, Payment, PaymentStatus};
+use meshpay_runtime::model::{
+    ChannelPhase, Event, Invoice, InvoiceStatus, Payment, PaymentStatus, Reservation,
+};
 
 use crate::checks::{Check, LATE_SAMPLE_COUNT, check_record};
-use crate::record::{Account, CallError, Isolation, Order, Record, Time};
+use crate::record::{Account, CallError, Isolation, Order, Record, Row, Time};
 
 /// Returns a relayed, saved payment of an invoice whose payer and payee kept their disks.
 fn find_order(record: &mut Record) -> &mut Order {
@@ -13,6 +15,7 @@ fn find_order(record: &mut Record) -> &mut Order {
             && order
                 .iter_answers()
                 .all(|answer| answer.reservation_id.is_none() && answer.part_count <= 1)
+            && !order.is_saved_through_hub()
             && order.invoice_index.is_some()
             && order.calls[0].result.as_ref().is_ok_and(|answer| answer.path.len() > 1)
             && order.calls[0].exit_code.is_none()
@@ -126,9 +129,49 @@ fn move_one_cent(record: &mut Record) {
     record.accounts[0].info.balance.account_cents -= 1;
 }
 
+/// Returns a payment in one part through a hub, whose payer kept its disk.
+fn find_hub_order(record: &mut Record) -> &mut Order {
+    let index = record.orders.iter().position(|order| {
+        order.is_saved_through_hub()
+            && order.iter_answers().all(|answer| answer.part_count <= 1)
+            && !record.has_lost_disk(order.payer)
+    });
+    &mut record.orders[index.expect("the record has such a payment")]
+}
+
+fn find_hub_reservation(record: &mut Record) -> &mut Reservation {
+    let id = find_hub_order(record).iter_answers().find_map(|it| it.hub_reservation_id).unwrap();
+    record.reservations.get_mut(&id.to_string()).unwrap()
+}
+
+fn understate_hub_fee(record: &mut Record) {
+    let answers = find_hub_order(record).calls.iter_mut().filter_map(|it| it.result.as_mut().ok());
+    for answer in answers.filter(|answer| !answer.parts.is_empty()) {
+        answer.parts[0].fee_cents -= 1;
+        answer.fee_cents = Some(answer.parts[0].fee_cents);
+    }
+}
+
+/// Returns a payment's amount from the hub to a funder that kept its disk.
+fn underpay_hub(record: &mut Record) {
+    let order = find_hub_order(record).clone();
+    let hub = record.find_node(*order.iter_answers().find_map(|it| it.path.first()).unwrap());
+    record.accounts[order.payer].info.balance.account_cents += order.amount_cents;
+    let cents = &mut record.accounts[hub].info.balance.account_cents;
+    *cents = cents.saturating_sub(order.amount_cents);
+}
+
+/// Adds an adjustment that is no rounding, and keeps the sum of the history.
+fn overstate_rounding(record: &mut Record) {
+    let funder = find_hub_order(record).payer;
+    let statement = &mut record.accounts[funder].statement;
+    statement.iter_mut().find(|row| row.kind == "sent").unwrap().change_cents -= 10;
+    statement.push(Row { kind: "adjustment".into(), change_cents: 10, id: String::new() });
+}
+
 type Mutation = fn(&mut Record);
 
-const MUTATIONS: [(Check, Mutation); 31] = [
+const MUTATIONS: [(Check, Mutation); 38] = [
     (Check::Finality, reverse_status),
     (Check::Finality, forget_result),
     (Check::Receipt, |it| find_answer(it, true).receipt = None),
@@ -161,6 +204,13 @@ const MUTATIONS: [(Check, Mutation); 31] = [
     (Check::Version, roll_back_channel),
     (Check::Fee, |it| find_answer(it, false).fee_cents = Some(0)),
     (Check::Fee, |it| find_order(it).request.max_fee_cents = Some(0)),
+    (Check::Fee, understate_hub_fee),
+    (Check::Fee, |it| it.hub_fundings.values_mut().for_each(|funding| funding.fee_cents += 1)),
+    (Check::Reservation, |it| find_hub_reservation(it).paid_cents = u64::MAX),
+    (Check::Reservation, |it| find_hub_reservation(it).amount_cents = 1),
+    (Check::Reservation, |it| find_hub_reservation(it).is_hub = false),
+    (Check::Conservation, underpay_hub),
+    (Check::Statement, overstate_rounding),
     (Check::Conservation, move_one_cent),
     (Check::Statement, |it| find_account(it).statement[0].change_cents += 1),
     (Check::Statement, |it| find_account(it).statement.iter_mut().for_each(|row| row.id.clear())),

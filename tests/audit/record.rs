@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use meshpay_base::Address;
 use meshpay_runtime::model::{
     Channel, Event, Info, Invoice, PayRequest, Payment, PaymentStatus, Reservation,
 };
@@ -102,6 +103,12 @@ impl Order {
         self.has_status(PaymentStatus::Saved)
     }
 
+    /// Whether it is saved, and a part of it went through a hub.
+    pub fn is_saved_through_hub(&self) -> bool {
+        let mut parts = self.iter_answers().flat_map(|answer| &answer.parts);
+        self.is_saved() && parts.any(|part| part.hub_reservation_id.is_some())
+    }
+
     /// Whether the last call got an answer that never changes.
     pub fn is_finished(&self) -> bool {
         match &self.calls.last().unwrap().result {
@@ -141,6 +148,16 @@ pub struct Sample {
     pub channels: Vec<Channel>,
 }
 
+/// A reservation at a hub, as its funder listed it after the opening.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct HubFunding {
+    pub funder: usize,
+    /// What the relays get if all of it is spent.
+    pub fee_cents: u64,
+    /// The highest total that the funder's own channel has shown.
+    pub redeemed_cents: u64,
+}
+
 /// The columns of `history --csv` that the checks use.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Row {
@@ -173,6 +190,8 @@ pub struct Record {
     pub samples: Vec<Sample>,
     /// By reservation id, the view with the highest `paid_cents` that either end gave.
     pub reservations: BTreeMap<String, Reservation>,
+    /// By reservation id.
+    pub hub_fundings: BTreeMap<String, HubFunding>,
     /// By node index.
     pub accounts: Vec<Account>,
     /// Waits that timed out after healing, and processes that exited by themselves.
@@ -194,6 +213,29 @@ impl Record {
 
     pub fn has_lost_disk(&self, node: usize) -> bool {
         self.has_fault(node, [0, Time::MAX], FaultKind::is_disk_loss)
+    }
+
+    /// Returns the index of the node with `address`.
+    pub fn find_node(&self, address: Address) -> usize {
+        self.accounts.iter().position(|it| it.info.short_address == address).unwrap()
+    }
+
+    /// Whether either end has listed `node` as the funder of a hub reservation `id`.
+    pub fn is_hub_funder(&self, node: usize, id: &str) -> bool {
+        self.hub_fundings.get(id).is_some_and(|it| it.funder == node)
+            || self
+                .reservations
+                .get(id)
+                .is_some_and(|it| it.is_hub && !it.is_outgoing && self.find_node(it.peer) == node)
+    }
+
+    /// Counts the saved payments through a hub whose first call overlapped a fault of any node.
+    pub fn count_hub_payments_under_faults(&self) -> usize {
+        let has_fault = |order: &&Order| {
+            let interval = [order.calls[0].start, order.calls[0].end];
+            self.faults.iter().any(|it| it.start <= interval[1] && interval[0] <= it.end)
+        };
+        self.orders.iter().filter(|it| it.is_saved_through_hub()).filter(has_fault).count()
     }
 
     /// Returns how long after its deadline the first call of `order` ended, unless it was a
@@ -224,6 +266,9 @@ impl Record {
             "payments": self.orders.len(),
             "results": results,
             "saved_on_reservations": self.orders.iter().filter(is_virtual).count(),
+            "saved_through_hubs": self.orders.iter().filter(|it| it.is_saved_through_hub()).count(),
+            "saved_through_hubs_under_faults": self.count_hub_payments_under_faults(),
+            "hub_channels": self.hub_fundings.len(),
             "split_payments": self.orders.iter().filter(|it| it.iter_answers().any(|it| it.part_count > 1)).count(),
             "reservations": self.reservations.len(),
             "cancelled_invoices": self.invoices.iter().filter(|till| till.is_cancelled).count(),

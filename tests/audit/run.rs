@@ -16,12 +16,14 @@ use crate::drills::run_drills;
 use crate::faults::{Injector, inject_ledger_faults, sleep_randomly};
 use crate::network::{KIOSK_COUNT, NODE_COUNT, Network, list_peers};
 use crate::process::{run_command, wait_until};
-use crate::record::{Account, FaultKind, Record};
-use crate::reservations::{close_reservations, renew_reservations};
+use crate::record::{Account, FaultKind, Order, Record};
+use crate::reservations::{Beneficiary, close_reservations, renew_reservations};
 
 const DAY: Duration = Duration::from_secs(86_400);
 /// The load goes on until this many payments are saved, so that a slow machine audits some too.
 const MIN_SAVED_COUNT: usize = 200;
+/// The same for payments through a hub.
+const MIN_HUB_PAYMENT_COUNT: usize = 10;
 const QUERY_TASK_COUNT: usize = 32;
 
 #[derive(Clone, Copy)]
@@ -58,6 +60,17 @@ fn draw_disk_losers(rng: &mut StdRng) -> Vec<usize> {
         }
     }
     losers
+}
+
+/// Draws a kiosk that shares no channel with `funder`, so that the hub channel has relays under it.
+/// To stay within the guarantee, the two are not both in `losers`.
+fn draw_hub(funder: usize, losers: &[usize], rng: &mut StdRng) -> Option<usize> {
+    let is_candidate = |hub: &usize| {
+        *hub != funder
+            && !list_peers(funder).contains(hub)
+            && !(losers.contains(&funder) && losers.contains(hub))
+    };
+    Vec::from_iter((0..KIOSK_COUNT).filter(is_candidate)).choose(rng).copied()
 }
 
 pub async fn run_audit(options: Options, directory: &Path) -> Record {
@@ -104,8 +117,12 @@ async fn apply_load(network: &Arc<Network>, options: Options, close: Close) {
         let is_payee = |other: &usize| *other != index && !(is_loser && losers.contains(other));
         let mut payees: Vec<_> = (0..NODE_COUNT).filter(is_payee).collect();
         payees.shuffle(&mut fork_rng());
-        let ends = [index, payees[0]];
-        payers.spawn(renew_reservations(network.clone(), ends, fork_rng(), is_stopped.clone()));
+        let hub = draw_hub(index, &losers, &mut fork_rng());
+        let hub = hub.map(|node| Beneficiary { node, is_hub: true });
+        for beneficiary in hub.into_iter().chain([Beneficiary { node: payees[0], is_hub: false }]) {
+            let (network, is_stopped) = (network.clone(), is_stopped.clone());
+            payers.spawn(renew_reservations(network, index, beneficiary, fork_rng(), is_stopped));
+        }
         for _ in 0..options.clients_per_node {
             let payees = payees.clone();
             let (network, is_stopped) = (network.clone(), is_stopped.clone());
@@ -137,10 +154,14 @@ async fn apply_load(network: &Arc<Network>, options: Options, close: Close) {
         injectors.spawn(close_under_load(network.clone(), fork_rng(), options, close));
     }
     injectors.join_all().await;
-    let count_saved = || network.lock_record().orders.iter().filter(|it| it.is_saved()).count();
-    network
-        .expect_progress("payments are saved", || async { count_saved() >= MIN_SAVED_COUNT })
-        .await;
+    let count_orders = |is_match: fn(&Order) -> bool| {
+        network.lock_record().orders.iter().filter(|it| is_match(it)).count()
+    };
+    let has_enough_payments = || async {
+        count_orders(Order::is_saved) >= MIN_SAVED_COUNT
+            && count_orders(Order::is_saved_through_hub) >= MIN_HUB_PAYMENT_COUNT
+    };
+    network.expect_progress("payments are saved, also through hubs", has_enough_payments).await;
     is_stopped.store(true, Ordering::Relaxed);
     payers.join_all().await;
 }
