@@ -80,6 +80,8 @@ The first 4 hours then set the last parameters, in one build. `prepared` has abo
 
 At 0.15, with the share 0.5, `port-halder` at 630 nodes has 87.5 prepared and 87.9 unprepared. Opening three reservations at a time instead of six gave 74.2 against 73.4 in `prepared`, with a tenth fewer bytes, so a partition has three.
 
+With all of that and the halving, the first 4 hours of `storm` have 79.2; 65.7, and start 22,533 reservations. The halving probably adds most of the further 5,900.
+
 ## What stands in the way
 
 - **`sleeping`: the vendors' channels.** 19 points are late for liquidity although a route is live. The busiest vendor sells for 1,624.00 and can receive 570.00. The replay's limit under that is about 74.
@@ -88,6 +90,6 @@ At 0.15, with the share 0.5, `port-halder` at 630 nodes has 87.5 prepared and 87
 - **`prepared`: the guess.** 6 to 7 points are purchases at nodes that are no vendors, and 5 to 7 have money at a hub that is out of reach. Nothing before the storm tells a scattered town from a connected one.
   A real phone has its radio then, and could sample it; the simulator gives it none.
 - **Crowded Bluetooth: queues.** At 630 nodes vouchers pay 19%, and 25 points are late in queues, 15 of them with a hub channel that covers the amount.
-- **The preparation's cost.** It starts 20 to 30 funding locks for each node, of which most are refused; the earlier policy started about 14. A refusal does not say how much room there is, so a wallet finds the price by trying.
+- **The preparation's cost.** It starts 20 to 36 funding locks for each node, of which most are refused; the earlier policy started about 14. A refusal does not say how much room there is, so a wallet finds the price by trying.
   Room per priority in the routing table would save most of them.
 - **Short, unprepared outages.** In the preset `scattered` at 420 nodes, an hour's 2,500 funding locks pay under 1% of the payments, and radio bytes are 3.9 MB an hour against 2.6 without reservations.
