@@ -105,6 +105,7 @@
 - [A later roster locked a kiosk out of its home](home-of-a-service-user.md)
 - [A short stall cut a phone off until its next registration](host-route-after-a-stall.md)
 - [A hub's claim and its forwards disagreed](hub-claim-and-its-forwards.md)
+- [The load audit did not know hub payments, and a hub's history missed a fee](hub-payments-in-the-audit.md)
 - [A disk image never learned a later channel in an outage](image-lacks-a-neighbors-channel.md)
 - [A test of internet links could see a radio link](internet-link-test-race.md)
 - [An interrupted quote said "do not pay again"](interrupted-quote.md)

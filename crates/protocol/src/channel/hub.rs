@@ -15,6 +15,7 @@ use crate::funding::{FundingClaim, FundingCondition, HubLock, OpenedCondition, g
 use crate::keys::Identity;
 use crate::ledger::{Claim, LedgerStatus, LockOutcome, Outcome};
 use crate::lock::{ChannelId, Lock};
+use crate::route::RoutedLock;
 use crate::state::{Opening, Party};
 use crate::terms::{Condition, Proof};
 
@@ -155,10 +156,22 @@ impl Channel {
         if !self.is_hub_end() {
             return self.peer_state().balance;
         }
-        let settled = self.peer_state().iter_open_locks().filter(|(index, lock)| {
-            matches!(self.get_resolution(*index, lock), Some(Resolution::Settle(_)))
-        });
-        settled.map(|(_, lock)| lock.amount).chain([self.own_state().balance]).sum()
+        self.iter_settling_locks().map(|lock| lock.amount).chain([self.own_state().balance]).sum()
+    }
+
+    /// Iterates over the open locks that the hub has decided to settle.
+    fn iter_settling_locks(&self) -> impl Iterator<Item = &Arc<Lock>> {
+        self.peer_state().iter_open_locks().filter_map(|(index, lock)| {
+            matches!(self.get_resolution(index, lock), Some(Resolution::Settle(_))).then_some(lock)
+        })
+    }
+
+    /// Sums the hub's fees of the locks that `claim` pays, and whose settlement the funder has not countersigned.
+    pub fn sum_claimed_fees(&self, claim: &FundingClaim) -> Amount {
+        let is_complete = claim.get_total() >= self.compute_hub_total();
+        let locks = self.iter_settling_locks();
+        let paid = locks.filter(|lock| is_complete || claim.find_proof(&lock.condition).is_some());
+        paid.filter_map(|lock| Some(lock.get_next_hop(&self.identity)?.fee)).sum()
     }
 
     /// Builds the hub's claim from the funder's newest voucher. With `uses_proofs`, each lock that the hub settles

@@ -8,7 +8,7 @@ use meshpay_conformance::{
 };
 use meshpay_protocol::funding::FundingClaim;
 use meshpay_protocol::state::Operation;
-use meshpay_protocol::{HistoryState, HubChannelView, ReleaseCause, ReservationPhase};
+use meshpay_protocol::{Activity, HistoryState, HubChannelView, ReleaseCause, ReservationPhase};
 
 const FUNDER: NodeIndex = 0;
 const RELAY: NodeIndex = 1;
@@ -242,6 +242,31 @@ fn claim_holds_a_proof_only_if_the_funder_does_not_countersign() {
     world.advance_time(Duration::from_secs(15 * 60));
     world.deliver_all();
     assert_eq!(count_proofs(&world), Some((32, 1)));
+}
+
+#[test]
+fn hub_lists_its_fee_once_whether_or_not_the_funder_countersigns_before_the_end() {
+    for is_countersigned in [true, false] {
+        let mut world = create_open();
+        let is_delivered = |packet: &Packet| {
+            is_countersigned || packet.get_kind() != Kind::Hub || packet.sender == FUNDER
+        };
+        world.pay_through_hub(&FIRST_PATH, 10);
+        world.deliver_matching(|packet| packet.get_kind() == Kind::Hub);
+        world.close_reservation(FUNDER, 0);
+        world.deliver_matching(|packet| packet.get_kind() == Kind::Hub);
+        world.deliver_matching(is_delivered);
+        world.drop_packets();
+        assert_eq!(world.get_channel(RELAY, HUB).funding.lock_count, 0);
+        assert_eq!(world.assert_heals(), [-11, 0, 1, 10, 0]);
+        world.reboot(HUB);
+        world.deliver_all();
+        let fees = world.list_activities(HUB).into_iter().filter_map(|activity| match activity {
+            Activity::FeeEarned { fee } => Some(fee.0),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(fees), [1], "is_countersigned: {is_countersigned}");
+    }
 }
 
 #[test]

@@ -8,6 +8,7 @@ use crate::engine::{Defect, Scope};
 use crate::funding::HubLock;
 use crate::ledger::FundingFilings;
 use crate::message::BeneficiaryStatus;
+use crate::records::Activity;
 
 impl IncomingReservation {
     /// Returns the hub channel of a routable reservation, until its funding lock has ended for good.
@@ -117,6 +118,19 @@ impl IncomingReservation {
             is_recovered,
             claim: self.claim.clone(),
         };
+        if funding.has_ended {
+            self.record_claimed_fees(scope);
+        }
         scope.channels.sync_hub_channel(scope.services, &funding);
+    }
+
+    /// Adds to the history the fees that only the final claim pays. The hub channel is about to close, so no
+    /// countersigned settlement will add them.
+    fn record_claimed_fees(&self, scope: &mut Scope<'_>) {
+        let claimed = self.find_hub_channel(scope.channels).zip(self.claim.as_deref());
+        let fee = claimed.map_or(Amount::ZERO, |(channel, claim)| channel.sum_claimed_fees(claim));
+        if fee > Amount::ZERO {
+            scope.append_history(Activity::FeeEarned { fee });
+        }
     }
 }
