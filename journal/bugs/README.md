@@ -168,6 +168,7 @@
 - [Paying an older replacement cancelled the newer one's payment](older-replacement-cancels-payment.md)
 - ["Reserved" rose after a payment from a reservation](opening-counted-as-reserved.md)
 - [A later lost channel took the deposit of an earlier one](order-of-reopenings.md)
+- [A relay trusts a close that a test copy of the ledger has signed](outcome-of-a-ledger-copy.md)
 - [A late answer of the ledger reopened a closed channel (L9)](overtaken-ledger-answer.md)
 - [A purchase failed on a channel that the payer's own reservation filled](own-reservation-fills-the-last-hop.md)
 - ["You own" omitted a lost voucher, and was not marked as estimated](owned-money-after-a-lost-voucher.md)

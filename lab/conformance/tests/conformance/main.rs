@@ -26,6 +26,7 @@ mod invoice_paging;
 mod known_issues;
 mod late_commit;
 mod ledger;
+mod ledger_copy;
 mod ledger_downtime;
 mod ledger_fence;
 mod ledger_recovery;

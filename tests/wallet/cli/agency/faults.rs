@@ -112,6 +112,24 @@ fn forced_rerun_under_a_mistyped_name_pays_nothing_after_a_disk_loss() {
 }
 
 #[test]
+#[should_panic(expected = "the dry run lists the refused rows as payable")]
+fn forced_dry_run_lists_the_rows_that_repeat_a_lost_payment() {
+    let mut agency = Agency::start();
+    for (batch, list) in [("Week 1", LIST), ("Extra", "address,amount\n{0},1\n{2},1\n")] {
+        agency.write_list(list);
+        agency.run(batch, &["--parallel=1"]).expect_code(0);
+        agency.network.wait_until_idle();
+    }
+    wipe_store(&mut agency.network.nodes[1]);
+    agency.network.wait_until_idle();
+    agency.write_list(LIST);
+    let dry_run = agency.run("Weak 1", &["--force", "--dry-run"]);
+    agency.run("Weak 1", &["--force"]).expect_code(3);
+    agency.expect_received([1100, 1350]);
+    assert_ne!(dry_run.code, Some(0), "the dry run lists the refused rows as payable");
+}
+
+#[test]
 #[ignore = "slow"]
 fn history_requests_of_a_long_list_wait_for_the_rate_limit() {
     let mut agency = Agency::start();
