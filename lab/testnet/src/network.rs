@@ -54,6 +54,8 @@ pub struct TestNetwork {
     events: BTreeMap<(Instant, u64), (NodeIndex, Event)>,
     replies: BTreeMap<RequestId, Result<Response, ApiError>>,
     last_sequence: u64,
+    /// By node.
+    sent_byte_counts: Vec<usize>,
 }
 
 fn sort_ends(mut ends: [NodeIndex; 2]) -> [NodeIndex; 2] {
@@ -69,6 +71,7 @@ impl TestNetwork {
     pub(crate) fn new(devices: Vec<Device>, ledger: Ledger) -> Self {
         let mut network = Self {
             ledger,
+            sent_byte_counts: vec![0; devices.len()],
             devices,
             links: BTreeMap::new(),
             time: Instant(0),
@@ -82,6 +85,11 @@ impl TestNetwork {
 
     pub fn count_nodes(&self) -> usize {
         self.devices.len()
+    }
+
+    /// The bytes of all frames that `node` has sent.
+    pub fn get_sent_byte_count(&self, node: NodeIndex) -> usize {
+        self.sent_byte_counts[node]
     }
 
     pub fn get_now(&self) -> Now {
@@ -333,6 +341,7 @@ impl TestNetwork {
 
     fn transmit_frame(&mut self, sender: NodeIndex, link: LinkId, bytes: Vec<u8>) {
         let receiver = link.0 as NodeIndex;
+        self.sent_byte_counts[sender] += bytes.len();
         let options = self.links.get(&sort_ends([sender, receiver])).copied();
         if let Some(options) = options.filter(|options| !options.is_cut) {
             self.schedule_event(options.delay, receiver, Event::Frame { sender, bytes });

@@ -60,7 +60,7 @@ impl MessageSender {
         }
     }
 
-    /// A receiver of carried messages that is due an echo request. The mesh reports the return of a live
+    /// A receiver of unanswered carried messages that is due an echo request. The mesh reports the return of a live
     /// path reliably only for channel peers (`journal/measurements/reservation-bursts.md`).
     pub fn poll_echo_receiver(
         &mut self,
@@ -68,8 +68,16 @@ impl MessageSender {
         mesh: &Mesh,
         now: Instant,
     ) -> Option<Address> {
-        std::iter::from_fn(|| self.retransmitter.poll_probe(now))
-            .find(|&receiver| engine.get_peer_key(receiver).is_none() && !mesh.is_partitioned(now))
+        while let Some(receiver) = self.retransmitter.poll_probe(now) {
+            // A timer outlives its answer, and that of a carried message by ten minutes.
+            if engine.get_peer_key(receiver).is_none()
+                && !mesh.is_partitioned(now)
+                && !self.retransmitter.iter_topics(receiver).all(|topic| engine.is_answered(topic))
+            {
+                return Some(receiver);
+            }
+        }
+        None
     }
 
     /// Hastens the resume or the deferred list for which the lock of `offer` must wait.

@@ -227,10 +227,14 @@ impl Retransmitter {
         }
     }
 
+    /// The running timers of the messages to `receiver`.
+    pub fn iter_topics(&self, receiver: Address) -> impl Iterator<Item = Topic> {
+        self.by_receiver.get(&receiver).into_iter().flat_map(|it| &it.all).copied()
+    }
+
     /// The running timers of the messages to `receiver` as the other end of a reservation.
     pub fn iter_reservation_topics(&self, receiver: Address) -> impl Iterator<Item = Topic> {
-        let topics = self.by_receiver.get(&receiver).into_iter().flat_map(|it| &it.all).copied();
-        topics.filter(|topic| {
+        self.iter_topics(receiver).filter(|topic| {
             matches!(topic, Topic::Funder(_) | Topic::Beneficiary(_) | Topic::Channel(_))
         })
     }

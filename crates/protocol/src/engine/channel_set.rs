@@ -237,6 +237,11 @@ impl ChannelSet {
         self.index_generation(id);
     }
 
+    /// Whether the peer has answered this end's update, resume and close notice.
+    pub fn is_answered(&self, id: ChannelId) -> bool {
+        !self.repeats_close_notice(id) && !self.get(id).is_some_and(Channel::expects_reply)
+    }
+
     /// Sends this end's update, resume or close notice again. Returns `false` if the peer has answered.
     pub fn retransmit(&mut self, services: &mut Services, id: ChannelId) -> bool {
         if self.repeats_close_notice(id) {

@@ -306,6 +306,19 @@ impl Engine {
         roles.into_iter().flatten().chain(queued).min()
     }
 
+    /// Whether the message of `topic` is known to be answered. [`Self::retransmit`] then sends nothing.
+    pub fn is_answered(&self, topic: Topic) -> bool {
+        match topic {
+            Topic::Channel(id) => self.channels.is_answered(id),
+            Topic::Funder(_) | Topic::Beneficiary(_) => {
+                self.roles.virtual_channels.is_answered(topic)
+            }
+            Topic::Payment(id) => !self.roles.payer.is_active(id),
+            Topic::Accept(reference) => !self.roles.payee.has_lock(reference),
+            Topic::ChannelQuery(_) | Topic::ReceiptQuery(..) | Topic::ReturnedReceipt(_) => false,
+        }
+    }
+
     /// Sends the message of `topic` again. Returns `false` if it has been answered.
     pub fn retransmit(&mut self, topic: Topic) -> bool {
         let Self { services, channels, roles, .. } = self;

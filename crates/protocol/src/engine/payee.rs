@@ -318,6 +318,10 @@ impl Payee {
         }
     }
 
+    pub fn has_lock(&self, reference: LockReference) -> bool {
+        self.locks.contains_key(&reference)
+    }
+
     /// Sends the accept of the lock at `reference`, if it waits for the payer.
     pub fn send_accept(&self, services: &mut Services, reference: LockReference) -> bool {
         let Some(IncomingLock {

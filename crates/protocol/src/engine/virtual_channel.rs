@@ -234,6 +234,15 @@ impl VirtualChannels {
             .min()
     }
 
+    /// Whether the other end of a reservation has answered the message of `topic`.
+    pub fn is_answered(&self, topic: Topic) -> bool {
+        match topic {
+            Topic::Funder(key) => self.funder.is_answered(key),
+            Topic::Beneficiary(key) => self.beneficiary.is_answered(key),
+            _ => unreachable!("{topic:?} is no topic of a reservation"),
+        }
+    }
+
     /// Sends the message of `topic` again. Returns `false` if it has been answered.
     pub fn retransmit(&mut self, services: &mut Services, topic: Topic) -> bool {
         match topic {

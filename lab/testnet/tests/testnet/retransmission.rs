@@ -62,6 +62,34 @@ fn close_request_is_repeated_when_the_internet_link_of_a_later_hop_returns() {
 }
 
 #[test]
+fn reservation_that_was_opened_online_causes_no_radio_traffic_in_the_outage() {
+    let count_outage_bytes = |has_reservation: bool| {
+        let internet = LinkOptions { kind: LinkKind::Internet, ..LinkOptions::default() };
+        let mut network = Setup { links: Vec::new(), ..Setup::create_line(4) }.boot();
+        (0..3).for_each(|node| network.set_link([node, node + 1], internet));
+        network.advance_time(Duration::from_secs(60));
+        if has_reservation {
+            network.open_reservation(FUNDER, 3, 100);
+        }
+        network.advance_time(Duration::from_secs(5));
+
+        for node in 0..3 {
+            network.disconnect_nodes([node, node + 1]);
+            network.connect_nodes([node, node + 1]);
+        }
+        let sum_bytes = |network: &TestNetwork| {
+            network.get_sent_byte_count(FUNDER) + network.get_sent_byte_count(3)
+        };
+        let initial_byte_count = sum_bytes(&network);
+        network.advance_time(Duration::from_secs(300));
+        sum_bytes(&network) - initial_byte_count
+    };
+    let [idle_byte_count, byte_count] = [false, true].map(count_outage_bytes);
+    // An echo request and its reply take over 300 bytes.
+    assert!(byte_count < idle_byte_count + 150, "{byte_count} against {idle_byte_count} bytes");
+}
+
+#[test]
 fn echo_request_of_a_quote_reaches_a_payee_in_a_new_network() {
     let (payer, payee) = (1, 5);
     let misses_payee = |&seed: &u64| {

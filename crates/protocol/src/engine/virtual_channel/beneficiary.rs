@@ -549,6 +549,11 @@ impl Beneficiary {
         unanswered.is_some()
     }
 
+    /// Whether the other end of the reservation `key` owes no answer.
+    pub fn is_answered(&self, key: ReservationKey) -> bool {
+        !self.reservations.get(key).is_some_and(|it| self.expects_answer(it))
+    }
+
     fn expects_answer(&self, reservation: &IncomingReservation) -> bool {
         reservation.status.expects_answer()
             || !reservation.holds.is_empty()

@@ -130,6 +130,11 @@ impl Funder {
         unanswered.is_some()
     }
 
+    /// Whether the other end of the reservation `key` owes no answer.
+    pub fn is_answered(&self, key: ReservationKey) -> bool {
+        !self.reservations.get(key).is_some_and(|it| self.expects_answer(it))
+    }
+
     fn expects_answer(&self, reservation: &Reservation) -> bool {
         self.has_request(reservation) || self.queries.contains(&reservation.get_key())
     }
