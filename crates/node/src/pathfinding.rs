@@ -153,6 +153,7 @@ impl Pathfinder {
             payee: action.get_route().last().map(|hop| hop.node),
             requestable: self.list_requestable_nodes(now, action.get_route()),
             needs_live_route: probe_terms.is_some(),
+            is_optional: matches!(action, RouterAction::Attempt(SearchSubject::Reservation(_), _)),
             is_interactive: probe_terms.is_some_and(|terms| terms.is_interactive),
         }
     }

@@ -86,6 +86,8 @@ pub(crate) struct KeyNeed {
     pub requestable: BTreeSet<Address>,
     /// Whether the task is useless without a live route. A lock can be carried once the keys have been.
     pub needs_live_route: bool,
+    /// Whether the task is tried again later, so that a carried request is worth its copies only in a partition.
+    pub is_optional: bool,
     /// Whether a customer waits for the task, so that both the relays and the payee are asked.
     pub is_interactive: bool,
 }
@@ -146,6 +148,7 @@ impl<Task: From<OutgoingControlMessage>> ControlSender<Task> {
                     payee: None,
                     requestable: BTreeSet::new(),
                     needs_live_route: false,
+                    is_optional: false,
                     is_interactive: false,
                 };
                 self.wait_for_keys(transport, sources, now, need, outgoing.into());
@@ -247,7 +250,9 @@ impl<Task: From<OutgoingControlMessage>> ControlSender<Task> {
         let is_live = |address| mesh.estimate_path(now, address, None) != PathEstimate::Unreachable;
         let may_relays_answer = missing.iter().copied().all(is_live);
         let may_arrive = may_relays_answer || payee.is_none_or(is_live);
-        let asks_payee = (may_arrive || !need.needs_live_route)
+        let may_be_carried =
+            !need.needs_live_route && (!need.is_optional || mesh.is_partitioned(now));
+        let asks_payee = (may_arrive || may_be_carried)
             && (!may_relays_answer
                 || need.is_interactive
                 || payee.is_some_and(|payee| mesh.get_neighbor_key(payee).is_some()));

@@ -1,9 +1,10 @@
-//! The limit on anonymous requests for a node's key.
+//! The limits on requests for keys.
 
 use std::time::Duration;
 
 use meshpay_mesh::{Message, Priority};
-use meshpay_node::api::Rejection;
+use meshpay_node::api::{Rejection, Request};
+use meshpay_protocol::Amount;
 use meshpay_protocol::text::Target;
 use meshpay_testnet::{NodeIndex, Setup, TestNetwork};
 
@@ -41,4 +42,30 @@ fn key_queries_are_limited_for_each_link() {
     let refused_count = count_refused_queries(&mut network, 0, 300);
     assert!((189..=200).contains(&refused_count), "{refused_count} of 300 were refused");
     assert_eq!(count_refused_queries(&mut network, 2, 100), 0, "another link is limited too");
+}
+
+#[test]
+fn reservation_sends_no_carried_key_request_outside_a_partition() {
+    let (funder, vendor) = (0, 5);
+    let count_vendor_bytes = |has_request: bool| {
+        // The last two relays are out of reach, and only the vendor's address names them.
+        let links = vec![[0, 1], [1, 2], [3, 4], [4, 5]];
+        let mut network = Setup { links, ..Setup::create_line(6) }.start();
+        let request = Request::OpenReservation {
+            target: network.get_address(vendor),
+            is_routable: false,
+            amount: Amount(100),
+            max_fee: None,
+            timeout: Duration::from_secs(120),
+        };
+        if has_request {
+            network.start_request(funder, request);
+        }
+        network.advance_time(Duration::from_secs(130));
+        network.connect_nodes([2, 3]);
+        network.advance_time(Duration::from_secs(60));
+        network.get_sent_byte_count(vendor)
+    };
+    let [idle_byte_count, byte_count] = [false, true].map(count_vendor_bytes);
+    assert!(byte_count < idle_byte_count + 150, "{byte_count} against {idle_byte_count} bytes");
 }
