@@ -11,7 +11,7 @@ use super::plan::Plan;
 use super::probing::{Probes, SentProbe};
 use super::schedule::MAX_INTERACTIVE_TIMEOUT;
 use super::step::{SearchContext, iter_hops};
-use crate::path;
+use crate::{PathEstimate, path};
 
 /// How long a search stays cautious after a report of congestion (`journal/decisions/source-control.md`), on a
 /// live and on a carried route. A payer whose probes are dropped gets no further report.
@@ -356,7 +356,10 @@ impl WholePayment {
             && self.is_deferrable(step)
             && sent_count == 0
             && !self.attempts.has_started();
-        if path.len() == 1 || !is_useful || is_paced {
+        // The payee confirms a probe over the radio, so a payer that is only online would wait in vain.
+        let is_only_online = step.radio.get_neighbors().is_empty()
+            && step.radio.estimate_path(plan.get_hop_ends(path[0])[1]) == PathEstimate::Internet;
+        if path.len() == 1 || !is_useful || is_paced || is_only_online {
             return None;
         }
         if self.waiting_since.is_none() {

@@ -90,6 +90,17 @@ fn reservation_that_was_opened_online_causes_no_radio_traffic_in_the_outage() {
 }
 
 #[test]
+fn reservation_through_one_kiosk_opens_at_once_without_a_radio_link() {
+    let internet = LinkOptions { kind: LinkKind::Internet, ..LinkOptions::default() };
+    let mut network = Setup { links: Vec::new(), ..Setup::create_line(3) }.boot();
+    [FUNDER, VENDOR].into_iter().for_each(|node| network.set_link([node, KIOSK], internet));
+    network.advance_time(Duration::from_secs(60));
+    let start = network.get_now().monotonic;
+    network.open_reservation(FUNDER, VENDOR, 100);
+    assert!(network.get_now().monotonic - start < Duration::from_secs(5));
+}
+
+#[test]
 fn echo_request_of_a_quote_reaches_a_payee_in_a_new_network() {
     let (payer, payee) = (1, 5);
     let misses_payee = |&seed: &u64| {
