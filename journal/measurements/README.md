@@ -1,5 +1,6 @@
 # Measurements
 
+- [What congested links carry, on slow radios and in a burst](congested-links.md)
 - [What the fixes after 0.3 cost in three towns](cost-of-the-fixes.md)
 - [What the redesign after 0.4 cost in eight towns](cost-of-the-redesign.md)
 - [The record of the final build](final-record.md)
