@@ -157,6 +157,7 @@
 - [A split sale was missing after a disk loss between its parts (M4)](lost-part-record.md)
 - [A receipt returned to a restored vendor only once (V15)](lost-returned-receipt.md)
 - [A lost roster could not be repeated after its homes had moved](lost-roster.md)
+- [Kiosks kept a wrong map after a neighbor's reboot](map-records-after-a-reboot.md)
 - [The model checks outgrew the tests' memory and time](memory-of-the-model-checks.md)
 - [A batch paid again under a mistyped name](mistyped-batch-name.md)
 - [A mistyped receipt had the wrong exit code](mistyped-receipt-exit-code.md)

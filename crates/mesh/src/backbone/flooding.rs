@@ -6,7 +6,7 @@ use meshpay_base::{Instant, Rate};
 
 use super::Backbone;
 use super::adjacency::{AVOIDED_COST, Adjacency, LINK_COST, PendingRecord};
-use super::origin::Origin;
+use super::origin::{Origin, is_record_newer};
 use crate::Priority;
 use crate::id::{KioskId, is_sequence_newer};
 use crate::timer::schedule_earliest;
@@ -31,6 +31,9 @@ const UPDATES_PER_FLUSH: usize = 5;
 /// Summaries repair lost updates. Their interval is this many record intervals.
 const SUMMARY_INTERVAL_FACTOR: u32 = 15;
 const SUMMARY_RATE: Rate = Rate { token_interval: Duration::from_secs(10), burst_token_count: 4 };
+/// For this long after its arrival, a record answers a summary even if its kiosk is unreachable. It may
+/// have overtaken the records of the path to that kiosk.
+const FRESH_RECORD_AGE: Duration = Duration::from_secs(10);
 /// A kiosk's *region* holds the kiosks up to this path cost.
 const REGION_RADIUS: u16 = 6 * LINK_COST as u16;
 /// The ordinary records from beyond the region that one adjacency floods. The others wait, the farthest
@@ -53,19 +56,28 @@ impl Backbone {
     ) -> u64 {
         let mut refused_count = 0;
         for record in records {
-            let known = self.map.get_sequence(record.kiosk);
+            let known = self.map.get_origin(record.kiosk);
             if record.kiosk == self.kiosk {
                 self.handle_own_record(now, &record);
                 continue;
             }
-            let is_outdated = known.is_some_and(|known| is_sequence_newer(known, record.sequence));
+            let newer = known.filter(|known| is_record_newer(&known.record, &record));
+            let is_outdated = newer.is_some();
+            // A summary has no boot numbers, so it would not show the sender that it lacks this record.
+            let has_lost_tie = newer.is_some_and(|newer| {
+                newer.record.sequence == record.sequence && record.is_signed_by(newer.identity.key)
+            });
             let (kiosk, lacks_key) = (record.kiosk, known.is_none() && record.identity.is_none());
             let sequence = record.sequence;
             self.accept_record(now, record);
             refused_count +=
                 u64::from(!is_outdated && self.map.get_sequence(kiosk) != Some(sequence));
             let mut entries = self.adjacencies.entries.iter_mut();
-            if let Some(adjacency) = entries.find(|entry| entry.kiosk == sender && !is_outdated) {
+            let Some(adjacency) = entries.find(|entry| entry.kiosk == sender) else { continue };
+            if has_lost_tie {
+                adjacency.pending_records.entry(kiosk).or_default().is_urgent = true;
+                self.schedule_flush(now + URGENT_FLUSH_DELAY);
+            } else if !is_outdated {
                 adjacency.pending_records.remove(&kiosk);
                 // The answer to a summary has the keys.
                 if lacks_key {
@@ -85,7 +97,8 @@ impl Backbone {
             self.queue_record(now, kiosk, true, true);
         }
         let known = self.map.get_origin(kiosk);
-        let is_urgent = record.is_urgent || known.is_none();
+        let is_urgent =
+            record.is_urgent || known.is_none_or(|known| known.record.sequence == record.sequence);
         let Some(origin) = Origin::accept_record(now, known, ledger_key, record) else { return };
         let count_uncertified = || self.map.iter_origins().filter(|it| !it.is_certified).count();
         if known.is_some()
@@ -144,8 +157,8 @@ impl Backbone {
         self.update_tree(now, Duration::ZERO);
         let is_newer =
             |sequence, other: Option<u16>| other.is_none_or(|o| is_sequence_newer(sequence, o));
-        let missing =
-            Vec::from_iter(self.iter_shared_sequences(sender).filter_map(|(kiosk, sequence)| {
+        let missing = Vec::from_iter(self.iter_shared_sequences(now, sender).filter_map(
+            |(kiosk, sequence)| {
                 let index = sequences.binary_search_by_key(&kiosk, |entry| entry.0).ok();
                 let pending = PendingRecord {
                     is_urgent: false,
@@ -156,7 +169,8 @@ impl Backbone {
                     kind != SummaryKind::Regional || index.is_some() || kiosk == sender;
                 (is_covered && is_newer(sequence, index.map(|index| sequences[index].1)))
                     .then_some((kiosk, pending))
-            }));
+            },
+        ));
         let adjacency = self.adjacencies.get_or_insert(now, sender)?;
         // A summary is not authenticated, so it withdraws no urgent record.
         adjacency.pending_records.retain(|_, pending| pending.is_urgent);
@@ -176,15 +190,24 @@ impl Backbone {
         reply_kind.map(|kind| self.build_summary(sender, kind))
     }
 
-    /// The records worth sending to `receiver`: its own, and those of reachable kiosks. An advertised
-    /// edge counts even if its link has just stalled, or those behind it would wait for the next summary.
-    fn iter_shared_sequences(&self, receiver: KioskId) -> impl Iterator<Item = (KioskId, u16)> {
+    /// The records worth sending to `receiver`: its own, fresh ones, and those of reachable kiosks. An
+    /// advertised edge counts even if its link has just stalled, or those behind it would wait for the next summary.
+    fn iter_shared_sequences(
+        &self,
+        now: Instant,
+        receiver: KioskId,
+    ) -> impl Iterator<Item = (KioskId, u16)> {
         let advertised_tree = self.map.compute_town_tree(self.map.iter_own_edges());
         let is_shared = move |kiosk| {
             kiosk == receiver
                 || [&self.tree, &advertised_tree]
                     .iter()
                     .any(|tree| self.map.get_distance(tree, kiosk).is_some())
+                || self
+                    .map
+                    .get_origin(kiosk)
+                    .and_then(|origin| origin.received_at)
+                    .is_some_and(|at| now - at < FRESH_RECORD_AGE)
         };
         self.map.iter_sequences().filter(move |(kiosk, _)| is_shared(*kiosk))
     }

@@ -147,8 +147,11 @@ impl KioskMap {
     /// Stores `origin` and its record. Returns false if the map is full.
     pub fn insert(&mut self, now: Instant, origin: Origin) -> bool {
         let Some(index) = self.add_kiosk(now, origin.record.kiosk) else { return false };
-        let is_replaced =
-            |known: &VicinityEntry| is_sequence_newer(origin.record.sequence, known.base_sequence);
+        let old = self.get_entry(index).origin.as_ref();
+        let has_rebooted = old.is_some_and(|old| old.record.boot != origin.record.boot);
+        let is_replaced = |known: &VicinityEntry| {
+            has_rebooted || is_sequence_newer(origin.record.sequence, known.base_sequence)
+        };
         if self.vicinity.get(&index).is_some_and(is_replaced) {
             self.vicinity.remove(&index);
         }

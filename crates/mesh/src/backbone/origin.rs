@@ -23,6 +23,8 @@ pub(super) struct Origin {
     pub is_certified: bool,
     /// Without its identity.
     pub record: KioskRecord,
+    /// When `record` arrived from another kiosk, if it did in this boot.
+    pub received_at: Option<Instant>,
     vicinity_sequence: u32,
     record_bucket: TokenBucket,
     vicinity_bucket: TokenBucket,
@@ -34,6 +36,7 @@ impl Origin {
             identity,
             is_certified: identity.is_certified(ledger_key, NodeKind::Kiosk),
             record: KioskRecord { identity: None, ..record },
+            received_at: None,
             vicinity_sequence: 0,
             record_bucket: TokenBucket::default(),
             vicinity_bucket: TokenBucket::default(),
@@ -56,14 +59,14 @@ impl Origin {
     ) -> Option<Self> {
         let identity = record.identity.or(known.map(|known| known.identity))?;
         let same = known.filter(|known| known.identity.key == identity.key);
-        if same.is_some_and(|known| !is_sequence_newer(record.sequence, known.record.sequence))
+        if same.is_some_and(|known| !is_record_newer(&record, &known.record))
             || !is_well_formed(&record.edges)
             || record.kiosk != identity.key.to_address().into()
             || !record.is_signed_by(identity.key)
         {
             return None;
         }
-        let mut origin = Self::new(identity, ledger_key, record);
+        let mut origin = Self { received_at: Some(now), ..Self::new(identity, ledger_key, record) };
         let Some(same) = same else {
             return known
                 .is_none_or(|other| origin.is_certified && !other.is_certified)
@@ -113,6 +116,13 @@ impl Origin {
         }
         is_first
     }
+}
+
+/// Whether `record` replaces `other` of the same kiosk. A rebooted kiosk may reuse a sequence number. The
+/// higher boot number then wins everywhere, so the kiosk receives a winner that it has to override.
+pub(super) fn is_record_newer(record: &KioskRecord, other: &KioskRecord) -> bool {
+    is_sequence_newer(record.sequence, other.sequence)
+        || record.sequence == other.sequence && record.boot.0 > other.boot.0
 }
 
 fn is_well_formed(edges: &[(KioskId, u8)]) -> bool {

@@ -266,3 +266,45 @@ fn kiosks_of_a_random_tree_are_connected() {
         assert_kiosks_are_connected(&mut network, &kiosks);
     }
 }
+
+/// Kiosk 1 reboots while its vicinity record lacks the edge to kiosk 0. For some delays, its new record
+/// has the sequence number of its old one.
+#[test]
+fn record_of_a_rebooted_kiosk_replaces_one_with_the_same_sequence_number() {
+    for (seed, delay_ms) in (0..4).flat_map(|seed| (0..200).step_by(20).map(move |it| (seed, it))) {
+        let mut network = Network::new("KKKK");
+        network.set_seed(seed);
+        network.connect_path(&[1, 2, 3]);
+        network.run_for_ms(1000);
+        let link = network.connect(0, 1);
+        network.run_for_ms(10_000);
+        network.disconnect(link);
+        network.run_for_ms(200);
+        network.reboot(0);
+        network.reboot(1);
+        network.run_for_ms(delay_ms);
+        network.connect(0, 1);
+        network.run_for_ms(4000);
+        assert!(network.is_delivered(3, 0, 500), "seed {seed}, delay {delay_ms} ms");
+    }
+}
+
+/// For some delays, the rebooted kiosk 1 receives a new record of kiosk 3, then the summary of kiosk 0, and
+/// only then the record of kiosk 2, which makes kiosk 3 reachable.
+#[test]
+fn record_that_overtakes_those_of_its_path_reaches_a_new_neighbor() {
+    let iter_delays = || (0..200).step_by(20);
+    for delays_ms in iter_delays().flat_map(|first| iter_delays().map(move |it| [first, it])) {
+        let mut network = Network::new("KKKKK");
+        network.connect_path(&[1, 2, 3]);
+        network.run_for_ms(10_000);
+        network.connect(3, 4);
+        network.run_for_ms(delays_ms[0]);
+        network.reboot(1);
+        network.links.last_mut().unwrap().latency = Duration::from_millis(40);
+        network.run_for_ms(delays_ms[1]);
+        network.connect(0, 1);
+        network.run_for_ms(4000);
+        assert!(network.is_delivered(0, 4, 500), "delays {delays_ms:?} ms");
+    }
+}
