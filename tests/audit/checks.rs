@@ -78,7 +78,7 @@ pub fn check_record(record: &Record) -> Vec<(Check, String)> {
     for order in &record.orders {
         check_statuses(record, order, &views[&order.request.id.0], &mut findings);
         check_receipts(record, order, &views[&order.request.id.0], &mut findings);
-        check_first_call(order, &mut findings);
+        check_first_call(record, order, &mut findings);
         check_answer_time(record, order, &mut findings);
         check_isolated_payer(record, order, &mut findings);
         findings.require(Check::Availability, order.is_saved() || !order.must_succeed, || {
@@ -171,7 +171,7 @@ fn check_isolated_payer(record: &Record, order: &Order, findings: &mut Findings)
     });
 }
 
-fn check_first_call(order: &Order, findings: &mut Findings) {
+fn check_first_call(record: &Record, order: &Order, findings: &mut Findings) {
     let (call, describe) = (&order.calls[0], || describe_order(order));
     let is_rejected = call.result.as_ref().is_err_and(|error| !error.is_ambiguous);
     findings.require(Check::Rejection, !(is_rejected && order.is_saved()), describe);
@@ -185,8 +185,11 @@ fn check_first_call(order: &Order, findings: &mut Findings) {
         };
         findings.require(Check::ExitCode, expected.contains(&exit_code), describe);
     } else {
-        let is_undecided =
-            matches!(status, Some(PaymentStatus::Pending | PaymentStatus::Recovering));
+        // An earlier boot may have taken a request that was sent during a restart (S8c).
+        let is_sent_in_restart =
+            record.has_fault(order.payer, [call.start; 2], FaultKind::is_restart);
+        let is_undecided = status == Some(PaymentStatus::Pending)
+            || status == Some(PaymentStatus::Recovering) && !is_sent_in_restart;
         findings.require(Check::Deadline, !is_undecided, describe);
     }
 }

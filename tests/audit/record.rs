@@ -33,6 +33,10 @@ pub enum FaultKind {
 }
 
 impl FaultKind {
+    pub fn is_restart(self) -> bool {
+        self.is_disk_loss() || matches!(self, Self::Kill | Self::ClockReset | Self::FullDisk)
+    }
+
     pub fn is_disk_loss(self) -> bool {
         matches!(self, Self::OldDisk | Self::EmptyDisk | Self::Restore | Self::RestoreWithoutList)
     }
