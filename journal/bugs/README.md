@@ -22,6 +22,7 @@
 - [A wallet that had lost history could rerun no batch](batch-rerun-after-loss.md)
 - [A killed payout left a result file with paid rows as failed](batch-stale-result-file.md)
 - [A payout paid although its result file could not be written](batch-unwritable-result-file.md)
+- [A phone away from its anchor was not found after a boot of the town](bindings-after-a-boot-of-the-town.md)
 - [A channel list from before the first boot rejected every peer](channel-list-from-init.md)
 - [The checker expected a second signature for a lock that was closed](checker-reopened-lock.md)
 - [A long downtime left too little time for three visits in sequence](claim-period-after-a-downtime.md)

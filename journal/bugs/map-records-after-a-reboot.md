@@ -17,7 +17,7 @@ and the sender of the loser gets the winner. A record of another boot removes th
 | measurement | no fix | fix 2 | both |
 | --- | --- | --- | --- |
 | the chain on a virtual clock, 1,200 random timings: channels resumed after over 6 s | 58 | 0 | 0 |
-| the test's set-up on real processes, 8 at once: failures | not run | 2 of 115 | 0 of 178 |
+| the test's set-up on real processes, 8 at once: failures | not run | 2 of 115 | 0 of 438 |
 
 **Wrong guess:** We took the second race, which the virtual clock showed first, for the cause. The real processes still failed.
 

@@ -52,6 +52,12 @@ impl Checkpointer {
 }
 
 impl Backbone {
+    /// Whether this kiosk has just booted with a stored map. Its resolvers may have booted too, without
+    /// having announced it.
+    pub fn is_restarting(&self, now: Instant) -> bool {
+        self.checkpointer.is_restarting(now)
+    }
+
     /// Encodes the map, if it is due to be stored.
     pub fn poll_checkpoint(&mut self, now: Instant) -> Option<Vec<u8>> {
         self.checkpointer.due_at.take_if(|at| *at <= now)?;

@@ -78,6 +78,8 @@ impl Mesh {
         let visitor =
             kiosk.directory.visitors.get(now, &phone).filter(|visitor| visitor.binding == binding);
         let is_new = visitor.is_none();
+        // After a boot of the town, the resolvers and the pointers from the anchor are empty.
+        let should_publish = should_publish || kiosk.backbone.is_restarting(now);
         let resolvers = match visitor {
             Some(visitor) => visitor.resolvers,
             None if should_publish => Resolvers::default(),

@@ -85,3 +85,17 @@ fn damaged_or_foreign_map_is_refused() {
     assert!(other.restore_map(network.now, &bytes).is_err());
     assert_eq!(mesh.restore_map(network.now, &bytes), Ok(()));
 }
+
+#[test]
+fn phone_away_from_its_anchor_is_found_after_a_boot_of_the_town() {
+    let (mut network, [alice, bob]) = (build_grid(12), [144, 145]);
+    network.connect(alice, 0);
+    let link = network.connect(bob, 143);
+    network.run_for_ms(60_000);
+    network.disconnect(link);
+    network.connect(bob, 142);
+    network.run_for_ms(5000);
+    network.reboot_with_maps(&Vec::from_iter(0..144));
+    network.run_for_ms(4000);
+    assert!(network.is_delivered(alice, bob, 1500), "no resolver has the phone's binding");
+}
