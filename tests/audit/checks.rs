@@ -186,8 +186,10 @@ fn check_first_call(record: &Record, order: &Order, findings: &mut Findings) {
         findings.require(Check::ExitCode, expected.contains(&exit_code), describe);
     } else {
         // An earlier boot may have taken a request that was sent during a restart (S8c).
-        let is_sent_in_restart =
-            record.has_fault(order.payer, [call.start; 2], FaultKind::is_restart);
+        let is_sent_in_restart = record
+            .restarts
+            .iter()
+            .any(|it| it.node == order.payer && (it.start..=it.end).contains(&call.start));
         let is_undecided = status == Some(PaymentStatus::Pending)
             || status == Some(PaymentStatus::Recovering) && !is_sent_in_restart;
         findings.require(Check::Deadline, !is_undecided, describe);

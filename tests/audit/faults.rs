@@ -137,11 +137,14 @@ impl Injector {
     }
 
     async fn restart_node(&mut self, node: &Node, kind: FaultKind) {
+        let start = self.network.get_time();
         self.network.kill_service(&node.service);
         tokio::task::block_in_place(|| self.replace_disk(node, kind)).unwrap();
         sleep_randomly(&mut self.rng, 0..600).await;
         node.service.start();
         self.wait_for_boot(node, kind).await;
+        let restart = Fault { node: self.index, kind, start, end: self.network.get_time() };
+        self.network.lock_record().restarts.push(restart);
     }
 
     async fn wait_for_boot(&self, node: &Node, kind: FaultKind) {

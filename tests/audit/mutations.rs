@@ -171,7 +171,7 @@ fn overstate_rounding(record: &mut Record) {
 
 type Mutation = fn(&mut Record);
 
-const MUTATIONS: [(Check, Mutation); 38] = [
+const MUTATIONS: [(Check, Mutation); 39] = [
     (Check::Finality, reverse_status),
     (Check::Finality, forget_result),
     (Check::Receipt, |it| find_answer(it, true).receipt = None),
@@ -183,6 +183,10 @@ const MUTATIONS: [(Check, Mutation); 38] = [
         find_order(it).calls[0].result = Err(error);
     }),
     (Check::Deadline, |it| find_answer(it, false).status = PaymentStatus::Pending),
+    (Check::Deadline, |it| {
+        it.restarts.clear();
+        find_answer(it, false).status = PaymentStatus::Recovering;
+    }),
     (Check::Deadline, answer_late),
     (Check::Deadline, pay_after_deadline),
     (Check::Availability, |it| it.orders.iter_mut().for_each(|order| order.must_succeed = true)),

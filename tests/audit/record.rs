@@ -33,10 +33,6 @@ pub enum FaultKind {
 }
 
 impl FaultKind {
-    pub fn is_restart(self) -> bool {
-        self.is_disk_loss() || matches!(self, Self::Kill | Self::ClockReset | Self::FullDisk)
-    }
-
     pub fn is_disk_loss(self) -> bool {
         matches!(self, Self::OldDisk | Self::EmptyDisk | Self::Restore | Self::RestoreWithoutList)
     }
@@ -184,6 +180,8 @@ pub struct Account {
 pub struct Record {
     pub faults: Vec<Fault>,
     pub isolations: Vec<Isolation>,
+    /// Each lasts from the kill of a node until its API answers again.
+    pub restarts: Vec<Fault>,
     pub ledger_kill_count: usize,
     /// The channels whose close was requested before healing.
     pub requested_close_count: usize,
