@@ -73,7 +73,12 @@ impl Site {
     pub(super) async fn close_reservations(&self) -> Vec<(NodeId, NodeKey)> {
         let lists = self.survey_nodes(CONCURRENCY, |node| async move {
             let mut peers = Vec::new();
-            for reservation in node.client.list_reservations().await? {
+            let reservations = node.client.list_reservations().await?;
+            // The wallets of a large town would otherwise open new ones faster than the drain ends.
+            if reservations.iter().any(|it| it.is_automatic && it.phase == ReservationPhase::Open) {
+                node.client.set_automatic_reservations(false).await?;
+            }
+            for reservation in reservations {
                 match reservation.phase {
                     ReservationPhase::Closed | ReservationPhase::Failed => continue,
                     ReservationPhase::Closing => {}
