@@ -55,3 +55,43 @@ So the fix is coordination, not less work: a payment must need fewer nodes to be
 
 The processes were 1.1 points below the simulator. The emulator added 4 ms to the median frame, and 19 ms at the 99th percentile, which over 26 links is about half of the routes' extra 0.22 s.
 They also sent 46% more bytes; that was not traced.
+
+## With hubs, idle phones and leaves
+
+The same peak on the same kind of machines. The simulator ran 9f7c80d5, and the processes the later 6baa4b10, whose policy reserves more. The changes were measured together here; their own entries have each one's gain in smaller towns.
+
+| | limit | simulator | 6,300 processes |
+| --- | --- | --- | --- |
+| **on time, %** | 93.8 | 81.8 | 77.4 |
+| seconds from the offer, of the saved payments, until: | | | |
+| the first attempt starts | | 0.05, 0.10, 2.8 | 0.08, 0.18, 3.0 |
+| the attempt starts that is later committed | | 0.05, 0.10, 4.2 | 0.08, 0.50, 6.8 |
+| the vendor accepts | | 0.53, 1.4, 5.5 | 0.68, 2.1, 8.4 |
+| the vendor has the secret | | 0.59, 1.5, 5.6 | 0.76, 2.1, 8.4 |
+| the vendor shows "paid" | | 0.70, 1.7, 6.2 | 0.90, 2.5, 8.9 |
+| **the payer holds the receipt**; the last one | | 0.72, 1.7, 6.1; 12.1 | 0.94, 2.5, 8.9; 13.9 |
+| the same, by a voucher (27% of the processes') | 0.082 | 0.11, 0.14, 0.20 | 0.16, 0.23, 0.35 |
+| the same, through a hub (17%) | | 1.05, 3.1, 8.6 | 1.35, 4.9, 10.3 |
+| the same, by a route (56%) | median 0.75 | 0.86, 1.7, 5.3 | 1.15, 3.0, 8.8 |
+| computing: share of the six machines' cores | | | 28%, of which two thirds in the kernel |
+| on disk: share of the time in which a machine's disk was busy | | | 6.3%; cores waited for it 0.4% |
+| sending: share of the mean link's rate | | 2.7% | 5.4% |
+| taken by the machines' host | | | 12 to 30% |
+
+Of the 792 late payments on real processes, 376 needed a relay that was out of reach, 217 had an end without power, 114 locked toward a node that the radio did not reach, 58 found no route, 21 lacked funds, and 6 waited in a queue.
+
+**The processes are 4.4 points below the simulator,** against 1.1 before. Half of that gap is locks toward unreachable nodes, 114 against 25. It was not traced. The commits differ, the hosts were busier,
+and the cluster only stops a suspended process, while the simulator also reports the screen, which makes the phone a leaf.
+
+**The run on real processes broke promise 3, 33 times.** All are late exchanges within 3.3 s of the drain, at two kiosks on one machine. That machine then had no idle time, and its host took 46% of it. The other four promises held.
+The drain also did not end until automatic reservations were switched off by hand; the cluster now does that.
+
+**Preparation is wasteful.** The wallets started 328,000 reservations on real processes and 188,000 in the simulator, against 89,000 before. In smaller towns most of them are refused.
+
+## What stands in the way
+
+- **On day 1, reach.** Over the whole first day at full size (9f7c80d5), 3,754 of 21,000 counter payments are late: 881 have an end without power, and 2,221 more have no live path of channels, and no reservation or hub paid them in time. Only 242 lack funds.
+- **From day 3 on, funds.** At 315 nodes the payments that are late for lack of funds grow from 11 of 1,050 on day 1 to 330 on day 10. A replay on shortest paths with a perfect radio funds only 56% on day 10.
+  So with these channels the target needs refills or planned channels, and no faster code.
+- **The simulator.** That day took 37 minutes on 16 threads, of which 6.6 computed on average. [Long computations at kiosks](../decisions/parallel-simulator.md#where-the-time-goes) hold up the others.
+- **A city's reboot.** At 25,000 nodes (8a74f148), after all kiosks rebooted with stored maps, 17, 27, 38, 51, 53, 62, 77 and 82% were on time in periods of 15 s. [One cause](../bugs/bindings-after-a-boot-of-the-town.md) was fixed afterwards, and the run was not repeated.
