@@ -316,7 +316,7 @@ fn keep_town_running(args: UpArgs) -> Result<ExitCode> {
         print_line("The storm has started: only the radio works.")?;
         while cluster.wait_in_storm(cluster.get_time().add_us(PROGRESS_INTERVAL_US)).await? {}
         cluster.start_drain().await?;
-        cluster.restore_ledger().await?;
+        cluster.restore_ledger();
         print_line("The storm is over: channel peers are in range, and the ledger is back.")?;
         std::future::pending().await
     })

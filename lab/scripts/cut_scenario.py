@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Copies one period of a generated scenario, so that a run in real time can start at its peak.
 
-The channels keep their first balances. Contacts and faults that span the start are shortened.
+The channels keep their first balances. Contacts, uplinks and faults that span the start are shortened.
 """
 
 import argparse
@@ -37,7 +37,7 @@ def main() -> None:
         first_s, last_s = max(first_s, start_s) - start_s, min(last_s, end_s) - start_s
         return (first_s, last_s) if last_s - first_s > 1e-6 else None
 
-    def convert_contact(row: Row) -> Row | None:
+    def convert_interval(row: Row) -> Row | None:
         period = clip_period(float(row["start_s"]), float(row["end_s"]))
         return period and row | {"start_s": f"{period[0]:.6f}", "end_s": f"{period[1]:.6f}"}
 
@@ -53,7 +53,12 @@ def main() -> None:
         time_s = float(row["time_s"])
         return row | {"time_s": f"{time_s - start_s:.6f}"} if start_s <= time_s < end_s else None
 
-    converters = {"contacts": convert_contact, "faults": convert_fault, "payments": convert_payment}
+    converters = {
+        "contacts": convert_interval,
+        "uplinks": convert_interval,
+        "faults": convert_fault,
+        "payments": convert_payment,
+    }
     arguments.output_directory.mkdir()
     for source in arguments.scenario.iterdir():
         name, target = source.name.split(".")[0], arguments.output_directory / source.name

@@ -34,7 +34,7 @@ pub struct ServeAllArgs {
     /// Number of replicas: 3 or 5
     #[arg(long = "replicas", value_name = "COUNT", default_value_t = 3)]
     replica_count: usize,
-    /// Let the operator advance the clock and make the ledger unreachable (for experiments)
+    /// Let the operator advance the clock (for experiments)
     #[arg(long)]
     test_controls: bool,
     /// Start even if the system clock is more than 7 days after the stored time

@@ -40,7 +40,7 @@ pub struct ServeArgs {
     /// Exit when standard input closes, as it does when `ledger serve-all` ends
     #[arg(long, hide = true)]
     exit_with_input: bool,
-    /// Let the operator advance the clock and make the ledger unreachable (for experiments)
+    /// Let the operator advance the clock (for experiments)
     #[arg(long)]
     test_controls: bool,
     /// Start even if the system clock is more than 7 days after the stored time

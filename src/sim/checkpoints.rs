@@ -43,7 +43,8 @@ pub fn compute_run_id(scenario: &Scenario, options: &TownOptions) -> Digest {
         generated => format!("{generated:?}"),
     };
     let kinds = Vec::from_iter(scenario.nodes.iter().map(|node| node.kind));
-    let inputs = (settings, kinds, channels, contacts, payments, faults, past_purchases);
+    let ledger = (&scenario.uplinks, &scenario.account_balances);
+    let inputs = (settings, kinds, channels, contacts, payments, faults, past_purchases, ledger);
     let (version, seed) = (env!("CARGO_PKG_VERSION"), options.engine.seed);
     let node_options = (&options.config, options.has_random_batteries);
     hash("simulated-run", &format!("{version} {seed} {node_options:?} {inputs:?}"))

@@ -54,7 +54,7 @@ pub struct ServerConfig {
     pub data_directory: PathBuf,
     /// Port 0 selects a free port.
     pub listen_address: SocketAddr,
-    /// Whether the operator may advance the clock and make the ledger unreachable.
+    /// Whether the operator may advance the clock.
     pub has_test_controls: bool,
     /// Whether to start when the system clock is further ahead of the stored time than
     /// [`MAX_CLOCK_JUMP`](meshpay_ledger::limits::MAX_CLOCK_JUMP).

@@ -30,8 +30,6 @@ pub(crate) struct Batch {
     /// one is committed, so a replica skips a batch whose parent is not its last applied one. Rule R6.
     pub parent_id: u64,
     pub records: Vec<EncodedRecord>,
-    /// A test control: whether syncs fail. It is replicated, so that an election does not end a simulated storm.
-    pub is_cut_off: bool,
 }
 
 impl Batch {

@@ -38,7 +38,6 @@ pub(crate) struct ExecutedBatch {
     /// They include the time, so that no signed time is ever followed by an earlier one.
     pub records: Vec<EncodedRecord>,
     pub revision: Option<Revision>,
-    pub is_cut_off: bool,
     pub answers: Vec<(oneshot::Sender<Answer>, Answer)>,
 }
 
@@ -48,7 +47,6 @@ pub(crate) struct Worker {
     data_directory: PathBuf,
     clock: Clock,
     has_test_controls: bool,
-    pub is_reachable: bool,
     /// The keys without an account that have synced. Such a key is not mistyped.
     requesters: BTreeSet<NodeKey>,
     /// The running recovery that the log has reported.
@@ -71,7 +69,6 @@ impl Worker {
             data_directory: config.data_directory.clone(),
             clock,
             has_test_controls: config.has_test_controls,
-            is_reachable: true,
             requesters: BTreeSet::new(),
             logged_epoch: None,
         };
@@ -176,12 +173,7 @@ impl Worker {
     ) -> ExecutedBatch {
         self.log_recovery();
         let records = EncodedRecord::encode_all(&self.ledger.take_changes());
-        ExecutedBatch {
-            records,
-            revision: self.ledger.get_revision(),
-            is_cut_off: !self.is_reachable,
-            answers,
-        }
+        ExecutedBatch { records, revision: self.ledger.get_revision(), answers }
     }
 
     fn answer_request(&mut self, request: &AuthenticRequest) -> Answer {
@@ -202,9 +194,6 @@ impl Worker {
     }
 
     fn apply_sync(&mut self, request: &Signed<SyncRequest>) -> Result<Answer, RequestError> {
-        if !self.is_reachable {
-            return Err(RequestError::Unreachable);
-        }
         let operation = Operation::Sync(VerifiedRequest::assume_verified(request));
         let OperationResult::View(view) = self.apply_operation(operation)? else {
             unreachable!("a sync results in a view")
@@ -224,10 +213,6 @@ impl Worker {
             Command::AdvanceClock(time) if self.has_test_controls => {
                 self.clock.skip_to(*time);
                 self.apply_operation(Operation::AdvanceTime)?;
-                Ok(Reply::Time(self.ledger.get_time()))
-            }
-            Command::SetReachable(is_reachable) if self.has_test_controls => {
-                self.is_reachable = *is_reachable;
                 Ok(Reply::Time(self.ledger.get_time()))
             }
             _ => match self.apply_operation(Operation::Command(request))? {

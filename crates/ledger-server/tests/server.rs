@@ -161,7 +161,6 @@ async fn commands_need_the_ledger_key_and_controls_need_the_flag() {
     assert!(matches!(result, Err(ClientError::Unsigned(RequestError::NotOperator))), "{result:?}");
     let disabled = RequestError::TestControlsDisabled;
     assert_rejected(client.advance_clock(&server.operator, Timestamp(u64::MAX)).await, &disabled);
-    assert_rejected(client.set_reachable(&server.operator, false).await, &disabled);
     server.stop().await;
 }
 
@@ -176,19 +175,6 @@ async fn sync_for_another_ledger_has_no_effect_and_names_the_ledger_that_answers
         assert_eq!((view.signer, view.body.account == holder.key()), (operator.key(), is_applied));
         assert_eq!(client.check_key(operator, holder.key()).await.unwrap(), is_applied);
     }
-    server.stop().await;
-}
-
-#[tokio::test]
-async fn unreachable_ledger_answers_no_sync() {
-    let directory = tempfile::tempdir().unwrap();
-    let server = RunningServer::start(build_config(directory.path())).await;
-    let sync_request = sign_sync_request(&create_identity(1), vec![]);
-    server.client.set_reachable(&server.operator, false).await.unwrap();
-    let result = server.client.sync(&create_identity(1), sync_request.clone()).await;
-    assert!(matches!(result, Err(ClientError::Unsigned(RequestError::Unreachable))), "{result:?}");
-    server.client.set_reachable(&server.operator, true).await.unwrap();
-    assert!(server.client.sync(&create_identity(1), sync_request).await.unwrap().verify());
     server.stop().await;
 }
 

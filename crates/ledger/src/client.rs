@@ -272,24 +272,7 @@ impl Client {
         operator: &Identity,
         time: Timestamp,
     ) -> Result<Timestamp, ClientError> {
-        self.send_control(operator, Command::AdvanceClock(time)).await
-    }
-
-    /// A test control: makes every sync fail, or succeed again. Returns the ledger's time.
-    pub async fn set_reachable(
-        &self,
-        operator: &Identity,
-        is_reachable: bool,
-    ) -> Result<Timestamp, ClientError> {
-        self.send_control(operator, Command::SetReachable(is_reachable)).await
-    }
-
-    async fn send_control(
-        &self,
-        operator: &Identity,
-        command: Command,
-    ) -> Result<Timestamp, ClientError> {
-        match self.send_command(operator, command).await? {
+        match self.send_command(operator, Command::AdvanceClock(time)).await? {
             Reply::Time(time) => Ok(time),
             _ => Err(ClientError::UnexpectedReply),
         }

@@ -52,9 +52,6 @@ pub enum RequestError {
     /// The server is at its limit of buffered request bytes.
     #[error("the ledger is overloaded; retry later")]
     Overloaded,
-    /// The operator made the server unreachable.
-    #[error("its operator has cut it off")]
-    Unreachable,
     /// An adjustment or a statement names a key without an account.
     #[error("the ledger has no account for key {0}")]
     UnknownAccount(NodeKey),

@@ -201,10 +201,8 @@ impl LedgerState {
                 Ok(Reply::ChannelList(Box::new(self.build_channel_list(*account, identity))))
             }
             Command::Audit => Ok(Reply::Audit(self.audit())),
-            // A server with test controls handles these itself.
-            Command::AdvanceClock(_) | Command::SetReachable(_) => {
-                Err(RequestError::TestControlsDisabled)
-            }
+            // A server with test controls handles this itself.
+            Command::AdvanceClock(_) => Err(RequestError::TestControlsDisabled),
         }
     }
 

@@ -190,8 +190,6 @@ pub enum Command {
     Audit,
     /// A test control: the clock jumps to this time, unless it is already later, and runs on.
     AdvanceClock(Timestamp),
-    /// A test control: while `false`, every sync fails. The restart of a single replica resets it to `true`.
-    SetReachable(bool),
     /// Asks whether the key has an account, or has synced since the ledger started.
     CheckKey(NodeKey),
     /// Withdraws from an account, or corrects it.

@@ -39,7 +39,10 @@ pub(crate) struct Assignment {
     pub worker_index: usize,
     pub worker_addresses: Vec<String>,
     pub emulator_address: String,
-    pub ledger_addresses: Vec<String>,
+    /// Separated by commas.
+    pub ledger_addresses: String,
+    /// What each node with an uplink uses instead.
+    pub uplink_addresses: BTreeMap<NodeId, String>,
     /// Whether clients offer the scenario's payments.
     pub has_clients: bool,
 }

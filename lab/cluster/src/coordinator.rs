@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::clock::Clock;
 use crate::control::{self, Assignment, Progress, Refusal, Request, call_worker};
+use crate::internet::Internet;
 use crate::services::{Emulator, Ledger};
 use crate::worker::{Directories, Worker, lock_directory, remove_path};
 
@@ -146,6 +147,7 @@ pub struct Cluster {
     pub(crate) options: Options,
     pub(crate) workers: Workers,
     pub(crate) ledger: Ledger,
+    pub(crate) internet: Internet,
     pub(crate) emulator: Emulator,
     pub(crate) clock: Clock,
     /// The coordinator's own records.
@@ -203,8 +205,11 @@ impl Cluster {
                 (ip, emulator_port).into(),
                 &directory
             ),
-            Ledger::start(&scenario, options.seed, (ip, ledger_port).into(), &directory),
+            Ledger::start(&scenario, options.seed, &directory),
         )?;
+        let truncated = Arc::new(truncated);
+        let internet =
+            Internet::start(truncated.clone(), &ledger.addresses, ip.into(), ledger_port).await?;
         let addresses = match &options.placement {
             Placement::Local => vec![start_local_worker(&scenario, &options).await?.to_string()],
             Placement::Remote { worker_addresses, .. } => worker_addresses.clone(),
@@ -213,10 +218,11 @@ impl Cluster {
         let clock = Clock { storm_start_unix_us: i64::MAX };
         Ok(Self {
             scenario_digest: control::compute_digest(&scenario),
-            scenario: Arc::new(truncated),
+            scenario: truncated,
             options,
             workers,
             ledger,
+            internet,
             emulator,
             clock,
             records: Vec::new(),
@@ -233,7 +239,7 @@ impl Cluster {
         let offsets_us =
             try_join_all(addresses.iter().map(|it| measure_clock_offset_us(it))).await?;
         let mut lists = vec![BTreeMap::new(); addresses.len()];
-        for (node, list) in (0..).zip(self.ledger.open_channels().await?) {
+        for (node, list) in (0..).zip(self.ledger.open_channels(&self.scenario).await?) {
             lists[control::get_worker_index(node, addresses.len())].insert(node, list);
         }
         let assignment = self.build_assignment();
@@ -262,6 +268,7 @@ impl Cluster {
             let delay_us = self.scenario.settings.pre_storm_us + START_DELAY_US;
             let storm_start_unix_us = get_unix_us().saturating_add_unsigned(delay_us);
             self.clock = Clock { storm_start_unix_us };
+            self.internet.schedule_outage(storm_start_unix_us);
             self.emulator.send_command(&Command::Start { storm_start_unix_us })?;
         }
         let Clock { storm_start_unix_us } = self.clock;
@@ -286,7 +293,10 @@ impl Cluster {
             worker_index: 0,
             worker_addresses: self.workers.addresses.clone(),
             emulator_address: format!("{host}:{}", self.emulator.address.port()),
-            ledger_addresses: self.ledger.list_addresses(host),
+            ledger_addresses: self.internet.format_addresses(host, None),
+            uplink_addresses: (self.scenario.uplinks.iter_nodes())
+                .map(|node| (node, self.internet.format_addresses(host, Some(node))))
+                .collect(),
             has_clients: self.options.has_clients,
         }
     }
@@ -295,18 +305,12 @@ impl Cluster {
     /// hold routes; at time 0 the ledger becomes unreachable.
     pub async fn start_storm(&mut self) -> Result<()> {
         let pre_storm_us = self.scenario.settings.pre_storm_us;
-        let refresh_addresses = async {
+        if pre_storm_us > 0 {
             self.clock.sleep_until(Time(0).subtract_us(pre_storm_us / 20)).await;
-            if pre_storm_us > 0 { self.workers.exchange_addresses().await } else { Ok(()) }
-        };
-        let cut_off_ledger = async {
-            self.clock.sleep_until(Time(0)).await;
-            let result = self.ledger.set_reachable(false).await;
-            result.context(
-                "cannot start the storm; the disk of the output directory may be saturated",
-            )
-        };
-        tokio::try_join!(refresh_addresses, cut_off_ledger).map(drop)
+            self.workers.exchange_addresses().await?;
+        }
+        self.clock.sleep_until(Time(0)).await;
+        Ok(())
     }
 
     /// Waits until `time`, or until the end of the storm if that is earlier. Returns whether the
@@ -330,7 +334,7 @@ impl Cluster {
 
     /// Returns the addresses of the ledger's replicas on this machine, separated by commas.
     pub fn format_ledger_addresses(&self) -> String {
-        self.ledger.list_addresses("127.0.0.1").join(",")
+        self.ledger.client.get_addresses().join(",")
     }
 
     /// Returns the sum over the workers that answer soon, and how many do not.

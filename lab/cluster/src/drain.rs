@@ -161,8 +161,8 @@ impl Cluster {
     }
 
     /// Lets the nodes reach the ledger again.
-    pub async fn restore_ledger(&self) -> Result<()> {
-        self.ledger.set_reachable(true).await
+    pub fn restore_ledger(&self) {
+        self.internet.end_outage();
     }
 
     /// Closes every channel through the wallet API. Once both ends have signed, and before the
@@ -170,7 +170,7 @@ impl Cluster {
     pub async fn close_channels(&mut self) -> Result<()> {
         self.repeat_until_done(&Request::StartCloses, "their peers' signatures").await?;
         self.record_final_views().await?;
-        self.restore_ledger().await?;
+        self.restore_ledger();
         self.repeat_until_done(&Request::SubmitCloses, "the ledger").await?;
         for entry in self.ledger.list_payouts().await? {
             self.record_entry(entry);

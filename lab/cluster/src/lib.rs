@@ -9,6 +9,7 @@ mod clock;
 mod control;
 mod coordinator;
 mod drain;
+mod internet;
 mod results;
 mod services;
 mod worker;

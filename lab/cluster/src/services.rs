@@ -14,7 +14,7 @@ use meshpay_ledger::provision::{ChannelPlan, Town, derive_ledger_seed};
 use meshpay_ledger_server::Server;
 use meshpay_protocol::Identity;
 use meshpay_protocol::ledger::{ChannelList, LedgerStatus, Signed, SyncNonce, SyncRequest};
-use meshpay_runner::{build_payout_entry, build_town};
+use meshpay_runner::{build_payout_entry, build_town, list_account_deposits};
 use meshpay_scenario::{NodeId, Scenario};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -101,19 +101,14 @@ impl Emulator {
 
 pub(crate) struct Ledger {
     _service: Service,
-    addresses: Vec<SocketAddr>,
+    pub addresses: Vec<SocketAddr>,
     pub town: Town,
-    client: Client,
+    pub client: Client,
     operator: Identity,
 }
 
 impl Ledger {
-    pub async fn start(
-        scenario: &Scenario,
-        seed: u64,
-        listen_address: SocketAddr,
-        work_directory: &Path,
-    ) -> Result<Self> {
+    pub async fn start(scenario: &Scenario, seed: u64, work_directory: &Path) -> Result<Self> {
         #[derive(Deserialize)]
         struct Ready {
             addresses: Vec<SocketAddr>,
@@ -122,10 +117,11 @@ impl Ledger {
             (work_directory.join("ledger"), work_directory.join("ledger.log"));
         let operator = Server::initialize(&directory, &derive_ledger_seed(seed))?;
         let mut command = build_command("ledger", &log_path)?;
-        command.args(["serve-all", "--test-controls", &format!("--listen={listen_address}")]);
+        command.args(["serve-all", "--test-controls", "--listen=127.0.0.1:0"]);
         let mut service = Service::spawn(command.arg("--data-dir").arg(directory), log_path)?;
         let Ready { addresses } = service.read_line().await.context("ledger")?;
-        let client = Client::new(replace_hosts(&addresses, "127.0.0.1").join(","));
+        let client =
+            Client::new(Vec::from_iter(addresses.iter().map(ToString::to_string)).join(","));
         Ok(Self {
             _service: service,
             addresses,
@@ -135,20 +131,14 @@ impl Ledger {
         })
     }
 
-    /// Returns each replica's address for a client that reaches this machine as `host`.
-    pub fn list_addresses(&self, host: &str) -> Vec<String> {
-        replace_hosts(&self.addresses, host)
-    }
-
-    /// Opens the scenario's channels, and returns each node's channel list.
-    pub async fn open_channels(&self) -> Result<Vec<ChannelList>> {
+    /// Funds the accounts of `scenario`, opens its channels, and returns each node's channel list.
+    pub async fn open_channels(&self, scenario: &Scenario) -> Result<Vec<ChannelList>> {
+        let deposits = stream::iter(list_account_deposits(scenario, &self.town))
+            .map(|deposit| self.client.deposit(&self.operator, deposit));
+        let balances = deposits.buffer_unordered(SYNC_CONCURRENCY).try_collect::<Vec<_>>();
+        balances.await.context("cannot fund the scenario's accounts")?;
         let lists = self.town.provision_remotely(&self.client, &self.operator).await;
         lists.context("cannot open the scenario's channels")
-    }
-
-    pub async fn set_reachable(&self, is_reachable: bool) -> Result<()> {
-        self.client.set_reachable(&self.operator, is_reachable).await?;
-        Ok(())
     }
 
     /// Returns a record of what the ledger paid for each closed channel.
@@ -175,8 +165,4 @@ impl Ledger {
         };
         Ok(plans.iter().filter_map(find_payout).collect())
     }
-}
-
-fn replace_hosts(addresses: &[SocketAddr], host: &str) -> Vec<String> {
-    addresses.iter().map(|address| format!("{host}:{}", address.port())).collect()
 }

@@ -26,7 +26,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use meshpay_emulator::process::{Gateway, get_unix_us};
 use meshpay_ledger::provision::derive_node_seed;
 use meshpay_protocol::ledger::ChannelList;
-use meshpay_runtime::{ApiLimits, Config, EmulatorConfig, LedgerAddresses, LogConfig, LogLevel};
+use meshpay_runtime::{ApiLimits, Config, EmulatorConfig, LogConfig, LogLevel};
 use meshpay_scenario::{NodeId, Scenario};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
@@ -97,7 +97,6 @@ struct Site {
     assignment: Assignment,
     log: Log,
     nodes: BTreeMap<NodeId, Arc<Node>>,
-    ledger_addresses: LedgerAddresses,
     gateways: Vec<Gateway>,
 }
 
@@ -129,17 +128,7 @@ impl Site {
             .map(|_| Gateway::start(emulator_address))
             .collect::<Result<_, _>>()
             .context("cannot start a gateway")?;
-        let ledger_addresses =
-            assignment.ledger_addresses.join(",").parse().map_err(anyhow::Error::msg)?;
-        Ok(Arc::new(Self {
-            scenario,
-            directories,
-            assignment,
-            log,
-            nodes,
-            ledger_addresses,
-            gateways,
-        }))
+        Ok(Arc::new(Self { scenario, directories, assignment, log, nodes, gateways }))
     }
 
     fn get_node(&self, id: NodeId) -> Result<&Arc<Node>> {
@@ -150,11 +139,13 @@ impl Site {
         let shared = meshpay_runner::build_node_config(&self.scenario, &[])?;
         let position = node.id as usize / self.assignment.worker_addresses.len();
         let address = self.gateways[position % self.gateways.len()].get_address();
+        let Assignment { ledger_addresses, uplink_addresses, .. } = &self.assignment;
+        let ledger_addresses = uplink_addresses.get(&node.id).unwrap_or(ledger_addresses);
         Ok(Config {
             kind: self.scenario.nodes[node.id as usize].kind,
             fees: shared.fees,
             max_hop_count: shared.max_hop_count,
-            ledger: Some(self.ledger_addresses.clone()),
+            ledger: Some(ledger_addresses.parse().map_err(anyhow::Error::msg)?),
             emulator: Some(EmulatorConfig { address, node_id: node.id }),
             history_log: Some(std::path::absolute(&node.history_path)?),
             log: LogConfig { level: LogLevel::Warn, ..LogConfig::default() },

@@ -17,5 +17,6 @@ pub use entries::{
 };
 pub use meshpay_node::api::MIN_TIMEOUT;
 pub use setup::{
-    Setting, SettingError, build_fee_policy, build_node_config, build_town, truncate_scenario,
+    Setting, SettingError, build_fee_policy, build_node_config, build_town, list_account_deposits,
+    truncate_scenario,
 };

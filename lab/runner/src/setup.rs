@@ -3,10 +3,12 @@
 use std::str::FromStr;
 
 use meshpay_ledger::provision::{ChannelPlan, Town, derive_identities};
+use meshpay_ledger::wire::{Deposit, DepositId};
 use meshpay_node::{MIN_MTU_BYTES, NodeConfig};
+use meshpay_protocol::codec::hash;
 use meshpay_protocol::limits::MAX_HOP_COUNT;
 use meshpay_protocol::{Amount, FeePolicy};
-use meshpay_scenario::{Contacts, Scenario};
+use meshpay_scenario::{Contacts, NodeId, Scenario};
 use serde_json::Value;
 
 /// Why a [`Setting`], or a setting of the scenario, is unusable.
@@ -123,6 +125,16 @@ pub fn build_town(scenario: &Scenario, seed: u64) -> Town {
     });
     let kinds = scenario.nodes.iter().map(|node| node.kind);
     Town { nodes: identities.into_iter().zip(kinds).collect(), channels: channels.collect() }
+}
+
+/// Returns the deposits that give the nodes of `town` the account balances of `scenario`.
+pub fn list_account_deposits(scenario: &Scenario, town: &Town) -> Vec<Deposit> {
+    let build_deposit = |(&node, &cents): (&NodeId, &u64)| Deposit {
+        id: DepositId(hash("scenario-account", &node).truncate()),
+        account: town.nodes[node as usize].0.key(),
+        amount: Amount(cents),
+    };
+    scenario.account_balances.iter().map(build_deposit).collect()
 }
 
 /// Ends the storm at `until_us` if that is earlier, and drops later payments, faults and contacts.

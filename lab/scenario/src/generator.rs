@@ -118,7 +118,14 @@ fn build_scenario(options: &GeneratorOptions) -> Scenario {
         past_purchases = past_purchases::generate_past_purchases(options, &town);
     }
     let channels = town.channels;
-    Scenario { settings, nodes, channels, contacts, payments, faults, past_purchases }
+    Scenario {
+        channels,
+        contacts,
+        payments,
+        faults,
+        past_purchases,
+        ..Scenario::new(settings, nodes)
+    }
 }
 
 /// Iterates over the contacts of validated `options` until `end_us`, in order of start.

@@ -18,6 +18,7 @@ mod output;
 mod settings;
 mod statistics;
 mod time;
+mod uplinks;
 mod write;
 
 pub use bound::{
@@ -39,3 +40,4 @@ pub use output::StagedOutput;
 pub use settings::{DiskSettings, FeeSettings, LinkSettings, Settings};
 pub use statistics::{ContactStatistics, PaymentStatistics};
 pub use time::{Interval, MAX_TIME_US, SECOND_US, convert_seconds, format_seconds};
+pub use uplinks::Uplinks;

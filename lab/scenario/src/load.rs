@@ -1,6 +1,6 @@
 //! Reads and validates a scenario directory.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::path::{Path, PathBuf};
 
 use meshpay_table::{Cell, Row, read_table, read_text};
@@ -11,9 +11,9 @@ use crate::keys::check_keys;
 use crate::settings::GeneratorSection;
 use crate::time::parse_seconds;
 use crate::{
-    Attack, Channel, Contact, Contacts, Error, Fault, FaultKind, MAX_AMOUNT_CENTS, MAX_NODE_COUNT,
-    MAX_TIME_US, Method, Node, NodeId, NodeKind, PastPurchase, Payment, Position, SECOND_US,
-    Scenario, Settings, Waypoint, format_seconds, merge_contacts,
+    Attack, Channel, Contact, Contacts, Error, Fault, FaultKind, Interval, MAX_AMOUNT_CENTS,
+    MAX_NODE_COUNT, MAX_TIME_US, Method, Node, NodeId, NodeKind, PastPurchase, Payment, Position,
+    SECOND_US, Scenario, Settings, Uplinks, Waypoint, format_seconds, merge_contacts,
 };
 
 pub(crate) const SETTINGS_FILE_NAME: &str = "scenario.toml";
@@ -25,6 +25,8 @@ pub(crate) const PAYMENT_COLUMNS: [&str; 6] =
     ["time_s", "payer", "payee", "amount", "timeout_s", "method"];
 pub(crate) const PAST_PURCHASE_COLUMNS: [&str; 3] = ["payer", "payee", "amount"];
 pub(crate) const FAULT_COLUMNS: [&str; 5] = ["time_s", "node", "kind", "duration_s", "value"];
+pub(crate) const UPLINK_COLUMNS: [&str; 3] = ["start_s", "end_s", "node"];
+pub(crate) const ACCOUNT_COLUMNS: [&str; 2] = ["node", "balance"];
 pub(crate) const WAYPOINT_COLUMNS: [&str; 4] = ["time_s", "node", "x_m", "y_m"];
 
 /// How far after `duration_s` a payment may start. A later one suggests a wrong unit.
@@ -58,6 +60,14 @@ impl Scenario {
             past_purchases: match find_table(directory, "past_purchases")? {
                 Some(path) => loader.load_past_purchases(&path)?,
                 None => Vec::new(),
+            },
+            uplinks: match find_table(directory, "uplinks")? {
+                Some(path) => loader.load_uplinks(&path)?,
+                None => Uplinks::default(),
+            },
+            account_balances: match find_table(directory, "accounts")? {
+                Some(path) => loader.load_accounts(&path)?,
+                None => BTreeMap::new(),
             },
             contacts: match find_table(directory, "contacts")? {
                 Some(path) => loader.load_contacts(&path)?,
@@ -155,6 +165,16 @@ fn parse_position(row: &Row) -> Result<Position, String> {
     Ok(Position { x_m, y_m })
 }
 
+fn parse_interval(row: &Row) -> Result<Interval, String> {
+    let start_us = parse_seconds(row.get_cell("start_s"))?;
+    let end_us = parse_seconds(row.get_cell("end_s"))?;
+    if end_us < start_us {
+        let expected = format!("at least start_s ({})", format_seconds(start_us));
+        return Err(row.get_cell("end_s").describe_error(expected));
+    }
+    Ok(Interval { start_us, end_us })
+}
+
 fn parse_amount(row: &Row) -> Result<u64, String> {
     match row.get_cell("amount").parse_integer(MAX_AMOUNT_CENTS)? {
         0 => Err(row.get_cell("amount").describe_error("at least 1 cent")),
@@ -236,12 +256,7 @@ impl Loader {
         let mut contacts = Vec::new();
         read_table(path, &CONTACT_COLUMNS, &[], |row| {
             let (node_a, node_b) = self.parse_pair(row, ["node_a", "node_b"])?;
-            let start_us = parse_seconds(row.get_cell("start_s"))?;
-            let end_us = parse_seconds(row.get_cell("end_s"))?;
-            if end_us < start_us {
-                let expected = format!("at least start_s ({})", format_seconds(start_us));
-                return Err(row.get_cell("end_s").describe_error(expected));
-            }
+            let Interval { start_us, end_us } = parse_interval(row)?;
             contacts.push(Contact {
                 start_us,
                 end_us: end_us.min(self.duration_us),
@@ -285,6 +300,28 @@ impl Loader {
             Ok(())
         })?;
         Ok(purchases)
+    }
+
+    fn load_uplinks(&self, path: &Path) -> Result<Uplinks, Error> {
+        let mut windows = Vec::new();
+        read_table(path, &UPLINK_COLUMNS, &[], |row| {
+            windows.push((self.parse_node(row.get_cell("node"))?, parse_interval(row)?));
+            Ok(())
+        })?;
+        Ok(windows.into_iter().collect())
+    }
+
+    fn load_accounts(&self, path: &Path) -> Result<BTreeMap<NodeId, u64>, Error> {
+        let mut balances = BTreeMap::new();
+        read_table(path, &ACCOUNT_COLUMNS, &[], |row| {
+            let node = self.parse_node(row.get_cell("node"))?;
+            match balances.insert(node, row.get_cell("balance").parse_integer(MAX_AMOUNT_CENTS)?) {
+                Some(_) => Err(format!("node {node} appears twice")),
+                None => Ok(()),
+            }
+        })?;
+        balances.retain(|_, balance_cents| *balance_cents > 0);
+        Ok(balances)
     }
 
     fn load_faults(&self, path: &Path) -> Result<Vec<Fault>, Error> {

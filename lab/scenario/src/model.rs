@@ -6,7 +6,7 @@ use meshpay_base::NodeKind;
 use serde::{Deserialize, Serialize};
 
 use crate::generator::stream_contacts;
-use crate::{Contact, ContactCache, Contacts, Fault, FaultTimeline, Settings};
+use crate::{Contact, ContactCache, Contacts, Fault, FaultTimeline, Settings, Uplinks};
 
 /// A node's index in [`Scenario::nodes`].
 pub type NodeId = u32;
@@ -34,6 +34,10 @@ pub struct Scenario {
     pub faults: Vec<Fault>,
     /// What the wallets prepare for the outage with, in file order.
     pub past_purchases: Vec<PastPurchase>,
+    /// When single nodes reach the ledger in the storm.
+    pub uplinks: Uplinks,
+    /// By node, the cents in its ledger account besides its deposits. A missing node has none.
+    pub account_balances: BTreeMap<NodeId, u64>,
 }
 
 impl Scenario {
@@ -47,6 +51,8 @@ impl Scenario {
             payments: Vec::new(),
             faults: Vec::new(),
             past_purchases: Vec::new(),
+            uplinks: Uplinks::default(),
+            account_balances: BTreeMap::new(),
         }
     }
 

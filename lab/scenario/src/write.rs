@@ -9,8 +9,9 @@ use flate2::write::GzEncoder;
 
 use crate::generator::GENERATOR_VERSION;
 use crate::load::{
-    CHANNEL_COLUMNS, CONTACT_COLUMNS, FAULT_COLUMNS, NODE_KIND_NAMES, PAST_PURCHASE_COLUMNS,
-    PAYMENT_COLUMNS, SETTINGS_FILE_NAME, WAYPOINT_COLUMNS, get_table_paths,
+    ACCOUNT_COLUMNS, CHANNEL_COLUMNS, CONTACT_COLUMNS, FAULT_COLUMNS, NODE_KIND_NAMES,
+    PAST_PURCHASE_COLUMNS, PAYMENT_COLUMNS, SETTINGS_FILE_NAME, UPLINK_COLUMNS, WAYPOINT_COLUMNS,
+    get_table_paths,
 };
 use crate::settings::{GeneratorSection, GeneratorTable};
 use crate::{
@@ -18,8 +19,17 @@ use crate::{
     Scenario, StagedOutput, format_seconds,
 };
 
-const TABLE_NAMES: [&str; 7] =
-    ["nodes", "channels", "contacts", "payments", "faults", "waypoints", "past_purchases"];
+const TABLE_NAMES: [&str; 9] = [
+    "nodes",
+    "channels",
+    "contacts",
+    "payments",
+    "faults",
+    "waypoints",
+    "past_purchases",
+    "uplinks",
+    "accounts",
+];
 
 /// Tables with more rows than this are written as `NAME.csv.gz`.
 const MAX_PLAIN_ROW_COUNT: usize = 100_000;
@@ -64,6 +74,17 @@ impl Scenario {
                     .map(|value| value.to_string())
             });
             write_table(directory, "past_purchases", PAST_PURCHASE_COLUMNS, rows)?;
+        }
+        if self.uplinks.iter_nodes().next().is_some() {
+            let rows = self.uplinks.iter_windows().map(|(node, window)| {
+                [format_seconds(window.start_us), format_seconds(window.end_us), node.to_string()]
+            });
+            write_table(directory, "uplinks", UPLINK_COLUMNS, rows)?;
+        }
+        if !self.account_balances.is_empty() {
+            let balances = self.account_balances.iter();
+            let rows = balances.map(|(node, cents)| [node.to_string(), cents.to_string()]);
+            write_table(directory, "accounts", ACCOUNT_COLUMNS, rows)?;
         }
         let path = directory.join(SETTINGS_FILE_NAME);
         let text =

@@ -8,7 +8,7 @@ use std::io::Write;
 use meshpay_scenario::*;
 use proptest::prelude::*;
 
-const FILES: [(&str, &str); 7] = [
+const FILES: [(&str, &str); 9] = [
     ("scenario.toml", "name = \"test\"\nduration_s = 100\nunknown = 1\n[link]\nlatency_ms = 2.5\n"),
     ("nodes.csv", "id,kind,name\n1,phone,\"Ana, Jr\"\n0,kiosk,Well\n2,phone,\n"),
     ("channels.csv", "node_a,node_b,balance_a,balance_b\n0,1,500,0\n2,1,7,8\n"),
@@ -26,6 +26,8 @@ const FILES: [(&str, &str); 7] = [
          1,2,clock_skew,9,-2.5\n5,2,clock_skew,9,60\n7,0,pause,1,\n",
     ),
     ("waypoints.csv", "time_s,node,x_m,y_m\n10,1,20,-4\n0,1,0,0\n"),
+    ("uplinks.csv", "start_s,end_s,node\n20,30,0\n5,5,1\n10,20,0\n50,60.5,0\n"),
+    ("accounts.csv", "node,balance\n2,700\n1,0\n"),
 ];
 
 /// Loads [`FILES`] after `edit_file`, which maps a file's name and text to its bytes.
@@ -71,6 +73,16 @@ fn loader_merges_clips_and_applies_defaults() {
         scenario.payments.iter().map(|p| p.time_us).collect::<Vec<_>>(),
         [9_000_000, 1_250_000]
     );
+}
+
+#[test]
+fn uplink_windows_merge_and_empty_rows_are_dropped() {
+    let scenario = load_example();
+    assert_eq!(Vec::from_iter(scenario.uplinks.iter_nodes()), [0]);
+    let states =
+        [9, 10, 20, 30, 60, 61].map(|time_s| scenario.uplinks.is_up(0, time_s * SECOND_US));
+    assert_eq!(states, [false, true, true, false, true, false]);
+    assert_eq!(scenario.account_balances, [(2, 700)].into());
 }
 
 #[test]
@@ -223,6 +235,8 @@ fn errors_name_the_file_line_and_value() {
             "line 2: x_m is \"1,250\", which could be 1.25 or 1250",
         ),
         ("contacts.csv", "end_s", "stop", "has no column end_s"),
+        ("uplinks.csv", "20,30", "20,3", "line 2: end_s is \"3\""),
+        ("accounts.csv", "1,0", "2,0", "line 3: node 2 appears twice"),
         ("payments.csv", "9,0,1", "9,0,3", "line 2: payee is \"3\""),
         ("payments.csv", "9,0,1", "9,1,1", "line 2: payer and payee are both 1"),
         ("payments.csv", "1.25", "NaN", "line 3: time_s is \"NaN\""),

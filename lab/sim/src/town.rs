@@ -28,7 +28,7 @@ use meshpay_emulator::model::FrameCounts;
 use meshpay_emulator::time_queue::TimeQueue;
 use meshpay_history::{DeviceActivity, Entry, Record, Time, Traffic};
 use meshpay_ledger::provision;
-use meshpay_ledger::{Ledger, RequestError};
+use meshpay_ledger::{Ledger, RecordKey, RequestError};
 use meshpay_node::NodeConfig;
 use meshpay_node::api::Statistics;
 use meshpay_protocol::state::Opening;
@@ -255,8 +255,8 @@ struct Town<'a> {
     ledger_restore: Option<ledger_restore::RestoreProgress>,
     /// The only node that reaches the ledger, during an absence with [`Disruptions::sparse_syncs`].
     only_online_node: Option<NodeId>,
-    /// The ledger's records, once a checkpoint has them. The storm does not change them.
-    ledger_records: Vec<Vec<u8>>,
+    /// The ledger's encoded records, as of the last checkpoint.
+    ledger_records: BTreeMap<RecordKey, Vec<u8>>,
     /// By node, the bytes of the payment messages that it created before the storm.
     pre_storm_bytes: Vec<u64>,
     clients: Clients,
@@ -289,6 +289,9 @@ impl<'a> Town<'a> {
         let empty_ledger = ledger.clone();
         let opening_us = -(scenario.settings.pre_storm_us + SECOND_US).cast_signed();
         let channel_lists = layout.provision(&mut ledger, get_wall_time(opening_us))?;
+        for deposit in runner::list_account_deposits(scenario, &layout) {
+            ledger.deposit(deposit)?;
+        }
         let openings = layout.channels.iter().map(|plan| layout.build_opening(plan)).collect();
         let keys: Vec<_> = layout.nodes.iter().map(|(identity, _)| identity.key()).collect();
         let mut machines: Vec<_> = (layout.nodes.into_iter().zip(channel_lists).enumerate())
@@ -335,7 +338,7 @@ impl<'a> Town<'a> {
                 .map(|plan| ledger_restore::RestoreProgress::new(plan, empty_ledger)),
             ledger,
             only_online_node: None,
-            ledger_records: Vec::new(),
+            ledger_records: BTreeMap::new(),
             pre_storm_bytes: Vec::new(),
             clients: Clients::new(scenario, options.repeats_finished_payments),
             invoices: Invoices::default(),
@@ -430,7 +433,10 @@ impl<'a> Town<'a> {
     fn choose_lag_us(&self) -> u64 {
         if self.has_crash_plan || self.clients.has_preparation() {
             0
-        } else if self.phase == Phase::Storm && self.disruptions.ledger_return_us.is_none() {
+        } else if self.phase == Phase::Storm
+            && self.disruptions.ledger_return_us.is_none()
+            && !self.is_uplink_near()
+        {
             MAX_STORM_LAG_US
         } else {
             syncs::LEDGER_ROUND_TRIP_US.unsigned_abs()

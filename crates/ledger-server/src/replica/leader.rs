@@ -64,8 +64,6 @@ impl Replica {
         let clock_options = ClockOptions { accepts_jump, majority_time };
         let worker = Worker::start(&self.config, &self.identity, state, is_copy, clock_options);
         let mut worker = worker.map_err(io::Error::other)?;
-        worker.is_reachable =
-            !metadata.applied.is_cut_off || !self.config.has_test_controls || self.is_single();
         let mut log = BatchLog { session, leader_id, last_id: metadata.applied.batch_id };
         let commit = log.append(worker.finish_batch(Vec::new())).await;
         tokio::select! {
@@ -162,12 +160,7 @@ impl BatchLog<'_> {
     ) -> impl Future<Output = Option<ExecutedBatch>> + use<> {
         let id = rand::random();
         let parent_id = std::mem::replace(&mut self.last_id, id);
-        let batch = Batch {
-            id,
-            parent_id,
-            records: std::mem::take(&mut executed.records),
-            is_cut_off: executed.is_cut_off,
-        };
+        let batch = Batch { id, parent_id, records: std::mem::take(&mut executed.records) };
         let (responder, completion) = ProgressResponder::complete_only();
         // If Raft has stopped, it drops the responder.
         let _ =

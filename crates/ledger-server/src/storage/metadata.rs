@@ -22,8 +22,6 @@ pub(crate) struct AppliedState {
     pub batch_id: u64,
     /// The entry of that batch.
     pub batch_log_id: Option<LogId>,
-    /// The test control of that batch.
-    pub is_cut_off: bool,
 }
 
 /// One value, which every transaction rewrites.

@@ -30,7 +30,6 @@ impl Storage {
                     let records = batch.records.iter().cloned();
                     checkpoint.unsaved_records.extend(records.map(|it| (it.key, it.value)));
                     applied.batch_id = batch.id;
-                    applied.is_cut_off = batch.is_cut_off;
                     applied.batch_log_id = applied.log_id;
                     true
                 }
@@ -141,7 +140,7 @@ mod tests {
             let records = EncodedRecord::encode_all(&ledger.take_changes());
             Entry {
                 log_id: LogId::new(LeaderId { term: 2, node_id: 1 }, 1 + id),
-                payload: EntryPayload::Normal(Batch { id, parent_id, records, is_cut_off: false }),
+                payload: EntryPayload::Normal(Batch { id, parent_id, records }),
             }
         });
         assert_eq!(storage.apply_entries(&entries).unwrap(), [true, false]);
@@ -165,7 +164,7 @@ mod tests {
                 let mut ledger = Ledger::new(identity.clone());
                 ledger.advance_time(Timestamp(history));
                 let records = EncodedRecord::encode_all(&ledger.take_changes());
-                (history, Batch { id, parent_id, records, is_cut_off: false })
+                (history, Batch { id, parent_id, records })
             })
         };
         let mut skipped_count = 0;

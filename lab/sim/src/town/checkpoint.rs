@@ -3,9 +3,11 @@
 //! A node's memory cannot be stored, so a checkpoint is what a power loss of every device would leave:
 //! the disks, the ledger, what the clients know, and the counters.
 
+use std::collections::BTreeMap;
+
 use meshpay_emulator::model::FrameCounts;
 use meshpay_history::{Entry, Traffic};
-use meshpay_ledger::{Ledger, Record, provision};
+use meshpay_ledger::{Ledger, Record, RecordKey, provision};
 use meshpay_protocol::Identity;
 use meshpay_protocol::codec::encode;
 use meshpay_runner::build_fault_entry;
@@ -23,7 +25,7 @@ pub struct Checkpoint {
     pub(super) time_us: i64,
     /// By node, an encoded [`MachineSnapshot`](super::machine::MachineSnapshot).
     machines: Vec<Vec<u8>>,
-    ledger_records: Vec<Vec<u8>>,
+    ledger_records: BTreeMap<RecordKey, Vec<u8>>,
     clients: Vec<u8>,
     invoices: Vec<u8>,
     traffic: Traffic,
@@ -53,11 +55,9 @@ impl Checkpoint {
 impl Town<'_> {
     pub(super) fn take_checkpoint(&mut self) -> Checkpoint {
         let time_us = self.engine.get_now_us() + 1;
-        if self.ledger_records.is_empty() {
-            // The ledger has tracked its changes since it was empty.
-            let records = self.ledger.take_changes();
-            self.ledger_records = records.iter().map(|(_, record)| record.encode()).collect();
-        }
+        // The ledger has tracked its changes since it was empty.
+        let changes = self.ledger.take_changes();
+        self.ledger_records.extend(changes.iter().map(|(key, record)| (*key, record.encode())));
         Checkpoint {
             time_us,
             machines: self.engine.visit_devices(|machine| encode(&machine.take_snapshot(time_us))),
@@ -76,7 +76,7 @@ impl Town<'_> {
         checkpoint: Checkpoint,
         seed: u64,
     ) -> Result<(), TownError> {
-        let records = checkpoint.ledger_records.iter().map(|bytes| Record::decode(bytes));
+        let records = checkpoint.ledger_records.values().map(|bytes| Record::decode(bytes));
         let records = (records.collect::<Result<Vec<_>, _>>())
             .map_err(|error| TownError::Checkpoint(error.to_string()))?;
         let identity = Identity::from_seed(&provision::derive_ledger_seed(seed));

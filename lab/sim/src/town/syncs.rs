@@ -8,7 +8,7 @@ use rand::seq::IndexedRandom;
 
 use super::machine::Command;
 use super::tasks::Task;
-use super::{Phase, Town, draw_log_uniform};
+use super::{MAX_STORM_LAG_US, Phase, Town, draw_log_uniform};
 use crate::engine::get_wall_time;
 
 /// From a node's ledger request to the answer.
@@ -38,7 +38,9 @@ impl Town<'_> {
         sync_request: Box<Signed<SyncRequest>>,
     ) {
         let answer_us = time_us + LEDGER_ROUND_TRIP_US;
-        let result = if !self.is_ledger_reachable(answer_us) && self.phase != Phase::Close
+        let result = if !self.is_ledger_reachable(answer_us)
+            && !self.has_uplink(node, answer_us)
+            && self.phase != Phase::Close
             || self.only_online_node.is_some_and(|online| online != node)
         {
             Err("the internet is down".to_owned())
@@ -61,6 +63,18 @@ impl Town<'_> {
             result.map_err(meshpay_node::SyncError::NotApplied),
         )));
         self.engine.schedule_command(answer_us, node, command);
+    }
+
+    fn has_uplink(&self, node: NodeId, time_us: i64) -> bool {
+        self.phase == Phase::Storm && self.scenario.uplinks.is_up(node, time_us.unsigned_abs())
+    }
+
+    /// Whether a node has an uplink now, or at the end of the engine's next lag.
+    pub(super) fn is_uplink_near(&self) -> bool {
+        let now_us = self.engine.get_now_us();
+        let times_us = [now_us, now_us + MAX_STORM_LAG_US.cast_signed()];
+        let mut nodes = self.scenario.uplinks.iter_nodes();
+        nodes.any(|node| times_us.iter().any(|time_us| self.has_uplink(node, *time_us)))
     }
 
     pub(super) fn apply_sync(
