@@ -91,9 +91,7 @@ impl Backbone {
 
     fn accept_record(&mut self, now: Instant, record: KioskRecord) {
         let (kiosk, ledger_key) = (record.kiosk, self.config.ledger_key);
-        if let Some((known, identity)) = self.map.get_origin_mut(kiosk).zip(record.identity)
-            && known.accept_credential(identity, ledger_key)
-        {
+        if record.identity.is_some_and(|it| self.map.accept_credential(kiosk, it, ledger_key)) {
             self.queue_record(now, kiosk, true, true);
         }
         let known = self.map.get_origin(kiosk);
@@ -157,8 +155,8 @@ impl Backbone {
         self.update_tree(now, Duration::ZERO);
         let is_newer =
             |sequence, other: Option<u16>| other.is_none_or(|o| is_sequence_newer(sequence, o));
-        let missing = Vec::from_iter(self.iter_shared_sequences(now, sender).filter_map(
-            |(kiosk, sequence)| {
+        let mut missing =
+            Vec::from_iter(self.map.iter_sequences().filter_map(|(kiosk, sequence)| {
                 let index = sequences.binary_search_by_key(&kiosk, |entry| entry.0).ok();
                 let pending = PendingRecord {
                     is_urgent: false,
@@ -169,8 +167,8 @@ impl Backbone {
                     kind != SummaryKind::Regional || index.is_some() || kiosk == sender;
                 (is_covered && is_newer(sequence, index.map(|index| sequences[index].1)))
                     .then_some((kiosk, pending))
-            },
-        ));
+            }));
+        self.retain_shared_records(now, sender, &mut missing);
         let adjacency = self.adjacencies.get_or_insert(now, sender)?;
         // A summary is not authenticated, so it withdraws no urgent record.
         adjacency.pending_records.retain(|_, pending| pending.is_urgent);
@@ -190,26 +188,26 @@ impl Backbone {
         reply_kind.map(|kind| self.build_summary(sender, kind))
     }
 
-    /// The records worth sending to `receiver`: its own, fresh ones, and those of reachable kiosks. An
-    /// advertised edge counts even if its link has just stalled, or those behind it would wait for the next summary.
-    fn iter_shared_sequences(
+    /// Keeps the `records` worth sending to `receiver`: its own, fresh ones, and those of reachable kiosks.
+    /// An advertised edge counts even if its link has just stalled, or those behind it would wait for
+    /// the next summary.
+    fn retain_shared_records(
         &self,
         now: Instant,
         receiver: KioskId,
-    ) -> impl Iterator<Item = (KioskId, u16)> {
-        let advertised_tree = self.map.compute_town_tree(self.map.iter_own_edges());
-        let is_shared = move |kiosk| {
+        records: &mut Vec<(KioskId, PendingRecord)>,
+    ) {
+        let is_shared = |kiosk| {
             kiosk == receiver
-                || [&self.tree, &advertised_tree]
-                    .iter()
-                    .any(|tree| self.map.get_distance(tree, kiosk).is_some())
-                || self
-                    .map
-                    .get_origin(kiosk)
-                    .and_then(|origin| origin.received_at)
+                || self.get_distance(kiosk).is_some()
+                || (self.map.get_origin(kiosk).and_then(|origin| origin.received_at))
                     .is_some_and(|at| now - at < FRESH_RECORD_AGE)
         };
-        self.map.iter_sequences().filter(move |(kiosk, _)| is_shared(*kiosk))
+        let others = records.iter().map(|record| record.0).filter(|kiosk| !is_shared(*kiosk));
+        let advertised_tree = self.map.compute_town_tree(self.map.iter_own_edges(), others);
+        records.retain(|&(kiosk, _)| {
+            is_shared(kiosk) || self.map.get_distance(&advertised_tree, kiosk).is_some()
+        });
     }
 
     /// The own record is left out, so that the receiver returns the copy that it holds.
@@ -373,7 +371,8 @@ impl Backbone {
         tolerance: u16,
     ) -> bool {
         let kept = edges.iter().copied().filter(|edge| has_edge(advertised, edge.0));
-        let tree = self.map.compute_tree(kept);
+        let max_cost = advertised.iter().chain(edges).map(|edge| edge.1).max().unwrap_or(0);
+        let tree = self.map.compute_partial_tree(kept, u16::from(max_cost) + tolerance);
         advertised.iter().chain(edges).all(|&(kiosk, cost)| {
             let path = self.map.find_path(&tree, kiosk);
             path.is_some_and(|(weight, _)| weight.abs_diff(cost.into()) <= tolerance)
@@ -393,9 +392,8 @@ impl Backbone {
         if added.peek().is_none() {
             return false;
         }
-        let tree = self
-            .map
-            .compute_town_tree(advertised.iter().copied().filter(|old| has_edge(edges, old.0)));
+        let kept = advertised.iter().copied().filter(|old| has_edge(edges, old.0));
+        let tree = self.map.compute_town_tree(kept, added.clone().map(|new| new.0));
         added.any(|&(kiosk, cost)| {
             self.map
                 .get_distance(&tree, kiosk)

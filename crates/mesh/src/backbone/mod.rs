@@ -4,6 +4,7 @@
 mod adjacency;
 mod bucket_queue;
 mod checkpoint;
+mod edges;
 mod flooding;
 mod map;
 mod origin;
@@ -106,9 +107,7 @@ impl Backbone {
     /// Verifies the known credentials again, and floods the one in `config`.
     pub fn set_certification(&mut self, now: Instant, config: &MeshConfig) {
         self.config = config.clone();
-        for origin in self.map.iter_origins_mut() {
-            origin.accept_credential(origin.identity, config.ledger_key);
-        }
+        self.map.verify_credentials(config.ledger_key);
         self.is_record_overridden = true;
         self.handle_map_change(now, true);
     }
@@ -223,7 +222,7 @@ impl Backbone {
     }
 
     pub fn get_kiosk_count(&self) -> usize {
-        self.map.iter_origins().count()
+        self.map.get_origin_count()
     }
 
     /// The cost of the shortest path to `kiosk`.

@@ -112,14 +112,17 @@ impl Backbone {
 
     /// The next kiosk on the shortest path, if `packet` needs no explicit route.
     fn follow_tree(&self, target: KioskId, packet: &mut Packet) -> Option<ShortId> {
-        let (distance, path) = self.map.find_path(&self.tree, target)?;
-        let distance = u8::try_from(distance).ok().filter(|d| *d < packet.progress.distance)?;
-        if self.crosses_failure(path.clone().map(ShortId::from), &packet.detour) {
-            return None;
+        let (weight, first_hop) = self.map.find_first_hop(&self.tree, target)?;
+        let distance = u8::try_from(weight).ok().filter(|it| *it < packet.progress.distance)?;
+        if !packet.detour.failed_edges.is_empty() {
+            let (_, path) = self.map.find_path(&self.tree, target)?;
+            if self.crosses_failure(path.map(ShortId::from), &packet.detour) {
+                return None;
+            }
         }
         packet.detour.route.clear();
         packet.progress.distance = distance;
-        path.last().map(ShortId::from)
+        Some(first_hop)
     }
 
     /// Whether `route`, from the target back to the first hop, has a failed edge of `detour`.

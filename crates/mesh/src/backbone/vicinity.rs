@@ -35,8 +35,8 @@ impl Backbone {
         record: &VicinityRecord,
         output: &mut Vec<Outgoing>,
     ) -> bool {
-        let origin = self.map.get_origin_mut(record.kiosk).filter(|_| record.kiosk != self.kiosk);
-        if !origin.is_some_and(|origin| origin.accept_vicinity_record(now, record))
+        if record.kiosk == self.kiosk
+            || !self.map.accept_vicinity_record(now, record)
             || !self.store_vicinity_record(now, record)
         {
             return false;
