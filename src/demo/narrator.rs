@@ -170,7 +170,7 @@ impl<'a> Narrator<'a> {
         for channel in &self.scenario.channels {
             let ends = (channel.node_a, channel.node_b);
             let payouts = history.iter().find_map(|record| match record.entry {
-                Entry::Payout { node_a, node_b, payout_a, payout_b }
+                Entry::Payout { node_a, node_b, payout_a, payout_b, .. }
                     if (node_a, node_b) == ends =>
                 {
                     Some([payout_a, payout_b])

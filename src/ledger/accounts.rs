@@ -122,6 +122,7 @@ fn describe_cause(cause: Cause) -> (&'static str, String, String) {
     match cause {
         Cause::Deposit(id) => ("deposit", id.to_string(), String::new()),
         Cause::Provision(id) => ("deposit", id.to_string(), "For a channel of the roster".into()),
+        Cause::Refill(id) => ("channel_refill", id.to_string(), String::new()),
         Cause::Opening(id) => ("channel_deposit", id.to_string(), String::new()),
         Cause::Payout(id) => ("channel_payout", id.to_string(), String::new()),
         Cause::Adjustment(id, AdjustmentKind::Withdrawal, note) => {

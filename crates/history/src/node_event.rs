@@ -4,6 +4,8 @@
 use meshpay_base::{Address, Timestamp, define_bytes};
 use serde::{Deserialize, Serialize};
 
+use crate::record::is_zero;
+
 define_bytes! {
     /// The id of a channel.
     ChannelName, 8
@@ -31,6 +33,11 @@ pub enum NodeEvent {
         state_hash: Fingerprint,
         own_balance: u64,
         peer_balance: u64,
+        /// The total of the node's refills that the state includes.
+        #[serde(default, skip_serializing_if = "is_zero")]
+        own_refill: u64,
+        #[serde(default, skip_serializing_if = "is_zero")]
+        peer_refill: u64,
         /// The locks that are neither settled nor released. Their amounts are in neither balance.
         open_locks: Vec<OpenLock>,
         /// What the open funding locks of both ends still hold. They are not in `open_locks`.

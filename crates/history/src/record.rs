@@ -137,7 +137,21 @@ pub enum Entry {
         open_lock_count: u32,
     },
     /// What the ledger paid for a closed channel.
-    Payout { node_a: NodeId, node_b: NodeId, payout_a: u64, payout_b: u64 },
+    Payout {
+        node_a: NodeId,
+        node_b: NodeId,
+        payout_a: u64,
+        payout_b: u64,
+        /// What the ledger had moved from the account of `node_a` into the channel after its opening.
+        #[serde(default, skip_serializing_if = "is_zero")]
+        refill_a: u64,
+        #[serde(default, skip_serializing_if = "is_zero")]
+        refill_b: u64,
+    },
+}
+
+pub(crate) fn is_zero(cents: &u64) -> bool {
+    *cents == 0
 }
 
 /// The parameters of a run that its records are judged by.

@@ -11,6 +11,7 @@ pub(crate) fn log_movement(record: &Record, is_replayed: bool) {
         Cause::Deposit(id) => ("deposit", id),
         Cause::Provision(id) => ("provision", id),
         Cause::Opening(id) => ("opening", id),
+        Cause::Refill(id) => ("refill", id),
         Cause::Payout(id) => ("payout", id),
         Cause::Adjustment(id, AdjustmentKind::Withdrawal, _) => ("withdrawal", id),
         Cause::Adjustment(id, AdjustmentKind::Credit, _) => ("credit", id),

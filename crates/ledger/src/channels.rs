@@ -1,3 +1,4 @@
-//! The opening of channels.
+//! The opening of channels, and their refills.
 
 pub(crate) mod open;
+pub(crate) mod refill;

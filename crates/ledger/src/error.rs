@@ -2,7 +2,7 @@
 
 use meshpay_base::Address;
 use meshpay_protocol::codec::Digest;
-use meshpay_protocol::ledger::Epoch;
+use meshpay_protocol::ledger::{Epoch, RefillRefusal};
 use meshpay_protocol::limits::MAX_CHANNEL_COUNT;
 use meshpay_protocol::state::ListError;
 use meshpay_protocol::{Amount, ChannelId, NodeKey};
@@ -237,4 +237,7 @@ pub enum ActionError {
         "account {0} cannot open channels until the ledger's operator has decided a lost record"
     )]
     AccountBlocked(Address),
+    /// The ledger does not certify a refill.
+    #[error(transparent)]
+    RefillRefused(RefillRefusal),
 }

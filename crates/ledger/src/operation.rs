@@ -142,6 +142,7 @@ impl LedgerState {
             self.check_revision(&revision.body, now);
         }
         self.collect_statements(request.signer, &request.body.statements, now);
+        self.collect_submitted_refills(request.signer, &request.body.actions, now);
     }
 
     fn apply_sync(
@@ -226,6 +227,9 @@ impl LedgerState {
                 self.refuse_proposal(requester, *channel, *refusal)
             }
             _ if !self.accounts.contains_key(&requester) => Err(ActionError::UnknownAccount),
+            Action::Refill { channel, deposit } => {
+                self.refill_channel(requester, *channel, *deposit, identity)
+            }
             Action::Withdraw { channel } => self.withdraw_proposal(requester, *channel),
             Action::Submit { channel, submission } => self.submit(requester, *channel, submission),
             Action::FileClose { condition, close } => self.file_close(requester, condition, close),

@@ -111,7 +111,7 @@ impl Town {
         }));
         let certificates = results.into_iter().flat_map(|result| result.certificates);
         for (plan, certificate) in self.channels.iter().zip(certificates) {
-            let channel = ListedChannel { certificate, status: LedgerStatus::Open };
+            let channel = ListedChannel::new(certificate, LedgerStatus::Open);
             for index in plan.nodes {
                 lists[index].channels.push(channel.clone());
             }

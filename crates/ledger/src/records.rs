@@ -17,7 +17,7 @@ use meshpay_protocol::ledger::{
 };
 use meshpay_protocol::message::VoucherCommit;
 use meshpay_protocol::migration;
-use meshpay_protocol::state::{Opening, Side, SignedState};
+use meshpay_protocol::state::{Opening, Refills, Side, SignedState};
 use meshpay_protocol::{Amount, ChannelId, Condition, End, Lock, NodeKey, Proof, Signature};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
@@ -71,6 +71,9 @@ pub struct Channel {
     pub(crate) certificate: Certificate,
     #[n(1)]
     pub(crate) stage: Stage,
+    /// Empty once the channel is closed, since its outcome then has the totals.
+    #[cbor(n(2), default)]
+    pub(crate) refills: Refills,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
@@ -89,11 +92,29 @@ impl Channel {
         &self.certificate.body.opening
     }
 
+    /// Returns what each side has refilled.
+    pub(crate) fn get_refill_totals(&self) -> [Amount; 2] {
+        match &self.stage {
+            Stage::Open | Stage::Disputed(_) => self.refills.get_totals(),
+            Stage::Closed(outcome) => outcome.refill_totals,
+        }
+    }
+
+    /// Returns each side's deposit, with its refills.
+    pub(crate) fn get_deposits(&self) -> [Amount; 2] {
+        self.get_opening().compute_deposits(self.get_refill_totals())
+    }
+
+    /// Returns the total of the newest successor.
+    pub(crate) fn get_total(&self) -> Amount {
+        self.get_deposits().into_iter().sum()
+    }
+
     pub(crate) fn to_status(&self, ledger: &LedgerState) -> LedgerStatus {
         match &self.stage {
             Stage::Open => LedgerStatus::Open,
             Stage::Disputed(dispute) => {
-                let mut status = dispute.to_status();
+                let mut status = dispute.to_status(self.get_refill_totals());
                 status.ends_at = status.ends_at.map(|time| ledger.postpone_deadline(time));
                 LedgerStatus::Disputed(status)
             }
@@ -468,6 +489,12 @@ impl LedgerState {
             }
         }
         self.accounts.get_mut(&key).expect("the account exists")
+    }
+
+    /// Closes channel `id` with `outcome`, which replaces the certificates of its refills. Returns the old stage.
+    pub(crate) fn set_outcome(&mut self, id: ChannelId, outcome: Outcome) -> Stage {
+        self.channels.entry(id).and_modify(|channel| channel.refills = Refills::default());
+        std::mem::replace(self.edit_stage(id), Stage::Closed(outcome))
     }
 
     pub(crate) fn edit_stage(&mut self, id: ChannelId) -> &mut Stage {

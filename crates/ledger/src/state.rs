@@ -249,6 +249,7 @@ impl LedgerState {
             .map(|channel| ListedChannel {
                 certificate: channel.certificate.clone(),
                 status: channel.to_status(self),
+                refills: channel.refills,
             })
             .collect()
     }

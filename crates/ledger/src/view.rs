@@ -80,6 +80,7 @@ impl LedgerState {
             funding_filings: self.answer_filing_queries(&request.body.actions),
             signatures: self.answer_signature_queries(&request.body.actions),
             filed_locks: self.list_filed_locks(&request.signer),
+            refused_refills: self.list_refused_refills(request.signer, &request.body.actions),
             rejections,
             attestations: BTreeMap::new(),
             epoch: self.get_epoch(),

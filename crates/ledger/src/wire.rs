@@ -157,6 +157,9 @@ pub enum Cause {
     /// An [`Adjustment`], with its note.
     #[n(4)]
     Adjustment(#[n(0)] DepositId, #[n(1)] AdjustmentKind, #[n(2)] String),
+    /// The account's refill entered a channel.
+    #[n(5)]
+    Refill(#[n(0)] ChannelId),
 }
 
 /// A request to the ledger.

@@ -17,7 +17,7 @@ use meshpay_protocol::{
     NodeKey, Payment, PaymentId, Receipt, Refusal, ReservationId, ReservationView,
 };
 pub use meshpay_protocol::{
-    ChannelPhase, ChannelView, HistoryState, IdUse, LockView, LockWait, ProposalView,
+    ChannelPhase, ChannelView, DepositView, HistoryState, IdUse, LockView, LockWait, ProposalView,
 };
 pub use meshpay_routing::Quote;
 
@@ -128,6 +128,9 @@ pub enum Request {
     ListProposals,
     /// Agrees at the ledger to the proposal `id`. It is answered like [`Request::OpenChannel`].
     AcceptProposal { id: ChannelId },
+    /// Raises this node's cumulative deposit in channel `id` to `deposit`, from its account. The request is stored
+    /// until the ledger decides it, which [`ChannelView::deposits`] shows. [`Response::Channel`], at once.
+    RefillChannel { id: ChannelId, deposit: Amount },
     /// Starts a close, which the node submits when it reaches the ledger: [`Response::Channel`], at
     /// once. For a proposal, withdraws or declines it at the ledger: [`Response::Withdrawn`].
     CloseChannel { id: ChannelId, mode: CloseMode },

@@ -2,6 +2,7 @@
 
 mod encrypted;
 mod recovery;
+mod refill;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,6 +15,7 @@ pub use self::encrypted::EncryptedReply;
 pub use self::recovery::{
     Attestation, ChannelStatement, Epoch, RecoveryReport, StatementStatus, hash_statement,
 };
+pub use self::refill::{RefillRefusal, RefusedRefill};
 use crate::amount::Amount;
 use crate::codec::embedded;
 use crate::codec::{Digest, hash};
@@ -25,7 +27,7 @@ use crate::funding::{
 use crate::keys::{Identity, NodeKey, Signature};
 use crate::lock::{ChannelId, Lock, LockReference};
 use crate::message::{VoucherCommit, VoucherOffer};
-use crate::state::{BootNonce, Opening, OperationList, Side, SignedState};
+use crate::state::{BootNonce, Opening, OperationList, Refills, Side, SignedState};
 use crate::terms::{Condition, Proof};
 
 const PROVISIONED_DOMAIN: &str = "provisioned-certificate";
@@ -160,7 +162,7 @@ impl Signable for SyncRequest {
     const DOMAIN: &'static str = "visit";
 }
 
-/// The adds, of both kinds, and the releases in the submitter's own lists for the two versions after its
+/// The adds of both kinds, the releases and the refills in the submitter's own lists for the two versions after its
 /// evidence. The submitter declares them, because a counterparty that passed one on may have lost the
 /// signature (L7).
 pub type OfferedLocks = [OperationList; 2];
@@ -271,6 +273,8 @@ pub enum Action {
     FileSignature { condition: Condition, proof: Proof },
     /// Asks for the [`AccountView::signatures`] of `condition` (M4c).
     QuerySignatures { condition: Condition },
+    /// Raises the account holder's cumulative deposit in an open channel to `deposit`, from its account (D1).
+    Refill { channel: ChannelId, deposit: Amount },
 }
 
 /// An incoming funding lock, as a store that may be old shows it: open, and with no claim above `total`.
@@ -342,11 +346,16 @@ pub struct FiledLock {
 }
 
 impl Action {
-    /// Whether the action changes a proposal. A later action can undo only these.
+    /// Whether the action changes a proposal or refills a channel. Only these must not apply after a later sync,
+    /// which may have undone the proposal or funded the refused refill.
     pub fn changes_proposal(&self) -> bool {
         matches!(
             self,
-            Self::Open { .. } | Self::Accept { .. } | Self::Withdraw { .. } | Self::Refuse { .. }
+            Self::Open { .. }
+                | Self::Accept { .. }
+                | Self::Withdraw { .. }
+                | Self::Refuse { .. }
+                | Self::Refill { .. }
         )
     }
 
@@ -428,6 +437,8 @@ pub struct AccountView {
     pub signatures: Vec<(Condition, Vec<Signature>)>,
     /// The funding locks with an undecided commit, in the states that their offerers have filed (V14).
     pub filed_locks: Vec<FiledLock>,
+    /// The sync's [`Action::Refill`]s that the ledger does not certify.
+    pub refused_refills: Vec<RefusedRefill>,
     /// The actions that had no effect.
     pub rejections: Vec<Rejection>,
     /// The highest [`SyncRequest::sequence`] of the account so far.
@@ -478,6 +489,21 @@ pub struct ListedChannel {
     pub certificate: Certificate,
     #[n(1)]
     pub status: LedgerStatus,
+    /// Empty once the channel is closed, since its outcome then has the totals.
+    #[cbor(n(2), default)]
+    pub refills: Refills,
+}
+
+impl ListedChannel {
+    /// Returns the listing of a channel without a refill's certificate.
+    pub fn new(certificate: Certificate, status: LedgerStatus) -> Self {
+        Self { certificate, status, refills: Refills::default() }
+    }
+
+    /// Returns what each side has refilled.
+    pub fn get_refill_totals(&self) -> [Amount; 2] {
+        self.status.get_outcome().map_or_else(|| self.refills.get_totals(), |it| it.refill_totals)
+    }
 }
 
 /// The stage of a channel at the ledger.
@@ -519,7 +545,7 @@ pub struct DisputeStatus {
     /// The [`SignedState::get_rank`] of what each party submitted, and its consent.
     #[n(1)]
     pub submitted: [Option<((u64, bool), Consent)>; 2],
-    /// The balances of the state that the submissions decide so far; absent in format version 1.
+    /// The balances of the state that the submissions decide so far, with the refills that it lacks; absent in format version 1.
     #[n(2)]
     pub balances: Option<[Amount; 2]>,
 }
@@ -536,6 +562,9 @@ pub struct Outcome {
     /// The funding locks that each party offered, each with the highest claim that it has paid (V9).
     #[n(2)]
     pub funding: [FundingSet; 2],
+    /// What each party had refilled. The payouts and the pending locks add up to these and the opening's deposits.
+    #[cbor(n(3), default)]
+    pub refill_totals: [Amount; 2],
 }
 
 /// One lock of a closed channel.

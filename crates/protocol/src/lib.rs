@@ -63,6 +63,6 @@ pub use terms::{
     TermsBlinding, hash_receipt,
 };
 pub use view::{
-    ChannelPhase, ChannelView, FundingView, LockView, LockWait, ProposalView, Refusal,
+    ChannelPhase, ChannelView, DepositView, FundingView, LockView, LockWait, ProposalView, Refusal,
     SessionEpoch, VoucherQuote,
 };

@@ -20,8 +20,10 @@ pub const FUNDING_SLOT_COUNT: usize = MAX_FUNDING_LOCK_COUNT - 1024;
 /// The funding locks that a node adds, redeems or ends in one list, and those that it drops there.
 pub const FUNDING_BATCH_SIZE: usize = 32;
 /// Operations in one list: a drop and an add per own slot, a resolution per peer slot, two batches
-/// for funding locks, a fence and a close.
-pub const MAX_OPERATION_COUNT: usize = 3 * MAX_LOCK_COUNT + 2 * FUNDING_BATCH_SIZE + 2;
+/// for funding locks, a refill, a fence and a close.
+pub const MAX_OPERATION_COUNT: usize = 3 * MAX_LOCK_COUNT + 2 * FUNDING_BATCH_SIZE + 3;
+/// Refills of one channel by one end in a day. Each leaves an entry in the account's statement.
+pub const MAX_DAILY_REFILL_COUNT: u64 = 256;
 /// Channel hops in one route.
 pub const MAX_HOP_COUNT: usize = 12;
 /// Bytes of a lock's sealed payload.

@@ -333,6 +333,16 @@ pub enum Activity {
         #[n(0)]
         fee: Amount,
     },
+    /// The ledger moved `amount` from the node's account into an open channel.
+    #[n(5)]
+    ChannelRefilled {
+        #[n(0)]
+        channel: ChannelId,
+        #[n(1)]
+        peer: NodeKey,
+        #[n(2)]
+        amount: Amount,
+    },
 }
 
 impl Activity {

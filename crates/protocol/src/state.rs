@@ -4,6 +4,7 @@
 mod encoding;
 mod funding;
 mod opening;
+mod refill;
 mod signed;
 
 use std::collections::BTreeMap;
@@ -11,6 +12,7 @@ use std::sync::Arc;
 
 use meshpay_base::define_bytes;
 pub use opening::{Opening, Party, Side};
+pub use refill::{Refill, Refills};
 use serde::{Deserialize, Serialize};
 pub use signed::{SignedState, hash_signed_state};
 
@@ -49,6 +51,9 @@ pub enum Operation {
     /// Redeems `claim`, if present, and refunds the rest of the peer's funding lock (V7, V8).
     /// `reason` is present if a node refused the lock.
     End { index: u64, claim: Option<Arc<FundingClaim>>, reason: Option<ReleaseReason> },
+    /// Adds to the signer's balance what the ledger's certificate exceeds its last one by (D2). The state does
+    /// not know the ledger's key, so whoever receives the list verifies the signature (D3).
+    Refill(Refill),
 }
 
 impl Operation {
@@ -92,6 +97,8 @@ pub struct SideState {
     pub is_closing: bool,
     /// The funding locks that this end offered.
     pub funding: FundingSet,
+    /// The certificate of the refills that this end has added to its balance.
+    pub refill: Option<Arc<Refill>>,
 }
 
 impl SideState {
@@ -157,6 +164,9 @@ pub enum ListError {
     /// The state holds only the hashes of some funding locks.
     #[error("the state's funding locks are pruned")]
     PrunedState,
+    /// A refill's total is not above the one that the state includes.
+    #[error("a refill is not higher than the signer's last one")]
+    RefillNotHigher,
 }
 
 /// One version of a channel.
@@ -299,6 +309,9 @@ impl ChannelState {
                 Operation::End { index, claim, .. } => {
                     self.redeem_funding_lock(base, offerer, *index, claim.as_ref(), true)?;
                 }
+                Operation::Refill(refill) => {
+                    spendable = spendable.saturating_add(self.add_refill(signer, refill)?);
+                }
             }
         }
         Ok(())
@@ -344,6 +357,17 @@ impl ChannelState {
             .ok_or(ListError::LockNotOpen(index))?;
         self.sides[offerer].locks.remove(&index);
         Ok(lock)
+    }
+
+    /// Credits `side` with what `refill` adds, and returns that amount.
+    fn add_refill(&mut self, side: Side, refill: &Refill) -> Result<Amount, ListError> {
+        let amount = refill.total.saturating_sub(self.sides[side].get_refill_total());
+        if amount == Amount::ZERO {
+            return Err(ListError::RefillNotHigher);
+        }
+        self.credit(side, amount)?;
+        self.sides[side].refill = Some(Arc::new(*refill));
+        Ok(amount)
     }
 
     fn credit(&mut self, side: Side, amount: Amount) -> Result<(), ListError> {

@@ -4,7 +4,7 @@ use meshpay_base::{Address, NodeKind, Timestamp};
 
 use crate::amount::Amount;
 use crate::keys::NodeKey;
-use crate::ledger::ProposalRefusal;
+use crate::ledger::{ProposalRefusal, RefillRefusal};
 use crate::lock::ChannelId;
 use crate::state::{Opening, Party};
 use crate::terms::{InvoiceId, PaymentId, SecretHash};
@@ -17,7 +17,7 @@ pub struct ChannelView {
     pub peer_kind: NodeKind,
     pub phase: ChannelPhase,
     pub version: u64,
-    /// Excludes open locks.
+    /// Excludes open locks, and includes a certified refill that the peer has not seen yet.
     pub own_balance: Amount,
     /// Excludes open locks.
     pub peer_balance: Amount,
@@ -28,6 +28,7 @@ pub struct ChannelView {
     /// The open locks, and those in this end's pending list.
     pub locks: Vec<LockView>,
     pub funding: FundingView,
+    pub deposits: DepositView,
 }
 
 impl ChannelView {
@@ -35,6 +36,17 @@ impl ChannelView {
     pub fn is_usable(&self) -> bool {
         matches!(self.phase, ChannelPhase::Open | ChannelPhase::Resuming)
     }
+}
+
+/// What each end has moved from its account into a channel, in the opening and in the refills known so far.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct DepositView {
+    pub own: Amount,
+    pub peer: Amount,
+    /// The value of `own` that this node has asked for, until the ledger certifies or refuses it.
+    pub queued: Option<Amount>,
+    /// Why the ledger has refused this node's last request.
+    pub refusal: Option<RefillRefusal>,
 }
 
 /// The open funding locks of a channel, with those in this end's pending list. What they hold is in
@@ -137,6 +149,9 @@ pub enum Refusal {
     /// The node already has a channel to a peer with this address.
     #[error("channel {0} with this peer is not closed yet")]
     ChannelExists(ChannelId),
+    /// Only an open channel takes a refill.
+    #[error("channel {0} is closing or closed; open a new one once it is paid out")]
+    ChannelClosing(ChannelId),
     /// The opening equals that of a channel of another ledger, whose signed states would fit it.
     #[error("channel {0} of another ledger had the same deposits; change a deposit by one cent")]
     ChannelIdTaken(ChannelId),

@@ -150,11 +150,13 @@ impl Checker {
                 let (channel, side) = self.get_channel_mut(node, peer)?;
                 let balances = order_by_side(side, own_balance, peer_balance);
                 channel.final_view_time.get_or_insert(time);
-                channel.final_views[side] = Some(View { balances, open_lock_count });
+                let refills = channel.ends[side].last_refills;
+                channel.final_views[side] = Some(View { balances, refills, open_lock_count });
             }
-            Entry::Payout { node_a, node_b, payout_a, payout_b } => {
+            Entry::Payout { node_a, node_b, payout_a, payout_b, refill_a, refill_b } => {
                 let (channel, side) = self.get_channel_mut(node_a, node_b)?;
                 channel.payouts = Some(order_by_side(side, payout_a, payout_b));
+                channel.refills = order_by_side(side, refill_a, refill_b);
             }
         }
         Ok(())

@@ -299,6 +299,8 @@ pub struct Channel {
     pub nodes: [NodeId; 2],
     /// The balances before the first payment.
     pub opening_balances: [u64; 2],
+    /// What the ledger added from each end's account after the opening. It is known with `payouts`.
+    pub refills: [u64; 2],
     /// Each end's view after the drain.
     pub final_views: [Option<View>; 2],
     /// What the ledger paid.
@@ -325,6 +327,7 @@ impl Channel {
         Self {
             nodes,
             opening_balances,
+            refills: [0; 2],
             final_views: [None; 2],
             payouts: None,
             reservation_index: None,
@@ -349,9 +352,14 @@ impl Channel {
         time == Time::MAX || self.final_view_time.is_some_and(|view_time| time > view_time)
     }
 
-    /// Returns the sum of the opening balances.
+    /// Returns the total of the last successor: the opening balances and the ledger's refills.
     pub fn get_total(&self) -> u128 {
-        self.opening_balances.iter().map(|&balance| u128::from(balance)).sum()
+        self.compute_total(self.refills)
+    }
+
+    /// Returns the total of the successor with `refills`.
+    pub(crate) fn compute_total(&self, refills: [u64; 2]) -> u128 {
+        self.opening_balances.into_iter().chain(refills).map(u128::from).sum()
     }
 }
 
@@ -360,6 +368,8 @@ impl Channel {
 pub struct View {
     /// In the order of [`Channel::nodes`].
     pub balances: [u64; 2],
+    /// The refills in the end's last state.
+    pub refills: [u64; 2],
     /// The locks that are neither settled nor released.
     pub open_lock_count: u32,
 }

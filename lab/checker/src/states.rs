@@ -21,13 +21,15 @@ pub(crate) struct State {
     pub hash: Fingerprint,
     /// In the order of [`Channel::nodes`].
     pub balances: [u64; 2],
+    /// The total of each end's refills that the state includes, which names its successor of the channel.
+    pub refills: [u64; 2],
     pub locked_cents: u128,
     pub pending_list: Option<Fingerprint>,
 }
 
 impl State {
     fn has_same_content(&self, other: &State) -> bool {
-        (self.hash, self.balances) == (other.hash, other.balances)
+        (self.hash, self.balances, self.refills) == (other.hash, other.balances, other.refills)
     }
 }
 
@@ -64,6 +66,10 @@ pub(crate) struct EndState {
     /// The open locks of the newest state that the end acted on; sorted.
     open_lock_indices: Vec<usize>,
     highest_version: u64,
+    /// The refills in the last state that the end reported.
+    pub last_refills: [u64; 2],
+    /// The highest refills in any of its states, which the ledger must have made.
+    pub highest_refills: [u64; 2],
     /// After a power loss and until the resume: the lowest version that the end may resume at.
     resume_floor: Option<u64>,
     /// A disk loss from which the end has not resumed.
@@ -137,6 +143,9 @@ impl EndState {
             self.versions.push(VersionChange { time, version, signed_version });
         }
         self.highest_version = self.highest_version.max(version);
+        self.last_refills = state.refills;
+        self.highest_refills =
+            [0, 1].map(|side| self.highest_refills[side].max(state.refills[side]));
         if self.unrecovered_loss_time.is_none() {
             self.recent_states.retain(|recent| recent.version < version);
             if self.recent_states.len() == RECENT_STATE_COUNT {
@@ -199,15 +208,13 @@ pub(crate) fn handle_state(run: &mut Run, findings: &mut Findings, report: &Repo
     let channel = &mut run.channels[report.channel_index];
     let total =
         state.balances.iter().map(|&cents| u128::from(cents)).sum::<u128>() + state.locked_cents;
-    findings.check_rule(
-        Rule::ConstantTotal,
-        report.get_context(),
-        total == channel.get_total(),
-        || {
-            let (end, expected) = (describe_end(channel, side), channel.get_total());
-            format!("{end} holds {total} cents in version {}; expected {expected}", state.version)
-        },
-    );
+    // A hub channel has no successor. The refills of any other are compared with the ledger's at its payout.
+    let expected =
+        channel.compute_total(channel.reservation_index.map_or(state.refills, |_| [0; 2]));
+    findings.check_rule(Rule::ConstantTotal, report.get_context(), total == expected, || {
+        let end = describe_end(channel, side);
+        format!("{end} holds {total} cents in version {}; expected {expected}", state.version)
+    });
     check_succession(channel, findings, report, is_peer_honest);
     if report.cause != StateCause::Loaded {
         check_resume(channel, findings, report, is_peer_honest);
@@ -228,7 +235,8 @@ fn check_succession(
     let (state, context) = (&report.state, report.get_context());
     let Some(previous) = channel.ends[report.side].get_newest_state() else { return };
     let keeps_list = previous.pending_list.is_none() || previous.pending_list == state.pending_list;
-    let is_successor = state.version > previous.version
+    let keeps_refills = (0..2).all(|side| state.refills[side] >= previous.refills[side]);
+    let is_successor = (state.version > previous.version && keeps_refills)
         || (state.version == previous.version && state.has_same_content(previous) && keeps_list);
     let is_loaded = report.cause == StateCause::Loaded;
     let rule = if is_loaded { Rule::NothingForgotten } else { Rule::NoOldState };

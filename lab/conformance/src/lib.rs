@@ -12,5 +12,5 @@ pub use node::AdmitAll;
 pub use packet::{Kind, Packet};
 pub use world::{
     DAY, DEPOSIT, FEE, Forgery, HOLD_DURATION, LEDGER_SYNC_INTERVAL, LIFETIME, NodeIndex,
-    PaymentIndex, ReservationIndex, START, Setup, Status, TIMEOUT, Violation, World,
+    PaymentIndex, REFILL_FUNDS, ReservationIndex, START, Setup, Status, TIMEOUT, Violation, World,
 };

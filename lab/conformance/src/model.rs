@@ -7,6 +7,7 @@ mod forgeries;
 mod history_catalog;
 mod hub_channels;
 mod recovery_catalog;
+mod refill_catalog;
 mod series_catalog;
 mod split_catalog;
 mod steps;

@@ -102,6 +102,12 @@ pub(crate) enum Input {
         channel: ChannelId,
         force: bool,
     },
+    Refill {
+        channel: ChannelId,
+        deposit: Amount,
+    },
+    /// Signs a sync and discards it, so that the next one has another nonce and sequence.
+    SkipSync,
     QueryChannel(Address),
     SyncFailure,
     View(Shared<Signed<AccountView>>),
@@ -201,6 +207,9 @@ impl Node {
             Input::Voucher(id) => _ = engine.request_voucher(context, id, Amount::MAX),
             // A node with an old channel list does not know the channel.
             Input::Close { channel, force } => engine.close_channel(channel, force).unwrap_or(()),
+            // A refusal shows in that nothing is queued.
+            Input::Refill { channel, deposit } => _ = engine.refill_channel(channel, deposit),
+            Input::SkipSync => _ = engine.prepare_sync(Vec::new()),
             Input::SyncFailure => engine.handle_sync_failure(context),
             Input::QueryChannel(peer) => engine.query_channel(peer),
             Input::View(view) => {

@@ -11,6 +11,7 @@ mod ledger_recovery;
 mod network;
 mod oracle;
 mod payments;
+mod refills;
 mod reservations;
 mod upgrade;
 
@@ -32,6 +33,7 @@ use self::adversary::Knowledge;
 pub use self::oracle::Violation;
 use self::payments::Observations;
 pub use self::payments::{PaymentIndex, Status};
+pub use self::refills::REFILL_FUNDS;
 pub use self::reservations::{LIFETIME, ReservationIndex};
 use crate::Packet;
 use crate::cache::{Memo, Shared};
@@ -120,6 +122,8 @@ struct Host {
     has_lost_disk: bool,
     /// The node's money at the start, and all later deposits.
     funding: u64,
+    /// The most cents beyond the opening's deposit that its client has asked for, on any channel.
+    max_requested_refill: u64,
     /// Present once the node is dishonest.
     knowledge: Option<Shared<Knowledge>>,
 }
@@ -154,6 +158,7 @@ impl World {
             channels: setup.channels.iter().map(|&nodes| ChannelPlan { nodes, deposits }).collect(),
         };
         let mut ledger = Ledger::new(create_identity(255));
+        ledger.set_experiments(setup.experiments.clone());
         let lists = town.provision(&mut ledger, START).unwrap();
         let config = EngineConfig {
             slot_count: meshpay_protocol::limits::MAX_LOCK_COUNT,
@@ -175,6 +180,7 @@ impl World {
                 clock_offset_s: 0,
                 has_lost_disk: false,
                 funding,
+                max_requested_refill: 0,
                 knowledge: None,
             }
         });

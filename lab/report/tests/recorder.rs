@@ -144,6 +144,8 @@ impl Fixture {
                 state_hash: Fingerprint([0; 8]),
                 own_balance: 0,
                 peer_balance: 0,
+                own_refill: 0,
+                peer_refill: 0,
                 open_locks: is_locked.then_some(lock).into_iter().collect(),
                 reserved_cents: 0,
                 pending_list: None,

@@ -18,8 +18,10 @@ pub fn build_identity_entry(node: NodeId, key: NodeKey, is_dishonest: bool) -> E
 
 /// Returns the record of what the ledger paid for a channel in which `node_a` has `side_a`.
 pub fn build_payout_entry([node_a, node_b]: [NodeId; 2], side_a: Side, outcome: &Outcome) -> Entry {
-    let [payout_a, payout_b] = [side_a, side_a.opposite()].map(|side| outcome.payouts[side].0);
-    Entry::Payout { node_a, node_b, payout_a, payout_b }
+    let sides = [side_a, side_a.opposite()];
+    let [payout_a, payout_b] = sides.map(|side| outcome.payouts[side].0);
+    let [refill_a, refill_b] = sides.map(|side| outcome.refill_totals[side].0);
+    Entry::Payout { node_a, node_b, payout_a, payout_b, refill_a, refill_b }
 }
 
 /// Returns the record of a client's request for the scenario's payment `index`.

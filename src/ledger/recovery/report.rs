@@ -70,6 +70,7 @@ fn format_statement(statement: &UndecidedStatement) -> String {
             "adds, with new money of a roster,"
         }
         Some(StatementEffect::Opens) => "adds",
+        Some(StatementEffect::Refills) => "refills",
         Some(StatementEffect::Pays) => "pays out",
         Some(StatementEffect::Contradicts) => "contradicts the records of",
         None => "repeats the records of",

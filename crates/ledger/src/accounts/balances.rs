@@ -132,7 +132,7 @@ impl LedgerState {
             time: self.time,
             supply: self.supply,
             in_accounts: self.accounts.values().map(|account| account.balance).sum(),
-            in_channels: funded.map(|channel| channel.get_opening().sum_deposits()).sum(),
+            in_channels: funded.map(Channel::get_total).sum(),
             in_pending_locks: self.channels.values().map(Channel::sum_pending).sum(),
             withdrawn: self.sum_adjustments(AdjustmentKind::Withdrawal),
             credited: self.credited,
@@ -151,9 +151,9 @@ impl LedgerState {
         let range = (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
         let summaries = self.accounts.range(range).take(PAGE_SIZE).map(|(key, account)| {
             let funded = self.iter_channels(key).filter(|it| !matches!(it.stage, Stage::Closed(_)));
-            let parties =
-                funded.flat_map(|it| it.get_opening().parties).filter(|it| it.key == *key);
-            let deposits = Vec::from_iter(parties.map(|party| party.deposit));
+            let deposits = Vec::from_iter(
+                funded.filter_map(|it| Some(it.get_deposits()[it.get_opening().find_side(key)?])),
+            );
             AccountSummary {
                 key: *key,
                 balance: account.balance,

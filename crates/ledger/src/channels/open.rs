@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use meshpay_protocol::ledger::{self as protocol, Agreement, Certificate, ProposalRefusal, Signed};
 use meshpay_protocol::limits::MAX_CHANNEL_COUNT;
-use meshpay_protocol::state::{Opening, Party, Side};
+use meshpay_protocol::state::{Opening, Party, Refills, Side};
 use meshpay_protocol::{Amount, ChannelId, Identity, NodeKey, Signature};
 use rayon::prelude::*;
 
@@ -302,7 +302,8 @@ impl LedgerState {
             self.edit_account(keys[side]).channels.push(id);
             self.remove_proposal(keys[side], keys[side.opposite()]);
         }
-        self.channels.insert(id, Channel { certificate, stage: Stage::Open });
+        let refills = Refills::default();
+        self.channels.insert(id, Channel { certificate, stage: Stage::Open, refills });
         self.mark_changed(RecordKey::Channel(id));
     }
 

@@ -5,9 +5,9 @@ use meshpay_protocol::funding::FundingEntry;
 use meshpay_protocol::ledger::{Claim, Fences, LockOutcome, OfferedLocks, Outcome, Submission};
 use meshpay_protocol::limits::MAX_PART_COUNT;
 use meshpay_protocol::state::{BootNonce, ChannelState, Operation, Side, SignedState};
-use meshpay_protocol::{Amount, ChannelId, Condition, Lock, LockReference, NodeKey, Proof};
+use meshpay_protocol::{Amount, ChannelId, Condition, Defect, Lock, LockReference, NodeKey, Proof};
 
-use crate::disputes::dispute::{Dispute, check_evidence, iter_proofs};
+use crate::disputes::dispute::{Dispute, check_evidence, collect_refills, iter_proofs};
 use crate::disputes::downtime::get_refund_time;
 use crate::error::ActionError;
 use crate::filings::funding::list_claims;
@@ -36,7 +36,7 @@ impl LedgerState {
         if let Some(filed) = self.filed_states.get(&(id, side)) {
             dispute.insert_evidence(side, filed, &OfferedLocks::default());
         }
-        if dispute.is_agreed() {
+        if dispute.is_agreed() && !self.is_refill_lost(id, &dispute) {
             self.end_dispute(id, &dispute);
         } else if !matches!(&self.channels[&id].stage, Stage::Disputed(old) if *old == dispute) {
             *self.edit_stage(id) = Stage::Disputed(dispute);
@@ -71,6 +71,14 @@ impl LedgerState {
         let (channel, side) = self.find_own_channel(&requester, id)?;
         let signer = side.opposite();
         check_evidence(channel.get_opening(), signer, evidence, offered)?;
+        let refill_totals = channel.get_refill_totals();
+        let refills = collect_refills(side, evidence, offered);
+        if !self.has_certified(channel.get_opening(), &refills, refill_totals)
+            || self.experiments.has_defect(Defect::RejectStateBeforeRefill)
+                && evidence.state.get_refill_totals() != refill_totals
+        {
+            return Err(ActionError::InvalidState);
+        }
         for (condition, proof) in iter_proofs(signer, evidence) {
             self.check_proof(condition, proof)?;
         }
@@ -227,10 +235,30 @@ impl LedgerState {
 
     pub(crate) fn handle_timer(&mut self, id: ChannelId) {
         match &self.channels[&id].stage {
-            Stage::Disputed(_) if self.is_close_lost(id) => {}
+            Stage::Disputed(dispute)
+                if self.is_close_lost(id) || self.is_refill_lost(id, dispute) => {}
             Stage::Disputed(dispute) => self.end_dispute(id, &dispute.clone()),
             Stage::Open | Stage::Closed(_) => self.decide_claims(id),
         }
+    }
+
+    /// Ends the dispute of channel `id` if it has only waited for a lost refill, which is now booked (D5).
+    pub(crate) fn resume_dispute(&mut self, id: ChannelId) {
+        match &self.channels[&id].stage {
+            Stage::Disputed(dispute)
+                if dispute.is_agreed() && !self.is_refill_lost(id, dispute) =>
+            {
+                self.end_dispute(id, &dispute.clone());
+            }
+            // The window may have ended meanwhile.
+            Stage::Disputed(_) => self.index_channel(id),
+            Stage::Open | Stage::Closed(_) => {}
+        }
+    }
+
+    /// Whether `dispute` shows a refill of channel `id` that the records lack, so that the total cannot pay it (D5).
+    pub(crate) fn is_refill_lost(&self, id: ChannelId, dispute: &Dispute) -> bool {
+        dispute.exceeds_refills(self.channels[&id].get_refill_totals())
     }
 
     /// Adds the dispute window or the pending locks of a channel to the indices.
@@ -313,7 +341,7 @@ impl LedgerState {
         let (payouts, channel) = (self.edit_outcome(id).payouts, &self.channels[&id]);
         assert_eq!(
             payouts.into_iter().chain([channel.sum_pending()]).sum::<Amount>(),
-            channel.get_opening().sum_deposits(),
+            channel.get_total(),
             "the payouts and pending locks of channel {id} add up to its deposits"
         );
     }
@@ -340,10 +368,20 @@ impl LedgerState {
             })
         });
         let funding = state.sides.each_ref().map(|side| side.funding.clone());
-        let outcome = Outcome { payouts: [Amount::ZERO; 2], locks: locks.collect(), funding };
-        *self.edit_stage(id) = Stage::Closed(outcome);
+        let refill_totals = self.channels[&id].get_refill_totals();
+        let payouts = [Amount::ZERO; 2];
+        self.set_outcome(id, Outcome { payouts, locks: locks.collect(), funding, refill_totals });
+        let mut balances = state.compute_balances(refill_totals);
+        if self.experiments.has_defect(Defect::ShareUnappliedRefill) {
+            for side in Side::BOTH {
+                let half_cents =
+                    refill_totals[side].0.saturating_sub(state.get_refill_totals()[side].0) / 2;
+                balances[side].0 -= half_cents;
+                balances[side.opposite()].0 += half_cents;
+            }
+        }
         for side in Side::BOTH {
-            self.pay_party(id, side, state.sides[side].balance);
+            self.pay_party(id, side, balances[side]);
         }
         for position in 0..self.edit_outcome(id).locks.len() {
             let LockOutcome { offerer, index, claim, .. } = &self.edit_outcome(id).locks[position];
@@ -399,8 +437,8 @@ impl LedgerState {
     }
 
     pub(crate) fn pay_party(&mut self, id: ChannelId, side: Side, amount: Amount) {
-        let opening = self.channels[&id].get_opening();
-        let (account, total) = (opening.parties[side].key, opening.sum_deposits());
+        let channel = &self.channels[&id];
+        let (account, total) = (channel.get_opening().parties[side].key, channel.get_total());
         let payouts = &mut self.edit_outcome(id).payouts;
         let paid: Amount = payouts.iter().copied().chain([amount]).sum();
         assert!(paid <= total, "channel {id} pays {paid}, more than its deposits of {total}");

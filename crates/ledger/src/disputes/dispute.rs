@@ -5,8 +5,10 @@ use meshpay_protocol::ledger::{Consent, DisputeStatus, OfferedLocks, Submission}
 use meshpay_protocol::limits::{
     DISPUTE_WINDOW, DRAIN_PERIOD, MAX_FUNDING_LOCK_COUNT, MAX_LOCK_COUNT, MAX_OPERATION_COUNT,
 };
-use meshpay_protocol::state::{ChannelState, Opening, Operation, Side, SideState, SignedState};
-use meshpay_protocol::{Condition, Proof};
+use meshpay_protocol::state::{
+    ChannelState, Opening, Operation, Refills, Side, SideState, SignedState,
+};
+use meshpay_protocol::{Amount, Condition, Proof};
 use minicbor::{Decode, Encode};
 
 use crate::error::ActionError;
@@ -20,7 +22,7 @@ pub(crate) struct Dispute {
     /// What each side submitted. The opposite side signed it.
     #[n(1)]
     pub submitted: [Option<SignedState>; 2],
-    /// The adds and releases that each side declared with its submission.
+    /// The adds, releases and refills that each side declared with its submission.
     #[n(2)]
     pub offered: [OfferedLocks; 2],
     #[n(3)]
@@ -61,12 +63,22 @@ impl Dispute {
         }
     }
 
-    pub fn to_status(&self) -> DisputeStatus {
+    /// Describes the dispute of a channel whose sides have refilled `refill_totals`.
+    pub fn to_status(&self, refill_totals: [Amount; 2]) -> DisputeStatus {
         let submitted = Side::BOTH.map(|side| {
             self.submitted[side].as_ref().map(SignedState::get_rank).zip(self.consents[side])
         });
-        let balances = Some(self.decide_state().sides.map(|side| side.balance));
+        let balances = Some(self.decide_state().compute_balances(refill_totals));
         DisputeStatus { ends_at: self.ends_at, submitted, balances }
+    }
+
+    /// Whether a submission has a refill above `refill_totals`.
+    pub fn exceeds_refills(&self, refill_totals: [Amount; 2]) -> bool {
+        Side::BOTH.into_iter().any(|side| {
+            self.submitted[side].as_ref().is_some_and(|evidence| {
+                collect_refills(side, evidence, &self.offered[side]).exceeds(refill_totals)
+            })
+        })
     }
 
     /// Whether the ledger pays without waiting for the window (C5, L8).
@@ -124,7 +136,20 @@ impl Dispute {
     }
 }
 
-/// Checks the signature, state and list of a submission. The caller checks its proofs and claims.
+/// Collects the highest refills in the `evidence` of `submitter`, and in the lists that it has `offered` since.
+pub(crate) fn collect_refills(
+    submitter: Side,
+    evidence: &SignedState,
+    offered: &OfferedLocks,
+) -> Refills {
+    let mut refills = Refills::default();
+    refills.insert_state(&evidence.state);
+    refills.insert_list(submitter.opposite(), evidence.list.as_deref().unwrap_or_default());
+    offered.iter().for_each(|list| refills.insert_list(submitter, list));
+    refills
+}
+
+/// Checks the signature, state and list of a submission. The caller checks its proofs, claims and refills.
 pub(crate) fn check_evidence(
     opening: &Opening,
     signer: Side,
@@ -135,7 +160,7 @@ pub(crate) fn check_evidence(
     let is_declarable = |operation: &Operation| match operation {
         Operation::Add(lock) => lock.is_well_formed(),
         Operation::AddFunding(lock) => lock.is_well_formed(),
-        Operation::Release { .. } => true,
+        Operation::Release { .. } | Operation::Refill(_) => true,
         _ => false,
     };
     if state.version == u64::MAX
@@ -143,7 +168,7 @@ pub(crate) fn check_evidence(
         || !state.is_complete()
         || offered.iter().any(|list| list.len() > MAX_OPERATION_COUNT)
         || !offered.iter().flatten().all(is_declarable)
-        || state.sum_total() != opening.sum_deposits()
+        || state.sum_total() != opening.compute_total(state.get_refill_totals())
     {
         return Err(ActionError::InvalidState);
     }

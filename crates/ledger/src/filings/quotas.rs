@@ -4,8 +4,8 @@
 use std::collections::BTreeMap;
 
 use meshpay_protocol::funding::FundingCondition;
-use meshpay_protocol::limits::{MAX_FUNDING_LOCK_COUNT, MAX_LOCK_COUNT};
-use meshpay_protocol::state::{Opening, Operation, SignedState};
+use meshpay_protocol::limits::{MAX_DAILY_REFILL_COUNT, MAX_FUNDING_LOCK_COUNT, MAX_LOCK_COUNT};
+use meshpay_protocol::state::{Opening, Operation, Side, SignedState};
 use meshpay_protocol::{ChannelId, Condition, NodeKey};
 
 use crate::error::ActionError;
@@ -31,6 +31,7 @@ enum Quota {
     /// Further filings of the proofs and claims inside one channel's submitted states.
     EvidenceFilings(NodeKey, ChannelId),
     UnenrolledOpenings,
+    Refills(ChannelId, Side),
 }
 
 /// Who files a record.
@@ -111,9 +112,24 @@ impl LedgerState {
         if is_admitted { Ok(()) } else { Err(ActionError::OpeningQuotaReached) }
     }
 
+    /// Whether `side` may refill channel `id` again in this period.
+    pub(crate) fn has_refill_quota(&self, id: ChannelId, side: Side) -> bool {
+        let count = self.quotas.counts.get(&Quota::Refills(id, side));
+        self.quotas.period_index != self.get_period_index()
+            || count.is_none_or(|count| *count < MAX_DAILY_REFILL_COUNT)
+    }
+
+    pub(crate) fn charge_refill(&mut self, id: ChannelId, side: Side) {
+        self.try_charge(Quota::Refills(id, side), MAX_DAILY_REFILL_COUNT);
+    }
+
+    fn get_period_index(&self) -> u64 {
+        self.time.0 / QUOTA_PERIOD.as_secs()
+    }
+
     fn try_charge(&mut self, quota: Quota, limit: u64) -> bool {
+        let period_index = self.get_period_index();
         let quotas = &mut self.quotas;
-        let period_index = self.time.0 / QUOTA_PERIOD.as_secs();
         if quotas.period_index != period_index {
             *quotas = Quotas { period_index, counts: BTreeMap::new() };
         }
@@ -137,7 +153,7 @@ impl LedgerState {
             return 0;
         }
         // An open lock holds at least one cent.
-        FILING_QUOTA_PER_LOCK * channel.get_opening().sum_deposits().0.min(SLOT_COUNT)
+        FILING_QUOTA_PER_LOCK * channel.get_total().0.min(SLOT_COUNT)
     }
 
     /// The channels of `account` whose dispute, or whose state that it has filed, holds an open lock of `subject`.

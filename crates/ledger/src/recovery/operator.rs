@@ -5,6 +5,7 @@ use meshpay_protocol::ledger::{Epoch, Outcome, RecoveryReport, StatementStatus};
 use meshpay_protocol::{Amount, ChannelId};
 
 use crate::error::{RecoveryError, RequestError};
+use crate::records::Stage;
 use crate::recovery::Phase;
 use crate::state::LedgerState;
 use crate::wire::recovery::{RecoveryCommand, RecoveryStep};
@@ -72,6 +73,7 @@ impl LedgerState {
                 self.check_undecided(id)?;
                 self.adopt_statement(*id)?;
                 self.decide_included_statements();
+                self.resume_stated_dispute(id);
             }
             (RecoveryStep::ResolveLocks { ids, resolution }, _) => {
                 self.resolve_locks(epoch, ids, *resolution)?;
@@ -108,15 +110,32 @@ impl LedgerState {
         }
     }
 
+    /// Whether only the operator can decide the payouts of channel `id`: its close is lost, or its dispute shows a
+    /// refill that no undecided statement can bring back (X5, D5).
+    pub(crate) fn needs_assignment(&self, id: ChannelId) -> bool {
+        let channel = &self.channels[&id];
+        self.is_close_lost(id)
+            || matches!(&channel.stage, Stage::Disputed(dispute) if self.is_refill_lost(id, dispute))
+                && !channel
+                    .get_opening()
+                    .parties
+                    .iter()
+                    .all(|it| self.has_undecided_statement(&it.key))
+    }
+
     fn assign_payouts(&mut self, id: ChannelId, payouts: [Amount; 2]) -> Result<(), RecoveryError> {
-        let outcome = Outcome { payouts, ..Outcome::default() };
+        let unknown = || RecoveryError::UnknownItem(id.to_string());
+        let channel = self.channels.get(&id).ok_or_else(unknown)?;
+        let outcome =
+            Outcome { payouts, refill_totals: channel.get_refill_totals(), ..Outcome::default() };
         // A failover can deliver a command twice.
         if self.get_status(id).is_some_and(|status| status.get_outcome() == Some(&outcome)) {
             return Ok(());
         }
-        let channel = self.channels.get(&id).filter(|_| self.is_close_lost(id));
-        let channel = channel.ok_or_else(|| RecoveryError::UnknownItem(id.to_string()))?;
-        let total = channel.get_opening().sum_deposits();
+        if !self.needs_assignment(id) {
+            return Err(unknown());
+        }
+        let total = channel.get_total();
         if payouts[0].0.checked_add(payouts[1].0) != Some(total.0) {
             return Err(RecoveryError::WrongTotal(total));
         }

@@ -6,14 +6,17 @@ use meshpay_base::Timestamp;
 use meshpay_protocol::codec::Digest;
 use meshpay_protocol::funding::get_claim_total;
 use meshpay_protocol::ledger::{
-    ChannelStatement, Claim, Outcome, Signable, Signed, StatementStatus, SubmittedRanks,
+    Action, ChannelStatement, Claim, OfferedLocks, Outcome, Signable, Signed, StatementStatus,
+    SubmittedRanks,
 };
 use meshpay_protocol::limits::MAX_CHANNEL_COUNT;
-use meshpay_protocol::state::{Opening, Side};
-use meshpay_protocol::{Amount, ChannelId, NodeKey};
+use meshpay_protocol::state::{Opening, Refills, Side};
+use meshpay_protocol::{Amount, ChannelId, Defect, NodeKey};
 use minicbor::{Decode, Encode};
 
+use crate::disputes::dispute::collect_refills;
 use crate::error::RecoveryError;
+use crate::limits::MAX_ACTION_COUNT;
 use crate::records::{Channel, RecordKey, Stage};
 use crate::state::LedgerState;
 use crate::wire::Cause;
@@ -64,6 +67,40 @@ impl LedgerState {
         }
     }
 
+    /// Collects as statements the refills that the states in `actions` show and the records lack (D5).
+    pub(crate) fn collect_submitted_refills(
+        &mut self,
+        reporter: NodeKey,
+        actions: &[Action],
+        now: Timestamp,
+    ) {
+        if self.experiments.has_defect(Defect::NoRefillStatement) {
+            return;
+        }
+        let no_lists = OfferedLocks::default();
+        let statements = actions.iter().take(MAX_ACTION_COUNT).filter_map(|action| {
+            let (id, evidence, offered) = match action {
+                Action::Submit { channel, submission } => {
+                    (channel, &submission.evidence, &submission.offered)
+                }
+                Action::FileState { channel, evidence, .. } => (channel, &**evidence, &no_lists),
+                _ => return None,
+            };
+            let (channel, side) = self.find_own_channel(&reporter, *id).ok()?;
+            let mut refills = Refills::default();
+            let submitted = collect_refills(side, evidence, offered);
+            submitted
+                .iter_above(channel.get_refill_totals())
+                .for_each(|(side, refill)| refills.insert(side, refill));
+            (refills != Refills::default()).then(|| ChannelStatement {
+                certificate: channel.certificate.clone(),
+                close: None,
+                refills,
+            })
+        });
+        self.collect_statements(reporter, &Vec::from_iter(statements), now);
+    }
+
     pub(crate) fn insert_statement(&mut self, id: Digest, collected: CollectedStatement) {
         for party in &collected.statement.get_opening().parties {
             self.statement_ids.entry(party.key).or_default().insert(id);
@@ -73,11 +110,22 @@ impl LedgerState {
 
     fn is_genuine(&self, statement: &ChannelStatement, id: Digest) -> bool {
         self.has_signed(&statement.certificate)
+            && self.has_certified(statement.get_opening(), &statement.refills, [Amount::ZERO; 2])
             && statement.close.as_ref().is_none_or(|(outcome, attestation)| {
                 attestation.body.statement_id == id
                     && outcome.funding.iter().all(|set| set.is_complete())
                     && self.has_signed(attestation)
             })
+    }
+
+    /// Whether the ledger has signed each of `refills` that is above the `booked_totals` of `opening`.
+    pub(crate) fn has_certified(
+        &self,
+        opening: &Opening,
+        refills: &Refills,
+        booked_totals: [Amount; 2],
+    ) -> bool {
+        refills.iter_above(booked_totals).all(|(side, it)| it.verify(&self.key, opening, side))
     }
 
     pub(crate) fn has_signed<T: Signable>(&self, signed: &Signed<T>) -> bool {
@@ -125,7 +173,9 @@ impl LedgerState {
         };
         match (&channel.stage, statement.get_outcome()) {
             _ if channel.get_opening() != opening => Some(StatementEffect::Contradicts),
-            (_, None) => None,
+            (Stage::Closed(_), None) => None,
+            (_, None) => (statement.refills.exceeds(channel.get_refill_totals()))
+                .then_some(StatementEffect::Refills),
             (Stage::Closed(recorded), Some(stated)) if recorded.includes(stated) => None,
             (Stage::Closed(recorded), Some(stated)) if !stated.includes(recorded) => {
                 Some(StatementEffect::Contradicts)
@@ -153,7 +203,8 @@ impl LedgerState {
 
     /// Adopts every undecided statement that contradicts neither the records nor an adopted one (X4).
     pub(crate) fn adopt_consistent_statements(&mut self) {
-        for id in self.list_undecided_statements() {
+        let ids = self.list_undecided_statements();
+        for &id in &ids {
             if self.find_effect(&self.statements[&id].statement)
                 != Some(StatementEffect::Contradicts)
             {
@@ -161,6 +212,7 @@ impl LedgerState {
                 self.adopt_statement(id).ok();
             }
         }
+        ids.iter().for_each(|id| self.resume_stated_dispute(id));
     }
 
     /// Makes the records agree with the collected statement `id`. An account that lacks a deposit, or a
@@ -181,10 +233,22 @@ impl LedgerState {
             }
             if let Some((outcome, attestation)) = &statement.close {
                 self.replace_outcome(channel, outcome, attestation.body.submitted_ranks, loss_time);
+            } else {
+                self.insert_refills(channel, &statement.refills);
             }
         }
         self.decide_statement(id);
         Ok(())
+    }
+
+    /// Resumes the dispute that may have waited for the refill in the statement `id` (D5). The caller first adopts
+    /// the other statements, since one may have that dispute's lost outcome.
+    pub(crate) fn resume_stated_dispute(&mut self, id: &Digest) {
+        let statement = &self.statements[id].statement;
+        let channel = statement.get_opening().to_channel_id();
+        if statement.refills != Refills::default() && self.channels.contains_key(&channel) {
+            self.resume_dispute(channel);
+        }
     }
 
     pub(crate) fn decide_statement(&mut self, id: Digest) {
@@ -192,7 +256,7 @@ impl LedgerState {
         self.mark_changed(RecordKey::Statement(id));
     }
 
-    /// Closes channel `id` with `outcome`, and books the difference from its payouts so far.
+    /// Closes channel `id` with `outcome`, and books the difference from its refills and payouts so far.
     pub(crate) fn replace_outcome(
         &mut self,
         id: ChannelId,
@@ -201,15 +265,17 @@ impl LedgerState {
         loss_time: Timestamp,
     ) {
         self.unindex_channel(id);
-        let old_payouts =
-            match std::mem::replace(self.edit_stage(id), Stage::Closed(outcome.clone())) {
-                Stage::Closed(old) => old.payouts,
-                Stage::Open | Stage::Disputed(_) => [Amount::ZERO; 2],
-            };
+        let old_refill_totals = self.channels[&id].get_refill_totals();
+        let old_payouts = match self.set_outcome(id, outcome.clone()) {
+            Stage::Closed(old) => old.payouts,
+            Stage::Open | Stage::Disputed(_) => [Amount::ZERO; 2],
+        };
         for side in Side::BOTH {
             let account = self.channels[&id].get_opening().parties[side].key;
             self.credit_account(account, outcome.payouts[side], Cause::Payout(id));
             self.debit_account(account, old_payouts[side], Cause::Payout(id));
+            self.credit_account(account, old_refill_totals[side], Cause::Refill(id));
+            self.debit_account(account, outcome.refill_totals[side], Cause::Refill(id));
         }
         if let Some(ranks) = ranks {
             self.submitted_ranks.insert(id, ranks);

@@ -67,29 +67,41 @@ impl LedgerState {
                 reporter: collected.reporter,
                 effect: result.find_effect(statement).or_else(|| self.find_effect(statement)),
                 is_provisioned: statement.certificate.is_provisioned(),
-                parties: describe_parties(opening, statement.get_outcome().map(|it| it.payouts)),
+                parties: describe_parties(
+                    opening,
+                    statement.get_refill_totals(),
+                    statement.get_outcome().map(|it| it.payouts),
+                ),
             }
         });
         statements.collect()
     }
 
     fn list_lost_closes(&self) -> Vec<LostClose> {
-        let lost = self.channels.iter().filter(|(id, _)| self.is_close_lost(**id));
+        let lost = self.channels.iter().filter(|(id, _)| self.needs_assignment(**id));
         let closes = lost.map(|(id, channel)| {
+            let refill_totals = channel.get_refill_totals();
             let balances = match &channel.stage {
-                Stage::Disputed(dispute) => dispute.to_status().balances,
+                Stage::Disputed(dispute) => dispute.to_status(refill_totals).balances,
                 Stage::Open | Stage::Closed(_) => None,
             };
-            LostClose { channel: *id, parties: describe_parties(channel.get_opening(), balances) }
+            LostClose {
+                channel: *id,
+                parties: describe_parties(channel.get_opening(), refill_totals, balances),
+            }
         });
         closes.collect()
     }
 }
 
-fn describe_parties(opening: &Opening, payouts: Option<[Amount; 2]>) -> [ChannelParty; 2] {
+fn describe_parties(
+    opening: &Opening,
+    refill_totals: [Amount; 2],
+    payouts: Option<[Amount; 2]>,
+) -> [ChannelParty; 2] {
     Side::BOTH.map(|side| ChannelParty {
         account: opening.parties[side].key,
-        deposit: opening.parties[side].deposit,
+        deposit: opening.compute_deposits(refill_totals)[side],
         payout: payouts.map(|payouts| payouts[side]),
     })
 }

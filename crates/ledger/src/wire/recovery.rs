@@ -105,6 +105,8 @@ pub enum StatementEffect {
     Opens,
     /// It closes a known channel, or decides pending locks of one.
     Pays,
+    /// It raises a deposit of a known channel.
+    Refills,
     /// The records or another statement show a different channel or outcome.
     Contradicts,
 }
@@ -113,6 +115,7 @@ pub enum StatementEffect {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChannelParty {
     pub account: NodeKey,
+    /// With its refills.
     pub deposit: Amount,
     /// By the statement, or in a [`LostClose`] by the states submitted so far.
     pub payout: Option<Amount>,

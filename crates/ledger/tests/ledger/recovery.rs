@@ -28,7 +28,7 @@ fn get_statement(fixture: &mut Fixture) -> ChannelStatement {
     let listing = view.channels.remove(0);
     let attestation = view.attestations.pop_first().map(|(_, attestation)| attestation);
     let close = listing.status.get_outcome().cloned().zip(attestation);
-    ChannelStatement { certificate: listing.certificate, close }
+    ChannelStatement { certificate: listing.certificate, close, refills: listing.refills }
 }
 
 /// Returns `statements` as side A, and reports that it has no other.
@@ -140,6 +140,7 @@ fn statement_that_the_ledger_has_not_signed_starts_no_recovery() {
     let swapped = Outcome { payouts: [outcome.payouts[B], outcome.payouts[A]], ..outcome.clone() };
     let forgeries = [
         ChannelStatement {
+            refills: genuine.refills,
             certificate: Signed::sign(&forger, genuine.certificate.body.clone()),
             close: None,
         },
@@ -178,8 +179,9 @@ fn void_channel_of_format_4_is_open_again_and_is_listed_for_the_operator() {
     let certificate = get_statement(&mut Fixture::open()).certificate;
     let void = LedgerStatus::Closed(Outcome::default());
     // The ledger's key, time and balance, the channels, and six empty fields and an absent copy marker.
-    let content =
-        (Some(certificate.signer), START, Amount::ZERO, vec![(&certificate, &void)], [0u8; 7]);
+    // In format 4, a void status is the variant 2 with two payouts, no lock and two funding sets.
+    let listing = (&certificate, 2u8, [Amount::ZERO; 2], 0u8, Outcome::default().funding);
+    let content = (Some(certificate.signer), START, Amount::ZERO, vec![listing], [0u8; 7]);
     let checksum = meshpay_protocol::codec::hash("channel-list", &content);
     let mut list =
         ChannelList::decode(&meshpay_protocol::codec::encode_versioned(4, &(content, checksum)))
@@ -194,7 +196,10 @@ fn void_channel_of_format_4_is_open_again_and_is_listed_for_the_operator() {
 
     let mut fixture = Fixture::fund();
     reload_ledger(&mut fixture, vec![Record::AcceptedLoss(Some(START))]);
-    return_statements(&mut fixture, vec![ChannelStatement { certificate, close: None }]);
+    return_statements(
+        &mut fixture,
+        vec![ChannelStatement { certificate, close: None, refills: Default::default() }],
+    );
     let id = fixture.ledger.build_recovery_status().unwrap().statements[0].id;
     fixture.ledger.apply_recovery_step(RecoveryStep::AdoptStatement(id)).unwrap();
     assert_eq!(

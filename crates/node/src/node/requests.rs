@@ -237,6 +237,10 @@ impl Node {
                 self.ledger_sync.add_request(now.monotonic, request_id, request);
                 return Ok(None);
             }
+            Request::RefillChannel { id, deposit } => {
+                self.engine.refill_channel(id, deposit)?;
+                self.describe_channel(id).ok_or(Refusal::UnknownChannel(id))?
+            }
             Request::CloseChannel { id, mode } => {
                 // A proposal stays listed until the next sync, also if its channel has opened.
                 if let (None, Some(proposal)) = (self.describe_channel(id), self.find_proposal(id))

@@ -347,7 +347,11 @@ impl ChannelCopy {
         merge: &mut Merge,
     ) -> Result<ChannelState, ListError> {
         let next = base.advance(self.side, own_list, peer_list)?;
-        assert_eq!(next.sum_total(), base.sum_total(), "a channel's total is constant");
+        assert_eq!(
+            next.sum_total(),
+            self.opening.compute_total(next.get_refill_totals()),
+            "the total of a channel and of each successor is constant"
+        );
         for (signer, list) in [(self.side, own_list), (self.side.opposite(), peer_list)] {
             merge.events.extend(iter_lock_events(base, self.side, signer, list));
             merge.funding_events.extend(iter_funding_events(base, self.side, signer, list));
@@ -376,13 +380,15 @@ impl ChannelCopy {
         self.record.last_list.iter().flatten().chain(self.get_pending_operations())
     }
 
-    /// The locks that this end added or released after the state of its evidence, by version (L7).
+    /// The locks that this end added or released after the state of its evidence, by version (L7), with the
+    /// refills that those locks may spend.
     pub fn list_offered_locks(&self) -> OfferedLocks {
         let mut lists = self.record.last_list.iter().chain(&self.record.pending_list);
         std::array::from_fn(|_| {
             let list = lists.next().map_or(&[][..], Vec::as_slice);
-            let is_declared =
-                |it: &&Operation| it.is_add() || matches!(it, Operation::Release { .. });
+            let is_declared = |it: &&Operation| {
+                it.is_add() || matches!(it, Operation::Release { .. } | Operation::Refill(_))
+            };
             list.iter().filter(is_declared).cloned().collect()
         })
     }

@@ -17,6 +17,7 @@ mod events;
 mod funding;
 mod hub;
 mod queue;
+mod refill;
 mod session;
 mod snapshot;
 
@@ -33,6 +34,7 @@ use meshpay_base::{Address, Instant, Timestamp};
 use minicbor::{Decode, Encode};
 pub use queue::exceeds_share;
 pub(crate) use queue::has_slot;
+pub(crate) use refill::RefillRequest;
 pub(crate) use session::{Echo, Session};
 pub(crate) use snapshot::SnapshotMerge;
 
@@ -124,6 +126,8 @@ pub(crate) struct Channel {
     pub backing: Backing,
     pub copy: ChannelCopy,
     pub close_intent: CloseIntent,
+    /// The channel's metadata holds it.
+    pub refill_request: Option<RefillRequest>,
     /// What this end tells the ledger in a close. The channel list holds it (L8).
     pub consent: Option<Consent>,
     /// The ledger's time when `consent` last changed, or at the last sync before the boot.
@@ -191,6 +195,7 @@ impl Channel {
             backing,
             copy,
             close_intent,
+            refill_request: None,
             consent: None,
             consent_since: None,
             has_close_notice: false,
@@ -304,15 +309,15 @@ impl Channel {
     pub fn get_spendable(&self) -> Amount {
         let funding = self.iter_signed_funding_locks().map(|(_, lock)| lock.amount);
         let reserved = self.iter_uncommitted_locks().map(|lock| lock.amount).chain(funding).sum();
-        self.own_state().balance.saturating_sub(reserved)
+        self.get_own_balance().saturating_sub(reserved)
     }
 
-    /// This end's balance, less the locks of both kinds that its pending list adds.
+    /// This end's balance with its certified refills, less the locks of both kinds that its pending list adds.
     pub fn get_signed_balance(&self) -> Amount {
         let ordinary = self.copy.iter_pending_adds().filter(|_| !self.is_closed());
         let funding = self.iter_signed_funding_locks().map(|(_, lock)| lock.amount);
         let signed = ordinary.map(|(_, lock)| lock.amount).chain(funding).sum();
-        self.own_state().balance.saturating_sub(signed)
+        self.get_own_balance().saturating_sub(signed)
     }
 
     /// How this end resolves the open incoming `lock` at `index`, if it has decided.

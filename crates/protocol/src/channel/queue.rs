@@ -20,7 +20,9 @@ impl Channel {
         slot_count: usize,
         nonce: BootNonce,
     ) -> OperationList {
-        let mut list = Vec::new();
+        // The adds may spend the refill. After the close flag there are none, and the ledger pays it back (D4).
+        let refill = self.find_unapplied_refill().filter(|_| !self.own_state().is_closing);
+        let mut list = Vec::from_iter(refill.map(Operation::Refill));
         for ((index, condition), resolution) in std::mem::take(&mut self.resolutions) {
             if self
                 .peer_state()

@@ -149,6 +149,16 @@ pub enum Defect {
     FailOnHubRelease,
     /// A funder takes its history for complete before its hub has answered.
     TrustStoreWithoutHub,
+    /// The ledger debits a refill again for each delivery of its request.
+    RepeatRefill,
+    /// An end takes its peer's refill without verifying the ledger's signature.
+    TrustRefill,
+    /// The ledger rejects a state that lacks a refill.
+    RejectStateBeforeRefill,
+    /// The ledger splits a refill that the deciding state lacks between both ends.
+    ShareUnappliedRefill,
+    /// Neither a node nor its submission returns a refill that the ledger has lost.
+    NoRefillStatement,
 }
 
 impl Experiments {

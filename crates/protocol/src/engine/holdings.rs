@@ -46,7 +46,7 @@ pub struct Holdings {
     pub account_time: Option<Timestamp>,
     /// What the ledger has paid into the account after that signature, as far as peers have shown it.
     pub later_payouts: Amount,
-    /// Whether the ledger has signed `account` in this boot, and no later opening or payout is known.
+    /// Whether the ledger has signed `account` in this boot, and no later opening, refill or payout is known.
     pub is_account_current: bool,
     /// The channels that are not paid out, and whose peer has not answered in this boot.
     pub unverified_channel_count: usize,
@@ -97,7 +97,8 @@ impl Engine {
     /// Returns this node's money. A lock whose payment cannot be read from `store` is undecided.
     pub fn compute_holdings(&self, store: &dyn Store) -> Holdings {
         let (account_time, account) = self.get_account();
-        let is_account_current = self.ledger_client.is_account_current();
+        let is_account_current = self.ledger_client.is_account_current()
+            && !self.channels.iter().any(Channel::has_unlisted_own_refill);
         let has_account = is_account_current
             || account_time > Timestamp(0) && !self.ledger_client.may_lack_account_balance();
         let unverified = self.channels.iter().filter(|it| !it.is_closed() && !it.is_resumed);

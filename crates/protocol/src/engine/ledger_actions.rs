@@ -123,6 +123,7 @@ fn list_groups(services: &Services, channels: &ChannelSet) -> Vec<ActionGroup> {
     let mut groups = Vec::new();
     for channel in channels.iter() {
         groups.extend(iter_channel_groups(services, channel));
+        groups.extend(prepare_refill(channel));
         groups.extend(prepare_state_filing(services, channel));
         groups.extend(prepare_lock_filing(channels, channel));
         groups.extend(iter_backup_filings(services, channel));
@@ -176,6 +177,12 @@ fn iter_channel_groups(
         .chain(resolutions)
 }
 
+/// Builds the queued refill of `channel`, unless that is closing. No money depends on it, so it has no stake.
+fn prepare_refill(channel: &Channel) -> Option<ActionGroup> {
+    let deposit = channel.find_queued_deposit().filter(|_| !channel.is_closing())?;
+    Some(ActionGroup::new(Amount::ZERO, Action::Refill { channel: channel.id, deposit }, true))
+}
+
 /// This boot's fence of `channel`, if an incoming lock is pending at the ledger (L10). Its stake puts it
 /// before the channel's releases, which an earlier boot's fence would void.
 fn prepare_fence(services: &Services, channel: &Channel) -> Option<ActionGroup> {
@@ -185,7 +192,7 @@ fn prepare_fence(services: &Services, channel: &Channel) -> Option<ActionGroup> 
         && !services.config.has_defect(Defect::NoLedgerFence)
         && channel.iter_locks(channel.peer_side()).any(|known| known.proof.is_none());
     let action = Action::Fence { channel: channel.id, previous, boot_nonce };
-    is_needed.then(|| ActionGroup::new(channel.copy.opening.sum_deposits(), action, true))
+    is_needed.then(|| ActionGroup::new(channel.get_total(), action, true))
 }
 
 /// What this end has to do at the ledger for `channel` and its incoming locks.
@@ -213,7 +220,7 @@ fn prepare_close(services: &Services, channel: &Channel) -> Option<ActionGroup> 
     });
     let filings = filings.filter(|_| channel.is_frozen());
     let actions = filings.chain([Action::Submit { channel: channel.id, submission }]).collect();
-    Some(ActionGroup { stake: channel.copy.opening.sum_deposits(), actions, is_urgent: true })
+    Some(ActionGroup { stake: channel.get_total(), actions, is_urgent: true })
 }
 
 /// The state of `channel`, if L4 leaves it open although an incoming funding lock is within the margin

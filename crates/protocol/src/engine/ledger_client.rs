@@ -253,6 +253,8 @@ impl LedgerClient {
                 changed.push(*id);
             }
         }
+        scope.channels.decide_refills(scope.services, view);
+        scope.channels.close_forged_channels(&signed.signer);
         scope.verify_store_by_ledger(view);
         let ledger_time = scope.services.clock.get_signed_time();
         unused::close_unused_channels(scope);
@@ -291,10 +293,10 @@ impl LedgerClient {
         signed: &Signed<AccountView>,
     ) -> Result<(Vec<ListedChannel>, BTreeSet<ChannelId>), ViewError> {
         let mut listings = complete_listings(scope.channels, &signed.body)?;
-        let statuses = BTreeMap::from_iter(
-            listings.iter().map(|it| (it.certificate.body.opening.to_channel_id(), &it.status)),
+        let listings_by_id = BTreeMap::from_iter(
+            listings.iter().map(|it| (it.certificate.body.opening.to_channel_id(), it)),
         );
-        let comparison = self.statements.compare_view(scope, signed, &statuses);
+        let comparison = self.statements.compare_view(scope, signed, &listings_by_id);
         if self.statements.has_lost_statements() {
             scope.services.outbox.push(Effect::LedgerSyncNeeded);
         }
@@ -309,11 +311,12 @@ impl LedgerClient {
             return Err(ViewError::OldDatabase(id));
         }
         // The certificate of such a channel is not this ledger's, or its operator has rejected it.
-        let unfunded = (scope.channels.iter())
-            .filter(|it| !statuses.contains_key(&it.id) && !comparison.kept_ids.contains(&it.id));
-        let void = Vec::from_iter(unfunded.map(|channel| ListedChannel {
-            certificate: channel.get_listing().certificate.clone(),
-            status: LedgerStatus::Closed(Outcome::default()),
+        let unfunded = (scope.channels.iter()).filter(|it| {
+            !listings_by_id.contains_key(&it.id) && !comparison.kept_ids.contains(&it.id)
+        });
+        let void = Vec::from_iter(unfunded.map(|channel| {
+            let certificate = channel.get_listing().certificate.clone();
+            ListedChannel::new(certificate, LedgerStatus::Closed(Outcome::default()))
         }));
         listings.extend(void);
         Ok((listings, comparison.kept_ids))
@@ -373,7 +376,7 @@ impl LedgerClient {
             );
             return Ok(());
         }
-        let id = load_channel(scope, ListedChannel { certificate, status: LedgerStatus::Open })?;
+        let id = load_channel(scope, ListedChannel::new(certificate, LedgerStatus::Open))?;
         self.is_account_current = false;
         self.statements.mark_overtaken(id);
         let peer = scope.channels[id].peer().key;
@@ -405,6 +408,7 @@ fn complete_listings(
 
 fn load_channel(scope: &mut Scope<'_>, listing: ListedChannel) -> Result<ChannelId, StoreError> {
     let id = scope.channels.load_channel(scope.to_context(), scope.services, listing)?;
+    scope.record_refill(id);
     record_payout(scope, id)?;
     Ok(id)
 }
@@ -424,6 +428,7 @@ fn update_listing(
             }
             scope.channels.set_listing(scope.services, id, listing);
             scope.channels.announce_close(scope.services, id);
+            scope.record_refill(id);
             record_payout(scope, id).map(|()| Some(id))
         }
         None => load_channel(scope, listing).map(Some),

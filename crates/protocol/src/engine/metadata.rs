@@ -12,6 +12,7 @@ use super::payer::Provenance;
 use super::recovery::history_verifier::BootIndex;
 use crate::AttemptId;
 use crate::amount::Amount;
+use crate::channel::RefillRequest;
 use crate::codec::{Stored, decode, encode};
 use crate::lock::ChannelId;
 use crate::reservation::ReservationKey;
@@ -35,6 +36,11 @@ pub(crate) struct ChannelMetadata {
     /// The total payout that the history shows for the closed channel, and the fees among it.
     #[n(5)]
     pub recorded_payout: Option<(Amount, Amount)>,
+    /// The total of this node's refills that the history shows.
+    #[cbor(n(10), default)]
+    pub recorded_refill: Amount,
+    #[n(11)]
+    pub refill_request: Option<RefillRequest>,
 }
 
 /// That of an active virtual channel at its beneficiary.

@@ -293,6 +293,12 @@ impl Engine {
         self.ledger_client.answer_proposals(&self.services, &self.channels)
     }
 
+    /// Asks the ledger to raise this node's cumulative deposit in channel `id` to `deposit` (D1). The request is
+    /// stored, replaces an earlier one, and is part of every sync until a view decides it.
+    pub fn refill_channel(&mut self, id: ChannelId, deposit: Amount) -> Result<(), Refusal> {
+        self.channels.refill_channel(&mut self.services, id, deposit)
+    }
+
     /// Asks for the close of channel `id`. With `force`, the ledger pays after the dispute window even
     /// if the peer never answers.
     pub fn close_channel(&mut self, id: ChannelId, force: bool) -> Result<(), Refusal> {
@@ -305,7 +311,7 @@ impl Engine {
         let channel = self.channels.get(id).ok_or(Refusal::UnknownChannel(id))?;
         let has_window = channel.get_dispute().is_some_and(|dispute| dispute.ends_at.is_some());
         if self.channels.is_old_copy(id) && !channel.has_peer_submitted() && !has_window {
-            let total = channel.copy.opening.sum_deposits();
+            let total = channel.get_total();
             return Err(Refusal::UnconfirmedState {
                 id,
                 balance: channel.get_signed_balance(),

@@ -123,6 +123,8 @@ impl Services {
                 state_hash: Fingerprint(copy.state_hash.truncate()),
                 own_balance: channel.own_state().balance.0,
                 peer_balance: channel.peer_state().balance.0,
+                own_refill: channel.own_state().get_refill_total().0,
+                peer_refill: channel.peer_state().get_refill_total().0,
                 open_locks: open_locks.collect(),
                 reserved_cents: copy.state.sides.iter().map(|it| it.funding.sum_locked().0).sum(),
                 pending_list: pending_list.map(|list| Fingerprint(hash("list", list).truncate())),

@@ -5,7 +5,7 @@ use meshpay_base::{Address, Now, Timestamp};
 use super::Engine;
 use super::channel_set::prune_record;
 use crate::amount::Amount;
-use crate::channel::Channel;
+use crate::channel::{Channel, RefillRequest};
 use crate::clock::ClockError;
 use crate::codec::encode_stored;
 use crate::envelope::PeerSession;
@@ -15,7 +15,9 @@ use crate::lock::{ChannelId, Lock};
 use crate::records::Payment;
 use crate::route::RoutedLock;
 use crate::state::ChannelState;
-use crate::view::{ChannelPhase, ChannelView, FundingView, LockView, LockWait, SessionEpoch};
+use crate::view::{
+    ChannelPhase, ChannelView, DepositView, FundingView, LockView, LockWait, SessionEpoch,
+};
 
 impl Engine {
     /// Every channel, closed ones too.
@@ -128,7 +130,7 @@ pub(super) fn describe_channel(channel: &Channel) -> ChannelView {
     let (own_balance, peer_balance, locks, funding) = match channel.find_newer_balances() {
         // The stored locks are of an older state than these balances, which may include them.
         Some(balances) => {
-            let total = channel.copy.opening.sum_deposits();
+            let total = channel.get_total();
             let unattributed_amount = total.saturating_sub(balances.into_iter().sum());
             let funding = FundingView { unattributed_amount, ..FundingView::default() };
             (balances[side], balances[side.opposite()], Vec::new(), funding)
@@ -150,6 +152,20 @@ pub(super) fn describe_channel(channel: &Channel) -> ChannelView {
         is_frozen: channel.is_frozen(),
         locks,
         funding,
+        deposits: describe_deposits(channel),
+    }
+}
+
+fn describe_deposits(channel: &Channel) -> DepositView {
+    let deposits = channel.get_deposits();
+    DepositView {
+        own: deposits[channel.copy.side],
+        peer: deposits[channel.peer_side()],
+        queued: channel.find_queued_deposit(),
+        refusal: match channel.refill_request {
+            Some(RefillRequest::Refused(refusal)) => Some(refusal),
+            Some(RefillRequest::Queued(_)) | None => None,
+        },
     }
 }
 

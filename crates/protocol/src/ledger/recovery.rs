@@ -8,7 +8,7 @@ use super::{Certificate, Claim, Outcome, Signable, Signed, SubmittedRanks};
 use crate::amount::Amount;
 use crate::codec::{Digest, hash};
 use crate::funding::FundingSet;
-use crate::state::{Opening, Side};
+use crate::state::{Opening, Refills, Side};
 
 define_bytes! {
     /// The random name of one recovery of the ledger.
@@ -35,6 +35,9 @@ pub struct ChannelStatement {
     /// Absent if the statement only proves the opening.
     #[n(1)]
     pub close: Option<(Outcome, Signed<Attestation>)>,
+    /// Empty if `close` is present.
+    #[cbor(n(2), default)]
+    pub refills: Refills,
 }
 
 impl ChannelStatement {
@@ -46,16 +49,25 @@ impl ChannelStatement {
         self.close.as_ref().map(|(outcome, _)| outcome)
     }
 
-    /// Returns the [`hash_statement`] of the opening and the outcome.
+    /// Returns what each side has refilled.
+    pub fn get_refill_totals(&self) -> [Amount; 2] {
+        self.get_outcome().map_or_else(|| self.refills.get_totals(), |it| it.refill_totals)
+    }
+
+    /// Returns the [`hash_statement`] of the opening and the outcome, or a hash of the opening and the refills.
     pub fn to_id(&self) -> Digest {
+        if self.close.is_none() && self.refills != Refills::default() {
+            return hash("refill-statement", &(self.get_opening(), self.refills.get_totals()));
+        }
         hash_statement(self.get_opening(), self.get_outcome())
     }
 }
 
 /// Hashes what a [`ChannelStatement`] states. The pruning of a funding set does not change the result.
 pub fn hash_statement(opening: &Opening, outcome: Option<&Outcome>) -> Digest {
-    let outcome = outcome
-        .map(|it| (it.payouts, &it.locks, it.funding.each_ref().map(FundingSet::get_digest)));
+    let outcome = outcome.map(|it| {
+        (it.payouts, &it.locks, it.funding.each_ref().map(FundingSet::get_digest), it.refill_totals)
+    });
     hash("channel-statement", &(opening, outcome))
 }
 
@@ -90,6 +102,7 @@ impl Outcome {
                     && (old.claim == Claim::Pending || old.claim == new.claim)
             });
         includes_locks
+            && self.refill_totals == earlier.refill_totals
             && Side::BOTH.into_iter().all(|side| {
                 self.payouts[side] >= earlier.payouts[side]
                     && includes_funding(&self.funding[side], &earlier.funding[side])

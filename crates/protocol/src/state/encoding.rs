@@ -1,12 +1,13 @@
-//! The encoding of a [`SideState`]. Without funding locks it is that of format version 1, whose
+//! The encoding of a [`SideState`]. Without funding locks and refills it is that of format version 1, whose
 //! stored states and signatures therefore stay valid.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::{BootNonce, LockEntry, SideState};
+use super::{BootNonce, LockEntry, Refill, SideState};
 use crate::amount::Amount;
 use crate::funding::FundingSet;
 
@@ -25,6 +26,7 @@ enum Suffix {
     Open,
     Closing,
     WithFunding { is_closing: bool, funding: FundingSet },
+    WithRefill { is_closing: bool, funding: FundingSet, refill: Arc<Refill> },
 }
 
 impl SideState {
@@ -35,10 +37,11 @@ impl SideState {
 
     fn to_encoding(&self, funding: FundingSet) -> SideEncoding<'_> {
         let Self { balance, next_lock_index, fence, is_closing, .. } = *self;
-        let suffix = match (funding.is_empty(), is_closing) {
-            (true, false) => Suffix::Open,
-            (true, true) => Suffix::Closing,
-            (false, _) => Suffix::WithFunding { is_closing, funding },
+        let suffix = match (self.refill.clone(), funding.is_empty(), is_closing) {
+            (None, true, false) => Suffix::Open,
+            (None, true, true) => Suffix::Closing,
+            (None, false, _) => Suffix::WithFunding { is_closing, funding },
+            (Some(refill), ..) => Suffix::WithRefill { is_closing, funding, refill },
         };
         SideEncoding { balance, next_lock_index, locks: Cow::Borrowed(&self.locks), fence, suffix }
     }
@@ -54,11 +57,15 @@ impl<'de> Deserialize<'de> for SideState {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let SideEncoding { balance, next_lock_index, locks, fence, suffix } =
             SideEncoding::deserialize(deserializer)?;
-        let (is_closing, funding) = match suffix {
-            Suffix::Open => (false, FundingSet::default()),
-            Suffix::Closing => (true, FundingSet::default()),
-            Suffix::WithFunding { is_closing, funding } => (is_closing, funding),
+        let (is_closing, funding, refill) = match suffix {
+            Suffix::Open => (false, FundingSet::default(), None),
+            Suffix::Closing => (true, FundingSet::default(), None),
+            Suffix::WithFunding { is_closing, funding } => (is_closing, funding, None),
+            Suffix::WithRefill { is_closing, funding, refill } => {
+                (is_closing, funding, Some(refill))
+            }
         };
-        Ok(Self { balance, next_lock_index, locks: locks.into_owned(), fence, is_closing, funding })
+        let locks = locks.into_owned();
+        Ok(Self { balance, next_lock_index, locks, fence, is_closing, funding, refill })
     }
 }

@@ -90,7 +90,7 @@ impl Opening {
         is_compatible.then_some(answer)
     }
 
-    /// The total of the channel.
+    /// The total of the channel before its refills.
     pub fn sum_deposits(&self) -> Amount {
         self.parties.iter().map(|party| party.deposit).sum()
     }

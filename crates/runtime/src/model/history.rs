@@ -126,7 +126,8 @@ impl From<protocol::HistoryEntry> for HistoryEntry {
             }
         };
         let entry = match source.activity {
-            Activity::ChannelOpened { channel, peer, deposit } => {
+            Activity::ChannelOpened { channel, peer, deposit }
+            | Activity::ChannelRefilled { channel, peer, amount: deposit } => {
                 let party = Some((peer, channel.to_string()));
                 create_entry(HistoryKind::Deposit, deposit, party)
             }

@@ -285,6 +285,7 @@ impl From<api::ApiError> for ErrorBody {
                 | InvoiceAlreadyPaid(_)
                 | InvoiceBeingPaid(_)
                 | ChannelExists(_)
+                | ChannelClosing(_)
                 | ChannelIdTaken(_)
                 | UnconfirmedState { .. },
             ) => ErrorCode::Conflict,

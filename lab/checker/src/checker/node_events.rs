@@ -102,6 +102,8 @@ impl Checker {
                 state_hash,
                 own_balance,
                 peer_balance,
+                own_refill,
+                peer_refill,
                 ref open_locks,
                 reserved_cents,
                 pending_list,
@@ -112,6 +114,7 @@ impl Checker {
                     version,
                     hash: state_hash,
                     balances: order_by_side(side, own_balance, peer_balance),
+                    refills: order_by_side(side, own_refill, peer_refill),
                     locked_cents: (open_locks
                         .iter()
                         .map(|lock| lock.amount)

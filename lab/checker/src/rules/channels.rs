@@ -34,6 +34,9 @@ pub(super) fn check_channels(run: &mut Run, findings: &mut Findings, end_time: T
                 },
             );
         }
+        if channel.payouts.is_some() {
+            check_refills(channel, findings, context);
+        }
         if channel.nodes.iter().all(|&node| run.is_honest(node)) {
             check_exchanges(run, channel, findings, context);
         }
@@ -43,6 +46,21 @@ pub(super) fn check_channels(run: &mut Run, findings: &mut Findings, end_time: T
                 format!("{}: {}", name(), difference.unwrap_or_default())
             });
         }
+    }
+}
+
+/// Checks that no state has a refill that the ledger did not make.
+fn check_refills(channel: &Channel, findings: &mut Findings, context: Context) {
+    for (node, end) in channel.nodes.into_iter().zip(&channel.ends) {
+        let (held, made) = (end.highest_refills, channel.refills);
+        let is_funded = (0..2).all(|side| held[side] <= made[side]);
+        findings.check_rule(Rule::ConstantTotal, context, is_funded, || {
+            let [node_a, node_b] = channel.nodes;
+            format!(
+                "node {node} held refills of {held:?} on the channel of nodes {node_a} and {node_b}; \
+                 the ledger made {made:?}"
+            )
+        });
     }
 }
 
@@ -104,7 +122,8 @@ fn find_final_difference(run: &Run, channel: &Channel) -> Option<String> {
     if close_times.chain(funding_times).any(|time| channel.is_after_drain(time)) {
         return None;
     }
-    let expected = [0, 1].map(|side| compute_balance(run, channel, side));
+    let expected =
+        [0, 1].map(|side| compute_balance(run, channel, side) + i128::from(view.refills[side]));
     if view.balances.map(i128::from) != expected {
         let balances = view.balances;
         return Some(format!("the balances are {balances:?}; its locks add up to {expected:?}"));
@@ -117,7 +136,10 @@ fn find_final_difference(run: &Run, channel: &Channel) -> Option<String> {
     }
     // The total is constant, so without open locks this makes each payout equal to its balance.
     let payouts = channel.payouts?;
+    let balances = [0, 1].map(|side| {
+        view.balances[side].saturating_add(channel.refills[side].saturating_sub(view.refills[side]))
+    });
     (0..2)
-        .any(|side| payouts[side] < view.balances[side])
-        .then(|| format!("the payouts are {payouts:?}; the balances are {:?}", view.balances))
+        .any(|side| payouts[side] < balances[side])
+        .then(|| format!("the payouts are {payouts:?}; the balances are {balances:?}"))
 }

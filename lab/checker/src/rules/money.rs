@@ -5,7 +5,7 @@ use meshpay_history::{NodeId, PaymentStatus, Time};
 use crate::verdict::{Context, Findings, Subject};
 use crate::{Rule, Run};
 
-/// Checks that no honest node ends with less than its opening balances, plus what it was paid,
+/// Checks that no honest node ends with less than its opening balances and refills, plus what it was paid,
 /// minus what it agreed to pay. Channel totals are constant, so what one node gains beyond its fees
 /// shows as another's loss.
 pub(super) fn check_node_balances(run: &Run, findings: &mut Findings, end_time: Time) {
@@ -36,12 +36,13 @@ pub(super) fn check_node_balances(run: &Run, findings: &mut Findings, end_time: 
     }
 }
 
-/// Returns the sums of the opening balances and of the payouts of `node`.
+/// Returns the sums of the opening balances with the refills, and of the payouts of `node`.
 fn sum_channels(run: &Run, node: NodeId) -> Option<(i128, i128)> {
     let mut channels = run.get_node(node).channel_indices.iter().map(|&index| &run.channels[index]);
     channels.try_fold((0, 0), |(opening, payout), channel| {
         let side = channel.get_side(node);
         let (balance, paid) = (channel.opening_balances[side], channel.payouts?[side]);
-        Some((opening + i128::from(balance), payout + i128::from(paid)))
+        let deposit = i128::from(balance) + i128::from(channel.refills[side]);
+        Some((opening + deposit, payout + i128::from(paid)))
     })
 }

@@ -26,7 +26,14 @@ fn payout_with_another_total_or_none_is_a_violation() {
     let mut history = History::new_saved();
     history.close_channels().records.pop();
     history.assert_violations(&[ConstantTotal]);
-    history.push(Entry::Payout { node_a: PAYEE, node_b: RELAY, payout_a: 1101, payout_b: 900 });
+    history.push(Entry::Payout {
+        node_a: PAYEE,
+        node_b: RELAY,
+        payout_a: 1101,
+        payout_b: 900,
+        refill_a: 0,
+        refill_b: 0,
+    });
     history.assert_violations(&[ConstantTotal]);
 }
 

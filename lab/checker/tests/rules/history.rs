@@ -53,6 +53,8 @@ pub struct End {
     pub version: u64,
     /// The offerer's and the receiver's.
     pub balances: [u64; 2],
+    /// The refills that `balances` include, in the same order.
+    pub refills: [u64; 2],
     pub locked_cents: Option<u64>,
     pub pending_list: Option<u8>,
     /// What an open funding lock still holds.
@@ -91,6 +93,7 @@ impl History {
         let end = End {
             version: 0,
             balances: [BALANCE; 2],
+            refills: [0; 2],
             locked_cents: None,
             pending_list: None,
             reserved_cents: None,
@@ -225,7 +228,7 @@ impl History {
     }
 
     pub fn report_state(&mut self, hop: u32, side: u32, cause: StateCause) -> &mut Self {
-        let End { version, balances, locked_cents, pending_list, reserved_cents } =
+        let End { version, balances, refills, locked_cents, pending_list, reserved_cents } =
             *self.get_end(hop, side);
         let lock = locked_cents.map(|amount| OpenLock {
             outgoing: side == 0,
@@ -242,6 +245,8 @@ impl History {
             state_hash: Fingerprint((version << 32 | balances[0]).to_be_bytes()),
             own_balance: balances[side as usize],
             peer_balance: balances[1 - side as usize],
+            own_refill: refills[side as usize],
+            peer_refill: refills[1 - side as usize],
             open_locks: lock.into_iter().collect(),
             pending_list: pending_list.map(|byte| Fingerprint([byte; 8])),
             countersigned_version: version,
@@ -325,12 +330,15 @@ impl History {
 
     /// Records a payout of `receiver_cents` to the receiver and of the rest to the offerer.
     pub fn push_payout(&mut self, hop: u32, receiver_cents: u64) -> &mut Self {
-        let payout_a = 2 * BALANCE - receiver_cents;
+        let [refill_a, refill_b] = self.get_end(hop, 0).refills;
+        let payout_a = 2 * BALANCE + refill_a + refill_b - receiver_cents;
         self.push(Entry::Payout {
             node_a: hop,
             node_b: hop + 1,
             payout_a,
             payout_b: receiver_cents,
+            refill_a,
+            refill_b,
         })
     }
 

@@ -17,7 +17,14 @@ fn invalid_record_is_refused_with_its_cause() {
         (channel(PAYER), InvalidRecord::InvalidChannel(RELAY, PAYER)),
         (channel(RELAY), InvalidRecord::InvalidChannel(RELAY, RELAY)),
         (
-            Entry::Payout { node_a: PAYER, node_b: PAYEE, payout_a: 1, payout_b: 1 },
+            Entry::Payout {
+                node_a: PAYER,
+                node_b: PAYEE,
+                payout_a: 1,
+                payout_b: 1,
+                refill_a: 0,
+                refill_b: 0,
+            },
             InvalidRecord::UnknownChannel(PAYER, PAYEE),
         ),
     ];

@@ -7,4 +7,5 @@ mod hubs;
 mod input;
 mod lock_bound;
 mod payments;
+mod refills;
 mod splits;

@@ -250,7 +250,14 @@ fn lost_channel_excuses_a_shortfall_only_up_to_its_total() {
         }
         history.restart_node(PAYER, FaultKind::EmptyDisk).restart_node(RELAY, FaultKind::EmptyDisk);
         history.close_channels().push_payout(1, payee_cents);
-        history.push(Entry::Payout { node_a: 0, node_b: 1, payout_a: 0, payout_b: AMOUNT });
+        history.push(Entry::Payout {
+            node_a: 0,
+            node_b: 1,
+            payout_a: 0,
+            payout_b: AMOUNT,
+            refill_a: 0,
+            refill_b: 0,
+        });
         let verdict = history.check_records().unwrap();
         let has_shortfall = |findings: &[Finding]| findings.iter().any(|it| it.rule == NodeBalance);
         assert_eq!(has_shortfall(&verdict.outside_guarantee), is_excused, "{verdict}");

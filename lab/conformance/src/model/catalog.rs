@@ -80,6 +80,7 @@ pub fn list_models() -> Vec<Model> {
         list_dishonest_models(),
         super::virtual_channels::list_models(),
         super::hub_channels::list_models(),
+        super::refill_catalog::list_models(),
     ]
     .concat()
 }
@@ -385,6 +386,7 @@ pub fn list_walk_models() -> Vec<Model> {
         super::hub_channels::list_walk_models(),
         super::absence_catalog::list_walk_models(),
         super::split_catalog::list_walk_models(),
+        super::refill_catalog::list_walk_models(),
     ]
     .concat()
 }

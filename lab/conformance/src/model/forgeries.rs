@@ -142,6 +142,17 @@ pub(super) fn list_forgeries(world: &World, node: NodeIndex, steps: &mut Vec<Ste
     }
 }
 
+pub(super) fn list_forged_refills(world: &World, node: NodeIndex, steps: &mut Vec<Step>) {
+    for peer in world.list_peers(node) {
+        let resumes = (0..world.list_evidence(node, peer).len()).map(Forgery::Resume);
+        let operations = world.list_refill_forgeries([node, peer]);
+        for forgery in [Forgery::Concurrent, Forgery::Countersigning].into_iter().chain(resumes) {
+            let lists = operations.iter().map(|operation| vec![operation.clone()]);
+            steps.extend(lists.map(|list| Step::ForgeList([node, peer], forgery, list)));
+        }
+    }
+}
+
 /// What a dishonest relay may offer any peer for `incoming`: the lock with its whole route, the
 /// correct forward, and that with a smaller amount or a later deadline.
 fn list_variants(relay: &Identity, incoming: &Lock) -> Vec<Lock> {

@@ -4,7 +4,7 @@ use meshpay_protocol::Message;
 use meshpay_protocol::ledger::{Action, Consent};
 use meshpay_protocol::state::Operation;
 
-use super::forgeries::list_forgeries;
+use super::forgeries::{list_forged_refills, list_forgeries};
 use super::{Search, State};
 use crate::{
     DAY, Forgery, HOLD_DURATION, LEDGER_SYNC_INTERVAL, NodeIndex, PaymentIndex, TIMEOUT, World,
@@ -48,6 +48,8 @@ pub(super) enum Request {
     /// Replaces the node's newest invoice, which is for the cents.
     ReplaceInvoice(NodeIndex, u64),
     BackUp(NodeIndex),
+    /// Makes the first node queue a refill of its channel with the second, up to these cents beyond the opening.
+    Refill([NodeIndex; 2], u64),
     Close {
         ends: [NodeIndex; 2],
         force: bool,
@@ -98,6 +100,8 @@ pub(super) enum Fault {
     ForgedAnswers(&'static [NodeIndex]),
     /// The dishonest payer of the set that is in flight at the start changes or aborts it.
     ForgedSet,
+    /// A dishonest node adds a refill that the ledger has not certified for it.
+    ForgedRefill,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -245,6 +249,11 @@ impl Search {
                     list_forgeries(world, node, steps);
                 }
             }
+            Fault::ForgedRefill => {
+                for node in world.iter_nodes().filter(|node| !world.is_honest(*node)) {
+                    list_forged_refills(world, node, steps);
+                }
+            }
             Fault::ForgedPayment(_) | Fault::ForgedVouchers(_) | Fault::ForgedSet => {
                 steps.extend(self.forged.steps.iter().cloned())
             }
@@ -386,6 +395,7 @@ impl Request {
                 let id = world.get_newest_invoice(node).expect("the model creates an invoice");
                 world.replace_invoice(node, id, cents);
             }
+            Self::Refill(ends, cents) => world.request_refill(ends, cents),
             Self::BackUp(node) => world.back_up(node),
             Self::Close { ends: [node, peer], force } => world.close_channel(node, peer, force),
             Self::SyncLedger(node) => world.sync_ledger(node),

@@ -6,7 +6,7 @@ use meshpay_protocol::ledger::LedgerStatus;
 use meshpay_protocol::{ChannelPhase, Holdings};
 
 use super::oracle::require;
-use super::{DEPOSIT, NodeIndex, Status, Violation, World};
+use super::{NodeIndex, Status, Violation, World};
 
 impl World {
     /// The money of `node`, as its wallet shows it.
@@ -42,15 +42,17 @@ impl World {
                 }
                 _ => 0,
             };
-            Some(payout as i64 - opening.parties[side].deposit.0 as i64)
+            Some(payout as i64 - engine.get_channel(id)?.deposits.own.0 as i64)
         });
         // A restored ledger lacks the openings that it has not adopted yet.
         let lost = engine.iter_channels().filter(|channel| {
             self.ledger.get_epoch().is_some() && self.ledger.get_status(channel.id).is_none()
         });
         let lost_changes = lost.map(|channel| match channel.phase {
-            ChannelPhase::Closed { own_payout, .. } => own_payout.0 as i64 - DEPOSIT as i64,
-            _ => -(DEPOSIT as i64),
+            ChannelPhase::Closed { own_payout, .. } => {
+                own_payout.0 as i64 - channel.deposits.own.0 as i64
+            }
+            _ => -(channel.deposits.own.0 as i64),
         });
         changes.chain(lost_changes).sum()
     }

@@ -1,8 +1,8 @@
 //! Syncs to the ledger.
 
 use meshpay_base::NodeKind;
-use meshpay_ledger::Ledger;
 use meshpay_ledger::wire::{Deposit, DepositId};
+use meshpay_ledger::{Ledger, RequestError};
 use meshpay_protocol::ledger::{
     AccountView, Action, Agreement, Certificate, Signed, SyncNonce, SyncRequest,
 };
@@ -119,14 +119,23 @@ impl World {
     /// Makes `node` send one sync. With `is_answered` it also receives the answer.
     pub fn send_one_sync(&mut self, node: NodeIndex, is_answered: bool) {
         let view = self.request_view(node, &[]);
-        if is_answered {
-            self.apply_input(node, Input::View(view));
+        match is_answered {
+            true => self.apply_input(node, Input::View(view)),
+            false => self.skip_sync(node),
         }
     }
 
     /// Makes `node` send a sync that stays in flight until [`deliver_sync`](Self::deliver_visit).
     pub fn delay_sync(&mut self, node: NodeIndex) {
         self.delayed_syncs.push(self.prepare_sync(node, &[]));
+        self.skip_sync(node);
+    }
+
+    /// Advances the sequence of `node` past a sync with a refill that gets no answer. Any other sync can repeat.
+    fn skip_sync(&mut self, node: NodeIndex) {
+        if self.get_engine(node).iter_channels().any(|channel| channel.deposits.queued.is_some()) {
+            self.apply_input(node, Input::SkipSync);
+        }
     }
 
     /// Makes `node` send one sync, whose answer arrives after `run_meanwhile`.
@@ -213,7 +222,16 @@ impl World {
         let (ledger, view) =
             environment.views.get_or_compute(&(&self.ledger, now, sync_request), || {
                 let mut ledger = Ledger::clone(&self.ledger);
-                let view = ledger.handle_sync_request(now, sync_request).unwrap();
+                let view = match ledger.handle_sync_request(now, sync_request) {
+                    // The engine's copy has signed the same request again, where a node draws another nonce.
+                    Err(RequestError::RepeatedSync) => {
+                        let identity = self.get_identity(self.find_node(&sync_request.signer));
+                        let nonce = SyncNonce(sync_request.body.nonce.0.map(|byte| !byte));
+                        let request = SyncRequest { nonce, ..sync_request.body.clone() };
+                        ledger.handle_sync_request(now, &Signed::sign(identity, request)).unwrap()
+                    }
+                    result => result.unwrap(),
+                };
                 (environment.ledgers.intern(ledger), Shared::new(view))
             });
         self.ledger = ledger;

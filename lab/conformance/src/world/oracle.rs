@@ -6,7 +6,7 @@ use meshpay_protocol::limits::{CLAIM_PERIOD, OFF_LEDGER_MARGIN};
 use meshpay_protocol::{ChannelPhase, ChannelView, HistoryState, InvoiceStatus, ReleaseCause};
 
 use super::payments::ObservedPayment;
-use super::{DAY, DEPOSIT, FEE, HOLD_DURATION, NodeIndex, PaymentIndex, Status, TIMEOUT, World};
+use super::{DAY, FEE, HOLD_DURATION, NodeIndex, PaymentIndex, Status, TIMEOUT, World};
 
 /// Sync intervals after which every dispute has ended and every claim has expired.
 const HEALING_INTERVAL_COUNT: usize = 6;
@@ -41,6 +41,8 @@ pub enum Violation {
     Diverged([NodeIndex; 2]),
     /// A channel's total or the ledger's supply changed.
     TotalChanged,
+    /// The ledger has moved more of this node's money into a channel than its client asked for.
+    UnrequestedRefill(NodeIndex),
     /// A channel has a lock or a pending list after healing, or is not usable.
     Wedged([NodeIndex; 2]),
     /// A lock waits for a close, although the nodes reach each other or the ledger.
@@ -102,6 +104,7 @@ impl World {
         } else {
             self.complete_channel_lists()?;
         }
+        self.complete_refills()?;
         self.check_invariants()?;
         self.check_outcomes(are_secrets_in_time)?;
         holdings_verdict.and_then(|()| self.check_holdings())
@@ -248,7 +251,7 @@ impl World {
         for (ends, channel) in self.iter_honest_ends() {
             let [own, other] = ends.map(|node| self.get_engine(node).get_channel_state(channel.id));
             let own = own.expect("the node listed the channel");
-            require(own.sum_total().0 == 2 * DEPOSIT, Violation::TotalChanged)?;
+            self.check_total(ends, &channel)?;
             let is_intact =
                 |node: &NodeIndex| self.is_honest(*node) && !self.hosts[*node].has_lost_disk;
             if let Some(other) = other.filter(|_| ends.iter().all(is_intact)) {

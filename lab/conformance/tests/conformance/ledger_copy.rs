@@ -79,7 +79,8 @@ fn relay_refunds_no_lock_by_a_statement_of_a_ledger_copy() {
     let mut view = copy.submit_actions(PAYEE, Vec::new());
     let listing = view.channels.remove(0);
     let close = listing.status.get_outcome().cloned().zip(view.attestations.into_values().next());
-    let statement = ChannelStatement { certificate: listing.certificate, close };
+    let statement =
+        ChannelStatement { certificate: listing.certificate, close, refills: listing.refills };
     let secret = commit_payment(&mut world);
     world.deliver_forged(PAYEE, RELAY_2, Message::ClosedChannel(Box::new(statement)));
     assert_relay_is_paid(world, &secret);

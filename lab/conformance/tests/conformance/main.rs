@@ -40,6 +40,7 @@ mod part_proofs;
 mod payment;
 mod pruning;
 mod recovered_reservation;
+mod refills;
 mod released_parts;
 mod replacement;
 mod restart;

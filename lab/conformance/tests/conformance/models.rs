@@ -105,6 +105,11 @@ mod defects {
         missing_hub_filing_is_found: NoHubFiling, "hub-absence", Violation::WrongBalance { .. },
         trusting_a_recovered_ledgers_list_is_found: TrustRecoveredList, "recovery-ends-without-payee", Violation::WrongBalance { .. } | Violation::WrongHoldings { .. } | Violation::FailedButPaid(_),
         voucher_with_unrelated_draws_is_found: UnrelatedDraws, "lost-draws", Violation::FailedButPaid(_) | Violation::CommittedButUnpaid(_),
+        repeated_debit_of_a_refill_is_found: RepeatRefill, "refill", Violation::UnrequestedRefill(0),
+        unverified_refill_is_found: TrustRefill, "dishonest-depositor", Violation::TotalChanged,
+        rejecting_a_state_before_a_refill_is_found: RejectStateBeforeRefill, "dishonest-depositor", Violation::Wedged(_) | Violation::WrongBalance { node: 1, .. },
+        sharing_an_unapplied_refill_is_found: ShareUnappliedRefill, "dishonest-peer-of-depositor", Violation::WrongBalance { node: 0, .. },
+        unreturned_refill_is_found: NoRefillStatement, "ledger-loses-dishonest-refill", Violation::Wedged(_) | Violation::WrongBalance { node: 1, .. },
         missing_countersignature_is_found: NoCountersignature, "crossing-payments", Violation::Wedged(_),
     }
 }

@@ -57,8 +57,11 @@ impl Town<'_> {
         self.request_closes(&forced_indices, true);
         // Two full consents close a channel although a lock stays pending.
         let unpaid_indices = Vec::from_iter((0..self.openings.len()).filter(|&index| {
-            let payouts = self.find_outcome(index).map(|outcome| outcome.payouts.into_iter().sum());
-            forced_indices.contains(&index) || payouts != Some(self.openings[index].sum_deposits())
+            let is_paid_out = self.find_outcome(index).is_some_and(|outcome| {
+                let total = self.openings[index].compute_total(outcome.refill_totals);
+                total == outcome.payouts.into_iter().sum()
+            });
+            forced_indices.contains(&index) || !is_paid_out
         }));
         if !unpaid_indices.is_empty() {
             self.pass_claim_expiries(&unpaid_indices)?;

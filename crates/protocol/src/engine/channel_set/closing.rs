@@ -199,7 +199,7 @@ impl ChannelSet {
                 self.close_channel(id, false).expect("the channel is known");
             }
         }
-        is_mergeable
+        is_mergeable && self.check_refills(services, id, update)
     }
 }
 

@@ -227,7 +227,7 @@ impl LedgerClient {
         if is_newer {
             self.record_later_payout(channel.copy.side, channel.get_status(), &status);
             let certificate = channel.get_listing().certificate.clone();
-            update_listing(scope, ListedChannel { certificate, status })?;
+            update_listing(scope, ListedChannel::new(certificate, status))?;
             self.statements.mark_overtaken(id);
         }
         if attestation.is_some_and(|it| self.statements.insert_attestation(&scope.channels[id], it))

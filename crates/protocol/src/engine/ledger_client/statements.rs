@@ -7,8 +7,8 @@ use crate::codec::{Digest, encode};
 use crate::engine::channel_set::ChannelSet;
 use crate::engine::{Defect, Scope};
 use crate::ledger::{
-    AccountView, Attestation, ChannelStatement, LedgerStatus, Signed, StatementStatus,
-    hash_statement,
+    AccountView, Attestation, ChannelStatement, LedgerStatus, ListedChannel, Signed,
+    StatementStatus, hash_statement,
 };
 use crate::limits::MAX_SYNC_REQUEST_BYTES;
 use crate::lock::ChannelId;
@@ -73,12 +73,12 @@ impl Statements {
         fitting.collect()
     }
 
-    /// Compares the node's channels with `statuses`, which are those of `signed` with complete funding sets.
+    /// Compares the node's channels with `listings`, which are those of `signed` with complete funding sets.
     pub fn compare_view(
         &mut self,
         scope: &Scope<'_>,
         signed: &Signed<AccountView>,
-        statuses: &BTreeMap<ChannelId, &LedgerStatus>,
+        listings: &BTreeMap<ChannelId, &ListedChannel>,
     ) -> Comparison {
         let mut comparison = Comparison { is_complete: true, ..Comparison::default() };
         let overtaken_ids = std::mem::take(&mut self.overtaken_ids);
@@ -86,7 +86,9 @@ impl Statements {
         for channel in
             scope.channels.iter().filter(|it| it.get_listing().certificate.signer == signed.signer)
         {
-            let listed = statuses.get(&channel.id).copied();
+            let listing = listings.get(&channel.id).copied();
+            listing.inspect(|it| self.compare_refills(scope, signed, channel, it, &mut comparison));
+            let listed = listing.map(|it| &it.status);
             if !is_ahead(channel.get_status(), listed)
                 || scope.services.config.has_defect(Defect::NoStatements)
             {
@@ -113,6 +115,34 @@ impl Statements {
         comparison
     }
 
+    /// Returns the refills of `channel` to the ledger, if its `listing` in `view` lacks one (D5).
+    ///
+    /// A refill from the peer may have overtaken `view`, so only one from an earlier view shows the records to be old.
+    fn compare_refills(
+        &mut self,
+        scope: &Scope<'_>,
+        view: &Signed<AccountView>,
+        channel: &Channel,
+        listing: &ListedChannel,
+        comparison: &mut Comparison,
+    ) {
+        let listed_totals = listing.get_refill_totals();
+        // A close without a refill leaves the same balances as a close that pays it back.
+        if listing.status.get_outcome().is_some()
+            || !channel.collect_refills().exceeds(listed_totals)
+            || channel.has_forged_refill(listed_totals, &view.signer)
+            || view.body.statements.contains_key(&self.build_statement(channel).to_id())
+            || scope.services.config.has_defect(Defect::NoRefillStatement)
+        {
+            return;
+        }
+        comparison.is_complete = false;
+        self.lost_ids.insert(channel.id);
+        if channel.get_listing().refills.exceeds(listed_totals) {
+            comparison.lost_id = Some(channel.id);
+        }
+    }
+
     /// Whether the next sync has statements to return.
     pub fn has_lost_statements(&self) -> bool {
         !self.lost_ids.is_empty()
@@ -127,7 +157,8 @@ impl Statements {
             }
             _ => None,
         };
-        ChannelStatement { certificate: channel.get_listing().certificate.clone(), close }
+        let certificate = channel.get_listing().certificate.clone();
+        ChannelStatement { certificate, close, refills: channel.collect_refills() }
     }
 }
 

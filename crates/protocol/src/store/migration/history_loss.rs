@@ -97,7 +97,7 @@ pub fn find_history_loss(store: &dyn Store) -> Result<Option<Entry>, StoreError>
                     discrepancy.add_cents(-i128::from(receipt.terms.amount.0));
                 }
                 Activity::FeeEarned { fee } => discrepancy.add_cents(-i128::from(fee.0)),
-                Activity::ChannelPaidOut { .. } => {}
+                Activity::ChannelPaidOut { .. } | Activity::ChannelRefilled { .. } => {}
             }
         }
     }

@@ -78,6 +78,7 @@ fn extra_keys_are_merged_into_one_record_for_each_id() {
         resumed_boot: to_boot(11),
         superseded_boot: to_boot(12),
         recorded_payout: Some((Amount(14), Amount(15))),
+        ..ChannelMetadata::default()
     };
     assert_eq!(decode_stored(get_value(Key::ChannelMetadata(channel))), Ok(expected));
     let expected = ChannelMetadata { is_end_verified: true, ..Default::default() };

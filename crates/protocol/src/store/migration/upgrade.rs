@@ -48,7 +48,7 @@ macro_rules! freeze {
                 let $old = &self;
                 $(let $new_field = $value;)*
                 $(let $field = $crate::migration::Upgrade::upgrade(self.$field).into();)*
-                Self::Current { $($field,)* $($new_field,)* }
+                $crate::build_current!($name; $($field,)* $($new_field,)*)
             }
         }
         $crate::freeze! { $visibility struct $name { $($field: $type),* } $($rest)* }
@@ -91,6 +91,14 @@ macro_rules! freeze {
             $($rest)*
         }
     };
+}
+
+/// Builds the [`Upgrade::Current`] of the frozen struct `$name` from `$field`s. A signed type that has gained
+/// a field since its declaration was frozen gets that field's value here.
+#[macro_export]
+macro_rules! build_current {
+    (SideState; $($field:ident,)*) => { Self::Current { $($field,)* refill: None } };
+    ($name:ident; $($field:ident,)*) => { Self::Current { $($field,)* } };
 }
 
 /// Declares types whose encoding is the same as in format version 1.

@@ -244,7 +244,8 @@ fn compute_payout(state: &ChannelState, outcome: &Outcome, side: Side) -> Option
         }
     }
     let (own, peer) = (&state.sides[side], &state.sides[side.opposite()]);
-    let (mut credits, mut debits) = (vec![own.balance], Vec::new());
+    let balance = state.compute_balances(outcome.refill_totals)[side];
+    let (mut credits, mut debits) = (vec![balance], Vec::new());
     // A lock that `state` lacks below its next index was dropped or released by a list that the ledger never saw.
     for LockOutcome { offerer, index, lock, claim } in &outcome.locks {
         let is_paid = matches!(claim, Claim::Paid(_));

@@ -1,0 +1,111 @@
+//! Queues this node's refills for the ledger, and follows them until a view decides them (D1).
+
+use super::ChannelSet;
+use crate::amount::Amount;
+use crate::channel::{Channel, CloseIntent, RefillRequest};
+use crate::engine::{Defect, Effect, Scope, Services};
+use crate::keys::NodeKey;
+use crate::ledger::{AccountView, LedgerStatus, RefillRefusal};
+use crate::lock::ChannelId;
+use crate::message::Update;
+use crate::records::Activity;
+use crate::view::Refusal;
+
+impl ChannelSet {
+    /// Makes every sync ask for this end's cumulative `deposit` in channel `id`, in place of an earlier request.
+    pub fn refill_channel(
+        &mut self,
+        services: &mut Services,
+        id: ChannelId,
+        deposit: Amount,
+    ) -> Result<(), Refusal> {
+        let channel = self.channels.get(&id).ok_or(Refusal::UnknownChannel(id))?;
+        let deposits = channel.get_deposits();
+        let is_raise = deposit > deposits[channel.copy.side];
+        if is_raise && (channel.is_closing() || self.is_superseded(channel)) {
+            return Err(Refusal::ChannelClosing(id));
+        }
+        if deposit.checked_add(deposits[channel.peer_side()]).is_none() {
+            return Err(Refusal::InvalidDeposits);
+        }
+        self.set_refill_request(services, id, is_raise.then_some(RefillRequest::Queued(deposit)));
+        self.has_ledger_work |= is_raise;
+        Ok(())
+    }
+
+    /// Ends each queued refill that `view` has certified or refused. The channels must have its listings.
+    pub fn decide_refills(&mut self, services: &mut Services, view: &AccountView) {
+        let decisions = self.iter().filter_map(|channel| {
+            let Some(RefillRequest::Queued(deposit)) = channel.refill_request else { return None };
+            if deposit <= channel.get_deposits()[channel.copy.side] {
+                return Some((channel.id, None));
+            }
+            let refusal = find_refusal(channel, deposit, view)?;
+            Some((channel.id, Some(RefillRequest::Refused(refusal))))
+        });
+        for (id, request) in Vec::from_iter(decisions) {
+            self.set_refill_request(services, id, request);
+        }
+    }
+
+    /// Forces the close of each channel whose peer has forged a refill, while this node did not know `ledger_key` (D3).
+    pub fn close_forged_channels(&mut self, ledger_key: &NodeKey) {
+        let forged = self.iter().filter(|channel| {
+            channel.close_intent != CloseIntent::Unilateral
+                && channel.has_forged_refill(channel.get_listing().get_refill_totals(), ledger_key)
+        });
+        for id in Vec::from_iter(forged.map(|channel| channel.id)) {
+            self.close_channel(id, true).expect("the channel is known");
+        }
+    }
+
+    fn set_refill_request(
+        &mut self,
+        services: &mut Services,
+        id: ChannelId,
+        request: Option<RefillRequest>,
+    ) {
+        let channel = self.touch(id);
+        if std::mem::replace(&mut channel.refill_request, request) != request {
+            services.edit_channel_metadata(id, |it| it.refill_request = request);
+            services.outbox.push(Effect::ChannelChanged(channel.peer_address));
+        }
+    }
+
+    /// Whether the ledger has certified the refills in the peer's `update` of channel `id` (D3).
+    pub(super) fn check_refills(
+        &self,
+        services: &mut Services,
+        id: ChannelId,
+        update: &Update,
+    ) -> bool {
+        let is_certified = self[id].verify_refills(update, self.ledger_key)
+            || services.config.has_defect(Defect::TrustRefill);
+        if !is_certified {
+            services
+                .reject_message("the update has a refill that this node's ledger has not signed");
+        }
+        is_certified
+    }
+}
+
+fn find_refusal(channel: &Channel, deposit: Amount, view: &AccountView) -> Option<RefillRefusal> {
+    if *channel.get_status() != LedgerStatus::Open {
+        return Some(RefillRefusal::ChannelClosing);
+    }
+    let mut refused = view.refused_refills.iter();
+    refused.find(|it| (it.channel, it.deposit) == (channel.id, deposit)).map(|it| it.refusal)
+}
+
+impl Scope<'_> {
+    /// Adds to the history what this node has refilled on channel `id` since the last such entry.
+    pub(in crate::engine) fn record_refill(&mut self, id: ChannelId) {
+        let channel = &self.channels[id];
+        let (total, peer) = (channel.get_refill_totals()[channel.copy.side], channel.peer().key);
+        let amount = total.saturating_sub(self.services.get_channel_metadata(id).recorded_refill);
+        if amount > Amount::ZERO {
+            self.services.edit_channel_metadata(id, |it| it.recorded_refill = total);
+            self.append_history(Activity::ChannelRefilled { channel: id, peer, amount });
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! Refills, and the promises about them (D1 to D5).
+
+use meshpay_protocol::state::{Operation, Refill};
+use meshpay_protocol::{Amount, ChannelView};
+
+use super::oracle::require;
+use super::{DEPOSIT, NodeIndex, Violation, World};
+use crate::node::Input;
+
+/// The cents that [`World::fund_refills`] gives each account.
+pub const REFILL_FUNDS: u64 = 3000;
+
+impl World {
+    /// Gives every account [`REFILL_FUNDS`], which its node then sees.
+    pub fn fund_refills(&mut self) {
+        for node in self.iter_nodes() {
+            self.fund_account(node, REFILL_FUNDS, u8::MAX);
+            self.hosts[node].funding += REFILL_FUNDS;
+            self.sync_ledger(node);
+        }
+        self.deliver_all();
+    }
+
+    /// Makes `node` queue a refill of its channel with `peer`, up to a deposit of `cents` beyond the opening's.
+    pub fn request_refill(&mut self, [node, peer]: [NodeIndex; 2], cents: u64) {
+        let address = self.get_identity(peer).address();
+        let Some(channel) = self.get_engine(node).get_channel_with(address) else { return };
+        let requested = &mut self.hosts[node].max_requested_refill;
+        *requested = cents.max(*requested);
+        let deposit = Amount(DEPOSIT + cents);
+        self.apply_input(node, Input::Refill { channel: channel.id, deposit });
+    }
+
+    /// As [`request_refill`](Self::request_refill), with the sync that carries it.
+    pub fn refill_channel(&mut self, ends: [NodeIndex; 2], cents: u64) {
+        self.request_refill(ends, cents);
+        self.sync_ledger(ends[0]);
+    }
+
+    /// What the dishonest `node` may claim as its refill toward `peer`: a certificate that it has signed itself,
+    /// and each of the ledger's, on any channel of either node, as it is and with a higher total.
+    pub fn list_refill_forgeries(&self, [node, peer]: [NodeIndex; 2]) -> Vec<Operation> {
+        let (identity, side) = (self.get_identity(node), self.get_side(node, peer));
+        let listings =
+            [node, peer].map(|it| self.ledger.list_channels(&self.get_identity(it).key()));
+        let mut refills = Vec::new();
+        for listing in listings.iter().flatten() {
+            let opening = &listing.certificate.body.opening;
+            if opening.parties.iter().all(|it| [node, peer].contains(&self.find_node(&it.key))) {
+                refills.push(Refill::sign(identity, opening, side, Amount(DEPOSIT)));
+            }
+            for (_, refill) in listing.refills.iter_above([Amount::ZERO; 2]) {
+                refills.extend([*refill, Refill { total: Amount(refill.total.0 + 1), ..*refill }]);
+            }
+        }
+        refills.sort_by_key(|refill| refill.signature.0);
+        refills.dedup();
+        refills.into_iter().map(Operation::Refill).collect()
+    }
+
+    /// Checks that `channel`, as `node` holds it, has the total of a successor that was asked for and funded.
+    pub(super) fn check_total(
+        &self,
+        [node, peer]: [NodeIndex; 2],
+        channel: &ChannelView,
+    ) -> Result<(), Violation> {
+        let state = self.get_engine(node).get_channel_state(channel.id).expect("node lists it");
+        let totals = state.get_refill_totals();
+        let expected = 2 * DEPOSIT + totals[0].0 + totals[1].0;
+        require(state.sum_total().0 == expected, Violation::TotalChanged)?;
+        let listings = self.ledger.list_channels(&self.get_identity(node).key());
+        let listing =
+            listings.iter().find(|it| it.certificate.body.opening.to_channel_id() == channel.id);
+        let funded = listing.map_or([Amount::ZERO; 2], |it| it.get_refill_totals());
+        let side = self.get_side(node, peer);
+        require(
+            funded[side].0 <= self.hosts[node].max_requested_refill,
+            Violation::UnrequestedRefill(node),
+        )?;
+        let may_be_lost = self.ledger.get_epoch().is_some();
+        require(
+            may_be_lost || totals[0] <= funded[0] && totals[1] <= funded[1],
+            Violation::TotalChanged,
+        )
+    }
+
+    /// Lets each honest node learn the ledger's decision of its refills. No payment may have waited for that.
+    pub(super) fn complete_refills(&mut self) -> Result<(), Violation> {
+        for node in self.iter_nodes() {
+            if self.is_honest(node) && self.hosts[node].max_requested_refill > 0 {
+                self.sync_ledger(node);
+                self.run_honest_nodes()?;
+            }
+        }
+        self.iter_honest_ends().try_for_each(|(ends, channel)| {
+            require(channel.deposits.queued.is_none(), Violation::Wedged(ends))
+        })
+    }
+}

@@ -1,0 +1,300 @@
+//! Refills of an open channel (D1 to D5).
+
+use meshpay_conformance::{DEPOSIT, Forgery, REFILL_FUNDS, Setup, Status, World};
+use meshpay_ledger::wire::recovery::{RecoveryStep, StatementEffect};
+use meshpay_protocol::ledger::{Action, LedgerStatus, RefillRefusal, Signed};
+use meshpay_protocol::limits::MAX_DAILY_REFILL_COUNT;
+use meshpay_protocol::state::{Operation, Refill};
+use meshpay_protocol::{Activity, Amount, ChannelPhase, DepositView, Message};
+
+const KIOSK: usize = 0;
+const VENDOR: usize = 1;
+const ENDS: [usize; 2] = [KIOSK, VENDOR];
+const REFILL: u64 = 500;
+/// More than the opening's deposit.
+const SALE: u64 = DEPOSIT + 200;
+const SOLD: [i64; 2] = [-(SALE as i64), SALE as i64];
+
+fn create_funded_line(node_count: usize) -> World {
+    let mut world = World::new(&Setup::build_line(node_count));
+    world.fund_refills();
+    world.back_up_ledger();
+    world
+}
+
+/// The kiosk has refilled the channel, and has spent a part of the refill.
+fn create_spent() -> World {
+    let mut world = create_funded_line(2);
+    world.refill_channel(ENDS, REFILL);
+    let payment = world.pay(&ENDS, SALE);
+    world.deliver_all();
+    assert_eq!(world.get_status(payment), Some(Status::Saved));
+    world
+}
+
+fn get_account_cents(world: &World, node: usize) -> u64 {
+    world.get_ledger().get_balance(&world.get_identity(node).key()).0
+}
+
+fn get_deposits(world: &World) -> DepositView {
+    world.get_channel(KIOSK, VENDOR).deposits
+}
+
+fn get_ledger_status(world: &World) -> LedgerStatus {
+    world.get_ledger().get_status(world.get_channel(VENDOR, KIOSK).id).unwrap()
+}
+
+#[test]
+fn peer_learns_a_refill_without_the_ledger() {
+    let mut world = create_spent();
+    let deposits = world.get_channel(VENDOR, KIOSK).deposits;
+    assert_eq!([deposits.own.0, deposits.peer.0], [DEPOSIT, DEPOSIT + REFILL]);
+    assert_eq!(get_account_cents(&world, KIOSK), REFILL_FUNDS - REFILL);
+    assert_eq!(world.get_ledger().audit().in_channels.0, 2 * DEPOSIT + REFILL);
+    assert_eq!(world.assert_heals(), SOLD);
+}
+
+#[test]
+fn owned_money_is_the_same_at_every_step_of_a_refill() {
+    let mut world = create_funded_line(2);
+    let assert_owned = |world: &World| {
+        let owned = ENDS.map(|node| world.compute_holdings(node).sum_owned());
+        assert_eq!(owned, [Some(Amount(DEPOSIT + REFILL_FUNDS)); 2]);
+    };
+    world.request_refill(ENDS, REFILL);
+    assert_owned(&world);
+    world.send_one_sync(KIOSK, false);
+    assert_owned(&world);
+    world.sync_ledger(VENDOR);
+    assert_owned(&world);
+    world.sync_ledger(KIOSK);
+    assert_owned(&world);
+    world.deliver_all();
+    assert_owned(&world);
+    assert_eq!(world.compute_holdings(KIOSK).balance.0, DEPOSIT + REFILL);
+}
+
+#[test]
+fn own_refill_from_the_peer_makes_an_earlier_account_unconfirmed() {
+    let mut world = create_funded_line(2);
+    world.back_up(KIOSK);
+    let before_refill = world.clone();
+    world.refill_channel(ENDS, REFILL);
+    world.deliver_all();
+    let after_refill = world.clone();
+    world.restore(KIOSK);
+    // The view that the restored node gets was signed before a delayed request applied the refill.
+    world.replace_ledger(&before_refill, 1);
+    world.send_one_sync(KIOSK, true);
+    world.replace_ledger(&after_refill, 2);
+    world.deliver_all();
+    assert_eq!(world.compute_holdings(KIOSK).sum_owned(), None);
+    world.sync_ledger(KIOSK);
+    assert_eq!(world.compute_holdings(KIOSK).sum_owned(), Some(Amount(DEPOSIT + REFILL_FUNDS)));
+}
+
+#[test]
+fn queued_refill_survives_a_boot_and_enters_the_history_once() {
+    let mut world = create_funded_line(2);
+    world.request_refill(ENDS, REFILL);
+    world.reboot(KIOSK);
+    assert_eq!(get_deposits(&world).queued, Some(Amount(DEPOSIT + REFILL)));
+    world.sync_ledger(KIOSK);
+    world.reboot(KIOSK);
+    world.refill_channel(ENDS, REFILL + 30);
+    let refills = world.list_activities(KIOSK).into_iter().filter_map(|activity| match activity {
+        Activity::ChannelRefilled { amount, .. } => Some(amount.0),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(refills), [30, REFILL]);
+    assert_eq!(get_deposits(&world).queued, None);
+}
+
+#[test]
+fn refused_refill_does_not_apply_when_its_request_is_repeated_after_a_deposit() {
+    let mut world = create_funded_line(2);
+    world.request_refill(ENDS, REFILL_FUNDS + 1);
+    world.delay_sync(KIOSK);
+    world.sync_ledger(KIOSK);
+    let deposits = get_deposits(&world);
+    assert_eq!(
+        (deposits.queued, deposits.refusal),
+        (None, Some(RefillRefusal::InsufficientBalance))
+    );
+    world.fund_account(KIOSK, 1, 0);
+    world.deliver_sync(0);
+    world.sync_ledger(KIOSK);
+    assert_eq!(get_account_cents(&world, KIOSK), REFILL_FUNDS + 1);
+    world.refill_channel(ENDS, REFILL_FUNDS + 1);
+    assert_eq!((get_account_cents(&world, KIOSK), get_deposits(&world).refusal), (0, None));
+}
+
+#[test]
+fn disputed_channel_takes_no_refill() {
+    let mut world = create_funded_line(2);
+    world.close_channel(VENDOR, KIOSK, true);
+    world.sync_ledger(VENDOR);
+    world.refill_channel(ENDS, REFILL);
+    assert_eq!(get_deposits(&world).refusal, Some(RefillRefusal::ChannelClosing));
+    assert_eq!(get_deposits(&world).own.0, DEPOSIT);
+    assert_eq!(world.assert_heals(), [0, 0]);
+}
+
+#[test]
+fn only_a_party_refills_and_only_within_the_limits() {
+    let mut world = create_funded_line(3);
+    let channel = world.get_channel(KIOSK, VENDOR).id;
+    let build_refill = |cents| Action::Refill { channel, deposit: Amount(cents) };
+    assert_eq!(world.submit_actions(2, vec![build_refill(DEPOSIT + 1)]).rejections.len(), 1);
+    let view = world.submit_actions(KIOSK, vec![build_refill(u64::MAX), build_refill(1)]);
+    assert_eq!(
+        Vec::from_iter(view.refused_refills.iter().map(|it| it.refusal)),
+        [RefillRefusal::TotalTooLarge]
+    );
+    let refills = (1..=MAX_DAILY_REFILL_COUNT + 1).map(|cents| build_refill(DEPOSIT + cents));
+    let view = world.submit_actions(KIOSK, refills.collect());
+    assert_eq!(
+        Vec::from_iter(view.refused_refills.iter().map(|it| it.refusal)),
+        [RefillRefusal::QuotaReached]
+    );
+    assert_eq!(get_account_cents(&world, KIOSK), REFILL_FUNDS - MAX_DAILY_REFILL_COUNT);
+    assert_eq!(get_account_cents(&world, 2), REFILL_FUNDS);
+}
+
+#[test]
+fn close_returns_a_refill_that_the_peer_never_saw() {
+    let mut world = create_funded_line(2);
+    world.refill_channel(ENDS, REFILL);
+    world.drop_packets();
+    world.close_channel(VENDOR, KIOSK, true);
+    [VENDOR, KIOSK, VENDOR].into_iter().for_each(|node| world.sync_ledger(node));
+    let ChannelPhase::Closed { own_payout, peer_payout } = world.get_channel(KIOSK, VENDOR).phase
+    else {
+        panic!("{world:?}");
+    };
+    assert_eq!([own_payout.0, peer_payout.0], [DEPOSIT + REFILL, DEPOSIT]);
+}
+
+#[test]
+fn reboot_after_a_close_with_an_unapplied_refill_loses_no_history() {
+    let mut world = create_funded_line(2);
+    world.request_refill(ENDS, REFILL);
+    world.send_one_sync(KIOSK, false);
+    world.close_channel(VENDOR, KIOSK, true);
+    world.drop_packets();
+    world.reboot(KIOSK);
+    world.drop_packets();
+    [VENDOR, KIOSK, VENDOR].into_iter().for_each(|node| world.sync_ledger(node));
+    assert_eq!(world.assert_heals(), [0, 0]);
+}
+
+#[test]
+fn hub_channel_takes_no_refill() {
+    let mut world = create_funded_line(3);
+    world.refill_channel(ENDS, REFILL);
+    world.reserve_at_hub(&[0, 1, 2], 10);
+    world.deliver_all();
+    let (state, side) = world.get_state(KIOSK, VENDOR);
+    let refill = Operation::Refill(*state.sides[side].refill.clone().unwrap());
+    let version = world.get_state(2, KIOSK).0.version;
+    world.deliver_forged_list([KIOSK, 2], Forgery::Concurrent, &[refill]);
+    assert_eq!(world.get_state(2, KIOSK).0.version, version);
+    world.deliver_forged_list([KIOSK, 2], Forgery::Concurrent, &[Operation::Close]);
+    assert_eq!(world.get_state(2, KIOSK).0.version, version + 1);
+}
+
+#[test]
+fn node_that_has_only_its_key_takes_a_refill() {
+    let mut world = create_funded_line(2);
+    world.restore_key(VENDOR);
+    world.deliver_all();
+    world.refill_channel(ENDS, REFILL);
+    world.deliver_all();
+    assert_eq!(world.get_engine(VENDOR).get_ledger_key(), None);
+    assert_eq!(world.get_channel(VENDOR, KIOSK).peer_balance.0, DEPOSIT + REFILL);
+}
+
+#[test]
+fn first_sync_of_a_node_that_has_only_its_key_closes_a_channel_with_a_forged_refill() {
+    let mut world = create_funded_line(2);
+    let kiosk = world.get_identity(KIOSK).clone();
+    let agreement = world.get_ledger().list_channels(&kiosk.key()).remove(0).certificate.body;
+    let side = agreement.opening.find_side(&kiosk.key()).unwrap();
+    let refill = Refill::sign(&kiosk, &agreement.opening, side, Amount(REFILL));
+    world.make_dishonest(KIOSK);
+    world.restore_key(VENDOR);
+    world.drop_packets();
+    let certificate = Box::new(Signed::sign(&kiosk, agreement));
+    world.deliver_forged(KIOSK, VENDOR, Message::Certificate(certificate));
+    world.deliver_all();
+    world.deliver_forged_list(ENDS, Forgery::Concurrent, &[Operation::Refill(refill)]);
+    assert_eq!(world.get_channel(VENDOR, KIOSK).peer_balance.0, DEPOSIT + REFILL);
+    world.sync_ledger(VENDOR);
+    assert!(!world.get_channel(VENDOR, KIOSK).is_usable());
+    assert_eq!(world.get_ledger().get_epoch(), None);
+}
+
+#[test]
+fn recovery_books_a_refill_that_only_the_peer_returns() {
+    let mut world = create_spent();
+    world.restore_ledger_backup();
+    world.sync_ledger(VENDOR);
+    let status = world.get_recovery_status();
+    assert_eq!(status.statements[0].effect, Some(StatementEffect::Refills));
+    world.end_recovery();
+    assert_eq!(get_account_cents(&world, KIOSK), REFILL_FUNDS - REFILL);
+    assert_eq!(world.assert_heals(), SOLD);
+}
+
+#[test]
+fn recovery_books_the_refills_in_a_lost_outcome() {
+    let mut world = create_spent();
+    world.close_channel(KIOSK, VENDOR, false);
+    world.deliver_all();
+    world.sync_with_honest_nodes();
+    let balances = ENDS.map(|node| get_account_cents(&world, node));
+    assert_eq!(balances, [REFILL_FUNDS + DEPOSIT - SALE, REFILL_FUNDS + DEPOSIT + SALE]);
+    world.restore_ledger_backup();
+    world.complete_recovery();
+    assert_eq!(ENDS.map(|node| get_account_cents(&world, node)), balances);
+    assert!(world.get_ledger().audit().is_balanced());
+}
+
+/// The recovery has ended without the refill. The kiosk has withdrawn its account, and both have agreed to a close.
+fn create_close_of_lost_refill() -> World {
+    let mut world = create_spent();
+    world.close_channel(KIOSK, VENDOR, false);
+    world.deliver_all();
+    world.restore_ledger_backup();
+    world.end_recovery();
+    world.apply_recovery_step(RecoveryStep::SkipAccount(world.get_identity(KIOSK).key())).unwrap();
+    world.withdraw(KIOSK, REFILL_FUNDS).unwrap();
+    world.send_one_sync(VENDOR, false);
+    assert!(matches!(get_ledger_status(&world), LedgerStatus::Disputed(_)));
+    world
+}
+
+#[test]
+fn close_with_a_lost_refill_waits_for_the_operator_who_adopts_it_as_a_debt() {
+    let mut world = create_close_of_lost_refill();
+    let status = world.get_recovery_status();
+    assert!(status.lost_closes.is_empty());
+    world.apply_recovery_step(RecoveryStep::AdoptStatement(status.statements[0].id)).unwrap();
+    assert_eq!(get_account_cents(&world, VENDOR), REFILL_FUNDS + DEPOSIT + SALE);
+    let debt = world.get_ledger().get_debt(&world.get_identity(KIOSK).key());
+    assert_eq!(debt.0, SALE - DEPOSIT);
+    assert!(world.get_ledger().audit().is_balanced());
+}
+
+#[test]
+fn operator_assigns_the_payouts_of_a_close_whose_refill_it_has_rejected() {
+    let mut world = create_close_of_lost_refill();
+    let statement = world.get_recovery_status().statements.remove(0);
+    world.apply_recovery_step(RecoveryStep::RejectStatement(statement.id)).unwrap();
+    assert_eq!(world.get_recovery_status().lost_closes[0].channel, statement.channel);
+    let payouts = [Amount(DEPOSIT); 2];
+    let step = RecoveryStep::AssignPayouts { channel: statement.channel, payouts };
+    world.apply_recovery_step(step).unwrap();
+    assert_eq!(get_ledger_status(&world).get_outcome().unwrap().payouts, payouts);
+    assert!(world.get_ledger().audit().is_balanced());
+}
