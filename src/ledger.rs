@@ -1,7 +1,7 @@
 //! `meshpay ledger`: runs the ledger process and its operator's commands.
 
 mod accounts;
-mod exit_code;
+pub mod exit_code;
 mod local_cluster;
 mod recovery;
 mod replicas;
@@ -58,7 +58,7 @@ enum Command {
 }
 
 #[derive(clap::Args)]
-struct OperatorArgs {
+pub struct OperatorArgs {
     /// Directory that holds ledger.key
     #[arg(long = "data-dir", value_name = "DIR")]
     data_directory: PathBuf,
@@ -72,7 +72,7 @@ impl OperatorArgs {
         self.ledger.as_deref().unwrap_or(DEFAULT_ADDRESS)
     }
 
-    fn load_client(&self) -> anyhow::Result<(Client, Identity)> {
+    pub fn load_client(&self) -> anyhow::Result<(Client, Identity)> {
         let (mut client, directory) = (Client::new(self.get_address()), &self.data_directory);
         // A replica's own directory would be rolled back together with its database.
         if !directory.join("ledger.redb").exists() {

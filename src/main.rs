@@ -12,6 +12,7 @@ mod names;
 mod node;
 mod scenario;
 mod sim;
+mod town;
 mod wallet;
 
 use std::process::ExitCode;
@@ -52,6 +53,7 @@ enum Command {
     /// Generate, import and measure scenarios
     Scenario(scenario::Args),
     Sim(sim::Args),
+    Town(town::Args),
 }
 
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
@@ -66,6 +68,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Ledger(args) => ledger::run(args),
         Command::Scenario(args) => scenario::run(args),
         Command::Sim(args) => sim::run(args),
+        Command::Town(args) => town::run(args),
     }
 }
 

@@ -135,14 +135,14 @@ pub enum Command {
 }
 
 /// What every command works with.
-struct Context {
+pub struct Context {
     home: HomeArgs,
-    printer: Printer,
+    pub printer: Printer,
 }
 
 impl Context {
     /// Returns a client whose calls may wait for `wait` beyond the node's response time.
-    fn create_client(&self, wait: Duration) -> anyhow::Result<Client> {
+    pub fn create_client(&self, wait: Duration) -> anyhow::Result<Client> {
         let timeout = wait.saturating_add(RESPONSE_TIMEOUT);
         Ok(Client::from_home(&self.home.locate_home()?).with_timeout(timeout))
     }
@@ -174,7 +174,8 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
     }
 }
 
-fn run_command<A: clap::Args>(
+/// Runs `command`, and turns its outcome or error into the exit code.
+pub fn run_command<A: clap::Args>(
     args: Args<A>,
     command: impl AsyncFnOnce(&Context, A) -> anyhow::Result<Outcome>,
 ) -> anyhow::Result<ExitCode> {

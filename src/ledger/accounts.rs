@@ -9,7 +9,7 @@ use super::OperatorArgs;
 use super::transactions::{Account, parse_account};
 use crate::console::print_line;
 use crate::wallet::output::{
-    escape_cell, escape_text, format_local_time, format_table, format_utc_time,
+    escape_cell, escape_text, format_csv, format_local_time, format_table, format_utc_time,
 };
 
 #[derive(clap::Args)]
@@ -52,11 +52,7 @@ fn print_rows<const N: usize>(
     };
     let rows = rows.into_iter().map(|row| row.map(format_cell));
     let text = if is_csv {
-        let mut writer = csv::Writer::from_writer(Vec::new());
-        std::iter::once(header.map(String::from))
-            .chain(rows)
-            .try_for_each(|row| writer.write_record(row))?;
-        String::from_utf8(writer.into_inner()?)?
+        format_csv(header, rows)?
     } else {
         let amount_indices =
             Vec::from_iter((0..N).filter(|index| header[*index].ends_with("_cents")));

@@ -3,6 +3,7 @@
 
 mod grants;
 mod lock;
+mod members;
 mod register;
 mod table;
 mod wallets;
@@ -14,6 +15,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
+use meshpay_base::NodeKind;
 use meshpay_ledger::Client;
 use meshpay_ledger::limits::MAX_AGREEMENT_COUNT;
 use meshpay_ledger::provision::{ChannelPlan, Town};
@@ -22,12 +24,14 @@ use meshpay_platform::directory::{
     check_owner, create_private_directory, restrict_homes_directory,
 };
 use meshpay_protocol::ledger::ChannelList;
+use meshpay_protocol::state::Opening;
 use meshpay_protocol::{Amount, Identity};
 use meshpay_runtime::Config;
 use rayon::prelude::*;
 
-use self::grants::{Grants, derive_deposit_id};
+use self::grants::{Custody, Grants, build_opening, derive_deposit_id, iter_channel_credits};
 use self::lock::{create_homes_lock, lock_homes, lock_ledger_key};
+use self::members::{describe_gaps, list_changed_members, store_members};
 use self::register::Register;
 use self::table::{Roster, read_roster};
 use self::wallets::{Wallet, find_wallets};
@@ -45,7 +49,8 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 pub struct SetupArgs {
     #[command(flatten)]
     operator: OperatorArgs,
-    /// A CSV file with the column name, and any of kind, address, funds, peer, deposit and peer_deposit
+    /// A CSV file with the column name, and any of kind, address, funds, peer, deposit, peer_deposit
+    /// and daily_takings
     roster: PathBuf,
     /// The directory that gets one home per name, and addresses.csv. Keep that file: it tells a
     /// later run who has a wallet
@@ -77,6 +82,7 @@ pub async fn set_up_town(args: SetupArgs) -> anyhow::Result<ExitCode> {
     let wallets = find_wallets(&roster.members, &args.homes, &register)?;
     let new_count = wallets.iter().filter(|wallet| wallet.new_seed.is_some()).count();
     print_line(describe_roster(&roster, new_count))?;
+    describe_gaps(&roster).into_iter().for_each(|it| print_diagnostic(format!("warning: {it}")));
     let connect = async {
         let (client, operator) = args.operator.load_client()?;
         anyhow::Ok((Grants::fetch(&client, &operator).await?, client, operator))
@@ -130,8 +136,18 @@ pub async fn set_up_town(args: SetupArgs) -> anyhow::Result<ExitCode> {
             register.add_contact(&member.name, wallet.contact.clone());
         }
         register.store()?;
-        let town = build_town(&roster, &wallets);
-        fund_accounts(&roster, &wallets, &client, &operator).await?;
+        let select_plans = |custody| {
+            let plans =
+                roster.channels.iter().filter(|it| grants.find_custody(it, &wallets) == custody);
+            Vec::from_iter(plans.copied())
+        };
+        let town = build_town(&select_plans(Custody::Operator), &wallets);
+        let plans = select_plans(Custody::Members);
+        let planned = Vec::from_iter(plans.iter().map(|plan| build_opening(plan, &wallets)));
+        // The money precedes the plan, so that no wallet accepts a channel from its other funds.
+        fund_accounts(&roster, &wallets, &planned, &client, &operator).await?;
+        let members = list_changed_members(&roster, &wallets, &planned, &grants.members);
+        store_members(members, &client, &operator).await?;
         for plans in town.channels.chunks(MAX_AGREEMENT_COUNT) {
             let batch = town.sign_agreements(plans);
             client.provision(&operator, batch).await.context("cannot open the channels")?;
@@ -142,28 +158,45 @@ pub async fn set_up_town(args: SetupArgs) -> anyhow::Result<ExitCode> {
         print_line(format!(
             "{} accounts are funded and {} channels are opened. The addresses are in {}.",
             roster.members.iter().filter(|it| it.funds > Amount::ZERO).count(),
-            roster.channels.len(),
+            roster.channels.len() - planned.len(),
             register.path.display()
         ))?;
+        if !planned.is_empty() {
+            print_line(format!(
+                "{} channels are planned, and their deposits are in the accounts. Each opens once \
+                 both ends have run `meshpay town join`; `meshpay town check` shows who has not.",
+                planned.len()
+            ))?;
+        }
         anyhow::Ok(ExitCode::SUCCESS)
     };
     let message = "the roster may be partly applied; repeat the command before you move a home";
     apply_roster.await.context(Unconfirmed(message.into()))
 }
 
+/// Credits the roster's funds, and the deposits of the `planned` channels.
 async fn fund_accounts(
     roster: &Roster,
     wallets: &[Wallet],
+    planned: &[Opening],
     client: &Client,
     operator: &Identity,
 ) -> anyhow::Result<()> {
-    let funded = roster.members.iter().zip(wallets).filter(|(it, _)| it.funds > Amount::ZERO);
-    let deposits = stream::iter(funded).map(async |(member, wallet)| {
-        let (account, amount) = (wallet.contact.key, member.funds);
-        let deposit = Deposit { id: derive_deposit_id(account), account, amount };
-        let result = client.deposit(operator, deposit).await;
-        result.map(drop).with_context(|| format!("cannot fund {:?}", member.name))
+    let funds = roster.members.iter().zip(wallets).map(|(member, wallet)| {
+        let account = wallet.contact.key;
+        Deposit { id: derive_deposit_id(account), account, amount: member.funds }
     });
+    let credits = funds.chain(planned.iter().flat_map(iter_channel_credits));
+    let deposits =
+        stream::iter(credits.filter(|it| it.amount > Amount::ZERO)).map(async |deposit| {
+            client.deposit(operator, deposit).await.map(drop).with_context(|| {
+                let index = wallets.iter().position(|wallet| wallet.contact.key == deposit.account);
+                format!(
+                    "cannot fund {:?}",
+                    roster.members[index.expect("a member has the account")].name
+                )
+            })
+        });
     deposits.buffer_unordered(REQUEST_CONCURRENCY).try_collect().await
 }
 
@@ -219,13 +252,15 @@ async fn find_ledger_address(operator: &Identity) -> anyhow::Result<SocketAddr> 
 fn create_home(wallet: &Wallet, config: &Config, operator: &Identity) -> anyhow::Result<()> {
     if let (Some((home, _)), Some(seed)) = (&wallet.local, &wallet.new_seed) {
         let list = ChannelList { ledger_key: Some(operator.key()), ..ChannelList::default() };
-        home.restore(seed, &Config { kind: wallet.contact.kind, ..config.clone() }, &list)?;
+        let kind = wallet.contact.kind;
+        let config = Config { kind, accept_roster: kind == NodeKind::Kiosk, ..config.clone() };
+        home.restore(seed, &config, &list)?;
     }
     Ok(())
 }
 
-/// The wallets that have a home, and the channels between them.
-fn build_town(roster: &Roster, wallets: &[Wallet]) -> Town {
+/// The wallets that have a home, and the `plans` between them.
+fn build_town(plans: &[ChannelPlan], wallets: &[Wallet]) -> Town {
     let (mut town, mut indices) = (Town::default(), Vec::new());
     for wallet in wallets {
         indices.push(wallet.local.as_ref().map(|(_, identity)| {
@@ -233,7 +268,7 @@ fn build_town(roster: &Roster, wallets: &[Wallet]) -> Town {
             town.nodes.len() - 1
         }));
     }
-    town.channels.extend(roster.channels.iter().filter_map(|it| {
+    town.channels.extend(plans.iter().filter_map(|it| {
         Some(ChannelPlan { nodes: [indices[it.nodes[0]]?, indices[it.nodes[1]]?], ..*it })
     }));
     town

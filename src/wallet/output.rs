@@ -144,3 +144,14 @@ pub fn format_table<const N: usize>(
     }
     table.trim_fmt()
 }
+
+/// Formats `rows`, whose cells are escaped, as CSV under `header`. The last line has no line feed.
+pub fn format_csv<const N: usize>(
+    header: [&str; N],
+    rows: impl IntoIterator<Item = [String; N]>,
+) -> anyhow::Result<String> {
+    let mut writer = csv::Writer::from_writer(Vec::new());
+    writer.write_record(header)?;
+    rows.into_iter().try_for_each(|row| writer.write_record(row))?;
+    Ok(String::from_utf8(writer.into_inner()?)?.trim_end_matches('\n').to_owned())
+}

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meshpay_base::NodeKind;
-use meshpay_runtime::model::{PowerMode, PowerState, get_variant_name};
+use meshpay_runtime::model::{DeviceStatus, PowerMode, PowerState, get_variant_name};
 use serde_json::json;
 
 use super::{Context, Outcome};
@@ -12,6 +12,12 @@ use super::{Context, Outcome};
 pub struct PowerArgs {
     /// The new mode, which survives restarts
     mode: Option<Mode>,
+    /// Report the battery's charge, which `town status` shows of a kiosk. The node keeps it until it stops
+    #[arg(long, value_name = "PERCENT", value_parser = clap::value_parser!(u8).range(..=100))]
+    battery: Option<u8>,
+    /// Report that the battery is charging
+    #[arg(long, requires = "battery")]
+    charging: bool,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -26,6 +32,10 @@ enum Mode {
 
 pub(super) async fn manage_power(context: &Context, args: PowerArgs) -> anyhow::Result<Outcome> {
     let client = context.create_client(Duration::ZERO)?;
+    if let (battery_percent @ Some(_), is_charging) = (args.battery, args.charging) {
+        let status = DeviceStatus { battery_percent, is_charging, ..DeviceStatus::default() };
+        client.report_device_status(&status).await?;
+    }
     let info = match args.mode {
         Some(Mode::Auto) => client.set_power_mode(PowerMode::Auto).await?,
         Some(Mode::Relay) => client.set_power_mode(PowerMode::Relay).await?,

@@ -12,4 +12,5 @@ mod page;
 mod payments;
 mod recovery;
 mod support;
+mod town;
 mod upgrade;

@@ -18,6 +18,7 @@ import { createBadge, formatNode } from "./payees.js";
 import { createEndedPaymentSlot, createPaymentCard, loadPayments } from "./payment.js";
 import { createPowerSwitch } from "./power.js";
 import { createAutomaticSwitch, createReservationCard } from "./reservations.js";
+import { createJoinCards, MEMBERSHIP_PATH } from "./town.js";
 
 const RECENT_ENTRY_COUNT = 3;
 /** The most peers, locks and payments that are shown each. A kiosk has thousands. */
@@ -106,12 +107,13 @@ function createPeerCards(peers) {
 
 /** @param {AbortSignal} signal */
 async function loadBalance(signal) {
-  /** @type {[Funds, Awaited<ReturnType<typeof loadPayments>>, Reservation[], HistoryPage]} */
-  const [{ peers, ...funds }, payments, reservations, { entries }] = await Promise.all([
+  /** @type {[Funds, Awaited<ReturnType<typeof loadPayments>>, Reservation[], HistoryPage, Membership | null]} */
+  const [{ peers, ...funds }, payments, reservations, { entries }, membership] = await Promise.all([
     callApi("/v1/funds", signal),
     loadPayments(signal),
     callApi("/v1/reservations", signal),
     callApi(`/v1/history?limit=${RECENT_ENTRY_COUNT}`, signal),
+    callApi(MEMBERSHIP_PATH, signal),
   ]);
   /** @type {Channel[]} */
   const channels = funds.locked_cents > 0 ? await callApi("/v1/channels", signal) : [];
@@ -131,6 +133,7 @@ async function loadBalance(signal) {
       .filter(({ is_outgoing, failure }) => is_outgoing && !failure)
       .map((it) => ({ ...it, unredeemed_cents: 0 })),
     entries,
+    membership,
   };
 }
 
@@ -153,6 +156,7 @@ export function showBalance(root, signal) {
     return slot.showData;
   };
   const showWarnings = addSection(null, createWarningCards);
+  const showPlanned = addSection("Planned channels", createJoinCards);
   const showTotals = addSection(null, (/** @type {[Totals, Peer[]]} */ data) => [
     createBalanceCard(...data),
   ]);
@@ -172,12 +176,25 @@ export function showBalance(root, signal) {
     createElement("a", { href: "#prepare", className: "button" }, "Prepare for an outage"),
     createAutomaticSwitch(isEnabled),
   ]);
+  const showTownLink = addSection("Town", (/** @type {boolean} */ isMember) =>
+    isMember ? [createElement("a", { href: "#town", className: "button" }, "Show the town")] : [],
+  );
   const showPower = addSection("Battery", (/** @type {PowerMode | null} */ mode) =>
     mode ? [createPowerSwitch(mode)] : [],
   );
   /** @param {Awaited<ReturnType<typeof loadBalance>>} data */
-  const show = ({ funds, peers, payees, channels, payments, reservations, entries }) => {
+  const show = ({
+    funds,
+    peers,
+    payees,
+    channels,
+    payments,
+    reservations,
+    entries,
+    membership,
+  }) => {
     showWarnings(funds.warnings);
+    showPlanned(membership);
     showTotals([funds, payees]);
     showPayments(payments.active);
     endedSlot.showData(payments.ended);
@@ -187,6 +204,7 @@ export function showBalance(root, signal) {
     showEntries(entries);
     showReservations(reservations);
     showSettings(funds.has_automatic_reservations);
+    showTownLink(membership !== null);
     showPower(funds.power_mode);
   };
   return watchData(() => loadBalance(signal), show, signal);

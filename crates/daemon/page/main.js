@@ -9,6 +9,7 @@ import { showPreparation } from "./prepare.js";
 import { showScreen } from "./screen.js";
 import { adoptToken } from "./signature.js";
 import { showTill } from "./till.js";
+import { showTown } from "./town.js";
 
 /** @type {Map<string, Tab>} */
 const TABS = new Map([
@@ -18,13 +19,14 @@ const TABS = new Map([
   ["#history", showHistory],
   ["#channels", showChannels],
   ["#prepare", showPreparation],
+  ["#town", showTown],
 ]);
 
 /** @param {boolean} isReload */
 function showCurrentTab(isReload) {
   adoptToken();
   const fragment = TABS.has(location.hash) ? location.hash : "#balance";
-  let title = "Prepare for an outage";
+  let title = fragment === "#town" ? "Town" : "Prepare for an outage";
   for (const link of document.querySelectorAll("nav a")) {
     link.ariaCurrent = link.getAttribute("href") === fragment ? "page" : null;
     if (link.ariaCurrent) {

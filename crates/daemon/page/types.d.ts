@@ -293,3 +293,34 @@ type Properties = Partial<
     Pick<HTMLAnchorElement, "href"> &
     Pick<HTMLTextAreaElement, "rows">
 >;
+
+interface Membership {
+  name: string;
+  role: string;
+  account_cents: number;
+  offered_deposit_cents: number;
+  channels: PlannedChannel[];
+  is_fill_level_shared: boolean;
+}
+
+interface PlannedChannel {
+  id: string;
+  peer: string;
+  peer_name: string | null;
+  peer_role: string;
+  own_deposit_cents: number;
+  peer_deposit_cents: number;
+  state: "offered" | "accepted" | "opened";
+}
+
+interface TownStatus {
+  members: MemberStatus[];
+  remaining_query_count: number;
+}
+
+interface MemberStatus {
+  name: string;
+  role: string;
+  problems: ("down" | "low_battery" | "refusing_payments" | "running_full")[];
+  explanation: string;
+}

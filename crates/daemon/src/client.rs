@@ -390,6 +390,29 @@ impl Client {
         self.post("/v1/reservations/automatic", &AutomaticReservationsRequest { is_enabled }).await
     }
 
+    /// Returns what the roster said of this wallet at the last ledger sync.
+    pub async fn get_membership(&self) -> Result<Option<Membership>, ClientError> {
+        self.get("/v1/town/membership").await
+    }
+
+    /// Accepts planned channels at the ledger.
+    pub async fn join_town(&self, request: &JoinRequest) -> Result<Membership, ClientError> {
+        self.post("/v1/town/join", request).await
+    }
+
+    /// Sets whether the wallet shares its fill level.
+    pub async fn set_fill_level_sharing(
+        &self,
+        is_enabled: bool,
+    ) -> Result<Membership, ClientError> {
+        self.post("/v1/town/sharing", &SharingRequest { is_enabled }).await
+    }
+
+    /// Returns what this kiosk knows of the town's kiosks and vendors, and starts to ask them again.
+    pub async fn get_town_status(&self) -> Result<TownStatus, ClientError> {
+        self.get("/v1/town/status").await
+    }
+
     /// Makes the node sync with the ledger now.
     pub async fn visit_ledger(&self) -> Result<Info, ClientError> {
         self.post("/v1/ledger/visit", &()).await

@@ -21,7 +21,10 @@ use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 use self::revision_file::RevisionFile;
-use crate::limits::{MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, PAGE_SIZE, TRANSFER_BYTES};
+use crate::limits::{
+    MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, MEMBER_PAGE_SIZE, PAGE_SIZE, TRANSFER_BYTES,
+};
+use crate::wire::members::{Member, MemberSummary};
 use crate::wire::{
     AccountSummary, Adjustment, Command, CommandNonce, CommandRequest, Deposit, Provisioned, Reply,
     Request, Response, Statement, WIRE_VERSION,
@@ -197,6 +200,37 @@ impl Client {
             accounts.extend(page);
             if is_last {
                 return Ok(accounts);
+            }
+        }
+    }
+
+    /// Adds or replaces `members`.
+    pub async fn set_members(
+        &self,
+        operator: &Identity,
+        members: Vec<Member>,
+    ) -> Result<(), ClientError> {
+        match self.send_command(operator, Command::SetMembers(members)).await? {
+            Reply::Time(_) => Ok(()),
+            _ => Err(ClientError::UnexpectedReply),
+        }
+    }
+
+    /// Returns every member of the town, by ascending key.
+    pub async fn list_members(
+        &self,
+        operator: &Identity,
+    ) -> Result<Vec<MemberSummary>, ClientError> {
+        let mut members = Vec::<MemberSummary>::new();
+        loop {
+            let command = Command::ListMembers(members.last().map(|summary| summary.member.key));
+            let Reply::Members(page) = self.send_command(operator, command).await? else {
+                return Err(ClientError::UnexpectedReply);
+            };
+            let is_last = page.len() < MEMBER_PAGE_SIZE;
+            members.extend(page);
+            if is_last {
+                return Ok(members);
             }
         }
     }

@@ -46,6 +46,9 @@ pub enum RequestError {
     /// One agreement of a provisioning command was rejected. Those before it took effect.
     #[error("agreement {index} was rejected: {cause}")]
     AgreementRejected { index: usize, cause: ActionError },
+    /// One member of a roster was rejected. Those before it took effect.
+    #[error("member {account} was rejected: {cause}")]
+    InvalidMember { account: Address, cause: String },
     /// The server was started without test controls.
     #[error("this ledger was started without --test-controls")]
     TestControlsDisabled,

@@ -12,6 +12,7 @@ mod error;
 mod filings;
 pub mod limits;
 mod local;
+mod members;
 mod operation;
 pub mod provision;
 mod records;

@@ -35,6 +35,12 @@ pub const MAX_CLOCK_JUMP: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 pub const MAX_IDLE_GAP: Duration = Duration::from_secs(2 * 60 * 60);
 /// Accounts, or entries of a statement, in one response.
 pub const PAGE_SIZE: usize = 4096;
+/// Members in one response.
+pub const MEMBER_PAGE_SIZE: usize = 512;
+/// Bytes of UTF-8 in a member's name.
+pub const MAX_NAME_BYTES: usize = 100;
+/// The kiosks and vendors of a town together.
+pub const MAX_DIRECTORY_SIZE: usize = 16_384;
 /// Bytes of UTF-8 in the note of a withdrawal or a correction.
 pub const MAX_NOTE_BYTES: usize = 256;
 /// The period after which every quota is available again.

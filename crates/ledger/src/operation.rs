@@ -172,6 +172,9 @@ impl LedgerState {
                 }
             }
         }
+        if !self.is_recovering() {
+            self.record_readiness(request);
+        }
         if let Some(report) = request.body.report {
             self.insert_report(request.signer, report);
         }
@@ -201,6 +204,10 @@ impl LedgerState {
             Command::GetChannelList(account) => {
                 Ok(Reply::ChannelList(Box::new(self.build_channel_list(*account, identity))))
             }
+            Command::SetMembers(members) => {
+                self.set_members(members).map(|()| Reply::Time(self.time))
+            }
+            Command::ListMembers(after) => Ok(Reply::Members(self.list_members(*after))),
             Command::Audit => Ok(Reply::Audit(self.audit())),
             // A server with test controls handles this itself.
             Command::AdvanceClock(_) => Err(RequestError::TestControlsDisabled),
@@ -226,6 +233,8 @@ impl LedgerState {
             Action::Refuse { channel, refusal } => {
                 self.refuse_proposal(requester, *channel, *refusal)
             }
+            // It counts only in a sync that is no replay, so `apply_sync` records it.
+            Action::ReportReadiness(_) => Ok(()),
             _ if !self.accounts.contains_key(&requester) => Err(ActionError::UnknownAccount),
             Action::Refill { channel, deposit } => {
                 self.refill_channel(requester, *channel, *deposit, identity)

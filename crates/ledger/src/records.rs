@@ -29,6 +29,7 @@ use crate::recovery::Recovery;
 use crate::recovery::holds::LockDecision;
 use crate::recovery::statements::CollectedStatement;
 use crate::state::LedgerState;
+use crate::wire::members::{Member, ReadinessReport};
 use crate::wire::{Adjustment, AdjustmentKind, Cause, CommandNonce, Deposit, DepositId, Entry};
 
 /// One key's money and channels.
@@ -186,6 +187,8 @@ pub enum RecordKey {
     Debt(NodeKey),
     HubFiling((FundingCondition, End)),
     Signatures(Condition),
+    Member(NodeKey),
+    Readiness(NodeKey),
 }
 
 /// One stored part of a [`LedgerState`]. Records are replaced and never deleted.
@@ -285,6 +288,10 @@ pub enum Record {
     HubFiling(#[n(0)] FundingCondition, #[cbor(n(1), with = "embedded")] Box<HubFiling>),
     #[n(92)]
     Signatures(#[n(0)] Condition, #[n(1)] Vec<Signature>),
+    #[n(120)]
+    Member(#[n(0)] Box<Member>),
+    #[n(121)]
+    Readiness(#[n(0)] NodeKey, #[n(1)] ReadinessReport),
 }
 
 impl Record {
@@ -348,6 +355,8 @@ impl LedgerState {
                 Record::Report(key, report) => _ = ledger.reports.insert(key, report),
                 Record::Statement(id, statement) => ledger.insert_statement(id, *statement),
                 Record::LockDecision(id, it) => _ = ledger.lock_decisions.insert(id, *it),
+                Record::Member(member) => ledger.members.insert_member(*member),
+                Record::Readiness(key, report) => _ = ledger.members.reports.insert(key, report),
                 Record::Debt(key, amount) => _ = ledger.debts.insert(key, amount),
                 // Format 4 repeated a lost decision from these. The operator now decides its lock (X6).
                 Record::RestoredExpiry(..)
@@ -434,6 +443,8 @@ impl LedgerState {
             RecordKey::LockDecision(id) => {
                 Record::LockDecision(id, Box::new(self.lock_decisions[&id].clone()))
             }
+            RecordKey::Member(key) => Record::Member(Box::new(self.members.by_key[&key].clone())),
+            RecordKey::Readiness(key) => Record::Readiness(key, self.members.reports[&key]),
             RecordKey::Debt(key) => Record::Debt(key, self.debts[&key]),
             RecordKey::AcceptedLoss
             | RecordKey::DeclaredLoss

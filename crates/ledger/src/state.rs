@@ -18,6 +18,7 @@ use crate::filings::funding::FundingLocation;
 use crate::filings::hub::HubFilingKey;
 use crate::filings::quotas::Quotas;
 use crate::filings::voucher_claims::HeldClaims;
+use crate::members::Members;
 use crate::records::RecordKey;
 use crate::records::{Account, Channel, Filing};
 use crate::recovery::Recovery;
@@ -96,6 +97,7 @@ pub struct LedgerState {
     pub(crate) quotas: Quotas,
     /// The keys that get a credential.
     pub(crate) enrolled_keys: BTreeSet<NodeKey>,
+    pub(crate) members: Members,
     /// The statements, by account and index.
     pub(crate) entries: BTreeMap<(NodeKey, u64), Entry>,
     /// Each proposer's signature of the opening that merges its proposal with its recipient's. It is
@@ -171,6 +173,7 @@ impl LedgerState {
             lost_periods: BTreeSet::new(),
             quotas: Quotas::default(),
             enrolled_keys: BTreeSet::new(),
+            members: Members::default(),
             entries: BTreeMap::new(),
             credited: Amount::ZERO,
             addresses: BTreeSet::new(),

@@ -76,6 +76,10 @@ impl LedgerState {
             fences: fences.collect(),
             close_results: Vec::new(),
             proposals: self.list_proposals(&request.signer),
+            membership: (self
+                .members
+                .build_changed_membership(request.signer, &request.body.actions))
+            .map(Box::new),
             filed,
             funding_filings: self.answer_filing_queries(&request.body.actions),
             signatures: self.answer_signature_queries(&request.body.actions),

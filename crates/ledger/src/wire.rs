@@ -1,6 +1,7 @@
 //! The requests and responses of the ledger process. One TCP connection carries one request, which
 //! ends where the client shuts down its write half, and then one response.
 
+pub mod members;
 pub mod recovery;
 
 use meshpay_base::{Timestamp, define_bytes};
@@ -13,6 +14,7 @@ use meshpay_protocol::{Amount, ChannelId, Credential, Identity, NodeKey};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
+use self::members::{Member, MemberSummary};
 use self::recovery::{RecoveryCommand, RecoveryStatus};
 use crate::error::RequestError;
 
@@ -205,6 +207,10 @@ pub enum Command {
     GetChannelList(NodeKey),
     /// Shows or advances the recovery of lost records.
     Recovery(RecoveryCommand),
+    /// Adds members of the town, or replaces them.
+    SetMembers(Vec<Member>),
+    /// Lists one page of the members with a key above this one.
+    ListMembers(Option<NodeKey>),
 }
 
 /// One transmission of a command.
@@ -263,7 +269,7 @@ pub enum Reply {
     Provisioned(Provisioned),
     /// To an audit.
     Audit(Audit),
-    /// To a test control: the ledger's time.
+    /// To a test control or a change of members: the ledger's time.
     Time(Timestamp),
     /// To a check of a key.
     IsKnown(bool),
@@ -279,6 +285,8 @@ pub enum Reply {
     Encrypted(EncryptedReply),
     /// The last recovery, if there was one.
     Recovery(Option<Box<RecoveryStatus>>),
+    /// One page of members.
+    Members(Vec<MemberSummary>),
 }
 
 impl Reply {

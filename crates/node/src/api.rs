@@ -5,6 +5,7 @@ mod funds;
 pub(crate) mod io;
 pub(crate) mod output_queue;
 mod rejection;
+mod town;
 
 use std::time::Duration;
 
@@ -23,6 +24,10 @@ pub use meshpay_routing::Quote;
 
 pub use self::funds::{Funds, PeerFunds};
 pub use self::rejection::{Rejection, RejectionCounts};
+pub use self::town::{
+    MemberStatus, MembershipView, PlannedChannelState, PlannedChannelView, QueryState,
+    StatusRecord, TownStatus,
+};
 pub use crate::api::fee_limit::get_fee_limit;
 use crate::config::ReservationOptions;
 use crate::power::{PowerMode, PowerState};
@@ -148,6 +153,16 @@ pub enum Request {
     SetPowerMode(PowerMode),
     /// Syncs with the ledger now. [`Response::Info`].
     SyncLedger,
+    /// [`Response::Membership`], as of the last ledger sync.
+    GetMembership,
+    /// Stores the user's consent to the planned channels `ids`, so that the node accepts their proposals at
+    /// its ledger syncs. It proposes none. [`Response::Membership`].
+    AcceptPlannedChannels { ids: Vec<ChannelId> },
+    /// Stores whether the town's kiosks and its operator learn how full the channels are.
+    /// [`Response::Membership`].
+    SetFillLevelSharing { is_enabled: bool },
+    /// [`Response::TownStatus`], at once. It starts a round of queries, unless one runs or has just ended.
+    GetTownStatus,
 }
 
 /// A purchase that was not paid with this wallet.
@@ -270,6 +285,9 @@ pub enum Response {
     Proposed(ChannelId),
     Proposals(Vec<ProposalView>),
     Withdrawn(Box<ProposalView>),
+    /// Absent if no roster lists the wallet.
+    Membership(Option<Box<MembershipView>>),
+    TownStatus(TownStatus),
 }
 
 /// A node's identity, funds and counters.
@@ -413,6 +431,20 @@ pub enum ApiError {
     /// No reservation has this id.
     #[error("no reservation has id {0}")]
     UnknownReservation(ReservationId),
+    /// The node has no part of a roster.
+    #[error(
+        "no roster lists this wallet yet: give its address to the ledger's operator, and sync with the \
+         ledger after `meshpay ledger setup` has run"
+    )]
+    NoMembership,
+    /// The roster no longer plans the channel that the user has seen.
+    #[error(
+        "the roster plans no channel with id {0} for this wallet; review the planned channels again"
+    )]
+    UnplannedChannel(ChannelId),
+    /// Only a kiosk of the roster asks for the town's status.
+    #[error("the town's status is available only at a kiosk")]
+    NotKiosk,
     /// The protocol refused the request.
     #[error(transparent)]
     Refused(#[from] Refusal),

@@ -25,6 +25,8 @@ pub struct NodeConfig {
     /// default five times the timeout, and at least 10 minutes.
     pub grace_period_s: Option<u64>,
     pub reservations: ReservationOptions,
+    /// Whether the node accepts every channel that the ledger's roster plans for it, without its user.
+    pub accept_roster: bool,
     /// Whether the node emits [`Output::History`](crate::Output::History).
     pub record_history: bool,
     /// The time between two ledger syncs while the ledger answers.
@@ -47,6 +49,7 @@ impl Default for NodeConfig {
             funding: FundingLimits::default(),
             grace_period_s: None,
             reservations: ReservationOptions::default(),
+            accept_roster: false,
             record_history: false,
             ledger_interval_s: 120,
             ack_delay_ms: 900,

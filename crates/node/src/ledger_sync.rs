@@ -11,6 +11,7 @@ use meshpay_protocol::{Amount, Context, Engine, NodeKey, ProposalView, StoreErro
 
 use crate::api::ApiError;
 use crate::api::io::{RequestId, SyncError};
+use crate::town::Enrollment;
 
 /// The least time between two syncs that no client asked for.
 const MIN_INTERVAL: Duration = Duration::from_millis(250);
@@ -101,6 +102,7 @@ impl LedgerSync {
     pub fn start_due_sync(
         &mut self,
         engine: &mut Engine,
+        enrollment: &mut Enrollment,
         now: Instant,
     ) -> Option<Box<Signed<SyncRequest>>> {
         if self.get_next_deadline().is_none_or(|deadline| now < deadline) {
@@ -118,6 +120,7 @@ impl LedgerSync {
             requests.push((id, request, action_index));
         }
         actions.extend(self.answers.iter().cloned());
+        enrollment.extend_actions(engine, &mut actions);
         let sync_request = engine.prepare_sync(actions);
         self.forwarded_indices = (0..)
             .zip(&sync_request.body.actions)
@@ -134,6 +137,7 @@ impl LedgerSync {
     pub fn finish_sync(
         &mut self,
         engine: &mut Engine,
+        enrollment: &mut Enrollment,
         context: Context<'_>,
         answer: Result<Box<Signed<AccountView>>, SyncError>,
     ) -> Result<Vec<RequestOutcome>, StoreError> {
@@ -146,6 +150,9 @@ impl LedgerSync {
             engine.handle_sync_failure(context);
         }
         self.schedule_sync(engine, context.now.monotonic, view.as_ref().ok());
+        if view.as_ref().is_ok_and(|view| enrollment.handle_view(engine, view)) {
+            self.request_sync(context.now.monotonic);
+        }
         let mut outcomes = Vec::new();
         for (id, request, action_index) in requests {
             let is_unsent = action_index.is_none() && needs_account(&request, self.own_key);

@@ -14,6 +14,7 @@ mod payments;
 mod peers;
 mod power;
 mod reservations;
+mod town;
 
 mod transport;
 

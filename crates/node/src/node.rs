@@ -7,6 +7,7 @@ mod power;
 mod requests;
 mod routes;
 mod timers;
+mod town;
 
 use std::time::Duration;
 
@@ -37,6 +38,7 @@ use crate::peers::{PeerView, Peers};
 use crate::power::Power;
 use crate::reservations::Reservations;
 use crate::reservations::policy::PolicyDriver;
+use crate::town::Town;
 use crate::transport::Transport;
 
 /// One boot of one node.
@@ -59,6 +61,7 @@ pub struct Node {
     policy_driver: PolicyDriver,
     probes: Probes,
     power: Power,
+    town: Town,
     outputs: OutputQueue,
     /// Whether an input arrived since the components last exchanged their outputs.
     needs_exchange: bool,
@@ -136,6 +139,14 @@ impl Node {
                 store,
                 now.monotonic,
             )?,
+            town: Town::load(
+                now.monotonic,
+                identity.clone(),
+                config.accept_roster,
+                &engine,
+                store,
+                derive_seed("town"),
+            ),
             probes: Probes::new(identity.clone(), derive_seed("probes")),
             power: Power::new(now.monotonic, kind, config.power),
             transport: Transport::new(
@@ -241,8 +252,12 @@ impl Node {
     ) -> Result<(), StoreError> {
         self.needs_exchange = true;
         let context = NodeContext::new(now, store, &self.transport, &self.peers.reachability);
-        let outcomes =
-            self.ledger_sync.finish_sync(&mut self.engine, context.as_engine_context(), answer)?;
+        let outcomes = self.ledger_sync.finish_sync(
+            &mut self.engine,
+            &mut self.town.enrollment,
+            context.as_engine_context(),
+            answer,
+        )?;
         self.transport.expedite_lock_offers(&mut self.engine, now.monotonic, false);
         for (id, outcome) in outcomes {
             let result = outcome.map(|it| self.make_ledger_response(now, store, it));

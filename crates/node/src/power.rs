@@ -121,6 +121,10 @@ impl Power {
         self.state
     }
 
+    pub fn get_device_status(&self) -> DeviceStatus {
+        self.device
+    }
+
     pub fn is_asleep(&self) -> bool {
         matches!(self.state, PowerState::Asleep { .. })
     }

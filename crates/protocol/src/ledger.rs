@@ -29,6 +29,7 @@ use crate::lock::{ChannelId, Lock, LockReference};
 use crate::message::{VoucherCommit, VoucherOffer};
 use crate::state::{BootNonce, Opening, OperationList, Refills, Side, SignedState};
 use crate::terms::{Condition, Proof};
+use crate::town::{Membership, Readiness};
 
 const PROVISIONED_DOMAIN: &str = "provisioned-certificate";
 
@@ -275,6 +276,8 @@ pub enum Action {
     QuerySignatures { condition: Condition },
     /// Raises the account holder's cumulative deposit in an open channel to `deposit`, from its account (D1).
     Refill { channel: ChannelId, deposit: Amount },
+    /// Tells the operator how the wallet is prepared. Only a wallet with a [`Membership`] sends it.
+    ReportReadiness(Readiness),
 }
 
 /// An incoming funding lock, as a store that may be old shows it: open, and with no claim above `total`.
@@ -429,6 +432,8 @@ pub struct AccountView {
     pub close_results: Vec<Signed<CloseResult>>,
     /// The proposals by and to the account holder.
     pub proposals: Vec<Proposal>,
+    /// The account's part of the roster, unless the sync's [`Action::ReportReadiness`] has its digest.
+    pub membership: Option<Box<Membership>>,
     /// The [`Action::to_filing_digest`] of the sync's valid filings.
     pub filed: Vec<Digest>,
     /// The answers to the sync's [`Action::QueryFilings`].

@@ -27,6 +27,7 @@ pub mod state;
 mod store;
 mod terms;
 pub mod text;
+pub mod town;
 mod view;
 
 pub use amount::{Amount, FeePolicy};
@@ -64,5 +65,5 @@ pub use terms::{
 };
 pub use view::{
     ChannelPhase, ChannelView, DepositView, FundingView, LockView, LockWait, ProposalView, Refusal,
-    SessionEpoch, VoucherQuote,
+    RelayCounts, SessionEpoch, VoucherQuote,
 };

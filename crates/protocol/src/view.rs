@@ -67,6 +67,14 @@ pub struct FundingView {
     pub own_opening_amount: Amount,
 }
 
+/// The locks that have arrived for forwarding since the boot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct RelayCounts {
+    pub received: u64,
+    /// Those among them that the node released at once, such as for lack of funds.
+    pub refused: u64,
+}
+
 /// A proposal as one of its parties sees it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ProposalView {

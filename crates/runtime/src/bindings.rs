@@ -214,6 +214,10 @@ export_operations! {
     set_automatic_reservations(request: AutomaticReservationsRequest) -> Info;
     set_power_mode(request: PowerModeRequest) -> Info;
     report_device_status(status: DeviceStatus) -> Info;
+    get_membership() -> Option<Membership>;
+    join_town(request: JoinRequest) -> Membership;
+    set_fill_level_sharing(request: SharingRequest) -> Membership;
+    get_town_status() -> TownStatus;
     list_payees() -> Vec<Payee>;
     save_payee(request: PayeeRequest) -> Payee;
     remove_payee(key: NodeKey) -> Vec<Payee>;

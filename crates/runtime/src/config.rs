@@ -59,6 +59,9 @@ pub struct Config {
     pub funding: Option<FundingLimits>,
     /// What the wallet reserves by itself; `None` as for `mesh`.
     pub reservations: Option<ReservationOptions>,
+    /// Whether the node accepts every channel that the ledger's roster plans for it, without its user.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub accept_roster: bool,
     /// When a phone relays, and how long it sleeps; `None` as for `mesh`.
     pub power: Option<PowerOptions>,
     /// What the HTTP API admits.
@@ -153,6 +156,7 @@ impl Default for Config {
             mesh: None,
             funding: None,
             reservations: None,
+            accept_roster: false,
             power: None,
             api_limits: ApiLimits::default(),
             emulator: None,

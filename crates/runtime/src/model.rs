@@ -16,6 +16,7 @@ mod quote;
 mod refund;
 mod reservation;
 mod takings;
+mod town;
 
 pub use channel::{
     Channel, ChannelPhase, CloseChannelRequest, Lock, LockWait, OpenChannelRequest,
@@ -40,6 +41,10 @@ pub use quote::{Quote, QuoteRequest};
 pub use refund::{PaidIdsQuery, PayeeRecord, Refund, derive_payment_ids, iter_legacy_payment_ids};
 pub use reservation::{Reservation, ReservationPhase, ReservationRequest};
 pub use takings::{Takings, TakingsInterval, TakingsQuery};
+pub use town::{
+    JoinRequest, MemberProblem, MemberStatus, Membership, PlannedChannel, PlannedChannelState,
+    QueryState, SharingRequest, TownStatus,
+};
 
 /// Formats cents as units with two decimals, such as `-2.50`.
 pub fn format_amount(cents: impl Into<i128>) -> String {

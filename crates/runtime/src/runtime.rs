@@ -279,6 +279,7 @@ impl NodeRuntime {
             record_history: self.history_log.is_some(),
             funding: config.funding.unwrap_or_default(),
             reservations: config.reservations.unwrap_or_default(),
+            accept_roster: config.accept_roster,
             mesh: config.mesh.clone().unwrap_or_default(),
             ..NodeConfig::default()
         };

@@ -14,6 +14,7 @@ mod quotes;
 mod refunds;
 mod reservations;
 mod takings;
+mod town;
 
 use std::sync::Arc;
 use std::task::{Context, Poll};

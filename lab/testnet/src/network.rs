@@ -56,6 +56,8 @@ pub struct TestNetwork {
     last_sequence: u64,
     /// By node.
     sent_byte_counts: Vec<usize>,
+    /// By the link's ends in ascending order.
+    link_byte_counts: BTreeMap<[NodeIndex; 2], usize>,
 }
 
 fn sort_ends(mut ends: [NodeIndex; 2]) -> [NodeIndex; 2] {
@@ -72,6 +74,7 @@ impl TestNetwork {
         let mut network = Self {
             ledger,
             sent_byte_counts: vec![0; devices.len()],
+            link_byte_counts: BTreeMap::new(),
             devices,
             links: BTreeMap::new(),
             time: Instant(0),
@@ -90,6 +93,11 @@ impl TestNetwork {
     /// The bytes of all frames that `node` has sent.
     pub fn get_sent_byte_count(&self, node: NodeIndex) -> usize {
         self.sent_byte_counts[node]
+    }
+
+    /// The bytes of all frames that the link between `ends` has carried, in both directions.
+    pub fn get_link_byte_count(&self, ends: [NodeIndex; 2]) -> usize {
+        self.link_byte_counts.get(&sort_ends(ends)).copied().unwrap_or(0)
     }
 
     pub fn get_now(&self) -> Now {
@@ -342,6 +350,7 @@ impl TestNetwork {
     fn transmit_frame(&mut self, sender: NodeIndex, link: LinkId, bytes: Vec<u8>) {
         let receiver = link.0 as NodeIndex;
         self.sent_byte_counts[sender] += bytes.len();
+        *self.link_byte_counts.entry(sort_ends([sender, receiver])).or_default() += bytes.len();
         let options = self.links.get(&sort_ends([sender, receiver])).copied();
         if let Some(options) = options.filter(|options| !options.is_cut) {
             self.schedule_event(options.delay, receiver, Event::Frame { sender, bytes });

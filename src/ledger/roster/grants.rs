@@ -6,7 +6,7 @@ use anyhow::ensure;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use meshpay_base::Address;
 use meshpay_ledger::provision::ChannelPlan;
-use meshpay_ledger::wire::{Cause, DepositId};
+use meshpay_ledger::wire::{Cause, Deposit, DepositId, members};
 use meshpay_ledger::{Client, ClientError};
 use meshpay_protocol::codec::hash;
 use meshpay_protocol::ledger::LedgerStatus;
@@ -23,6 +23,32 @@ pub fn derive_deposit_id(account: NodeKey) -> DepositId {
     DepositId(hash("roster-deposit", &account).truncate())
 }
 
+/// A roster credits `account` once with its deposit for a planned channel with `peer`, under this id.
+fn derive_channel_deposit_id(account: NodeKey, peer: NodeKey) -> DepositId {
+    DepositId(hash("roster-channel-deposit", &(account, peer)).truncate())
+}
+
+/// The credits from which the ends of the planned channel `opening` pay their deposits.
+pub fn iter_channel_credits(opening: &Opening) -> impl Iterator<Item = Deposit> + use<> {
+    let [first, second] = opening.parties;
+    [(first, second), (second, first)].into_iter().map(|(own, peer)| Deposit {
+        id: derive_channel_deposit_id(own.key, peer.key),
+        account: own.key,
+        amount: own.deposit,
+    })
+}
+
+/// How the channel of a roster's row opens.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Custody {
+    /// The operator signs with the keys in both homes.
+    Operator,
+    /// The operator credits the deposits to the accounts, and the ends accept the channel.
+    Members,
+    /// An earlier roster has opened it, and a home has moved since.
+    Opened,
+}
+
 /// The opening of `plan`, whose nodes are indices into `wallets`.
 pub fn build_opening(plan: &ChannelPlan, wallets: &[Wallet]) -> Opening {
     let [first, second] = [0, 1].map(|end| {
@@ -34,8 +60,8 @@ pub fn build_opening(plan: &ChannelPlan, wallets: &[Wallet]) -> Opening {
 
 /// What the ledger holds of one account.
 struct Grant {
-    /// What a roster has credited.
-    funds: Option<Amount>,
+    /// Each credit of new money.
+    deposits: HashMap<DepositId, Amount>,
     /// Every channel that the account ever had.
     channels: Vec<(Opening, LedgerStatus)>,
 }
@@ -46,6 +72,7 @@ pub struct Grants {
     addresses: HashSet<Address>,
     /// The channels that rosters have opened. Each is only in the statements of its ends with a deposit.
     roster_channels: HashSet<ChannelId>,
+    pub members: HashMap<NodeKey, members::Member>,
 }
 
 impl Grants {
@@ -58,25 +85,57 @@ impl Grants {
         let mut responses = requests.buffer_unordered(REQUEST_CONCURRENCY);
         let (mut accounts, mut roster_channels) = (HashMap::new(), HashSet::new());
         while let Some((key, entries, listings)) = responses.try_next().await? {
-            let (mut funds, deposit_id) = (None, derive_deposit_id(key));
+            let mut deposits = HashMap::new();
             for entry in entries {
                 match entry.cause {
-                    Cause::Deposit(id) if id == deposit_id => {
-                        funds = entry.change_cents.try_into().ok().map(Amount);
+                    Cause::Deposit(id) => {
+                        deposits.extend(entry.change_cents.try_into().map(|it| (id, Amount(it))));
                     }
                     Cause::Provision(id) => drop(roster_channels.insert(id)),
                     _ => {}
                 }
             }
             let channels = listings.into_iter().map(|it| (it.certificate.body.opening, it.status));
-            accounts.insert(key, Grant { funds, channels: channels.collect() });
+            accounts.insert(key, Grant { deposits, channels: channels.collect() });
         }
         let addresses = accounts.keys().map(|key| key.to_address()).collect();
-        Ok(Self { accounts, addresses, roster_channels })
+        let members = client.list_members(operator).await?.into_iter();
+        let members = members.map(|summary| (summary.member.key, summary.member)).collect();
+        Ok(Self { accounts, addresses, roster_channels, members })
     }
 
     fn list_channels(&self, account: NodeKey) -> &[(Opening, LedgerStatus)] {
         self.accounts.get(&account).map_or(&[], |grant| &grant.channels)
+    }
+
+    fn find_credit(&self, account: NodeKey, id: DepositId) -> Option<Amount> {
+        self.accounts.get(&account)?.deposits.get(&id).copied()
+    }
+
+    fn find_first_channel(&self, opening: &Opening) -> Option<&Opening> {
+        // One end is often a kiosk with thousands of channels.
+        let mut keys = opening.parties.map(|party| party.key);
+        keys.sort_by_key(|key| self.list_channels(*key).len());
+        let mut earlier = self.list_channels(keys[0]).iter().map(|(opening, _)| opening);
+        earlier.find(|it| it.find_side(&keys[1]).is_some())
+    }
+
+    fn is_credited(&self, opening: &Opening) -> bool {
+        iter_channel_credits(opening).any(|it| self.find_credit(it.account, it.id).is_some())
+    }
+
+    /// A channel whose deposits are credited stays with its members, or it would be funded twice.
+    pub fn find_custody(&self, plan: &ChannelPlan, wallets: &[Wallet]) -> Custody {
+        let opening = build_opening(plan, wallets);
+        if self.is_credited(&opening) {
+            Custody::Members
+        } else if plan.nodes.iter().all(|index| wallets[*index].local.is_some()) {
+            Custody::Operator
+        } else if self.find_first_channel(&opening).is_some() {
+            Custody::Opened
+        } else {
+            Custody::Members
+        }
     }
 
     fn is_from_roster(&self, opening: &Opening) -> bool {
@@ -92,8 +151,10 @@ impl Grants {
     /// Counts the accounts that got funds or a channel from a roster, and are none of `wallets`.
     pub fn count_unlisted_accounts(&self, wallets: &[Wallet]) -> usize {
         let keys: HashSet<NodeKey> = wallets.iter().map(|wallet| wallet.contact.key).collect();
-        let granted = self.accounts.iter().filter(|(_, it)| {
-            it.funds.is_some() || it.channels.iter().any(|(it, _)| self.is_from_roster(it))
+        let granted = self.accounts.iter().filter(|(key, grant)| {
+            grant.deposits.contains_key(&derive_deposit_id(**key))
+                || grant.channels.iter().any(|(it, _)| self.is_from_roster(it))
+                || self.members.get(key).is_some_and(|member| !member.openings.is_empty())
         });
         granted.filter(|(key, _)| !keys.contains(key)).count()
     }
@@ -119,19 +180,32 @@ impl Grants {
         funds.chain(deposits).sum()
     }
 
+    /// Fails if only addresses.csv knows `wallet`. It may be that of another ledger, whose key is deleted.
+    fn check_known_wallet(&self, member: &Member, wallet: &Wallet) -> anyhow::Result<()> {
+        let (key, name) = (wallet.contact.key, &member.name);
+        let is_at_ledger = self.accounts.contains_key(&key) || self.members.contains_key(&key);
+        ensure!(
+            is_at_ledger || member.key.is_some() || wallet.local.is_some(),
+            "{name:?} is in addresses.csv, but has no home and no account at this ledger; give \
+             its address in the roster, or remove it from that file for a new wallet"
+        );
+        Ok(())
+    }
+
     fn compute_new_funds(&self, member: &Member, wallet: &Wallet) -> anyhow::Result<Amount> {
-        let (Member { name, funds, key, .. }, grant) =
-            (member, self.accounts.get(&wallet.contact.key));
+        let (Member { name, funds, .. }, grant) = (member, self.accounts.get(&wallet.contact.key));
         ensure!(
             grant.is_some() || !self.addresses.contains(&wallet.contact.key.to_address()),
             "the address of {name:?} belongs to another key; create a new wallet for that name"
         );
-        ensure!(
-            *funds == Amount::ZERO || grant.is_some() || key.is_some() || wallet.local.is_some(),
-            "{name:?} is in addresses.csv, but has no home and no account at this ledger; give \
-             its address in the roster, or remove it from that file for a new wallet"
-        );
-        let Some(earlier) = grant.and_then(|it| it.funds) else { return Ok(*funds) };
+        if *funds > Amount::ZERO {
+            self.check_known_wallet(member, wallet)?;
+        }
+        let Some(earlier) =
+            self.find_credit(wallet.contact.key, derive_deposit_id(wallet.contact.key))
+        else {
+            return Ok(*funds);
+        };
         ensure!(
             [Amount::ZERO, earlier].contains(funds),
             "{name:?} has funds of {funds}, but got {earlier}; a roster funds each wallet once, \
@@ -146,12 +220,25 @@ impl Grants {
         roster: &Roster,
         wallets: &[Wallet],
     ) -> anyhow::Result<Amount> {
-        let ends = plan.nodes.map(|index| &wallets[index]);
         let [name, peer] = plan.nodes.map(|index| &roster.members[index].name);
-        let [first, second] = ends.map(|it| &it.contact);
         let opening = build_opening(plan, wallets);
-        let mut earlier = self.list_channels(first.key).iter().map(|(opening, _)| opening);
-        if let Some(earlier) = earlier.find(|it| it.find_side(&second.key).is_some()) {
+        for index in plan.nodes {
+            self.check_known_wallet(&roster.members[index], &wallets[index])?;
+        }
+        let planned =
+            self.members.get(&opening.parties[0].key).into_iter().flat_map(|it| &it.openings);
+        let mut planned = planned.filter(|it| it.find_side(&opening.parties[1].key).is_some());
+        let credits = iter_channel_credits(&opening)
+            .map(|it| (it.amount, self.find_credit(it.account, it.id)));
+        let credits = Vec::from_iter(credits);
+        ensure!(
+            planned.all(|it| *it == opening)
+                && credits.iter().all(|(new, old)| old.is_none_or(|old| old == *new)),
+            "a roster has planned the channel of {name:?} with {peer:?} with other deposits"
+        );
+        if let Some(earlier) =
+            self.find_first_channel(&opening).filter(|_| !self.is_credited(&opening))
+        {
             ensure!(
                 self.is_from_roster(earlier),
                 "{name:?} and {peer:?} have opened channel {} themselves, and a roster opens only \
@@ -164,11 +251,6 @@ impl Grants {
             );
             return Ok(Amount::ZERO);
         }
-        ensure!(
-            ends.iter().all(|it| it.local.is_some()),
-            "the channel of {name:?} with {peer:?} is new, which needs the \
-             keys in both homes; fund the wallets, and let them run `meshpay channel open`"
-        );
-        Ok(opening.sum_deposits())
+        Ok(credits.into_iter().filter(|(_, old)| old.is_none()).map(|(new, _)| new).sum())
     }
 }

@@ -5,6 +5,7 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use meshpay_base::NodeKind;
+use meshpay_ledger::limits::MAX_NAME_BYTES;
 use meshpay_ledger::provision::ChannelPlan;
 use meshpay_protocol::text::Contact;
 use meshpay_protocol::{Amount, NodeKey};
@@ -12,12 +13,11 @@ use meshpay_protocol::{Amount, NodeKey};
 use crate::money_table::{Columns, read_money_table};
 use crate::names::fold_name;
 
-const MAX_NAME_BYTES: usize = 100;
-const COLUMNS: Columns<3> = Columns {
+const COLUMNS: Columns<4> = Columns {
     required: &["name"],
     optional: &["kind", "address", "funds", "peer", "deposit", "peer_deposit"],
-    labels: &[],
-    amounts: ["funds", "deposit", "peer_deposit"],
+    labels: &["daily_takings"],
+    amounts: ["funds", "daily_takings", "deposit", "peer_deposit"],
 };
 
 /// One wallet of the roster.
@@ -28,6 +28,10 @@ pub struct Member {
     /// The key of a wallet that its holder made. The others get a home.
     pub key: Option<NodeKey>,
     pub funds: Amount,
+    /// Whether a row has the kind `vendor`, which is a phone that sells.
+    pub is_vendor: bool,
+    /// Zero if no row has an estimate.
+    pub daily_takings: Amount,
 }
 
 #[derive(Default)]
@@ -41,7 +45,7 @@ pub struct Roster {
 pub fn read_roster(path: &Path) -> anyhow::Result<Roster> {
     let (mut roster, mut indices) = (Roster::default(), HashMap::new());
     let (mut keys, mut channels) = (HashSet::new(), Vec::new());
-    read_money_table(path, &COLUMNS, |row, [funds, deposits @ ..]| {
+    read_money_table(path, &COLUMNS, |row, [funds, daily_takings, deposits @ ..]| {
         let name = row.get_text("name");
         check_name(name)?;
         let index = *indices.entry(fold_name(&derive_directory_name(name))).or_insert_with(|| {
@@ -50,11 +54,14 @@ pub fn read_roster(path: &Path) -> anyhow::Result<Roster> {
                 kind: None,
                 key: None,
                 funds: Amount::ZERO,
+                is_vendor: false,
+                daily_takings: Amount::ZERO,
             });
             roster.members.len() - 1
         });
         let member = &mut roster.members[index];
         member.add_row(row.get_text("kind"), row.get_text("address"), funds, &mut keys)?;
+        member.set_daily_takings(daily_takings)?;
         match (row.get_text("peer"), deposits[0].checked_add(deposits[1])) {
             ("", Some(Amount::ZERO)) => {}
             ("", _) => return Err("the row has a deposit and no peer".into()),
@@ -79,11 +86,6 @@ pub fn read_roster(path: &Path) -> anyhow::Result<Roster> {
         ensure!(
             pairs.insert([index.min(peer_index), index.max(peer_index)]),
             "{subject} is listed twice"
-        );
-        ensure!(
-            [index, peer_index].iter().all(|it| roster.members[*it].key.is_none()),
-            "{subject} needs the signature of a wallet that is given by its address; fund that \
-             wallet, and let it run `meshpay channel open`"
         );
         roster.channels.push(ChannelPlan { nodes: [index, peer_index], deposits });
     }
@@ -121,6 +123,18 @@ fn check_name(name: &str) -> Result<(), String> {
 }
 
 impl Member {
+    fn set_daily_takings(&mut self, amount: Amount) -> Result<(), String> {
+        let earlier = self.daily_takings;
+        if earlier.min(amount) > Amount::ZERO && earlier != amount {
+            return Err(format!(
+                "daily_takings is {amount}, but an earlier row of {:?} has {earlier}",
+                self.name
+            ));
+        }
+        self.daily_takings = earlier.max(amount);
+        Ok(())
+    }
+
     fn add_row(
         &mut self,
         kind: &str,
@@ -128,11 +142,12 @@ impl Member {
         funds: Amount,
         keys: &mut HashSet<NodeKey>,
     ) -> Result<(), String> {
+        self.is_vendor |= kind.eq_ignore_ascii_case("vendor");
         let mut kind = match kind.to_lowercase().as_str() {
             "" => self.kind,
-            "phone" => Some(NodeKind::Phone),
+            "phone" | "vendor" => Some(NodeKind::Phone),
             "kiosk" => Some(NodeKind::Kiosk),
-            _ => return Err(format!("kind is {kind:.20?}; expected phone or kiosk")),
+            _ => return Err(format!("kind is {kind:.20?}; expected phone, vendor or kiosk")),
         };
         if self.kind.is_some() && kind != self.kind
             || self.key.is_some() && !address.is_empty()

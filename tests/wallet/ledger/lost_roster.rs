@@ -55,5 +55,5 @@ fn lost_roster_is_repeated_after_its_homes_have_moved() {
     fs::remove_dir_all(directory.join("ledger")).unwrap();
     network.start_ledger();
     run_setup(&network, ROSTER).expect_error(1, "no account at this ledger");
-    run_setup(&network, &ROSTER.replace("10", "")).expect_error(1, "keys in both homes");
+    run_setup(&network, &ROSTER.replace("10", "")).expect_error(1, "no account at this ledger");
 }

@@ -141,7 +141,6 @@ fn repeated_setup_creates_money_only_for_new_people() {
         (roster.replace("José", "Josef"), "may be the same people"),
         (roster.replace("market,50", "market,60"), "other deposits"),
         (roster.replace("ben,,10", "carla,,5,,\nben,,20"), "funds each wallet once"),
-        (format!("{roster}carla,,5,market,5\n"), "needs the keys in both homes"),
     ] {
         for options in [&["--dry-run"][..], &[]] {
             run_setup(&network, &roster, options).expect_error(1, expected);

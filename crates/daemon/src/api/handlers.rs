@@ -375,6 +375,40 @@ pub(super) async fn get_takings(
     Ok(Json(wallet.get_takings(query).await?))
 }
 
+/// Returns what the roster said of this wallet at the last ledger sync, or null if it does not list it.
+#[utoipa::path(get, path = "/v1/town/membership",
+    responses((status = OK, description = "The membership", body = Option<Membership>)))]
+pub(super) async fn get_membership(State(wallet): State<Wallet>) -> Answer<Option<Membership>> {
+    Ok(Json(wallet.get_membership().await?))
+}
+
+/// Accepts planned channels at the ledger. Each opens once its peer has accepted it too.
+#[utoipa::path(post, path = "/v1/town/join",
+    responses((status = OK, description = "The membership", body = Membership)))]
+pub(super) async fn join_town(
+    State(wallet): State<Wallet>,
+    Json(request): Json<JoinRequest>,
+) -> Answer<Membership> {
+    Ok(Json(wallet.join_town(request).await?))
+}
+
+/// Sets whether the town's kiosks and its operator learn how full this wallet's channels are.
+#[utoipa::path(post, path = "/v1/town/sharing",
+    responses((status = OK, description = "The membership", body = Membership)))]
+pub(super) async fn set_fill_level_sharing(
+    State(wallet): State<Wallet>,
+    Json(request): Json<SharingRequest>,
+) -> Answer<Membership> {
+    Ok(Json(wallet.set_fill_level_sharing(request).await?))
+}
+
+/// Returns what this kiosk knows of the town's kiosks and vendors, and starts to ask them again.
+#[utoipa::path(get, path = "/v1/town/status",
+    responses((status = OK, description = "The town", body = TownStatus)))]
+pub(super) async fn get_town_status(State(wallet): State<Wallet>) -> Answer<TownStatus> {
+    Ok(Json(wallet.get_town_status().await?))
+}
+
 /// Streams every later event as server-sent events.
 ///
 /// The stream ends instead of skipping an event. After it ends, subscribe again and then read the

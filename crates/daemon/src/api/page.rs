@@ -42,6 +42,7 @@ const FILES: &[(&str, &str, &str)] = &[
     include_script!("screen.js"),
     include_script!("signature.js"),
     include_script!("till.js"),
+    include_script!("town.js"),
 ];
 
 /// Built at the first request, because most nodes never serve it.

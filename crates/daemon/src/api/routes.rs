@@ -45,6 +45,10 @@ pub(super) fn build_routes() -> Router<Wallet> {
         .route("/v1/channels/{id}/accept", post(accept_proposal))
         .route("/v1/channels/{id}/close", post(close_channel))
         .route("/v1/ledger/visit", post(visit_ledger))
+        .route("/v1/town/membership", get(get_membership))
+        .route("/v1/town/join", post(join_town))
+        .route("/v1/town/sharing", post(set_fill_level_sharing))
+        .route("/v1/town/status", get(get_town_status))
         .route("/v1/events", get(stream_events))
         .route("/v1/qr", post(render_qr_code))
         .route("/metrics", get(get_metrics))
@@ -102,7 +106,8 @@ pub(super) fn check_unread_input(head: &Parts, body: &[u8]) -> Result<(), ErrorB
         open_channel, accept_proposal, close_channel, visit_ledger, stream_events, render_qr_code,
         get_metrics, list_payees, save_payee, remove_payee, get_takings, prepare_refund,
         list_reservations, open_reservation, close_reservation, create_quote, prepare_for_outage,
-        get_funds, set_automatic_reservations, set_power_mode, report_device_status
+        get_funds, set_automatic_reservations, set_power_mode, report_device_status,
+        get_membership, join_town, set_fill_level_sharing, get_town_status
     ),
     components(schemas(ErrorBody)),
     security(("token" = []))

@@ -307,7 +307,11 @@ impl LedgerState {
         self.mark_changed(RecordKey::Channel(id));
     }
 
-    fn find_proposal(&self, proposer: &NodeKey, recipient: &NodeKey) -> Option<&Proposal> {
+    pub(crate) fn find_proposal(
+        &self,
+        proposer: &NodeKey,
+        recipient: &NodeKey,
+    ) -> Option<&Proposal> {
         let proposals = &self.accounts.get(proposer)?.proposals;
         proposals.iter().find(|proposal| proposal.recipient == *recipient)
     }

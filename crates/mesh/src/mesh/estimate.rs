@@ -189,6 +189,11 @@ impl Mesh {
         self.role.count_reachable_kiosks()
     }
 
+    /// Whether this node is a kiosk whose map has a path to `kiosk`.
+    pub fn has_backbone_path(&self, kiosk: Address) -> bool {
+        matches!(&self.role, Role::Kiosk(own) if own.backbone.get_distance(kiosk.into()).is_some())
+    }
+
     /// Whether this node has a radio link, even one on which no hello has named the neighbor yet.
     pub fn has_radio_link(&self) -> bool {
         self.links.has_radio_link()

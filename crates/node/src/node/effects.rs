@@ -16,7 +16,11 @@ impl Node {
     pub(super) fn exchange_outputs(&mut self, now: Now, store: &dyn Store) {
         self.handle_effects(now, store);
         self.run_payments(now, store);
-        if let Some(request) = self.ledger_sync.start_due_sync(&mut self.engine, now.monotonic) {
+        if let Some(request) = self.ledger_sync.start_due_sync(
+            &mut self.engine,
+            &mut self.town.enrollment,
+            now.monotonic,
+        ) {
             self.emit_when_durable(Output::Ledger(request));
         }
         self.run_peer_requests(now.monotonic);

@@ -250,6 +250,12 @@ impl Node {
                 let reply = PaidIdReply { nonce: query.nonce, page };
                 self.send_control_message(instant, query.address_body(sender, &reply));
             }
+            ControlKind::StatusQuery => {
+                self.answer_status_query(instant, sender, control.decode_body()?)?
+            }
+            ControlKind::Status => {
+                self.town.survey.handle_reply(instant, sender, control.decode_body()?)?
+            }
             ControlKind::PaidIds => {
                 let PaidIdReply { nonce, page } = control.decode_body()?;
                 if let Some(id) = self.peers.paid_id_queries.finish_query(sender, nonce) {

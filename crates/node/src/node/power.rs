@@ -73,6 +73,7 @@ fn find_awake_time(request: &Request) -> Option<Duration> {
         | Request::ListChannels
         | Request::ListReservations
         | Request::ListProposals
+        | Request::GetMembership
         | Request::SetPowerMode(_) => None,
         _ => Some(REQUEST_AWAKE_TIME),
     }

@@ -242,6 +242,7 @@ impl Node {
                 self.describe_channel(id).ok_or(Refusal::UnknownChannel(id))?
             }
             Request::CloseChannel { id, mode } => {
+                self.town.enrollment.revoke_consent(&mut self.engine, id);
                 // A proposal stays listed until the next sync, also if its channel has opened.
                 if let (None, Some(proposal)) = (self.describe_channel(id), self.find_proposal(id))
                 {
@@ -326,6 +327,16 @@ impl Node {
                 self.policy_driver.policy.options = options;
                 Response::Reservations(self.reservations.list_all(&self.engine))
             }
+            Request::GetMembership => self.describe_membership(),
+            Request::AcceptPlannedChannels { ids } => {
+                self.town.enrollment.accept_channels(&mut self.engine, &ids)?;
+                self.describe_membership()
+            }
+            Request::SetFillLevelSharing { is_enabled } => {
+                self.town.enrollment.set_fill_level_sharing(&mut self.engine, is_enabled)?;
+                self.describe_membership()
+            }
+            Request::GetTownStatus => Response::TownStatus(self.get_town_status(now.monotonic)?),
             Request::SyncLedger => {
                 self.ledger_sync.add_request(now.monotonic, request_id, LedgerRequest::Synchronize);
                 return Ok(None);

@@ -32,13 +32,15 @@ enum NodeTimer {
     PaymentStages,
     /// The requests to other nodes that await a response.
     PeerRequests,
+    /// The next query of a round that a client has started.
+    TownSurvey,
     LedgerSync,
 }
 
 impl NodeTimer {
     /// In the order in which they run. A payment's last attempt precedes its expiry, and that precedes
     /// the reply to a client whose wait ends at the same instant.
-    const ALL: [Self; 10] = [
+    const ALL: [Self; 11] = [
         Self::Power,
         Self::Router,
         Self::ReservationSearches,
@@ -48,6 +50,7 @@ impl NodeTimer {
         Self::PaymentWaiters,
         Self::PaymentStages,
         Self::PeerRequests,
+        Self::TownSurvey,
         Self::LedgerSync,
     ];
 }
@@ -109,6 +112,7 @@ impl Node {
             NodeTimer::PaymentWaiters => self.payments.waiters.get_next_deadline(),
             NodeTimer::PaymentStages => self.payments.get_stage_deadline(),
             NodeTimer::PeerRequests => self.peers.get_next_deadline(),
+            NodeTimer::TownSurvey => self.town.survey.get_next_deadline(),
             NodeTimer::LedgerSync => self.ledger_sync.get_next_deadline(),
         }
     }
@@ -170,6 +174,7 @@ impl Node {
                     self.emit_when_durable(Output::Reply { id, result });
                 }
             }
+            NodeTimer::TownSurvey => self.send_status_queries(instant),
             // Any input may advance these, so they run in the exchange of outputs that follows.
             NodeTimer::PaymentStages | NodeTimer::PeerRequests | NodeTimer::LedgerSync => {}
         }

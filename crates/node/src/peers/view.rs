@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use meshpay_base::{Address, Instant, NodeKind};
 use meshpay_mesh::{Locator, Mesh, PathEstimate as MeshEstimate};
-use meshpay_protocol::{Engine, ReservationId};
+use meshpay_protocol::{Engine, NodeKey, ReservationId};
 use meshpay_routing::{PathEstimate, PathTest, Radio};
 
 use super::echo::EchoReply;
@@ -50,6 +50,12 @@ impl<'a> PeerView<'a> {
         self.is_in_reach(peer)
             && (self.reachability.find_reach(self.now, EchoTarget::Node(peer)).is_some()
                 || self.mesh.estimate_path(self.now, peer, None) != MeshEstimate::Unknown)
+    }
+
+    /// Whether this kiosk has a link to `kiosk`, or a path in its map. That costs no message.
+    pub fn is_on_backbone(&self, kiosk: NodeKey) -> bool {
+        let address = kiosk.to_address();
+        self.mesh.has_backbone_path(address) || has_direct_link(self.mesh, self.now, address)
     }
 
     fn has_mesh_path(&self, peer: Address) -> bool {

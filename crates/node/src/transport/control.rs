@@ -23,6 +23,8 @@ pub(crate) enum ControlKind {
     Advert,
     Vendors,
     AdvertRequest,
+    StatusQuery,
+    Status,
 }
 
 /// A component's own message type.

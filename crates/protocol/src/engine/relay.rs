@@ -25,6 +25,7 @@ use crate::lock::{ChannelId, Hop, Lock, LockReference, LockSalt, ReleaseCause};
 use crate::message::LockFingerprint;
 use crate::route::RoutedLock;
 use crate::terms::Condition;
+use crate::view::RelayCounts;
 
 /// The relay stores nothing of a forwarded lock: the two channels' states hold all of it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -34,6 +35,23 @@ pub(super) struct Relay {
     forwarded: BTreeMap<(Condition, LockSalt), RankKey>,
     /// The rank with which each of those arrived.
     incoming_ranks: BTreeMap<RankKey, u8>,
+    counts: UncomparedCounts,
+}
+
+/// The counts affect no rule, so they must not tell two states of a model check apart.
+#[derive(Clone, Debug, Default)]
+struct UncomparedCounts(RelayCounts);
+
+impl PartialEq for UncomparedCounts {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+impl Eq for UncomparedCounts {}
+
+impl std::hash::Hash for UncomparedCounts {
+    fn hash<H: std::hash::Hasher>(&self, _: &mut H) {}
 }
 
 /// The ledger channel that an incoming lock counts against, and the lock. For a hub channel that is its last
@@ -41,6 +59,10 @@ pub(super) struct Relay {
 type RankKey = (ChannelId, LockReference);
 
 impl Relay {
+    pub fn get_counts(&self) -> RelayCounts {
+        self.counts.0
+    }
+
     /// Forwards, or else releases, a lock that arrived for the first time (P3).
     pub fn forward_lock(
         &mut self,
@@ -68,7 +90,9 @@ impl Relay {
             self.forwarded.insert(key, (source, reference));
             Ok(())
         });
+        self.counts.0.received += 1;
         if let Err(cause) = result {
+            self.counts.0.refused += 1;
             scope.channels.release_lock(reference, incoming, cause);
         }
     }

@@ -101,6 +101,16 @@ impl Engine {
         self.services.outbox.get(store, Key::Wallet)
     }
 
+    /// Stores the wallet's part of the town's roster with the next commit.
+    pub fn put_town_record(&mut self, record: &impl Stored) {
+        self.services.outbox.put(Key::Town, record);
+    }
+
+    /// The last argument of [`put_town_record`](Self::put_town_record).
+    pub fn get_town_record<T: Stored>(&self, store: &dyn Store) -> Result<Option<T>, StoreError> {
+        self.services.outbox.get(store, Key::Town)
+    }
+
     /// Fails the payment `id` if it is pending (P5).
     pub fn fail_payment(&mut self, context: Context<'_>, id: PaymentId, reason: FailureReason) {
         let (scope, roles) = &mut self.enter_scope(context);

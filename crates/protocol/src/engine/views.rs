@@ -86,6 +86,11 @@ impl Engine {
         self.ledger_client.get_certification()
     }
 
+    /// The locks that this boot was asked to forward.
+    pub fn get_relay_counts(&self) -> crate::RelayCounts {
+        self.roles.relay.get_counts()
+    }
+
     /// The last time that the ledger signed, and the account's balance then.
     pub fn get_account(&self) -> (Timestamp, Amount) {
         (self.services.clock.get_signed_time(), self.ledger_client.account_balance())

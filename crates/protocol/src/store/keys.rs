@@ -64,6 +64,8 @@ define_keys! {
     FinishedIncomingReservation(reservation: ReservationKey) = 19,
     /// What the wallet above the engine stores.
     Wallet = 20,
+    /// The wallet's part of the town's roster, which the engine does not interpret.
+    Town = 110,
     /// An index of the finished virtual channels of both ends, by big-endian claim expiry.
     ReservationExpiry(expiry: [u8; 8], reservation: ReservationKey) = 21,
     /// The secrets of a committed split payment (M3).

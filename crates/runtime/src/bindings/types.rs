@@ -2,6 +2,7 @@
 
 use meshpay_base::{Address, NodeKind};
 use meshpay_protocol::ledger::ProposalRefusal;
+use meshpay_protocol::town::Role;
 use meshpay_protocol::{ChannelId, HistoryState, InvoiceId, NodeKey, PaymentId, ReservationId};
 
 use crate::RunError;
@@ -59,7 +60,8 @@ export_as_text!(
     NodeKind,
     PaymentId,
     ProposalRefusal,
-    ReservationId
+    ReservationId,
+    Role
 );
 
 uniffi::custom_type!(usize, u64, {

@@ -279,6 +279,7 @@ impl From<api::ApiError> for ErrorBody {
             | UnknownReservation(_)
             | Refused(UnknownChannel(_)) => ErrorCode::NotFound,
             LedgerRejected(_)
+            | UnplannedChannel(_)
             | OtherLedger(_)
             | Refused(
                 PaymentIdConflict(_)

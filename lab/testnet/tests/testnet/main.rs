@@ -15,3 +15,4 @@ mod quotes;
 mod reachability;
 mod retransmission;
 mod split_retries;
+mod town;

@@ -1,0 +1,59 @@
+//! The operator's commands on the town's members.
+
+use meshpay_base::Timestamp;
+use meshpay_protocol::state::{Opening, Party};
+use meshpay_protocol::town::{Readiness, Role};
+use meshpay_protocol::{Amount, NodeKey};
+use minicbor::{Decode, Encode};
+use serde::{Deserialize, Serialize};
+
+/// What the rosters say of one wallet.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
+pub struct Member {
+    #[n(0)]
+    pub key: NodeKey,
+    /// Only a higher version replaces the record, so that a replayed command undoes no later one.
+    #[n(1)]
+    pub version: u64,
+    #[n(2)]
+    pub name: String,
+    #[n(3)]
+    pub role: Role,
+    /// The expected net sales of one day. Zero if the roster has no estimate.
+    #[n(4)]
+    pub daily_takings: Amount,
+    /// The channels that the ends open themselves.
+    #[n(5)]
+    pub openings: Vec<Opening>,
+}
+
+/// A member's last report.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
+pub struct ReadinessReport {
+    /// The ledger's time at that sync.
+    #[n(0)]
+    pub time: Timestamp,
+    #[n(1)]
+    pub readiness: Readiness,
+    /// That of the last revision which the wallet had seen.
+    #[n(2)]
+    pub revision_number: u64,
+}
+
+/// A planned channel whose ends have never had a channel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PendingChannel {
+    pub peer: NodeKey,
+    /// Whether the member must act next. The end with the higher role waits for its peer's proposal.
+    pub is_awaiting_member: bool,
+}
+
+/// One line of the list of members.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberSummary {
+    pub member: Member,
+    /// The ends of each channel that is neither closed nor disputed, with their deposits and refills.
+    pub open_channels: Vec<[Party; 2]>,
+    pub pending_channels: Vec<PendingChannel>,
+    pub last_report: Option<ReadinessReport>,
+}

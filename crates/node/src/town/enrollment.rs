@@ -1,0 +1,252 @@
+//! The wallet's part of the roster, its user's consents, and the ledger actions that follow from them.
+//!
+//! The node signs a planned opening only if its user has accepted that channel id, or has set `accept_roster`.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use meshpay_base::Timestamp;
+use meshpay_protocol::ledger::{AccountView, Action, ProposalRefusal};
+use meshpay_protocol::town::{Membership, PlannedChannel, Readiness};
+use meshpay_protocol::{
+    Amount, ChannelId, ChannelView, Engine, NodeKey, ProposalView, ReservationPhase, Store,
+};
+use minicbor::{Decode, Encode};
+
+use crate::api::{ApiError, MembershipView, PlannedChannelState, PlannedChannelView};
+
+const DAY_S: u64 = 24 * 60 * 60;
+/// The resolution of a shared fill level.
+const FILL_STEP_PERCENT: u128 = 10;
+
+#[derive(Debug, Default, Encode, Decode)]
+struct TownRecord {
+    #[n(0)]
+    membership: Option<Membership>,
+    /// The planned channels that the user has accepted.
+    #[n(1)]
+    accepted_ids: BTreeSet<ChannelId>,
+    #[n(2)]
+    is_fill_level_shared: bool,
+}
+
+#[derive(Debug)]
+pub(crate) struct Enrollment {
+    own_key: NodeKey,
+    accepts_roster: bool,
+    record: TownRecord,
+    /// The planned channels for which the last view has called for an action.
+    due_ids: BTreeSet<ChannelId>,
+    /// The report in the last sync.
+    reported: Option<Readiness>,
+}
+
+impl Enrollment {
+    /// An unreadable record counts as absent: the ledger repeats the membership, and the user her consents.
+    pub fn load(
+        own_key: NodeKey,
+        accepts_roster: bool,
+        engine: &Engine,
+        store: &dyn Store,
+    ) -> Self {
+        let record = engine.get_town_record(store).ok().flatten().unwrap_or_default();
+        Self { own_key, accepts_roster, record, due_ids: BTreeSet::new(), reported: None }
+    }
+
+    pub fn get_membership(&self) -> Option<&Membership> {
+        self.record.membership.as_ref()
+    }
+
+    /// Takes the membership from the verified `view`. Returns whether the node has news for the ledger.
+    pub fn handle_view(&mut self, engine: &mut Engine, view: &AccountView) -> bool {
+        // Any ledger may have signed the view of a wallet that has not pinned one.
+        let membership = view.membership.as_deref().filter(|_| engine.get_ledger_key().is_some());
+        if membership.is_some() && membership != self.get_membership() {
+            self.record.membership = membership.cloned();
+            let planned_ids = self.list_planned_ids();
+            self.record.accepted_ids.retain(|id| planned_ids.contains(id));
+            engine.put_town_record(&self.record);
+        }
+        let due_ids = BTreeSet::from_iter(self.list_due_channels(engine).into_keys());
+        let has_new_action = !due_ids.is_subset(&self.due_ids);
+        self.due_ids = due_ids;
+        has_new_action || self.reported != self.build_readiness(engine)
+    }
+
+    /// Adds the consents and the readiness report to the `actions` of a sync.
+    pub fn extend_actions(&mut self, engine: &Engine, actions: &mut Vec<Action>) {
+        let due = self.list_due_channels(engine);
+        // The engine refuses free proposals above its limit of automatic channels.
+        actions.retain(|action| {
+            !matches!(action, Action::Refuse { channel, refusal: ProposalRefusal::ChannelLimit }
+                if due.contains_key(channel))
+        });
+        actions.extend(due.into_values().map(|(channel, is_incoming)| match is_incoming {
+            true => engine.sign_acceptance(channel.opening.clone()),
+            false => engine.sign_opening(channel.opening.clone()),
+        }));
+        self.reported = self.build_readiness(engine);
+        actions.extend(self.reported.map(Action::ReportReadiness));
+    }
+
+    fn build_readiness(&self, engine: &Engine) -> Option<Readiness> {
+        let membership_digest = self.get_membership()?.to_digest();
+        let open = engine.iter_reservations().filter(|it| it.phase == ReservationPhase::Open);
+        let expiry = open.map(|reservation| reservation.expiry).max();
+        Some(Readiness {
+            membership_digest,
+            reserved_until: expiry.map(|time| Timestamp(time.0 - time.0 % DAY_S)),
+            can_receive: iter_usable_channels(engine).any(|it| it.peer_balance > Amount::ZERO),
+            fill_percent: self.get_shared_fill_percent(engine),
+        })
+    }
+
+    /// Lists the planned channels that the node agrees to now, each with whether its peer has proposed it.
+    /// Only `accept_roster` proposes here, so that a restored disk cannot repeat a withdrawn proposal.
+    fn list_due_channels(&self, engine: &Engine) -> BTreeMap<ChannelId, (&PlannedChannel, bool)> {
+        let Some(membership) = self.get_membership() else { return BTreeMap::new() };
+        let proposals = Proposals::load(engine);
+        let pending = membership.channels.iter().filter(|it| !self.is_opened(engine, it));
+        let due = pending.filter_map(|channel| {
+            let id = channel.opening.to_channel_id();
+            let is_due = match proposals.incoming.get(&id) {
+                Some(None | Some(ProposalRefusal::ChannelLimit)) => self.is_accepted(id),
+                Some(Some(_)) => false,
+                None => {
+                    self.accepts_roster
+                        && membership.role <= channel.peer_role
+                        && !proposals.outgoing.contains(&id)
+                }
+            };
+            is_due.then(|| (id, (channel, proposals.incoming.contains_key(&id))))
+        });
+        due.collect()
+    }
+
+    fn is_accepted(&self, id: ChannelId) -> bool {
+        self.accepts_roster || self.record.accepted_ids.contains(&id)
+    }
+
+    fn is_opened(&self, engine: &Engine, channel: &PlannedChannel) -> bool {
+        let mut peers = channel.opening.parties.iter().filter(|party| party.key != self.own_key);
+        peers.any(|peer| engine.get_peer_key(peer.key.to_address()).is_some())
+    }
+
+    fn list_planned_ids(&self) -> BTreeSet<ChannelId> {
+        let channels = self.get_membership().into_iter().flat_map(|it| &it.channels);
+        channels.map(|channel| channel.opening.to_channel_id()).collect()
+    }
+
+    /// Stores the consent to all of `ids`, or to none if one is not planned.
+    pub fn accept_channels(
+        &mut self,
+        engine: &mut Engine,
+        ids: &[ChannelId],
+    ) -> Result<(), ApiError> {
+        self.get_membership().ok_or(ApiError::NoMembership)?;
+        let planned_ids = self.list_planned_ids();
+        if let Some(id) = ids.iter().find(|id| !planned_ids.contains(id)) {
+            return Err(ApiError::UnplannedChannel(*id));
+        }
+        self.record.accepted_ids.extend(ids);
+        engine.put_town_record(&self.record);
+        Ok(())
+    }
+
+    /// Removes the consent to channel `id`, if there is one.
+    pub fn revoke_consent(&mut self, engine: &mut Engine, id: ChannelId) {
+        if self.record.accepted_ids.remove(&id) {
+            engine.put_town_record(&self.record);
+        }
+    }
+
+    pub fn set_fill_level_sharing(
+        &mut self,
+        engine: &mut Engine,
+        is_enabled: bool,
+    ) -> Result<(), ApiError> {
+        self.get_membership().ok_or(ApiError::NoMembership)?;
+        self.record.is_fill_level_shared = is_enabled;
+        engine.put_town_record(&self.record);
+        Ok(())
+    }
+
+    /// The share of the channels' money that can no longer come to this node, if its user shares it.
+    pub fn get_shared_fill_percent(&self, engine: &Engine) -> Option<u8> {
+        if !self.record.is_fill_level_shared {
+            return None;
+        }
+        let (mut total, mut room) = (0, 0);
+        for channel in iter_usable_channels(engine) {
+            let inbound =
+                u128::from(channel.peer_balance.0) + u128::from(channel.funding.incoming_amount.0);
+            room += inbound;
+            total += inbound
+                + u128::from(channel.own_balance.0)
+                + u128::from(channel.funding.outgoing_amount.0);
+        }
+        // A funding lock still holds the vouchers that are paid and not redeemed.
+        let unredeemed =
+            engine.iter_incoming_reservations().map(|it| it.paid.saturating_sub(it.redeemed));
+        room = room.saturating_sub(unredeemed.sum::<Amount>().0.into());
+        let percent = ((total - room) * 100).checked_div(total).unwrap_or(100);
+        Some((percent - percent % FILL_STEP_PERCENT) as u8)
+    }
+
+    pub fn describe_membership(&self, engine: &Engine) -> Option<MembershipView> {
+        let (membership, proposals) = (self.get_membership()?, Proposals::load(engine));
+        let describe_channel = |channel: &PlannedChannel| {
+            let (id, side) =
+                (channel.opening.to_channel_id(), channel.opening.find_side(&self.own_key)?);
+            let is_proposer = membership.role <= channel.peer_role;
+            let has_agreed = match is_proposer {
+                true => proposals.outgoing.contains(&id),
+                false => self.is_accepted(id),
+            };
+            let state = match has_agreed {
+                _ if self.is_opened(engine, channel) => PlannedChannelState::Opened,
+                true => PlannedChannelState::Accepted,
+                false => PlannedChannelState::Offered { is_proposer },
+            };
+            Some(PlannedChannelView {
+                id,
+                own_deposit: channel.opening.parties[side].deposit,
+                peer: channel.opening.parties[side.opposite()],
+                peer_name: channel.peer_name.clone(),
+                peer_role: channel.peer_role,
+                state,
+            })
+        };
+        Some(MembershipView {
+            name: membership.name.clone(),
+            role: membership.role,
+            account_balance: engine.get_account().1,
+            channels: membership.channels.iter().filter_map(describe_channel).collect(),
+            is_fill_level_shared: self.record.is_fill_level_shared,
+        })
+    }
+}
+
+fn iter_usable_channels(engine: &Engine) -> impl Iterator<Item = ChannelView> {
+    engine.iter_channels().filter(ChannelView::is_usable)
+}
+
+/// The proposals of the last view, by their channel ids.
+#[derive(Default)]
+struct Proposals {
+    incoming: BTreeMap<ChannelId, Option<ProposalRefusal>>,
+    outgoing: BTreeSet<ChannelId>,
+}
+
+impl Proposals {
+    fn load(engine: &Engine) -> Self {
+        let mut proposals = Self::default();
+        for ProposalView { id, is_outgoing, refusal, .. } in engine.iter_proposals() {
+            if is_outgoing {
+                proposals.outgoing.insert(id);
+            } else {
+                proposals.incoming.insert(id, refusal);
+            }
+        }
+        proposals
+    }
+}

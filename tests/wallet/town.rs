@@ -1,0 +1,8 @@
+//! A town of self-made wallets: joining its roster, `town check`, `town status` and the runbook.
+
+mod check;
+mod fixture;
+mod join;
+mod page;
+mod runbook;
+mod status;
