@@ -182,7 +182,10 @@ impl Pathfinder {
             is_usable: channel.phase == ChannelPhase::Open,
             is_resuming: channel.phase == ChannelPhase::Resuming,
         };
-        self.router.update_channel(now, info);
+        match channel.is_private {
+            true => self.router.update_private_channel(now, info),
+            false => self.router.update_channel(now, info),
+        }
     }
 
     /// Starts the search of `subject`. `options` apply only to a quote.

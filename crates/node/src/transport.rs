@@ -9,6 +9,7 @@ mod duplicate_filter;
 pub(crate) mod envelope;
 pub(crate) mod inbound;
 mod message_sender;
+mod private_resumes;
 mod pseudonyms;
 pub(crate) mod retransmit;
 mod transfers;
@@ -116,10 +117,15 @@ impl Transport {
         std::iter::from_fn(|| self.sender.poll_echo_receiver(engine, &self.mesh, now)).collect()
     }
 
-    /// Makes the mesh track the peer of `channel` until the channel is closed.
+    /// Makes the mesh track the peer of `channel` until the channel is closed. A vendor has thousands
+    /// of private channels, so their peers are tracked only while they are not idle.
     pub fn update_channel_peer(&mut self, channel: &ChannelView) {
+        self.sender.private_resumes.update_channel(channel);
         match channel.phase {
             ChannelPhase::Closed { .. } => self.mesh.remove_peer(channel.peer.to_address()),
+            _ if channel.is_private && channel.is_idle() => {
+                self.mesh.remove_peer(channel.peer.to_address())
+            }
             _ => self.mesh.add_peer(channel.peer, channel.peer_kind),
         }
     }

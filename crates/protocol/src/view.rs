@@ -15,6 +15,8 @@ pub struct ChannelView {
     pub id: ChannelId,
     pub peer: NodeKey,
     pub peer_kind: NodeKind,
+    /// See [`Opening::is_private`].
+    pub is_private: bool,
     pub phase: ChannelPhase,
     pub version: u64,
     /// Excludes open locks, and includes a certified refill that the peer has not seen yet.
@@ -35,6 +37,19 @@ impl ChannelView {
     /// Whether the channel takes new locks, now or after its resume.
     pub fn is_usable(&self) -> bool {
         matches!(self.phase, ChannelPhase::Open | ChannelPhase::Resuming)
+    }
+
+    /// Whether the channel is usable, and may be part of a route between any two nodes.
+    pub fn is_routable(&self) -> bool {
+        self.is_usable() && !self.is_private
+    }
+
+    /// Whether the channel is usable, and has neither a lock nor a pending list.
+    pub fn is_idle(&self) -> bool {
+        self.is_usable()
+            && self.locks.is_empty()
+            && self.funding.lock_count == 0
+            && !self.is_pending
     }
 }
 

@@ -1,6 +1,6 @@
 //! What the router's parts share while it handles one input.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant, NodeKind};
@@ -15,7 +15,7 @@ use crate::table::Table;
 use crate::units::Tick;
 use crate::wallet::ReservedFunds;
 use crate::wire::{Message, WireGraph, encode_value};
-use crate::{MessageKind, Output, Radio, RouterConfig, SearchId, TrafficClass};
+use crate::{ChannelInfo, MessageKind, Output, Radio, RouterConfig, SearchId, TrafficClass};
 
 const MAX_OPEN_QUERY_COUNT: usize = 1024;
 
@@ -42,6 +42,8 @@ pub struct Shared {
     pub table: Table,
     pub cache: Cache,
     pub reserved: ReservedFunds,
+    /// Only a search whose payee is the peer sees one of these. None enters the table.
+    pub private_channels: BTreeMap<Address, ChannelInfo>,
     pub fee_demands: FeeDemands,
     pub query_tokens: QueryTokens,
     pub random: ChaCha8Rng,

@@ -70,6 +70,7 @@ impl Router {
             table: Table::new(&config),
             cache: Cache::default(),
             reserved: ReservedFunds::default(),
+            private_channels: BTreeMap::new(),
             fee_demands: FeeDemands::default(),
             query_tokens: QueryTokens::default(),
             random: ChaCha8Rng::from_seed(seed),
@@ -110,8 +111,24 @@ impl Router {
             self.neighbors.record_activity(&self.shared, now);
         }
         if previous.is_none() {
+            self.shared.private_channels.remove(&channel.peer);
             self.gossip.reset_peer(&mut self.shared, now, channel.peer);
         }
+        self.wake_helped_searches(now, previous, channel);
+    }
+
+    /// As [`Self::update_channel`], for a channel that only pays its peer and is told to nobody.
+    pub fn update_private_channel(&mut self, now: Instant, channel: ChannelInfo) {
+        let previous = self.shared.private_channels.insert(channel.peer, channel);
+        self.wake_helped_searches(now, previous, channel);
+    }
+
+    fn wake_helped_searches(
+        &mut self,
+        now: Instant,
+        previous: Option<ChannelInfo>,
+        channel: ChannelInfo,
+    ) {
         let get_balance =
             |own: ChannelInfo| if own.is_usable { own.outbound } else { Amount::ZERO };
         let balances = [previous.map_or(Amount::ZERO, get_balance), get_balance(channel)];
@@ -138,6 +155,7 @@ impl Router {
 
     /// Forgets the channel with `peer`.
     pub fn remove_channel(&mut self, now: Instant, peer: Address) {
+        self.shared.private_channels.remove(&peer);
         self.shared.table.remove_channel(peer);
         self.gossip.remove_peer(&self.shared, now, peer);
         self.searches.wake_blocked(now, |_| true);
@@ -181,8 +199,9 @@ impl Router {
 
     /// Whether to handle a probe from `source` now. `is_funder` says that this node is its hub.
     pub fn admit_probe(&mut self, now: Instant, source: Address, is_funder: bool) -> bool {
-        (is_funder || self.shared.table.get_own_channels().contains_key(&source))
-            && self.probe_limit.try_consume(now, PROBE_RATE, 1)
+        let is_peer = self.shared.table.get_own_channels().contains_key(&source)
+            || self.shared.private_channels.contains_key(&source);
+        (is_funder || is_peer) && self.probe_limit.try_consume(now, PROBE_RATE, 1)
     }
 
     /// Whether this node, as a relay, would pass a lock with `terms` to `next`.
@@ -397,6 +416,7 @@ impl Router {
     /// The peers of the unresumed channels that a payment to `payee` most likely needs.
     pub fn list_resuming_peers(&self, payee: Address) -> Vec<Address> {
         let channels = self.shared.table.get_own_channels().values();
+        let channels = channels.chain(self.shared.private_channels.get(&payee));
         let mut resuming = Vec::from_iter(channels.filter(|own| own.is_resuming));
         resuming
             .sort_by_key(|own| (own.peer == payee, own.peer_kind == NodeKind::Kiosk, own.outbound));
@@ -505,6 +525,7 @@ impl Router {
     pub fn get_state_size_bytes(&self) -> usize {
         size_of::<Self>()
             + self.shared.table.get_size_bytes()
+            + self.shared.private_channels.len() * size_of::<ChannelInfo>()
             + self.shared.cache.get_size_bytes()
             + self.gossip.get_size_bytes()
             + self.neighbors.get_size_bytes()

@@ -187,6 +187,11 @@ pub struct Channel {
 }
 
 impl Channel {
+    /// Returns whether the channel carries only payments between its ends.
+    pub fn is_private(&self) -> bool {
+        meshpay_base::is_private_channel([self.balance_a_cents, self.balance_b_cents])
+    }
+
     /// Returns the sum of both balances.
     pub fn get_total_cents(&self) -> u64 {
         self.balance_a_cents.saturating_add(self.balance_b_cents)

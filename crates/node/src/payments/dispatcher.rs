@@ -178,7 +178,9 @@ fn diagnose_absent_peer(
         returns.filter(|(hop, _)| hop[0] == wallet.own_address).map(|(_, amount)| *amount);
     let amount = if options.is_max { Amount(1) } else { request.amount };
     let mut needed = amount.saturating_sub(returned.sum());
-    let channels = wallet.engine.iter_channels().filter(|channel| channel.is_usable());
+    let channels = wallet.engine.iter_channels().filter(|channel| {
+        channel.is_routable() || channel.is_usable() && channel.peer == request.payee
+    });
     let balances = (channels.map(|channel| (channel.peer.to_address(), channel.own_balance)))
         .chain(hubs.iter().map(|hub| (hub.channel.peer, hub.channel.outbound)));
     let mut absent_peer: Option<Address> = None;

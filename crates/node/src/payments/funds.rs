@@ -170,7 +170,7 @@ pub(crate) fn compute_funds(wallet: &WalletView) -> Funds {
     let sum_balances = |filter: &dyn Fn(&ChannelView) -> bool| -> Amount {
         channels.iter().filter(|it| filter(it)).map(|it| it.own_balance).sum()
     };
-    let usable = channels.iter().filter(|it| it.is_usable() && peers[&it.peer].is_in_reach);
+    let usable = channels.iter().filter(|it| it.is_routable() && peers[&it.peer].is_in_reach);
 
     let mut inbound = Vec::from_iter(usable.clone().map(|it| it.peer_balance));
     inbound.sort_unstable();
@@ -234,7 +234,7 @@ pub(crate) fn compute_funds(wallet: &WalletView) -> Funds {
         max_payable,
         payable_through_hubs: max_payable.saturating_sub(payable_without_hubs),
         max_receivable: inbound.iter().rev().take(MAX_PART_COUNT).copied().sum(),
-        room: channels.iter().filter(|it| it.is_usable()).map(|it| it.peer_balance).sum(),
+        room: channels.iter().filter(|it| it.is_routable()).map(|it| it.peer_balance).sum(),
         voucher_waits,
         duplicate_key_reporters,
         peers: peers.into_values().collect(),

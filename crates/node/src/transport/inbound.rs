@@ -155,6 +155,7 @@ impl Transport {
         if let PathEstimate::Live { hop_count, .. } = self.mesh.estimate_path(now, peer, None) {
             self.sender.retransmitter.handle_reachable(now, peer, hop_count <= 1);
         }
+        self.sender.start_dormant_resume(engine, peer);
         self.repeat_tunnel_packets(engine, now, peer);
         // At once, since the mesh's next failure to deliver would put a timer off again.
         for end in self.list_tunnel_ends(engine, now, peer) {

@@ -6,6 +6,8 @@ use meshpay_base::{Address, Instant, NodeKind};
 use meshpay_mesh::Mesh;
 use meshpay_protocol::{Engine, LockOffer, Message, Outgoing, Topic};
 
+use super::has_direct_link;
+use super::private_resumes::{PrivateResumes, find_dormant_channel};
 use super::retransmit::MIN_TIMEOUT;
 use crate::transport::challenge_limit::ChallengeLimit;
 use crate::transport::delayed_ack::DelayedAcks;
@@ -22,6 +24,7 @@ pub(crate) struct MessageSender {
     pub urgency: Urgency,
     pub delayed_acks: DelayedAcks,
     pub challenge_limit: ChallengeLimit,
+    pub(super) private_resumes: PrivateResumes,
     booted_at: Instant,
 }
 
@@ -32,6 +35,7 @@ impl MessageSender {
             urgency: Urgency::default(),
             delayed_acks: DelayedAcks::new(ack_delay),
             challenge_limit: ChallengeLimit::default(),
+            private_resumes: PrivateResumes::new(),
             booted_at: now,
         }
     }
@@ -41,6 +45,7 @@ impl MessageSender {
             self.retransmitter.get_next_deadline(),
             self.retransmitter.get_next_probe_time(),
             self.delayed_acks.get_next_deadline(),
+            self.private_resumes.get_next_deadline(),
         ];
         deadlines.into_iter().flatten().min()
     }
@@ -57,6 +62,9 @@ impl MessageSender {
             if !engine.retransmit(topic) {
                 self.retransmitter.cancel(topic);
             }
+        }
+        if let Some(peer) = self.private_resumes.poll_due_peer(engine, now) {
+            self.start_dormant_resume(engine, peer);
         }
     }
 
@@ -112,8 +120,21 @@ impl MessageSender {
         peer: Address,
         is_urgent: bool,
     ) {
+        if find_dormant_channel(engine, peer).is_some() {
+            self.private_resumes.request_resume(now, peer);
+            self.start_dormant_resume(engine, peer);
+        }
         self.retransmitter.expedite_resume(now, peer);
         if is_urgent && let Some(topic) = self.urgency.promote_resume(peer) {
+            engine.retransmit(topic);
+        }
+    }
+
+    /// Starts the resume of a dormant channel with `peer`, unless its timer runs.
+    pub fn start_dormant_resume(&self, engine: &mut Engine, peer: Address) {
+        if let Some(topic) = find_dormant_channel(engine, peer).map(Topic::Channel)
+            && self.retransmitter.iter_topics(peer).all(|running| running != topic)
+        {
             engine.retransmit(topic);
         }
     }
@@ -131,19 +152,34 @@ impl MessageSender {
         if !self.challenge_limit.admit(now, outgoing) {
             return None;
         }
+        self.private_resumes.schedule_polls(engine, now);
         let receiver = outgoing.receiver;
-        let is_live_only = matches!(
-            outgoing.message,
-            Message::Handshake(_) | Message::ClosePayment { .. } | Message::Refusal { .. }
-        ) && now - self.booted_at < STARTUP_TIME;
-        if let (Message::Handshake(handshake), Some(topic)) = (&outgoing.message, outgoing.topic)
-            && handshake.token.is_none()
-            && is_idle_phone(engine, receiver)
-            && self.retransmitter.defer_resume(now, topic, receiver)
-        {
-            return None;
+        let is_dormant = matches!(&outgoing.message, Message::Handshake(handshake)
+            if find_dormant_channel(engine, receiver) == Some(handshake.channel));
+        let is_live_only = is_dormant
+            || matches!(
+                outgoing.message,
+                Message::Handshake(_) | Message::ClosePayment { .. } | Message::Refusal { .. }
+            ) && now - self.booted_at < STARTUP_TIME;
+        let mut timed_topic = outgoing.topic;
+        if let (Message::Handshake(handshake), Some(topic)) = (&outgoing.message, outgoing.topic) {
+            if is_dormant
+                && !self.private_resumes.is_requested(now, receiver)
+                && !has_direct_link(mesh, now, receiver)
+            {
+                // An answer is sent once. Its receiver asks again while it needs the channel.
+                self.retransmitter.cancel(topic);
+                handshake.token.as_ref()?;
+                timed_topic = None;
+            }
+            if handshake.token.is_none()
+                && is_idle_phone(engine, receiver)
+                && self.retransmitter.defer_resume(now, topic, receiver)
+            {
+                return None;
+            }
         }
-        let (retry_count, spread) = outgoing.topic.map_or_else(Default::default, |topic| {
+        let (retry_count, spread) = timed_topic.map_or_else(Default::default, |topic| {
             let path = if is_live_only {
                 Path::LiveOnly
             } else {

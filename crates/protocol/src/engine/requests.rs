@@ -354,6 +354,13 @@ impl Engine {
         self.services.history_verifier.get_loss_sequence()
     }
 
+    /// Whether every channel peer's answer is needed: the store is old, so that only they know the
+    /// balances, or an invoice of an earlier boot is unfinished (V15a).
+    pub fn is_awaiting_all_peers(&self) -> bool {
+        self.services.history_verifier.has_old_store()
+            || self.roles.payee.invoices.has_unverified_boot()
+    }
+
     /// Whether the channel list was restored and may lack channels that only the peers know (S9).
     pub fn is_restored(&self) -> bool {
         self.ledger_client.is_restored()

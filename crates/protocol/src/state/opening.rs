@@ -95,6 +95,11 @@ impl Opening {
         self.parties.iter().map(|party| party.deposit).sum()
     }
 
+    /// Whether the channel carries only payments between its two ends.
+    pub fn is_private(&self) -> bool {
+        meshpay_base::is_private_channel(self.parties.map(|party| party.deposit.0))
+    }
+
     /// What each party signs.
     pub fn to_digest(&self) -> Digest {
         hash("opening", self)

@@ -40,9 +40,9 @@ impl Plan {
     }
 }
 
-/// The edges from the payer to its hubs, each with the widest channel between the two.
-pub fn measure_hub_channels(step: &SearchContext<'_>) -> Graph {
-    let channels = step.iter_hubs().filter_map(|hub| step.find_own_channel(hub.channel.peer));
+/// The edges of the payer that its table lacks, each with the widest channel between the two ends.
+pub fn measure_unlisted_channels(step: &SearchContext<'_>) -> Graph {
+    let channels = step.iter_unlisted_channels().filter_map(|it| step.find_own_channel(it.peer));
     let edges = channels.map(|channel| {
         let state = EdgeState {
             liquidity: [channel.outbound, channel.inbound].map(Liquidity::from_amount),

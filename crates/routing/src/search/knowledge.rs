@@ -7,7 +7,7 @@ use meshpay_protocol::{Amount, ReleaseCause};
 
 use super::discovery::{Discovery, Question};
 use super::failures::Failures;
-use super::hubs::measure_hub_channels;
+use super::hubs::measure_unlisted_channels;
 use super::plan::Plan;
 use super::probing::Probes;
 use super::schedule::INTERACTIVE_DURATION;
@@ -70,8 +70,8 @@ impl SearchCache {
 
     pub fn create_snapshot(&self, step: &SearchContext<'_>) -> Graph {
         let mut graph = step.shared.create_snapshot(&self.overlay, step.now, step.radio);
-        if step.iter_hubs().next().is_some() {
-            graph.overwrite(&measure_hub_channels(step));
+        if step.iter_unlisted_channels().next().is_some() {
+            graph.overwrite(&measure_unlisted_channels(step));
         }
         graph
     }

@@ -114,10 +114,21 @@ impl SearchContext<'_> {
         if self.order.uses_reservations { &self.shared.reserved.reclaimable } else { &[] }
     }
 
+    /// The first hops that the table lacks: the hub channels, and a private channel with the payee.
+    pub fn iter_unlisted_channels(&self) -> impl Iterator<Item = &ChannelInfo> {
+        let hubs = self.iter_hubs().map(|hub| &hub.channel);
+        hubs.chain(self.shared.private_channels.get(&self.order.payee))
+    }
+
     /// Every channel that a route may start with. Hub channels may repeat a peer.
     pub fn iter_own_channels(&self) -> impl Iterator<Item = &ChannelInfo> {
-        let hubs = self.iter_hubs().map(|hub| &hub.channel);
-        self.shared.table.get_own_channels().values().chain(hubs)
+        self.shared.table.get_own_channels().values().chain(self.iter_unlisted_channels())
+    }
+
+    /// The channel with `peer` that is no hub channel, if a route may start with it.
+    fn find_ledger_channel(&self, peer: Address) -> Option<&ChannelInfo> {
+        let private = self.shared.private_channels.get(&peer).filter(|_| peer == self.order.payee);
+        private.or_else(|| self.shared.table.get_own_channels().get(&peer))
     }
 
     pub fn iter_open_channels(&self) -> impl Iterator<Item = &ChannelInfo> {
@@ -127,14 +138,14 @@ impl SearchContext<'_> {
     /// The channel with `peer` that can send the largest lock.
     pub fn find_own_channel(&self, peer: Address) -> Option<&ChannelInfo> {
         let hubs = self.iter_hubs().map(|hub| &hub.channel).filter(|own| own.peer == peer);
-        let channels = hubs.chain(self.shared.table.get_own_channels().get(&peer));
+        let channels = hubs.chain(self.find_ledger_channel(peer));
         channels.max_by_key(|own| (own.is_usable, own.outbound))
     }
 
     /// What each usable channel with `peer` can send after the reservations in `closes` are closed.
     pub fn list_own_balances(&self, peer: Address, closes: &[&Reclaimable]) -> Vec<Amount> {
         let returned = sum_returned(closes.iter().copied(), [self.get_payer(), peer]);
-        let ordinary = self.shared.table.get_own_channels().get(&peer).filter(|own| own.is_usable);
+        let ordinary = self.find_ledger_channel(peer).filter(|own| own.is_usable);
         let hubs = self.iter_hubs().filter(|hub| {
             hub.channel.peer == peer
                 && hub.channel.is_usable

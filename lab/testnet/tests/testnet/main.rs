@@ -9,6 +9,7 @@ mod hubs;
 mod key_queries;
 mod ledger_recovery;
 mod power;
+mod private_channels;
 mod quick_refusals;
 mod quotes;
 

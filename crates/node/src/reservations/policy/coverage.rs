@@ -51,7 +51,7 @@ impl Coverage {
     pub fn measure(engine: &Engine, peers: PeerView) -> Self {
         let is_live_kiosk = |channel: ChannelView| {
             channel.peer_kind == NodeKind::Kiosk
-                && channel.is_usable()
+                && channel.is_routable()
                 && channel.own_balance.0 > 0
                 && matches!(
                     peers.estimate_path(channel.peer.to_address()),

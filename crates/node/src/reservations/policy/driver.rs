@@ -401,14 +401,17 @@ fn start_search(
 }
 
 pub(crate) fn measure_funds(engine: &Engine, reservations: &Reservations, now: Now) -> Funds {
-    let channels = Vec::from_iter(engine.iter_channels().filter(ChannelView::is_usable));
+    let mut channels = Vec::from_iter(engine.iter_channels().filter(ChannelView::is_usable));
     // The ledger pays what a closing or closed channel holds into the account.
     let mut reservations = reservations.list_outgoing(engine);
     reservations.retain(|view| {
         engine.find_funding_channel(view.id).is_none_or(|id| channels.iter().any(|it| it.id == id))
     });
+    let private_channels = channels.extract_if(.., |channel| channel.is_private);
+    let private_balances = private_channels.map(|it| (it.peer, it.own_balance)).collect();
     Funds {
         time: engine.get_time(now),
+        private_balances,
         balance: channels.iter().map(|channel| channel.own_balance).sum(),
         channel_balances: channels.iter().map(|it| (it.peer, it.own_balance)).collect(),
         kiosk_peers: channels

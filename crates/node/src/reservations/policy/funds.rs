@@ -24,6 +24,8 @@ pub(crate) struct Funds {
     pub channel_balances: Vec<(NodeKey, Amount)>,
     /// The kiosks among those peers.
     pub kiosk_peers: Vec<NodeKey>,
+    /// What each private channel can send to its peer. It is no part of `balance`.
+    pub private_balances: Vec<(NodeKey, Amount)>,
     /// What the funding locks on its channels hold, those that it relays too.
     pub offered: Amount,
     /// The reservations that this node funds, from the search for a route to the end of the lock
@@ -42,7 +44,8 @@ impl Funds {
 
     /// Returns what the channel with `peer` can send, if there is one.
     pub(super) fn get_channel_balance(&self, peer: NodeKey) -> Amount {
-        self.channel_balances.iter().filter(|it| it.0 == peer).map(|it| it.1).sum()
+        let balances = self.channel_balances.iter().chain(&self.private_balances);
+        balances.filter(|it| it.0 == peer).map(|it| it.1).sum()
     }
 
     /// The reservations of `key` that are opening or open, the user's own too.

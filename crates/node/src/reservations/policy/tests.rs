@@ -93,6 +93,7 @@ impl Wallet {
             time: self.get_times().1,
             balance,
             channel_balances: vec![(create_contact(PEER_INDEX).key, balance)],
+            private_balances: Vec::new(),
             kiosk_peers: Vec::new(),
             offered: reservations.iter().map(get_unspent).sum(),
             reservations,

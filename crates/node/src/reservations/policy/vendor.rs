@@ -73,7 +73,7 @@ pub(crate) struct Inbound {
 impl Inbound {
     pub fn measure(engine: &Engine, max_percent: u8) -> Self {
         let channels =
-            engine.iter_channels().filter(ChannelView::is_usable).map(|channel| InboundChannel {
+            engine.iter_channels().filter(ChannelView::is_routable).map(|channel| InboundChannel {
                 peer: channel.peer,
                 peer_kind: channel.peer_kind,
                 balance: channel.peer_balance,

@@ -78,6 +78,11 @@ impl UnfinishedInvoice {
 }
 
 impl Invoices {
+    /// Whether an unfinished invoice of an earlier boot waits for the history's verification.
+    pub fn has_unverified_boot(&self) -> bool {
+        !self.unverified_boots.is_empty()
+    }
+
     pub fn load(&mut self, scope: &mut Scope<'_>) -> Result<(), StoreError> {
         let (start, end) = (Key::UnfinishedInvoice(FIRST_ID), Key::for_invoice_order(0, FIRST_ID));
         for InvoiceMetadata { id, boot } in scan_records(scope.store, start, end, usize::MAX)? {
