@@ -10,6 +10,7 @@ mod ledger;
 mod money_table;
 mod names;
 mod node;
+mod planning;
 mod scenario;
 mod sim;
 mod town;

@@ -1,5 +1,7 @@
 //! `meshpay scenario`: generates, imports and measures scenarios.
 
+mod replan;
+
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -47,6 +49,8 @@ enum Command {
         #[arg(long = "out", value_name = "DIR")]
         output_directory: PathBuf,
     },
+    /// Copy a scenario with the channels that `town plan` chooses for the same money
+    Replan(replan::Args),
     /// Print the shares of payments that an omniscient router could finish
     Bound {
         #[command(flatten)]
@@ -138,6 +142,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             let lines = [summary, format_contacts(&scenario.measure_contacts())].into_iter();
             lines.chain(notes.iter().map(|note| format!("{note}."))).collect::<Vec<_>>().join("\n")
         }
+        Command::Replan(args) => replan::replan_scenario(&args)?,
         Command::Bound { selection, json } => format_bound(&selection, json)?,
         Command::Roofline { selection, sample_count } => {
             format!("{:#}", measure_roofline(&selection, sample_count as usize)?)

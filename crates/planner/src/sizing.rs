@@ -1,0 +1,120 @@
+//! Sets the deposits: each phone's own money, and the kiosks' sum in proportion to each hop's need.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use meshpay_base::PRIVATE_CHANNEL_MARK_CENTS;
+
+use crate::demand::Demand;
+use crate::hubs::{MIN_VENDOR_HUB_COUNT, Topology};
+use crate::needs::{Hop, estimate_needs};
+use crate::private::DirectDeposit;
+use crate::town::{Options, Town};
+use crate::{Plan, PlannedChannel};
+
+/// The most private channels of one payee. That leaves a quarter of a node's limit to others.
+const MAX_CUSTOMER_COUNT: u64 = 3000;
+/// The marks of a payee's private channels take at most this share of its money.
+const MAX_MARK_PERCENT: u64 = 20;
+/// Other deposits are multiples of this, so that none is a mark by accident.
+const DEPOSIT_UNIT_CENTS: u64 = 10;
+
+pub fn size_channels(
+    town: &Town,
+    options: &Options,
+    demand: &Demand,
+    topology: &Topology,
+    direct_deposits: &[DirectDeposit],
+) -> Plan {
+    let mut deposits = Deposits::new(town);
+    deposits.add_direct_deposits(town, topology, direct_deposits);
+    let needs = estimate_needs(town, options, demand, topology, &deposits.free_cents);
+    for phone in (0..town.members.len()).filter(|&index| !town.members[index].is_kiosk()) {
+        // A vendor's other channels fill with its takings.
+        let hubs = topology.member_hubs[phone].iter().take(MIN_VENDOR_HUB_COUNT);
+        let weights = hubs.map(|&hub| ((phone, hub), 1.0)).collect();
+        deposits.divide_money(deposits.free_cents[phone], &weights);
+    }
+    let kiosk_cents = town.iter_kiosks().map(|kiosk| deposits.free_cents[kiosk]).sum();
+    deposits.divide_money(kiosk_cents, &needs);
+    let to_daily_cents = |vendor: usize| demand.takings_cents[vendor] / options.outage_day_count;
+    Plan {
+        channels: deposits.into_channels(),
+        hubs: topology.hubs.clone(),
+        vendors: demand.iter_vendors().map(|it| (it, to_daily_cents(it).round() as u64)).collect(),
+        funding_ratio: kiosk_cents as f64 / needs.values().sum::<f64>(),
+    }
+}
+
+/// The deposits so far.
+struct Deposits {
+    amounts_cents: BTreeMap<Hop, u64>,
+    /// Each member's money outside its direct deposits and marks.
+    free_cents: Vec<u64>,
+}
+
+impl Deposits {
+    fn new(town: &Town) -> Self {
+        let free_cents = town.members.iter().map(|member| member.money_cents).collect();
+        Self { amounts_cents: BTreeMap::new(), free_cents }
+    }
+
+    /// Adds those of `deposits` whose payee can take another channel. One toward the payer's own hub
+    /// goes into their ordinary channel.
+    fn add_direct_deposits(
+        &mut self,
+        town: &Town,
+        topology: &Topology,
+        deposits: &[DirectDeposit],
+    ) {
+        let mut customer_counts = vec![0; town.members.len()];
+        for &DirectDeposit { payer, payee, amount_cents, .. } in deposits {
+            let amount_cents = amount_cents - amount_cents % DEPOSIT_UNIT_CENTS;
+            if amount_cents == 0 {
+                continue;
+            }
+            if !topology.member_hubs[payer].contains(&payee) {
+                let mark_cents = town.members[payee].money_cents * MAX_MARK_PERCENT / 100;
+                let max_count = MAX_CUSTOMER_COUNT.min(mark_cents / PRIVATE_CHANNEL_MARK_CENTS);
+                if customer_counts[payee] >= max_count
+                    || self.amounts_cents.contains_key(&(payee, payer))
+                {
+                    continue;
+                }
+                customer_counts[payee] += 1;
+                self.add_deposit((payee, payer), PRIVATE_CHANNEL_MARK_CENTS);
+            }
+            self.add_deposit((payer, payee), amount_cents);
+        }
+    }
+
+    fn add_deposit(&mut self, hop: Hop, cents: u64) {
+        self.free_cents[hop.0] -= cents;
+        *self.amounts_cents.entry(hop).or_default() += cents;
+    }
+
+    /// Divides exactly `total_cents` among the hops of `weights`, in proportion. The hop with the
+    /// highest weight gets what the rounding leaves.
+    fn divide_money(&mut self, total_cents: u64, weights: &BTreeMap<Hop, f64>) {
+        let total_weight: f64 = weights.values().sum();
+        let mut remaining_cents = total_cents;
+        let largest = weights.iter().max_by(|first, second| first.1.total_cmp(second.1));
+        let (&largest_hop, _) = largest.expect("a valid town has a phone and a hub");
+        for (&hop, weight) in weights.iter().filter(|(hop, _)| **hop != largest_hop) {
+            let cents = (total_cents as f64 * weight / total_weight) as u64;
+            let cents = cents - cents % DEPOSIT_UNIT_CENTS;
+            *self.amounts_cents.entry(hop).or_default() += cents;
+            remaining_cents -= cents;
+        }
+        *self.amounts_cents.entry(largest_hop).or_default() += remaining_cents;
+    }
+
+    fn into_channels(self) -> Vec<PlannedChannel> {
+        let pairs = self.amounts_cents.keys().map(|&(from, to)| (from.min(to), from.max(to)));
+        let channels = BTreeSet::from_iter(pairs).into_iter().map(|(first, second)| {
+            let get_cents = |hop| self.amounts_cents.get(&hop).copied().unwrap_or(0);
+            let deposits_cents = [(first, second), (second, first)].map(get_cents);
+            PlannedChannel { ends: [first, second], deposits_cents }
+        });
+        channels.filter(|channel| channel.deposits_cents != [0, 0]).collect()
+    }
+}
