@@ -14,6 +14,7 @@ mod power;
 mod prepare;
 mod quote;
 mod receipt;
+mod refill;
 mod refund;
 mod reservation;
 mod setup;

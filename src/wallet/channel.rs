@@ -1,4 +1,4 @@
-//! `channel open`, `accept`, `list`, `close` and `sync`.
+//! `channel open`, `accept`, `refill`, `list`, `close` and `sync`.
 
 use std::time::Duration;
 
@@ -13,6 +13,7 @@ use meshpay_runtime::model::{
 use super::output::{format_local_time, format_table};
 use super::overview::describe_locks;
 use super::payee::Payees;
+use super::refill::{RefillArgs, refill_channel};
 use super::{Context, Outcome, parse_amount};
 
 #[derive(clap::Args)]
@@ -39,6 +40,8 @@ enum ChannelCommand {
         /// The proposal's id
         id: ChannelId,
     },
+    /// Move more of the ledger account into an open channel. Without the ledger, the refill is queued
+    Refill(RefillArgs),
     /// List the channels and proposals
     List,
     /// Close a channel, or withdraw or decline a proposal. The ledger pays out once both ends agree
@@ -83,6 +86,7 @@ pub(super) async fn manage_channels(
             let response = client.accept_proposal(id).await?;
             context.printer.print_outcome(&response, || describe_opening(&response, true));
         }
+        ChannelCommand::Refill(args) => return refill_channel(context, &client, args).await,
         ChannelCommand::Close(CloseArgs { id, force, accept_risk, .. }) => {
             let request = CloseChannelRequest { force, accept_risk };
             match id {
@@ -215,9 +219,13 @@ fn describe_channels(channels: &[Channel], payees: &Payees) -> Vec<String> {
     let reserved = channels.iter().filter(|it| it.reserved_cents > 0).map(|it| {
         format!("{}: {} more is held for reservations.", it.id, format_amount(it.reserved_cents))
     });
+    let refills = channels.iter().filter(|it| it.phase != ChannelPhase::Closed);
+    let refills =
+        refills.filter_map(|it| Some(format!("{}: {}", it.id, it.refill.as_ref()?.explanation)));
     [table]
         .into_iter()
         .chain(notes)
+        .chain(refills)
         .chain(reserved)
         .chain(channels.iter().flat_map(describe_locks))
         .collect()

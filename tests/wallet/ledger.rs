@@ -16,6 +16,7 @@ pub mod operator;
 pub mod proposal_races;
 pub mod proposals;
 pub mod recovery;
+pub mod refills;
 pub mod rejected_actions;
 pub mod replay;
 pub mod responses;

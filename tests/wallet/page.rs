@@ -4,6 +4,7 @@ pub mod basics;
 pub mod faults;
 pub mod interruptions;
 pub mod outage;
+pub mod refills;
 pub mod refunds;
 pub mod repeats;
 pub mod statements;

@@ -1,16 +1,17 @@
 // The Channels tab, and the cards of a channel's locks.
 
 import { callApi, watchData } from "./api.js";
-import { createForm } from "./controls.js";
+import { createAmountInput, createButton, createForm } from "./controls.js";
 import {
   createCard,
+  createElement,
   createElementCache,
   createRow,
   createSection,
   createText,
   setChildren,
 } from "./dom.js";
-import { formatAmount, formatTime } from "./format.js";
+import { formatAmount, formatTime, parseAmount } from "./format.js";
 import { createBadge, formatNode } from "./payees.js";
 import { createReservationCard } from "./reservations.js";
 
@@ -49,8 +50,37 @@ function createProposalRows(id, proposal) {
   ];
 }
 
-/** @param {Channel} channel */
-function createChannelCard(channel) {
+/**
+ * A button that opens the form of a refill. The form names the deposit to reach, so a repeat adds nothing.
+ * @param {Pick<Channel, "id" | "own_deposit_cents">} channel
+ */
+function createRefillControl({ id, own_deposit_cents }) {
+  const control = createElement("div", { className: "refill" });
+  const showButton = () => setChildren(control, createButton("Add money", showForm));
+  const showForm = () => {
+    const input = createAmountInput("amount", true);
+    const submit = async () => {
+      const amountCents = parseAmount(input.value);
+      if (amountCents === 0) {
+        throw new Error("Enter at least 0.01.");
+      }
+      const request = { deposit_cents: own_deposit_cents + amountCents };
+      await callApi(`/v1/channels/${id}/refill`, null, request);
+      showButton();
+    };
+    const label = createElement("label", {}, "Amount from your ledger account", input);
+    setChildren(control, createForm("Refill", submit, label), createButton("Cancel", showButton));
+    input.focus();
+  };
+  showButton();
+  return control;
+}
+
+/**
+ * @param {Channel} channel
+ * @param {HTMLElement} refillControl
+ */
+function createChannelCard(channel, refillControl) {
   const { reserved_cents, own_reserved_cents, own_reserving_cents } = channel;
   const otherCents = reserved_cents - own_reserved_cents - own_reserving_cents;
   const amounts = [
@@ -73,6 +103,8 @@ function createChannelCard(channel) {
       createRow("Dispute window ends", formatTime(channel.dispute_ends_at)),
     createText(channel.explanation, "muted"),
     createText(channel.id, "code"),
+    channel.phase !== "closed" && createText(channel.refill?.explanation ?? null),
+    ["open", "resuming"].includes(channel.phase) && refillControl,
     ...createLockCards(channel),
   );
 }
@@ -97,17 +129,27 @@ export function showChannels(root, signal) {
     };
   };
   const createReservationCards = createElementCache(createReservationCard);
+  // A payment redraws its channel's card, and must not clear a form that is being filled in.
+  const createRefillControls = createElementCache(createRefillControl);
   /** @param {Awaited<ReturnType<typeof load>>} data */
-  const show = ({ channels, channelCount, count, reservations }) =>
+  const show = ({ channels, channelCount, count, reservations }) => {
+    const controls = createRefillControls(
+      channels.map(({ id, own_deposit_cents }) => ({ id, own_deposit_cents })),
+    );
+    const focused = document.activeElement;
     setChildren(
       root,
       channels.length === 0 && createText(hint),
-      ...channels.map(createChannelCard),
+      ...channels.map((channel, index) => createChannelCard(channel, controls[index])),
       channelCount > channels.length &&
         createText(`\`meshpay channel list\` shows all ${channelCount}.`, "muted"),
       createSection("Reserved for you by your payers", createReservationCards(reservations)),
       count > reservations.length &&
         createText(`\`meshpay reservation list\` shows all ${count}.`, "muted"),
     );
+    if (focused instanceof HTMLInputElement) {
+      focused.focus({ preventScroll: true });
+    }
+  };
   return watchData(load, show, signal);
 }

@@ -9,7 +9,7 @@ import { beginRefund } from "./pay.js";
 import { createBadge } from "./payees.js";
 
 const KIND_TEXTS = {
-  deposit: "Channel opened",
+  deposit: "Channel deposit",
   payout: "Channel paid out",
   sent: "Paid",
   failed: "Not paid",

@@ -196,8 +196,11 @@ interface Channel {
   peer: string;
   peer_key: string;
   peer_kind: string;
+  phase: string;
   explanation: string;
   proposal: Proposal | null;
+  own_deposit_cents: number;
+  refill: { status: "queued" | "refused"; explanation: string } | null;
   own_balance_cents: number;
   peer_balance_cents: number;
   reserved_cents: number;

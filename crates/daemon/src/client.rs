@@ -338,6 +338,15 @@ impl Client {
         self.post(&format!("/v1/channels/{id}/accept"), &()).await
     }
 
+    /// Queues a refill of an open channel.
+    pub async fn refill_channel(
+        &self,
+        id: ChannelId,
+        request: RefillChannelRequest,
+    ) -> Result<Channel, ClientError> {
+        self.post(&format!("/v1/channels/{id}/refill"), &request).await
+    }
+
     /// Starts to close a channel, or withdraws or declines a proposal.
     pub async fn close_channel(
         &self,

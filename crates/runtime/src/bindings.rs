@@ -206,6 +206,7 @@ export_operations! {
     list_channels() -> Vec<Channel>;
     open_channel(request: OpenChannelRequest) -> OpenChannelResponse;
     accept_proposal(id: ChannelId) -> OpenChannelResponse;
+    refill_channel(id: ChannelId, request: RefillChannelRequest) -> Channel;
     close_channel(id: ChannelId, request: CloseChannelRequest) -> Channel;
     list_reservations() -> Vec<Reservation>;
     open_reservation(request: ReservationRequest) -> Reservation;

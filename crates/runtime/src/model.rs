@@ -13,6 +13,7 @@ mod payment;
 mod power;
 mod preparation;
 mod quote;
+mod refill;
 mod refund;
 mod reservation;
 mod takings;
@@ -38,6 +39,7 @@ pub use preparation::{
     ReceivingRoom,
 };
 pub use quote::{Quote, QuoteRequest};
+pub use refill::{Refill, RefillChannelRequest, RefillStatus};
 pub use refund::{PaidIdsQuery, PayeeRecord, Refund, derive_payment_ids, iter_legacy_payment_ids};
 pub use reservation::{Reservation, ReservationPhase, ReservationRequest};
 pub use takings::{Takings, TakingsInterval, TakingsQuery};

@@ -6,6 +6,7 @@ mod case;
 mod disruptions;
 mod hubs;
 mod ledger_faults;
+mod refills;
 mod reservations;
 mod splits;
 
@@ -22,7 +23,7 @@ use meshpay_runner::{Setting, SettingError};
 
 pub use self::case::{
     ABSENCE_SEEDS, Case, HUB_ABSENCE_SEEDS, HUB_SEEDS, INTERRUPTED_SEEDS, LEDGER_RESTORE_SEEDS,
-    SPLIT_ABSENCE_SEEDS, UNANSWERED_SEEDS, VOUCHER_ABSENCE_SEEDS, generate_case,
+    REFILL_SEEDS, SPLIT_ABSENCE_SEEDS, UNANSWERED_SEEDS, VOUCHER_ABSENCE_SEEDS, generate_case,
 };
 use crate::town::{CrashPoint, DiskOptions, Observer, TownResult, run_town};
 
@@ -122,6 +123,11 @@ impl Observer for CaseObserver<'_> {
             Entry::Identity { is_dishonest: true, .. } => Some("dishonest node".into()),
             Entry::Invoice { status, .. } => Some(format!("invoice {status:?}")),
             Entry::ForcedClose { .. } => Some("forced close in the storm".into()),
+            Entry::Payout { refill_a, refill_b, .. } => match (refill_a, refill_b) {
+                (0, 0) => None,
+                (0, _) | (_, 0) => Some("refilled channel, by one end".into()),
+                _ => Some("refilled channel, by both ends".into()),
+            },
             Entry::Fault { kind, .. } => Some(format!("fault {kind:?}")),
             Entry::Reply { index, status, .. } => {
                 let is_new = self.statuses.insert(*index, *status) != Some(*status);

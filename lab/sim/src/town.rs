@@ -16,6 +16,7 @@ mod ledger_restore;
 mod machine;
 mod power;
 mod preparation;
+mod refills;
 mod replay;
 mod reservations;
 mod syncs;
@@ -46,6 +47,7 @@ pub use self::disk::DiskOptions;
 pub use self::disruptions::{Cancellation, Disruptions, ForcedClose, Misbehavior, SparseSyncs};
 pub use self::ledger_restore::LedgerRestore;
 use self::machine::{Machine, MachineSetup, Report};
+pub use self::refills::RefillRequest;
 pub use self::reservations::ReservationRequest;
 pub use self::syncs::SyncFault;
 use self::tasks::Task;
@@ -286,11 +288,14 @@ impl<'a> Town<'a> {
         let mut ledger =
             Ledger::restore(Identity::from_seed(&provision::derive_ledger_seed(seed)), []);
         ledger.start_run(seed);
-        let empty_ledger = ledger.clone();
+        ledger.set_experiments(options.config.experiments.clone());
+        let mut empty_ledger = ledger.clone();
         let opening_us = -(scenario.settings.pre_storm_us + SECOND_US).cast_signed();
         let channel_lists = layout.provision(&mut ledger, get_wall_time(opening_us))?;
         for deposit in runner::list_account_deposits(scenario, &layout) {
             ledger.deposit(deposit)?;
+            // The operator's books return these to a ledger that has lost them.
+            empty_ledger.deposit(deposit)?;
         }
         let openings = layout.channels.iter().map(|plan| layout.build_opening(plan)).collect();
         let keys: Vec<_> = layout.nodes.iter().map(|(identity, _)| identity.key()).collect();

@@ -71,6 +71,16 @@ fn promises_hold_if_the_ledger_is_restored() {
 }
 
 #[test]
+fn promises_hold_in_towns_with_refills() {
+    let start = meshpay_sim::fuzz::REFILL_SEEDS.start;
+    let summary = search_seeds(start..start + 16, &[], 2, |_| {}).unwrap();
+    assert!(summary.failures.is_empty(), "{:?}", summary.failures);
+    for name in ["refilled channel, by both ends", "fault LostAnswer", "ledger recovery"] {
+        assert!(summary.coverage.sum_counts(name) > 0, "the slice has no {name:?}");
+    }
+}
+
+#[test]
 fn promises_hold_in_towns_with_hubs() {
     let start = meshpay_sim::fuzz::HUB_SEEDS.start;
     let summary = search_seeds(start..start + 16, &[], 2, |_| {}).unwrap();
@@ -166,7 +176,7 @@ fn timeout_that_ignores_a_suspend_breaks_promise_4() {
 /// Each test gives every node one deliberate bug, and expects the checker to name the promise.
 mod defects {
     use meshpay_sim::fuzz::{
-        ABSENCE_SEEDS, Failure, HUB_ABSENCE_SEEDS, HUB_SEEDS, LEDGER_RESTORE_SEEDS,
+        ABSENCE_SEEDS, Failure, HUB_ABSENCE_SEEDS, HUB_SEEDS, LEDGER_RESTORE_SEEDS, REFILL_SEEDS,
         SPLIT_ABSENCE_SEEDS, UNANSWERED_SEEDS, VOUCHER_ABSENCE_SEEDS,
     };
     use meshpay_sim::town::Misbehavior;
@@ -294,6 +304,21 @@ mod defects {
         for defect in ["ignore_filed_locks", "no_conditional_claim"] {
             assert_caught_from(VOUCHER_ABSENCE_SEEDS.start, defect, 1);
         }
+    }
+
+    #[test]
+    fn paying_an_unapplied_refill_to_both_ends_breaks_promise_2() {
+        assert_caught_from(REFILL_SEEDS.start, "share_unapplied_refill", 2);
+    }
+
+    #[test]
+    fn rejecting_a_state_before_a_refill_breaks_promise_3() {
+        assert_caught_from(REFILL_SEEDS.start, "reject_state_before_refill", 3);
+    }
+
+    #[test]
+    fn returning_no_refill_to_a_restored_ledger_breaks_promise_3() {
+        assert_caught_from(REFILL_SEEDS.start, "no_refill_statement", 3);
     }
 
     #[test]

@@ -116,7 +116,7 @@ async fn page_follows_its_node_through_a_pause_and_a_restart() {
     browser.click_label("History").await;
     browser.wait_for_text("The node does not answer").await;
     vendor.start();
-    browser.wait_for_text("Channel opened").await;
+    browser.wait_for_text("Channel deposit").await;
     network.wait_until_idle();
     network.nodes[0].run_json(&["pay", &address, "1.25"]);
     browser.wait_for_text("+1.25").await;

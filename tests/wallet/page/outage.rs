@@ -160,7 +160,7 @@ async fn till_keeps_its_sales_through_refunds_reloads_and_other_payments() {
 
     let resident = Browser::open_wallet(&network.nodes[0]).await;
     resident.click_label("History").await;
-    resident.wait_for_text("Channel opened").await;
+    resident.wait_for_text("Channel deposit").await;
     let view = resident.read_view().await;
     assert_eq!(
         ["Refund received", "Refunded", "and refund"].map(|it| view.matches(it).count()),

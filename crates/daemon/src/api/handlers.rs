@@ -139,6 +139,20 @@ pub(super) async fn accept_proposal(
     Ok(Json(wallet.accept_proposal(id).await?))
 }
 
+/// Queues a refill of an open channel from the ledger account, and starts a ledger sync.
+///
+/// The channel's `refill` shows it until the ledger has certified it.
+#[utoipa::path(post, path = "/v1/channels/{id}/refill",
+    params(("id" = String, Path, pattern = "^[0-9a-f]{16}$")),
+    responses((status = OK, description = "The channel", body = Channel)))]
+pub(super) async fn refill_channel(
+    State(wallet): State<Wallet>,
+    Path(id): Path<ChannelId>,
+    Json(request): Json<RefillChannelRequest>,
+) -> Answer<Channel> {
+    Ok(Json(wallet.refill_channel(id, request).await?))
+}
+
 /// Starts to close a channel. The node submits the close when it reaches the ledger.
 ///
 /// For a proposal, withdraws or declines it, which needs the ledger now.

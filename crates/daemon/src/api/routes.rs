@@ -43,6 +43,7 @@ pub(super) fn build_routes() -> Router<Wallet> {
         .route("/v1/payees/{key}", delete(remove_payee))
         .route("/v1/channels", get(list_channels).post(open_channel))
         .route("/v1/channels/{id}/accept", post(accept_proposal))
+        .route("/v1/channels/{id}/refill", post(refill_channel))
         .route("/v1/channels/{id}/close", post(close_channel))
         .route("/v1/ledger/visit", post(visit_ledger))
         .route("/v1/town/membership", get(get_membership))
@@ -107,7 +108,7 @@ pub(super) fn check_unread_input(head: &Parts, body: &[u8]) -> Result<(), ErrorB
         get_metrics, list_payees, save_payee, remove_payee, get_takings, prepare_refund,
         list_reservations, open_reservation, close_reservation, create_quote, prepare_for_outage,
         get_funds, set_automatic_reservations, set_power_mode, report_device_status,
-        get_membership, join_town, set_fill_level_sharing, get_town_status
+        get_membership, join_town, set_fill_level_sharing, get_town_status, refill_channel
     ),
     components(schemas(ErrorBody)),
     security(("token" = []))

@@ -8,6 +8,8 @@ use meshpay_protocol::{Amount, ChannelId, NodeKey};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::Refill;
+
 /// The stage of a channel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[cfg_attr(feature = "uniffi", derive(uniffi::Enum))]
@@ -50,6 +52,17 @@ pub struct Channel {
     pub own_balance_cents: u64,
     /// Excludes open locks.
     pub peer_balance_cents: u64,
+    /// What this node has moved from its account into the channel, in the opening and in all refills.
+    #[serde(default)]
+    #[cfg_attr(feature = "uniffi", uniffi(default = 0))]
+    pub own_deposit_cents: u64,
+    /// The same for the peer, as far as this node knows.
+    #[serde(default)]
+    #[cfg_attr(feature = "uniffi", uniffi(default = 0))]
+    pub peer_deposit_cents: u64,
+    /// This node's last refill, while it is queued or if it was refused.
+    #[cfg_attr(feature = "uniffi", uniffi(default = None))]
+    pub refill: Option<Refill>,
     /// Whether this node waits for the peer's countersignature.
     pub is_pending: bool,
     pub locks: Vec<Lock>,
@@ -113,6 +126,9 @@ impl From<api::ProposalView> for Channel {
             version: 0,
             own_balance_cents: 0,
             peer_balance_cents: 0,
+            own_deposit_cents: 0,
+            peer_deposit_cents: 0,
+            refill: None,
             is_pending: false,
             locks: Vec::new(),
             funding_lock_count: 0,
@@ -202,6 +218,9 @@ impl From<api::ChannelView> for Channel {
             version: view.version,
             own_balance_cents: own_payout_cents.unwrap_or(view.own_balance.0),
             peer_balance_cents: peer_payout_cents.unwrap_or(view.peer_balance.0),
+            own_deposit_cents: view.deposits.own.0,
+            peer_deposit_cents: view.deposits.peer.0,
+            refill: Refill::from_deposits(&view.deposits),
             is_pending: view.is_pending,
             locks: view.locks.iter().map(|lock| Lock::describe(lock, peer)).collect(),
             funding_lock_count: view.funding.lock_count,

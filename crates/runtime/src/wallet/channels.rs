@@ -1,10 +1,12 @@
 //! Channels and proposals.
 
 use meshpay_node::api::{Request, Response};
-use meshpay_protocol::ChannelId;
+use meshpay_protocol::{Amount, ChannelId};
 
 use super::{Answer, Wallet, call_node};
-use crate::model::{Channel, CloseChannelRequest, OpenChannelRequest, OpenChannelResponse};
+use crate::model::{
+    Channel, CloseChannelRequest, OpenChannelRequest, OpenChannelResponse, RefillChannelRequest,
+};
 
 impl Wallet {
     /// Returns all channels with their open locks, and then the proposals as of the last ledger sync.
@@ -24,6 +26,17 @@ impl Wallet {
     /// Agrees to a peer's proposal at the ledger, which opens the channel.
     pub async fn accept_proposal(&self, id: ChannelId) -> Answer<OpenChannelResponse> {
         Ok(describe_opening(self.handle.call_node(Request::AcceptProposal { id }).await?))
+    }
+
+    /// Queues a refill of an open channel from the ledger account, and starts a ledger sync. The channel's `refill`
+    /// shows it until the ledger has certified it.
+    pub async fn refill_channel(
+        &self,
+        id: ChannelId,
+        request: RefillChannelRequest,
+    ) -> Answer<Channel> {
+        let request = Request::RefillChannel { id, deposit: Amount(request.deposit_cents) };
+        Ok((*call_node!(self, request, Response::Channel)).into())
     }
 
     /// Starts to close a channel. The node submits the close when it reaches the ledger.

@@ -41,6 +41,8 @@ pub const HUB_SEEDS: Range<u64> = 6_000_000_000..7_000_000_000;
 pub const HUB_ABSENCE_SEEDS: Range<u64> = 7_000_000_000..8_000_000_000;
 /// As [`ABSENCE_SEEDS`], but the beneficiary of a voucher loses its disk before its receipt leaves.
 pub const VOUCHER_ABSENCE_SEEDS: Range<u64> = 8_000_000_000..9_000_000_000;
+/// The seeds with refills. Those whose remainder by 3 is 0 also restore the ledger, and those with 1 add hub channels.
+pub const REFILL_SEEDS: Range<u64> = 9_000_000_000..10_000_000_000;
 
 /// One run of the fault search.
 #[derive(Clone, Debug)]
@@ -90,7 +92,8 @@ pub fn generate_case(seed: u64, settings: &[Setting]) -> Result<Case, SettingErr
         || has_absent_payee
         || has_absent_hub
         || has_absent_beneficiary;
-    let has_hubs = HUB_SEEDS.contains(&seed) || has_absent_hub;
+    let has_refills = REFILL_SEEDS.contains(&seed);
+    let has_hubs = HUB_SEEDS.contains(&seed) || has_absent_hub || has_refills && seed % 3 == 1;
     let may_exceed_guarantee = seed % 8 == 7 && !is_interrupted && !has_absence;
     let mut generator = Generator { random, node_count, duration_us, may_exceed_guarantee };
 
@@ -180,8 +183,13 @@ pub fn generate_case(seed: u64, settings: &[Setting]) -> Result<Case, SettingErr
         case.options.disruptions = Disruptions::default();
         generator.interrupt_split_payment(&mut case, contacts, &can_lose_disk);
     }
+    if has_refills {
+        generator.draw_refills(&mut case);
+    }
     generator.draw_sync_faults(&mut case);
-    if LEDGER_RESTORE_SEEDS.contains(&seed) || HUB_SEEDS.contains(&seed) && seed.is_multiple_of(3) {
+    if LEDGER_RESTORE_SEEDS.contains(&seed)
+        || (HUB_SEEDS.contains(&seed) || has_refills) && seed.is_multiple_of(3)
+    {
         generator.draw_ledger_restore(&mut case);
     }
     Ok(case)

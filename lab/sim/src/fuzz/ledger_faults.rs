@@ -62,12 +62,13 @@ impl Generator {
         }
     }
 
-    /// Restores the ledger during the storm's closes or the final ones.
+    /// Restores the ledger during the storm's closes and refills, or the final closes.
     pub(super) fn draw_ledger_restore(&mut self, case: &mut Case) {
         let channel_count = case.scenario.channels.len() as u32;
+        let change_count = channel_count + case.options.disruptions.refills.len() as u32 / 2;
         case.options.disruptions.ledger_restore = Some(LedgerRestore {
-            kept_change_count: self.choose_value(&[0, 1, 2, channel_count / 2]),
-            lost_change_count: self.random.random_range(1..=channel_count),
+            kept_change_count: self.choose_value(&[0, 1, 2, change_count / 2]),
+            lost_change_count: self.random.random_range(1..=change_count),
         });
     }
 

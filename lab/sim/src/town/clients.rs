@@ -164,6 +164,7 @@ impl Town<'_> {
                 self.send_request(self.get_payment(index).payer, request, Purpose::Ignored);
             }
             Task::Reserve(request) => self.start_reservation_request(request),
+            Task::Refill(request) => self.request_refill(request),
             Task::ForceClose(close) => self.start_forced_close(close),
             Task::DeliverSync(sync_request) => {
                 _ = self.apply_sync(self.engine.get_now_us(), &sync_request)

@@ -71,6 +71,8 @@ pub struct Disruptions {
     pub departure_times_us: BTreeMap<NodeId, u64>,
     /// The closes during the storm.
     pub forced_closes: Vec<ForcedClose>,
+    /// The refills that clients ask for.
+    pub refills: Vec<super::RefillRequest>,
     /// The cancellations, each with its time.
     pub cancellations: Vec<(u64, Cancellation)>,
     /// From when the ledger answers again, if that is before the close.
@@ -142,6 +144,9 @@ impl Town<'_> {
         }
         for &(time_us, cancellation) in &self.disruptions.cancellations {
             self.tasks.push(time_us.cast_signed(), Task::Cancel(cancellation));
+        }
+        for &request in &self.disruptions.refills {
+            self.tasks.push(request.time_us.cast_signed(), Task::Refill(request));
         }
         for &close in &self.disruptions.forced_closes {
             self.tasks.push(close.time_us.cast_signed(), Task::ForceClose(close));

@@ -20,6 +20,7 @@ impl Town<'_> {
             self.drain_pairs.add_first_pairs(self.scenario, self.clients.iter_open_indices());
         self.add_drain_contacts(pairs);
         self.run_for(self.scenario.settings.get_max_setup_us())?;
+        self.sync_queued_refills();
         for node in self.iter_nodes() {
             self.drain_reservations(node);
         }

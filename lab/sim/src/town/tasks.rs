@@ -4,7 +4,7 @@ use meshpay_protocol::InvoiceId;
 use meshpay_protocol::ledger::{Signed, SyncRequest};
 use meshpay_scenario::NodeId;
 
-use super::{Cancellation, ForcedClose, ReservationRequest};
+use super::{Cancellation, ForcedClose, RefillRequest, ReservationRequest};
 
 /// Something that happens outside the nodes at a set time.
 pub(super) enum Task {
@@ -31,6 +31,7 @@ pub(super) enum Task {
         node: NodeId,
     },
     ForceClose(ForcedClose),
+    Refill(RefillRequest),
     /// Gives the ledger a delayed request.
     DeliverSync(Box<Signed<SyncRequest>>),
     Cancel(Cancellation),

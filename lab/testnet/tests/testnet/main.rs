@@ -14,6 +14,7 @@ mod quick_refusals;
 mod quotes;
 
 mod reachability;
+mod refills;
 mod retransmission;
 mod split_retries;
 mod town;

@@ -1,0 +1,54 @@
+//! What routes, invoices and reservations make of a refill.
+
+use std::time::Duration;
+
+use meshpay_ledger::wire::{Deposit, DepositId};
+use meshpay_node::api::Request;
+use meshpay_protocol::{Amount, PaymentStatus};
+use meshpay_testnet::{DEPOSIT_CENTS, Setup, TestNetwork};
+
+/// Five times what any channel holds in one direction at its opening.
+const LARGE_CENTS: u64 = 5 * DEPOSIT_CENTS;
+
+/// Makes `node` add 600.00 to its channel with `peer`. No other node reaches the ledger.
+fn refill_channel(network: &mut TestNetwork, [node, peer]: [usize; 2]) {
+    let (account, peer_key) = (network.get_info(node).key, network.get_info(peer).key);
+    let (id, amount) = (DepositId([node as u8; 16]), Amount(6 * DEPOSIT_CENTS));
+    network.ledger.deposit(Deposit { id, account, amount }).unwrap();
+    let channel = network.list_channels(node).into_iter().find(|it| it.peer == peer_key).unwrap();
+    let deposit = channel.deposits.own.saturating_add(amount);
+    network.set_ledger_reachable(node, true);
+    network.send_request(node, Request::RefillChannel { id: channel.id, deposit }).unwrap();
+    network.advance_time(Duration::from_secs(1));
+    network.set_ledger_reachable(node, false);
+}
+
+#[test]
+fn route_that_has_failed_carries_a_payment_above_the_old_totals_right_after_its_refills() {
+    let mut network = Setup::create_line(6).start();
+    refill_channel(&mut network, [0, 1]);
+    let (_, invoice) = network.create_invoice(5, LARGE_CENTS);
+    let request = network.build_pay_request(&invoice, None);
+    let payment = network.send_payment(0, request);
+    assert!(matches!(payment.status, PaymentStatus::Failed { .. }), "{payment:?}");
+    (1..5).for_each(|node| refill_channel(&mut network, [node, node + 1]));
+    network.pay_invoice(0, 5, LARGE_CENTS);
+}
+
+#[test]
+fn reservation_takes_a_share_of_the_refilled_channels() {
+    let mut network = Setup::create_line(3).start();
+    (0..2).for_each(|node| refill_channel(&mut network, [node, node + 1]));
+    network.open_reservation(0, 2, DEPOSIT_CENTS + 1);
+    assert_eq!(network.list_reservations(2)[0].capacity.0, DEPOSIT_CENTS + 1);
+}
+
+#[test]
+fn peer_that_is_away_during_a_refill_can_be_paid_from_it_on_its_return() {
+    let mut network = Setup::create_line(3).start();
+    network.disconnect_nodes([1, 2]);
+    (0..2).for_each(|node| refill_channel(&mut network, [node, node + 1]));
+    network.advance_time(Duration::from_secs(3600));
+    network.connect_nodes([1, 2]);
+    network.pay_invoice(0, 2, LARGE_CENTS);
+}

@@ -1,0 +1,81 @@
+//! `channel refill`.
+
+use anyhow::ensure;
+use meshpay_daemon::{Client, ClientError};
+use meshpay_protocol::ChannelId;
+use meshpay_runtime::model::{
+    Channel, ErrorBody, ErrorCode, RefillChannelRequest, RefillStatus, format_amount,
+};
+
+use super::{Context, Outcome, parse_amount};
+
+/// After a recovery of the ledger, the first sync only delivers the wallet's statements.
+const MAX_SYNC_COUNT: usize = 2;
+
+#[derive(clap::Args)]
+pub(super) struct RefillArgs {
+    /// The channel's id
+    id: ChannelId,
+    /// What to add, such as 50.00 or 5000c. It replaces a refill that is still queued
+    #[arg(value_parser = parse_amount, required_unless_present = "to")]
+    amount: Option<u64>,
+    /// Raise the sum of all your deposits in the channel to this instead, which is safe to repeat
+    #[arg(long, value_name = "DEPOSIT", value_parser = parse_amount, conflicts_with = "amount")]
+    to: Option<u64>,
+}
+
+/// Queues the refill, and reports what the next syncs make of it.
+pub(super) async fn refill_channel(
+    context: &Context,
+    client: &Client,
+    RefillArgs { id, amount, to }: RefillArgs,
+) -> anyhow::Result<Outcome> {
+    ensure!(amount != Some(0), "the amount of a refill must be at least 0.01");
+    let deposit_cents = match to {
+        Some(cents) => cents,
+        None => {
+            get_channel(client, id).await?.own_deposit_cents.saturating_add(amount.unwrap_or(0))
+        }
+    };
+    let mut channel = client.refill_channel(id, RefillChannelRequest { deposit_cents }).await?;
+    let is_queued =
+        |it: &Channel| it.refill.as_ref().is_some_and(|it| it.status == RefillStatus::Queued);
+    for _ in 0..MAX_SYNC_COUNT {
+        if !is_queued(&channel) {
+            break;
+        }
+        // The refill is stored, so no later error may say that the command had no effect.
+        let sync_result = client.visit_ledger().await;
+        channel = get_channel(client, id).await.unwrap_or(channel);
+        if let Err(error) = sync_result {
+            context.printer.print_note(&format!("The ledger has not answered: {error}"));
+            break;
+        }
+    }
+    let (outcome, line) = match &channel.refill {
+        Some(refill) if refill.status == RefillStatus::Refused => {
+            let error = ErrorBody::new(ErrorCode::Conflict, &refill.explanation);
+            return Err(ClientError::Api(error).into());
+        }
+        Some(refill) => (Outcome::Undecided, refill.explanation.clone()),
+        None => {
+            let [deposit, balance] =
+                [channel.own_deposit_cents, channel.own_balance_cents].map(format_amount);
+            (
+                Outcome::Success,
+                format!(
+                    "Your deposits in channel {id} total {deposit}, and your balance there is {balance}."
+                ),
+            )
+        }
+    };
+    context.printer.print_outcome(&channel, || vec![line]);
+    Ok(outcome)
+}
+
+async fn get_channel(client: &Client, id: ChannelId) -> Result<Channel, ClientError> {
+    let mut channels = client.list_channels().await?.into_iter();
+    channels.find(|channel| channel.id == id).ok_or_else(|| {
+        ClientError::Api(ErrorBody::new(ErrorCode::NotFound, format!("no channel has id {id}")))
+    })
+}

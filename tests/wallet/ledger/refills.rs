@@ -1,0 +1,146 @@
+//! `channel refill`, with the ledger, the depositor or its peer failing at each step.
+
+use serde_json::Value;
+
+use crate::api::http::send_request;
+use crate::cli::outcomes::wipe_store;
+use crate::ledger::closes::{close_channel, find_channel};
+use crate::ledger::old_ledger::{back_up_ledger, restore_old_database, wait_for_payouts};
+use crate::ledger::recovery::{collect_statements, end_recovery};
+use crate::support::ledger_proxy::{LedgerProxy, Verdict};
+use crate::support::network::{Network, get_text};
+use crate::support::process::{assert_contains, wait_until};
+
+/// Starts a line whose node `depositor` has 80.00 in its account, with the ledger running. Returns the id of that
+/// node's channel with the next one.
+pub fn start_funded_line(node_count: usize, depositor: usize) -> (Network, String) {
+    let mut network = Network::start_line(node_count);
+    network.start_ledger();
+    network.run_ledger_command(&["fund", &network.nodes[depositor].get_address(), "80.00"]);
+    let id = get_text(&find_channel(&network, depositor, depositor + 1)["id"]);
+    (network, id)
+}
+
+fn get_audit(network: &Network) -> Value {
+    network.run_ledger_command(&["audit"]).parse_json()
+}
+
+#[test]
+fn vendor_with_a_full_channel_sells_again_after_its_kiosk_has_refilled_it() {
+    let (mut network, id) = start_funded_line(3, 1);
+    network.nodes[2].kill();
+    network.nodes[2].edit_config(|config| config.ledger = None);
+    network.nodes[2].start();
+    network.pay_invoice(1, 2, "100.00");
+    let (_, invoice) = network.nodes[2].create_invoice("30.00", "");
+    network.nodes[0].run(&["pay", &invoice, "--timeout", "3"]).expect_code(3);
+
+    let text = network.nodes[1].run(&["channel", "refill", &id, "50.00"]).expect_code(0).stdout;
+    assert_contains(&text, "total 150.00, and your balance there is 50.00");
+    let audit = get_audit(&network);
+    assert_eq!([&audit["in_accounts"], &audit["in_channels"]], [3000, 45_000]);
+    network.kill_ledger();
+    network.wait_until_idle();
+    assert_eq!(find_channel(&network, 2, 1)["peer_deposit_cents"], 15_000);
+    network.pay_invoice(0, 2, "30.00");
+    assert_eq!(network.get_idle_balances(), [6998, 15_002, 23_000]);
+    let kinds = network.nodes[1].list_history_kinds();
+    assert_eq!(kinds.iter().filter(|kind| *kind == "deposit").count(), 3);
+}
+
+#[test]
+fn refill_without_the_ledger_is_queued_and_takes_effect_after_a_restart() {
+    let (mut network, id) = start_funded_line(2, 0);
+    network.kill_ledger();
+    for _ in 0..2 {
+        let exit = network.nodes[0].run(&["channel", "refill", &id, "50.00"]).expect_code(4);
+        assert_contains(&exit.stdout, "A refill of 50.00 is queued");
+    }
+    assert_contains(&network.nodes[0].run(&["channel", "list"]).stdout, "50.00 is queued");
+    network.pay_invoice(0, 1, "1.00");
+    network.nodes[0].kill();
+    network.start_ledger();
+    network.nodes[0].start();
+    wait_until("the refill is certified", || find_channel(&network, 0, 1)["refill"].is_null());
+    assert_eq!(network.get_idle_balances(), [14_900, 10_100]);
+    let statement = network.run_ledger_command(&["statement", &network.nodes[0].get_address()]);
+    assert_eq!(statement.stdout.matches("channel_refill").count(), 1, "{}", statement.stdout);
+}
+
+#[test]
+fn refill_whose_answers_are_lost_or_whose_request_is_repeated_debits_once() {
+    let (mut network, id) = start_funded_line(2, 0);
+    let proxy = LedgerProxy::start(&mut network.nodes[0]);
+    proxy.set_filter(|_| Verdict::DropResponse);
+    for _ in 0..2 {
+        network.nodes[0].run(&["channel", "refill", &id, "30.00"]).expect_code(4);
+    }
+    assert_eq!(get_audit(&network)["in_accounts"], 5000);
+    proxy.set_filter(|_| Verdict::Duplicate);
+    network.nodes[0].run(&["channel", "refill", &id, "--to", "140.00"]);
+    proxy.set_filter(|_| Verdict::Forward);
+    network.nodes[0].run_json(&["channel", "refill", &id, "--to", "140.00"]);
+    assert_eq!(get_audit(&network)["in_accounts"], 4000);
+    assert_eq!(network.get_idle_balances(), [14_000, 10_000]);
+    assert_eq!(network.nodes[0].run_json(&["balance"])["owned_cents"], 18_000);
+}
+
+#[test]
+fn refill_returns_to_a_depositor_that_loses_its_store_before_the_peer_hears_of_it() {
+    let (mut network, id) = start_funded_line(2, 0);
+    network.pay_invoice(0, 1, "10.00");
+    network.wait_until_idle();
+    network.nodes[1].kill();
+    network.nodes[0].run_json(&["channel", "refill", &id, "50.00"]);
+    wipe_store(&mut network.nodes[0]);
+    network.nodes[1].start();
+    assert_eq!(network.get_idle_balances(), [14_000, 11_000]);
+    network.nodes[1].kill();
+    network.nodes[0].run_json(&["channel", "refill", &id, "5.00"]);
+    network.nodes[0].kill();
+    network.nodes[1].start();
+    close_channel(&network, [1, 0], &["--force", "--accept-risk"]);
+    network.nodes[1].run_json(&["channel", "sync"]);
+    network.nodes[1].kill();
+    network.nodes[0].start();
+    network.nodes[0].run_json(&["channel", "sync"]);
+    network.nodes[1].start();
+    wait_for_payouts(&network, [17_000, 11_000]);
+}
+
+#[test]
+fn recovery_from_a_backup_without_the_refill_debits_it_again() {
+    let (mut network, id) = start_funded_line(2, 0);
+    let backup = back_up_ledger(&mut network, "old");
+    network.start_ledger();
+    network.nodes[0].run_json(&["channel", "refill", &id, "50.00"]);
+    network.pay_invoice(0, 1, "120.00");
+    network.wait_until_idle();
+    restore_old_database(&mut network, &backup);
+    collect_statements(&network);
+    let status = network.run_ledger_command(&["recovery", "status"]).stdout;
+    assert_contains(&status, &format!("refills channel {id}"));
+    end_recovery(&network);
+    assert_eq!(get_audit(&network)["in_accounts"], 3000);
+    close_channel(&network, [0, 1], &[]);
+    wait_for_payouts(&network, [6000, 22_000]);
+}
+
+#[test]
+fn invalid_refill_names_its_cause_and_moves_nothing() {
+    let (network, id) = start_funded_line(2, 0);
+    let run_refill =
+        |arguments: &[&str]| network.nodes[0].run(&[&["channel", "refill"], arguments].concat());
+    run_refill(&[&id, "80.01"]).expect_error(1, "the account holds less than the refill");
+    assert_eq!(find_channel(&network, 0, 1)["refill"]["status"], "refused");
+    run_refill(&[&id, "0"]).expect_error(1, "at least 0.01");
+    run_refill(&[&id, "--to", "10000000000.00"]).expect_error(1, "the deposits must total");
+    run_refill(&["0011223344556677", "1.00"]).expect_error(1, "no channel has id");
+    run_refill(&[&id]).expect_code(2);
+    let path = format!("/v1/channels/{id}/refill");
+    let response = send_request(&network.nodes[0], "POST", &path, r#"{"amount_cents":1}"#);
+    assert_eq!(response.parse_json()["code"], "invalid_request");
+    close_channel(&network, [0, 1], &[]);
+    run_refill(&[&id, "1.00"]).expect_error(1, "is closing or closed");
+    wait_for_payouts(&network, [18_000, 10_000]);
+}
