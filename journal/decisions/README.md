@@ -96,7 +96,9 @@
 - [One strict reader for rosters and payout lists](strict-money-tables.md)
 - [The node's timers, port and connections](suspend-and-connections.md)
 - [Which tests a newcomer runs](test-tiers.md)
+- [Enrollment without custody, and `town check`](town-enrollment.md)
 - [The town generator](town-generator.md)
+- [The town's status at a kiosk](town-status.md)
 - [Checking virtual channels on the real code](virtual-channel-checks.md)
 - [One receipt, one total, several reservations](voucher-binding.md)
 - [The messages of a virtual channel](voucher-messages.md)

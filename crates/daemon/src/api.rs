@@ -33,6 +33,9 @@ const MAX_BODY_BYTES: usize = 8 << 10;
 const PREPARE_PATH: &str = "/v1/prepare";
 /// Fits the most past purchases, each with the longest address.
 const MAX_PREPARE_BODY_BYTES: usize = 5 << 20;
+const JOIN_PATH: &str = "/v1/town/join";
+/// Fits the ids of the most channels.
+const MAX_JOIN_BODY_BYTES: usize = 128 << 10;
 /// For the head of a request, for its body, between the requests of a connection, and for a client
 /// that does not read its response.
 const IO_TIMEOUT: Duration = Duration::from_secs(10);
@@ -140,8 +143,11 @@ async fn read_request(
     signature: Option<Signature>,
 ) -> Result<Request, ErrorBody> {
     admission.check_rate()?;
-    let is_preparation = head.uri.path() == PREPARE_PATH;
-    let max_byte_count = if is_preparation { MAX_PREPARE_BODY_BYTES } else { MAX_BODY_BYTES };
+    let max_byte_count = match head.uri.path() {
+        PREPARE_PATH => MAX_PREPARE_BODY_BYTES,
+        JOIN_PATH => MAX_JOIN_BODY_BYTES,
+        _ => MAX_BODY_BYTES,
+    };
     let body = read_body(body, max_byte_count).await?;
     if signature.is_some_and(|it| !it.covers_body(&body)) {
         return Err(ErrorBody::new(ErrorCode::Unauthorized, "the signature is of another body"));

@@ -59,7 +59,8 @@ pub fn format_amount(cents: impl Into<i128>) -> String {
 fn format_duration(duration_s: u64) -> String {
     let units = [(365 * 86_400, "years"), (86_400, "days"), (3600, "hours"), (60, "minutes")];
     let unit = units.into_iter().find(|(unit_s, _)| duration_s >= unit_s * 3 / 2);
-    let (unit_s, unit_name) = unit.unwrap_or((1, "seconds"));
+    let (unit_s, unit_name) =
+        unit.unwrap_or((1, if duration_s == 1 { "second" } else { "seconds" }));
     format!("{} {unit_name}", (duration_s + unit_s / 2) / unit_s)
 }
 

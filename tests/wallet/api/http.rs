@@ -20,7 +20,7 @@ pub struct Response {
 
 impl Response {
     #[track_caller]
-    fn expect_error(&self, expected_status: u16, expected_message: &str) {
+    pub fn expect_error(&self, expected_status: u16, expected_message: &str) {
         assert_eq!(self.status, expected_status, "{self:?}");
         assert_contains(&get_text(&self.parse_json()["message"]), expected_message);
     }

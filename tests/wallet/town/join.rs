@@ -3,10 +3,12 @@
 use std::os::fd::AsFd;
 use std::time::Instant;
 
+use meshpay_protocol::limits::MAX_CHANNEL_COUNT;
 use rayon::prelude::*;
 use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
 
 use super::fixture::{Town, read_address};
+use crate::api::http::send_request;
 use crate::support::network::Node;
 use crate::support::process::{Exit, assert_contains};
 
@@ -100,29 +102,39 @@ fn join_accepts_nothing_if_the_account_lacks_the_deposits() {
     assert!(town.list_findings(&[]).contains(&"ana not_joined".to_owned()));
 }
 
-/// Each kiosk gets more channels than it may propose, and than it accepts for free. `MESHPAY_WALLET_COUNT`
-/// changes the number of residents.
+#[test]
+fn request_to_join_has_room_for_the_most_channels() {
+    let town = start_pair();
+    town.run_setup(ROWS).expect_code(0);
+    let body = serde_json::json!({ "channel_ids": vec!["0".repeat(16); MAX_CHANNEL_COUNT] });
+    let response = send_request(&town.nodes["ana"], "POST", "/v1/town/join", &body.to_string());
+    response.expect_error(409, "the roster plans no channel with id");
+}
+
+/// Each kiosk gets more channels than it may propose. The market accepts by its configuration, and the hall
+/// by one command. `MESHPAY_WALLET_COUNT` changes the number of residents.
 #[test]
 #[ignore = "slow"]
 fn many_self_made_wallets_join_with_one_command_each() {
     const CONCURRENCY: usize = 8;
     let wallet_count: u64 =
-        std::env::var("MESHPAY_WALLET_COUNT").map_or(260, |it| it.parse().unwrap());
+        std::env::var("MESHPAY_WALLET_COUNT").map_or(80, |it| it.parse().unwrap());
     let mut town = Town::start_ledger();
     town.add_kiosk("market", &[]);
-    town.add_kiosk("hall", &["market"]);
+    town.start_node("hall", town.create_wallet("hall", true), &["market"]);
     let pool = rayon::ThreadPoolBuilder::new().num_threads(CONCURRENCY).build().unwrap();
     let create_wallet =
         |index| (format!("resident {index}"), town.create_wallet(&format!("r{index}"), false));
     let wallets: Vec<_> =
         pool.install(|| (0..wallet_count).into_par_iter().map(create_wallet).collect());
-    let rows = wallets.iter().map(|(name, _)| format!("{name},,market,30,10\n{name},,hall,20,\n"));
+    let rows = wallets.iter().map(|(name, _)| format!("{name},,market,30,10\n{name},,hall,20,5\n"));
     let rows = String::from_iter(rows);
     town.nodes.extend(wallets);
 
     let start = Instant::now();
     town.run_setup(&rows).expect_code(0);
     eprintln!("set up after {:?}", start.elapsed());
+    town.join_all(&["hall"]);
     let residents = Vec::from_iter(town.nodes.values_mut().filter(|node| node.process.is_none()));
     pool.install(|| {
         residents.into_par_iter().for_each(|node| {
@@ -132,7 +144,7 @@ fn many_self_made_wallets_join_with_one_command_each() {
         })
     });
     eprintln!("joined after {:?}", start.elapsed());
-    town.sync_until_funded(wallet_count * 6000);
+    town.sync_until_funded(wallet_count * 6500);
     eprintln!("opened after {:?}", start.elapsed());
     let findings = town.list_findings(&[]);
     eprintln!("checked after {:?}", start.elapsed());

@@ -60,7 +60,7 @@ fn kiosk_three_hops_away_names_a_stopped_kiosk_and_a_full_vendor() {
     for text in [
         "=<b>Stall\\u{202e}",
         "90% full",
-        "battery 12%, 0 of 2 relays refused",
+        "battery 12%, 0 of 2 relayed payments refused",
         "fill level not shared",
     ] {
         assert_contains(&table, text);

@@ -47,7 +47,7 @@ pub(super) fn build_routes() -> Router<Wallet> {
         .route("/v1/channels/{id}/close", post(close_channel))
         .route("/v1/ledger/visit", post(visit_ledger))
         .route("/v1/town/membership", get(get_membership))
-        .route("/v1/town/join", post(join_town))
+        .route(super::JOIN_PATH, post(join_town))
         .route("/v1/town/sharing", post(set_fill_level_sharing))
         .route("/v1/town/status", get(get_town_status))
         .route("/v1/events", get(stream_events))

@@ -7,6 +7,7 @@ mod fixture;
 mod forward;
 mod funding;
 mod hub;
+mod members;
 mod open;
 mod properties;
 mod quotas;

@@ -241,8 +241,9 @@ impl MemberStatus {
         let charging = if self.is_charging { " and charging" } else { "" };
         let facts = [
             self.battery_percent.map(|percent| format!("battery {percent}%{charging}")),
-            (self.refused_relay_count.zip(self.relay_count))
-                .map(|(refused_count, count)| format!("{refused_count} of {count} relays refused")),
+            (self.refused_relay_count.zip(self.relay_count)).map(|(refused_count, count)| {
+                format!("{refused_count} of {count} relayed payments refused")
+            }),
             // A member may sign any number.
             self.uptime_s.map(|it| format!("up for {}", format_duration(it.min(u32::MAX.into())))),
             self.fill_percent.map(|percent| format!("{percent}% full")),
@@ -250,7 +251,7 @@ impl MemberStatus {
                 .then(|| "fill level not shared".to_owned()),
         ];
         let facts = Vec::from_iter(facts.into_iter().flatten()).join(", ");
-        format!("{state} {} ago: {facts}.", format_duration(age_s))
+        format!("{state} As of {} ago: {facts}.", format_duration(age_s))
     }
 }
 
