@@ -21,3 +21,6 @@ The history of the failing run, which lacks the new event, still violates it.
 
 **Tests.** `boot_reports_each_committed_part`, `grace_period_of_an_uncommitted_attempt_excuses_no_failure`, and the sequence itself in
 `committed_set_fails_only_if_its_wiped_payee_gets_no_secret_before_the_claim_expiry`: a meeting on day 58 pays, and one on day 145 does not.
+
+**Again, after locks got a salt.** The history then named a lock by its salted id, but the record of an unsplit payment stores no salt. So `commit_loaded` matched no attempt, and the fault search raised the same false alarm.
+The boot now takes the salt from the lock on its channel, which the rule needs to be open anyway (`boot_reports_an_unsplit_commit_with_the_hash_of_its_lock`).

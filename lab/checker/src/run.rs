@@ -158,8 +158,13 @@ impl Run {
 
     /// Returns whether the two ends of `channel` resolve its locks. Otherwise the ledger does.
     pub(crate) fn is_channel_cooperative(&self, channel: &Channel) -> bool {
+        self.is_channel_cooperative_until(channel, Time::MAX)
+    }
+
+    /// As [`is_channel_cooperative`](Self::is_channel_cooperative), but ignores a stranding from `time` on.
+    pub(crate) fn is_channel_cooperative_until(&self, channel: &Channel, time: Time) -> bool {
         channel.forced_close_time.is_none()
-            && !channel.is_stranded
+            && channel.strand_time >= time
             && channel.nodes.iter().all(|&node| self.is_cooperative(node))
     }
 
@@ -318,8 +323,8 @@ pub struct Channel {
     pub(crate) final_view_time: Option<Time>,
     /// When the first end of a hub channel saw its funding lock end. Otherwise [`Time::MAX`].
     pub(crate) end_time: Time,
-    /// Whether an end of a hub channel has lost or ended it, and its path has an absent or dishonest node.
-    pub(crate) is_stranded: bool,
+    /// When an end lost or ended a hub channel whose path has an absent or dishonest node. Otherwise [`Time::MAX`].
+    pub(crate) strand_time: Time,
 }
 
 impl Channel {
@@ -338,7 +343,7 @@ impl Channel {
             forced_close_time: None,
             final_view_time: None,
             end_time: Time::MAX,
-            is_stranded: false,
+            strand_time: Time::MAX,
         }
     }
 

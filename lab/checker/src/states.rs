@@ -100,9 +100,9 @@ impl EndState {
         }
     }
 
-    /// Returns whether the end has the channel, by its last report.
-    pub fn is_loaded(&self) -> bool {
-        self.loaded_intervals.last().is_some_and(|(_, end)| *end == Time::MAX)
+    /// Returns since when the end has not had the channel, or [`Time::MAX`] if it has it by its last report.
+    pub fn get_unload_time(&self) -> Time {
+        self.loaded_intervals.last().map_or(Time(i64::MIN), |(_, end)| *end)
     }
 
     /// Returns the first disk loss from which the end has not resumed.
@@ -129,7 +129,7 @@ impl EndState {
         if cause == StateCause::Resumed {
             self.resume_times.push(time);
         }
-        if cause != StateCause::Updated && !self.is_loaded() {
+        if cause != StateCause::Updated && self.get_unload_time() < Time::MAX {
             self.loaded_intervals.push((time, Time::MAX));
         }
         self.set_idle(time, cause != StateCause::Loaded && state.pending_list.is_none());

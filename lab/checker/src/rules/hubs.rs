@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use meshpay_history::{NodeId, PaymentStatus, Time};
 
 use crate::guarantee::Exclusion;
+use crate::states::EndState;
 use crate::verdict::{Context, Findings, Subject};
 use crate::{Channel, FundingLock, Lock, Outcome, Payment, Reservation, Rule, Run};
 
@@ -116,16 +117,16 @@ pub(super) fn end_channels(run: &mut Run) {
         let forced_close_time = path.clone().filter_map(|it| it.forced_close_time).min();
         let final_view_time = path.filter_map(|it| it.final_view_time).min();
         // Only its own hop returns the channel to an end that has lost it, or ends it after the other end has.
-        let is_stranded = (channel.ends.iter().any(|end| !end.is_loaded())
-            || end_times.iter().any(|&time| time < Time::MAX))
-            && !run.is_whole_path(reservation, |node| run.is_cooperative(node));
+        let loss_times = channel.ends.iter().map(EndState::get_unload_time);
+        let strand_time = (loss_times.chain(end_times).min())
+            .filter(|_| !run.is_whole_path(reservation, |node| run.is_cooperative(node)));
         let exclusion = find_absence_exclusion(run, channel);
 
         let channel = &mut run.channels[index];
         channel.end_time = end_times[FUNDER_SIDE].min(end_times[HUB_SIDE]);
         channel.forced_close_time = forced_close_time;
         channel.final_view_time = final_view_time;
-        channel.is_stranded = is_stranded;
+        channel.strand_time = strand_time.unwrap_or(Time::MAX);
         channel.exclusions.extend(exclusion);
         channel.exclusions.sort_by_key(|exclusion| exclusion.time);
         for &lock_index in &channel.lock_indices {

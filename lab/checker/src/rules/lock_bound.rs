@@ -63,9 +63,7 @@ pub(super) fn check_lock_bound(run: &Run, findings: &mut Findings) -> LockFigure
         let context = Context { subject: Subject::Lock(index), time: lock.sign_time };
         let close_time = lock.get_close_time();
         let channel = &run.channels[lock.channel_index];
-        let is_left_open = run.drain_time.is_some()
-            && run.is_channel_cooperative(channel)
-            && channel.is_after_drain(close_time);
+        let is_open_after_drain = run.drain_time.is_some() && channel.is_after_drain(close_time);
         let describe_open_lock = || format!("{} is open after the drain", lock.describe());
         let (Some(request), Some(attempt)) =
             (find_judged_request(run, lock), run.find_attempt(lock))
@@ -74,6 +72,7 @@ pub(super) fn check_lock_bound(run: &Run, findings: &mut Findings) -> LockFigure
             // Without the payer's event, any node may be on the route.
             let is_route_known = run.find_attempt(lock).is_some_and(|it| !it.route.is_empty());
             if run.is_hash_cooperative(lock.hash) && (is_route_known || is_town_cooperative) {
+                let is_left_open = is_open_after_drain && run.is_channel_cooperative(channel);
                 findings.check_rule(Rule::LockBound, context, !is_left_open, describe_open_lock);
             }
             continue;
@@ -86,9 +85,11 @@ pub(super) fn check_lock_bound(run: &Run, findings: &mut Findings) -> LockFigure
         } else {
             request.deadline
         };
-        let is_late = close_time > due_time.add_us(run.header.time_tolerance_us.saturating_mul(2));
+        let late_time = due_time.add_us(run.header.time_tolerance_us.saturating_mul(2));
+        let is_late = close_time > late_time;
         // A node that never returns freezes only the locks that it keeps from falling due.
-        let is_left_open = is_left_open
+        let is_left_open = is_open_after_drain
+            && run.is_channel_cooperative_until(channel, late_time)
             && (!channel.is_after_drain(due_time) || run.is_hash_cooperative(lock.hash));
         let is_met = !is_left_open && (!is_late || close_time == Time::MAX);
         findings.check_rule(Rule::LockBound, context, is_met, || match is_left_open {

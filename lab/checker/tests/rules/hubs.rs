@@ -75,6 +75,15 @@ impl History {
         self
     }
 
+    /// Erases the hub's disk, while a node on the reservation's route leaves for good.
+    fn strand_hub_channel(&mut self) -> &mut Self {
+        let route = [PAYEE, HUB].map(|node| get_identity(node).address()).to_vec();
+        let event =
+            NodeEvent::Reservation { reservation: RESERVATION, route, capacity: CAPACITY, fee: 0 };
+        self.push(Entry::Node { node: PAYER, event }).reboot_hub_end(HUB, FaultKind::EmptyDisk);
+        self.push_fault(PAYEE, FaultKind::Reboot, 1e9).close_channels()
+    }
+
     fn end_hub_channel(&mut self, total: u64) -> &mut Self {
         self.change_funding_lock(0, total, Ended).close_channels()
     }
@@ -139,6 +148,16 @@ fn hub_lock_is_due_one_exchange_after_the_next_hop() {
         history.set_time(40.0).push_contact(PAYER, HUB, 60.0);
         history.set_time(release_s).resolve_lock(HUB_CHANNEL, Released);
         history.end_hub_channel(0).assert_violations(expected);
+    }
+}
+
+#[test]
+fn stranded_hub_channel_excuses_no_lock_that_was_due_before() {
+    for (end_s, expected) in [(45.0, &[][..]), (55.0, &[LockBound])] {
+        let mut history = History::new_forwarded(&[]);
+        history.set_time(DEADLINE_S).push_reply(Failed, None).resolve_lock(1, Released);
+        history.set_time(40.0).push_contact(PAYER, HUB, 60.0);
+        history.set_time(end_s).strand_hub_channel().assert_violations(expected);
     }
 }
 

@@ -5,7 +5,7 @@ use meshpay_protocol::Effect;
 
 use crate::funding::{CAPACITY, RELAY, create_open};
 use crate::split::create_committed_parts;
-use crate::{PAYER, create_started};
+use crate::{Kind, PAYEE, PAYER, create_locked, create_started};
 
 #[test]
 fn boot_reports_each_open_incoming_funding_lock() {
@@ -41,4 +41,19 @@ fn boot_reports_each_committed_part() {
     };
     assert_eq!(count_events(&create_started()), 0);
     assert_eq!(count_events(&create_committed_parts().0), 2);
+}
+
+/// The checker pairs the two events by their hash, which includes the lock's salt.
+#[test]
+fn boot_reports_an_unsplit_commit_with_the_hash_of_its_lock() {
+    let mut world = create_locked();
+    world.deliver_one(PAYEE, Kind::Accept);
+    let effects = world.list_boot_effects(PAYER);
+    let find_hash = |event_name: &str| {
+        let mut texts = effects.iter().map(|effect| format!("{effect:?}"));
+        let text = texts.find(|text| text.starts_with(&format!("History({event_name} ")));
+        let text = text.unwrap_or_else(|| panic!("the boot reports no {event_name}"));
+        text.split_once(" hash: ").unwrap().1.split([',', ' ']).next().unwrap().to_owned()
+    };
+    assert_eq!(find_hash("CommitLoaded"), find_hash("Lock"));
 }

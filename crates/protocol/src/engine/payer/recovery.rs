@@ -21,7 +21,7 @@ use crate::channel::Channel;
 use crate::engine::recovery::history_verifier::{BootIndex, HistoryScope, HistoryVerifier};
 use crate::engine::{Defect, Scope};
 use crate::failure::FailureReason;
-use crate::lock::ChannelId;
+use crate::lock::{AttemptId, ChannelId};
 use crate::records::{HistoryState, Payment, PaymentStatus};
 use crate::route::RoutedLock;
 use crate::state::BootNonce;
@@ -113,7 +113,7 @@ impl Payer {
             self.set_provenance(scope, id, provenance);
             self.set_status(scope, id, status);
             for lock in self.list_committed(scope.services, id) {
-                scope.services.trace_loaded_commit(id, lock.to_id());
+                scope.services.trace_loaded_commit(id, find_salted_id(scope, lock.to_id()));
             }
         }
         self.interrupted = InterruptedPayments::load(scope, interrupted_ids)?;
@@ -278,6 +278,12 @@ fn load_provenance(scope: &Scope<'_>, payment: &Payment) -> Provenance {
         since: is_locked.map_or(BootIndex::MIN, |_| since),
         failure: (is_locked == Some(false)).then_some(FailureReason::Interrupted),
     }
+}
+
+/// Returns the salted id of the outgoing lock of `attempt`. The record of an unsplit payment has no salt.
+fn find_salted_id(scope: &Scope<'_>, attempt: AttemptId) -> AttemptId {
+    let mut locks = scope.channels.iter_first_hops().flat_map(Channel::iter_unresolved_locks);
+    locks.find(|lock| lock.has_id(attempt)).map_or(attempt, |lock| lock.to_salted_id())
 }
 
 /// The payments of this node of which a channel holds an open or signed lock.
