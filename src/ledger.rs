@@ -39,6 +39,8 @@ enum Command {
     SetReplicas(replicas::SetReplicasArgs),
     /// Write a consistent copy of the running ledger into a new directory
     Backup(replicas::BackupArgs),
+    /// Check a backup without starting it, and print its audit as JSON
+    VerifyBackup(replicas::VerifyBackupArgs),
     /// Credit an account with new money
     Fund(transactions::FundArgs),
     /// Record that an account's holder was paid outside the system
@@ -96,6 +98,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             Command::Status(args) => replicas::print_status(args).await,
             Command::SetReplicas(args) => replicas::set_replicas(args).await,
             Command::Backup(args) => replicas::create_backup(args).await,
+            Command::VerifyBackup(args) => replicas::verify_backup(&args),
             Command::Fund(args) => transactions::fund_account(args).await,
             Command::Withdraw(args) => transactions::withdraw_funds(args).await,
             Command::Correct(args) => transactions::correct_account(args).await,

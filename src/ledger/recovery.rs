@@ -4,7 +4,7 @@ mod report;
 
 use std::process::ExitCode;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use meshpay_ledger::wire::recovery::{
     LockResolution, RecoveryCommand, RecoveryStatus, RecoveryStep,
 };
@@ -37,6 +37,29 @@ struct CommonArgs {
     json: bool,
 }
 
+/// The arguments of a command after which the ledger signs openings and closes again.
+#[derive(clap::Args)]
+struct ResumeArgs {
+    #[command(flatten)]
+    common: CommonArgs,
+    /// Declare that every other ledger with this key is switched off for ever (required)
+    #[arg(long)]
+    only_ledger: bool,
+}
+
+impl ResumeArgs {
+    /// Fails without the operator's declaration, since no wallet can tell two serving ledgers apart. Rule X9.
+    fn check_declaration(&self) -> anyhow::Result<()> {
+        ensure!(
+            self.only_ledger,
+            "this command makes the ledger sign closes again, and a wallet that reaches two ledgers with one key \
+             can take a relay's money. Switch every other copy off for ever, and pass --only-ledger. \
+             To test a backup, run `meshpay ledger verify-backup` instead"
+        );
+        Ok(())
+    }
+}
+
 #[derive(clap::Subcommand)]
 enum Command {
     /// Show who is unheard, what the end would leave, and what is held
@@ -48,13 +71,13 @@ enum Command {
     /// Adopt the collected statements, and serve again
     End {
         #[command(flatten)]
-        common: CommonArgs,
+        resume: ResumeArgs,
         /// End it although accounts are unheard; their later statements are held
         #[arg(long)]
         without_unheard: bool,
     },
-    /// Serve again because no record is lost: the directory was moved, or a wallet has used a test copy
-    Dismiss(CommonArgs),
+    /// Serve again because no record is lost: the directory was moved, or a wallet has reached a copy
+    Dismiss(ResumeArgs),
     /// Make the records agree with a listed statement
     Adopt {
         #[command(flatten)]
@@ -155,10 +178,11 @@ impl Command {
                 let (previous, epoch) = (status.map(|it| it.epoch), Epoch(rand::random()));
                 return Ok(Some(RecoveryCommand::Start { previous, epoch }));
             }
-            Self::End { without_unheard, .. } => {
+            Self::End { resume, without_unheard } => {
+                resume.check_declaration()?;
                 RecoveryStep::End { skips_unheard: *without_unheard }
             }
-            Self::Dismiss(_) => RecoveryStep::Dismiss,
+            Self::Dismiss(resume) => resume.check_declaration().map(|()| RecoveryStep::Dismiss)?,
             Self::Adopt { statement, .. } => RecoveryStep::AdoptStatement(*statement),
             Self::Reject { statement, .. } => RecoveryStep::RejectStatement(*statement),
             Self::ResumeLocks { all: true, .. } => {
@@ -182,10 +206,9 @@ impl Command {
 pub async fn run_command(Args { command }: Args) -> anyhow::Result<ExitCode> {
     let common = match &command {
         Command::Enter(args) => return enter_adjustment(args).await,
+        Command::Dismiss(resume) | Command::End { resume, .. } => &resume.common,
         Command::Status(common)
         | Command::Start(common)
-        | Command::Dismiss(common)
-        | Command::End { common, .. }
         | Command::Adopt { common, .. }
         | Command::Reject { common, .. }
         | Command::ResumeLocks { common, .. }

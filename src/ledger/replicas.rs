@@ -1,4 +1,4 @@
-//! `ledger status`, `set-replicas` and `backup`: the commands that talk to the replicas themselves.
+//! `ledger status`, `set-replicas`, `backup` and `verify-backup`: the commands for the replicas themselves.
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -45,6 +45,13 @@ pub struct BackupArgs {
     output_directory: PathBuf,
     #[command(flatten)]
     operator: OperatorArgs,
+}
+
+#[derive(clap::Args)]
+pub struct VerifyBackupArgs {
+    /// A directory that `ledger backup` has written
+    #[arg(value_name = "BACKUP_DIR")]
+    backup_directory: PathBuf,
 }
 
 /// One line of `ledger status`.
@@ -165,5 +172,11 @@ pub async fn create_backup(args: BackupArgs) -> anyhow::Result<ExitCode> {
         admin::create_backup(&leader, &args.operator.data_directory, &args.output_directory).await;
     let record_count = result.context("no backup was written")?;
     print_line(format!("Wrote {record_count} records to {}.", args.output_directory.display()))?;
+    Ok(ExitCode::SUCCESS)
+}
+
+pub fn verify_backup(args: &VerifyBackupArgs) -> anyhow::Result<ExitCode> {
+    let audit = admin::verify_backup(&args.backup_directory).context("the backup is unusable")?;
+    print_line(serde_json::to_string(&audit)?)?;
     Ok(ExitCode::SUCCESS)
 }

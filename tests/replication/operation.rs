@@ -85,6 +85,27 @@ fn status_metrics_and_log_show_roles_lag_and_money() {
 }
 
 #[test]
+fn backup_is_verified_without_a_running_ledger_or_a_write() {
+    let mut cluster = Cluster::start(3);
+    fund_wallet(&cluster);
+    let supply = cluster.run_command(&["audit"]).parse_json()["supply"].take();
+    let backup = cluster.directory.path().join("backup");
+    cluster.run_command(&["backup", backup.to_str().unwrap()]).expect_code(0);
+    (0..3).for_each(|index| cluster.kill(index));
+    let verify_backup = || Exit::run(create_command(&["ledger", "verify-backup"]).arg(&backup));
+    let path = backup.join("ledger.redb");
+    let bytes = std::fs::read(&path).unwrap();
+    assert_eq!(verify_backup().parse_json()["supply"], supply);
+    assert!(std::fs::read(&path).unwrap() == bytes, "the check has changed the backup");
+    let mut damaged = bytes.clone();
+    damaged.iter_mut().skip(4096 + 8).step_by(4096).for_each(|byte| *byte ^= 1);
+    for content in [&damaged[..], &bytes[..bytes.len() / 2], &[]] {
+        std::fs::write(&path, content).unwrap();
+        verify_backup().expect_error(1, "the backup is unusable");
+    }
+}
+
+#[test]
 fn restored_backup_is_complete_pays_nothing_and_ignores_the_old_replicas() {
     let mut cluster = Cluster::start(3);
     let address = fund_wallet(&cluster);

@@ -5,6 +5,7 @@ use std::io;
 use std::path::Path;
 
 use futures_util::future::join_all;
+use meshpay_ledger::Audit;
 use meshpay_platform::directory::{create_private_directory, restrict_directory};
 use meshpay_protocol::Identity;
 use redb::Durability;
@@ -16,7 +17,7 @@ use crate::peer::messages::{Hello, ReplicaStatus, Reply, Request, Role};
 use crate::peer::network::{CALL_TIMEOUT, CHUNK_TIMEOUT, receive_chunk};
 use crate::raft_types::ReplicaId;
 use crate::storage::build_single_replica_metadata;
-use crate::storage::database::{Database, RECORDS, write_metadata};
+use crate::storage::database::{Database, RECORDS, read_metadata, write_metadata};
 use crate::storage::metadata::Metadata;
 use crate::{ServerError, key_file};
 
@@ -142,4 +143,13 @@ pub async fn create_backup(
     )?;
     key_file::publish(output_directory)?;
     Ok(record_count)
+}
+
+/// Makes the checks of a start on the backup in `directory`, and returns its audit. It changes no file, opens no
+/// socket and signs nothing, so the test of a backup needs no second ledger with the real key.
+pub fn verify_backup(directory: &Path) -> Result<Audit, ServerError> {
+    let key = key_file::load(directory)?.key();
+    let database = Database::open_in_memory(directory)?;
+    database.read(|transaction| read_metadata(&transaction))?;
+    Ok(database.read_state(key)?.audit())
 }

@@ -17,7 +17,7 @@ use meshpay_ledger::{LedgerState, Record, RecordKey};
 use meshpay_protocol::codec::DecodeError;
 use meshpay_protocol::{Amount, NodeKey};
 use openraft::BasicNode;
-use redb::{Durability, ReadTransaction, ReadableTable, WriteTransaction};
+use redb::{Durability, ReadTransaction, WriteTransaction};
 
 use self::checkpoint::Checkpoint;
 use self::copy_marker_file::CopyMarkerFile;
@@ -204,33 +204,9 @@ impl Storage {
         self.0.standby.lock().expect(POISONED)
     }
 
-    /// Builds the state from the records, and checks its key and its sums.
     fn read_state(&self) -> Result<LedgerState, ServerError> {
         self.save_checkpoint()?;
-        let loaded = self.0.ledger_key;
-        let mut failure = None;
-        let state = self.read(|transaction| {
-            let table = transaction.open_table(RECORDS)?;
-            let decode_row = |row: Result<(_, redb::AccessGuard<&[u8]>), redb::StorageError>| {
-                let (_, value) = row.map_err(|cause| self.wrap_database_error(cause.into()))?;
-                match Record::decode(value.value())
-                    .map_err(|cause| self.wrap_decode_error(cause))?
-                {
-                    Record::Header { key: stored, .. } if stored != loaded => {
-                        Err(ServerError::ForeignDatabase { stored, loaded })
-                    }
-                    record => Ok(record),
-                }
-            };
-            let records = table.iter()?.map(decode_row);
-            let records = records.map_while(|it| it.map_err(|error| failure = Some(error)).ok());
-            Ok(LedgerState::load(loaded, records))
-        })?;
-        failure.map_or(Ok(()), Err)?;
-        match state.audit() {
-            audit if audit.is_balanced() => Ok(state),
-            audit => Err(ServerError::Unbalanced(audit)),
-        }
+        self.use_database(|database| database.read_state(self.0.ledger_key))
     }
 
     /// Runs `task` on a thread that may block, and keeps its error for [`take_failure`](Self::take_failure).

@@ -45,7 +45,7 @@ pub fn format_status(status: &RecoveryStatus) -> String {
     add_list("Balances to check against the books (`ledger fund`, `enter`):", mismatches.collect());
     let title = match status.is_recovering {
         true => {
-            "Statements that `end` adopts unless they contradict (`reject` one from a test copy):"
+            "Statements that `end` adopts unless they contradict (`reject` one from a second ledger):"
         }
         false => "Statements that block their accounts (`adopt` or `reject`):",
     };

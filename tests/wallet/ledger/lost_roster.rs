@@ -42,7 +42,7 @@ fn lost_roster_is_repeated_after_its_homes_have_moved() {
     network.nodes.push(ana);
     restore_old_database(&mut network, &backup);
     collect_statements(&network);
-    network.run_ledger_command(&["recovery", "end", "--without-unheard"]);
+    network.run_ledger_command(&["recovery", "end", "--only-ledger", "--without-unheard"]);
     run_setup(&network, &ROSTER.replace("50", "60")).expect_error(1, "with other deposits");
     for _ in 0..2 {
         run_setup(&network, ROSTER).expect_code(0);

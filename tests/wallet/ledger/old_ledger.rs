@@ -263,7 +263,7 @@ fn old_directory_refuses_a_withdrawal_before_any_sync() {
         }
         network.try_ledger_command(&withdrawal).expect_error(1, "is recovering");
         network.run_ledger_command(&["recovery", "enter", &address, "30.00"]);
-        network.run_ledger_command(&["recovery", "end", "--without-unheard"]);
+        network.run_ledger_command(&["recovery", "end", "--only-ledger", "--without-unheard"]);
         network.try_ledger_command(&withdrawal).expect_error(1, "has not synced");
         network.run_ledger_command(&["recovery", "skip", &address]);
         network.start_ledger();
@@ -335,7 +335,7 @@ fn database_of_version_3_refuses_a_withdrawal_only_if_it_is_a_copy() {
         let has_birth_time = get_path(&network, DATABASE).metadata().unwrap().created().is_ok();
         if is_copy || !has_birth_time {
             network.try_ledger_command(&withdrawal).expect_error(1, "is recovering");
-            network.run_ledger_command(&["recovery", "dismiss"]);
+            network.run_ledger_command(&["recovery", "dismiss", "--only-ledger"]);
         }
         network.run_ledger_command(&withdrawal);
     }

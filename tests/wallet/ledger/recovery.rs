@@ -30,7 +30,7 @@ pub fn end_recovery(network: &Network) {
     collect_statements(network);
     let has_stopped_node = network.nodes.iter().any(|node| node.process.is_none());
     let options = if has_stopped_node { &["--without-unheard"][..] } else { &[] };
-    network.run_ledger_command(&[&["recovery", "end"], options].concat());
+    network.run_ledger_command(&[&["recovery", "end", "--only-ledger"], options].concat());
 }
 
 fn get_audit(network: &Network) -> Value {
@@ -92,7 +92,7 @@ fn operator_enters_the_books_and_a_lost_channel_keeps_its_payment() {
         network.run_ledger_command(&["recovery", "enter", &payer, "30.00", "--id", &id]);
     }
     network.run_ledger_command(&["fund", &payer, "100.00"]);
-    network.run_ledger_command(&["recovery", "end"]);
+    network.run_ledger_command(&["recovery", "end", "--only-ledger"]);
     // The payee's deposit is not entered yet.
     assert_eq!(get_audit(&network)["debts"], 10_000);
     network.start_ledger();
@@ -217,7 +217,7 @@ fn withdrawn_proposal_does_not_open_after_a_restore() {
 }
 
 #[test]
-fn wallets_that_used_a_test_copy_pause_the_ledger_until_a_dismissal() {
+fn wallets_that_used_a_second_ledger_pause_the_ledger_until_a_dismissal() {
     let mut network = start_funded_nodes(&["100.00", "100.00"]);
     let real = back_up_ledger(&mut network, "real");
     network.start_ledger();
@@ -225,7 +225,7 @@ fn wallets_that_used_a_test_copy_pause_the_ledger_until_a_dismissal() {
     restore_disk_image(&mut network, &real);
     network.start_ledger();
     collect_statements(&network);
-    network.run_ledger_command(&["recovery", "dismiss"]);
+    network.run_ledger_command(&["recovery", "dismiss", "--only-ledger"]);
     let id = get_text(&get_recovery_status(&network)["statements"][0]["id"]);
     network.run_ledger_command(&["recovery", "reject", &id]);
     network.start_ledger();
@@ -242,15 +242,18 @@ fn recovery_commands_name_what_is_wrong_and_change_nothing() {
     let (address, id) = (network.nodes[0].get_address(), "00".repeat(32));
     let run = |arguments: &[&str]| network.try_ledger_command(&[&["recovery"], arguments].concat());
     assert_eq!(get_recovery_status(&network), Value::Null);
-    run(&["end"]).expect_error(1, "never started");
+    run(&["end", "--only-ledger"]).expect_error(1, "never started");
     run(&["enter", &address, "1.00"]).expect_error(1, "has lost no records");
     let epochs = [(); 2].map(|()| run(&["start", "--json"]).parse_json()["epoch"].take());
     assert_eq!(epochs[0], epochs[1]);
+    for command in ["end", "dismiss"] {
+        run(&[command]).expect_error(1, "pass --only-ledger");
+    }
     run(&["adopt", &id]).expect_error(1, "end it first");
     run(&["reject", &id]).expect_error(1, "is not held");
     end_recovery(&network);
-    run(&["end"]).expect_code(0);
-    run(&["dismiss"]).expect_error(1, "already finished");
+    run(&["end", "--only-ledger"]).expect_code(0);
+    run(&["dismiss", "--only-ledger"]).expect_error(1, "already finished");
     run(&["end-lock", &id]).expect_error(1, "is not held");
     run(&["resume-locks", "--all"]).expect_code(0);
     assert_eq!(get_audit(&network)["in_accounts"], 10_000);

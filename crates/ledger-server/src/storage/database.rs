@@ -8,13 +8,15 @@ use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use meshpay_base::Timestamp;
+use meshpay_ledger::{LedgerState, Record};
 use meshpay_platform::directory::{create_private_file, sync_parent_directory};
 use meshpay_platform::verified_backend::open_verified_database;
+use meshpay_protocol::NodeKey;
 use meshpay_protocol::codec::encode_versioned;
-use redb::backends::FileBackend;
+use redb::backends::{FileBackend, InMemoryBackend};
 use redb::{
-    Durability, ReadTransaction, ReadableDatabase, ReadableTable, TableDefinition, TableError,
-    WriteTransaction,
+    Durability, ReadTransaction, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition,
+    TableError, WriteTransaction,
 };
 
 use super::metadata::Metadata;
@@ -80,6 +82,28 @@ impl Database {
 
     /// Opens the database, and verifies its checksums. It fails while another process has it open.
     pub fn open(data_directory: &Path) -> Result<Self, ServerError> {
+        Self::open_backend(data_directory, |path| {
+            let file = OpenOptions::new().read(true).write(true).open(path)?;
+            // Release 0.3 created the file with the mode of the umask. Only its owner can change that.
+            file.set_permissions(Permissions::from_mode(0o600)).ok();
+            Ok(Arc::new(FileBackend::new(file)))
+        })
+    }
+
+    /// Opens and verifies a copy of the database in memory. The file is only read.
+    pub fn open_in_memory(data_directory: &Path) -> Result<Self, ServerError> {
+        Self::open_backend(data_directory, |path| {
+            let (bytes, backend) = (std::fs::read(path)?, InMemoryBackend::new());
+            backend.set_len(bytes.len() as u64).map_err(io::Error::other)?;
+            backend.write(0, &bytes).map_err(io::Error::other)?;
+            Ok(Arc::new(backend))
+        })
+    }
+
+    fn open_backend(
+        data_directory: &Path,
+        create_backend: impl FnOnce(&Path) -> Result<Arc<dyn StorageBackend>, redb::Error>,
+    ) -> Result<Self, ServerError> {
         let path = Self::build_path(data_directory);
         if !Self::exists(data_directory) {
             return Err(ServerError::MissingDatabase { path });
@@ -88,14 +112,39 @@ impl Database {
             if path.metadata()?.len() == 0 {
                 return Err(redb::Error::Corrupted("the file is empty".into()));
             }
-            let file = OpenOptions::new().read(true).write(true).open(&path)?;
-            // Release 0.3 created the file with the mode of the umask. Only its owner can change that.
-            file.set_permissions(Permissions::from_mode(0o600)).ok();
-            Ok(open_verified_database(Arc::new(FileBackend::new(file)), 0, CACHE_BYTES)?)
+            Ok(open_verified_database(create_backend(&path)?, 0, CACHE_BYTES)?)
         };
         match open() {
             Ok(database) => Ok(Self { path, database }),
             Err(cause) => Err(ServerError::Database { path, cause }),
+        }
+    }
+
+    /// Builds the state from the records, and checks its sums and that its key is `loaded`.
+    pub fn read_state(&self, loaded: NodeKey) -> Result<LedgerState, ServerError> {
+        let mut failure = None;
+        let state = self.read(|transaction| {
+            let table = transaction.open_table(RECORDS)?;
+            let decode_row = |row: Result<(_, redb::AccessGuard<&[u8]>), redb::StorageError>| {
+                let (_, value) = row.map_err(|cause| self.wrap_error(cause.into()))?;
+                match Record::decode(value.value()) {
+                    Ok(Record::Header { key: stored, .. }) if stored != loaded => {
+                        Err(ServerError::ForeignDatabase { stored, loaded })
+                    }
+                    Ok(record) => Ok(record),
+                    Err(cause) => {
+                        Err(ServerError::CorruptRecord { path: self.path.clone(), cause })
+                    }
+                }
+            };
+            let records = table.iter()?.map(decode_row);
+            let records = records.map_while(|it| it.map_err(|error| failure = Some(error)).ok());
+            Ok(LedgerState::load(loaded, records))
+        })?;
+        failure.map_or(Ok(()), Err)?;
+        match state.audit() {
+            audit if audit.is_balanced() => Ok(state),
+            audit => Err(ServerError::Unbalanced(audit)),
         }
     }
 
@@ -153,7 +202,7 @@ pub(super) fn insert_records(
 }
 
 /// Returns `None` for a database that has never been served as a replica.
-pub(super) fn read_metadata(
+pub(crate) fn read_metadata(
     transaction: &ReadTransaction,
 ) -> Result<Option<Metadata>, redb::Error> {
     let table = match transaction.open_table(METADATA) {

@@ -125,6 +125,12 @@ impl World {
         }
     }
 
+    /// Makes `node` send one sync that the ledger of `other` answers, as if a gateway had diverted it.
+    pub fn divert_sync(&mut self, node: NodeIndex, other: &mut Self) {
+        let view = other.send_sync(&self.prepare_sync(node, &[]));
+        self.apply_input(node, Input::View(view));
+    }
+
     /// Makes `node` send a sync that stays in flight until [`deliver_sync`](Self::deliver_visit).
     pub fn delay_sync(&mut self, node: NodeIndex) {
         self.delayed_syncs.push(self.prepare_sync(node, &[]));

@@ -1,10 +1,9 @@
-//! Outcomes that a dishonest peer has obtained from a test copy of the ledger, which has the same key
-//! (`journal/bugs/outcome-of-a-ledger-copy.md`).
+//! A dishonest payee that reaches a copy of the ledger, which has the same key (X9).
 
 use meshpay_conformance::{DAY, Packet};
 use meshpay_ledger::wire::recovery::RecoveryStep;
 use meshpay_protocol::Message;
-use meshpay_protocol::ledger::{Action, ChannelStatement};
+use meshpay_protocol::ledger::ChannelStatement;
 
 use crate::lost_decisions::CHANNELS;
 use crate::*;
@@ -17,12 +16,25 @@ fn create_synced_line() -> World {
     world
 }
 
-/// Returns a clone of `world` whose ledger is a test copy.
-fn start_ledger_copy(world: &World) -> World {
+/// Returns a clone of `world` whose ledger is a copy. With `is_declared`, its operator has called it the only one.
+fn start_ledger_copy(world: &World, is_declared: bool) -> World {
     let mut copy = world.clone();
     copy.restore_ledger(world);
-    copy.apply_recovery_step(RecoveryStep::Dismiss).unwrap();
+    if is_declared {
+        copy.apply_recovery_step(RecoveryStep::Dismiss).unwrap();
+    }
     copy
+}
+
+/// Makes the payee force a close at `copy`, and passes the dispute window in both worlds.
+fn close_at_copy(world: &mut World, copy: &mut World) {
+    copy.close_channel(PAYEE, RELAY_2, true);
+    for _ in 0..2 {
+        copy.sync_ledger(PAYEE);
+        copy.advance_time(16 * DAY);
+        world.advance_time(16 * DAY);
+        world.sync_with_honest_nodes();
+    }
 }
 
 /// Commits a payment along [`PATH`], and returns the undelivered secret.
@@ -57,25 +69,11 @@ fn assert_relay_is_paid(mut world: World, secret: &Packet) {
     assert_eq!(gains, [-12, 1, 1, 10]);
 }
 
-#[test]
-fn relay_is_paid_by_the_real_ledger_without_an_outcome_of_a_copy() {
+/// Passes the copy's statement of the last channel to the relay while a lock is open on that channel.
+fn pass_statement_of_copy(is_declared: bool) {
     let mut world = create_synced_line();
-    let secret = commit_payment(&mut world);
-    assert_relay_is_paid(world, &secret);
-}
-
-#[test]
-#[should_panic(expected = "the relay has refunded a lock that it pays")]
-fn relay_refunds_no_lock_by_a_statement_of_a_ledger_copy() {
-    let mut world = create_synced_line();
-    let mut copy = start_ledger_copy(&world);
-    copy.close_channel(PAYEE, RELAY_2, true);
-    for _ in 0..2 {
-        copy.sync_ledger(PAYEE);
-        copy.advance_time(16 * DAY);
-        world.advance_time(16 * DAY);
-        world.sync_with_honest_nodes();
-    }
+    let mut copy = start_ledger_copy(&world, is_declared);
+    close_at_copy(&mut world, &mut copy);
     let mut view = copy.submit_actions(PAYEE, Vec::new());
     let listing = view.channels.remove(0);
     let close = listing.status.get_outcome().cloned().zip(view.attestations.into_values().next());
@@ -86,29 +84,36 @@ fn relay_refunds_no_lock_by_a_statement_of_a_ledger_copy() {
     assert_relay_is_paid(world, &secret);
 }
 
+/// Diverts the relay's syncs to the copy while a lock is open on the last channel.
+fn divert_syncs_to_copy(is_declared: bool) {
+    let mut world = create_synced_line();
+    let mut copy = start_ledger_copy(&world, is_declared);
+    close_at_copy(&mut world, &mut copy);
+    let secret = commit_payment(&mut world);
+    (0..3).for_each(|_| world.divert_sync(RELAY_2, &mut copy));
+    assert_relay_is_paid(world, &secret);
+}
+
+#[test]
+fn relay_refunds_no_lock_by_a_statement_of_a_ledger_copy() {
+    pass_statement_of_copy(false);
+}
+
+#[test]
+fn relay_refunds_no_lock_by_a_view_of_a_ledger_copy() {
+    divert_syncs_to_copy(false);
+}
+
+/// A limit: the copy equals a ledger that was moved.
 #[test]
 #[should_panic(expected = "the relay has refunded a lock that it pays")]
-fn relay_refunds_no_lock_by_a_close_result_of_a_ledger_copy() {
-    let mut world = create_synced_line();
-    let secret = commit_payment(&mut world);
-    let channel = world.get_channel(PAYEE, RELAY_2).id;
-    let mut copy = start_ledger_copy(&world);
-    world.deliver(&secret);
-    world.drop_packets();
-    world.deliver_forged(PAYEE, RELAY_2, Message::CloseNotice(channel));
-    world.fail_sync(RELAY_2);
-    let packets = world.take_packets(|it| matches!(it.get_message(), Message::CloseActions(_)));
-    let Message::CloseActions(actions) = packets[0].get_message() else { unreachable!() };
-    // The payee has the copy close the channel, and release the lock after its grace period.
-    copy.close_channel(PAYEE, RELAY_2, true);
-    copy.sync_ledger(PAYEE);
-    let forward = vec![Action::Forward(actions.clone())];
-    copy.submit_actions(PAYEE, forward.clone());
-    copy.sync_ledger(PAYEE);
-    copy.advance_time(DAY);
-    world.advance_time(DAY);
-    copy.sync_ledger(PAYEE);
-    let result = copy.submit_actions(PAYEE, forward).close_results.remove(0);
-    world.deliver_forged(PAYEE, RELAY_2, Message::CloseResult(Box::new(result)));
-    assert_relay_is_paid(world, &secret);
+fn relay_refunds_no_lock_by_a_statement_of_a_second_declared_ledger() {
+    pass_statement_of_copy(true);
+}
+
+/// The same limit.
+#[test]
+#[should_panic(expected = "the relay has refunded a lock that it pays")]
+fn relay_refunds_no_lock_by_a_view_of_a_second_declared_ledger() {
+    divert_syncs_to_copy(true);
 }
