@@ -45,3 +45,26 @@ fn election_of_a_replica_whose_clock_is_ahead_keeps_the_ledgers_time() {
     let elapsed = fetch_ledger_time(&cluster) - start_time;
     assert!(elapsed < Duration::from_hours(1), "the ledger has the time of the one wrong clock");
 }
+
+#[test]
+fn two_of_three_replicas_serve_after_a_long_outage_although_one_clock_is_unset() {
+    let mut cluster = Cluster::start(3);
+    let start_time = fetch_ledger_time(&cluster);
+    let shim = build_clock_shim(cluster.directory.path());
+    (0..3).for_each(|index| cluster.kill(index));
+    for (index, offset_days) in [(1, -3650), (2, 8)] {
+        let mut command = cluster.create_serve_command(index);
+        command.arg("--join").arg(cluster.directory.path().join("operator/ledger.key"));
+        command.args(["--accept-clock-jump", "--exclude-replica", "1"]);
+        command.env("LD_PRELOAD", &shim);
+        command.env("WALL_OFFSET_S", (offset_days * DAY.as_secs() as i64).to_string());
+        cluster.spawn(index, command);
+    }
+    fetch_ledger_time(&cluster);
+    // Replica 1 still grants its vote but cannot request one, so the replica with the right clock leads.
+    cluster.cut_outgoing_connections(1);
+    wait_until("replica 2 leads", || cluster.find_leader() == Some(2));
+    for _ in 0..3 {
+        assert!(fetch_ledger_time(&cluster) - start_time < Duration::from_hours(1));
+    }
+}

@@ -41,6 +41,8 @@ pub(super) struct Clock {
     read_at: Duration,
     /// What [`skip_to`](Self::skip_to) has added.
     skipped: Duration,
+    /// The part of the step to the system clock that [`ClockOptions::majority_time`] has prevented at the start.
+    majority_lag: Duration,
     /// Whether the system clock was unset at the start, and has not reached `time` since.
     is_system_clock_unset: bool,
     options: ClockOptions,
@@ -61,8 +63,10 @@ impl Clock {
         check_jump(stored, system, options.accepts_jump)?;
         let limit = options.majority_time.filter(|time| system - *time > MAX_REPLICA_SKEW);
         let target = limit.map_or(system_time, |time| Duration::from_secs(time.0));
+        let time = target.max(Duration::from_secs(stored.0));
         Ok(Self {
-            time: target.max(Duration::from_secs(stored.0)),
+            time,
+            majority_lag: system_time.saturating_sub(time),
             read_at: get_boot_time(),
             skipped: Duration::ZERO,
             is_system_clock_unset: stored - system > MIN_UNSET_LAG,
@@ -82,13 +86,14 @@ impl Clock {
     }
 
     /// Repeats the start once a single replica's unset system clock is set. Fails if the system clock is more than
-    /// [`MAX_CLOCK_JUMP`] ahead: only the operator can tell which of the two is wrong.
+    /// [`MAX_CLOCK_JUMP`] ahead, apart from the lead that the start has accepted: only the operator can tell which of
+    /// the two is wrong.
     pub fn check_system_clock(&mut self) -> Result<(), ServerError> {
         if self.options.majority_time.is_none() && self.is_newly_set() {
             *self = Self::start(self.read_time(), self.step_total_s, self.options)?;
             return Ok(());
         }
-        check_jump(self.read_time(), read_system_time(), false)
+        check_jump(self.read_time() + self.majority_lag, read_system_time(), false)
     }
 
     /// Whether the true time may be far after the last reading.
