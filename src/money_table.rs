@@ -34,16 +34,17 @@ pub fn read_money_table<const N: usize>(
     columns: &Columns<N>,
     handle_row: impl FnMut(&Row, [Amount; N]) -> Result<(), String>,
 ) -> anyhow::Result<()> {
-    parse_money_table(path, &read_text(path)?, columns, handle_row)
+    parse_money_table(path, &read_text(path)?, columns, handle_row).map(drop)
 }
 
-/// Like [`read_money_table`], for the `text` that was read from `path`.
+/// Like [`read_money_table`], for the `text` that was read from `path`. Returns the titles and the names of the
+/// unknown columns, which may state a unit in a word that [`units`] lacks.
 pub fn parse_money_table<const N: usize>(
     path: &Path,
     text: &str,
     columns: &Columns<N>,
     mut handle_row: impl FnMut(&Row, [Amount; N]) -> Result<(), String>,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Vec<String>> {
     let optional = [columns.optional, columns.labels].concat();
     let known = [columns.required, &optional].concat();
     let table = Table::from_columns(path, text, &known)?;
@@ -58,12 +59,14 @@ pub fn parse_money_table<const N: usize>(
         delimiter: table.get_delimiter(),
         survey: &survey,
     };
+    let mut unread_texts = Vec::new();
     table.read_titles(|title| {
+        unread_texts.extend(title.iter().map(|cell| cell.trim().to_owned()));
         layout.check_title(title.iter())?;
         title.iter().try_for_each(units::check_title)
     })?;
     let mut currencies = Currencies::default();
-    Ok(table.read_rows(columns.required, &optional, |row| {
+    table.read_rows(columns.required, &optional, |row| {
         let (row, mut amounts) = (row?, [Amount::ZERO; N]);
         let cells = row.list_raw_cells()?;
         layout.check_row(&cells)?;
@@ -79,7 +82,11 @@ pub fn parse_money_table<const N: usize>(
             currencies.check_row(&survey, &cells)?;
         }
         handle_row(row, amounts)
-    })?)
+    })?;
+    unread_texts
+        .extend(layout.names.iter().filter(|name| !known.contains(&name.as_str())).cloned());
+    unread_texts.retain(|text| !text.is_empty());
+    Ok(unread_texts)
 }
 
 /// What a file's header and the lengths of its rows show.
@@ -228,14 +235,6 @@ mod tests {
         for title in ["Vincent's recent list", "10 per cent raise", "Budget 5,000"] {
             assert_eq!(read_cents(&format!("{title}\nname;a\nPenny;12\n")), Ok(vec![[1200, 0]]));
         }
-    }
-
-    /// A known issue. The title is Polish, and means that the amounts are in hundredths.
-    #[test]
-    #[should_panic(expected = "the unit is ignored")]
-    fn unit_in_an_unknown_word_is_refused() {
-        let result = read_cents("Kwoty w groszach\n\nname,a\nx,1200\n");
-        assert_ne!(result, Ok(vec![[120_000, 0]]), "the unit is ignored");
     }
 
     #[test]

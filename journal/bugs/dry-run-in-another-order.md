@@ -1,4 +1,4 @@
-# A dry run failed, and its batch was paid (partly fixed)
+# A dry run failed, and its batch was paid
 
 **Found by** a tester of payments under load, with batches of 85 to 98% of the payable funds.
 
@@ -15,8 +15,8 @@ and then pays those rows first.
 
 **Test:** `dry_run_passes_a_batch_whose_failed_row_fits_if_it_comes_first` in `tests/wallet/batch_order.rs`.
 
-**What remains:** The second order can fail too. A smaller batch gets no second round, since its real run asks for no quotes, and so would not use the order that passed.
-Quoting every batch before it pays would make each wait for its absent recipients, and paying in file order would pay one row at a time; neither was tried.
-A whole fix plans all rows together, and binds each payment to that plan.
+**A smaller batch** asks for no quotes when it pays, and so would not use the order that passed. Quoting every batch first would make each wait for its absent recipients, and paying in file order would pay one row at a time.
+Its dry run now has the second round too. If that passes, the result depends on who answers first in a run that has not happened yet, so the dry run lists the row as `undecided` and exits with 4.
+Test: `dry_run_of_a_smaller_batch_is_undecided_if_the_order_of_the_answers_decides_a_row`.
 
-**Expected to fail:** `dry_run_agrees_with_a_smaller_batch_whose_recipients_answer_in_another_order` in `tests/wallet/known_issues/batch_order.rs`.
+**What remains** is a limit of any forecast: it tries two orders, and locks nothing, so the real run can meet a third order or other balances.

@@ -25,3 +25,9 @@ At first their order was that of their deadlines. A second review paid `Week 1` 
 A predecessor now accounts only for the deadlines that precede its own by more than the longest timeout, a day. The cost is one more `--after` for each equal batch of that day.
 The payee's own order would avoid that, but needs a further record for each sale, which earlier releases and a restored payee lack. A payer's clock that goes back by over a day still misorders the two.
 Test: `agency::faults::forced_rerun_under_a_mistyped_name_pays_nothing_after_a_disk_loss`.
+
+**A late retry.** A third review paid `Week 2`, retried a failed row of `Week 1` two days later, and lost the disk. That retry's deadline then dated `Week 1` after `Week 2`, and `Weak 2 --force --after "Week 1"` passed the check.
+Only a predecessor's first id now dates it. A row that starts after another batch has paid its recipient skips that id, so an interrupted batch is covered too.
+The cost is one more `--after` for each lost equal batch, back to one that paid the row at its first attempt. Tests: `lost_retry_of_a_predecessor_accounts_for_no_other_batch` and `row_that_starts_after_a_later_batch_is_a_retry`.
+
+**The dry run** did not ask the recipients, and so listed such rows as payable. It now does (`forced_dry_run_lists_the_rows_that_repeat_a_lost_payment`).

@@ -56,3 +56,8 @@ Real traces broke four assumptions that the clean samples shared.
 | vehicles outside their records | parked, and in contact with each other | always drop; a flag | drop if records come at a fixed step. BonnMotion's ns-2 files leave a pausing node without records, so "always" would lose real contacts |
 
 The four public traces give the same figures as before.
+
+## A unit in an unknown word
+
+No list of words is complete: "Kwoty w groszach" and "Wypłaty w grudniu" are equal to the reader, and only the first changes the amounts. Refusing every title and further column would refuse most real lists.
+So `pay-all` warns of the text that it has not read, with the sum, and `--total` checks that sum against the user's budget. Without that option, such a list is still paid as written.

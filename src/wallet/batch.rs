@@ -19,10 +19,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Context as _, ensure};
 use futures_util::{StreamExt, stream};
 use meshpay_daemon::{Client, ClientError};
-use meshpay_runtime::model::{ErrorBody, ErrorCode, HistoryState, PayRequest};
+use meshpay_runtime::model::{
+    ErrorBody, ErrorCode, Failure, FailureParty, HistoryState, PayRequest,
+};
 use tokio::signal::unix::{SignalKind, signal};
 
-use self::forecast::{Failures, Forecast, forecast_payments, uses_releasable_reservation};
+use self::forecast::{Forecast, forecast_payments, uses_releasable_reservation};
 use self::name::BatchName;
 use self::recipients::{Recipient, read_recipients};
 use self::repeats::Repeats;
@@ -32,6 +34,7 @@ use self::status::{Status, check_due_rows, find_statuses, verify_histories};
 use super::output::escape_text;
 use super::payment::{PaymentLimits, fetch_payee_records, send_payment, send_unverified_payment};
 use super::{Context, Outcome};
+use crate::amount::parse_amount;
 use crate::console::print_diagnostic;
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -50,6 +53,9 @@ pub struct BatchArgs {
     /// money once more, and that --batch is not that name mistyped
     #[arg(long, value_name = "NAME")]
     after: Vec<BatchName>,
+    /// The sum of all rows by your own budget, as in 100.00. If it differs, nobody is paid
+    #[arg(long, value_name = "AMOUNT", value_parser = parse_amount)]
+    total: Option<u64>,
     /// Check the file and the funds and show what would be paid, without paying
     #[arg(long)]
     dry_run: bool,
@@ -74,7 +80,7 @@ struct Run<'a> {
 }
 
 pub(super) async fn pay_batch(context: &Context, args: BatchArgs) -> anyhow::Result<Outcome> {
-    let recipients = read_recipients(&args.file)?;
+    let recipients = read_recipients(context, &args.file, args.total)?;
     let client = args.limits.create_client(context)?;
     let histories = verify_histories(&client, &recipients).await?;
     let info = client.get_info().await?;
@@ -90,12 +96,12 @@ pub(super) async fn pay_batch(context: &Context, args: BatchArgs) -> anyhow::Res
         })?;
     }
     let summary = Summary::count(&recipients, &statuses);
-    let print_plan = |failures: &Failures| {
-        results::print_plan(context, &recipients, &statuses, &summary, failures)
+    let print_plan = |forecast: &Forecast| {
+        results::print_plan(context, &recipients, &statuses, &summary, forecast)
     };
     if let Some(cause) = doubt {
         if args.dry_run {
-            print_plan(&Failures::new())?;
+            print_plan(&Forecast::default())?;
         }
         anyhow::bail!("nothing was paid: {cause}");
     }
@@ -112,14 +118,21 @@ pub(super) async fn pay_batch(context: &Context, args: BatchArgs) -> anyhow::Res
     };
     let _run_file = run_file.transpose().context("nothing was paid")?;
     let rows = recipients.iter().zip(&statuses);
-    let due = Vec::from_iter(rows.filter(|it| matches!(it.1, Status::Due { .. })).map(|it| it.0));
+    let rows = rows.zip(&histories).filter(|((_, status), _)| matches!(status, Status::Due { .. }));
+    let run = Run { client: &client, args: &args, repeats: &repeats };
+    let unverified = rows.clone().filter(|(_, it)| args.dry_run && **it != HistoryState::Complete);
+    let lost_repeats = find_lost_repeats(&run, unverified.map(|((it, _), _)| it)).await;
+    let due = rows.map(|((recipient, _), _)| recipient);
+    let due = Vec::from_iter(due.filter(|it| !lost_repeats.failures.contains_key(&it.key)));
     let query_client = context.create_client(Duration::ZERO)?;
     let funds = query_client.get_funds().await.context("nothing was paid")?;
     let forecast = forecast_payments(&query_client, &args, &funds, &due).await;
-    let Forecast { failures, priority_keys } = forecast.context("nothing was paid")?;
+    let mut forecast = forecast.context("nothing was paid")?;
     if args.dry_run {
-        print_plan(&failures)?;
-        return Ok(if failures.is_empty() { Outcome::Success } else { Outcome::Negative });
+        forecast.failures.extend(lost_repeats.failures);
+        forecast.doubts.extend(lost_repeats.doubts);
+        print_plan(&forecast)?;
+        return Ok(forecast.get_outcome());
     }
     let default_path = || args.file.with_extension(format!("{}.result.csv", args.batch.to_slug()));
     let result_path = args.out.clone().unwrap_or_else(default_path);
@@ -132,10 +145,9 @@ pub(super) async fn pay_batch(context: &Context, args: BatchArgs) -> anyhow::Res
     // A row would pay a route's fee instead of its voucher's if another row closed its reservation first.
     let get_stage = |it: &Recipient| match uses_releasable_reservation(&funds, it) {
         true => 0,
-        false if priority_keys.contains(&it.key) => 1,
+        false if forecast.priority_keys.contains(&it.key) => 1,
         false => 2,
     };
-    let run = Run { client: &client, args: &args, repeats: &repeats };
     tokio::select! {
         () = pay_recipients(context, &run, get_stage, &recipients, &histories, &mut statuses) => {}
         _ = interrupt.recv() => {}
@@ -149,6 +161,42 @@ pub(super) async fn pay_batch(context: &Context, args: BatchArgs) -> anyhow::Res
         print_diagnostic(format!("warning: {error:#}; run the command again for the results"));
     }
     Ok(summary.get_outcome())
+}
+
+/// Asks each of `recipients` for the payments that the wallet may have lost, as their rows will.
+async fn find_lost_repeats(
+    &Run { client, args, repeats }: &Run<'_>,
+    recipients: impl Iterator<Item = &Recipient>,
+) -> Forecast {
+    let timeout = Duration::from_secs(args.limits.timeout);
+    let mut answers = stream::iter(recipients)
+        .map(async |it| (it, client.list_payee_records(it.key, timeout).await))
+        .buffer_unordered(args.parallel.into());
+    let mut forecast = Forecast::default();
+    while let Some((recipient, answer)) = answers.next().await {
+        match answer {
+            Ok(records) => {
+                let cause =
+                    repeats.describe_lost_repeat(recipient, &records, &args.batch, &args.after);
+                forecast.failures.extend(cause.map(|it| (recipient.key, build_repeat_failure(it))));
+            }
+            Err(error) => {
+                _ = forecast.doubts.insert(recipient.key, escape_text(&error.to_string()))
+            }
+        }
+    }
+    forecast
+}
+
+fn build_repeat_failure(message: String) -> Failure {
+    Failure {
+        reason: "repeats_lost_payment".to_owned(),
+        message,
+        remedy: "Correct --batch, or add --after.".to_owned(),
+        party: Some(FailureParty::Payer),
+        relay: None,
+        locked_cents: None,
+    }
 }
 
 /// Gives each recipient that is not paid one more payment, or waits for the one that it has.

@@ -1,6 +1,5 @@
 //! One test for each of the README's known issues. Each passes only while its bug exists.
 
-mod batch_order;
 mod closed_channels;
 mod filings;
 mod first_requests;

@@ -10,9 +10,13 @@ use meshpay_runtime::model::{Failure, Funds, FundsState, PayRequest, QuoteReques
 
 use super::BatchArgs;
 use super::recipients::Recipient;
+use crate::wallet::Outcome;
 
 /// A quote that fails takes seconds, so a dry run stops after this many.
 pub const MAX_FAILURE_COUNT: usize = 20;
+
+const ORDER_DOUBT: &str = "another row takes its only route if that recipient answers first. To be sure, run the \
+     batch with only this row first";
 
 /// Why each payment would fail, by its recipient's key.
 pub type Failures = HashMap<NodeKey, Failure>;
@@ -23,6 +27,19 @@ pub struct Forecast {
     pub failures: Failures,
     /// The recipients to pay before the others, whose payments could take their only routes.
     pub priority_keys: HashSet<NodeKey>,
+    /// Why the result of each further payment is unknown, by its recipient's key. Only a dry run has any.
+    pub doubts: HashMap<NodeKey, String>,
+}
+
+impl Forecast {
+    /// Returns the exit code of a dry run.
+    pub fn get_outcome(&self) -> Outcome {
+        match (self.failures.is_empty(), self.doubts.is_empty()) {
+            (false, _) => Outcome::Negative,
+            (true, false) => Outcome::Undecided,
+            (true, true) => Outcome::Success,
+        }
+    }
 }
 
 /// Returns an error if the wallet cannot pay all of `due` with the fees.
@@ -98,16 +115,19 @@ pub async fn forecast_payments<'a>(
         Ok(failures)
     };
     let failures = quote_payments(&HashSet::new()).await?;
-    // Only a batch that needs quotes finds this order again when it is paid.
-    if needs_quotes
-        && (1..due.len().min(MAX_FAILURE_COUNT)).contains(&failures.len())
+    if (1..due.len().min(MAX_FAILURE_COUNT)).contains(&failures.len())
         && failures.values().all(|it| it.reason == FailureReason::NoLiquidity.as_str())
         && let priority_keys = HashSet::from_iter(failures.keys().copied())
         && quote_payments(&priority_keys).await.is_ok_and(|it| it.is_empty())
     {
-        return Ok(Forecast { failures: Failures::new(), priority_keys });
+        // Only a batch that needs quotes finds this order again when it is paid.
+        if needs_quotes {
+            return Ok(Forecast { priority_keys, ..Forecast::default() });
+        }
+        let doubts = priority_keys.into_iter().map(|key| (key, ORDER_DOUBT.to_owned())).collect();
+        return Ok(Forecast { doubts, ..Forecast::default() });
     }
-    Ok(Forecast { failures, priority_keys: HashSet::new() })
+    Ok(Forecast { failures, ..Forecast::default() })
 }
 
 /// Whether the forecast pays `recipient` from a reservation that another payment may close.

@@ -108,6 +108,13 @@ impl BatchName {
             || self.iter_legacy_ids(payee).any(|it| it == id)
     }
 
+    /// Whether `id` is this batch's first attempt to pay `payee`, or this name is `id` itself.
+    pub fn is_first_id(&self, payee: NodeKey, id: PaymentId) -> bool {
+        let mut spellings = self.list_spellings(std::iter::empty()).into_iter();
+        spellings.any(|name| name.derive_ids(payee, 0)[0] == id)
+            || self.0.parse::<PaymentId>().is_ok_and(|it| it == id)
+    }
+
     pub fn derive_ids(&self, payee: NodeKey, failure_count: u64) -> [PaymentId; 2] {
         derive_payment_ids("batch", payee, failure_count, &self.to_slug())
     }

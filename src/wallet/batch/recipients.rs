@@ -6,9 +6,14 @@ use std::path::Path;
 use anyhow::ensure;
 use meshpay_protocol::NodeKey;
 use meshpay_protocol::text::Contact;
-use meshpay_table::read_text;
+use meshpay_runtime::model::format_amount;
+use meshpay_table::{quote_text, read_text};
 
 use crate::money_table::{Columns, parse_money_table};
+use crate::wallet::Context;
+
+/// The unread texts that a warning shows.
+const MAX_QUOTED_COUNT: usize = 5;
 
 const COLUMNS: Columns<1> = Columns {
     required: &["address", "amount"],
@@ -25,11 +30,16 @@ pub struct Recipient {
     pub amount_cents: u64,
 }
 
-/// Returns the rows of `path`. Any invalid row is an error, so that nobody is skipped unnoticed.
-pub fn read_recipients(path: &Path) -> anyhow::Result<Vec<Recipient>> {
+/// Returns the rows of `path`, which must add up to `total_cents` if that is given. Any invalid row is an error, so
+/// that nobody is skipped unnoticed.
+pub fn read_recipients(
+    context: &Context,
+    path: &Path,
+    total_cents: Option<u64>,
+) -> anyhow::Result<Vec<Recipient>> {
     let (mut recipients, mut indices) = (Vec::<Recipient>::new(), HashMap::new());
     let text = read_text(path)?;
-    parse_money_table(path, &text, &COLUMNS, |row, [amount]| {
+    let unread_texts = parse_money_table(path, &text, &COLUMNS, |row, [amount]| {
         let [name, address] = ["name", "address"].map(|it| row.get_text(it));
         let contact: Contact =
             address.parse().map_err(|cause| format!("address is {address:.20?}: {cause}"))?;
@@ -57,5 +67,22 @@ pub fn read_recipients(path: &Path) -> anyhow::Result<Vec<Recipient>> {
         path.display(),
         recipients.len()
     );
+    let sum_cents = recipients.iter().map(|it| it.amount_cents).fold(0, u64::saturating_add);
+    let sum = format_amount(sum_cents);
+    if let Some(total_cents) = total_cents {
+        ensure!(
+            sum_cents == total_cents,
+            "nothing was paid: the rows of {} add up to {sum}, but --total is {}",
+            path.display(),
+            format_amount(total_cents)
+        );
+    } else if !unread_texts.is_empty() {
+        let quoted = unread_texts.iter().take(MAX_QUOTED_COUNT).map(|text| quote_text(text));
+        context.printer.print_warnings(&[format!(
+            "titles and further columns are not read ({}), so it is unknown whether they state another unit. \
+             The rows add up to {sum}; --total checks that",
+            Vec::from_iter(quoted).join(", ")
+        )]);
+    }
     Ok(recipients)
 }

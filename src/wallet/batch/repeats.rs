@@ -71,8 +71,8 @@ impl Repeats {
 
     /// Returns why `batch` must not pay `recipient`, if its `records` have an equal payment that the wallet has
     /// lost and `predecessors` do not account for. A predecessor accounts for its own payments, and for those
-    /// whose deadline precedes its earliest possible start. A payment that the recipient still settles may
-    /// have any amount.
+    /// whose deadline precedes the earliest possible start of its first attempt. A retry can be later than the
+    /// next batch. A payment that the recipient still settles may have any amount.
     pub fn describe_lost_repeat(
         &self,
         recipient: &Recipient,
@@ -83,7 +83,10 @@ impl Repeats {
         let is_named = |record: &PayeeRecord| {
             predecessors.iter().any(|name| name.covers_id(recipient.key, record.id))
         };
-        let deadlines = records.iter().filter(|it| is_named(it)).filter_map(|it| it.deadline);
+        let is_first_attempt = |record: &&PayeeRecord| {
+            predecessors.iter().any(|name| name.is_first_id(recipient.key, record.id))
+        };
+        let deadlines = records.iter().filter(is_first_attempt).filter_map(|it| it.deadline);
         let start = deadlines.max().map(|deadline| deadline.saturating_sub(MAX_TIMEOUT.as_secs()));
         let unconfirmed = records.iter().filter(|record| {
             record.amount_cents.is_none_or(|cents| cents == recipient.amount_cents)
@@ -100,6 +103,11 @@ impl Repeats {
                  --batch is mistyped, correct it. To pay once more, add --after with that payment's batch or id"
             )
         })
+    }
+
+    /// Iterates over the payees of the equal payments that follow the history entry `sequence`.
+    pub fn iter_later_payees(&self, sequence: u64) -> impl Iterator<Item = NodeKey> {
+        self.payments.iter().take_while(move |it| it.0 > sequence).map(|(_, payee, _)| *payee)
     }
 
     /// Returns the payee and the origin of each equal payment that `predecessors` do not account for,
@@ -176,6 +184,26 @@ mod tests {
         for predecessor in ["Week 1", "Week 2"] {
             let refusal = describe_refusal(&history, &[predecessor]).unwrap();
             assert!(refusal.ends_with("--after \"Week 1\" --after \"Week 2\""), "{refusal}");
+        }
+    }
+
+    #[test]
+    fn lost_retry_of_a_predecessor_accounts_for_no_other_batch() {
+        let (key, names) = (NodeKey([1; 32]), ["week 1", "week 2", "weak 2"]);
+        let [first, second, mistyped] = names.map(|name| name.parse::<BatchName>().unwrap());
+        let recipient = Recipient { name: "".into(), address: "".into(), key, amount_cents: 5 };
+        let repeats = Repeats::find(&HashMap::new(), std::iter::empty(), &[]);
+        for (failure_count, is_refused) in [(0, false), (1, true)] {
+            let ids = [second.derive_ids(key, 0)[0], first.derive_ids(key, failure_count)[0]];
+            let records = [(ids[0], 10), (ids[1], 12)].map(|(id, day)| PayeeRecord {
+                id,
+                amount_cents: Some(5),
+                deadline: Some(day * 86_400),
+            });
+            let predecessors = std::slice::from_ref(&first);
+            let refusal =
+                repeats.describe_lost_repeat(&recipient, &records, &mistyped, predecessors);
+            assert_eq!(refusal.is_some(), is_refused, "after {failure_count} failures");
         }
     }
 

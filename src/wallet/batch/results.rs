@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tempfile::NamedTempFile;
 
-use super::forecast::{Failures, MAX_FAILURE_COUNT};
+use super::forecast::{Forecast, MAX_FAILURE_COUNT};
 use super::recipients::Recipient;
 use super::status::Status;
 use crate::wallet::output::{escape_cell, escape_text, format_field, format_table};
@@ -229,15 +229,19 @@ pub fn print_plan(
     recipients: &[Recipient],
     statuses: &[Status],
     summary: &Summary,
-    failures: &Failures,
+    Forecast { failures, doubts, .. }: &Forecast,
 ) -> anyhow::Result<()> {
     let failed = recipients.iter().filter_map(|it| Some((it, failures.get(&it.key)?)));
     let causes = Vec::from_iter(failed.clone().map(|(recipient, failure)| {
         json!({ "name": recipient.name, "address": recipient.address, "failure": failure })
     }));
+    let doubtful = recipients.iter().filter_map(|it| Some((it, doubts.get(&it.key)?)));
+    let undecided = Vec::from_iter(doubtful.clone().map(|(recipient, message)| {
+        json!({ "name": recipient.name, "address": recipient.address, "message": message })
+    }));
     let rows: Vec<Row> =
         recipients.iter().zip(statuses).map(|(it, status)| Row::describe(it, status)).collect();
-    let plan = json!({ "recipients": rows, "summary": summary, "failures": causes });
+    let plan = json!({ "recipients": rows, "summary": summary, "failures": causes, "undecided": undecided });
     context.printer.print_result(&plan, || {
         let cells = recipients.iter().zip(&rows).map(|(recipient, row)| {
             let (name, node) =
@@ -253,7 +257,11 @@ pub fn print_plan(
         let (address, name) = (recipient.key.to_address(), escape_text(&recipient.name));
         format!("{address} ({name:?}) would not be paid: {} ({})", failure.message, failure.reason)
     }));
-    if failures.len() == MAX_FAILURE_COUNT {
+    warnings.extend(doubtful.map(|(recipient, message)| {
+        let (address, name) = (recipient.key.to_address(), escape_text(&recipient.name));
+        format!("it is unknown whether {address} ({name:?}) would be paid: {message}")
+    }));
+    if failures.len() >= MAX_FAILURE_COUNT {
         warnings.push(format!("the check stops after {MAX_FAILURE_COUNT} failures"));
     }
     context.printer.print_warnings(&warnings);

@@ -1,7 +1,7 @@
 //! What the node's records say of each recipient of a batch.
 
 use std::cell::Cell;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use anyhow::ensure;
 use meshpay_daemon::{Client, ClientError};
@@ -151,6 +151,10 @@ fn find_status(
             }
             (Some(entry), _) => return describe_paid(id, entry),
             (None, Some(&amount_cents)) => return Status::Running { id, amount_cents },
+            // The row may have skipped its first id, by `skip_first_ids`.
+            (None, None) if failure_count == 0 && has_record(&batch.derive_ids(key, 1)[0]) => {
+                failure_count = 1;
+            }
             (None, None) => return Status::Due { next_id: id, failure },
         }
     }
@@ -185,7 +189,7 @@ pub async fn find_statuses(
         });
         furthest.expect("a name has its canonical spelling")
     };
-    let statuses = Vec::from_iter(recipients.iter().map(find_furthest_status));
+    let mut statuses = Vec::from_iter(recipients.iter().map(find_furthest_status));
     let due = recipients.iter().zip(&statuses).filter(|(_, it)| matches!(it, Status::Due { .. }));
     let due_cents = due.map(|(recipient, _)| (recipient.key, recipient.amount_cents)).collect();
     let finished = entries.values().flatten().filter_map(|entry| {
@@ -209,9 +213,37 @@ pub async fn find_statuses(
             has_failed: false,
         });
     // The batch's own running payment may fail before the history is read, and is then no duplicate.
-    let others = (finished.chain(running))
-        .filter(|payment| batch.match_payment(payment.payee, payment.id, payment.memo).is_none());
-    Ok((statuses, Repeats::find(&due_cents, others, predecessors)))
+    let (own, others): (Vec<_>, Vec<_>) = (finished.chain(running)).partition(|payment| {
+        batch.match_payment(payment.payee, payment.id, payment.memo).is_some()
+    });
+    let repeats = Repeats::find(&due_cents, others.into_iter(), predecessors);
+    if let Some(start) = own.iter().map(|payment| payment.sequence).min() {
+        skip_first_ids(
+            batch,
+            recipients,
+            &mut statuses,
+            repeats.iter_later_payees(start).collect(),
+        );
+    }
+    Ok((statuses, repeats))
+}
+
+/// Makes the first payment to each of `payees` a retry, because another batch has paid them since `batch` started.
+/// After a disk loss, a first id then shows that no equal payment lies between its batch's start and itself.
+fn skip_first_ids(
+    batch: &BatchName,
+    recipients: &[Recipient],
+    statuses: &mut [Status],
+    payees: HashSet<NodeKey>,
+) {
+    for (Recipient { key, .. }, status) in recipients.iter().zip(statuses) {
+        if let Status::Due { next_id, .. } = status
+            && payees.contains(key)
+            && batch.is_first_id(*key, *next_id)
+        {
+            *next_id = next_id.to_retry(1);
+        }
+    }
 }
 
 /// Returns for each recipient whether the node has a record of every payment to it.

@@ -7,6 +7,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
 
+use meshpay_protocol::PaymentId;
 use rustix::process::Signal;
 
 use crate::cli::outcomes::wipe_store;
@@ -151,6 +152,40 @@ fn mistyped_rerun_pays_nothing_after_a_late_retry_of_its_predecessor() {
     agency.run("Week 1", &["--after", "Week 2"]).expect_code(0);
     agency.run("Weak 2", &["--after", "Week 1"]).expect_error(1, "from the batch \"Week 2\"");
     agency.expect_received([0, 2000]);
+}
+
+#[test]
+fn row_that_starts_after_a_later_batch_is_a_retry() {
+    let mut agency = Agency::start();
+    agency.write_list("address,amount\n{0},10\n");
+    agency.run("Week 1", &[]).expect_code(0);
+    agency.write_list(LIST);
+    agency.run("Week 2", &["--after", "Week 1"]).expect_code(0);
+    agency.network.nodes[2].kill();
+    agency.run("Week 1", &["--after", "Week 2", "--timeout", "1"]).expect_code(3);
+    agency.network.nodes[2].start();
+    agency.network.wait_until_idle();
+    for _ in 0..2 {
+        agency.run("Week 1", &["--after", "Week 2"]).expect_code(0);
+    }
+    agency.expect_received([2000, 2500]);
+    let id: PaymentId = agency.read_column("payment_id")[1].parse().unwrap();
+    assert_eq!(id, id.to_retry(2), "the row has skipped one id, and failed once");
+}
+
+#[test]
+fn title_that_may_state_a_unit_is_named_and_the_total_exposes_it() {
+    let agency = Agency::start();
+    // The title is Polish, and means that the amounts are in hundredths.
+    agency.write_list("Kwoty w groszach\n\naddress,amount,wioska\n{0},50,Ustka\n");
+    let warning = agency.run("Week 1", &["--dry-run"]).expect_code(0).stderr;
+    assert_contains(&warning, "not read (\"Kwoty w groszach\", \"wioska\")");
+    agency
+        .run("Week 1", &["--total", "0.50"])
+        .expect_error(1, "add up to 50.00, but --total is 0.50");
+    agency.expect_received([0, 0]);
+    agency.run("Week 1", &["--total", "50.00"]).expect_code(0);
+    agency.expect_received([5000, 0]);
 }
 
 #[test]

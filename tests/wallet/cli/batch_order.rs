@@ -9,7 +9,7 @@ use crate::support::network::Network;
 
 /// Returns the exit codes of a dry run and of its batch, each with another recipient paused. The payer
 /// has `spare_channel_count` more channels, which lead to no recipient.
-pub fn run_competing_rows(spare_channel_count: usize) -> [Option<i32>; 2] {
+fn run_competing_rows(spare_channel_count: usize) -> [Option<i32>; 2] {
     let mut channels = vec![[2, 1], [2, 3], [1, 0], [3, 0], [3, 4]];
     channels.extend((0..spare_channel_count).map(|index| [2, 5 + index]));
     let network = Network::start(5 + spare_channel_count, &channels);
@@ -38,4 +38,12 @@ fn dry_run_passes_a_batch_whose_failed_row_fits_if_it_comes_first() {
     // On a loaded machine the paused recipient may answer too late for its quote.
     let has_agreed = (0..5).any(|_| run_competing_rows(0) == [Some(0); 2]);
     assert!(has_agreed, "the dry run or the batch failed");
+}
+
+#[test]
+#[ignore = "slow"]
+fn dry_run_of_a_smaller_batch_is_undecided_if_the_order_of_the_answers_decides_a_row() {
+    // On a loaded machine a pause may end before the quotes start, or after they have failed.
+    let is_undecided = (0..5).any(|_| run_competing_rows(2) == [Some(4), Some(0)]);
+    assert!(is_undecided, "the dry run has never exited with 4 before a paid batch");
 }

@@ -112,7 +112,6 @@ fn forced_rerun_under_a_mistyped_name_pays_nothing_after_a_disk_loss() {
 }
 
 #[test]
-#[should_panic(expected = "the dry run lists the refused rows as payable")]
 fn forced_dry_run_lists_the_rows_that_repeat_a_lost_payment() {
     let mut agency = Agency::start();
     for (batch, list) in [("Week 1", LIST), ("Extra", "address,amount\n{0},1\n{2},1\n")] {
@@ -126,7 +125,7 @@ fn forced_dry_run_lists_the_rows_that_repeat_a_lost_payment() {
     let dry_run = agency.run("Weak 1", &["--force", "--dry-run"]);
     agency.run("Weak 1", &["--force"]).expect_code(3);
     agency.expect_received([1100, 1350]);
-    assert_ne!(dry_run.code, Some(0), "the dry run lists the refused rows as payable");
+    dry_run.expect_error(3, "which this wallet has lost");
 }
 
 #[test]
