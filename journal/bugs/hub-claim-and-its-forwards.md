@@ -9,7 +9,8 @@ A forward now counts as paid once the claim counts its incoming lock. Test: `hub
 **A claim returned one signature for all parts.** The hub proved every lock of a set with the first proof that it held. A funder that missed the settlements had only that signature, so a payee that had
 lost two parts never showed the sale (M4b). The hub now uses each forward's own proof, and the funder assigns the claim's proofs to its locks in order. Test: `claim_returns_the_signature_of_each_lost_part`.
 
-The ledger has only one proof per condition, so a claim that it completes still has this defect, which is a known issue.
+The ledger has only one proof per condition, so a claim that it completed still had this defect. The hub now files the signature of each part together with its proof (M4c), and the payee asks the ledger as before.
+That keeps no lock longer, and names no further condition. Test: `split_payment_is_shown_although_the_ledger_completed_the_claim_with_one_signature`.
 
 | rejected | why |
 | --- | --- |

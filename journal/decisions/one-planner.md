@@ -54,7 +54,8 @@ A quote and then its payment ran in 2,000 random networks of six nodes, with pre
 - The first 300 showed a payment that failed for its fee beside a channel without a route, although its quote counted reserved money. Such a failure now gets the second search.
 - After that, 1,994 of 2,000 agreed. In one, a relay had restarted 3 s earlier; that was not traced. In five, a relay acknowledged packets and dropped them, and the quote timed out. The mesh sends a payment's urgent messages around a silent relay, but not an echo request, which has a lower priority.
 
-That last case stays open: `quote_passes_a_relay_that_drops_packets_where_its_payment_does` in `lab/testnet/tests/testnet/quotes.rs` is expected to fail.
+A relay waited 3 s longer for the proof of a packet that nobody waits for, once in each direction. The echo of an invoice's quote and its reply are now marked urgent, as its payment is
+(`quote_passes_a_relay_that_drops_packets_where_its_payment_does`).
 
 ## For hubs
 

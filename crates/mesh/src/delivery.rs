@@ -202,5 +202,5 @@ pub fn get_commitment(packet: &Packet) -> Option<Commitment> {
 
 /// Whether a customer waits for `packet`, which then passes the queues of all others.
 pub(crate) fn is_awaited(packet: &Packet) -> bool {
-    packet.is_urgent && packet.priority <= Priority::Lock
+    packet.is_urgent && packet.priority <= Priority::Discovery
 }

@@ -36,7 +36,7 @@ impl EchoRequest {
     ) -> OutgoingControlMessage {
         let outgoing =
             OutgoingControlMessage::new(receiver, Priority::Discovery, Disclosure::Private, self);
-        OutgoingControlMessage { locator, ..outgoing }
+        OutgoingControlMessage { locator, is_urgent: self.0.is_some(), ..outgoing }
     }
 }
 
@@ -88,6 +88,8 @@ impl EchoReply {
     }
 
     pub fn address_to(&self, receiver: Address) -> OutgoingControlMessage {
-        OutgoingControlMessage::new(receiver, Priority::Discovery, Disclosure::Private, self)
+        let outgoing =
+            OutgoingControlMessage::new(receiver, Priority::Discovery, Disclosure::Private, self);
+        OutgoingControlMessage { is_urgent: self.query.is_some(), ..outgoing }
     }
 }

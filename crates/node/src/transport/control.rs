@@ -78,6 +78,8 @@ pub(crate) struct OutgoingControlMessage {
     pub disclosure: Disclosure,
     /// Whether nodes store and carry the message if it has no live route.
     pub is_carried: bool,
+    /// Whether a person waits for it, so that relays pass it around a silent neighbor as early as a payment.
+    pub is_urgent: bool,
     pub control: ControlMessage,
 }
 
@@ -89,6 +91,14 @@ impl OutgoingControlMessage {
         body: &impl ControlBody,
     ) -> Self {
         let control = ControlMessage::encode_body(body);
-        Self { receiver, locator: None, priority, disclosure, is_carried: false, control }
+        Self {
+            receiver,
+            locator: None,
+            priority,
+            disclosure,
+            is_carried: false,
+            is_urgent: false,
+            control,
+        }
     }
 }

@@ -431,7 +431,8 @@ fn frame_control_message(
     payload: Vec<u8>,
     purge_token: Option<PurgeToken>,
 ) -> meshpay_mesh::Message {
-    let OutgoingControlMessage { receiver, locator, priority, is_carried, .. } = *outgoing;
+    let OutgoingControlMessage { receiver, locator, priority, is_carried, is_urgent, .. } =
+        *outgoing;
     let is_proven = purge_token.is_some() && priority < Priority::Upkeep;
     meshpay_mesh::Message {
         destination: receiver,
@@ -439,7 +440,11 @@ fn frame_control_message(
         priority: if is_carried { Priority::RemoteLock } else { priority },
         is_deferrable: false,
         lifetime: if is_carried { PAYMENT_MESSAGE_LIFETIME } else { CONTROL_MESSAGE_LIFETIME },
-        carry: (is_carried || is_proven).then(|| Carry { purge_token, ..Carry::default() }),
+        carry: (is_carried || is_proven).then(|| Carry {
+            purge_token,
+            is_urgent,
+            ..Carry::default()
+        }),
         topic: None,
         payload,
     }

@@ -49,6 +49,10 @@ fn make_proof_filing(lock: &Lock, proof: &Proof) -> Action {
     Action::FileProof { condition: lock.condition, proof: proof.clone() }
 }
 
+fn make_signature_filing(lock: &Lock, proof: &Proof) -> Action {
+    Action::FileSignature { condition: lock.condition, proof: proof.clone() }
+}
+
 fn make_claim_filing(lock: &FundingLock, claim: &Arc<FundingClaim>) -> Action {
     Action::FileClaim { condition: lock.condition, claim: claim.clone() }
 }
@@ -129,11 +133,15 @@ fn list_groups(services: &Services, channels: &ChannelSet) -> Vec<ActionGroup> {
         groups.extend(iter_backup_filings(services, channel));
         // The incoming lock of such a proof may be missing from an old copy of its channel.
         groups.extend(channels.iter_needed_proofs(channel).map(|(lock, proof)| {
-            ActionGroup::new(lock.amount, make_proof_filing(lock, proof), false)
+            let mut group = ActionGroup::new(lock.amount, make_proof_filing(lock, proof), false);
+            // The ledger completes a hub's claim with one signature for all parts (M4c).
+            if channels.is_part_of_hub_set(channel, lock) {
+                group.actions.push(make_signature_filing(lock, proof));
+            }
+            group
         }));
         groups.extend(channels.iter_displaced_proofs(services, channel).map(|(lock, proof)| {
-            let action = Action::FileSignature { condition: lock.condition, proof: proof.clone() };
-            ActionGroup::new(Amount::ZERO, action, true)
+            ActionGroup::new(Amount::ZERO, make_signature_filing(lock, proof), true)
         }));
     }
     groups.extend(channels.iter_hub_channels().filter_map(|it| prepare_hub_filing(services, it)));

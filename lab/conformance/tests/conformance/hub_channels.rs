@@ -404,7 +404,6 @@ fn claim_returns_the_signature_of_each_lost_part() {
 }
 
 #[test]
-#[should_panic(expected = "the payee shows the sale")]
 fn split_payment_is_shown_although_the_ledger_completed_the_claim_with_one_signature() {
     let mut world = create_lost_parts();
     world.pass_expiry();

@@ -225,24 +225,3 @@ fn filing_of_a_proof_does_not_identify_its_account() {
     let account = world.get_identity(PAYEE).key();
     assert_ne!(signer, account, "the filing is signed by the payee's account");
 }
-
-/// `journal/bugs/final-answers-from-a-void-channel.md`
-#[test]
-#[should_panic(expected = "the payer denies a saved payment")]
-fn restored_payer_denies_no_payment_on_a_lost_channel_whose_peer_is_unheard() {
-    let mut world = create_line();
-    world.back_up(PAYER);
-    let backup = world.clone();
-    world.open_channel([PAYER, PAYEE]);
-    world.deliver_matching(|packet| !packet.involves(RELAY_1));
-    world.pay(&[PAYER, PAYEE], AMOUNT);
-    world.deliver_matching(|packet| !packet.involves(RELAY_1));
-    assert_eq!(world.get_status(PAYMENT), Some(Status::Saved));
-    world.drop_packets();
-    world.restore_files(PAYER);
-    world.restore_ledger(&backup);
-    world.end_recovery();
-    world.sync_ledger(PAYER);
-    world.run_until_stable(|packet| !packet.involves(PAYEE)).unwrap();
-    assert!(!world.is_not_found(PAYMENT), "the payer denies a saved payment");
-}

@@ -237,3 +237,26 @@ fn relay_keeps_the_claim_for_a_lost_incoming_channel() {
         assert_eq!([RELAY, BENEFICIARY].map(|node| world.compute_gain(node)), [0, 4]);
     }
 }
+
+#[test]
+fn restored_payer_denies_no_payment_on_a_lost_channel_whose_peer_is_unheard() {
+    let mut world = create_line();
+    world.back_up(PAYER);
+    let backup = world.clone();
+    world.open_channel([PAYER, PAYEE]);
+    world.deliver_matching(|packet| !packet.involves(RELAY_1));
+    world.pay(&[PAYER, PAYEE], AMOUNT);
+    world.deliver_matching(|packet| !packet.involves(RELAY_1));
+    assert_eq!(world.get_status(PAYMENT), Some(Status::Saved));
+    world.drop_packets();
+    world.restore_files(PAYER);
+    world.restore_ledger(&backup);
+    world.end_recovery();
+    world.sync_ledger(PAYER);
+    world.run_until_stable(|packet| !packet.involves(PAYEE)).unwrap();
+    assert!(!world.is_not_found(PAYMENT), "the payer denies a saved payment");
+    // Every wallet has had to sync by then, so the ledger's list counts again.
+    world.advance_time(31 * DAY);
+    world.sync_ledger(PAYER);
+    assert!(world.is_not_found(PAYMENT + 1));
+}

@@ -222,9 +222,7 @@ fn quote_agrees_with_its_payment_in_random_networks() {
     assert!((30..=90).contains(&paid_count), "paid_count is {paid_count}");
 }
 
-/// A known issue (`journal/decisions/one-planner.md`).
 #[test]
-#[should_panic(expected = "the quote refuses a payment that succeeds")]
 fn quote_passes_a_relay_that_drops_packets_where_its_payment_does() {
     let (vendor, channels) = (3, [[PAYER, 1], [PAYER, 2], [1, 3], [2, 3]]);
     for relay in [1, 2] {
@@ -232,8 +230,7 @@ fn quote_passes_a_relay_that_drops_packets_where_its_payment_does() {
         network.open_reservation(PAYER, vendor, 1000);
         let (_, invoice) = network.create_invoice(vendor, 100);
         network.set_overloaded(relay, true);
-        let [is_quoted, is_paid] = quote_and_pay(&mut network, &invoice);
-        assert!(is_quoted || !is_paid, "the quote refuses a payment that succeeds");
+        assert_eq!(quote_and_pay(&mut network, &invoice), [true; 2], "relay {relay} drops packets");
     }
 }
 

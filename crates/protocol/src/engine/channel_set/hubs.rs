@@ -287,6 +287,15 @@ impl ChannelSet {
         }
     }
 
+    /// Returns whether the lock `outgoing` of `channel` forwards one of several locks with its condition on a
+    /// hub channel.
+    pub fn is_part_of_hub_set(&self, channel: &Channel, outgoing: &Lock) -> bool {
+        let source =
+            outgoing.get_source(&channel.identity).and_then(|id| self.hubs.channels.get(&id));
+        let incoming = source.into_iter().flat_map(|it| it.iter_locks(it.peer_side()));
+        incoming.filter(|known| known.lock.condition == outgoing.condition).count() > 1
+    }
+
     /// Once this boot knows of a lost or restored store, makes each channel of which this node is the hub
     /// resume and wait for its last hop, and withdraws the unsigned forwards of their locks (H5).
     pub fn suspend_hub_channels_after_loss(&mut self, services: &Services) {

@@ -116,7 +116,7 @@ pub(in crate::engine) struct HistoryVerifier {
     partly_confirmed_channels: BTreeSet<ChannelId>,
     /// Whether a channel peer or the ledger has answered. A store without a channel may predate all.
     has_answer: bool,
-    /// Whether the ledger has listed the channels. No peer can show that a disk image lacks one.
+    /// Whether the ledger has listed all channels. No peer can show that a disk image lacks one.
     has_ledger_answer: bool,
     /// Whether the store held no channel at the boot although the channel list did: it is new or lost.
     was_empty: bool,

@@ -165,7 +165,8 @@ impl Scope<'_> {
             self.verify_store_by_close(id, view.submitted_ranks.get(&id).copied());
         }
         let history_verifier = &mut self.services.history_verifier;
-        history_verifier.has_ledger_answer = true;
+        // A lost channel may have paid any payee, and its peer need not be listed (X8).
+        history_verifier.has_ledger_answer |= view.complete_peers.is_none();
         if history_verifier.restored_boot.take().is_some() {
             self.channels.iter().for_each(|channel| history_verifier.assign_position(channel.id));
             history_verifier.restored_channel_count = history_verifier.positions.len();
