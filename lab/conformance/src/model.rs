@@ -48,6 +48,8 @@ pub struct Model {
     absent_node: Option<NodeIndex>,
     /// The messages that arrive at once, so that the search does not visit their orders.
     is_instant: fn(&Packet) -> bool,
+    /// What each state of this model must keep beyond the promises.
+    check_invariant: fn(&World) -> Result<(), Violation>,
 }
 
 /// The result of a search.
@@ -120,6 +122,10 @@ impl Model {
         Self { checks_absences: true, ..self }
     }
 
+    fn with_invariant(self, check_invariant: fn(&World) -> Result<(), Violation>) -> Self {
+        Self { check_invariant, ..self }
+    }
+
     fn build_search(&self) -> Search {
         let mut initial = World::new(&self.setup);
         (self.prepare)(&mut initial);
@@ -155,6 +161,9 @@ impl Model {
             let describe =
                 |(state, step): (State, Option<Step>)| Some(step?.describe(&state.world));
             let steps = path.into_vec().into_iter().filter_map(describe).collect();
+            if let Err(violation) = (checker.model().model.check_invariant)(&world) {
+                return Counterexample { violation, steps, healed_world: world };
+            }
             Counterexample::find(&world, steps).expect("the search found a violation here")
         });
         Report {
@@ -207,6 +216,7 @@ impl stateright::Model for Search {
         vec![
             Property::always(PROMISES, |search: &Self, state: &State| {
                 state.world.check_promises().is_ok()
+                    && (search.model.check_invariant)(&state.world).is_ok()
                     && (!search.model.checks_absences || state.world.check_absences().is_ok())
             }),
             Property::sometimes(PAID, |search: &Self, state: &State| {

@@ -12,7 +12,7 @@ use meshpay_protocol::funding::{
 use meshpay_protocol::ledger::{Action, FiledLock, FundingFilings};
 use meshpay_protocol::message::VoucherCommit;
 use meshpay_protocol::state::{Side, SignedState};
-use meshpay_protocol::{Amount, ChannelId, End, LockReference, NodeKey, SecretHash};
+use meshpay_protocol::{Amount, ChannelId, Defect, End, LockReference, NodeKey, SecretHash};
 use rayon::prelude::*;
 
 use crate::disputes::downtime::get_refund_time;
@@ -109,6 +109,9 @@ impl LedgerState {
     /// Files a claim of the voucher with `hash` on each of its draws that has a filed commit. The beneficiary
     /// may have lost the claim after it redeemed only one draw (V16d).
     fn complete_draws(&mut self, hash: SecretHash) {
+        if self.experiments.has_defect(Defect::NoDrawCompletion) {
+            return;
+        }
         let conditions = self.drawn_conditions.get(&hash).cloned().unwrap_or_default();
         let claims = conditions.iter().filter_map(|it| Some((*it, self.claims.get(it)?.clone())));
         let has_hash =
@@ -175,13 +178,17 @@ impl LedgerState {
     }
 
     /// The answers to the queries among `actions`. A commit that a claim has passed is omitted. That of the
-    /// claim itself has the terms of the sale, which the beneficiary may have lost.
+    /// claim itself has the terms of the sale, which the beneficiary may have lost (V14h).
     pub(crate) fn answer_filing_queries(&self, actions: &[Action]) -> Vec<FundingFilings> {
         let answer_query = |action: &Action| {
             let Action::QueryFilings { condition } = *action else { return None };
             let claim = self.claims.get(&condition);
             let commit = self.commits.get(&condition);
-            let commit = commit.filter(|it| it.offer.total >= get_claim_total(claim)).cloned();
+            let is_omitted =
+                claim.is_some() && self.experiments.has_defect(Defect::NoClaimedCommit);
+            let commit = commit
+                .filter(|it| it.offer.total >= get_claim_total(claim) && !is_omitted)
+                .cloned();
             let close = self.funding_closes.get(&condition).copied();
             let hub_close = self.hub_filings.get(&(condition, End::Payer)).cloned().map(Box::new);
             Some(FundingFilings { condition, claim: claim.cloned(), commit, close, hub_close })

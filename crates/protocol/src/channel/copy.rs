@@ -18,6 +18,7 @@ use super::events::{
 };
 use crate::blinding::End;
 use crate::codec::Digest;
+use crate::engine::{Defect, Experiments};
 use crate::funding::{FundingSet, HubVoucher, HubVoucherBody, OpenedCondition};
 use crate::keys::{Identity, Signature};
 use crate::ledger::OfferedLocks;
@@ -99,6 +100,8 @@ pub(crate) struct ChannelCopy {
     /// The condition of the funding locks, if this is a hub channel.
     hub_condition: Option<Arc<OpenedCondition>>,
     opening_hash: Digest,
+    /// Only the copy of a hub channel has any.
+    experiments: Experiments,
 }
 
 impl ChannelCopyRecord {
@@ -136,6 +139,7 @@ impl ChannelCopy {
             skipped_locks: BTreeMap::new(),
             hub_condition: None,
             opening_hash,
+            experiments: Experiments::default(),
         })
     }
 
@@ -143,6 +147,11 @@ impl ChannelCopy {
     pub fn with_hub_condition(self, condition: OpenedCondition) -> Self {
         let opening_hash = condition.to_digest();
         Self { hub_condition: Some(Arc::new(condition)), opening_hash, ..self }
+    }
+
+    /// Sets a deliberate defect, for the model checks.
+    pub fn with_experiments(self, experiments: Experiments) -> Self {
+        Self { experiments, ..self }
     }
 
     /// Returns the condition of the hub channel, if `side` is its funder.
@@ -160,8 +169,12 @@ impl ChannelCopy {
     ) -> bool {
         let digest = hash_signed_state(&self.opening_hash, signer, state_hash, list);
         match self.get_funded_condition(signer) {
+            Some(_) if self.experiments.has_defect(Defect::AnyHubVoucher) => true,
             Some(condition) => {
                 let body = HubVoucherBody::new(signer, state, list, digest);
+                if self.experiments.has_defect(Defect::AnyHubLockCount) {
+                    return condition.funder.verify(&body.to_digest(condition), signature);
+                }
                 HubVoucher { body, signature: *signature }.verify(condition)
             }
             None => self.opening.parties[signer].key.verify(&digest, signature),
@@ -209,8 +222,9 @@ impl ChannelCopy {
                 _ => {}
             }
         }
-        let is_allowed =
-            self.get_funded_condition(peer).is_some() && lock_count <= MAX_HUB_LOCK_COUNT;
+        let is_allowed = self.get_funded_condition(peer).is_some()
+            && (lock_count <= MAX_HUB_LOCK_COUNT
+                || self.experiments.has_defect(Defect::AnyHubLockCount));
         is_allowed.then_some(()).ok_or(UpdateError::ForbiddenHubLock)
     }
 
@@ -226,6 +240,7 @@ impl ChannelCopy {
             incomplete_snapshot: None,
             skipped_locks: BTreeMap::new(),
             hub_condition: self.hub_condition.clone(),
+            experiments: self.experiments.clone(),
             ..*self
         }
     }

@@ -125,6 +125,14 @@ pub enum Defect {
     IgnoreFiledLocks,
     /// A funder draws on virtual channels that differ in both last hop and expiry, as release 0.4 did.
     UnrelatedDraws,
+    /// The ledger files a voucher's claim only on the draw for which it was submitted.
+    NoDrawCompletion,
+    /// The ledger omits a commit whose claim it has.
+    NoClaimedCommit,
+    /// A hub takes any number of locks on a hub channel.
+    AnyHubLockCount,
+    /// A hub does not check that the funder's signature is a voucher.
+    AnyHubVoucher,
     /// A node takes the ledger's list of its channels for complete, also just after a recovery.
     TrustRecoveredList,
     /// A payer keeps the secret of a set whose open parts it has given up.

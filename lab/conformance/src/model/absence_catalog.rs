@@ -7,7 +7,7 @@ use super::steps::Fault::{
     DelayedSync, DiskLoss, ForgedVouchers, Forgery, LostAnswer, Network, Reboot,
 };
 use super::steps::Request::{BackUp, CloseReservation, Pay, PayByVoucher, SyncLedger};
-use crate::{DAY, Kind, LEDGER_SYNC_INTERVAL, World};
+use crate::{DAY, Kind, LEDGER_SYNC_INTERVAL, LIFETIME, World};
 
 const PATH: &[usize] = &[0, 1, 2];
 const DIRECT_PATH: &[usize] = &[0, 2];
@@ -42,7 +42,7 @@ pub(super) fn list_absence_models() -> Vec<Model> {
         Model::new("late-lost-commit", 3, 1, &[DiskLoss(&[2])])
             .with_absences()
             .with_preparation(delay_commit_past_expiry),
-        // A voucher can draw on the direct reservation and a relayed one, or on the two relayed ones.
+        // A voucher can draw on the direct reservation and a relayed one, or on the two relayed ones (V16c).
         Model::new("lost-draws", 3, 1, &[Reboot])
             .with_channels(&[[0, 1], [1, 2], [0, 2]])
             .with_absences()
@@ -50,13 +50,28 @@ pub(super) fn list_absence_models() -> Vec<Model> {
                 reserve_with_offsets(world, &[(DIRECT_PATH, 6, 11), (PATH, 3, 10), (PATH, 0, 5)]);
                 lose_paid_draws(world);
             }),
+        // Time passes between the reservations, and the second takes the first's expiry (V16e).
         Model::new("lost-draws-of-one-expiry", 3, 1, &[DiskLoss(&[2])])
             .with_channels(&[[0, 1], [1, 2], [0, 2]])
             .with_absences()
+            .with_preparation(pay_with_two_draws),
+        // Only the relay has the claim, so the ledger must file it on the direct draw (V16d).
+        Model::new("one-redeemed-draw", 3, 1, &[DiskLoss(&[2])])
+            .with_channels(&[[0, 1], [1, 2], [0, 2]])
+            .with_absences()
             .with_preparation(|world| {
-                reserve_with_offsets(world, &[(DIRECT_PATH, 0, 10), (PATH, 0, 10)]);
-                world.pay_by_voucher([0, 2], 13, None);
+                pay_with_two_draws(world);
+                world.deliver_one(0, Kind::Funder);
+                world.deliver_one(2, Kind::Beneficiary);
+                world.deliver_matching(|packet| packet.sender == 0);
+                world.drop_packets();
+                world.exchange(1, 2);
+                world.drop_packets();
             }),
+        // The ledger alone shows the sale to a beneficiary that has lost its disk beside a held claim (V14h).
+        hold_claim("held-claim-sale", &[DiskLoss(&[2])])
+            .with_preparation(approach_claim_expiry)
+            .with_invariant(World::check_sales_after_partition),
         hold_claim("filed-lock", &[Reboot, LostAnswer, DelayedSync(&[2])])
             .with_preparation(approach_claim_expiry_without_lock),
         hold_claim("filed-lock-dishonest-funder", &[ForgedVouchers(PATH)]).with_preparation(
@@ -85,6 +100,16 @@ pub(super) fn list_absence_models() -> Vec<Model> {
             world.make_dishonest(1);
         }),
     ]
+}
+
+/// The funder has offered a voucher with draws on two last hops.
+fn pay_with_two_draws(world: &mut World) {
+    for path in [DIRECT_PATH, PATH] {
+        world.reserve(path, 10);
+        world.deliver_all();
+        world.advance_time(LIFETIME / 20);
+    }
+    world.pay_by_voucher([0, 2], 13, None);
 }
 
 /// The beneficiary has rebooted, and has only the ledger's copy of a commit. Its next sync is within the

@@ -35,6 +35,7 @@ impl Model {
             checks_absences: false,
             absent_node: None,
             is_instant: |_| false,
+            check_invariant: |_| Ok(()),
         }
     }
 

@@ -1,5 +1,7 @@
 //! The models of hub channels. Node 0 funds one through node 1, node 2 is the hub, and node 3 the payee.
 
+use meshpay_protocol::codec::Digest;
+use meshpay_protocol::limits::MAX_HUB_LOCK_COUNT;
 use meshpay_protocol::message::hash_refusal;
 use meshpay_protocol::state::Operation;
 use meshpay_protocol::{HistoryState, Message, PaymentStatus, ReleaseCause, ReleaseReason};
@@ -204,6 +206,14 @@ fn list_dishonest_models() -> Vec<Model> {
             world.make_dishonest(0);
             world.drop_packets();
         }),
+        // No claim can list that many locks, so the hub must not forward one (H1a).
+        create_model("hub-too-many-locks", 1, &[Reboot, DiskLoss(&[3])])
+            .with_preparation(offer_too_many_locks)
+            .without_payment(),
+        // The funder's signature is no voucher, so it could not pay the hub (H2).
+        create_model("hub-false-voucher", 1, &[Reboot, DiskLoss(&[3])])
+            .with_preparation(offer_lock_without_voucher)
+            .without_payment(),
         // The hub has ended the funding lock unasked, and the funder still offers a lock (H4).
         create_model("hub-lock-after-end", 2, &[ForgedPayment(PATH)])
             .with_preparation(|world| {
@@ -267,6 +277,34 @@ fn list_dishonest_models() -> Vec<Model> {
             })
             .with_script(&[CloseReservation(0)]),
     ]
+}
+
+/// The dishonest funder has offered one lock more than the limit, and sent the payee the secret of the first.
+fn offer_too_many_locks(world: &mut World) {
+    world.reserve_at_hub(FUNDING_PATH, 4 * CAPACITY);
+    world.deliver_all();
+    let seeds = 0..=MAX_HUB_LOCK_COUNT as u8;
+    let locks = Vec::from_iter(seeds.map(|seed| world.forge_lock(PATH, 1, seed)));
+    let list = Vec::from_iter(locks.iter().map(|(lock, ..)| Operation::Add(lock.clone())));
+    world.deliver_forged_list([0, 2], crate::Forgery::Concurrent, &list);
+    world.deliver_matching(|packet| !packet.involves(0));
+    world.drop_packets();
+    let (last_hop, (_, terms, proof)) = (world.get_identity(2).address(), &locks[0]);
+    let secret = Message::Secret { payment_id: terms.payment_id, secret: proof.secret, last_hop };
+    world.deliver_forged(0, 3, secret);
+}
+
+/// The dishonest funder has signed its lock with its identity key, and committed if the payee has accepted.
+fn offer_lock_without_voucher(world: &mut World) {
+    open(world);
+    world.pay_through_hub(PATH, 3);
+    world.make_dishonest(0);
+    let mut message = world.take_packet(0, Kind::Hub).get_message().clone();
+    let update = message.get_update_mut().expect("the lock is in an update");
+    update.signature = Some(world.get_identity(0).sign(&Digest([0; 32])));
+    world.deliver_forged(0, 2, message);
+    world.deliver_matching(|packet| !packet.involves(0) || !packet.involves(2));
+    world.drop_packets();
 }
 
 /// The dishonest payee has given the dishonest hub its proof, and the funder a refusal.

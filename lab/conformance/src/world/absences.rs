@@ -24,6 +24,19 @@ impl World {
         })
     }
 
+    /// Checks that a partition ends with the sale of each committed voucher shown, if the ledger has paid it (V14h).
+    pub(crate) fn check_sales_after_partition(&self) -> Result<(), Violation> {
+        let mut world = self.clone();
+        world.drop_packets();
+        world.run_partition(Self::pass_sync_interval);
+        let hidden = world.observations.payments.iter().enumerate().find(|(index, payment)| {
+            payment.is_virtual
+                && world.compute_gain(payment.payee) >= payment.order.amount.0.cast_signed()
+                && world.count_sales(*index) == 0
+        });
+        hidden.map_or(Ok(()), |(index, _)| Err(Violation::SavedButUnpaid(index)))
+    }
+
     pub(crate) fn list_absences(&self) -> Vec<Absence> {
         if !self.are_all_honest() || self.hosts.iter().filter(|it| it.has_lost_disk).count() != 1 {
             return Vec::new();

@@ -110,6 +110,10 @@ mod defects {
         rejecting_a_state_before_a_refill_is_found: RejectStateBeforeRefill, "dishonest-depositor", Violation::Wedged(_) | Violation::WrongBalance { node: 1, .. },
         sharing_an_unapplied_refill_is_found: ShareUnappliedRefill, "dishonest-peer-of-depositor", Violation::WrongBalance { node: 0, .. },
         unreturned_refill_is_found: NoRefillStatement, "ledger-loses-dishonest-refill", Violation::Wedged(_) | Violation::WrongBalance { node: 1, .. },
+        missing_draw_completion_is_found: NoDrawCompletion, "one-redeemed-draw", Violation::WrongBalance { .. } | Violation::FailedButPaid(_),
+        omitted_commit_of_a_claim_is_found: NoClaimedCommit, "held-claim-sale", Violation::SavedButUnpaid(_),
+        missing_hub_lock_limit_is_found: AnyHubLockCount, "hub-too-many-locks", Violation::WrongBalance { node: 2, .. },
+        unchecked_hub_voucher_is_found: AnyHubVoucher, "hub-false-voucher", Violation::WrongBalance { node: 2, .. },
         missing_countersignature_is_found: NoCountersignature, "crossing-payments", Violation::Wedged(_),
     }
 }

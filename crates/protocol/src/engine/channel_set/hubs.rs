@@ -143,7 +143,8 @@ impl ChannelSet {
         let id = identity.derive_hub_channel_id(&record.condition);
         let copy = ChannelCopy::new(opening, side, copy)
             .map_err(|error| report_corruption(id, error))?
-            .with_hub_condition(record.condition);
+            .with_hub_condition(record.condition)
+            .with_experiments(services.config.experiments.clone());
         let backing = Backing::Hub(Box::new(HubBacking::new(record)));
         let session = Session::new(services.derive_session_key(id));
         let mut channel = Channel::new(identity, backing, copy, close_intent, session);
