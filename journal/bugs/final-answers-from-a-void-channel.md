@@ -41,4 +41,5 @@ Test: `relay_without_a_channel_list_is_paid_although_the_operator_skips_its_paye
 **The history.** X8 covered locks, but any view still verified the history (S10h), so a restored payer denied its payments on a lost channel. Such a view no longer counts.
 A condition for each payee was the first plan, but a lost channel may have paid any payee. The fear that every batch would need `--force` was wrong: batches rely on the known channels and on S11.
 The cost is that for 30 days after a recovery, a rebooted wallet answers `unrecorded` for an unknown id, and fails an unmarked id only with its payee's refusal, as it does without a ledger.
+A restored wallet stays restored as long, so its batches do need `--force`.
 Test: `restored_payer_denies_no_payment_on_a_lost_channel_whose_peer_is_unheard`.

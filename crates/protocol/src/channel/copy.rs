@@ -187,7 +187,10 @@ impl ChannelCopy {
         if self.get_funded_condition(self.side).is_none() {
             let voucher =
                 HubVoucher::from_evidence(&self.opening_hash, self.side.opposite(), evidence)?;
-            return Some((voucher, evidence.get_rank()));
+            // Only a defect admits an invalid voucher, which no peer would redeem.
+            let is_valid = self.experiments == Experiments::default()
+                || self.hub_condition.as_ref().is_some_and(|it| voucher.verify(it));
+            return is_valid.then(|| (voucher, evidence.get_rank()));
         }
         let list = pending_list.as_ref();
         let digest = hash_signed_state(&self.opening_hash, self.side, &self.state_hash, list);

@@ -203,7 +203,8 @@ impl LedgerClient {
         let is_trusted = scope.services.config.has_defect(Defect::TrustRecoveredList);
         let is_first_view =
             scope.channels.record_view(view.complete_peers.as_deref().filter(|_| !is_trusted));
-        (self.key, self.is_restored) = (Some(signed.signer), false);
+        self.key = Some(signed.signer);
+        self.is_restored &= view.complete_peers.is_some();
         scope.channels.ledger_key = self.key;
         scope.services.clock.set_signed_time(
             scope.now.monotonic,

@@ -56,7 +56,7 @@ pub(super) fn list_absence_models() -> Vec<Model> {
             .with_absences()
             .with_preparation(pay_with_two_draws),
         // Only the relay has the claim, so the ledger must file it on the direct draw (V16d).
-        Model::new("one-redeemed-draw", 3, 1, &[DiskLoss(&[2])])
+        Model::new("one-redeemed-draw", 3, 1, &[Reboot])
             .with_channels(&[[0, 1], [1, 2], [0, 2]])
             .with_absences()
             .with_preparation(|world| {
@@ -66,6 +66,8 @@ pub(super) fn list_absence_models() -> Vec<Model> {
                 world.deliver_matching(|packet| packet.sender == 0);
                 world.drop_packets();
                 world.exchange(1, 2);
+                world.drop_packets();
+                world.wipe(2);
                 world.drop_packets();
             }),
         // The ledger alone shows the sale to a beneficiary that has lost its disk beside a held claim (V14h).

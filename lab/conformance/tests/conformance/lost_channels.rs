@@ -258,5 +258,5 @@ fn restored_payer_denies_no_payment_on_a_lost_channel_whose_peer_is_unheard() {
     // Every wallet has had to sync by then, so the ledger's list counts again.
     world.advance_time(31 * DAY);
     world.sync_ledger(PAYER);
-    assert!(world.is_not_found(PAYMENT + 1));
+    assert!(world.get_engine(PAYER).confirm_no_payment().is_ok());
 }

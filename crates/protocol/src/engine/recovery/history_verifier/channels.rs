@@ -166,7 +166,10 @@ impl Scope<'_> {
         }
         let history_verifier = &mut self.services.history_verifier;
         // A lost channel may have paid any payee, and its peer need not be listed (X8).
-        history_verifier.has_ledger_answer |= view.complete_peers.is_none();
+        if view.complete_peers.is_some() {
+            return;
+        }
+        history_verifier.has_ledger_answer = true;
         if history_verifier.restored_boot.take().is_some() {
             self.channels.iter().for_each(|channel| history_verifier.assign_position(channel.id));
             history_verifier.restored_channel_count = history_verifier.positions.len();
