@@ -173,7 +173,8 @@ impl ChannelCopy {
             Some(condition) => {
                 let body = HubVoucherBody::new(signer, state, list, digest);
                 if self.experiments.has_defect(Defect::AnyHubLockCount) {
-                    return condition.funder.verify(&body.to_digest(condition), signature);
+                    let one_time_key = (**condition).funder;
+                    return one_time_key.verify(&body.to_digest(condition), signature);
                 }
                 HubVoucher { body, signature: *signature }.verify(condition)
             }

@@ -107,12 +107,15 @@ impl World {
     /// Makes `node` sync with the ledger until a sync changes nothing, as a node that is online does.
     pub fn sync_ledger(&mut self, node: NodeIndex) {
         assert!(!self.is_stalled(node), "a visit waits for the node's commit");
+        // A sync can restore an expiry entry that the next one prunes, so the states may form a cycle.
+        let mut states = Vec::new();
         loop {
-            let before = (self.ledger.clone(), self.hosts[node].node.clone());
-            self.sync_once(node, &[]);
-            if before == (self.ledger.clone(), self.hosts[node].node.clone()) {
+            let state = (self.ledger.clone(), self.hosts[node].node.clone());
+            if states.contains(&state) {
                 return;
             }
+            states.push(state);
+            self.sync_once(node, &[]);
         }
     }
 
