@@ -67,7 +67,7 @@
 - [A dispute window lasted only 23 days if it began while the ledger's time lagged](dispute-during-a-clock-lag.md)
 - [`sim` reported a broken promise on a slow disk](drain-with-a-slow-disk.md)
 - [A payee dropped a secret that had arrived in time (P12, L8)](dropped-secret.md)
-- [A dry run failed, and its batch was paid (partly fixed)](dry-run-in-another-order.md)
+- [A dry run failed, and its batch was paid](dry-run-in-another-order.md)
 - [A return to the earlier release damaged the ledger's database](earlier-release-after-a-first-start.md)
 - [A relay closed after 30 days although the payee had lost nothing](early-close-for-an-intact-payee.md)
 - [A wallet restored after two refills counted spent money](estimate-after-two-refills.md)
@@ -170,7 +170,7 @@
 - [Paying an older replacement cancelled the newer one's payment](older-replacement-cancels-payment.md)
 - ["Reserved" rose after a payment from a reservation](opening-counted-as-reserved.md)
 - [A later lost channel took the deposit of an earlier one](order-of-reopenings.md)
-- [A relay trusts a close that a test copy of the ledger has signed](outcome-of-a-ledger-copy.md)
+- [A relay trusted a close that a test copy of the ledger has signed](outcome-of-a-ledger-copy.md)
 - [A late answer of the ledger reopened a closed channel (L9)](overtaken-ledger-answer.md)
 - [A purchase failed on a channel that the payer's own reservation filled](own-reservation-fills-the-last-hop.md)
 - ["You own" omitted a lost voucher, and was not marked as estimated](owned-money-after-a-lost-voucher.md)
