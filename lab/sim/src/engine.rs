@@ -32,16 +32,13 @@ use self::cell::{Cells, Envelope};
 pub use self::device::{Context, Device, Event, EventKind, Input, get_wall_time};
 use self::epoch::{Epoch, MAX_WINDOW_COUNT};
 use self::host::{Action, Host, Message, Outputs, Workspace};
-use self::partition::MAX_CELL_COUNT;
+use self::partition::CELLS_PER_REGION;
 use self::placement::Placement;
 use self::pool::{MAX_THREAD_COUNT, Pool};
 use self::ports::PortChange;
 
 /// The duration of a fault that outlasts the storm and the run. No scenario file can hold it.
 pub const PERMANENT_US: u64 = 10 * MAX_TIME_US;
-
-/// Smaller cells are farther apart, and cost more scheduling.
-const CELLS_PER_THREAD: usize = 16;
 
 /// The automatic thread count gives each thread at least this many nodes.
 const MIN_NODES_PER_THREAD: usize = 190;
@@ -118,8 +115,7 @@ impl<'a, D: Device> Engine<'a, D> {
         assert_eq!(devices.len(), node_count, "expected one device per node");
         let thread_count =
             choose_thread_count(options.thread_count, node_count).min(MAX_THREAD_COUNT);
-        let cell_count =
-            if thread_count == 1 { 1 } else { MAX_CELL_COUNT.min(thread_count * CELLS_PER_THREAD) };
+        let cell_count = if thread_count == 1 { 1 } else { thread_count * CELLS_PER_REGION };
         let hosts = (0..).zip(devices).map(|(node, device)| Host::new(node, device)).collect();
         let workspaces = (0..thread_count).map(|_| Workspace::new(scenario)).collect();
         let mut faults = scenario.faults.clone();
@@ -277,7 +273,7 @@ impl<'a, D: Device> Engine<'a, D> {
     /// happened. Returns `false` if there is no event to poll and `until_us` is reached.
     pub fn run_until_event(&mut self, until_us: i64) -> bool {
         while self.events.is_empty() {
-            let device_us = self.pool.lock_state().scheduler.get_next_us();
+            let device_us = self.pool.get_cells().get_next_us();
             let fault_us = self.faults.front().map(|fault| fault.time_us.cast_signed());
             let others_us =
                 [self.topology.get_next_deadline(), self.caps.get_next_deadline(), fault_us];
@@ -302,8 +298,7 @@ impl<'a, D: Device> Engine<'a, D> {
 
     fn send_message(&self, time_us: i64, node: NodeId, message: Message<D::Command>) {
         let envelope = Envelope { time_us: time_us.max(self.now_us), node, message };
-        let (cell, time_us) = self.pool.get_cells().send_envelope(envelope);
-        self.pool.lock_state().scheduler.add_input(cell, time_us);
+        self.pool.get_cells().send_envelope(envelope);
     }
 
     /// Gives the hosts the faults and the changes of links of `epoch`.
@@ -313,11 +308,11 @@ impl<'a, D: Device> Engine<'a, D> {
             self.schedule_fault(fault);
         }
         let cells = self.pool.get_cells();
-        self.placement.repartition(&self.topology, cells, &mut self.pool.lock_state().scheduler);
+        self.pool.update_scheduler(|it| self.placement.repartition(&self.topology, cells, it));
         while let Some(change) = self.topology.poll_change(epoch.end_us) {
             let link = &change.link;
             if change.is_up {
-                self.placement.add_link(link.nodes, cells, &mut self.pool.lock_state().scheduler);
+                self.pool.update_scheduler(|it| self.placement.add_link(link.nodes, cells, it));
             }
             // A host ignores the end of a link that it has lost.
             for node in link.nodes {
@@ -351,7 +346,8 @@ impl<'a, D: Device> Engine<'a, D> {
         }
         for (time_us, link) in self.ended_links.drain(..) {
             link.lock().close(time_us, &mut self.counters);
-            self.placement.remove_link(link.nodes);
+            let cells = self.pool.get_cells();
+            self.pool.update_scheduler(|it| self.placement.remove_link(link.nodes, cells, it));
         }
         outputs.radio_changes.sort_by_key(|&(time_us, node, _)| (time_us, node));
         for (time_us, node, is_enabled) in outputs.radio_changes.drain(..) {

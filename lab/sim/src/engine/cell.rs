@@ -2,16 +2,16 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
-use std::sync::atomic::{AtomicU8, Ordering};
+use std::sync::atomic::{AtomicI64, AtomicU16, Ordering};
 use std::sync::{Mutex, MutexGuard};
+use std::time::Instant;
 
 use meshpay_scenario::NodeId;
 
 use super::Device;
-use super::epoch::Epoch;
 use super::host::{Host, Message, Workspace};
 use super::partition::CellId;
-use super::scheduler::{Scheduler, Task};
+use super::scheduler::Scheduler;
 
 /// A [`Message`] on its way to a host.
 pub(super) struct Envelope<C> {
@@ -26,24 +26,40 @@ type Wakeups = BinaryHeap<Reverse<(i64, NodeId)>>;
 /// Aligned so that no two cells share a cache line.
 #[repr(align(128))]
 struct Cell<C> {
+    /// No later than the first input in `wakeups` and `inbox`, or than the one that is running. In an
+    /// epoch it changes only under the lock of `inbox`.
+    next_us: AtomicI64,
+    /// The thread that runs the cell holds it.
     wakeups: Mutex<Wakeups>,
     /// Other threads add to it while the cell runs.
     inbox: Mutex<Vec<Envelope<C>>>,
 }
 
+impl<C> Cell<C> {
+    fn lower_next_us(&self, time_us: i64) {
+        if time_us < self.next_us.load(Ordering::Relaxed) {
+            self.next_us.store(time_us, Ordering::Release);
+        }
+    }
+}
+
 pub(super) struct Cells<D: Device> {
     hosts: Vec<Mutex<Host<D>>>,
     /// By node. They change only between epochs.
-    cell_ids: Vec<AtomicU8>,
+    cell_ids: Vec<AtomicU16>,
     cells: Vec<Cell<D::Command>>,
 }
 
 impl<D: Device> Cells<D> {
     pub fn new(hosts: Vec<Host<D>>, cell_count: usize) -> Self {
-        let create_cell = |_| Cell { wakeups: Mutex::default(), inbox: Mutex::default() };
+        let create_cell = |_| Cell {
+            next_us: AtomicI64::new(i64::MAX),
+            wakeups: Mutex::default(),
+            inbox: Mutex::default(),
+        };
         Self {
             cell_ids: (0..hosts.len())
-                .map(|node| AtomicU8::new((node % cell_count) as u8))
+                .map(|node| AtomicU16::new((node % cell_count) as CellId))
                 .collect(),
             hosts: hosts.into_iter().map(Mutex::new).collect(),
             cells: (0..cell_count).map(create_cell).collect(),
@@ -62,30 +78,43 @@ impl<D: Device> Cells<D> {
         lock_mutex(&self.hosts[node as usize])
     }
 
-    /// Leaves `envelope` for the next task of its cell. Returns the input for the [`Scheduler`].
-    pub fn send_envelope(&self, envelope: Envelope<D::Command>) -> (CellId, i64) {
-        let input = (self.get_cell_id(envelope.node), envelope.time_us);
-        lock_mutex(&self.cells[usize::from(input.0)].inbox).push(envelope);
-        input
+    /// Returns a time before which `cell` has no input.
+    pub fn get_cell_next_us(&self, cell: CellId) -> i64 {
+        self.cells[usize::from(cell)].next_us.load(Ordering::Acquire)
     }
 
-    /// Runs `task`, and appends the argument of [`Scheduler::finish_task`] to `inputs`.
-    pub fn run_task(
+    /// Returns a time before which no cell has an input. Call it between epochs.
+    pub fn get_next_us(&self) -> i64 {
+        let cells = 0..self.cells.len() as CellId;
+        cells.map(|cell| self.get_cell_next_us(cell)).min().unwrap_or(i64::MAX)
+    }
+
+    /// Leaves `envelope` for the next run of its cell.
+    pub fn send_envelope(&self, envelope: Envelope<D::Command>) {
+        let cell = &self.cells[usize::from(self.get_cell_id(envelope.node))];
+        let mut inbox = lock_mutex(&cell.inbox);
+        cell.lower_next_us(envelope.time_us);
+        inbox.push(envelope);
+    }
+
+    /// Runs the windows of `cell` before `horizon`. Returns `false` if another thread runs the cell.
+    pub fn try_run_cell(
         &self,
-        Task { cell, mut horizon }: Task,
-        epoch: Epoch,
+        cell_id: CellId,
+        horizon: u8,
+        scheduler: &Scheduler,
         workspace: &mut Workspace<D>,
-        inputs: &mut Vec<(CellId, i64)>,
-    ) {
-        let Cell { wakeups, inbox } = &self.cells[usize::from(cell)];
-        let wakeups = &mut *lock_mutex(wakeups);
-        let mut envelopes = std::mem::take(&mut workspace.envelopes);
-        envelopes.append(&mut lock_mutex(inbox));
-        envelopes.drain(..).for_each(|envelope| self.deliver_envelope(envelope, wakeups));
+    ) -> bool {
+        let (cell, epoch) = (&self.cells[usize::from(cell_id)], scheduler.get_epoch());
+        let Ok(mut wakeups) = cell.wakeups.try_lock() else { return false };
+        let start = Instant::now();
+        workspace.envelopes.append(&mut lock_mutex(&cell.inbox));
+        workspace.envelopes.drain(..).for_each(|it| self.deliver_envelope(it, &mut wakeups));
         while let Some(&Reverse((time_us, node))) = wakeups.peek()
             && let window = epoch.find_window(time_us)
             && window < horizon
         {
+            scheduler.advance_clock(cell_id, window);
             wakeups.pop();
             workspace.window_end_us = epoch.get_window_end_us(window);
             let mut host = self.lock_host(node);
@@ -93,21 +122,25 @@ impl<D: Device> Cells<D> {
             wakeups.extend(host.request_wakeup().map(|time_us| Reverse((time_us, node))));
             drop(host);
             for envelope in workspace.envelopes.drain(..) {
-                if self.get_cell_id(envelope.node) == cell {
-                    self.deliver_envelope(envelope, wakeups);
+                if self.get_cell_id(envelope.node) == cell_id {
+                    self.deliver_envelope(envelope, &mut wakeups);
                 } else {
-                    // The other cell's answer can take effect one window after this input.
-                    horizon = horizon.min(epoch.find_window(envelope.time_us).saturating_add(1));
-                    inputs.push(self.send_envelope(envelope));
+                    self.send_envelope(envelope);
                 }
             }
         }
-        workspace.envelopes = envelopes;
-        inputs.push((cell, wakeups.peek().map_or(i64::MAX, |Reverse((time_us, _))| *time_us)));
+        let wakeup_us = wakeups.peek().map_or(i64::MAX, |Reverse((time_us, _))| *time_us);
+        let inbox = lock_mutex(&cell.inbox);
+        let next_us = inbox.iter().map(|envelope| envelope.time_us).fold(wakeup_us, i64::min);
+        cell.next_us.store(next_us, Ordering::Release);
+        drop(inbox);
+        workspace.busy_duration += start.elapsed();
+        workspace.task_count += 1;
+        true
     }
 
     /// Moves `node` and its inputs to `cell`. Call it between epochs.
-    pub fn move_node(&self, node: NodeId, cell: CellId, scheduler: &mut Scheduler) {
+    pub fn move_node(&self, node: NodeId, cell: CellId) {
         let old_id = self.cell_ids[node as usize].swap(cell, Ordering::Relaxed);
         let old_cell = &self.cells[usize::from(old_id)];
         let mut wakeups = Vec::new();
@@ -117,38 +150,34 @@ impl<D: Device> Cells<D> {
         });
         let envelopes =
             lock_mutex(&old_cell.inbox).extract_if(.., |it| it.node == node).collect::<Vec<_>>();
-        self.distribute_inputs(wakeups, envelopes, scheduler);
+        self.distribute_inputs(wakeups, envelopes);
     }
 
     /// Moves each node and its inputs to its entry of `cell_ids`. Call it between epochs.
-    pub fn move_nodes(&self, cell_ids: &[CellId], scheduler: &mut Scheduler) {
+    pub fn move_nodes(&self, cell_ids: &[CellId]) {
         let (mut wakeups, mut envelopes) = (Vec::new(), Vec::new());
         for cell in &self.cells {
+            cell.next_us.store(i64::MAX, Ordering::Relaxed);
             wakeups.extend(lock_mutex(&cell.wakeups).drain());
             envelopes.append(&mut lock_mutex(&cell.inbox));
         }
         for (stored_id, &cell) in self.cell_ids.iter().zip(cell_ids) {
             stored_id.store(cell, Ordering::Relaxed);
         }
-        scheduler.clear_inputs();
-        self.distribute_inputs(wakeups, envelopes, scheduler);
+        self.distribute_inputs(wakeups, envelopes);
     }
 
     fn distribute_inputs(
         &self,
         wakeups: Vec<Reverse<(i64, NodeId)>>,
         envelopes: Vec<Envelope<D::Command>>,
-        scheduler: &mut Scheduler,
     ) {
         for wakeup @ Reverse((time_us, node)) in wakeups {
-            let cell = self.get_cell_id(node);
-            lock_mutex(&self.cells[usize::from(cell)].wakeups).push(wakeup);
-            scheduler.add_input(cell, time_us);
+            let cell = &self.cells[usize::from(self.get_cell_id(node))];
+            lock_mutex(&cell.wakeups).push(wakeup);
+            cell.lower_next_us(time_us);
         }
-        for envelope in envelopes {
-            let (cell, time_us) = self.send_envelope(envelope);
-            scheduler.add_input(cell, time_us);
-        }
+        envelopes.into_iter().for_each(|envelope| self.send_envelope(envelope));
     }
 
     fn deliver_envelope(&self, envelope: Envelope<D::Command>, wakeups: &mut Wakeups) {

@@ -1,6 +1,6 @@
 //! The time that the devices run between two turns of the driver.
 
-/// The index of a window after the epoch, and the distance between cells that no path joins.
+/// The index of a window after the epoch.
 pub(super) const NEVER: u8 = u8::MAX;
 
 /// The most windows of an epoch.

@@ -11,7 +11,6 @@ use meshpay_scenario::{Fault, FaultKind, NodeId, Scenario};
 
 use super::cell::Envelope;
 use super::device::Requests;
-use super::epoch::Epoch;
 use super::ports::{PortChange, PortEvent, Ports};
 use super::{
     Context, Device, Event, EventKind, Input, PERMANENT_US, clamp_fault, get_fault_end_us,
@@ -76,7 +75,6 @@ pub(super) enum Action<C> {
 
 /// The buffers and counters of one thread.
 pub(super) struct Workspace<D: Device> {
-    pub epoch: Epoch,
     pub window_end_us: i64,
     pub has_device_caps: bool,
     pub outputs: Outputs<D::Report>,
@@ -93,7 +91,6 @@ pub(super) struct Workspace<D: Device> {
 impl<D: Device> Workspace<D> {
     pub fn new(scenario: &Scenario) -> Self {
         Self {
-            epoch: Epoch::default(),
             window_end_us: i64::MIN,
             has_device_caps: DeviceCaps::is_needed(scenario),
             outputs: Outputs::new(),

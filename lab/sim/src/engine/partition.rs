@@ -1,4 +1,4 @@
-//! Groups the nodes into cells of neighbors, and finds the distances between the cells.
+//! Groups the nodes into cells of neighbors, and the cells into regions.
 //!
 //! A partition decides only how much can run at once, and never a result.
 
@@ -6,123 +6,77 @@ use std::cmp::Reverse;
 
 use meshpay_scenario::NodeId;
 
-use super::epoch::NEVER;
-
 /// The index of a cell.
-pub(super) type CellId = u8;
+pub(super) type CellId = u16;
 
-/// The most cells.
-pub(super) const MAX_CELL_COUNT: usize = 256;
+/// A region is this many cells with consecutive ids. With smaller cells, a long input holds up fewer nodes.
+pub(super) const CELLS_PER_REGION: usize = 16;
 
-/// One cell in this many holds the nodes that have no path to the center of a cell.
-const SPARE_CELL_DIVISOR: usize = 8;
-
-/// A set of cells.
-#[derive(Clone, Copy, Default)]
-pub(super) struct CellSet([u64; MAX_CELL_COUNT / 64]);
-
-impl CellSet {
-    pub fn insert(&mut self, cell: CellId) {
-        self.0[usize::from(cell / 64)] |= 1 << (cell % 64);
-    }
-
-    /// Removes the smallest cell.
-    pub fn pop(&mut self) -> Option<CellId> {
-        let (index, word) = (0..).zip(&mut self.0).find(|(_, word)| **word != 0)?;
-        let bit_index = word.trailing_zeros();
-        *word &= *word - 1;
-        Some((index * 64 + bit_index) as CellId)
-    }
-}
-
-/// For each two cells, a lower bound of the links on a path between them.
-pub(super) struct Distances {
-    cell_count: usize,
-    rows: Vec<u8>,
-}
-
-impl Distances {
-    /// Takes the ends of every link.
-    pub fn compute(cell_count: usize, links: impl Iterator<Item = [CellId; 2]>) -> Self {
-        let mut neighbors = vec![CellSet::default(); cell_count];
-        for [first, second] in links {
-            neighbors[usize::from(first)].insert(second);
-            neighbors[usize::from(second)].insert(first);
-        }
-        let mut rows = vec![NEVER; cell_count * cell_count];
-        for (source, row) in rows.chunks_mut(cell_count).enumerate() {
-            let mut frontier = CellSet::default();
-            frontier.insert(source as CellId);
-            let mut visited = frontier;
-            for distance in 0..NEVER {
-                let earlier = visited;
-                while let Some(cell) = frontier.pop() {
-                    row[usize::from(cell)] = distance;
-                    let added = neighbors[usize::from(cell)].0;
-                    visited.0 = std::array::from_fn(|index| visited.0[index] | added[index]);
-                }
-                if visited.0 == earlier.0 {
-                    break;
-                }
-                frontier.0 = std::array::from_fn(|index| visited.0[index] & !earlier.0[index]);
-            }
-        }
-        Self { cell_count, rows }
-    }
-
-    pub fn get_row(&self, cell: CellId) -> &[u8] {
-        &self.rows[usize::from(cell) * self.cell_count..][..self.cell_count]
-    }
-
-    /// Shortens the paths that a new link between two cells shortens.
-    pub fn add_link(&mut self, [first, second]: [CellId; 2]) {
-        if self.get_row(first)[usize::from(second)] <= 1 {
-            return;
-        }
-        let [first_row, second_row] = [first, second].map(|cell| self.get_row(cell).to_vec());
-        for (index, row) in self.rows.chunks_mut(self.cell_count).enumerate() {
-            let (near_distance, far_row) = match first_row[index].cmp(&second_row[index]) {
-                std::cmp::Ordering::Less => (first_row[index], &second_row),
-                std::cmp::Ordering::Greater => (second_row[index], &first_row),
-                std::cmp::Ordering::Equal => continue,
-            };
-            for (distance, far_distance) in row.iter_mut().zip(far_row) {
-                *distance = (*distance).min(far_distance.saturating_add(near_distance + 1));
-            }
-        }
-    }
-}
+/// The last cells of each region hold the nodes that have no path to the center of a cell.
+const SPARE_CELLS_PER_REGION: usize = 2;
+const CENTERS_PER_REGION: usize = CELLS_PER_REGION - SPARE_CELLS_PER_REGION;
 
 /// Returns the cell of each node. The nodes with the most `links` are the centers, and every other
-/// node joins the nearest.
+/// node joins the nearest. `cell_count` is a multiple of [`CELLS_PER_REGION`].
 pub(super) fn assign_cells(
     node_count: usize,
     cell_count: usize,
     links: &[[NodeId; 2]],
 ) -> Vec<CellId> {
     let graph = Graph::new(node_count, links);
-    let spare_count = cell_count.div_ceil(SPARE_CELL_DIVISOR);
+    let region_count = cell_count / CELLS_PER_REGION;
     let nodes = 0..node_count as NodeId;
     let mut centers = Vec::from_iter(nodes.clone().filter(|&node| graph.get_degree(node) > 0));
-    if centers.len() > cell_count - spare_count {
+    let center_count = centers.len().min(region_count * CENTERS_PER_REGION);
+    if centers.len() > center_count {
         let get_order = |node: &NodeId| (Reverse(graph.get_degree(*node)), *node);
-        centers.select_nth_unstable_by_key(cell_count - spare_count, get_order);
-        centers.truncate(cell_count - spare_count);
+        centers.select_nth_unstable_by_key(center_count, get_order);
+        centers.truncate(center_count);
     }
     let mut cells = vec![None; node_count];
-    for (index, &center) in centers.iter().enumerate() {
-        cells[center as usize] = Some((spare_count + index) as CellId);
+    for (index, &center) in (0..).zip(&centers) {
+        cells[center as usize] = Some(index);
     }
     let mut queue = centers;
     graph.spread_cells(&mut queue, &mut cells);
+    let cell_links = links.iter().filter_map(|&[first, second]| {
+        Some([cells[first as usize]?.into(), cells[second as usize]?.into()])
+    });
+    let cell_ids = number_by_region(center_count, region_count, &Vec::from_iter(cell_links));
+    cells.iter_mut().flatten().for_each(|cell| *cell = cell_ids[usize::from(*cell)]);
     for node in nodes {
         if cells[node as usize].is_none() {
-            cells[node as usize] = Some((node as usize % spare_count) as CellId);
+            let (region, round) = (node as usize % region_count, node as usize / region_count);
+            let offset = CENTERS_PER_REGION + round % SPARE_CELLS_PER_REGION;
+            cells[node as usize] = Some((region * CELLS_PER_REGION + offset) as CellId);
             queue.push(node);
             graph.spread_cells(&mut queue, &mut cells);
         }
     }
     cells.into_iter().flatten().collect()
+}
+
+/// Returns an id for each of `cell_count` cells, such that few of `links` join two regions. It halves
+/// each group of cells at the median distance from a cell at its border.
+fn number_by_region(cell_count: usize, region_count: usize, links: &[[NodeId; 2]]) -> Vec<CellId> {
+    let graph = Graph::new(cell_count, links);
+    let mut cell_ids = vec![0; cell_count];
+    let mut groups = vec![(Vec::from_iter(0..cell_count as NodeId), 0..region_count)];
+    while let Some((mut cells, regions)) = groups.pop() {
+        if regions.len() == 1 {
+            for (id, cell) in (regions.start * CELLS_PER_REGION..).zip(cells) {
+                cell_ids[cell as usize] = id as CellId;
+            }
+            continue;
+        }
+        cells = graph.sort_breadth_first(&cells);
+        cells.reverse();
+        cells = graph.sort_breadth_first(&cells);
+        let middle = regions.start + regions.len() / 2;
+        let upper_cells = cells.split_off(cells.len() * (middle - regions.start) / regions.len());
+        groups.extend([(cells, regions.start..middle), (upper_cells, middle..regions.end)]);
+    }
+    cell_ids
 }
 
 /// The neighbors of each node, in one vector.
@@ -155,6 +109,22 @@ impl Graph {
         self.get_neighbors(node).len()
     }
 
+    /// Returns `nodes` by component of their subgraph, each in the order of a search from its first node.
+    fn sort_breadth_first(&self, nodes: &[NodeId]) -> Vec<NodeId> {
+        let mut is_pending = vec![false; self.start_indices.len()];
+        nodes.iter().for_each(|&node| is_pending[node as usize] = true);
+        let mut take_pending = |node: &NodeId| std::mem::take(&mut is_pending[*node as usize]);
+        let (mut sorted, mut index) = (Vec::with_capacity(nodes.len()), 0);
+        for &start in nodes {
+            sorted.extend(Some(start).filter(&mut take_pending));
+            while let Some(&node) = sorted.get(index) {
+                sorted.extend(self.get_neighbors(node).iter().copied().filter(&mut take_pending));
+                index += 1;
+            }
+        }
+        sorted
+    }
+
     /// Gives each node without a cell that of the nearest node in `queue`, which it leaves empty.
     fn spread_cells(&self, queue: &mut Vec<NodeId>, cells: &mut [Option<CellId>]) {
         let mut index = 0;
@@ -173,31 +143,23 @@ impl Graph {
 
 #[cfg(test)]
 mod tests {
-    use rand::rngs::Xoshiro256PlusPlus;
-    use rand::{RngExt, SeedableRng};
-
     use super::*;
 
     #[test]
-    fn added_links_give_the_distances_of_a_new_computation() {
-        let mut random = Xoshiro256PlusPlus::seed_from_u64(1);
-        let links: Vec<[CellId; 2]> = (0..400).map(|_| random.random()).collect();
-        let mut distances = Distances::compute(MAX_CELL_COUNT, std::iter::empty());
-        for (index, &link) in links.iter().enumerate() {
-            distances.add_link(link);
-            let expected = Distances::compute(MAX_CELL_COUNT, links[..=index].iter().copied());
-            assert!(distances.rows == expected.rows, "the distances differ after link {index}");
-        }
-    }
-
-    #[test]
     fn nodes_join_the_nearest_center_and_other_components_stay_whole() {
-        let links = [[0, 1], [0, 2], [0, 3], [3, 4], [4, 5], [5, 6], [5, 7], [8, 9]];
-        let cells = assign_cells(11, 3, &links);
-        assert_eq!(
-            cells,
-            [[cells[0]; 4], [cells[5]; 4]].concat().into_iter().chain([0; 3]).collect::<Vec<_>>()
-        );
-        assert!(cells[0] != cells[5] && cells[0] != 0 && cells[5] != 0);
+        // A chain of centers with two leaves each, a separate pair, and a node without a link.
+        let center_count = 4 * CENTERS_PER_REGION as NodeId;
+        let get_center = |position: NodeId| 3 * (position * 5 % center_count);
+        let chain = (1..center_count).map(|it| [get_center(it - 1), get_center(it)]);
+        let leaves = (0..center_count).flat_map(|it| [[3 * it, 3 * it + 1], [3 * it, 3 * it + 2]]);
+        let pair = [3 * center_count, 3 * center_count + 1];
+        let links = Vec::from_iter(chain.clone().chain(leaves).chain([pair]));
+        let cells = assign_cells(pair[1] as usize + 2, 4 * CELLS_PER_REGION, &links);
+        let (stars, others) = cells.split_at(pair[0] as usize);
+        assert!(stars.chunks(3).all(|star| star == [star[0]; 3]));
+        assert_eq!(others[0], others[1]);
+        assert!(others.iter().all(|cell| !stars.contains(cell)));
+        let get_region = |node: NodeId| usize::from(cells[node as usize]) / CELLS_PER_REGION;
+        assert_eq!(chain.filter(|link| get_region(link[0]) != get_region(link[1])).count(), 3);
     }
 }

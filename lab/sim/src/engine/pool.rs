@@ -1,80 +1,67 @@
-//! The threads that run the [`Scheduler`]'s tasks.
+//! The threads that run the cells.
 //!
-//! A task lasts microseconds, which is less than waking a thread takes. So an idle thread polls its
-//! own mailbox for a while. Tasks go to the thread that became idle last, so that the threads which
-//! a town cannot keep busy stay asleep.
+//! Each thread has a region of adjacent cells, and advances them in turn. Most inputs take a few
+//! microseconds if their node is in the core's cache, and several times as long otherwise. So a thread
+//! helps with another region only while that region's thread is in a long input, or has no core.
 //!
-//! No thread waits for the scheduler's lock with a result. It publishes the result, and whichever
-//! thread holds the lock applies all results while the scheduler is in its cache (flat combining).
+//! Waking a thread takes longer than most windows, so a thread without work polls.
 
 use std::any::Any;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering, fence};
-use std::sync::{Arc, Mutex, MutexGuard};
-use std::thread::{JoinHandle, Thread};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, RwLock, RwLockWriteGuard};
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use super::Device;
 use super::cell::{Cells, lock_mutex};
-use super::epoch::Epoch;
+use super::epoch::{Epoch, NEVER};
 use super::host::Workspace;
-use super::partition::CellId;
-use super::scheduler::{Scheduler, Task};
+use super::partition::{CELLS_PER_REGION, CellId};
+use super::scheduler::Scheduler;
 
-/// A set of workers is one `u64`.
 pub(super) const MAX_THREAD_COUNT: usize = 64;
 
-/// How long a thread polls before it sleeps.
-const SPIN_DURATION: Duration = Duration::from_micros(200);
-
-/// The most workers that are being woken at a time.
-const MAX_WAKING_COUNT: u32 = 2;
-
-/// The contents of a mailbox. Smaller values are tasks.
-const POLLING: u32 = u32::MAX;
-const SLEEPING: u32 = u32::MAX - 1;
-const WOKEN: u32 = u32::MAX - 2;
-const FINISHED: u32 = u32::MAX - 3;
+/// How long a thread may be absent from its region before others help there.
+const HELP_DELAY_NS: u64 = 5_000;
+/// How long a thread polls before it offers its core to other processes.
+const YIELD_INTERVAL_NS: u64 = 50_000;
+/// How long a thread waits for the next epoch before it sleeps.
+const SLEEP_DELAY: Duration = Duration::from_millis(5);
 
 /// The worker that calls [`Pool::run_epoch`].
 const MAIN_INDEX: usize = 0;
 
 /// Aligned so that no two values share a cache line.
 #[repr(align(128))]
+#[derive(Default)]
 struct Padded<T>(T);
 
-/// Aligned so that attempts to lock it do not slow its holder.
-#[repr(align(128))]
-pub(super) struct State {
-    pub scheduler: Scheduler,
-    /// The workers that wait at their mailbox, the most recent last.
-    idle_indices: Vec<usize>,
-    /// The workers that were woken and have not asked for a task yet.
-    waking_set: u64,
-    panic: Option<Box<dyn Any + Send>>,
-}
-
-/// What a worker did since it last asked for a task.
-#[derive(Default)]
-struct Outcome {
-    cell: Option<CellId>,
-    inputs: Vec<(CellId, i64)>,
-    panic: Option<Box<dyn Any + Send>>,
-}
-
 struct Worker<D: Device> {
-    mailbox: Padded<AtomicU32>,
-    outcome: Padded<Mutex<Outcome>>,
+    /// About when the thread last advanced its region, or found nothing to advance.
+    present_at_ns: Padded<AtomicU64>,
+    is_sleeping: Padded<AtomicBool>,
     workspace: Padded<Mutex<Workspace<D>>>,
-    thread: Mutex<Option<Thread>>,
+}
+
+/// What the workers poll. It changes only when an epoch starts or ends.
+#[derive(Default)]
+struct Status {
+    is_epoch_running: AtomicBool,
+    epoch_start_ns: AtomicU64,
+    is_dropped: AtomicBool,
 }
 
 struct Shared<D: Device> {
     cells: Cells<D>,
-    state: Mutex<State>,
-    /// The workers that have published an outcome and ask for a task.
-    request_set: Padded<AtomicU64>,
     workers: Vec<Worker<D>>,
+    /// The origin of the times in nanoseconds.
+    created_at: Instant,
+    /// A worker holds it for reading while it uses the cells or its workspace.
+    scheduler: Padded<RwLock<Padded<Scheduler>>>,
+    status: Padded<Status>,
+    unfinished_cell_count: Padded<AtomicUsize>,
+    panic: Mutex<Option<Box<dyn Any + Send>>>,
 }
 
 pub(super) struct Pool<D: Device> {
@@ -85,24 +72,27 @@ pub(super) struct Pool<D: Device> {
 impl<D: Device> Pool<D> {
     /// Starts a thread for each of `workspaces` but the first, which is the calling thread's.
     pub fn new(cells: Cells<D>, workspaces: Vec<Workspace<D>>) -> Self {
-        let state = Mutex::new(State {
-            scheduler: Scheduler::new(cells.get_cell_count()),
-            idle_indices: Vec::from_iter(1..workspaces.len()),
-            waking_set: 0,
-            panic: None,
-        });
         let create_worker = |workspace| Worker {
-            mailbox: Padded(AtomicU32::new(POLLING)),
-            outcome: Padded(Mutex::default()),
+            present_at_ns: Padded::default(),
+            is_sleeping: Padded::default(),
             workspace: Padded(Mutex::new(workspace)),
-            thread: Mutex::new(None),
         };
-        let workers = workspaces.into_iter().map(create_worker).collect();
-        let shared =
-            Arc::new(Shared { cells, state, request_set: Padded(AtomicU64::new(0)), workers });
+        let shared = Arc::new(Shared {
+            scheduler: Padded(RwLock::new(Padded(Scheduler::new(cells.get_cell_count())))),
+            cells,
+            workers: workspaces.into_iter().map(create_worker).collect(),
+            created_at: Instant::now(),
+            status: Padded::default(),
+            unfinished_cell_count: Padded::default(),
+            panic: Mutex::new(None),
+        });
         let spawn_worker = |index| {
             let shared = Arc::clone(&shared);
-            std::thread::spawn(move || shared.run_worker(index))
+            std::thread::spawn(move || {
+                while shared.wait_for_epoch(index) {
+                    shared.join_epoch(index);
+                }
+            })
         };
         let threads = (1..shared.workers.len()).map(spawn_worker).collect();
         Self { shared, threads }
@@ -112,8 +102,9 @@ impl<D: Device> Pool<D> {
         &self.shared.cells
     }
 
-    pub fn lock_state(&self) -> MutexGuard<'_, State> {
-        lock_mutex(&self.shared.state)
+    /// Returns the result of `update`. Call it between epochs.
+    pub fn update_scheduler<T>(&self, update: impl FnOnce(&mut Scheduler) -> T) -> T {
+        update(&mut self.shared.exclude_workers().0)
     }
 
     pub fn iter_workspaces(&self) -> impl ExactSizeIterator<Item = MutexGuard<'_, Workspace<D>>> {
@@ -126,11 +117,19 @@ impl<D: Device> Pool<D> {
     ///
     /// If a device panics.
     pub fn run_epoch(&self, epoch: Epoch) {
-        self.iter_workspaces().for_each(|mut workspace| workspace.epoch = epoch);
-        self.lock_state().scheduler.start_epoch(epoch);
-        self.shared.request_task(MAIN_INDEX);
-        self.shared.run_worker(MAIN_INDEX);
-        let panic = self.lock_state().panic.take();
+        let (shared, status) = (&*self.shared, &self.shared.status.0);
+        self.update_scheduler(|scheduler| scheduler.start_epoch(epoch));
+        shared.unfinished_cell_count.0.store(shared.cells.get_cell_count(), Ordering::Relaxed);
+        status.epoch_start_ns.store(shared.read_clock_ns(), Ordering::Relaxed);
+        status.is_epoch_running.store(true, Ordering::SeqCst);
+        for (worker, thread) in shared.workers[1..].iter().zip(&self.threads) {
+            if worker.is_sleeping.0.load(Ordering::SeqCst) {
+                thread.thread().unpark();
+            }
+        }
+        shared.join_epoch(MAIN_INDEX);
+        drop(shared.exclude_workers());
+        let panic = lock_mutex(&shared.panic).take();
         if let Some(payload) = panic {
             resume_unwind(payload);
         }
@@ -139,12 +138,8 @@ impl<D: Device> Pool<D> {
 
 impl<D: Device> Drop for Pool<D> {
     fn drop(&mut self) {
-        // After a panic, no worker may take a task that remains.
-        self.lock_state().panic = Some(Box::new(()));
-        for (index, thread) in (1..).zip(self.threads.drain(..)) {
-            while !self.shared.finish_worker(&mut lock_mutex(&self.shared.state), index) {
-                std::thread::yield_now();
-            }
+        self.shared.status.0.is_dropped.store(true, Ordering::SeqCst);
+        for thread in self.threads.drain(..) {
             thread.thread().unpark();
             // `run_epoch` has already propagated a device's panic.
             let _ = thread.join();
@@ -153,136 +148,133 @@ impl<D: Device> Drop for Pool<D> {
 }
 
 impl<D: Device> Shared<D> {
-    /// Runs tasks until the pool is dropped or, on the main thread, until the epoch ends.
-    fn run_worker(&self, index: usize) {
-        loop {
-            match self.wait_for_mail(index) {
-                FINISHED => return,
-                WOKEN => {}
-                content => {
-                    let [cell, horizon, ..] = content.to_le_bytes();
-                    self.run_task(index, Task { cell, horizon });
-                }
-            }
-            self.request_task(index);
-        }
+    fn read_clock_ns(&self) -> u64 {
+        self.created_at.elapsed().as_nanos() as u64
     }
 
-    fn run_task(&self, index: usize, task: Task) {
-        let outcome = &mut *lock_mutex(&self.workers[index].outcome.0);
-        let workspace = &mut *lock_mutex(&self.workers[index].workspace.0);
-        let start = Instant::now();
-        let run = || self.cells.run_task(task, workspace.epoch, workspace, &mut outcome.inputs);
-        outcome.panic = catch_unwind(AssertUnwindSafe(run)).err();
-        outcome.cell = Some(task.cell);
-        workspace.busy_duration += start.elapsed();
-        workspace.task_count += 1;
+    fn is_epoch_running(&self) -> bool {
+        self.status.0.is_epoch_running.load(Ordering::SeqCst)
     }
 
-    fn request_task(&self, index: usize) {
-        self.workers[index].mailbox.0.store(POLLING, Ordering::Relaxed);
-        self.request_set.0.fetch_or(1 << index, Ordering::SeqCst);
-        self.serve_requests();
+    /// Waits until no worker uses the cells. Call it between epochs.
+    fn exclude_workers(&self) -> RwLockWriteGuard<'_, Padded<Scheduler>> {
+        // Workers leave within a microsecond, which is less than a blocked thread needs to wake.
+        let guard = (0..1000).find_map(|_| {
+            self.scheduler.0.try_write().inspect_err(|_| std::hint::spin_loop()).ok()
+        });
+        guard.unwrap_or_else(|| self.scheduler.0.write().expect("no writer panics"))
     }
 
-    /// Serves the published requests, unless another thread holds the lock and so will.
-    fn serve_requests(&self) {
-        while self.request_set.0.load(Ordering::SeqCst) != 0
-            && let Ok(mut state) = self.state.try_lock()
-        {
-            let sleeper_index = self.apply_outcomes(&mut state);
-            drop(state);
-            fence(Ordering::SeqCst);
-            self.unpark_worker(sleeper_index);
-        }
-    }
-
-    /// Applies the published outcomes and hands out tasks. Returns a worker to unpark.
-    fn apply_outcomes(&self, state: &mut State) -> Option<usize> {
-        let mut request_set = self.request_set.0.swap(0, Ordering::SeqCst);
-        state.waking_set &= !request_set;
-        while request_set != 0 {
-            let index = request_set.trailing_zeros() as usize;
-            request_set &= request_set - 1;
-            let outcome = &mut *lock_mutex(&self.workers[index].outcome.0);
-            if let Some(payload) = outcome.panic.take() {
-                state.panic.get_or_insert(payload);
-            } else if let Some(cell) = outcome.cell.take() {
-                state.scheduler.finish_task(cell, &outcome.inputs);
-                outcome.inputs.clear();
-            }
-            state.idle_indices.push(index);
-        }
-        if state.scheduler.is_epoch_finished() || state.panic.is_some() {
-            return self.finish_worker(state, MAIN_INDEX).then_some(MAIN_INDEX);
-        }
-        while state.scheduler.has_task() {
-            let &index = state.idle_indices.last()?;
-            let mailbox = &self.workers[index].mailbox.0;
-            // A worker falls asleep only while it holds the lock.
-            if mailbox.load(Ordering::Relaxed) == SLEEPING {
-                if state.waking_set.count_ones() >= MAX_WAKING_COUNT {
-                    return None;
-                }
-                mailbox.store(WOKEN, Ordering::Release);
-                state.waking_set |= 1 << index;
-                return state.idle_indices.pop();
-            }
-            let Task { cell, horizon } = state.scheduler.start_task()?;
-            mailbox.store(u32::from_le_bytes([cell, horizon, 0, 0]), Ordering::Release);
-            state.idle_indices.pop();
-        }
-        None
-    }
-
-    /// Makes worker `index` return, once it is unparked. Returns `false` if it is not idle.
-    fn finish_worker(&self, state: &mut State, index: usize) -> bool {
-        let Some(position) = state.idle_indices.iter().position(|&other| other == index) else {
-            return false;
-        };
-        state.idle_indices.remove(position);
-        self.workers[index].mailbox.0.store(FINISHED, Ordering::Release);
-        true
-    }
-
-    fn unpark_worker(&self, index: Option<usize>) {
-        if let Some(index) = index {
-            lock_mutex(&self.workers[index].thread).iter().for_each(Thread::unpark);
-        }
-    }
-
-    fn wait_for_mail(&self, index: usize) -> u32 {
-        let Worker { mailbox: Padded(mailbox), thread, .. } = &self.workers[index];
-        let load_content = || Some(mailbox.load(Ordering::Acquire)).filter(|it| *it < SLEEPING);
-        let mut start = None;
-        while start.is_none_or(|start: Instant| start.elapsed() < SPIN_DURATION) {
-            for _ in 0..256 {
-                if let Some(content) = load_content() {
-                    return content;
+    /// Returns `true` when an epoch runs, and `false` when the pool is dropped.
+    fn wait_for_epoch(&self, index: usize) -> bool {
+        let (start, is_sleeping) = (Instant::now(), &self.workers[index].is_sleeping.0);
+        while !self.status.0.is_dropped.load(Ordering::SeqCst) {
+            for _ in 0..500 {
+                if self.is_epoch_running() {
+                    return true;
                 }
                 std::hint::spin_loop();
             }
-            start.get_or_insert_with(Instant::now);
-            // The driver's thread holds the lock between epochs, and serves no request.
-            self.serve_requests();
-            // Any other process that needs the core gets it.
+            if start.elapsed() < SLEEP_DELAY {
+                std::thread::yield_now();
+                continue;
+            }
+            is_sleeping.store(true, Ordering::SeqCst);
+            if !self.is_epoch_running() {
+                std::thread::park();
+            }
+            is_sleeping.store(false, Ordering::SeqCst);
+        }
+        false
+    }
+
+    /// Works as worker `index` until the epoch ends.
+    fn join_epoch(&self, index: usize) {
+        loop {
+            {
+                let scheduler = self.scheduler.0.read().expect("no writer panics");
+                let workspace = &mut *lock_mutex(&self.workers[index].workspace.0);
+                let run = || self.run_until_idle(index, &scheduler.0, workspace);
+                if let Err(payload) = catch_unwind(AssertUnwindSafe(run)) {
+                    lock_mutex(&self.panic).get_or_insert(payload);
+                    self.status.0.is_epoch_running.store(false, Ordering::SeqCst);
+                }
+            }
+            if !self.is_epoch_running() {
+                return;
+            }
+            // Without the locks, so that the epoch can end while another process has the core.
             std::thread::yield_now();
         }
-        *lock_mutex(thread) = Some(std::thread::current());
-        let mut state = lock_mutex(&self.state);
-        let sleeper_index = self.apply_outcomes(&mut state);
-        if load_content().is_none() {
-            mailbox.store(SLEEPING, Ordering::Relaxed);
-        }
-        drop(state);
-        fence(Ordering::SeqCst);
-        self.unpark_worker(sleeper_index);
-        self.serve_requests();
-        loop {
-            match load_content() {
-                Some(content) => return content,
-                None => std::thread::park(),
+    }
+
+    /// Returns when the epoch has ended, or no cell has advanced for [`YIELD_INTERVAL_NS`].
+    fn run_until_idle(&self, index: usize, scheduler: &Scheduler, workspace: &mut Workspace<D>) {
+        let (mut active_at_ns, mut other_index) = (self.read_clock_ns(), index);
+        while self.is_epoch_running() {
+            let mut has_advanced = self.advance_region(index, true, scheduler, workspace);
+            let now_ns = self.record_presence(index);
+            if !has_advanced {
+                let start_ns = self.status.0.epoch_start_ns.load(Ordering::Relaxed);
+                let present_at_ns = &self.workers[other_index].present_at_ns.0;
+                if now_ns > present_at_ns.load(Ordering::Relaxed).max(start_ns) + HELP_DELAY_NS {
+                    has_advanced = self.advance_region(other_index, false, scheduler, workspace);
+                }
+                if !has_advanced {
+                    other_index = (other_index + 1) % self.workers.len();
+                }
+            }
+            if has_advanced {
+                active_at_ns = self.read_clock_ns();
+            } else if now_ns > active_at_ns + YIELD_INTERVAL_NS && other_index == index {
+                return;
             }
         }
+    }
+
+    /// Notes that worker `index` attends to its region, and returns the time.
+    fn record_presence(&self, index: usize) -> u64 {
+        let (now_ns, present_at_ns) = (self.read_clock_ns(), &self.workers[index].present_at_ns.0);
+        // Each store takes the cache line from the threads that poll it.
+        if now_ns > present_at_ns.load(Ordering::Relaxed) + HELP_DELAY_NS / 4 {
+            present_at_ns.store(now_ns, Ordering::Relaxed);
+        }
+        now_ns
+    }
+
+    /// Runs each cell of `region` as far as it may, or unless `is_own` up to the first that has an
+    /// input. Returns whether a cell advanced.
+    fn advance_region(
+        &self,
+        region: usize,
+        is_own: bool,
+        scheduler: &Scheduler,
+        workspace: &mut Workspace<D>,
+    ) -> bool {
+        let first_cell = region * CELLS_PER_REGION;
+        let end_cell = self.cells.get_cell_count().min(first_cell + CELLS_PER_REGION);
+        let (mut has_advanced, mut finished_count) = (false, 0);
+        for cell in first_cell as CellId..end_cell as CellId {
+            let Some(horizon) = scheduler.find_horizon(cell) else { continue };
+            let window = scheduler.get_epoch().find_window(self.cells.get_cell_next_us(cell));
+            let has_run =
+                window < horizon && self.cells.try_run_cell(cell, horizon, scheduler, workspace);
+            let window = if has_run { horizon } else { window.min(horizon) };
+            let earlier_window = scheduler.advance_clock(cell, window);
+            has_advanced |= earlier_window < window;
+            finished_count += usize::from(earlier_window < window && window == NEVER);
+            match (has_run, is_own) {
+                (true, true) => _ = self.record_presence(region),
+                (true, false) => break,
+                (false, _) => {}
+            }
+        }
+        if finished_count > 0
+            && self.unfinished_cell_count.0.fetch_sub(finished_count, Ordering::AcqRel)
+                == finished_count
+        {
+            self.status.0.is_epoch_running.store(false, Ordering::SeqCst);
+        }
+        has_advanced
     }
 }

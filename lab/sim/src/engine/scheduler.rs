@@ -1,160 +1,92 @@
 //! Decides which cells may run, and how far.
 //!
 //! What a node does in a window reaches its neighbors in the next window at the earliest. So a cell
-//! may run window `w` once every cell at distance `d` has finished its inputs up to window `w - d`.
-//! The cell with the earliest input can always run.
+//! may run window `w` once each adjacent cell has finished the windows before `w`. Each cell has a
+//! *clock*, its first unfinished window. Clocks only rise in an epoch, so they are read without a lock.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::sync::atomic::{AtomicU8, Ordering};
 
 use super::epoch::{Epoch, NEVER};
-use super::partition::{CellId, CellSet, Distances, MAX_CELL_COUNT};
+use super::partition::{CELLS_PER_REGION, CellId};
 
-/// Every cell id, in order.
-const CELL_IDS: [CellId; MAX_CELL_COUNT] = {
-    let (mut ids, mut index) = ([0; MAX_CELL_COUNT], 0);
-    while index < MAX_CELL_COUNT {
-        ids[index] = index as CellId;
-        index += 1;
-    }
-    ids
-};
-
-/// The permission to run the windows of `cell` before the one with index `horizon`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Task {
-    pub cell: CellId,
-    pub horizon: u8,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum CellState {
-    /// It has no input in the epoch, or waits for another cell.
-    Waiting,
-    Ready,
-    Running,
-}
+/// Aligned so that no two regions share a cache line.
+#[repr(align(128))]
+#[derive(Default)]
+struct RegionClocks([AtomicU8; CELLS_PER_REGION]);
 
 pub(super) struct Scheduler {
-    pub distances: Distances,
     epoch: Epoch,
-    /// Per cell, the time of its next input; for a running cell, of those that came since it started.
-    next_times_us: Vec<i64>,
-    /// Per cell, its first window that has an input and is not finished.
-    next_windows: Vec<u8>,
-    states: Vec<CellState>,
-    /// Per cell, the cells to examine when it finishes a task.
-    waiters: Vec<CellSet>,
-    /// Earliest window first, since later ones may wait for it.
-    ready_cells: BinaryHeap<Reverse<(u8, CellId)>>,
-    running_count: usize,
+    last_window: u8,
+    /// By cell, the cells with which it shares a link.
+    neighbors: Vec<Vec<CellId>>,
+    clocks: Vec<RegionClocks>,
 }
 
 impl Scheduler {
     pub fn new(cell_count: usize) -> Self {
+        let region_count = cell_count.div_ceil(CELLS_PER_REGION);
         Self {
-            distances: Distances::compute(cell_count, std::iter::empty()),
             epoch: Epoch::default(),
-            next_times_us: vec![i64::MAX; cell_count],
-            next_windows: vec![NEVER; cell_count],
-            states: vec![CellState::Waiting; cell_count],
-            waiters: vec![CellSet::default(); cell_count],
-            ready_cells: BinaryHeap::new(),
-            running_count: 0,
+            last_window: 0,
+            neighbors: vec![Vec::new(); cell_count],
+            clocks: (0..region_count).map(|_| RegionClocks::default()).collect(),
         }
     }
 
-    /// Returns a time before which no cell has an input. Call it between epochs.
-    pub fn get_next_us(&self) -> i64 {
-        self.next_times_us.iter().copied().min().unwrap_or(i64::MAX)
+    pub fn get_epoch(&self) -> Epoch {
+        self.epoch
     }
 
-    /// Learns of an input of `cell` at `time_us`. Returns whether it is now the cell's first.
-    pub fn add_input(&mut self, cell: CellId, time_us: i64) -> bool {
-        let next_us = &mut self.next_times_us[usize::from(cell)];
-        let is_first = time_us < *next_us;
-        if is_first {
-            *next_us = time_us;
-        }
-        is_first
+    /// Makes two cells adjacent that were not.
+    pub fn connect_cells(&mut self, [first, second]: [CellId; 2]) {
+        self.neighbors[usize::from(first)].push(second);
+        self.neighbors[usize::from(second)].push(first);
     }
 
-    /// Forgets every input, so that the cells can be filled anew.
-    pub fn clear_inputs(&mut self) {
-        self.next_times_us.fill(i64::MAX);
+    pub fn disconnect_cells(&mut self, [first, second]: [CellId; 2]) {
+        self.neighbors[usize::from(first)].retain(|&cell| cell != second);
+        self.neighbors[usize::from(second)].retain(|&cell| cell != first);
+    }
+
+    pub fn disconnect_all_cells(&mut self) {
+        self.neighbors.iter_mut().for_each(Vec::clear);
     }
 
     pub fn start_epoch(&mut self, epoch: Epoch) {
         self.epoch = epoch;
-        for (window, &time_us) in self.next_windows.iter_mut().zip(&self.next_times_us) {
-            *window = epoch.find_window(time_us);
+        self.last_window = epoch.find_window(epoch.end_us);
+        self.clocks.fill_with(RegionClocks::default);
+    }
+
+    /// Returns the first window that `cell` may not run yet, or `None` if it may run no unfinished one.
+    /// Every input of `cell` before that window has been sent.
+    pub fn find_horizon(&self, cell: CellId) -> Option<u8> {
+        let clock = self.get_clock(cell).load(Ordering::Relaxed);
+        if clock == NEVER {
+            return None;
         }
-        (0..self.states.len()).for_each(|cell| self.examine_cell(cell as CellId));
-    }
-
-    pub fn has_task(&self) -> bool {
-        !self.ready_cells.is_empty()
-    }
-
-    pub fn is_epoch_finished(&self) -> bool {
-        self.running_count == 0 && !self.has_task()
-    }
-
-    pub fn start_task(&mut self) -> Option<Task> {
-        let Reverse((window, cell)) = self.ready_cells.pop()?;
-        let index = usize::from(cell);
-        self.states[index] = CellState::Running;
-        self.next_times_us[index] = i64::MAX;
-        self.running_count += 1;
-        self.next_windows[index] = NEVER;
-        let others = self.next_windows.iter().zip(self.distances.get_row(cell));
-        let horizon =
-            others.map(|(next, distance)| next.saturating_add(*distance)).fold(NEVER, u8::min);
-        self.next_windows[index] = window;
-        Some(Task { cell, horizon })
-    }
-
-    /// Ends the task of `cell`. `inputs` has the time of its next input, and of those that it gave
-    /// to other cells.
-    pub fn finish_task(&mut self, cell: CellId, inputs: &[(CellId, i64)]) {
-        self.states[usize::from(cell)] = CellState::Waiting;
-        self.running_count -= 1;
-        let mut changed_cells = std::mem::take(&mut self.waiters[usize::from(cell)]);
-        for &(target, time_us) in inputs {
-            let index = usize::from(target);
-            if (self.add_input(target, time_us) || target == cell)
-                && self.states[index] == CellState::Waiting
-            {
-                self.next_windows[index] = self.epoch.find_window(self.next_times_us[index]);
-                changed_cells.insert(target);
+        let mut min_clock = NEVER;
+        for &neighbor in &self.neighbors[usize::from(cell)] {
+            min_clock = min_clock.min(self.get_clock(neighbor).load(Ordering::Acquire));
+            if min_clock < clock {
+                return None;
             }
         }
-        while let Some(cell) = changed_cells.pop() {
-            self.examine_cell(cell);
+        Some(if min_clock >= self.last_window { NEVER } else { min_clock + 1 })
+    }
+
+    /// Records that `cell` has finished the windows before `window`. Returns its earlier clock.
+    pub fn advance_clock(&self, cell: CellId, window: u8) -> u8 {
+        let clock = self.get_clock(cell);
+        match clock.load(Ordering::Relaxed) {
+            earlier if earlier >= window => earlier,
+            _ => clock.fetch_max(window, Ordering::Release),
         }
     }
 
-    /// Makes a waiting `cell` ready, or makes it wait for the latest cell that may still affect it.
-    fn examine_cell(&mut self, cell: CellId) {
-        let window = self.next_windows[usize::from(cell)];
-        if window == NEVER || self.states[usize::from(cell)] != CellState::Waiting {
-            return;
-        }
-        // Both passes have no branches, so that the compiler vectorizes them. 0 stands for no cell.
-        let rank_blocker = |(&next, &distance): (&u8, &u8)| {
-            let is_blocker = (next.saturating_add(distance) <= window) & (distance != 0);
-            if is_blocker { next.wrapping_add(1) } else { 0 }
-        };
-        let ranks = self.next_windows.iter().zip(self.distances.get_row(cell)).map(rank_blocker);
-        let max_rank = ranks.clone().fold(0, u8::max);
-        if max_rank == 0 {
-            self.states[usize::from(cell)] = CellState::Ready;
-            self.ready_cells.push(Reverse((window, cell)));
-        } else {
-            let blockers =
-                ranks.zip(&CELL_IDS).map(|(rank, &id)| if rank == max_rank { id } else { 0 });
-            self.waiters[usize::from(blockers.fold(0, u8::max))].insert(cell);
-        }
+    fn get_clock(&self, cell: CellId) -> &AtomicU8 {
+        let index = usize::from(cell);
+        &self.clocks[index / CELLS_PER_REGION].0[index % CELLS_PER_REGION]
     }
 }
 
@@ -165,21 +97,21 @@ mod tests {
     #[test]
     fn cell_runs_ahead_of_another_by_less_than_their_distance() {
         let mut scheduler = Scheduler::new(5);
-        scheduler.distances = Distances::compute(5, [[0, 1], [1, 2], [2, 3]].into_iter());
-        for (cell, time_us) in [(0, 5), (1, 15), (3, 25), (4, 95)] {
-            scheduler.add_input(cell, time_us);
-        }
+        [[0, 1], [1, 2], [2, 3]].into_iter().for_each(|cells| scheduler.connect_cells(cells));
         scheduler.start_epoch(Epoch { start_us: 0, end_us: 99, window_us: 10 });
-        let start_tasks = |scheduler: &mut Scheduler| {
-            let tasks = std::iter::from_fn(|| scheduler.start_task());
-            tasks.map(|task| (task.cell, task.horizon)).collect::<Vec<_>>()
+        let advance_others = |scheduler: &Scheduler| {
+            for cell in (0..10).flat_map(|_| 1..5) {
+                if let Some(horizon) = scheduler.find_horizon(cell) {
+                    scheduler.advance_clock(cell, horizon);
+                }
+            }
+            Vec::from_iter((1..5).map(|cell| scheduler.get_clock(cell).load(Ordering::Relaxed)))
         };
-        assert_eq!(start_tasks(&mut scheduler), [(0, 2), (3, 3), (4, NEVER)]);
-        scheduler.finish_task(0, &[(0, i64::MAX)]);
-        assert_eq!(start_tasks(&mut scheduler), [(1, 4)]);
-        scheduler.finish_task(1, &[(2, 35), (1, 100)]);
-        assert_eq!(start_tasks(&mut scheduler), []);
-        scheduler.finish_task(3, &[(3, 100)]);
-        assert_eq!(start_tasks(&mut scheduler), [(2, NEVER)]);
+        assert_eq!(advance_others(&scheduler), [1, 2, 3, NEVER]);
+        assert_eq!(scheduler.find_horizon(0), Some(2));
+        scheduler.advance_clock(0, 2);
+        assert_eq!(advance_others(&scheduler), [3, 4, 5, NEVER]);
+        scheduler.disconnect_cells([0, 1]);
+        assert_eq!(advance_others(&scheduler), [NEVER; 4]);
     }
 }
