@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use meshpay_base::{Address, Instant, LinkId};
 
+use super::bypass::is_for_resolver;
 use super::{Mesh, Role, dispatch};
 use crate::Priority;
 use crate::wire::packet::{MAX_REDIRECT_COUNT, Packet};
@@ -105,8 +106,10 @@ impl Mesh {
             if packet.priority.is_payment() && !packet.is_control {
                 kiosk.directory.add_waiter(now, phone, packet.source);
             }
-            // This kiosk was a resolver only during a cut that has since ended.
+            // This kiosk was a resolver only during a cut that has since ended. If a resolver has named
+            // it instead, a new lookup would return here, up to the packet's hop limit.
             if packet.held_since.is_some()
+                && is_for_resolver(packet)
                 && kiosk.backbone.find_next_resolver(phone, index) != Some(self.id)
             {
                 packet.progress.lookup_count = 0;

@@ -70,6 +70,28 @@ fn a_phone_is_found_after_any_kiosk_reboots() {
 }
 
 #[test]
+fn a_packet_stops_at_a_named_home_that_has_forgotten_its_phone() {
+    for home in 0..KIOSK_COUNT {
+        let mut network = Network::new(&format!("{}PP", "K".repeat(KIOSK_COUNT)));
+        network.connect_path(&Vec::from_iter((0..KIOSK_COUNT).chain([0, ALICE])));
+        let link = network.connect(BOB, home);
+        network.run_for_ms(120_000);
+        network.disconnect(link);
+        network.reboot(home);
+        network.run_for_ms(120_000);
+        let count_forwarded = |network: &Network| -> u64 {
+            network.meshes.iter().map(|mesh| mesh.get_statistics().forwarded_count).sum()
+        };
+        let earlier_count = count_forwarded(&network);
+        network.send(ALICE, create_message(BOB, b"probe"));
+        network.run_for_ms(30_000);
+        // Two resolvers, the home after each, and the report: each at most half the ring away.
+        let hop_count = count_forwarded(&network) - earlier_count;
+        assert!(hop_count <= 3 * KIOSK_COUNT as u64, "home {home}: {hop_count} hops");
+    }
+}
+
+#[test]
 fn a_phone_is_found_after_all_other_kiosks_have_rebooted_in_turn() {
     let (mut network, _) = build_town();
     for kiosk in (0..KIOSK_COUNT).filter(|kiosk| *kiosk != 5) {
