@@ -21,6 +21,10 @@ const MAX_SUSPICION: i16 = 5 * LOSS_PENALTY;
 const FIRST_AVOIDANCE: Duration = Duration::from_secs(5);
 /// The copies around one neighbor. On a busy mesh each takes the whole burst.
 const COPY_RATE: Rate = Rate::per_second(1, 8);
+/// Those of packets that no customer waits for, until a copy arrives or the neighbor is suspect. Where
+/// phones sleep most packets get no proof, and every relay on their paths would copy them.
+const TRIAL_COPY_RATE: Rate =
+    Rate { token_interval: Duration::from_secs(300), burst_token_count: 4 };
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Reputation {
@@ -33,6 +37,7 @@ pub(crate) struct Reputation {
     /// The packet that last cost [`LOSS_PENALTY`], and until when it may still follow its copy.
     lost_packet: Option<(Commitment, Instant)>,
     copy_bucket: TokenBucket,
+    trial_bucket: TokenBucket,
 }
 
 impl Reputation {
@@ -71,9 +76,16 @@ impl Reputation {
         self.credit = MIN_CREDIT.max(self.credit - OVERDUE_PENALTY);
         let is_busy = self.is_excused(is_busy);
         let token_count = if is_busy { COPY_RATE.burst_token_count } else { 1 };
+        let is_trial = !is_urgent && self.suspicion <= OVERTAKEN_PENALTY;
         // On a busy mesh, the first late packets of an unknown neighbor show nothing.
-        (is_urgent && (!is_busy || self.is_trusted()) || self.credit < -OVERDUE_PENALTY)
-            && self.copy_bucket.try_consume(now, COPY_RATE, token_count as usize)
+        let is_copied = (is_urgent && (!is_busy || self.is_trusted())
+            || self.credit < -OVERDUE_PENALTY)
+            && (!is_trial || self.trial_bucket.get_ready_time(TRIAL_COPY_RATE) <= now)
+            && self.copy_bucket.try_consume(now, COPY_RATE, token_count as usize);
+        if is_copied && is_trial {
+            self.trial_bucket.consume(now, TRIAL_COPY_RATE, 1);
+        }
+        is_copied
     }
 
     /// Records the first proof of a copied packet. With `lost_packet`, the copy has brought it.
@@ -83,6 +95,7 @@ impl Reputation {
         lost_packet: Option<Commitment>,
         is_busy: bool,
     ) {
+        self.trial_bucket = TokenBucket::default();
         if self.is_avoided(now) || self.lost_packet.is_some_and(|(_, until)| now < until) {
             return;
         }

@@ -86,3 +86,33 @@ fn phone_routes_through_a_leaf_only_without_another_route() {
     network.run_for_ms(5000);
     assert!(network.is_delivered(4, 0, 2000));
 }
+
+#[test]
+fn packets_for_a_sleeping_leaf_are_seldom_copied_around_honest_kiosks() {
+    const SIDE: usize = 6;
+    let (sender, leaf) = (2 * SIDE, 2 * SIDE + 1);
+    let mut network = Network::new(&format!("{}PP", "K".repeat(2 * SIDE)));
+    // A ladder, so that every kiosk has a way around its next hop.
+    network.connect_path(&Vec::from_iter([sender].into_iter().chain(0..SIDE)));
+    network.connect_path(&Vec::from_iter(SIDE..2 * SIDE));
+    (0..SIDE).for_each(|kiosk| _ = network.connect(kiosk, SIDE + kiosk));
+    set_leaf(&mut network, leaf);
+    let link = network.connect(SIDE - 1, leaf);
+    network.run_for_ms(60_000);
+    network.disconnect(link);
+    let mut count_hops = |packet_count: u8| {
+        let count_forwarded = |network: &Network| -> u64 {
+            network.meshes.iter().map(|mesh| mesh.get_statistics().forwarded_count).sum()
+        };
+        let earlier_count = count_forwarded(&network);
+        for _ in 0..packet_count {
+            network.send(sender, create_carried_message(leaf, &network.now.0.to_le_bytes()));
+            network.run_for_ms(10_000);
+        }
+        count_forwarded(&network) - earlier_count
+    };
+    count_hops(20);
+    // Each packet and its two reports cross the ladder once.
+    let hop_count = count_hops(20);
+    assert!(hop_count <= 20 * 4 * SIDE as u64, "{hop_count} hops");
+}

@@ -198,6 +198,10 @@ impl Transport {
         peer: Address,
         packet: &TunnelPacket,
     ) {
+        // A leaf's kiosk keeps no request, and the relay repeats it.
+        if packet.payload == TunnelPayload::YieldRequest && self.mesh.is_asleep(now, peer) {
+            return;
+        }
         if let Some(key) = engine.get_peer_key(peer) {
             let outgoing =
                 OutgoingControlMessage::new(peer, Priority::Discovery, Disclosure::Public, packet);
