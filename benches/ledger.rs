@@ -151,7 +151,7 @@ fn build_town(
     let identities = derive_identities(seed, node_count as u32);
     Box::leak(Box::new(Town {
         nodes: identities.into_iter().map(|identity| (identity, NodeKind::Phone)).collect(),
-        channels: ends.map(|nodes| ChannelPlan { nodes, deposits: [DEPOSIT; 2] }).collect(),
+        channels: ends.map(|nodes| ChannelPlan::new(nodes, [DEPOSIT; 2])).collect(),
     }))
 }
 

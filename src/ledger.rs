@@ -5,7 +5,7 @@ pub mod exit_code;
 mod local_cluster;
 mod recovery;
 mod replicas;
-mod roster;
+pub mod roster;
 mod serve;
 mod transactions;
 

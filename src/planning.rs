@@ -44,13 +44,13 @@ fn parse_day_count(text: &str, max_count: f64) -> Result<f64, String> {
 }
 
 pub fn describe_plan(plan: &Plan) -> String {
-    let private_count = plan.channels.iter().filter(|channel| channel.is_private()).count();
+    let private_count = plan.channels.iter().filter(|channel| channel.is_private).count();
     format!(
         "{} channels with kiosks, and {private_count} private ones. {} kiosks are hubs, and {} \
          wallets are vendors.\nThe kiosks have {:.0}% of the money that the expected flows need.",
         plan.channels.len() - private_count,
         plan.hubs.len(),
-        plan.vendors.len(),
+        plan.daily_takings_cents.len(),
         100.0 * plan.funding_ratio
     )
 }

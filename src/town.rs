@@ -3,13 +3,14 @@
 mod check;
 mod findings;
 mod join;
+mod plan;
 mod status;
 
 use std::process::ExitCode;
 
 use crate::wallet::{self, run_command};
 
-/// Join a town's roster, check the town before an outage, and see it during one
+/// Plan a town, join its roster, check it before an outage, and see it during one
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -18,6 +19,8 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Command {
+    /// Choose and size the channels for a list of members, and write them as a roster
+    Plan(plan::PlanArgs),
     /// Review and accept the channels that the roster plans for this wallet; needs the ledger
     Join(wallet::Args<join::JoinArgs>),
     /// Show or set whether the town's kiosks and its operator learn how full this wallet's channels are
@@ -31,6 +34,7 @@ enum Command {
 /// Runs the subcommand.
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     match args.command {
+        Command::Plan(args) => plan::plan_town(args),
         Command::Join(args) => run_command(args, join::join_town),
         Command::Share(args) => run_command(args, join::manage_sharing),
         Command::Check(args) => check::check_town(args),

@@ -425,3 +425,38 @@ fn interrupted_run_has_its_finished_days_and_resumes_from_its_checkpoint() {
     let expected_start = r#"{"time_s":86399.999999,"type":"fault","node":0,"kind":"reboot""#;
     assert!(first_difference.unwrap().0.starts_with(expected_start), "{first_difference:?}");
 }
+
+#[test]
+fn replan_keeps_the_money_ignores_the_storm_and_pays_over_a_private_channel() {
+    let directory = write_chain(
+        "100,0,4,300,30,invoice\n",
+        "0,1,reboot,200,\n0,2,reboot,200,\n0,3,reboot,200,\n",
+    );
+    let read_channels =
+        |name| std::fs::read_to_string(directory.path().join(name).join("channels.csv"));
+    let error = run_meshpay(directory.path(), "scenario replan town --out planned", 1).stderr;
+    assert!(String::from_utf8_lossy(&error).contains("has no past purchases"));
+    let purchases = "payer,payee,amount\n0,4,100\n0,4,200\n";
+    std::fs::write(directory.path().join("town/past_purchases.csv"), purchases).unwrap();
+    run_meshpay(directory.path(), "scenario replan town --out town", 1);
+    run_meshpay(directory.path(), "scenario replan town --out planned", 0);
+
+    let planned = meshpay_scenario::Scenario::load(&directory.path().join("planned")).unwrap();
+    let mut totals_cents = [0; 5];
+    for channel in &planned.channels {
+        totals_cents[channel.node_a as usize] += channel.balance_a_cents;
+        totals_cents[channel.node_b as usize] += channel.balance_b_cents;
+        assert_eq!(channel.is_private, (channel.node_a, channel.node_b) == (0, 4));
+    }
+    assert_eq!(
+        [totals_cents[0], totals_cents[1..4].iter().sum(), totals_cents[4]],
+        [1000, 3000, 0]
+    );
+    run_meshpay(directory.path(), "sim planned --out out", 0);
+    assert_eq!(read_columns(&directory, "results.csv", &["status", "path"]), ["saved 0-4"]);
+
+    edit_scenario(&directory, "payments.csv", "100,0,4,300", "100,4,2,900");
+    edit_scenario(&directory, "contacts.csv", "0,200,0,4\n", "");
+    run_meshpay(directory.path(), "scenario replan town --out other", 0);
+    assert_eq!(read_channels("other").unwrap(), read_channels("planned").unwrap());
+}

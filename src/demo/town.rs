@@ -75,12 +75,7 @@ pub fn build_scenario() -> Scenario {
         (HARBOUR_KIOSK, FISHER),
         (MARKET_KIOSK, BAKER),
     ]
-    .map(|(node_a, node_b)| Channel {
-        node_a,
-        node_b,
-        balance_a_cents: 20_000,
-        balance_b_cents: 20_000,
-    });
+    .map(|(node_a, node_b)| Channel::new([node_a, node_b], [20_000, 20_000]));
     let payments = [
         // The first two exceed the reservations, so they take a route.
         (5, VENDOR, 4250, 20, Method::Invoice),

@@ -5,7 +5,7 @@ mod grants;
 mod lock;
 mod members;
 mod register;
-mod table;
+pub mod table;
 mod wallets;
 
 use std::net::{Ipv4Addr, SocketAddr};

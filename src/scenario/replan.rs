@@ -45,6 +45,7 @@ pub fn replan_scenario(args: &Args) -> Result<String> {
         node_b: channel.ends[1] as NodeId,
         balance_a_cents: channel.deposits_cents[0],
         balance_b_cents: channel.deposits_cents[1],
+        is_private: channel.is_private,
     }));
     scenario.settings.name += " with planned channels";
     let summary = super::write_scenario(&scenario, &args.output_directory)?;

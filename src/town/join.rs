@@ -95,7 +95,7 @@ fn describe_membership(membership: &Membership) -> Vec<String> {
     let rows = membership.channels.iter().map(|channel| {
         [
             channel.peer_name.as_deref().map_or_else(|| channel.peer.to_string(), escape_text),
-            get_variant_name(channel.peer_role),
+            get_variant_name(channel.peer_role) + if channel.is_private { ", private" } else { "" },
             format_amount(channel.own_deposit_cents),
             format_amount(channel.peer_deposit_cents),
             get_variant_name(channel.state),
@@ -106,6 +106,11 @@ fn describe_membership(membership: &Membership) -> Vec<String> {
         &[2, 3],
         rows,
     ));
+    if membership.channels.iter().any(|channel| channel.is_private) {
+        lines.push(
+            "A private channel pays only its peer, and shows the ledger that you two trade.".into(),
+        );
+    }
     if iter_offered(membership).next().is_some() {
         lines.push(format!(
             "Accepting moves {} of the {} in your account into these channels. That money stays yours.",

@@ -205,15 +205,22 @@ fn describe_channels(channels: &[Channel], payees: &Payees) -> Vec<String> {
         let peer = payees.format_node(channel.peer_key);
         [
             channel.id.to_string(),
-            format!("{peer} ({})", get_variant_name(channel.peer_kind)),
+            format!(
+                "{peer} ({}{})",
+                get_variant_name(channel.peer_kind),
+                if channel.is_private { ", private" } else { "" }
+            ),
             format_amount(own_cents),
             format_amount(peer_cents),
             get_variant_name(channel.phase) + &end.unwrap_or_default(),
         ]
     });
     let table = format_table(["CHANNEL", "PEER", "YOURS", "THEIRS", "PHASE"], &[2, 3], rows);
-    let is_in_transition =
-        |it: &&Channel| !matches!(it.phase, ChannelPhase::Open | ChannelPhase::Closed);
+    let is_in_transition = |it: &&Channel| match it.phase {
+        ChannelPhase::Open | ChannelPhase::Closed => false,
+        ChannelPhase::Resuming => !it.is_private,
+        _ => true,
+    };
     let notes =
         channels.iter().filter(is_in_transition).map(|it| format!("{}: {}", it.id, it.explanation));
     let reserved = channels.iter().filter(|it| it.reserved_cents > 0).map(|it| {

@@ -4,5 +4,6 @@ mod check;
 mod fixture;
 mod join;
 mod page;
+mod plan;
 mod runbook;
 mod status;

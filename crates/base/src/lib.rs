@@ -2,12 +2,10 @@
 
 mod bytes;
 mod deadlines;
-mod privacy;
 mod time;
 mod token_bucket;
 
 pub use deadlines::Deadlines;
-pub use privacy::{PRIVATE_CHANNEL_MARK_CENTS, is_private_channel};
 pub use time::{Instant, MAX_INTERACTIVE_TIMEOUT, Now, Timestamp};
 pub use token_bucket::{Rate, TokenBucket};
 

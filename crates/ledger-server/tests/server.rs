@@ -91,7 +91,7 @@ async fn answered_requests_and_the_time_survive_a_crash() {
     let server = RunningServer::start(build_config(directories[0].path())).await;
     let town = Town {
         nodes: vec![(create_identity(1), NodeKind::Phone), (create_identity(2), NodeKind::Phone)],
-        channels: vec![ChannelPlan { nodes: [0, 1], deposits: [Amount(30), Amount(10)] }],
+        channels: vec![ChannelPlan::new([0, 1], [Amount(30), Amount(10)])],
     };
     let lists = town.provision_remotely(&server.client, &server.operator).await.unwrap();
     let (holder, opening) = (&town.nodes[0].0, town.build_opening(&town.channels[0]));

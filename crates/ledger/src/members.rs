@@ -160,7 +160,9 @@ impl LedgerState {
                 is_proposed_by(&peer, &key) || is_proposer && !is_proposed_by(&key, &peer);
             Some(PendingChannel { peer, is_awaiting_member })
         });
-        let open = self.iter_channels(&key).filter(|channel| channel.stage == Stage::Open);
+        let open = self
+            .iter_channels(&key)
+            .filter(|channel| channel.stage == Stage::Open && !channel.get_opening().is_private);
         MemberSummary {
             member: member.clone(),
             open_channels: open.map(list_parties).collect(),

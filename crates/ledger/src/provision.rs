@@ -37,6 +37,15 @@ pub struct ChannelPlan {
     pub nodes: [usize; 2],
     /// In the order of `nodes`.
     pub deposits: [Amount; 2],
+    /// See [`Opening::is_private`].
+    pub is_private: bool,
+}
+
+impl ChannelPlan {
+    /// Returns the plan of a channel that is not private.
+    pub fn new(nodes: [usize; 2], deposits: [Amount; 2]) -> Self {
+        Self { nodes, deposits, is_private: false }
+    }
 }
 
 /// Nodes and the channels to open between them. Its methods panic if a plan names a missing node.
@@ -53,7 +62,7 @@ impl Town {
             let (identity, kind) = &self.nodes[plan.nodes[end]];
             Party { key: identity.key(), kind: *kind, deposit: plan.deposits[end] }
         });
-        Opening::new(first, second, 0)
+        Opening { is_private: plan.is_private, ..Opening::new(first, second, 0) }
     }
 
     /// Funds and opens every channel in `ledger`, and returns each node's channel list.

@@ -110,7 +110,7 @@ pub enum Request {
     /// to the mirrored amounts, which its node does by itself at its next ledger sync if
     /// `peer_deposit` is zero. [`Response::Channel`] if the channel is open, else
     /// [`Response::Proposed`].
-    OpenChannel { peer: String, deposit: Amount, peer_deposit: Amount },
+    OpenChannel { peer: String, deposit: Amount, peer_deposit: Amount, is_private: bool },
     /// Reserves `amount` at the node of the invoice or address `target`, so that later payments to it
     /// need no relay. `max_fee` bounds the fees for the whole amount, with the default of a payment.
     /// Routes are tried for `timeout`. With `is_routable` that node is a hub, and the money pays the

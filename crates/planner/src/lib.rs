@@ -11,6 +11,8 @@ mod replay;
 mod sizing;
 mod town;
 
+use std::collections::BTreeMap;
+
 use demand::Demand;
 pub use forecast::{EXTRA_MONEY_PERCENT, Forecast, KIOSK_RANGE_M, PaidShares, forecast_purchases};
 use hubs::Topology;
@@ -23,13 +25,8 @@ pub struct PlannedChannel {
     pub ends: [usize; 2],
     /// In the order of `ends`.
     pub deposits_cents: [u64; 2],
-}
-
-impl PlannedChannel {
-    /// Returns whether the channel carries only payments between its ends.
-    pub fn is_private(&self) -> bool {
-        meshpay_base::is_private_channel(self.deposits_cents)
-    }
+    /// Whether the channel carries only payments between its ends.
+    pub is_private: bool,
 }
 
 /// The channels to open. Each phone deposits exactly its money, and the kiosks exactly their sum.
@@ -39,8 +36,8 @@ pub struct Plan {
     pub channels: Vec<PlannedChannel>,
     /// The kiosks that relay for all phones.
     pub hubs: Vec<usize>,
-    /// Each vendor with its expected daily takings, in cents.
-    pub vendors: Vec<(usize, u64)>,
+    /// What each vendor is expected to sell.
+    pub daily_takings_cents: BTreeMap<usize, u64>,
     /// The kiosks' money, as a multiple of what the expected flows need.
     pub funding_ratio: f64,
 }

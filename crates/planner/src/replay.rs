@@ -45,7 +45,7 @@ impl Network {
                 network.senders.push(sender);
                 network.balances_cents.push(channel.deposits_cents[side]);
                 network.edges[sender].push(edge);
-                if !channel.is_private() && plan.hubs.contains(&receiver) {
+                if !channel.is_private && plan.hubs.contains(&receiver) {
                     network.hub_edges[sender].push(edge);
                 }
             }
@@ -125,12 +125,20 @@ mod tests {
     const PAYER: usize = 0;
     const HUBS: [usize; 2] = [1, 2];
     const PAYEE: usize = 3;
+    /// A channel whose ends are given in this order is private.
+    const PRIVATE_ENDS: [usize; 2] = [HUBS[0], PAYER];
 
     fn create_network(channels: &[([usize; 2], [u64; 2])]) -> Network {
-        let channels =
-            channels.iter().map(|&(ends, deposits_cents)| PlannedChannel { ends, deposits_cents });
-        let (hubs, vendors) = (HUBS.into(), Vec::new());
-        Network::new(4, &Plan { channels: channels.collect(), hubs, vendors, funding_ratio: 1.0 })
+        let channels = channels.iter().map(|&(ends, deposits_cents)| PlannedChannel {
+            ends,
+            deposits_cents,
+            is_private: ends == PRIVATE_ENDS,
+        });
+        let (hubs, daily_takings_cents) = (HUBS.into(), Default::default());
+        Network::new(
+            4,
+            &Plan { channels: channels.collect(), hubs, daily_takings_cents, funding_ratio: 1.0 },
+        )
     }
 
     #[test]
@@ -149,8 +157,7 @@ mod tests {
 
     #[test]
     fn private_channel_pays_only_its_peer() {
-        let mut network =
-            create_network(&[([PAYER, HUBS[0]], [60, 1]), ([HUBS[0], PAYEE], [60, 0])]);
+        let mut network = create_network(&[(PRIVATE_ENDS, [0, 60]), ([HUBS[0], PAYEE], [60, 0])]);
         assert!(!network.transfer([PAYER, PAYEE], 10, true));
         assert!(network.transfer([PAYER, HUBS[0]], 10, false));
     }

@@ -2,8 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meshpay_base::PRIVATE_CHANNEL_MARK_CENTS;
-
 use crate::demand::Demand;
 use crate::hubs::{MIN_VENDOR_HUB_COUNT, Topology};
 use crate::needs::{Hop, estimate_needs};
@@ -12,11 +10,7 @@ use crate::town::{Options, Town};
 use crate::{Plan, PlannedChannel};
 
 /// The most private channels of one payee. That leaves a quarter of a node's limit to others.
-const MAX_CUSTOMER_COUNT: u64 = 3000;
-/// The marks of a payee's private channels take at most this share of its money.
-const MAX_MARK_PERCENT: u64 = 20;
-/// Other deposits are multiples of this, so that none is a mark by accident.
-const DEPOSIT_UNIT_CENTS: u64 = 10;
+const MAX_CUSTOMER_COUNT: usize = 3000;
 
 pub fn size_channels(
     town: &Town,
@@ -40,7 +34,10 @@ pub fn size_channels(
     Plan {
         channels: deposits.into_channels(),
         hubs: topology.hubs.clone(),
-        vendors: demand.iter_vendors().map(|it| (it, to_daily_cents(it).round() as u64)).collect(),
+        daily_takings_cents: demand
+            .iter_vendors()
+            .map(|it| (it, to_daily_cents(it).round() as u64))
+            .collect(),
         funding_ratio: kiosk_cents as f64 / needs.values().sum::<f64>(),
     }
 }
@@ -48,14 +45,16 @@ pub fn size_channels(
 /// The deposits so far.
 struct Deposits {
     amounts_cents: BTreeMap<Hop, u64>,
-    /// Each member's money outside its direct deposits and marks.
+    /// From the payer to the payee.
+    private_hops: BTreeSet<Hop>,
+    /// Each member's money outside its direct deposits.
     free_cents: Vec<u64>,
 }
 
 impl Deposits {
     fn new(town: &Town) -> Self {
         let free_cents = town.members.iter().map(|member| member.money_cents).collect();
-        Self { amounts_cents: BTreeMap::new(), free_cents }
+        Self { amounts_cents: BTreeMap::new(), private_hops: BTreeSet::new(), free_cents }
     }
 
     /// Adds those of `deposits` whose payee can take another channel. One toward the payer's own hub
@@ -68,28 +67,16 @@ impl Deposits {
     ) {
         let mut customer_counts = vec![0; town.members.len()];
         for &DirectDeposit { payer, payee, amount_cents, .. } in deposits {
-            let amount_cents = amount_cents - amount_cents % DEPOSIT_UNIT_CENTS;
-            if amount_cents == 0 {
-                continue;
-            }
             if !topology.member_hubs[payer].contains(&payee) {
-                let mark_cents = town.members[payee].money_cents * MAX_MARK_PERCENT / 100;
-                let max_count = MAX_CUSTOMER_COUNT.min(mark_cents / PRIVATE_CHANNEL_MARK_CENTS);
-                if customer_counts[payee] >= max_count
-                    || self.amounts_cents.contains_key(&(payee, payer))
-                {
+                if customer_counts[payee] >= MAX_CUSTOMER_COUNT {
                     continue;
                 }
                 customer_counts[payee] += 1;
-                self.add_deposit((payee, payer), PRIVATE_CHANNEL_MARK_CENTS);
+                self.private_hops.insert((payer, payee));
             }
-            self.add_deposit((payer, payee), amount_cents);
+            self.free_cents[payer] -= amount_cents;
+            self.amounts_cents.insert((payer, payee), amount_cents);
         }
-    }
-
-    fn add_deposit(&mut self, hop: Hop, cents: u64) {
-        self.free_cents[hop.0] -= cents;
-        *self.amounts_cents.entry(hop).or_default() += cents;
     }
 
     /// Divides exactly `total_cents` among the hops of `weights`, in proportion. The hop with the
@@ -101,7 +88,6 @@ impl Deposits {
         let (&largest_hop, _) = largest.expect("a valid town has a phone and a hub");
         for (&hop, weight) in weights.iter().filter(|(hop, _)| **hop != largest_hop) {
             let cents = (total_cents as f64 * weight / total_weight) as u64;
-            let cents = cents - cents % DEPOSIT_UNIT_CENTS;
             *self.amounts_cents.entry(hop).or_default() += cents;
             remaining_cents -= cents;
         }
@@ -112,8 +98,13 @@ impl Deposits {
         let pairs = self.amounts_cents.keys().map(|&(from, to)| (from.min(to), from.max(to)));
         let channels = BTreeSet::from_iter(pairs).into_iter().map(|(first, second)| {
             let get_cents = |hop| self.amounts_cents.get(&hop).copied().unwrap_or(0);
-            let deposits_cents = [(first, second), (second, first)].map(get_cents);
-            PlannedChannel { ends: [first, second], deposits_cents }
+            let hops = [(first, second), (second, first)];
+            let is_private = hops.iter().any(|hop| self.private_hops.contains(hop));
+            PlannedChannel {
+                ends: [first, second],
+                deposits_cents: hops.map(get_cents),
+                is_private,
+            }
         });
         channels.filter(|channel| channel.deposits_cents != [0, 0]).collect()
     }

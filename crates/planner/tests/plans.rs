@@ -50,7 +50,7 @@ fn create_town(resident_cents: u64) -> Town {
 
 /// Lists the peers of `member` in its private or its other channels, each with the two deposits.
 fn list_channels(plan: &Plan, member: usize, is_private: bool) -> Vec<(usize, [u64; 2])> {
-    let channels = plan.channels.iter().filter(|channel| channel.is_private() == is_private);
+    let channels = plan.channels.iter().filter(|channel| channel.is_private == is_private);
     let channels = channels.filter_map(|channel| {
         let side = channel.ends.iter().position(|&end| end == member)?;
         Some((channel.ends[1 - side], [side, 1 - side].map(|it| channel.deposits_cents[it])))
@@ -108,7 +108,7 @@ fn vendor_capacity_follows_its_takings_and_the_outage_length() {
 fn only_spare_money_goes_into_private_channels() {
     let count_private = |resident_cents, options| {
         let plan = plan_channels(&create_town(resident_cents), &options).unwrap();
-        plan.channels.iter().filter(|channel| channel.is_private()).count()
+        plan.channels.iter().filter(|channel| channel.is_private).count()
     };
     assert_eq!(count_private(SCARCE_CENTS, OPTIONS), 0);
     assert!(count_private(SCARCE_CENTS, Options { kiosk_reach_share: 0.1, ..OPTIONS }) > 0);

@@ -76,6 +76,19 @@ impl<'a> Cell<'a> {
         number.map(|number| number as u64).ok_or_else(expected)
     }
 
+    /// Parses a column of yes and no. An empty cell is no.
+    pub fn parse_flag(self) -> Result<bool, String> {
+        let names = [
+            ("yes", true),
+            ("no", false),
+            ("true", true),
+            ("false", false),
+            ("1", true),
+            ("0", false),
+        ];
+        if self.text.is_empty() { Ok(false) } else { self.parse_choice(&names) }
+    }
+
     /// Returns the value whose name matches, ignoring case.
     pub fn parse_choice<T: Copy>(self, choices: &[(&str, T)]) -> Result<T, String> {
         let choice = choices.iter().find(|(name, _)| name.eq_ignore_ascii_case(self.text));

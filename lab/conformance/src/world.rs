@@ -155,7 +155,11 @@ impl World {
             |node| if setup.phones.contains(&node) { NodeKind::Phone } else { NodeKind::Kiosk };
         let town = Town {
             nodes: identities.iter().cloned().zip((0..).map(get_kind)).collect(),
-            channels: setup.channels.iter().map(|&nodes| ChannelPlan { nodes, deposits }).collect(),
+            channels: setup
+                .channels
+                .iter()
+                .map(|&nodes| ChannelPlan::new(nodes, deposits))
+                .collect(),
         };
         let mut ledger = Ledger::new(create_identity(255));
         ledger.set_experiments(setup.experiments.clone());

@@ -224,12 +224,7 @@ fn power_loss_ends_links_and_a_restart_sets_them_up_again() {
 #[test]
 fn internet_links_last_until_the_storm_and_are_not_counted() {
     let mut scenario = build_scenario(&[]);
-    scenario.channels.push(Channel {
-        node_a: 0,
-        node_b: 2,
-        balance_a_cents: 1,
-        balance_b_cents: 1,
-    });
+    scenario.channels.push(Channel::new([0, 2], [1, 1]));
     let mut model = start_model(&scenario);
     let up = collect_events(&mut model, -60_000).remove(0);
     assert!(matches!(up.kind, LinkEventKind::Up { kind: LinkKind::Internet, .. }));

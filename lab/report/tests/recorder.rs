@@ -33,12 +33,7 @@ impl Fixture {
     fn new(contacts: &[[u32; 4]]) -> Self {
         let nodes = [NodeKind::Phone, NodeKind::Kiosk, NodeKind::Kiosk].map(Node::new);
         let mut scenario = Scenario::new(Settings::new("test", 600 * SECOND_US), nodes.to_vec());
-        scenario.channels.push(Channel {
-            node_a: 0,
-            node_b: 1,
-            balance_a_cents: 100_000,
-            balance_b_cents: 0,
-        });
+        scenario.channels.push(Channel::new([0, 1], [100_000, 0]));
         let contacts = contacts.iter().map(|&[node_a, node_b, start_s, end_s]| {
             let [start_us, end_us] = [start_s, end_s].map(|seconds| u64::from(seconds) * SECOND_US);
             Contact { start_us, end_us, node_a, node_b }

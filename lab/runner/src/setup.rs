@@ -122,6 +122,7 @@ pub fn build_town(scenario: &Scenario, seed: u64) -> Town {
     let channels = scenario.channels.iter().map(|channel| ChannelPlan {
         nodes: [channel.node_a as usize, channel.node_b as usize],
         deposits: [channel.balance_a_cents, channel.balance_b_cents].map(Amount),
+        is_private: channel.is_private,
     });
     let kinds = scenario.nodes.iter().map(|node| node.kind);
     Town { nodes: identities.into_iter().zip(kinds).collect(), channels: channels.collect() }

@@ -46,7 +46,7 @@ impl ChannelSet {
         if node_a != node_b && self.pairs.insert((node_a.min(node_b), node_a.max(node_b))) {
             let [balance_a_cents, balance_b_cents] = median_cents
                 .map(|cents| draw_cents(cents * self.funding_scale, BALANCE_SIGMA, rng));
-            self.channels.push(Channel { node_a, node_b, balance_a_cents, balance_b_cents });
+            self.channels.push(Channel::new([node_a, node_b], [balance_a_cents, balance_b_cents]));
         }
     }
 }

@@ -20,6 +20,7 @@ pub(crate) const SETTINGS_FILE_NAME: &str = "scenario.toml";
 pub(crate) const NODE_KIND_NAMES: [(&str, NodeKind); 2] =
     [("phone", NodeKind::Phone), ("kiosk", NodeKind::Kiosk)];
 pub(crate) const CHANNEL_COLUMNS: [&str; 4] = ["node_a", "node_b", "balance_a", "balance_b"];
+pub(crate) const PRIVATE_COLUMN: &str = "private";
 pub(crate) const CONTACT_COLUMNS: [&str; 4] = ["start_s", "end_s", "node_a", "node_b"];
 pub(crate) const PAYMENT_COLUMNS: [&str; 6] =
     ["time_s", "payer", "payee", "amount", "timeout_s", "method"];
@@ -236,7 +237,7 @@ impl Loader {
     fn load_channels(&self, path: &Path) -> Result<Vec<Channel>, Error> {
         let mut channels = Vec::new();
         let mut pairs = HashSet::new();
-        read_table(path, &CHANNEL_COLUMNS, &[], |row| {
+        read_table(path, &CHANNEL_COLUMNS, &[PRIVATE_COLUMN], |row| {
             let (node_a, node_b) = self.parse_pair(row, ["node_a", "node_b"])?;
             if !pairs.insert((node_a.min(node_b), node_a.max(node_b))) {
                 return Err(format!("a second channel between nodes {node_a} and {node_b}"));
@@ -246,6 +247,7 @@ impl Loader {
                 node_b,
                 balance_a_cents: row.get_cell("balance_a").parse_integer(MAX_AMOUNT_CENTS)?,
                 balance_b_cents: row.get_cell("balance_b").parse_integer(MAX_AMOUNT_CENTS)?,
+                is_private: row.get_cell(PRIVATE_COLUMN).parse_flag()?,
             });
             Ok(())
         })?;

@@ -184,12 +184,15 @@ pub struct Channel {
     pub balance_a_cents: u64,
     /// What `node_b` can send at first.
     pub balance_b_cents: u64,
+    /// Whether it carries only payments between its ends, which have no internet link.
+    pub is_private: bool,
 }
 
 impl Channel {
-    /// Returns whether the channel carries only payments between its ends.
-    pub fn is_private(&self) -> bool {
-        meshpay_base::is_private_channel([self.balance_a_cents, self.balance_b_cents])
+    /// Returns a channel that is not private. `balances_cents` are in the order of the nodes.
+    pub fn new([node_a, node_b]: [NodeId; 2], balances_cents: [u64; 2]) -> Self {
+        let [balance_a_cents, balance_b_cents] = balances_cents;
+        Self { node_a, node_b, balance_a_cents, balance_b_cents, is_private: false }
     }
 
     /// Returns the sum of both balances.

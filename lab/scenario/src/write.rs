@@ -10,8 +10,8 @@ use flate2::write::GzEncoder;
 use crate::generator::GENERATOR_VERSION;
 use crate::load::{
     ACCOUNT_COLUMNS, CHANNEL_COLUMNS, CONTACT_COLUMNS, FAULT_COLUMNS, NODE_KIND_NAMES,
-    PAST_PURCHASE_COLUMNS, PAYMENT_COLUMNS, SETTINGS_FILE_NAME, UPLINK_COLUMNS, WAYPOINT_COLUMNS,
-    get_table_paths,
+    PAST_PURCHASE_COLUMNS, PAYMENT_COLUMNS, PRIVATE_COLUMN, SETTINGS_FILE_NAME, UPLINK_COLUMNS,
+    WAYPOINT_COLUMNS, get_table_paths,
 };
 use crate::settings::{GeneratorSection, GeneratorTable};
 use crate::{
@@ -54,8 +54,7 @@ impl Scenario {
         });
         let node_columns = ["id", "kind", "name", "x_m", "y_m"];
         write_table(directory, "nodes", node_columns, nodes.map(format_node))?;
-        let channels = self.channels.iter().map(format_channel);
-        write_table(directory, "channels", CHANNEL_COLUMNS, channels)?;
+        self.write_channels(directory)?;
         if let Contacts::Stored(contacts) = &self.contacts {
             write_table(
                 directory,
@@ -90,6 +89,21 @@ impl Scenario {
         let text =
             self.format_settings().map_err(|error| Error::from_file(&path, error.to_string()))?;
         fs::write(&path, text).map_err(|cause| Error::from_io(&path, cause))
+    }
+
+    /// Omits the column of private channels if there is none.
+    fn write_channels(&self, directory: &Path) -> Result<(), Error> {
+        if self.channels.iter().all(|channel| !channel.is_private) {
+            let rows = self.channels.iter().map(format_channel);
+            return write_table(directory, "channels", CHANNEL_COLUMNS, rows);
+        }
+        fn append_cell<T>([first, second, third, fourth]: [T; 4], last: T) -> [T; 5] {
+            [first, second, third, fourth, last]
+        }
+        let rows = self.channels.iter().map(|channel| {
+            append_cell(format_channel(channel), u8::from(channel.is_private).to_string())
+        });
+        write_table(directory, "channels", append_cell(CHANNEL_COLUMNS, PRIVATE_COLUMN), rows)
     }
 
     fn format_settings(&self) -> Result<String, toml::ser::Error> {

@@ -153,7 +153,7 @@ prop_compose! {
         });
         let channels = channels.into_iter().map(|((a, b), left, right)| ((a.min(b), a.max(b)), (left, right)));
         for ((node_a, node_b), (balance_a_cents, balance_b_cents)) in BTreeMap::from_iter(channels) {
-            scenario.channels.push(Channel { node_a, node_b, balance_a_cents, balance_b_cents });
+            scenario.channels.push(Channel::new([node_a, node_b], [balance_a_cents, balance_b_cents]));
         }
         let contacts = contacts.into_iter().map(|((node_a, node_b), tick, length)| {
             let start = tick.saturating_sub(40);
@@ -234,7 +234,7 @@ proptest! {
 fn liquidity_replay_detours_depletes_and_refills_in_time_order() {
     let mut scenario = create_scenario(100 * SECOND_US);
     for (node_a, node_b) in [(0, 1), (0, 2), (2, 1)] {
-        scenario.channels.push(Channel { node_a, node_b, balance_a_cents: 10, balance_b_cents: 0 });
+        scenario.channels.push(Channel::new([node_a, node_b], [10, 0]));
     }
     let contact = |node_b| Contact { start_us: 0, end_us: 100 * SECOND_US, node_a: 0, node_b };
     scenario.contacts = Contacts::Stored(vec![contact(1), contact(2)]);

@@ -23,7 +23,8 @@ use meshpay_runner::{Setting, SettingError};
 
 pub use self::case::{
     ABSENCE_SEEDS, Case, HUB_ABSENCE_SEEDS, HUB_SEEDS, INTERRUPTED_SEEDS, LEDGER_RESTORE_SEEDS,
-    REFILL_SEEDS, SPLIT_ABSENCE_SEEDS, UNANSWERED_SEEDS, VOUCHER_ABSENCE_SEEDS, generate_case,
+    PRIVATE_CHANNEL_SEEDS, REFILL_SEEDS, SPLIT_ABSENCE_SEEDS, UNANSWERED_SEEDS,
+    VOUCHER_ABSENCE_SEEDS, generate_case,
 };
 use crate::town::{CrashPoint, DiskOptions, Observer, TownResult, run_town};
 

@@ -81,6 +81,16 @@ fn promises_hold_in_towns_with_refills() {
 }
 
 #[test]
+fn promises_hold_in_towns_with_private_channels() {
+    let start = meshpay_sim::fuzz::PRIVATE_CHANNEL_SEEDS.start;
+    let summary = search_seeds(start..start + 16, &[], 2, |_| {}).unwrap();
+    assert!(summary.failures.is_empty(), "{:?}", summary.failures);
+    for name in ["payment Saved", "fault EmptyDisk", "fault StaleDisk"] {
+        assert!(summary.coverage.sum_counts(name) > 0, "the slice has no {name:?}");
+    }
+}
+
+#[test]
 fn promises_hold_in_towns_with_hubs() {
     let start = meshpay_sim::fuzz::HUB_SEEDS.start;
     let summary = search_seeds(start..start + 16, &[], 2, |_| {}).unwrap();

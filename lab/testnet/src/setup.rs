@@ -48,7 +48,7 @@ impl Setup {
                 ..NodeConfig::default()
             }
         };
-        let plan_channel = |&nodes| ChannelPlan { nodes, deposits: [Amount(DEPOSIT_CENTS); 2] };
+        let plan_channel = |&nodes| ChannelPlan::new(nodes, [Amount(DEPOSIT_CENTS); 2]);
         Self {
             configs: (0..node_count).map(create_config).collect(),
             channels: channels.iter().map(plan_channel).collect(),

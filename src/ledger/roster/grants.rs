@@ -55,7 +55,7 @@ pub fn build_opening(plan: &ChannelPlan, wallets: &[Wallet]) -> Opening {
         let contact = &wallets[plan.nodes[end]].contact;
         Party { key: contact.key, kind: contact.kind, deposit: plan.deposits[end] }
     });
-    Opening::new(first, second, 0)
+    Opening { is_private: plan.is_private, ..Opening::new(first, second, 0) }
 }
 
 /// What the ledger holds of one account.

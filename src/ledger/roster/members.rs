@@ -75,7 +75,7 @@ pub async fn store_members(
 /// Warns of the wallets that have channels in `roster`, and no peer's deposit in any.
 pub fn describe_gaps(roster: &Roster) -> Option<String> {
     let mut rooms = vec![None; roster.members.len()];
-    for plan in &roster.channels {
+    for plan in roster.channels.iter().filter(|plan| !plan.is_private) {
         for (index, peer_deposit) in plan.nodes.into_iter().zip(plan.deposits.into_iter().rev()) {
             rooms[index] = rooms[index].max(Some(peer_deposit));
         }

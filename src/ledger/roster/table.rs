@@ -16,7 +16,7 @@ use crate::names::fold_name;
 const COLUMNS: Columns<4> = Columns {
     required: &["name"],
     optional: &["kind", "address", "funds", "peer", "deposit", "peer_deposit"],
-    labels: &["daily_takings"],
+    labels: &["daily_takings", "private"],
     amounts: ["funds", "daily_takings", "deposit", "peer_deposit"],
 };
 
@@ -47,47 +47,41 @@ pub fn read_roster(path: &Path) -> anyhow::Result<Roster> {
     let (mut keys, mut channels) = (HashSet::new(), Vec::new());
     read_money_table(path, &COLUMNS, |row, [funds, daily_takings, deposits @ ..]| {
         let name = row.get_text("name");
-        check_name(name)?;
-        let index = *indices.entry(fold_name(&derive_directory_name(name))).or_insert_with(|| {
-            roster.members.push(Member {
-                name: name.into(),
-                kind: None,
-                key: None,
-                funds: Amount::ZERO,
-                is_vendor: false,
-                daily_takings: Amount::ZERO,
-            });
+        let new_member = Member::new(name)?;
+        let index = *indices.entry(derive_name_key(name)).or_insert_with(|| {
+            roster.members.push(new_member);
             roster.members.len() - 1
         });
         let member = &mut roster.members[index];
         member.add_row(row.get_text("kind"), row.get_text("address"), funds, &mut keys)?;
         member.set_daily_takings(daily_takings)?;
+        let is_private = row.get_cell("private").parse_flag()?;
         match (row.get_text("peer"), deposits[0].checked_add(deposits[1])) {
             ("", Some(Amount::ZERO)) => {}
             ("", _) => return Err("the row has a deposit and no peer".into()),
             (_, None | Some(Amount::ZERO)) => {
                 return Err(format!("deposit and peer_deposit must total 0.01 to {}", Amount::MAX));
             }
-            (peer, _) => channels.push((index, peer.to_owned(), deposits)),
+            (peer, _) => channels.push((index, peer.to_owned(), deposits, is_private)),
         }
         Ok(())
     })?;
     let mut pairs = HashSet::new();
-    for (index, peer, deposits) in channels {
+    for (index, peer, deposits, is_private) in channels {
         let subject = format!(
             "{}: the channel of {:?} with {peer:?}",
             path.display(),
             roster.members[index].name
         );
         let peer_index = *indices
-            .get(&fold_name(&derive_directory_name(&peer)))
+            .get(&derive_name_key(&peer))
             .with_context(|| format!("{subject}: no row has that name"))?;
         ensure!(peer_index != index, "{subject}: a wallet cannot be its own peer");
         ensure!(
             pairs.insert([index.min(peer_index), index.max(peer_index)]),
             "{subject} is listed twice"
         );
-        roster.channels.push(ChannelPlan { nodes: [index, peer_index], deposits });
+        roster.channels.push(ChannelPlan { nodes: [index, peer_index], deposits, is_private });
     }
     Ok(roster)
 }
@@ -107,6 +101,11 @@ pub fn derive_directory_name(name: &str) -> String {
     name.replace('/', "%2F").replace('\\', "%5C")
 }
 
+/// Returns a value that is equal for two spellings of one wallet's name.
+pub fn derive_name_key(name: &str) -> String {
+    fold_name(&derive_directory_name(name))
+}
+
 fn check_name(name: &str) -> Result<(), String> {
     let cause = if name.contains(char::is_control) {
         "it has a line break or another control character; write it on one line".into()
@@ -123,6 +122,20 @@ fn check_name(name: &str) -> Result<(), String> {
 }
 
 impl Member {
+    /// Returns a wallet of which only the name is known, or why `name` is invalid.
+    pub fn new(name: &str) -> Result<Self, String> {
+        check_name(name)?;
+        let (funds, daily_takings) = (Amount::ZERO, Amount::ZERO);
+        Ok(Self {
+            name: name.into(),
+            kind: None,
+            key: None,
+            funds,
+            is_vendor: false,
+            daily_takings,
+        })
+    }
+
     fn set_daily_takings(&mut self, amount: Amount) -> Result<(), String> {
         let earlier = self.daily_takings;
         if earlier.min(amount) > Amount::ZERO && earlier != amount {
@@ -135,7 +148,8 @@ impl Member {
         Ok(())
     }
 
-    fn add_row(
+    /// Takes the cells of one row. `keys` are those of the addresses in earlier rows.
+    pub fn add_row(
         &mut self,
         kind: &str,
         address: &str,

@@ -109,7 +109,7 @@ fn channel_of_another_ledger_carries_no_payment() {
     let seeds = network.nodes.iter().map(|node| node.home.read_seed().unwrap());
     let town = Town {
         nodes: seeds.map(|seed| (Identity::from_seed(&seed), NodeKind::Phone)).collect(),
-        channels: vec![ChannelPlan { nodes: [0, 1], deposits: [Amount(50_000); 2] }],
+        channels: vec![ChannelPlan::new([0, 1], [Amount(50_000); 2])],
     };
     let lists = town.provision(&mut Ledger::new(Identity::from_seed(&[1; 32])), Timestamp(1));
     for (node, foreign) in network.nodes.iter_mut().zip(lists.unwrap()) {

@@ -167,8 +167,7 @@ async fn full_kiosk_says_why_it_does_not_accept() {
     let (network, addresses) = start_funded_pair();
     let mut identities = derive_identities(1, MAX_AUTOMATIC_CHANNEL_COUNT as u32);
     identities.insert(0, Identity::from_seed(&network.nodes[1].home.read_seed().unwrap()));
-    let plans =
-        (1..identities.len()).map(|it| ChannelPlan { nodes: [0, it], deposits: [Amount(1); 2] });
+    let plans = (1..identities.len()).map(|it| ChannelPlan::new([0, it], [Amount(1); 2]));
     let town = Town {
         channels: plans.collect(),
         nodes: identities.into_iter().map(|it| (it, Phone)).collect(),

@@ -18,7 +18,7 @@ fn start_hub(channel_count: usize) -> Network {
     let peers = (0..channel_count).map(|_| Identity::from_seed(&rand::random()));
     let identities =
         [Identity::from_seed(&node.home.read_seed().unwrap())].into_iter().chain(peers);
-    let plan_channel = |index| ChannelPlan { nodes: [0, index as _], deposits: [Amount(100); 2] };
+    let plan_channel = |index| ChannelPlan::new([0, index as _], [Amount(100); 2]);
     let town = Town {
         nodes: identities.map(|identity| (identity, NodeKind::Phone)).collect(),
         channels: (1..=channel_count).map(plan_channel).collect(),

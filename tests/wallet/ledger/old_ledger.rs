@@ -197,7 +197,7 @@ pub fn provision_channel(network: &Network, deposit_cents: u64) {
         |node: &Node| (Identity::from_seed(&node.home.read_seed().unwrap()), NodeKind::Phone);
     let town = Town {
         nodes: network.nodes.iter().map(to_member).collect(),
-        channels: vec![ChannelPlan { nodes: [0, 1], deposits: [deposit_cents, 0].map(Amount) }],
+        channels: vec![ChannelPlan::new([0, 1], [deposit_cents, 0].map(Amount))],
     };
     let operator = meshpay_ledger_server::key_file::load(&get_path(network, "")).unwrap();
     let address = network.nodes[0].get_ledger_address();

@@ -139,8 +139,7 @@ fn closed_channels_do_not_stop_automatic_acceptance() {
     let (network, proxy, addresses) = start_proxied_pair();
     let mut identities = derive_identities(1, MAX_AUTOMATIC_CHANNEL_COUNT as u32);
     identities.insert(0, Identity::from_seed(&network.nodes[0].home.read_seed().unwrap()));
-    let plans =
-        (1..identities.len()).map(|it| ChannelPlan { nodes: [0, it], deposits: [Amount(1); 2] });
+    let plans = (1..identities.len()).map(|it| ChannelPlan::new([0, it], [Amount(1); 2]));
     let town = Town {
         channels: plans.collect(),
         nodes: identities.into_iter().map(|it| (it, NodeKind::Phone)).collect(),

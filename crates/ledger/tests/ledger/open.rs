@@ -188,7 +188,7 @@ fn signed_time_never_decreases() {
 pub fn build_ring(node_count: usize) -> Town {
     let identities = derive_identities(1, node_count as u32);
     let deposits = [Amount(30), Amount(10)];
-    let plan = |index| ChannelPlan { nodes: [index, (index + 1) % node_count], deposits };
+    let plan = |index| ChannelPlan::new([index, (index + 1) % node_count], deposits);
     Town {
         nodes: identities.into_iter().map(|identity| (identity, NodeKind::Phone)).collect(),
         channels: (0..node_count).map(plan).collect(),
@@ -249,7 +249,7 @@ fn provisioned_credentials_survive_a_restart_of_the_ledger() {
     let kinds = [NodeKind::Kiosk, NodeKind::Phone];
     let town = Town {
         nodes: derive_identities(1, 2).into_iter().zip(kinds).collect(),
-        channels: vec![ChannelPlan { nodes: [0, 1], deposits: [Amount(5), Amount::ZERO] }],
+        channels: vec![ChannelPlan::new([0, 1], [Amount(5), Amount::ZERO])],
     };
     let mut ledger = Ledger::restore(create_identity(0), []);
     let lists = town.provision(&mut ledger, START).unwrap();

@@ -16,9 +16,11 @@ pub struct Funds {
     pub balance: Amount,
     /// The part of `balance` that is in closing or disputed channels.
     pub closing: Amount,
-    /// The part of `balance` that is in other channels whose peer is not in reach.
+    /// The part of `balance` that is in other channels that are private.
+    pub private: Amount,
+    /// The part of `balance` that is in the remaining channels whose peer is not in reach.
     pub out_of_reach: Amount,
-    /// The part of `out_of_reach` that is in channels that have not resumed.
+    /// The part of `private` and `out_of_reach` that is in channels that have not resumed.
     pub unconfirmed: Amount,
     /// The open locks that the node offered, those that are pending at the ledger too.
     pub locked: Amount,

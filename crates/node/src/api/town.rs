@@ -24,6 +24,7 @@ pub struct PlannedChannelView {
     pub id: ChannelId,
     pub own_deposit: Amount,
     pub peer: Party,
+    pub is_private: bool,
     pub peer_name: Option<String>,
     pub peer_role: Role,
     pub state: PlannedChannelState,

@@ -209,11 +209,12 @@ impl Node {
             Request::ListChannels => Response::Channels(
                 self.engine.add_own_funding(self.engine.iter_channels()).collect(),
             ),
-            Request::OpenChannel { peer, deposit, peer_deposit } => {
+            Request::OpenChannel { peer, deposit, peer_deposit, is_private } => {
                 let peer: Contact = peer.parse()?;
                 self.check_other_node(&peer)?;
-                let opening =
+                let mut opening =
                     self.engine.make_opening((peer.key, peer.kind), deposit, peer_deposit)?;
+                opening.is_private = is_private;
                 // The channel may open although the ledger's answer is lost.
                 self.transport.remember_key(peer.key);
                 self.ledger_sync.add_request(

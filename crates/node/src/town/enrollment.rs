@@ -95,7 +95,7 @@ impl Enrollment {
         Some(Readiness {
             membership_digest,
             reserved_until: expiry.map(|time| Timestamp(time.0 - time.0 % DAY_S)),
-            can_receive: iter_usable_channels(engine).any(|it| it.peer_balance > Amount::ZERO),
+            can_receive: iter_routable_channels(engine).any(|it| it.peer_balance > Amount::ZERO),
             fill_percent: self.get_shared_fill_percent(engine),
         })
     }
@@ -176,7 +176,7 @@ impl Enrollment {
             return None;
         }
         let (mut total, mut room) = (0, 0);
-        for channel in iter_usable_channels(engine) {
+        for channel in iter_routable_channels(engine) {
             let inbound =
                 u128::from(channel.peer_balance.0) + u128::from(channel.funding.incoming_amount.0);
             room += inbound;
@@ -211,6 +211,7 @@ impl Enrollment {
                 id,
                 own_deposit: channel.opening.parties[side].deposit,
                 peer: channel.opening.parties[side.opposite()],
+                is_private: channel.opening.is_private,
                 peer_name: channel.peer_name.clone(),
                 peer_role: channel.peer_role,
                 state,
@@ -226,8 +227,8 @@ impl Enrollment {
     }
 }
 
-fn iter_usable_channels(engine: &Engine) -> impl Iterator<Item = ChannelView> {
-    engine.iter_channels().filter(ChannelView::is_usable)
+fn iter_routable_channels(engine: &Engine) -> impl Iterator<Item = ChannelView> {
+    engine.iter_channels().filter(ChannelView::is_routable)
 }
 
 /// The proposals of the last view, by their channel ids.

@@ -149,7 +149,7 @@ pub(super) fn describe_channel(channel: &Channel) -> ChannelView {
         id: channel.id,
         peer: channel.peer().key,
         peer_kind: channel.peer().kind,
-        is_private: channel.copy.opening.is_private(),
+        is_private: channel.copy.opening.is_private,
         phase,
         version: channel.copy.state.version,
         own_balance,

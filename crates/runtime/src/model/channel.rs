@@ -45,6 +45,9 @@ pub struct Channel {
     /// `phone` or `kiosk`.
     #[schema(value_type = String)]
     pub peer_kind: NodeKind,
+    /// Whether the channel carries only payments between its two ends.
+    #[serde(default)]
+    pub is_private: bool,
     pub phase: ChannelPhase,
     /// The number of the channel's state.
     pub version: u64,
@@ -114,7 +117,7 @@ impl Channel {
 
 impl From<api::ProposalView> for Channel {
     fn from(view: api::ProposalView) -> Self {
-        let api::ProposalView { id, is_outgoing, own_deposit, peer, refusal, .. } = view;
+        let api::ProposalView { id, is_outgoing, own_deposit, peer, refusal, opening } = view;
         let (own_deposit_cents, peer_deposit_cents) = (own_deposit.0, peer.deposit.0);
         let proposal = Proposal { is_outgoing, own_deposit_cents, peer_deposit_cents, refusal };
         Self {
@@ -122,6 +125,7 @@ impl From<api::ProposalView> for Channel {
             peer: peer.key.to_address(),
             peer_key: peer.key,
             peer_kind: peer.kind,
+            is_private: opening.is_private,
             phase: ChannelPhase::Proposed,
             version: 0,
             own_balance_cents: 0,
@@ -214,6 +218,7 @@ impl From<api::ChannelView> for Channel {
             peer,
             peer_key: view.peer,
             peer_kind: view.peer_kind,
+            is_private: view.is_private,
             phase,
             version: view.version,
             own_balance_cents: own_payout_cents.unwrap_or(view.own_balance.0),
@@ -318,6 +323,7 @@ impl From<OpenChannelRequest> for api::Request {
             peer: request.peer,
             deposit: Amount(request.deposit_cents),
             peer_deposit: Amount(request.peer_deposit_cents),
+            is_private: false,
         }
     }
 }

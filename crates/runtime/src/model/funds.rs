@@ -181,6 +181,8 @@ pub enum FundsState {
     Available,
     /// In open channels whose peers are not.
     OutOfReach,
+    /// In private channels, in reach or not.
+    Private,
     /// In this wallet's reservations that have opened.
     Reserved,
     /// In this wallet's reservations that their payees have not accepted yet.
@@ -273,7 +275,8 @@ impl Peer {
 
 fn list_parts(funds: &api::Funds) -> Vec<FundsPart> {
     use FundsState::*;
-    let available = funds.balance.saturating_sub(funds.closing).saturating_sub(funds.out_of_reach);
+    let unavailable = [funds.closing, funds.out_of_reach, funds.private].into_iter().sum();
+    let available = funds.balance.saturating_sub(unavailable);
     let api::ReservedFunds { own, opening, unredeemed, relayed, .. } = funds.reserved;
     let account = funds.holdings.sum_owned().map(|_| funds.holdings.account).unwrap_or_default();
     let account_text = match funds.proposed.0 {
@@ -289,6 +292,12 @@ fn list_parts(funds: &api::Funds) -> Vec<FundsPart> {
             funds.out_of_reach,
             "Out of reach",
             "It can be paid again when its channel peer is in reach.",
+        ),
+        (
+            Private,
+            funds.private,
+            "In private channels",
+            "Each pays only its own peer, with no kiosk in reach.",
         ),
         (
             Reserved,
@@ -397,7 +406,9 @@ impl Funds {
         let peer = self.peers.iter().find(|peer| peer.key == payee && peer.is_in_reach);
         // A channel peer takes no fee of a payment to itself.
         let direct_cents = peer.map_or(0, |peer| {
-            let balance_cents = peer.balance_cents.min(self.get_part_cents(FundsState::Available));
+            let parts =
+                [FundsState::Available, FundsState::Private].map(|it| self.get_part_cents(it));
+            let balance_cents = peer.balance_cents.min(parts[0].saturating_add(parts[1]));
             balance_cents.max(if peer.takes_vouchers { peer.reserved_cents } else { 0 })
         });
         self.balance.payable_cents.max(direct_cents)
@@ -414,6 +425,7 @@ impl Funds {
                     &format!("waits for channel peer {} ({})", peer.short_address, peer.contact)
                 }
                 (FundsState::OutOfReach, _) => "waits for channel peers that are out of reach",
+                (FundsState::Private, _) => "is in private channels, which pay only their peers",
                 (FundsState::Reserved, _) => "is in your reservations",
                 (FundsState::Reserving, _) => "is in reservations that have not opened",
                 (FundsState::Locked, _) => "is locked for payments that have not ended",

@@ -48,6 +48,8 @@ pub struct PlannedChannel {
     pub peer_role: Role,
     pub own_deposit_cents: u64,
     pub peer_deposit_cents: u64,
+    /// Whether the deposit can pay only this peer.
+    pub is_private: bool,
     pub state: PlannedChannelState,
 }
 
@@ -73,6 +75,7 @@ impl From<api::PlannedChannelView> for PlannedChannel {
             peer_role: view.peer_role,
             own_deposit_cents: view.own_deposit.0,
             peer_deposit_cents: view.peer.deposit.0,
+            is_private: view.is_private,
             state: match view.state {
                 api::PlannedChannelState::Offered { .. } => PlannedChannelState::Offered,
                 api::PlannedChannelState::Accepted => PlannedChannelState::Accepted,

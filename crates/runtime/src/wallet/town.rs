@@ -40,7 +40,8 @@ impl Wallet {
     }
 
     async fn send_consents(&self, channels: Vec<PlannedChannelView>) -> Answer<Membership> {
-        for PlannedChannelView { id, own_deposit: deposit, peer, state, .. } in channels {
+        for PlannedChannelView { id, own_deposit: deposit, peer, is_private, state, .. } in channels
+        {
             if state != (api::PlannedChannelState::Offered { is_proposer: true }) {
                 continue;
             }
@@ -50,6 +51,7 @@ impl Wallet {
                 peer: contact.to_string(),
                 deposit,
                 peer_deposit: peer.deposit,
+                is_private,
             };
             if let Err(error) = self.handle.call_node(request).await {
                 // An earlier sync may have accepted the peer's proposal of the same channel.

@@ -68,7 +68,7 @@ impl Star {
         let town = Town {
             nodes: identities.iter().map(|identity| (identity.clone(), NodeKind::Kiosk)).collect(),
             channels: (1..=channel_count)
-                .map(|leaf| ChannelPlan { nodes: [RELAY, leaf], deposits })
+                .map(|leaf| ChannelPlan::new([RELAY, leaf], deposits))
                 .collect(),
         };
         let lists = town.provision(&mut Ledger::new(Identity::from_seed(&[0; 32])), START).unwrap();

@@ -70,7 +70,7 @@ impl World {
     fn provision_town(&self, ledger: &mut Ledger, channels: &[[NodeIndex; 2]]) {
         let deposits = [Amount(DEPOSIT); 2];
         let nodes = self.iter_nodes().map(|it| (self.get_identity(it).clone(), NodeKind::Kiosk));
-        let channels = channels.iter().map(|&nodes| ChannelPlan { nodes, deposits }).collect();
+        let channels = channels.iter().map(|&nodes| ChannelPlan::new(nodes, deposits)).collect();
         Town { nodes: nodes.collect(), channels }.provision(ledger, START).unwrap();
     }
 

@@ -158,7 +158,7 @@ impl<'a> Topology<'a> {
             link_changes: VecDeque::new(),
         };
         let pre_storm_us = scenario.settings.pre_storm_us.cast_signed();
-        for channel in scenario.channels.iter().filter(|it| pre_storm_us > 0 && !it.is_private()) {
+        for channel in scenario.channels.iter().filter(|it| pre_storm_us > 0 && !it.is_private) {
             let pair = Pair::new(channel.node_a, channel.node_b, LinkKind::Internet);
             topology.schedule_contact(pair, -pre_storm_us, Some(0));
         }

@@ -150,12 +150,7 @@ fn gateway_is_lagging_while_its_probes_report_a_long_round_trip() {
 fn pre_storm_link_starts_when_its_later_node_joins() {
     let mut scenario = build_scenario();
     scenario.settings.pre_storm_us = 10 * SECOND_US;
-    scenario.channels.push(Channel {
-        node_a: 0,
-        node_b: 1,
-        balance_a_cents: 1,
-        balance_b_cents: 1,
-    });
+    scenario.channels.push(Channel::new([0, 1], [1, 1]));
     let mut network = Network::new(&scenario);
     network.advance_ms(10);
     network.hub.start_clock(network.now, -10_001_000);

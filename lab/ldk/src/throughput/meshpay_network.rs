@@ -40,7 +40,7 @@ fn create_homes(args: &Args, directory: &Path) -> anyhow::Result<Vec<Home>> {
     let town = provision::Town {
         nodes: identities.zip((0..).map(|node| get_node_kind(args, node))).collect(),
         channels: (1..node_count as usize)
-            .map(|node| ChannelPlan { nodes: [RELAY as usize, node], deposits })
+            .map(|node| ChannelPlan::new([RELAY as usize, node], deposits))
             .collect(),
     };
     let mut ledger = Ledger::new(Identity::from_seed(&provision::derive_ledger_seed(KEY_SEED)));

@@ -43,6 +43,8 @@ pub const HUB_ABSENCE_SEEDS: Range<u64> = 7_000_000_000..8_000_000_000;
 pub const VOUCHER_ABSENCE_SEEDS: Range<u64> = 8_000_000_000..9_000_000_000;
 /// The seeds with refills. Those whose remainder by 3 is 0 also restore the ledger, and those with 1 add hub channels.
 pub const REFILL_SEEDS: Range<u64> = 9_000_000_000..10_000_000_000;
+/// The seeds in which half of the channels are private.
+pub const PRIVATE_CHANNEL_SEEDS: Range<u64> = 20_000_000_000..21_000_000_000;
 
 /// One run of the fault search.
 #[derive(Clone, Debug)]
@@ -99,6 +101,9 @@ pub fn generate_case(seed: u64, settings: &[Setting]) -> Result<Case, SettingErr
 
     let mut scenario = Scenario::new(generator.draw_settings(seed), generator.draw_nodes());
     scenario.channels = generator.draw_channels();
+    if PRIVATE_CHANNEL_SEEDS.contains(&seed) {
+        scenario.channels.iter_mut().for_each(|it| it.is_private = generator.random.random());
+    }
     let has_splits = seed % 5 == 4 || is_interrupted || has_absent_payee;
     if has_splits {
         generator.add_parallel_routes(&mut scenario.channels);
@@ -266,12 +271,7 @@ impl Generator {
             let total_cents = self.random.random_range(max_total_cents / 4..max_total_cents);
             let balance_a_cents =
                 total_cents * self.choose_value(&[0, 1, 3, 5, 5, 5, 7, 9, 10]) / 10;
-            Channel {
-                node_a,
-                node_b,
-                balance_a_cents,
-                balance_b_cents: total_cents - balance_a_cents,
-            }
+            Channel::new([node_a, node_b], [balance_a_cents, total_cents - balance_a_cents])
         };
         pairs.into_iter().map(draw_channel).collect()
     }

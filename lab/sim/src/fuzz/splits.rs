@@ -17,7 +17,8 @@ impl Generator {
         pairs.sort_unstable();
         pairs.dedup();
         let (balance_a_cents, balance_b_cents) = (BALANCE_CENTS, BALANCE_CENTS);
-        let build = |(node_a, node_b)| Channel { node_a, node_b, balance_a_cents, balance_b_cents };
+        let build =
+            |(node_a, node_b)| Channel::new([node_a, node_b], [balance_a_cents, balance_b_cents]);
         *channels = pairs.into_iter().map(build).collect();
     }
 

@@ -17,7 +17,12 @@ fn first_opening_after_a_recovery_succeeds() {
         network.ledger.apply_recovery_step(step).unwrap();
         let peer = network.get_address(2);
         network.set_ledger_reachable(0, true);
-        let request = Request::OpenChannel { peer, deposit: amount, peer_deposit: Amount::ZERO };
+        let request = Request::OpenChannel {
+            peer,
+            deposit: amount,
+            peer_deposit: Amount::ZERO,
+            is_private: false,
+        };
         network.send_request(0, request).unwrap();
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meshpay_base::{NodeKind, PRIVATE_CHANNEL_MARK_CENTS};
+use meshpay_base::NodeKind;
 use meshpay_ledger::provision::ChannelPlan;
 use meshpay_protocol::{Amount, ChannelPhase, ChannelView, InvoiceStatus, PaymentStatus};
 use meshpay_testnet::{DEPOSIT_CENTS, DiskState, NodeIndex, Setup, TestNetwork};
@@ -20,8 +20,8 @@ fn start_town(public_channels: &[[NodeIndex; 2]]) -> TestNetwork {
     let links = [CUSTOMER, VENDOR, EMPLOYEE].map(|phone| [phone, KIOSK]).into();
     let mut setup = Setup { links, ..Setup::create(4, public_channels) };
     setup.configs[VENDOR].kind = NodeKind::Phone;
-    let deposits = [PRIVATE_CENTS, PRIVATE_CHANNEL_MARK_CENTS].map(Amount);
-    setup.channels.push(ChannelPlan { nodes: [CUSTOMER, VENDOR], deposits });
+    let deposits = [PRIVATE_CENTS, 0].map(Amount);
+    setup.channels.push(ChannelPlan { nodes: [CUSTOMER, VENDOR], deposits, is_private: true });
     setup.start()
 }
 

@@ -67,7 +67,9 @@ fn start_funded_pair(does_kiosk_accept_roster: bool) -> TestNetwork {
 fn propose_channel(network: &mut TestNetwork, node: NodeIndex, deposits: [u64; 2]) {
     let (peer, [deposit, peer_deposit]) =
         (network.get_address(1 - node), [node, 1 - node].map(|end| Amount(deposits[end])));
-    network.send_request(node, Request::OpenChannel { peer, deposit, peer_deposit }).unwrap();
+    network
+        .send_request(node, Request::OpenChannel { peer, deposit, peer_deposit, is_private: false })
+        .unwrap();
 }
 
 fn accept_channel(
@@ -251,7 +253,7 @@ fn round_over_300_kiosks_and_100_vendors_takes_under_one_percent_of_a_link() {
     let deposits = setup.channels[0].deposits;
     setup
         .channels
-        .extend(trunks.map(|&nodes| meshpay_ledger::provision::ChannelPlan { nodes, deposits }));
+        .extend(trunks.map(|&nodes| meshpay_ledger::provision::ChannelPlan::new(nodes, deposits)));
     let mut network = setup.start();
     set_roster(&mut network, 1, &roles, &[]);
     (0..roles.len()).for_each(|node| network.set_ledger_reachable(node, false));

@@ -98,6 +98,7 @@ macro_rules! freeze {
 #[macro_export]
 macro_rules! build_current {
     (SideState; $($field:ident,)*) => { Self::Current { $($field,)* refill: None } };
+    (Opening; $($field:ident,)*) => { Self::Current { $($field,)* is_private: false } };
     ($name:ident; $($field:ident,)*) => { Self::Current { $($field,)* } };
 }
 

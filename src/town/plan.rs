@@ -1,0 +1,153 @@
+//! `town plan`: turns a town's members and their past purchases into a roster, with a forecast.
+
+mod input;
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context, ensure};
+use meshpay_base::NodeKind;
+use meshpay_planner::{
+    EXTRA_MONEY_PERCENT, Forecast, KIOSK_RANGE_M, PaidShares, Plan, forecast_purchases,
+    plan_channels,
+};
+use meshpay_runtime::model::format_amount;
+
+use self::input::Input;
+use crate::console::print_line;
+use crate::planning::{Assumptions, describe_plan};
+use crate::wallet::output::{escape_text, format_table};
+
+const DEFAULT_OUTAGE_DAY_COUNT: f64 = 10.0;
+const ROSTER_COLUMNS: [&str; 9] = [
+    "name",
+    "kind",
+    "address",
+    "funds",
+    "peer",
+    "deposit",
+    "peer_deposit",
+    "private",
+    "daily_takings",
+];
+
+#[derive(clap::Args)]
+pub struct PlanArgs {
+    /// A CSV file with name, kind (resident, vendor or kiosk) and money, and optionally address,
+    /// daily_takings, nearest_kiosk, x_m and y_m
+    members: PathBuf,
+    /// A CSV file of past purchases, with payer, payee and amount
+    #[arg(long, value_name = "FILE")]
+    purchases: Option<PathBuf>,
+    /// The roster to write, for `meshpay ledger setup`
+    #[arg(long = "out", value_name = "FILE")]
+    roster_path: PathBuf,
+    #[command(flatten)]
+    assumptions: Assumptions,
+}
+
+pub fn plan_town(args: PlanArgs) -> anyhow::Result<ExitCode> {
+    let input = Input::read(&args.members, args.purchases.as_deref())?;
+    for path in [&args.members].into_iter().chain(&args.purchases) {
+        ensure!(
+            args.roster_path.canonicalize().ok() != Some(path.canonicalize()?),
+            "--out is the input {}; choose another file",
+            path.display()
+        );
+    }
+    let options = args.assumptions.to_options(DEFAULT_OUTAGE_DAY_COUNT);
+    let plan = plan_channels(&input.town, &options)?;
+    let forecast = forecast_purchases(&input.town, &options)?;
+    write_roster(&input, &plan, &args.roster_path)
+        .with_context(|| format!("cannot write {}", args.roster_path.display()))?;
+    let sections = [
+        format!("{}\n{}", describe_input(&input), describe_plan(&plan)),
+        describe_forecast(&input, &forecast, options.outage_day_count),
+        format!(
+            "Wrote {}. Open its channels with `meshpay ledger setup` and --total {}.",
+            args.roster_path.display(),
+            format_amount(input.town.members.iter().map(|member| member.money_cents).sum::<u64>())
+        ),
+    ];
+    print_line(sections.join("\n\n"))?;
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Writes a row for each member, and then one for each channel. An earlier file stays whole on an error.
+fn write_roster(input: &Input, plan: &Plan, path: &Path) -> anyhow::Result<()> {
+    let directory = path.parent().filter(|it| *it != Path::new("")).unwrap_or(Path::new("."));
+    let file = tempfile::NamedTempFile::new_in(directory)?;
+    // Without quotation marks, a name that starts with # would pass for a comment.
+    let mut writer =
+        csv::WriterBuilder::new().quote_style(csv::QuoteStyle::NonNumeric).from_writer(&file);
+    writer.write_record(ROSTER_COLUMNS)?;
+    for (index, (member, label)) in input.town.members.iter().zip(&input.labels).enumerate() {
+        let takings_cents = plan.daily_takings_cents.get(&index);
+        let kind = match member.kind {
+            NodeKind::Kiosk => "kiosk",
+            NodeKind::Phone if member.is_vendor || takings_cents.is_some() => "vendor",
+            NodeKind::Phone => "phone",
+        };
+        let takings = takings_cents.map(|&cents| format_amount(cents)).unwrap_or_default();
+        writer.write_record([&label.name, kind, &label.address, "", "", "", "", "", &takings])?;
+    }
+    for channel in &plan.channels {
+        let [name, peer] = channel.ends.map(|end| input.labels[end].name.as_str());
+        let [deposit, peer_deposit] = channel.deposits_cents.map(format_amount);
+        let private = if channel.is_private { "yes" } else { "" };
+        writer.write_record([name, "", "", "", peer, &deposit, &peer_deposit, private, ""])?;
+    }
+    writer.into_inner().map_err(csv::IntoInnerError::into_error)?.as_file().sync_all()?;
+    file.persist(path)?;
+    Ok(())
+}
+
+fn describe_input(Input { town, .. }: &Input) -> String {
+    let kiosk_count = town.members.iter().filter(|member| member.kind == NodeKind::Kiosk).count();
+    let total_cents: u64 = town.members.iter().map(|member| member.money_cents).sum();
+    let purchase_cents: u64 = town.purchases.iter().map(|purchase| purchase.amount_cents).sum();
+    format!(
+        "Read {} phones with {}, {kiosk_count} kiosks with {}, {} positions, and {} purchases for {}.",
+        town.members.len() - kiosk_count,
+        format_amount(total_cents - town.sum_kiosk_money_cents()),
+        format_amount(town.sum_kiosk_money_cents()),
+        town.members.iter().filter(|member| member.position.is_some()).count(),
+        town.purchases.len(),
+        format_amount(purchase_cents),
+    )
+}
+
+fn describe_forecast(input: &Input, forecast: &Forecast, day_count: f64) -> String {
+    let describe_addition = |owners: &str, is_kiosk: bool| {
+        let members = input.town.members.iter();
+        let members = members.filter(|member| (member.kind == NodeKind::Kiosk) == is_kiosk);
+        let cents: u64 = members.map(|member| member.money_cents * EXTRA_MONEY_PERCENT / 100).sum();
+        format!("with {} more for the {owners} (+{EXTRA_MONEY_PERCENT}%)", format_amount(cents))
+    };
+    let mut rows = vec![
+        ("as planned".to_owned(), forecast.planned),
+        (describe_addition("kiosks", true), forecast.with_more_kiosk_money),
+        (describe_addition("phones", false), forecast.with_more_phone_money),
+    ];
+    rows.extend(forecast.with_another_kiosk.map(|(vendor, shares)| {
+        (format!("with one more kiosk, beside {}", escape_text(&input.labels[vendor].name)), shares)
+    }));
+    rows.push(("while no kiosk is in reach".to_owned(), forecast.without_kiosks));
+    let rows = rows.into_iter().map(|(label, PaidShares { first_day, last_day, whole_outage })| {
+        let [first, last, whole] =
+            [first_day, last_day, whole_outage].map(|share| format!("{:.0}%", 100.0 * share));
+        [label, first, last, whole]
+    });
+    let last_day = format!("DAY {}", day_count.ceil());
+    let mut lines = vec![
+        format_table(["PURCHASES THAT THE CHANNELS CAN PAY", "DAY 1", &last_day, "ALL"], &[1, 2, 3], rows),
+        "The forecast counts only money. It omits flat batteries, gaps between the kiosks, and reservations."
+            .to_owned(),
+    ];
+    if forecast.with_another_kiosk.is_none() {
+        lines.push(format!(
+            "One more kiosk would add nothing to it: no vendor is known to be over {KIOSK_RANGE_M} m from every kiosk."
+        ));
+    }
+    lines.join("\n")
+}

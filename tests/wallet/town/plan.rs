@@ -1,0 +1,82 @@
+//! `town plan`, and the town that its roster opens.
+
+use std::fs;
+use std::path::Path;
+
+use super::fixture::{Town, read_address};
+use crate::support::process::{Exit, create_command};
+
+const MEMBERS: &str = "\
+name,kind,money,nearest_kiosk,x_m,y_m
+bakery,vendor,20.00,hall,,
+#1 Ana,resident,300.00,,10,0
+hall,kiosk,900.00,,0,0
+market,kiosk,100.00,,90,0
+";
+const PURCHASES: &str = "payer,payee,amount\n\"#1 Ana\",bakery,4.50\n\"#1 ana\",Bakery,3.00\n";
+
+fn run_plan(directory: &Path, members: &str, purchases: &str) -> Exit {
+    fs::write(directory.join("members.csv"), members.replace("\n#1 Ana", "\n\"#1 Ana\"")).unwrap();
+    fs::write(directory.join("purchases.csv"), purchases).unwrap();
+    let arguments =
+        ["town", "plan", "members.csv", "--purchases=purchases.csv", "--out=roster.csv"];
+    Exit::run(create_command(&arguments).current_dir(directory))
+}
+
+#[test]
+fn planned_roster_opens_a_town_whose_private_channel_pays_without_kiosks() {
+    let mut town = Town::start_ledger();
+    town.add_kiosk("hall", &[]);
+    town.add_kiosk("market", &["hall"]);
+    town.add_phone("bakery", &["hall"]);
+    town.add_phone("#1 Ana", &["bakery"]);
+    let members = String::from_iter(MEMBERS.lines().map(|line| {
+        let node = town.nodes.get(line.split(',').next().unwrap());
+        format!("{line},{}\n", node.map_or("address".into(), read_address))
+    }));
+    let exit = run_plan(&town.get_path(""), &members, PURCHASES);
+    assert_eq!(exit.code, Some(0), "{}", exit.stderr);
+    assert!(exit.stdout.contains("and 1 private") && exit.stdout.contains("--total 1320.00"));
+
+    let [roster, homes] = ["roster.csv", "homes"].map(|it| town.get_path(it).display().to_string());
+    town.network.run_ledger_command(&["setup", &roster, "--homes", &homes, "--total=1320.00"]);
+    town.join_all(&["#1 Ana", "bakery"]);
+    town.sync_until_funded(132_000);
+    let funds = town.nodes["#1 Ana"].run_json(&["balance"]);
+    let mut parts = funds["parts"].as_array().unwrap().iter();
+    let private_cents = &parts.find(|part| part["state"] == "private").unwrap()["amount_cents"];
+    assert!((10_000..=21_000).contains(&private_cents.as_u64().unwrap()), "{funds}");
+
+    town.nodes.retain(|name, _| ["bakery", "#1 Ana"].contains(&name.as_str()));
+    let address = read_address(&town.nodes["bakery"]);
+    let payment = town.nodes["#1 Ana"].run_json(&["pay", &address, "100.00"]);
+    assert_eq!(payment["status"], "saved", "{payment}");
+}
+
+#[test]
+fn invalid_row_is_named_and_leaves_no_roster() {
+    let directory = tempfile::tempdir().unwrap();
+    for (old, new, expected) in [
+        ("market,kiosk", "Hall,kiosk", "members.csv, line 5: an earlier row has the name \"Hall\""),
+        ("market,kiosk", ".market,kiosk", "members.csv, line 5: name is \".market\""),
+        ("resident", "tourist", "members.csv, line 3: kind is \"tourist\""),
+        ("300.00", "-300.00", "members.csv, line 3: money is \"-300.00\""),
+        ("300.00", "9999999999.00", "members.csv, line 3: the sum of money exceeds"),
+        ("20.00,hall", "20.00,hal", "members.csv, line 2: nearest_kiosk is \"hal\""),
+        (
+            "20.00,hall",
+            "20.00,bakery",
+            "line 2: nearest_kiosk is \"bakery\"; expected the name of a kiosk",
+        ),
+        ("90,0", "90,", "members.csv, line 5: y_m is \"\""),
+        ("Bakery,3", "Baker,3", "purchases.csv, line 3: payee is \"Baker\""),
+        ("Bakery,3", "#1 Ana,3", "purchases.csv, line 3: payer and payee are both"),
+        ("4.50", "0", "purchases.csv, line 2: amount is \"0\""),
+        (",kiosk,", ",resident,", "expected the name of a kiosk"),
+    ] {
+        let [members, purchases] = [MEMBERS, PURCHASES].map(|text| text.replace(old, new));
+        let exit = run_plan(directory.path(), &members, &purchases);
+        assert!(exit.code == Some(1) && exit.stderr.contains(expected), "{new}: {}", exit.stderr);
+        assert!(!directory.path().join("roster.csv").exists());
+    }
+}
