@@ -200,7 +200,9 @@ fn classify_error(error: &anyhow::Error) -> (Outcome, ErrorCode) {
         Some(ClientError::Api(ErrorBody { code: code @ ErrorCode::LedgerUnreachable, .. })) => {
             (Outcome::Unreachable, *code)
         }
-        Some(ClientError::Api(body)) if body.code == ErrorCode::Unrecorded => {
+        Some(ClientError::Api(body))
+            if matches!(body.code, ErrorCode::Unrecorded | ErrorCode::Queued) =>
+        {
             (Outcome::Undecided, body.code)
         }
         Some(ClientError::Api(body)) => (Outcome::Error, body.code),

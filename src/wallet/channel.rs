@@ -24,7 +24,7 @@ pub struct ChannelArgs {
 
 #[derive(clap::Subcommand)]
 enum ChannelCommand {
-    /// Propose to move funds from the ledger account into a channel; needs the ledger
+    /// Propose to move funds from the ledger account into a channel; needs the ledger or a gateway
     Open {
         /// The peer's address (mpa1...)
         peer: String,
@@ -35,7 +35,7 @@ enum ChannelCommand {
         #[arg(long, value_name = "AMOUNT", default_value = "0", value_parser = parse_amount)]
         peer_deposit: u64,
     },
-    /// Accept a peer's proposal, which moves both deposits; needs the ledger
+    /// Accept a peer's proposal, which moves both deposits; needs the ledger or a gateway
     Accept {
         /// The proposal's id
         id: ChannelId,
@@ -82,7 +82,12 @@ pub(super) async fn manage_channels(
             context.printer.print_warnings(describe_crossing(&request, &channels).as_slice());
         }
         ChannelCommand::Accept { id } => {
-            client.visit_ledger().await?;
+            match client.visit_ledger().await {
+                // A proposal that the node already knows can be accepted in the same window.
+                Err(ClientError::Api(error))
+                    if error.code == ErrorCode::Queued && has_channel(&client, id).await? => {}
+                result => _ = result?,
+            }
             let response = client.accept_proposal(id).await?;
             context.printer.print_outcome(&response, || describe_opening(&response, true));
         }
@@ -110,6 +115,10 @@ pub(super) async fn manage_channels(
         }
     }
     Ok(Outcome::Success)
+}
+
+async fn has_channel(client: &Client, id: ChannelId) -> Result<bool, ClientError> {
+    Ok(client.list_channels().await?.iter().any(|channel| channel.id == id))
 }
 
 /// Closes what can be closed, and reports a partial result as undecided.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use meshpay_daemon::qr;
 use meshpay_protocol::Identity;
 use meshpay_protocol::text::Contact;
-use meshpay_runtime::model::{Channel, format_amount, get_variant_name};
+use meshpay_runtime::model::{Channel, LedgerRoute, format_amount, get_variant_name};
 use serde_json::json;
 
 use super::output::{format_field, format_local_time, format_table};
@@ -71,6 +71,15 @@ pub fn describe_locks(channel: &Channel) -> impl Iterator<Item = String> {
     })
 }
 
+fn describe_ledger_route(route: LedgerRoute) -> &'static str {
+    match route {
+        LedgerRoute::Direct => "this device's own connection",
+        LedgerRoute::Gateway => "through a gateway",
+        LedgerRoute::OfflineGateway => "through a gateway, once that has a connection",
+        LedgerRoute::None => "none known",
+    }
+}
+
 pub(super) async fn show_node(context: &Context) -> anyhow::Result<Outcome> {
     let client = context.create_client(Duration::ZERO)?;
     let (info, payments) = tokio::try_join!(client.get_info(), client.list_active_payments())?;
@@ -91,7 +100,9 @@ pub(super) async fn show_node(context: &Context) -> anyhow::Result<Outcome> {
             format_field("Channels", info.statistics.channel_count),
             format_field("Open locks", info.statistics.open_lock_count),
             format_field("Ledger data of", last_sync.as_deref().unwrap_or("never")),
+            format_field("Ledger route", describe_ledger_route(info.ledger_route)),
         ];
+        lines.extend(info.ledger_key.map(|key| format_field("Ledger key", key)));
         if !info.links.is_empty() {
             let rows = info.links.iter().map(|link| {
                 let medium = if link.is_internet { "internet" } else { "local" };

@@ -214,6 +214,7 @@ impl IntoResponse for ErrorResponse {
             ErrorCode::Conflict => StatusCode::CONFLICT,
             ErrorCode::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             ErrorCode::LimitReached => StatusCode::TOO_MANY_REQUESTS,
+            ErrorCode::Queued => StatusCode::GATEWAY_TIMEOUT,
             ErrorCode::LedgerUnreachable => StatusCode::BAD_GATEWAY,
             ErrorCode::Unavailable | ErrorCode::Interrupted => StatusCode::SERVICE_UNAVAILABLE,
         };

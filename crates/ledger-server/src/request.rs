@@ -5,7 +5,7 @@ use std::sync::Arc;
 use meshpay_ledger::wire::{CommandResponse, Reply, Request, Response, WIRE_VERSION};
 use meshpay_ledger::{RequestError, UnsignedView};
 use meshpay_protocol::codec::{decode_versioned, encode_versioned};
-use meshpay_protocol::ledger::Signed;
+use meshpay_protocol::ledger::{KnownListingIds, SealedAnswer, Signed};
 use meshpay_protocol::{Identity, NodeKey};
 use tokio::sync::oneshot;
 
@@ -20,6 +20,8 @@ pub(crate) struct AuthenticRequest {
     signer: NodeKey,
     /// Encoded, so that only a few requests at a time occupy the memory of their decoded form.
     bytes: Arc<Vec<u8>>,
+    /// Present if a gateway has forwarded the request.
+    pub known_ids: Option<KnownListingIds>,
 }
 
 impl AuthenticRequest {
@@ -29,9 +31,14 @@ impl AuthenticRequest {
                 .map_err(|error| RequestError::Malformed(error.to_string()))
         };
         let mut request = decode(&bytes)?;
+        let mut known_ids = None;
         if let Request::Encrypted(encrypted) = &request {
             bytes = Arc::new(encrypted.decrypt(ledger).ok_or(RequestError::OtherLedger)?);
             request = decode(&bytes)?;
+        } else if let Request::Sealed(sealed) = &request {
+            let (sync_request, ids) = sealed.open(ledger).ok_or(RequestError::OtherLedger)?;
+            (request, known_ids) = (Request::SyncRequest(sync_request), Some(ids));
+            bytes = Arc::new(encode_versioned(WIRE_VERSION, &request));
         }
         let (signer, is_valid) = match &request {
             Request::SyncRequest(sync_request) => (sync_request.signer, sync_request.verify()),
@@ -39,11 +46,11 @@ impl AuthenticRequest {
                 (command.signer, command.verify())
             }
             Request::Command(_) => return Err(RequestError::NotOperator),
-            Request::Encrypted(_) => {
+            Request::Encrypted(_) | Request::Sealed(_) => {
                 return Err(RequestError::Malformed("it is encrypted twice".into()));
             }
         };
-        is_valid.then_some(Self { signer, bytes }).ok_or(RequestError::InvalidSignature)
+        is_valid.then_some(Self { signer, bytes, known_ids }).ok_or(RequestError::InvalidSignature)
     }
 
     pub fn get_signer(&self) -> NodeKey {
@@ -62,6 +69,8 @@ impl AuthenticRequest {
 /// The worker's result for one request.
 pub(crate) enum Answer {
     View(NodeKey, Box<UnsignedView>),
+    /// For a gateway, without the listings that the requester has.
+    ForwardedView(KnownListingIds, Box<UnsignedView>),
     Command(CommandResponse),
     /// The bytes of the response.
     Sealed(Vec<u8>),
@@ -71,7 +80,7 @@ impl Answer {
     /// About the size of the response.
     pub fn count_bytes(&self) -> usize {
         match self {
-            Self::View(_, view) => view.count_bytes(),
+            Self::View(_, view) | Self::ForwardedView(_, view) => view.count_bytes(),
             Self::Command(response) => response.encoded_response.len(),
             Self::Sealed(bytes) => bytes.len(),
         }
@@ -83,6 +92,11 @@ impl Answer {
             Self::View(account, view) => (account, Reply::View(Box::new(view.sign(ledger)))),
             Self::Command(response) => {
                 (ledger.key(), Reply::Signed(Box::new(Signed::sign(ledger, response))))
+            }
+            Self::ForwardedView(known_ids, view) => {
+                let answer = SealedAnswer::seal(ledger, view.sign(ledger), &known_ids);
+                let response = answer.map(Reply::Sealed).ok_or(RequestError::InvalidSignature);
+                return encode_response(&response);
             }
             Self::Sealed(bytes) => return bytes,
         };

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use meshpay_ledger::wire::{Command, CommandRequest, CommandResponse, Reply, Request, Response};
 use meshpay_ledger::{
-    LedgerState, LogEntry, Operation, OperationResult, RequestError, VerifiedRequest,
+    LedgerState, LogEntry, Operation, OperationResult, RequestError, UnsignedView, VerifiedRequest,
 };
 use meshpay_protocol::codec::encode;
 use meshpay_protocol::ledger::{Epoch, Revision, Signed, SyncRequest};
@@ -179,10 +179,15 @@ impl Worker {
     fn answer_request(&mut self, request: &AuthenticRequest) -> Answer {
         let answer = match request.decode() {
             Request::SyncRequest(sync_request) => {
-                let result = self.apply_sync(&sync_request);
-                result.unwrap_or_else(|error| Answer::Sealed(encode_response(&Err(error))))
+                match (self.apply_sync(&sync_request), request.known_ids.clone()) {
+                    (Ok(view), None) => Answer::View(sync_request.signer, view),
+                    (Ok(view), Some(known_ids)) => Answer::ForwardedView(known_ids, view),
+                    (Err(error), _) => Answer::Sealed(encode_response(&Err(error))),
+                }
             }
-            Request::Encrypted(_) => unreachable!("an authentic request is decrypted"),
+            Request::Encrypted(_) | Request::Sealed(_) => {
+                unreachable!("an authentic request is decrypted")
+            }
             Request::Command(command) => Answer::Command(CommandResponse {
                 request_digest: command.body.to_digest(),
                 encoded_response: encode(&self.apply_command(&command.body)),
@@ -193,7 +198,10 @@ impl Worker {
         if is_large { Answer::Sealed(answer.seal(&self.identity)) } else { answer }
     }
 
-    fn apply_sync(&mut self, request: &Signed<SyncRequest>) -> Result<Answer, RequestError> {
+    fn apply_sync(
+        &mut self,
+        request: &Signed<SyncRequest>,
+    ) -> Result<Box<UnsignedView>, RequestError> {
         let operation = Operation::Sync(VerifiedRequest::assume_verified(request));
         let OperationResult::View(view) = self.apply_operation(operation)? else {
             unreachable!("a sync results in a view")
@@ -204,7 +212,7 @@ impl Worker {
             }
             self.requesters.insert(request.signer);
         }
-        Ok(Answer::View(request.signer, view))
+        Ok(view)
     }
 
     fn apply_command(&mut self, request: &CommandRequest) -> Response {

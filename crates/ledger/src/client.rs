@@ -13,7 +13,8 @@ use futures_util::stream::FuturesUnordered;
 use meshpay_base::Timestamp;
 use meshpay_protocol::codec::{DecodeError, decode, decode_versioned, encode_versioned};
 use meshpay_protocol::ledger::{
-    AccountView, Agreement, ChannelList, Signed, SyncNonce, SyncRequest,
+    AccountView, Agreement, ChannelList, SealedAnswer, SealedRequest, Signed, SyncNonce,
+    SyncRequest,
 };
 use meshpay_protocol::{Amount, Identity, NodeKey};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -75,6 +76,18 @@ impl ClientError {
     /// Whether the ledger may have applied the request, or may still apply it.
     pub fn is_ambiguous(&self) -> bool {
         !matches!(self, Self::Connection { .. } | Self::Rejected(_))
+    }
+
+    /// Whether a repeat of the same sync would fail too.
+    pub fn is_permanent(&self) -> bool {
+        use RequestError::{InvalidSignature, Malformed, OtherLedger, RepeatedSync, TooLarge};
+        matches!(
+            self,
+            Self::Rejected(_)
+                | Self::Unsigned(
+                    Malformed(_) | TooLarge | InvalidSignature | RepeatedSync | OtherLedger
+                )
+        )
     }
 }
 
@@ -154,8 +167,20 @@ impl Client {
         ledger_key: Option<NodeKey>,
     ) -> Result<Box<Signed<AccountView>>, ClientError> {
         let request = Request::SyncRequest(sync_request);
-        self.send_request(requester, request, ledger_key, |reply| match reply {
+        self.send_request(request, ledger_key, |reply| match reply.decrypt(requester)? {
             Reply::View(view) => Some(view),
+            _ => None,
+        })
+        .await
+    }
+
+    /// Sends the `request` of another node, which alone can read and verify the answer.
+    pub async fn forward_request(
+        &self,
+        request: SealedRequest,
+    ) -> Result<SealedAnswer, ClientError> {
+        self.send_request(Request::Sealed(request), None, |reply| match reply {
+            Reply::Sealed(answer) => Some(answer),
             _ => None,
         })
         .await
@@ -323,15 +348,16 @@ impl Client {
         let request = CommandRequest { command, nonce: CommandNonce(rand::random()), revision };
         let expected = (operator.key(), request.to_digest());
         let request = Request::Command(Signed::sign(operator, request));
-        let response =
-            self.send_request(operator, request, Some(operator.key()), |reply| match reply {
+        let response = self.send_request(request, Some(operator.key()), |reply| {
+            match reply.decrypt(operator)? {
                 Reply::Signed(it)
                     if (it.signer, it.body.request_digest) == expected && it.verify() =>
                 {
                     Some(it.body)
                 }
                 _ => None,
-            });
+            }
+        });
         let response = response.await.map_err(|error| match error {
             ClientError::Unsigned(RequestError::OtherLedger) => {
                 ClientError::Unsigned(RequestError::NotOperator)
@@ -349,7 +375,6 @@ impl Client {
     /// ledger treats a second one like a duplicate from the network.
     async fn send_request<T>(
         &self,
-        signer: &Identity,
         request: Request,
         ledger_key: Option<NodeKey>,
         accept_reply: impl Fn(Reply) -> Option<T>,
@@ -370,7 +395,7 @@ impl Client {
         let (mut attempts, mut errors) = (FuturesUnordered::new(), Vec::new());
         loop {
             attempts.extend(indexes.next().map(|index| async move {
-                (index, self.send_to_replica(&self.addresses[index], signer, request).await)
+                (index, self.send_to_replica(&self.addresses[index], request).await)
             }));
             let attempt = tokio::select! {
                 attempt = attempts.next() => attempt,
@@ -387,12 +412,7 @@ impl Client {
         }
     }
 
-    async fn send_to_replica(
-        &self,
-        address: &str,
-        signer: &Identity,
-        request: &[u8],
-    ) -> Result<Reply, ClientError> {
+    async fn send_to_replica(&self, address: &str, request: &[u8]) -> Result<Reply, ClientError> {
         let stream = async { timeout(self.timeout, TcpStream::connect(address)).await? };
         let stream = (stream.await)
             .map_err(|cause| ClientError::Connection { address: address.to_owned(), cause })?;
@@ -406,7 +426,7 @@ impl Client {
                 DecodeError::UnsupportedVersion { found, .. } => ClientError::OtherVersion(found),
                 error => ClientError::Malformed(error),
             })?;
-        response.map_err(ClientError::Unsigned)?.decrypt(signer).ok_or(ClientError::UnexpectedReply)
+        response.map_err(ClientError::Unsigned)
     }
 
     /// The timeout applies to each chunk, so a large response also arrives over a slow connection.

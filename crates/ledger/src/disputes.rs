@@ -3,4 +3,3 @@
 pub(crate) mod close;
 pub(crate) mod dispute;
 pub(crate) mod downtime;
-pub(crate) mod forward;

@@ -210,9 +210,6 @@ pub enum ActionError {
     /// A withdrawal or refusal names a proposal that both parties have agreed to.
     #[error("channel {0} has opened meanwhile; close it instead")]
     AlreadyOpened(ChannelId),
-    /// Forwarded actions are not the channel peer's, or are no part of a close.
-    #[error("the forwarded actions are not the peer's part in the close of channel {0}")]
-    InvalidForward(ChannelId),
     /// The sync's sequence does not exceed that of an earlier one, or it lacks the report for the last recovery.
     #[error(
         "the ledger has seen a later request of this wallet, or was restored since its last sync; repeat the command"

@@ -3,7 +3,9 @@
 use std::ops::Deref;
 
 use meshpay_base::Timestamp;
-use meshpay_protocol::ledger::{AccountView, Agreement, Signed, SyncRequest};
+use meshpay_protocol::ledger::{
+    AccountView, Agreement, KnownListingIds, SealedAnswer, SealedRequest, Signed, SyncRequest,
+};
 use meshpay_protocol::{Amount, Credential, Identity, NodeKey};
 
 use crate::error::{RecoveryError, RequestError};
@@ -123,6 +125,34 @@ impl Ledger {
             OperationResult::View(view) => Ok(view.sign(&self.identity)),
             result => unreachable!("a sync results in a view, not {result:?}"),
         }
+    }
+
+    /// As [`handle_sync_request`](Self::handle_sync_request), for a request that a gateway forwards.
+    pub fn handle_sealed_request(
+        &mut self,
+        now: Timestamp,
+        sealed: &SealedRequest,
+    ) -> Result<SealedAnswer, RequestError> {
+        let (request, known_ids) = self.open_request(sealed).ok_or(RequestError::OtherLedger)?;
+        let view = self.handle_sync_request(now, &request)?;
+        self.seal_answer(view, &known_ids).ok_or(RequestError::InvalidSignature)
+    }
+
+    /// See [`SealedRequest::open`].
+    pub fn open_request(
+        &self,
+        sealed: &SealedRequest,
+    ) -> Option<(Signed<SyncRequest>, KnownListingIds)> {
+        sealed.open(&self.identity)
+    }
+
+    /// See [`SealedAnswer::seal`].
+    pub fn seal_answer(
+        &self,
+        view: Signed<AccountView>,
+        known_ids: &KnownListingIds,
+    ) -> Option<SealedAnswer> {
+        SealedAnswer::seal(&self.identity, view, known_ids)
     }
 
     /// Applies `command` at the ledger's time, with a nonce that no rejected command has.

@@ -214,7 +214,7 @@ impl LedgerState {
         }
     }
 
-    pub(crate) fn apply_action(
+    fn apply_action(
         &mut self,
         requester: NodeKey,
         action: &Action,
@@ -268,7 +268,6 @@ impl LedgerState {
             Action::FileAllClaims { claims, last_hops } => {
                 self.file_all_claims(requester, claims, last_hops)
             }
-            Action::Forward(signed) => self.apply_forwarded(requester, signed, identity),
             Action::Release { channel, index, boot_nonce } => {
                 self.release_lock(requester, *channel, *index, *boot_nonce)
             }

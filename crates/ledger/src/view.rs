@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use meshpay_base::{NodeKind, Timestamp};
 use meshpay_protocol::codec::Digest;
 use meshpay_protocol::ledger::{
-    AccountView, Attestation, ChannelList, CloseResult, LedgerStatus, ListedChannel, Rejection,
-    Revision, Signed, SyncRequest, hash_statement,
+    AccountView, Attestation, ChannelList, LedgerStatus, ListedChannel, Rejection, Revision,
+    Signed, SyncRequest, hash_statement,
 };
 use meshpay_protocol::{ChannelId, Credential, Identity, NodeKey};
 
@@ -21,7 +21,6 @@ pub struct UnsignedView {
     credential_kind: Option<NodeKind>,
     revision: Option<Revision>,
     attestations: Vec<(ChannelId, Attestation)>,
-    close_results: Vec<(CloseResult, Attestation)>,
 }
 
 impl UnsignedView {
@@ -37,17 +36,12 @@ impl UnsignedView {
 
     /// Signs the view and its parts with the ledger's `identity`. This needs no state, so any thread can do it.
     pub fn sign(self, identity: &Identity) -> Signed<AccountView> {
-        let Self { mut view, credential_kind, revision, attestations, close_results } = self;
+        let Self { mut view, credential_kind, revision, attestations } = self;
         view.credential =
             credential_kind.map(|kind| Credential::issue(identity, view.account, kind));
         view.revision = revision.map(|revision| Signed::sign(identity, revision));
         view.attestations =
             attestations.into_iter().map(|(id, it)| (id, Signed::sign(identity, it))).collect();
-        let results = close_results.into_iter().map(|(result, attestation)| {
-            let attestation = Some(Signed::sign(identity, attestation));
-            Signed::sign(identity, CloseResult { attestation, ..result })
-        });
-        view.close_results = results.collect();
         Signed::sign(identity, view)
     }
 }
@@ -74,7 +68,6 @@ impl LedgerState {
             channels,
             submitted_ranks: ranks.collect(),
             fences: fences.collect(),
-            close_results: Vec::new(),
             proposals: self.list_proposals(&request.signer),
             membership: (self
                 .members
@@ -98,11 +91,6 @@ impl LedgerState {
         };
         let attested = BTreeSet::from_iter(&request.body.attested);
         let attestations = ids.filter_map(|id| Some((*id, self.build_attestation(*id)?)));
-        let close_results =
-            self.list_close_results(&request.signer, &request.body.actions).into_iter();
-        let close_results = close_results.filter_map(|result| {
-            self.build_attestation(result.channel).map(|attestation| (result, attestation))
-        });
         // Old records must not be confirmed.
         let is_serving = !self.is_recovering();
         UnsignedView {
@@ -112,7 +100,6 @@ impl LedgerState {
             attestations: attestations
                 .filter(|(_, it)| is_serving && !attested.contains(&it.statement_id))
                 .collect(),
-            close_results: close_results.filter(|_| is_serving).collect(),
         }
     }
 

@@ -7,8 +7,8 @@ pub mod recovery;
 use meshpay_base::{Timestamp, define_bytes};
 use meshpay_protocol::codec::{Digest, decode, encode, encode_versioned, hash};
 use meshpay_protocol::ledger::{
-    AccountView, Agreement, Certificate, ChannelList, EncryptedReply, Revision, Signable, Signed,
-    SyncRequest,
+    AccountView, Agreement, Certificate, ChannelList, EncryptedReply, Revision, SealedAnswer,
+    SealedRequest, Signable, Signed, SyncRequest,
 };
 use meshpay_protocol::{Amount, ChannelId, Credential, Identity, NodeKey};
 use minicbor::{Decode, Encode};
@@ -173,6 +173,8 @@ pub enum Request {
     Command(Signed<CommandRequest>),
     /// The bytes of one of the above, for the ledger's key. The sender is a key that is used once.
     Encrypted(EncryptedReply),
+    /// From a gateway, for an account holder (U1).
+    Sealed(SealedRequest),
 }
 
 impl Request {
@@ -281,12 +283,14 @@ pub enum Reply {
     ChannelList(Box<ChannelList>),
     /// Wraps the response to every command that the operator has signed, rejections included.
     Signed(Box<Signed<CommandResponse>>),
-    /// Wraps every other reply on the wire.
+    /// Wraps every reply on the wire but [`Reply::Sealed`].
     Encrypted(EncryptedReply),
     /// The last recovery, if there was one.
     Recovery(Option<Box<RecoveryStatus>>),
     /// One page of members.
     Members(Vec<MemberSummary>),
+    /// To a [`Request::Sealed`].
+    Sealed(SealedAnswer),
 }
 
 impl Reply {

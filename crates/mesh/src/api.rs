@@ -192,6 +192,9 @@ pub enum Event {
         /// The sender's bytes.
         payload: Vec<u8>,
     },
+    /// A nearby node has given these bytes to [`Mesh::broadcast_to_kiosks`](crate::Mesh::broadcast_to_kiosks). The mesh
+    /// does not authenticate them.
+    Broadcast(Vec<u8>),
     /// This kiosk's map, for [`Mesh::restore_map`](crate::Mesh::restore_map) at the next boot.
     StoreMap(Vec<u8>),
     /// A direct link to this node came up, or this tracked peer got a route or moved.

@@ -300,6 +300,11 @@ pub struct NodeInfo {
     pub contact: String,
     /// Why the ledger that answered last is not this wallet's.
     pub ledger_mismatch: Option<String>,
+    /// Absent until the node has pinned its ledger.
+    pub ledger_key: Option<NodeKey>,
+    pub ledger_route: LedgerRoute,
+    /// Why the ledger has rejected the last queued request that it has decided.
+    pub queued_rejection: Option<String>,
     pub funds: Funds,
     /// Whether the wallet opens reservations by itself.
     pub has_automatic_reservations: bool,
@@ -320,6 +325,18 @@ pub struct NodeInfo {
     pub power_mode: PowerMode,
     pub power_state: PowerState,
     pub statistics: Statistics,
+}
+
+/// How a sync would reach the ledger now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LedgerRoute {
+    /// The node's last sync over its own connection has succeeded.
+    Direct,
+    /// Through a gateway that has a connection.
+    Gateway,
+    /// Through a gateway that keeps the request for its next window.
+    OfflineGateway,
+    None,
 }
 
 /// The money that funding locks hold. None of it is in [`Funds::balance`].
@@ -361,6 +378,8 @@ pub struct Statistics {
     pub payment_message_count: u64,
     /// The bytes of those messages, encrypted, without mesh headers.
     pub payment_message_bytes: u64,
+    /// The messages that this node has sent to find or use a gateway, or as one.
+    pub uplink_message_count: u64,
     /// Messages that did not decrypt, decode or verify, or exceeded a rate limit.
     pub rejected_message_count: u64,
     /// All dropped messages, by reason.
@@ -454,6 +473,11 @@ pub enum ApiError {
     /// The request was sent to the ledger, and no valid answer arrived.
     #[error("the ledger may have carried out the request: {0}; sync again, and check the channels")]
     LedgerUnconfirmed(String),
+    /// The request waits for the answer of a gateway, and the node repeats it until then.
+    #[error(
+        "the request is queued until a gateway reaches the ledger; keep the node running and in range, and check the channels later"
+    )]
+    LedgerQueued,
     /// Another ledger answered than the one whose key the wallet holds.
     #[error(
         "this is not the wallet's ledger: {0}; check `ledger` in config.toml and the ledger's --data-dir"

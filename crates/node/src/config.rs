@@ -31,6 +31,8 @@ pub struct NodeConfig {
     pub record_history: bool,
     /// The time between two ledger syncs while the ledger answers.
     pub ledger_interval_s: u64,
+    /// Whether the node forwards the ledger syncs of others while it has a connection.
+    pub is_gateway: bool,
     /// How long the countersignature of a new lock waits for the lock's resolution.
     pub ack_delay_ms: u64,
     pub power: PowerOptions,
@@ -52,6 +54,7 @@ impl Default for NodeConfig {
             accept_roster: false,
             record_history: false,
             ledger_interval_s: 120,
+            is_gateway: true,
             ack_delay_ms: 900,
             power: PowerOptions::default(),
             mesh: MeshOptions::default(),

@@ -1,63 +1,95 @@
-//! When the node syncs with the ledger, and which client requests each sync answers.
+//! When the node syncs with the ledger, over its own connection and through a gateway.
+//!
+//! At most one sync of each kind runs. Both have every undecided request, and the first answer ends the other (U3).
+
+mod requests;
 
 use std::time::Duration;
 
-use meshpay_base::Instant;
-use meshpay_protocol::ledger::{
-    AccountView, Action, Epoch, ProposalRefusal, Rejection, Signed, SyncNonce, SyncRequest,
-};
-use meshpay_protocol::state::Opening;
-use meshpay_protocol::{Amount, Context, Engine, NodeKey, ProposalView, StoreError, ViewError};
+use meshpay_base::{Instant, NodeKind};
+use meshpay_protocol::ledger::{AccountView, Action, Epoch, Signed, SyncRequest};
+use meshpay_protocol::{Context, Engine, NodeKey, StoreError, SyncTicket, ViewError};
 
+pub(crate) use self::requests::LedgerRequest;
+use self::requests::{IncludedRequests, RequestOutcome, RequestQueue};
 use crate::api::ApiError;
 use crate::api::io::{RequestId, SyncError};
 use crate::town::Enrollment;
 
-/// The least time between two syncs that no client asked for.
+/// The least time between two syncs that no client asked for, directly and through a gateway.
 const MIN_INTERVAL: Duration = Duration::from_millis(250);
+const MIN_FORWARDING_INTERVAL: Duration = Duration::from_millis(500);
 /// A node that waits for an update syncs again after this fraction of its wait so far, but not before
 /// [`MIN_POLL_INTERVAL`] or after its configured interval.
 const POLL_DIVISOR: u32 = 4;
 const MIN_POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// The first and the longest wait after the ledger did not answer.
+/// The same through a gateway, where a peer's hint usually comes first.
+const FORWARDING_POLL_INTERVALS: [Duration; 2] =
+    [Duration::from_secs(5), Duration::from_secs(3600)];
+/// The first and the longest wait after the ledger did not answer. A kiosk must notice a window of some minutes.
 const MIN_RETRY_INTERVAL: Duration = Duration::from_secs(15);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(600);
+const MAX_KIOSK_RETRY_INTERVAL: Duration = Duration::from_secs(60);
+/// How long a sync through a gateway waits for a direct one that has just started.
+const DIRECT_HEAD_START: Duration = Duration::from_secs(1);
+/// The least age of its last view at which a kiosk syncs at the start of a gateway's window, and later in it.
+const MIN_WINDOW_REFRESH_AGE: Duration = Duration::from_secs(15);
+const REFRESH_AGE: Duration = Duration::from_secs(900);
+/// The age of its last view at which an idle node looks for a gateway, well within the dispute window (L2).
+const MAX_VIEW_AGE: Duration = Duration::from_secs(14 * 24 * 3600);
 
-/// What a client wants of a sync.
-#[derive(Debug)]
-pub(crate) enum LedgerRequest {
-    Synchronize,
-    Open(Opening),
-    /// Agrees to an incoming proposal.
-    Accept(Opening),
-    /// Withdraws an outgoing proposal, or declines an incoming one.
-    Cancel(Box<ProposalView>),
+/// What a sync has achieved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum SyncResult {
+    Applied,
+    /// The node's ledger has answered, but the view is superseded, or the ledger must recover first.
+    Unapplied,
+    Unanswered,
 }
 
-/// A request that the ledger has carried out, or why it has not.
-type RequestOutcome = (RequestId, Result<LedgerRequest, ApiError>);
-
-/// A request in a running sync, with the index of its action if it has one.
-type RunningRequest = (RequestId, LedgerRequest, Option<u32>);
+#[derive(Debug)]
+struct RunningSync {
+    ticket: SyncTicket,
+    started_at: Instant,
+    requests: IncludedRequests,
+    sequence: Option<u64>,
+    /// The recovery for which the sync has a report.
+    reported_epoch: Option<Epoch>,
+    /// The value of [`LedgerSync::demand_count`] at the start.
+    demand_count: u64,
+}
 
 #[derive(Debug)]
 pub(crate) struct LedgerSync {
     own_key: NodeKey,
-    /// The time between two syncs while the ledger answers.
+    /// The time between two direct syncs while the ledger answers.
     interval: Duration,
+    max_retry_interval: Duration,
+    /// Whether the last direct sync has reached the ledger. Absent before the first has ended.
+    is_online: Option<bool>,
+    /// Whether the node had pinned its ledger when a direct sync last failed. Only then does it use a gateway (U1).
+    has_ledger_key: bool,
+    direct: Option<RunningSync>,
     next_at: Instant,
     earliest_at: Instant,
-    /// When a client or the engine last asked for a sync.
-    requested_at: Instant,
     failure_count: u32,
-    waiting: Vec<(RequestId, LedgerRequest)>,
+    forwarded: Option<RunningSync>,
+    /// When the next sync through a gateway is due, if the node is offline by then.
+    forward_at: Option<Instant>,
+    earliest_forward_at: Instant,
+    forwarding_failure_count: u32,
+    /// Whether a client has asked since [`take_expedite_request`](Self::take_expedite_request).
+    needs_expedite: bool,
+    /// When a client, the engine or a peer last asked for a sync, and how often they have.
+    requested_at: Instant,
+    demand_count: u64,
+    /// When the request of the last applied view was signed.
+    viewed_at: Option<Instant>,
+    /// Of the last signed sync.
+    last_sequence: Option<u64>,
+    requests: RequestQueue,
     /// The node's own answers to the proposals of the last view. The ledger ignores outdated ones.
     answers: Vec<Action>,
-    /// The indices of the channel peers' actions in the last sync.
-    forwarded_indices: Vec<u32>,
-    /// The recovery for which the last sync had a report.
-    reported_epoch: Option<Epoch>,
-    running: Option<(SyncNonce, Vec<RunningRequest>)>,
     /// Whether this boot's last view showed an account.
     has_account: Option<bool>,
     /// Why the ledger that answered last is not this wallet's.
@@ -65,252 +97,392 @@ pub(crate) struct LedgerSync {
 }
 
 impl LedgerSync {
-    pub fn new(now: Instant, own_key: NodeKey, interval: Duration) -> Self {
+    pub fn new(now: Instant, own_key: NodeKey, kind: NodeKind, interval: Duration) -> Self {
+        let is_kiosk = kind == NodeKind::Kiosk;
         Self {
             own_key,
             interval,
+            max_retry_interval: if is_kiosk {
+                MAX_KIOSK_RETRY_INTERVAL
+            } else {
+                MAX_RETRY_INTERVAL
+            },
+            is_online: None,
+            has_ledger_key: false,
+            direct: None,
             next_at: now,
             earliest_at: now,
-            requested_at: now,
             failure_count: 0,
-            waiting: Vec::new(),
+            forwarded: None,
+            forward_at: None,
+            earliest_forward_at: now,
+            forwarding_failure_count: 0,
+            needs_expedite: false,
+            requested_at: now,
+            demand_count: 0,
+            viewed_at: None,
+            last_sequence: None,
+            requests: RequestQueue::default(),
             answers: Vec::new(),
-            forwarded_indices: Vec::new(),
-            reported_epoch: None,
-            running: None,
             has_account: None,
             mismatch: None,
         }
     }
 
     pub fn add_request(&mut self, now: Instant, id: RequestId, request: LedgerRequest) {
-        self.waiting.push((id, request));
-        (self.next_at, self.requested_at) = (now, now);
+        self.queue_request(now, Some(id), request);
+    }
+
+    /// Adds `request` to every sync until a view decides it. A request without a `client` never fails for lack of a ledger.
+    pub fn queue_request(
+        &mut self,
+        now: Instant,
+        client: Option<RequestId>,
+        request: LedgerRequest,
+    ) {
+        self.requests.add_request(client, request);
+        (self.next_at, self.earliest_forward_at, self.needs_expedite) = (now, now, true);
+        self.request_forwarded_sync(now);
     }
 
     /// Brings the next sync forward.
     pub fn request_sync(&mut self, now: Instant) {
         self.next_at = self.next_at.min(now.max(self.earliest_at));
+        self.request_forwarded_sync(now);
+    }
+
+    /// As [`request_sync`](Self::request_sync), without a further direct attempt.
+    pub fn request_forwarded_sync(&mut self, now: Instant) {
         self.requested_at = now;
+        self.demand_count += 1;
+        self.schedule_forwarding(now);
     }
 
+    /// Makes a kiosk sync at `at` if its view is old by then. At the start of a window, `window_age` counts as old.
+    pub fn schedule_refresh(&mut self, at: Instant, window_age: Option<Duration>) {
+        let max_age = window_age.map_or(REFRESH_AGE, |age| age.max(MIN_WINDOW_REFRESH_AGE));
+        if self.viewed_at.is_none_or(|viewed_at| at - viewed_at >= max_age) {
+            self.schedule_forwarding(at);
+        }
+    }
+
+    /// Makes an offline gateway try its connection soon, since other nodes wait for it.
+    pub fn expedite_retry(&mut self, now: Instant) {
+        if self.is_offline() {
+            self.next_at = self.next_at.min(now + MIN_RETRY_INTERVAL);
+        }
+    }
+
+    /// Takes the node to be offline until a direct sync, which starts now, shows otherwise.
+    pub fn handle_lost_connection(&mut self, now: Instant) {
+        if self.is_online.replace(false) == Some(true) {
+            self.next_at = self.next_at.min(now.max(self.earliest_at));
+        }
+    }
+
+    pub fn is_online(&self) -> bool {
+        self.is_online == Some(true)
+    }
+
+    pub fn is_offline(&self) -> bool {
+        self.is_online == Some(false)
+    }
+
+    pub fn set_has_gateway(&mut self, has_gateway: bool) {
+        self.requests.has_gateway = has_gateway;
+    }
+
+    /// Whether a client waits for a sync.
+    pub fn has_client(&self) -> bool {
+        self.requests.has_client()
+    }
+
+    /// Returns whether a request was added since the last call.
+    pub fn take_expedite_request(&mut self) -> bool {
+        std::mem::take(&mut self.needs_expedite)
+    }
+
+    /// Iterates over the other parties of the undecided requests.
+    pub fn iter_request_peers(&self) -> impl Iterator<Item = NodeKey> {
+        let parties = self
+            .requests
+            .iter_requests()
+            .filter_map(|it| it.get_opening())
+            .flat_map(|it| it.parties);
+        parties.map(|party| party.key).filter(|key| *key != self.own_key)
+    }
+
+    /// Iterates over the undecided requests that no client waits for.
+    pub fn iter_queued_requests(&self) -> impl Iterator<Item = &LedgerRequest> {
+        self.requests.iter_queued()
+    }
+
+    /// Returns why the ledger has rejected the last queued request that it has decided.
+    pub fn get_queued_rejection(&self) -> Option<&str> {
+        self.requests.queued_rejection.as_deref()
+    }
+
+    /// Returns when a direct sync is due, or the wait of a client ends.
     pub fn get_next_deadline(&self) -> Option<Instant> {
-        self.running.is_none().then_some(self.next_at)
+        let client_deadline =
+            self.requests.get_next_deadline(self.direct.as_ref().map(|it| &it.requests));
+        client_deadline.into_iter().chain(self.direct.is_none().then_some(self.next_at)).min()
     }
 
-    /// Returns the request for the ledger, if a sync is due.
+    /// Returns the outcomes that the clients have not been told.
+    pub fn take_outcomes(&mut self, now: Instant) -> Vec<RequestOutcome> {
+        self.requests.take_outcomes(now, self.direct.as_ref().map(|it| &it.requests))
+    }
+
+    /// Returns the request for the driver, if a direct sync is due.
     pub fn start_due_sync(
         &mut self,
         engine: &mut Engine,
         enrollment: &mut Enrollment,
         now: Instant,
     ) -> Option<Box<Signed<SyncRequest>>> {
-        if self.get_next_deadline().is_none_or(|deadline| now < deadline) {
+        if self.direct.is_some() || now < self.next_at {
             return None;
         }
-        let (mut requests, mut actions) = (Vec::new(), Vec::new());
-        let has_account = self.has_account.unwrap_or_else(|| {
-            engine.get_certification().1.is_some() || engine.iter_channels().next().is_some()
-        });
-        for (id, request) in std::mem::take(&mut self.waiting) {
-            let is_sendable = has_account || !needs_account(&request, self.own_key);
-            let action = make_action(engine, &request).filter(|_| is_sendable);
-            let action_index = action.is_some().then_some(actions.len() as u32);
-            actions.extend(action);
-            requests.push((id, request, action_index));
-        }
-        actions.extend(self.answers.iter().cloned());
-        enrollment.extend_actions(engine, &mut actions);
-        let sync_request = engine.prepare_sync(actions);
-        self.forwarded_indices = (0..)
-            .zip(&sync_request.body.actions)
-            .filter_map(|(index, action)| matches!(action, Action::Forward(_)).then_some(index))
-            .collect();
-        self.reported_epoch = sync_request.body.report.map(|report| report.epoch);
-        self.running = Some((sync_request.body.nonce, requests));
+        let (request, running) = self.sign_sync(engine, enrollment, now);
+        self.direct = Some(running);
         self.earliest_at = now + MIN_INTERVAL;
         self.next_at = now + MAX_RETRY_INTERVAL;
-        Some(Box::new(sync_request))
+        Some(Box::new(request))
     }
 
-    /// Applies the ledger's `answer`. Returns the outcome of each client request of the sync.
-    pub fn finish_sync(
+    /// Applies the driver's `answer`. If the node `has_link`, the requests of a failed sync wait for a gateway.
+    pub fn finish_direct_sync(
         &mut self,
         engine: &mut Engine,
         enrollment: &mut Enrollment,
         context: Context<'_>,
         answer: Result<Box<Signed<AccountView>>, SyncError>,
-    ) -> Result<Vec<RequestOutcome>, StoreError> {
-        let Some((nonce, requests)) = self.running.take() else { return Ok(Vec::new()) };
-        let view = match answer {
-            Ok(signed) => self.apply_view(engine, context, nonce, *signed)?,
-            Err(error) => Err(error.into()),
+        has_link: bool,
+    ) -> Result<SyncResult, StoreError> {
+        let Some(sync) = self.direct.take() else { return Ok(SyncResult::Unanswered) };
+        let now = context.now.monotonic;
+        self.is_online = Some(answer.is_ok());
+        let (result, error) = match answer {
+            Ok(signed) => self.apply_view(engine, enrollment, context, &sync, &signed)?,
+            Err(error) => (SyncResult::Unanswered, Some(error.into())),
         };
-        if view.is_err() {
-            engine.handle_sync_failure(context);
+        self.is_online = Some(result != SyncResult::Unanswered);
+        let Some(mut error) = error else {
+            self.failure_count = 0;
+            // A superseded view has decided nothing.
+            let interval = if result == SyncResult::Applied { self.interval } else { MIN_INTERVAL };
+            self.next_at = self.next_at.min(now + interval);
+            return Ok(result);
+        };
+        engine.handle_sync_failure();
+        self.has_ledger_key = engine.get_ledger_key().is_some();
+        let may_forward = self.is_offline() && has_link && self.has_ledger_key;
+        if let ApiError::LedgerUnreachable(cause) = &mut error
+            && self.is_offline()
+            && has_link
+            && !self.has_ledger_key
+        {
+            cause.push_str("; to use a gateway, set `ledger_key` in config.toml");
         }
-        self.schedule_sync(engine, context.now.monotonic, view.as_ref().ok());
-        if view.as_ref().is_ok_and(|view| enrollment.handle_view(engine, view)) {
-            self.request_sync(context.now.monotonic);
+        self.requests.handle_failure(now, &sync.requests, &error, may_forward);
+        self.next_at = self
+            .next_at
+            .min(now + compute_backoff(self.failure_count).min(self.max_retry_interval));
+        self.failure_count += 1;
+        let is_stale = engine.iter_channels().next().is_some()
+            && engine.estimate_view_age(context.now) >= MAX_VIEW_AGE;
+        if self.forward_at.is_none()
+            && self.forwarded.is_none()
+            && (is_stale || engine.is_awaiting_ledger())
+        {
+            self.schedule_forwarding(now);
         }
-        let mut outcomes = Vec::new();
-        for (id, request, action_index) in requests {
-            let is_unsent = action_index.is_none() && needs_account(&request, self.own_key);
-            match &view {
-                Ok(view) if is_unsent => match check_account(request, view) {
-                    Ok(request) => self.add_request(context.now.monotonic, id, request),
-                    Err(error) => outcomes.push((id, Err(error))),
-                },
-                // The ledger changes no proposal before the wallet's report (X7), which the next sync has.
-                Ok(view)
-                    if view.epoch.is_some_and(|epoch| self.reported_epoch != Some(epoch))
-                        && find_rejection(view, action_index).is_some() =>
-                {
-                    self.add_request(context.now.monotonic, id, request);
-                }
-                _ => outcomes
-                    .push((id, check_request(&request, action_index, &view).map(|()| request))),
-            }
-        }
-        Ok(outcomes)
+        Ok(result)
     }
 
+    /// Returns when the next sync through a gateway is due.
+    pub fn get_forwarding_time(&self) -> Option<Instant> {
+        let at = self
+            .forward_at
+            .filter(|_| self.is_offline() && self.has_ledger_key)?
+            .max(self.earliest_forward_at);
+        Some(
+            self.direct.as_ref().map_or(at, |direct| at.max(direct.started_at + DIRECT_HEAD_START)),
+        )
+    }
+
+    pub fn has_forwarded_sync(&self) -> bool {
+        self.forwarded.is_some()
+    }
+
+    /// Whether a sync that is signed now may do more than the forwarded one.
+    pub fn has_newer_work(&self) -> bool {
+        self.forwarded.as_ref().is_some_and(|sync| sync.demand_count != self.demand_count)
+    }
+
+    /// Returns the request for a gateway.
+    pub fn start_forwarded_sync(
+        &mut self,
+        engine: &mut Engine,
+        enrollment: &mut Enrollment,
+        now: Instant,
+    ) -> Signed<SyncRequest> {
+        let (request, running) = self.sign_sync(engine, enrollment, now);
+        self.requests.mark_forwarded(now);
+        (self.forwarded, self.forward_at) = (Some(running), None);
+        self.earliest_forward_at = now + MIN_FORWARDING_INTERVAL;
+        request
+    }
+
+    /// Notes that a gateway keeps the forwarded sync for a later window.
+    pub fn mark_forwarded_sync_stored(&mut self) {
+        self.forwarded.iter().for_each(|sync| self.requests.mark_stored(&sync.requests));
+    }
+
+    /// Gives up the answer to the forwarded sync, and schedules another: after a backoff if it `has_failed`.
+    pub fn abandon_forwarded_sync(&mut self, now: Instant, has_failed: bool) {
+        self.forwarded = None;
+        if has_failed {
+            // The first failure may only mean that two gateways have delivered the request.
+            let backoff = self.forwarding_failure_count.checked_sub(1).map(compute_backoff);
+            self.earliest_forward_at =
+                self.earliest_forward_at.max(now + backoff.unwrap_or_default());
+            self.forwarding_failure_count += 1;
+        }
+        self.schedule_forwarding(now);
+    }
+
+    /// Applies the `view` that a gateway has delivered. The forwarded sync goes on waiting if it is invalid.
+    pub fn finish_forwarded_sync(
+        &mut self,
+        engine: &mut Engine,
+        enrollment: &mut Enrollment,
+        context: Context<'_>,
+        view: &Signed<AccountView>,
+    ) -> Result<SyncResult, StoreError> {
+        let Some(sync) = self.forwarded.take() else { return Ok(SyncResult::Unanswered) };
+        let (result, _) = self.apply_view(engine, enrollment, context, &sync, view)?;
+        match result {
+            SyncResult::Applied => self.forwarding_failure_count = 0,
+            SyncResult::Unapplied => self.abandon_forwarded_sync(context.now.monotonic, true),
+            SyncResult::Unanswered => self.forwarded = Some(sync),
+        }
+        Ok(result)
+    }
+
+    fn schedule_forwarding(&mut self, at: Instant) {
+        self.forward_at = Some(self.forward_at.map_or(at, |old| old.min(at)));
+    }
+
+    fn sign_sync(
+        &mut self,
+        engine: &mut Engine,
+        enrollment: &mut Enrollment,
+        now: Instant,
+    ) -> (Signed<SyncRequest>, RunningSync) {
+        let has_account = self.has_account.unwrap_or_else(|| {
+            engine.get_certification().1.is_some() || engine.iter_channels().next().is_some()
+        });
+        let (mut actions, requests) =
+            self.requests.build_actions(engine, self.own_key, has_account);
+        actions.extend(self.answers.iter().cloned());
+        enrollment.extend_actions(engine, &mut actions);
+        let (request, ticket) = engine.prepare_sync(now, actions);
+        self.last_sequence = request.body.sequence;
+        let running = RunningSync {
+            ticket,
+            started_at: now,
+            requests,
+            sequence: request.body.sequence,
+            reported_epoch: request.body.report.map(|report| report.epoch),
+            demand_count: self.demand_count,
+        };
+        (request, running)
+    }
+
+    /// Gives the answer to `sync` to the engine. Returns the result, and the error for the clients if it has one.
     fn apply_view(
         &mut self,
         engine: &mut Engine,
+        enrollment: &mut Enrollment,
         context: Context<'_>,
-        nonce: SyncNonce,
-        signed: Signed<AccountView>,
-    ) -> Result<Result<AccountView, ApiError>, StoreError> {
-        let result = engine.handle_account_view(context, nonce, &signed);
-        Ok(match result {
+        sync: &RunningSync,
+        signed: &Signed<AccountView>,
+    ) -> Result<(SyncResult, Option<ApiError>), StoreError> {
+        let error = match engine.handle_account_view(context, &sync.ticket, signed) {
             Ok(()) => {
-                self.has_account = Some(signed.body.balance.is_some());
                 self.mismatch = engine.is_restored().then(|| {
                     format!("ledger {} has no account for this restored wallet", signed.signer)
                 });
-                Ok(signed.body)
+                self.follow_view(engine, context.now.monotonic, sync, &signed.body);
+                if enrollment.handle_view(engine, &signed.body) {
+                    self.request_sync(context.now.monotonic);
+                }
+                return Ok((SyncResult::Applied, None));
             }
-            Err(ViewError::Store(error)) => return Err(error),
-            Err(error @ (ViewError::OtherLedger { .. } | ViewError::OldDatabase(_))) => {
-                Err(ApiError::OtherLedger(self.mismatch.insert(error.to_string()).clone()))
+            Err(error) => error,
+        };
+        let cause = error.to_string();
+        Ok(match error {
+            ViewError::Store(error) => return Err(error),
+            ViewError::Superseded => (SyncResult::Unapplied, None),
+            ViewError::Invalid => {
+                (SyncResult::Unanswered, Some(ApiError::LedgerUnconfirmed(cause)))
             }
-            Err(error @ ViewError::Recovering) => {
+            ViewError::OtherLedger { .. } => (
+                SyncResult::Unanswered,
+                Some(ApiError::OtherLedger(self.mismatch.insert(cause).clone())),
+            ),
+            ViewError::OldDatabase(_) => (
+                SyncResult::Unapplied,
+                Some(ApiError::OtherLedger(self.mismatch.insert(cause).clone())),
+            ),
+            ViewError::Recovering => {
                 self.mismatch = None;
-                Err(ApiError::LedgerUnreachable(error.to_string()))
+                (SyncResult::Unapplied, Some(ApiError::LedgerUnreachable(cause)))
             }
-            Err(error) => Err(ApiError::LedgerUnconfirmed(error.to_string())),
         })
     }
 
-    fn schedule_sync(&mut self, engine: &mut Engine, now: Instant, view: Option<&AccountView>) {
-        let Some(view) = view else {
-            let interval = MIN_RETRY_INTERVAL.saturating_mul(1 << self.failure_count.min(8));
-            self.failure_count += 1;
-            self.next_at = self.next_at.min(now + interval);
-            return;
-        };
-        self.failure_count = 0;
-        let mut interval = self.interval;
-        let has_own_rejection =
-            view.rejections.iter().any(|it| !self.forwarded_indices.contains(&it.action_index));
-        if has_own_rejection {
+    /// Decides the requests of `sync` by its applied `view`, and schedules the next syncs.
+    fn follow_view(
+        &mut self,
+        engine: &Engine,
+        now: Instant,
+        sync: &RunningSync,
+        view: &AccountView,
+    ) {
+        self.has_account = Some(view.balance.is_some());
+        (self.viewed_at, self.forwarded, self.forward_at) = (Some(sync.started_at), None, None);
+        // The ledger changes no proposal before the wallet's report (X7), or after a later sync. The next has both.
+        let lacks_report = view.epoch.is_some_and(|epoch| sync.reported_epoch != Some(epoch));
+        let is_overtaken =
+            sync.sequence < Some(view.sequence) && Some(view.sequence) <= self.last_sequence;
+        self.requests.handle_view(&sync.requests, view, lacks_report || is_overtaken);
+        if !view.rejections.is_empty() {
             // Repeating a rejected action at once would only be rejected again.
             self.earliest_at = now + MIN_RETRY_INTERVAL;
+            self.earliest_forward_at = self.earliest_at;
         }
         let sent = std::mem::replace(&mut self.answers, engine.answer_proposals());
-        if self.answers.iter().any(|answer| !sent.contains(answer)) {
-            interval = Duration::ZERO;
-        } else if !has_own_rejection && engine.is_awaiting_ledger() {
-            let poll_interval = (now - self.requested_at) / POLL_DIVISOR;
-            interval = interval.min(poll_interval.max(MIN_POLL_INTERVAL));
+        if !self.requests.is_empty() || self.answers.iter().any(|answer| !sent.contains(answer)) {
+            (self.next_at, self.earliest_forward_at) = (now, now);
+            self.schedule_forwarding(now);
+        } else if sync.demand_count != self.demand_count {
+            self.schedule_forwarding(now);
+        } else if view.rejections.is_empty() && engine.is_awaiting_ledger() {
+            let interval = (now - self.requested_at) / POLL_DIVISOR;
+            let [min_interval, max_interval] = FORWARDING_POLL_INTERVALS;
+            self.schedule_forwarding(now + interval.clamp(min_interval, max_interval));
+            if !self.is_offline() {
+                self.next_at = self.next_at.min(now + interval.max(MIN_POLL_INTERVAL));
+            }
         }
-        self.next_at = self.next_at.min(now + interval);
     }
 }
 
-/// Whether the ledger rejects `request` while `own_key` has no account. It stores no sequence for such a
-/// key, so a replay could take effect after the funding. The node therefore first asks for its account.
-fn needs_account(request: &LedgerRequest, own_key: NodeKey) -> bool {
-    match request {
-        LedgerRequest::Open(_) => true,
-        LedgerRequest::Accept(opening) => {
-            opening.parties.iter().any(|it| it.key == own_key && it.deposit > Amount::ZERO)
-        }
-        LedgerRequest::Synchronize | LedgerRequest::Cancel(_) => false,
-    }
-}
-
-/// What the next sync sends for a `request` that has waited for `view`.
-fn check_account(request: LedgerRequest, view: &AccountView) -> Result<LedgerRequest, ApiError> {
-    let request = match request {
-        _ if view.balance.is_some() => return Ok(request),
-        LedgerRequest::Open(opening) if view.proposals.iter().any(|it| it.opening == opening) => {
-            LedgerRequest::Accept(opening)
-        }
-        _ => request,
-    };
-    if needs_account(&request, view.account) {
-        let message = "the ledger has no account for this key; ask its operator to fund one";
-        return Err(ApiError::LedgerRejected(message.to_owned()));
-    }
-    Ok(request)
-}
-
-/// Whether the sync that ended with `view` has carried out `request`.
-fn check_request(
-    request: &LedgerRequest,
-    action_index: Option<u32>,
-    view: &Result<AccountView, ApiError>,
-) -> Result<(), ApiError> {
-    let view = match (view, action_index) {
-        (Ok(view), _) => view,
-        (Err(ApiError::LedgerUnconfirmed(cause)), None) => {
-            return Err(ApiError::LedgerUnreachable(cause.clone()));
-        }
-        // An old ledger applies the action, and a host on the path can sign a view with its own key.
-        (Err(ApiError::OtherLedger(cause)), Some(_)) => {
-            return Err(ApiError::LedgerUnconfirmed(cause.clone()));
-        }
-        (Err(error), _) => return Err(error.clone()),
-    };
-    if let Some(rejection) = find_rejection(view, action_index) {
-        return Err(ApiError::LedgerRejected(rejection.message.clone()));
-    }
-    let LedgerRequest::Cancel(proposal) = request else { return Ok(()) };
-    let replacement = view.proposals.iter().find(|it| {
-        let peer_side = it.opening.find_side(&proposal.peer.key);
-        peer_side.is_some_and(|side| (side != it.proposer) == proposal.is_outgoing)
-    });
-    if let Some(id) = replacement.map(|it| it.opening.to_channel_id()) {
-        return Err(ApiError::LedgerRejected(format!(
-            "proposal {id} has replaced it; close that one instead"
-        )));
-    }
-    // Two proposals that cross open a channel with a third id.
-    let opened = view.channels.iter().map(|it| &it.certificate.body.opening).find(|it| {
-        it.generation == proposal.opening.generation && it.find_side(&proposal.peer.key).is_some()
-    });
-    opened.map_or(Ok(()), |opening| {
-        let id = opening.to_channel_id();
-        Err(ApiError::LedgerRejected(format!(
-            "channel {id} has opened meanwhile; close it instead"
-        )))
-    })
-}
-
-fn find_rejection(view: &AccountView, action_index: Option<u32>) -> Option<&Rejection> {
-    view.rejections.iter().find(|it| Some(it.action_index) == action_index)
-}
-
-fn make_action(engine: &Engine, request: &LedgerRequest) -> Option<Action> {
-    Some(match request {
-        LedgerRequest::Synchronize => return None,
-        LedgerRequest::Open(opening) => engine.sign_opening(opening.clone()),
-        LedgerRequest::Accept(opening) => engine.sign_acceptance(opening.clone()),
-        LedgerRequest::Cancel(it) if it.is_outgoing => Action::Withdraw { channel: it.id },
-        LedgerRequest::Cancel(it) => {
-            Action::Refuse { channel: it.id, refusal: ProposalRefusal::Declined }
-        }
-    })
+/// Returns the wait after a failure that follows `failure_count` others.
+fn compute_backoff(failure_count: u32) -> Duration {
+    MIN_RETRY_INTERVAL.saturating_mul(1 << failure_count.min(8)).min(MAX_RETRY_INTERVAL)
 }

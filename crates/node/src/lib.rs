@@ -17,8 +17,9 @@ mod reservations;
 mod town;
 
 mod transport;
+mod uplink;
 
-pub use api::io::{Input, Output, RadioState, RequestId, SyncError};
+pub use api::io::{ForwardError, ForwardId, Input, Output, RadioState, RequestId, SyncError};
 pub use config::{NodeConfig, ReservationOptions};
 pub use meshpay_mesh::MIN_MTU_BYTES;
 pub use node::Node;

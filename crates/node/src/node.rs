@@ -2,6 +2,7 @@
 
 mod dispatch;
 mod effects;
+mod ledger;
 mod messages;
 mod power;
 mod requests;
@@ -14,7 +15,7 @@ use std::time::Duration;
 use meshpay_base::{Instant, Now};
 use meshpay_mesh::{Mesh, MeshConfig};
 use meshpay_protocol::codec::hash;
-use meshpay_protocol::ledger::{AccountView, ChannelList, Signed};
+use meshpay_protocol::ledger::ChannelList;
 use meshpay_protocol::limits::MAX_HOP_COUNT;
 use meshpay_protocol::{
     ChannelId, ChannelPhase, Context, Engine, EngineConfig, Identity, NodeKey, ProposalView, Store,
@@ -22,12 +23,12 @@ use meshpay_protocol::{
 };
 use meshpay_routing::{Router, RouterConfig};
 
-use crate::api::io::{Input, Output, SyncError};
+use crate::api::io::{Input, Output};
 use crate::api::output_queue::OutputQueue;
-use crate::api::{Rejection, RejectionCounts, Response, Statistics};
+use crate::api::{Rejection, RejectionCounts, Statistics};
 use crate::config::NodeConfig;
 use crate::context::NodeContext;
-use crate::ledger_sync::{LedgerRequest, LedgerSync};
+use crate::ledger_sync::LedgerSync;
 use crate::pathfinding::probes::Probes;
 use crate::pathfinding::{Pathfinder, RouterAction};
 use crate::payments::Payments;
@@ -40,6 +41,7 @@ use crate::reservations::Reservations;
 use crate::reservations::policy::PolicyDriver;
 use crate::town::Town;
 use crate::transport::Transport;
+use crate::uplink::Uplink;
 
 /// One boot of one node.
 ///
@@ -57,6 +59,7 @@ pub struct Node {
     peers: Peers<RouterAction>,
     payments: Payments,
     ledger_sync: LedgerSync,
+    uplink: Uplink,
     reservations: Reservations,
     policy_driver: PolicyDriver,
     probes: Probes,
@@ -147,6 +150,13 @@ impl Node {
                 store,
                 derive_seed("town"),
             ),
+            uplink: Uplink::new(
+                now.monotonic,
+                identity.clone(),
+                kind,
+                config.is_gateway,
+                u32::from_le_bytes(hash("uplink", &seed).truncate()),
+            ),
             probes: Probes::new(identity.clone(), derive_seed("probes")),
             power: Power::new(now.monotonic, kind, config.power),
             transport: Transport::new(
@@ -167,6 +177,7 @@ impl Node {
             ledger_sync: LedgerSync::new(
                 now.monotonic,
                 key,
+                kind,
                 Duration::from_secs(config.ledger_interval_s),
             ),
             reservations: Reservations::default(),
@@ -239,31 +250,15 @@ impl Node {
                 self.needs_exchange = true;
                 self.engine.finish_commit();
             }
-            Input::Ledger(answer) => self.finish_sync(now, store, answer)?,
+            Input::Ledger(answer) => {
+                self.needs_exchange = true;
+                self.finish_direct_sync(now, store, answer)?;
+            }
+            Input::LedgerForwarded { id, result } => {
+                self.needs_exchange = true;
+                self.uplink.finish_forward(instant, &mut self.ledger_sync, id, result);
+            }
         }
-        Ok(())
-    }
-
-    fn finish_sync(
-        &mut self,
-        now: Now,
-        store: &dyn Store,
-        answer: Result<Box<Signed<AccountView>>, SyncError>,
-    ) -> Result<(), StoreError> {
-        self.needs_exchange = true;
-        let context = NodeContext::new(now, store, &self.transport, &self.peers.reachability);
-        let outcomes = self.ledger_sync.finish_sync(
-            &mut self.engine,
-            &mut self.town.enrollment,
-            context.as_engine_context(),
-            answer,
-        )?;
-        self.transport.expedite_lock_offers(&mut self.engine, now.monotonic, false);
-        for (id, outcome) in outcomes {
-            let result = outcome.map(|it| self.make_ledger_response(now, store, it));
-            self.emit_when_durable(Output::Reply { id, result });
-        }
-        self.transport.update_certification(&self.engine, now.monotonic);
         Ok(())
     }
 
@@ -327,6 +322,7 @@ impl Node {
             rejection_counts: self.rejection_counts,
             busy_channel_count: self.engine.count_busy_hub_channels(),
             commit_count: self.commit_count,
+            uplink_message_count: self.uplink.get_message_count(),
             ..self.transport.get_statistics()
         };
         for channel in self.engine.iter_channels() {
@@ -364,24 +360,7 @@ impl Node {
     }
 
     fn find_proposal(&self, id: ChannelId) -> Option<ProposalView> {
-        self.engine.iter_proposals().find(|proposal| proposal.id == id)
-    }
-
-    /// The response to a `request` that the ledger has carried out.
-    fn make_ledger_response(
-        &self,
-        now: Now,
-        store: &dyn Store,
-        request: LedgerRequest,
-    ) -> Response {
-        match request {
-            LedgerRequest::Synchronize => Response::Info(Box::new(self.get_info(now, store))),
-            LedgerRequest::Open(opening) | LedgerRequest::Accept(opening) => {
-                let id = opening.to_channel_id();
-                self.describe_channel(id).unwrap_or(Response::Proposed(id))
-            }
-            LedgerRequest::Cancel(proposal) => Response::Withdrawn(proposal),
-        }
+        self.list_proposals().into_iter().find(|proposal| proposal.id == id)
     }
 
     /// Emits `output` once everything that it can reveal is durable.

@@ -12,7 +12,7 @@ mod message_sender;
 mod private_resumes;
 mod pseudonyms;
 pub(crate) mod retransmit;
-mod transfers;
+pub(crate) mod transfers;
 mod tunnel;
 mod tunnel_queue;
 mod urgency;
@@ -25,7 +25,7 @@ use meshpay_mesh::{Frame, Mesh, PathEstimate};
 pub(crate) use meshpay_mesh::{Locator, Priority};
 use meshpay_protocol::{ChannelPhase, ChannelView, Engine, Identity, NodeKey, Outgoing};
 
-use self::control::OutgoingControlMessage;
+use self::control::{ControlKind, OutgoingControlMessage};
 use self::envelope::{Envelopes, Packed, is_channel_message};
 use self::message_sender::MessageSender;
 use self::tunnel_queue::TunnelQueue;
@@ -222,13 +222,21 @@ impl Transport {
         outgoing: &OutgoingControlMessage,
         receiver_key: &NodeKey,
     ) {
-        let receiver = (receiver_key, engine.get_peer_key(outgoing.receiver).is_some());
+        // A restored peer may not know this node's key before the ledger has listed their channel.
+        let knows_key = engine.get_peer_key(outgoing.receiver).is_some()
+            && outgoing.control.kind != ControlKind::Uplink;
+        let receiver = (receiver_key, knows_key);
         let own_locator = self.mesh.get_locator();
         if let Some(packed) =
             self.envelopes.pack_control_message(now, outgoing, receiver, own_locator)
         {
             packed.send(now, &mut self.mesh);
         }
+    }
+
+    /// Sends `payload` in the clear to the nearby kiosks except `excluded`.
+    pub fn broadcast_to_kiosks(&mut self, now: Instant, payload: &[u8], excluded: Option<Locator>) {
+        self.mesh.broadcast_to_kiosks(now, payload, excluded);
     }
 
     /// Sends `outgoing` to the alias that is its receiver.

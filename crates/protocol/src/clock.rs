@@ -20,6 +20,9 @@ use crate::state::BootNonce;
 
 /// The smallest difference between two clocks that a node reports.
 const MIN_REPORTED_ERROR: Duration = Duration::from_secs(30);
+/// The longest round trip of a sync whose time counts as exact. Its error then causes no report.
+pub(crate) const MAX_EXACT_ROUND_TRIP: Duration = Duration::from_secs(25);
+const _: () = assert!(MAX_EXACT_ROUND_TRIP.as_secs() < MIN_REPORTED_ERROR.as_secs());
 /// The longest time that a peer's reading is assumed to have been under way.
 const MAX_READING_DELAY: Duration = Duration::from_secs(3600);
 /// The channel peers whose readings a node keeps.
@@ -109,14 +112,26 @@ impl Anchor {
     }
 }
 
+/// The time in a view of the ledger.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct SignedTime {
+    pub time: Timestamp,
+    /// Whether the ledger knows that its clock may be far behind.
+    pub is_lower_bound: bool,
+    /// Whether the sync's round trip exceeded [`MAX_EXACT_ROUND_TRIP`].
+    pub is_delayed: bool,
+}
+
 /// The clocks of one boot.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Clock {
     booted_at: Instant,
     /// The last time that the ledger signed; zero if this node has never reached it.
     signed_time: Timestamp,
-    /// When `signed_time` arrived; absent if that was before this boot.
-    signed_at: Option<Instant>,
+    /// The signed time from which the ledger's clock is extrapolated, at its arrival. Absent until this boot has one.
+    anchor: Option<Anchor>,
+    /// Whether `anchor` is from a delayed view, and so may be behind by that delay.
+    is_anchor_delayed: bool,
     /// Whether the ledger has marked its last time as a lower bound.
     is_lower_bound: bool,
     /// The estimate at the last step, or at the first [`poll_step`](Self::poll_step).
@@ -131,7 +146,8 @@ impl Clock {
         Self {
             booted_at: now,
             signed_time,
-            signed_at: None,
+            anchor: None,
+            is_anchor_delayed: false,
             is_lower_bound: false,
             reported_time: None,
             peer_times,
@@ -144,20 +160,29 @@ impl Clock {
         self.signed_time
     }
 
-    /// Whether the ledger has told its time in this boot, and not as a lower bound.
+    /// Whether the ledger has told its time in this boot, neither late nor as a lower bound.
     pub fn has_exact_time(&self) -> bool {
-        self.signed_at.is_some() && !self.is_lower_bound
+        self.anchor.is_some() && !self.is_anchor_delayed && !self.is_lower_bound
     }
 
     pub fn get_boot_instant(&self) -> Instant {
         self.booted_at
     }
 
-    /// Notes the `time` in the ledger's answer to a sync of this boot.
-    pub fn set_signed_time(&mut self, now: Instant, time: Timestamp, is_lower_bound: bool) {
+    /// Notes the time in the ledger's answer to a sync of this boot. That time was true at some instant of the round
+    /// trip, so a delayed one is only a lower bound, and replaces no later estimate (U4).
+    pub fn set_signed_time(&mut self, now: Instant, signed: SignedTime) {
+        let SignedTime { time, is_lower_bound, is_delayed } = signed;
+        let (min_time, had_exact_time) = (self.get_min_time(now), self.has_exact_time());
         self.is_lower_bound = is_lower_bound;
-        if time > self.signed_time || self.signed_at.is_none() {
-            (self.signed_time, self.signed_at) = (self.signed_time.max(time), Some(now));
+        let is_later = time > self.signed_time;
+        self.signed_time = self.signed_time.max(time);
+        if !is_delayed && (is_later || self.anchor.is_none() || self.is_anchor_delayed) {
+            self.anchor = Some(Anchor { time: self.signed_time, at: now });
+            self.is_anchor_delayed = false;
+        } else if is_delayed && (time > min_time || !had_exact_time) {
+            self.anchor = Some(Anchor { time: time.max(min_time), at: now });
+            self.is_anchor_delayed = true;
         }
     }
 
@@ -168,7 +193,8 @@ impl Clock {
 
     /// The time that the ledger's clock has reached at least.
     pub fn get_min_time(&self, now: Instant) -> Timestamp {
-        Anchor { time: self.signed_time, at: self.signed_at.unwrap_or(self.booted_at) }
+        self.anchor
+            .unwrap_or(Anchor { time: self.signed_time, at: self.booted_at })
             .extrapolate(now)
     }
 
@@ -186,7 +212,7 @@ impl Clock {
         } else if (min_time..=max_time).contains(&now.wall) {
             Some(now.wall)
         } else {
-            let time = find_peer_time().or(self.signed_at.map(|_| min_time))?;
+            let time = find_peer_time().or(self.anchor.map(|_| min_time))?;
             let is_confirmed =
                 now.wall > max_time && (time - now.wall).max(now.wall - time) < CLOCK_TOLERANCE;
             Some(if is_confirmed { now.wall } else { time.clamp(min_time, max_time) })
@@ -402,10 +428,39 @@ mod tests {
         clock
     }
 
+    fn create_signed_time(offset_s: u64, is_delayed: bool) -> SignedTime {
+        SignedTime { time: Timestamp(SIGNED.0 + offset_s), is_lower_bound: false, is_delayed }
+    }
+
+    #[test]
+    fn delayed_ledger_time_replaces_neither_the_wall_clock_nor_an_exact_time() {
+        for has_exact_time in [false, true] {
+            let mut clock = create_clock(&[]);
+            if has_exact_time {
+                clock.set_signed_time(Instant(0), create_signed_time(DAY_S, false));
+            }
+            let now = create_now(DAY_S, SIGNED.0 + 2 * DAY_S);
+            clock.set_signed_time(now.monotonic, create_signed_time(DAY_S + 60, true));
+            assert_eq!((clock.get_time(now), clock.find_error(now)), (now.wall, None));
+            assert_eq!(clock.get_signed_time(), Timestamp(SIGNED.0 + DAY_S + 60));
+            assert_eq!(clock.has_exact_time(), has_exact_time);
+        }
+    }
+
+    #[test]
+    fn delayed_ledger_time_raises_an_exact_time_that_is_behind() {
+        let mut clock = create_clock(&[]);
+        clock.set_signed_time(Instant(0), create_signed_time(0, false));
+        let now = create_now(100, 0);
+        clock.set_signed_time(now.monotonic, create_signed_time(DAY_S, true));
+        assert_eq!(clock.get_time(now), Timestamp(SIGNED.0 + DAY_S));
+        assert!(!clock.has_exact_time());
+    }
+
     #[test]
     fn ledger_time_of_this_boot_overrides_the_wall_clock() {
         let mut clock = create_clock(&[]);
-        clock.set_signed_time(Instant(0), Timestamp(SIGNED.0 + 7200), false);
+        clock.set_signed_time(Instant(0), create_signed_time(7200, false));
         let now = create_now(10, SIGNED.0 + 10);
         assert_eq!(clock.get_time(now), Timestamp(SIGNED.0 + 7210));
         let expected = ClockError { offset_s: -7200, reference: ClockReference::Ledger };
@@ -443,7 +498,8 @@ mod tests {
         let find_days = |is_lower_bound: Option<bool>, wall_s| {
             let mut clock = create_clock(&[]);
             if let Some(is_lower_bound) = is_lower_bound {
-                clock.set_signed_time(Instant(0), SIGNED, is_lower_bound);
+                let signed = SignedTime { is_lower_bound, ..create_signed_time(0, false) };
+                clock.set_signed_time(Instant(0), signed);
             }
             let mut days = (-100..100).filter(|day| {
                 let date = Timestamp(SIGNED.0.saturating_add_signed(day * DAY_S.cast_signed()));

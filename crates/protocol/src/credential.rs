@@ -21,6 +21,11 @@ impl Credential {
         Self { kind, signature: ledger.sign(&Self::hash_subject(key, kind)) }
     }
 
+    /// Returns whether the ledger with `ledger_key` has issued this credential to `key`.
+    pub fn is_valid(&self, ledger_key: NodeKey, key: NodeKey) -> bool {
+        ledger_key.verify(&Self::hash_subject(key, self.kind), &self.signature)
+    }
+
     /// What the ledger signs.
     pub fn hash_subject(key: NodeKey, kind: NodeKind) -> Digest {
         hash("credential", &(key, kind))

@@ -3,6 +3,7 @@
 mod encrypted;
 mod recovery;
 mod refill;
+mod sealed;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,6 +17,7 @@ pub use self::recovery::{
     Attestation, ChannelStatement, Epoch, RecoveryReport, StatementStatus, hash_statement,
 };
 pub use self::refill::{RefillRefusal, RefusedRefill};
+pub use self::sealed::{KnownListingIds, KnownListings, SealedAnswer, SealedRequest};
 use crate::amount::Amount;
 use crate::codec::embedded;
 use crate::codec::{Digest, hash};
@@ -242,8 +244,6 @@ pub enum Action {
     /// Files the proof of a lock that the account holder received on a closed channel, unless that lock
     /// is refunded. An earlier boot's release then cannot leave the hops before it paid (L3).
     Settle { channel: ChannelId, index: u64, proof: Proof },
-    /// Applies the actions of a channel peer that does not reach the ledger (L9).
-    Forward(Box<Signed<CloseActions>>),
     /// Leaves a state of an open channel, which replaces any older one that the account holder submits
     /// later (V9). A node files one for each `lock`, an offerer and an index, which the ledger ignores.
     FileState { channel: ChannelId, lock: (Side, u64), evidence: Box<SignedState> },
@@ -287,37 +287,6 @@ pub struct ExpectedLock {
     pub location: LockReference,
     #[n(1)]
     pub total: Amount,
-}
-
-/// What one party does at the ledger for the close of `channel` (L9).
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct CloseActions {
-    pub channel: ChannelId,
-    pub boot_nonce: BootNonce,
-    /// A list of [`Action`]s, encoded so that no message can nest them without bound.
-    pub encoded_actions: Vec<u8>,
-}
-
-impl Signable for CloseActions {
-    const DOMAIN: &'static str = "close-actions";
-}
-
-/// The ledger's answer to [`CloseActions`], once the channel is closed. It tells nothing of the
-/// parties' other channels.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct CloseResult {
-    pub channel: ChannelId,
-    pub outcome: Outcome,
-    pub submitted_ranks: Option<SubmittedRanks>,
-    /// Whether the parties have no later channel, as of a time within the boot `boot_nonce`.
-    pub is_newest: bool,
-    pub boot_nonce: BootNonce,
-    pub fences: Fences,
-    pub attestation: Option<Signed<Attestation>>,
-}
-
-impl Signable for CloseResult {
-    const DOMAIN: &'static str = "close-result";
 }
 
 /// What the ledger holds for one virtual channel: of each kind, the one with the highest total.
@@ -428,8 +397,6 @@ pub struct AccountView {
     pub submitted_ranks: BTreeMap<ChannelId, SubmittedRanks>,
     /// The fences of each closed channel that has one.
     pub fences: BTreeMap<ChannelId, Fences>,
-    /// The answers to the sync's [`Action::Forward`]s.
-    pub close_results: Vec<Signed<CloseResult>>,
     /// The proposals by and to the account holder.
     pub proposals: Vec<Proposal>,
     /// The account's part of the roster, unless the sync's [`Action::ReportReadiness`] has its digest.

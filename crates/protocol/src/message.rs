@@ -18,7 +18,7 @@ use crate::codec::embedded;
 use crate::codec::{Digest, hash};
 use crate::funding::{FundingClaim, FundingCondition, FundingSet};
 use crate::keys::{NodeKey, Signature};
-use crate::ledger::{Certificate, ChannelStatement, CloseActions, CloseResult, Signed};
+use crate::ledger::{Certificate, ChannelStatement};
 use crate::lock::{AttemptId, ChannelId, Lock, LockSalt};
 use crate::records::HistoryState;
 use crate::state::{BootNonce, Operation, OperationList, SignedState};
@@ -75,10 +75,6 @@ pub enum Message {
     Secrets { payment_id: PaymentId, set: Box<PartSet> },
     /// Payer to payee: the receipt of a payment that the payee may have lost (V15).
     ReturnedReceipt(CompactReceipt),
-    /// Asks the channel peer to take these actions to the ledger (L9).
-    CloseActions(Box<Signed<CloseActions>>),
-    /// Answers [`Message::CloseActions`].
-    CloseResult(Box<Signed<CloseResult>>),
     /// Answers [`Message::ChannelQuery`] if a channel of the pair is closing or closed (S9).
     ChannelSummary(Box<ChannelSummary>),
     /// Funder to beneficiary: [`Message::ReturnedReceipt`] for a voucher.

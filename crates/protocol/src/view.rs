@@ -101,6 +101,25 @@ pub struct ProposalView {
     pub peer: Party,
     pub refusal: Option<ProposalRefusal>,
     pub opening: Opening,
+    /// Whether a request of this node about the proposal waits for a gateway.
+    pub is_queued: bool,
+}
+
+impl ProposalView {
+    /// Describes `proposal` for the party with `own_key`, if that is one.
+    pub fn describe(proposal: &crate::ledger::Proposal, own_key: NodeKey) -> Option<Self> {
+        let opening = &proposal.opening;
+        let side = opening.find_side(&own_key)?;
+        Some(Self {
+            id: opening.to_channel_id(),
+            is_outgoing: side == proposal.proposer,
+            own_deposit: opening.parties[side].deposit,
+            peer: opening.parties[side.opposite()],
+            refusal: proposal.refusal,
+            opening: opening.clone(),
+            is_queued: false,
+        })
+    }
 }
 
 /// The stage of a channel.

@@ -43,6 +43,10 @@ pub struct Config {
     pub lock_slot_count: Option<usize>,
     /// The addresses of the ledger's replicas.
     pub ledger: Option<LedgerAddresses>,
+    /// The ledger's public key, for a wallet whose channel list has none. A gateway serves only a wallet that knows it.
+    pub ledger_key: Option<meshpay_protocol::NodeKey>,
+    /// Whether the node forwards the ledger syncs of others while it has a connection; `None` for the default, which is on.
+    pub gateway: Option<bool>,
     /// The most channel hops in a route.
     pub max_hop_count: usize,
     /// How long after a payment's timeout its payee still waits for the secret; `None` for the default.
@@ -149,6 +153,8 @@ impl Default for Config {
             internet_peers: Vec::new(),
             lock_slot_count: None,
             ledger: None,
+            ledger_key: None,
+            gateway: None,
             max_hop_count: 6,
             grace_period_s: None,
             history_log: None,

@@ -22,10 +22,11 @@ const FILE_PREFIX: &str = "channels.witness-";
 
 /// Reads the channel list for a boot, marks it as restored if it is a copy, and gives it a copy marker.
 /// `has_history` says whether the store has a history entry, which takes a channel.
-/// Fails without a write if a new or copied list is not that of `key`.
+/// Fails without a write if a new or copied list is not that of `key`, or if the list has another key than `ledger_key`.
 pub(crate) fn load_channel_list(
     home: &Home,
     key: NodeKey,
+    ledger_key: Option<NodeKey>,
     has_history: bool,
 ) -> Result<ChannelList, HomeError> {
     let path = home.get_channel_list_path();
@@ -39,6 +40,15 @@ pub(crate) fn load_channel_list(
             ChannelList::decode_with_copy_marker(&bytes?).map_err(HomeError::wrap_invalid(&path))?
         }
     };
+    if let Some((listed, given)) =
+        list.ledger_key.zip(ledger_key).filter(|(listed, given)| listed != given)
+    {
+        let cause = format!(
+            "the wallet's ledger has the key {listed}, but `ledger_key` in config.toml is {given}"
+        );
+        return Err(HomeError::wrap_invalid(&path)(cause));
+    }
+    list.ledger_key = list.ledger_key.or(ledger_key);
     void_foreign_channels(&mut list);
     let path = get_copy_marker_path(home, &list);
     if expected.is_some()

@@ -28,7 +28,7 @@ pub use funds::{Balance, Funds, FundsPart, FundsState, Peer};
 pub use history::{HistoryEntry, HistoryKind, HistoryPage, HistoryQuery};
 pub use invoice::{Invoice, InvoicePage, InvoiceQuery, InvoiceRequest, InvoiceStatus};
 pub use meshpay_node::api::HistoryState;
-pub use node::{ErrorBody, ErrorCode, Event, Info, Statistics};
+pub use node::{ErrorBody, ErrorCode, Event, Info, LedgerRoute, Statistics};
 pub use payee::{Payee, PayeeRequest};
 pub use payment::{
     PayRequest, Payment, PaymentPart, PaymentStatus, Receipt, Target, TextRequest, Wait, WaitQuery,

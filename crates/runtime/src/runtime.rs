@@ -263,7 +263,8 @@ impl NodeRuntime {
             .map_err(|error| Fault::from_database_error(home, error))?;
         let history = Engine::list_history(&store, None, 1)
             .map_err(|error| Fault::from_store_error(home, error))?;
-        let channel_list = load_channel_list(home, self.identity.key(), !history.is_empty())?;
+        let channel_list =
+            load_channel_list(home, self.identity.key(), config.ledger_key, !history.is_empty())?;
         let mut power = config.power.unwrap_or_default();
         match home.read_power_mode() {
             Ok(mode) => power.mode = mode.unwrap_or(power.mode),
@@ -276,6 +277,7 @@ impl NodeRuntime {
             max_hop_count: config.max_hop_count,
             grace_period_s: config.grace_period_s,
             slot_count: config.lock_slot_count.unwrap_or(RADIO_SLOT_COUNT),
+            is_gateway: config.gateway.unwrap_or(true),
             record_history: self.history_log.is_some(),
             funding: config.funding.unwrap_or_default(),
             reservations: config.reservations.unwrap_or_default(),

@@ -11,6 +11,7 @@ mod world;
 pub use node::AdmitAll;
 pub use packet::{Kind, Packet};
 pub use world::{
-    DAY, DEPOSIT, FEE, Forgery, HOLD_DURATION, LEDGER_SYNC_INTERVAL, LIFETIME, NodeIndex,
-    PaymentIndex, REFILL_FUNDS, ReservationIndex, START, Setup, Status, TIMEOUT, Violation, World,
+    DAY, DEPOSIT, FEE, Forgery, GatewayStep, HOLD_DURATION, LEDGER_SYNC_INTERVAL, LIFETIME,
+    NodeIndex, PaymentIndex, REFILL_FUNDS, ReservationIndex, START, Setup, Status, TIMEOUT,
+    Violation, World,
 };

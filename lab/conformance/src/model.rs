@@ -4,6 +4,7 @@
 mod absence_catalog;
 mod catalog;
 mod forgeries;
+mod gateway_catalog;
 mod history_catalog;
 mod hub_channels;
 mod recovery_catalog;

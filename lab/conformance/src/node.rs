@@ -10,8 +10,8 @@ use meshpay_protocol::state::BootNonce;
 use meshpay_protocol::{
     Admission, Amount, ChannelId, Context, Effect, Engine, EngineConfig, IdUse, Identity,
     InvoiceId, InvoiceStatus, LockOffer, MemoryStore, Message, NodeKey, Order, PaymentId,
-    ReleaseCause, RequestError, ReservationId, ReservationOrder, RouteHop, Topic, ViewError,
-    WriteBatch,
+    ReleaseCause, RequestError, ReservationId, ReservationOrder, RouteHop, SyncTicket, Topic,
+    ViewError, WriteBatch,
 };
 
 use crate::TIMEOUT;
@@ -106,11 +106,16 @@ pub(crate) enum Input {
         channel: ChannelId,
         deposit: Amount,
     },
-    /// Signs a sync and discards it, so that the next one has another nonce and sequence.
-    SkipSync,
     QueryChannel(Address),
     SyncFailure,
-    View(Shared<Signed<AccountView>>),
+    /// Signs a sync without further actions, so that the next one has another nonce and sequence.
+    PrepareSync,
+    View {
+        ticket: SyncTicket,
+        view: Shared<Signed<AccountView>>,
+        /// Whether `view` is the ledger's prompt answer to the sync of `ticket`.
+        is_trusted: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -123,6 +128,8 @@ pub(crate) struct Node {
     pub newest_invoice: Option<InvoiceId>,
     pub config: EngineConfig,
     pub boot_count: u32,
+    /// Whether a view from a gateway has made this boot report an old ledger.
+    pub has_doubted_late_view: bool,
     admission: AdmitAll,
     /// The messages that wait for an answer.
     topics: BTreeSet<Topic>,
@@ -151,6 +158,7 @@ impl Node {
             newest_invoice: None,
             config,
             boot_count,
+            has_doubted_late_view: false,
             admission,
             topics: BTreeSet::new(),
             unfinished_commit: None,
@@ -209,14 +217,18 @@ impl Node {
             Input::Close { channel, force } => engine.close_channel(channel, force).unwrap_or(()),
             // A refusal shows in that nothing is queued.
             Input::Refill { channel, deposit } => _ = engine.refill_channel(channel, deposit),
-            Input::SkipSync => _ = engine.prepare_sync(Vec::new()),
-            Input::SyncFailure => engine.handle_sync_failure(context),
+            Input::SyncFailure => engine.handle_sync_failure(),
             Input::QueryChannel(peer) => engine.query_channel(peer),
-            Input::View(view) => {
-                match engine.handle_account_view(context, view.body.nonce, &view) {
-                    Err(ViewError::Recovering | ViewError::OldDatabase(_)) => {
-                        engine.handle_sync_failure(context)
+            Input::PrepareSync => _ = engine.prepare_sync(now.monotonic, Vec::new()),
+            Input::View { ticket, view, is_trusted } => {
+                match engine.handle_account_view(context, &ticket, &view) {
+                    Err(error @ (ViewError::Recovering | ViewError::OldDatabase(_))) => {
+                        self.has_doubted_late_view |= !is_trusted && error != ViewError::Recovering;
+                        engine.handle_sync_failure()
                     }
+                    Err(
+                        ViewError::Superseded | ViewError::Invalid | ViewError::OtherLedger { .. },
+                    ) if !is_trusted => {}
                     result => result.unwrap(),
                 }
             }

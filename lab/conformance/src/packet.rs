@@ -63,9 +63,7 @@ impl Packet {
             Message::Refusal { .. } => Kind::Refusal,
             Message::Funder(_) => Kind::Funder,
             Message::Beneficiary(_) => Kind::Beneficiary,
-            Message::CloseNotice(_) | Message::CloseActions(_) | Message::CloseResult(_) => {
-                Kind::CloseNotice
-            }
+            Message::CloseNotice(_) => Kind::CloseNotice,
             Message::ReturnedReceipt(_)
             | Message::ReturnedVoucher(_)
             | Message::ReceiptAck { .. }

@@ -5,6 +5,7 @@ mod adversary;
 mod clients;
 mod closes;
 mod funding_adversary;
+mod gateway;
 mod holdings;
 mod ledger;
 mod ledger_recovery;
@@ -30,6 +31,7 @@ use meshpay_protocol::{
 
 pub use self::adversary::Forgery;
 use self::adversary::Knowledge;
+pub use self::gateway::GatewayStep;
 pub use self::oracle::Violation;
 use self::payments::Observations;
 pub use self::payments::{PaymentIndex, Status};
@@ -84,6 +86,8 @@ impl Setup {
 /// The node after an input, the messages that it sent, and its other effects.
 type Transition = Arc<(Shared<Node>, Vec<Packet>, Vec<Effect>)>;
 
+type SharedView = Shared<Signed<AccountView>>;
+
 /// What all worlds that descend from one setup have in common. It is no part of their state.
 #[derive(Default)]
 struct Environment {
@@ -92,7 +96,8 @@ struct Environment {
     ledgers: Memo<Shared<Ledger>>,
     transitions: Memo<Transition>,
     syncs: Memo<Shared<Signed<SyncRequest>>>,
-    views: Memo<(Shared<Ledger>, Shared<Signed<AccountView>>)>,
+    prepared_syncs: Memo<ledger::PreparedSync>,
+    views: Memo<(Shared<Ledger>, Option<SharedView>)>,
     forgeries: Memo<Option<Packet>>,
     conditions: Memo<Option<meshpay_protocol::funding::OpenedCondition>>,
     claims: Memo<Arc<meshpay_protocol::funding::FundingClaim>>,
@@ -140,6 +145,9 @@ pub struct World {
     ledger_backup: Option<Shared<Ledger>>,
     /// The ledger requests in flight. Their senders no longer wait for an answer.
     delayed_syncs: Vec<Shared<Signed<SyncRequest>>>,
+    held_syncs: Vec<gateway::HeldSync>,
+    /// The first wrong statement that an answer from the gateway has caused.
+    gateway_violation: Option<Violation>,
     elapsed: Duration,
     observations: Shared<Observations>,
 }
@@ -198,6 +206,8 @@ impl World {
             ledger: Shared::new(ledger),
             ledger_backup: None,
             delayed_syncs: Vec::new(),
+            held_syncs: Vec::new(),
+            gateway_violation: None,
             elapsed: Duration::ZERO,
             observations: Shared::new(Observations::default()),
         };

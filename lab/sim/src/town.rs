@@ -257,6 +257,8 @@ struct Town<'a> {
     ledger_restore: Option<ledger_restore::RestoreProgress>,
     /// The only node that reaches the ledger, during an absence with [`Disruptions::sparse_syncs`].
     only_online_node: Option<NodeId>,
+    /// What a gateway with [`SyncFault::ReplacedAnswer`] returns.
+    last_sealed_answer: Option<meshpay_protocol::ledger::SealedAnswer>,
     /// The ledger's encoded records, as of the last checkpoint.
     ledger_records: BTreeMap<RecordKey, Vec<u8>>,
     /// By node, the bytes of the payment messages that it created before the storm.
@@ -343,6 +345,7 @@ impl<'a> Town<'a> {
                 .map(|plan| ledger_restore::RestoreProgress::new(plan, empty_ledger)),
             ledger,
             only_online_node: None,
+            last_sealed_answer: None,
             ledger_records: BTreeMap::new(),
             pre_storm_bytes: Vec::new(),
             clients: Clients::new(scenario, options.repeats_finished_payments),
@@ -478,6 +481,9 @@ impl<'a> Town<'a> {
             }
             EventKind::Report(Report::SyncRequest(sync_request)) => {
                 self.handle_sync_request(time_us, node, sync_request)
+            }
+            EventKind::Report(Report::ForwardedRequest(id, request)) => {
+                self.handle_forwarded_request(time_us, node, id, &request)
             }
             EventKind::Report(Report::Recording(recording)) => {
                 self.schedule_replays(node, &recording)

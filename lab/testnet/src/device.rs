@@ -33,6 +33,7 @@ pub(crate) struct Device {
     pub node: Option<Node>,
     pub boot_count: u32,
     pub is_ledger_reachable: bool,
+    pub forwarder: crate::gateway::Forwarder,
     /// Whether the node drops the packets that it has acknowledged, as with a full queue.
     pub is_overloaded: bool,
     /// Whether the node has turned its radio off, or its system has.

@@ -13,11 +13,13 @@
 //! ```
 
 mod device;
+mod gateway;
 mod network;
 mod setup;
 mod wallet;
 
 pub use device::{Disk, DiskState};
+pub use gateway::GatewayFault;
 pub use network::{LinkOptions, TestNetwork};
 pub use setup::{DEPOSIT_CENTS, FEE_CENTS, Setup};
 

@@ -6,12 +6,14 @@ use std::time::Duration;
 use meshpay_base::{Instant, LinkId, LinkKind, Now, Timestamp};
 use meshpay_ledger::Ledger;
 use meshpay_node::api::{ApiError, Request, Response};
-use meshpay_node::{DeviceStatus, Input, Output, RadioState, RequestId, SyncError};
+use meshpay_node::{
+    DeviceStatus, ForwardError, ForwardId, Input, Output, RadioState, RequestId, SyncError,
+};
 use meshpay_protocol::WriteBatch;
-use meshpay_protocol::ledger::{Signed, SyncRequest};
+use meshpay_protocol::ledger::{SealedRequest, Signed, SyncRequest};
 
-use crate::NodeIndex;
 use crate::device::{Device, Disk, DiskState};
+use crate::{GatewayFault, NodeIndex};
 
 pub(crate) const START_TIME: Timestamp = Timestamp(1_800_000_000);
 const COMMIT_DURATION: Duration = Duration::from_millis(2);
@@ -41,6 +43,7 @@ enum Event {
     Frame { sender: NodeIndex, bytes: Vec<u8> },
     Commit(WriteBatch),
     LedgerRequest(Box<Signed<SyncRequest>>),
+    ForwardedRequest(ForwardId, SealedRequest),
 }
 
 /// Nodes, their links and a ledger. At a node, the id of a link is the index of its other end.
@@ -185,6 +188,21 @@ impl TestNetwork {
         self.devices[node].is_ledger_reachable = is_reachable;
     }
 
+    /// Makes `node` a dishonest gateway, or with `None` an honest one.
+    pub fn set_gateway_fault(&mut self, node: NodeIndex, fault: Option<GatewayFault>) {
+        self.devices[node].forwarder.fault = fault;
+    }
+
+    /// The requests of other nodes that `node` has had for the ledger while it reached it.
+    pub fn get_forward_count(&self, node: NodeIndex) -> usize {
+        self.devices[node].forwarder.request_count
+    }
+
+    /// The bytes of those requests and their answers.
+    pub fn get_forwarded_byte_count(&self, node: NodeIndex) -> usize {
+        self.devices[node].forwarder.byte_count
+    }
+
     /// Makes `node` drop the packets that it has acknowledged, as with a full queue.
     pub fn set_overloaded(&mut self, node: NodeIndex, is_overloaded: bool) {
         self.devices[node].is_overloaded = is_overloaded;
@@ -319,6 +337,17 @@ impl TestNetwork {
             Event::LedgerRequest(_) => {
                 Input::Ledger(Err(SyncError::NotApplied("the internet is down".to_owned())))
             }
+            Event::ForwardedRequest(id, request) if self.devices[node].is_ledger_reachable => {
+                let (now, forwarder) = (self.get_now().wall, &mut self.devices[node].forwarder);
+                let Some(result) = forwarder.forward_request(&mut self.ledger, now, &request)
+                else {
+                    return;
+                };
+                Input::LedgerForwarded { id, result }
+            }
+            Event::ForwardedRequest(id, _) => {
+                Input::LedgerForwarded { id, result: Err(ForwardError::Unreachable) }
+            }
         };
         self.give_input(node, input);
     }
@@ -339,6 +368,13 @@ impl TestNetwork {
                 }
                 Output::Ledger(request) => {
                     self.schedule_event(LEDGER_ROUND_TRIP, node, Event::LedgerRequest(request));
+                }
+                Output::LedgerForward { id, request } => {
+                    self.schedule_event(
+                        LEDGER_ROUND_TRIP,
+                        node,
+                        Event::ForwardedRequest(id, request),
+                    );
                 }
                 Output::Reply { id, result } => _ = self.replies.insert(id, result),
                 Output::Radio(state) => self.set_radio_state(node, state),

@@ -81,6 +81,7 @@ impl Setup {
             node: None,
             boot_count: 0,
             is_ledger_reachable: false,
+            forwarder: Default::default(),
             is_overloaded: false,
             is_radio_off: false,
         });

@@ -4,7 +4,6 @@ use std::fs;
 use std::process::Command;
 
 use crate::cli::funds::get_figures;
-use crate::ledger::closed_last_hop::cut_off_from_ledger;
 use crate::ledger::closes::{close_channel, find_channel, restore_from_phrase, wait_for_payout};
 use crate::payments::reservations::start_town_of;
 use crate::recovery::restores::run_with_input;
@@ -201,29 +200,6 @@ fn wallet_restored_after_its_payout_does_not_know_its_account() {
     assert_only_channel_funds(&network.nodes[0], 0);
     assert_contains(&network.nodes[0].run(&["balance"]).stdout, "At the ledger  not known");
     assert_total_after_sync(&mut network, 0, DEPOSIT_CENTS);
-}
-
-#[test]
-fn payout_that_a_peer_passes_on_stands_apart_from_the_channel_funds_and_the_account() {
-    let mut network = Network::start_line(2);
-    network.pay_invoice(0, 1, "10.00");
-    network.wait_until_idle();
-    cut_off_from_ledger(&network.nodes[0]);
-    restore_from_phrase(&mut network, 0);
-    wait_for_open_channel(&network.nodes[0]);
-    network.start_ledger();
-    close_channel(&network, [1, 0], &[]);
-    wait_until("the peer has passed the outcome on", || {
-        network.nodes.iter().for_each(|node| _ = node.run(&["channel", "sync"]));
-        find_channel(&network, 0, 1)["phase"] == "closed"
-    });
-    assert_only_channel_funds(&network.nodes[0], 0);
-    network.nodes[0].kill();
-    network.nodes[0].start();
-    assert_contains(
-        &network.nodes[0].run(&["balance"]).stdout,
-        "have paid 90.00 into your account",
-    );
 }
 
 fn wait_for_countersignatures(network: &Network) {

@@ -6,7 +6,7 @@ use serde_json::json;
 
 use crate::api::http::send_request;
 use crate::cli::funds::get_figures;
-use crate::cli::owned::get_owned_cents;
+use crate::cli::owned::{assert_only_channel_funds, get_owned_cents};
 use crate::ledger::closes::{close_channel, find_channel, restore_from_phrase};
 use crate::support::committed_payment::{
     MAX_SETUP_COUNT, PAYEE, PAYER, RELAY, commit_payment, get_payment_status,
@@ -82,13 +82,13 @@ fn check_commit_after_refill() -> bool {
     wait_until("the ledger has paid the voucher", || {
         attempt_syncs(&network.nodes);
         get_figures(&network.nodes[PAYEE], ["account_cents", "later_payout_cents"])
-            == [DEPOSIT_CENTS, 300]
+            == [DEPOSIT_CENTS + 300, 0]
     });
     true
 }
 
 #[test]
-fn restarted_vendor_decides_a_commit_by_the_outcome_that_its_peer_passes_on() {
+fn restarted_vendor_decides_a_commit_with_its_peer_as_the_gateway() {
     let is_checked = (0..MAX_SETUP_COUNT).any(|_| check_commit_after_refill());
     assert!(is_checked, "the cut came too late in each of {MAX_SETUP_COUNT} set-ups");
 }
@@ -100,10 +100,20 @@ fn restored_vendor_learns_a_closed_channel_from_its_peer() {
     close_last_hop(&mut network);
     cut_off_from_ledger(&network.nodes[PAYEE]);
     restore_from_phrase(&mut network, PAYEE);
+    wait_until("the peer has passed the outcome on", || {
+        get_figures(&network.nodes[PAYEE], ["later_payout_cents"]) == [DEPOSIT_CENTS]
+    });
+    assert_only_channel_funds(&network.nodes[PAYEE], 0);
+    network.nodes[PAYEE].restart_with(|_| {});
+    let [balance, status] =
+        ["balance", "status"].map(|command| network.nodes[PAYEE].run(&[command]));
+    assert!(balance.stdout.contains("have paid 100.00 into your account"), "{}", balance.stdout);
+    assert!(status.stdout.contains("Set `ledger_key`"), "{}", status.stdout);
+    network.pin_ledger_key(PAYEE);
     link.set_delay(Duration::ZERO);
     send_request(&network.nodes[PAYER], "POST", &format!("/v1/reservations/{id}/close"), "{}");
     wait_for_release(&network);
-    assert_eq!(get_figures(&network.nodes[PAYEE], ["later_payout_cents"]), [DEPOSIT_CENTS]);
+    assert_eq!(get_figures(&network.nodes[PAYEE], ["account_cents"]), [DEPOSIT_CENTS]);
 }
 
 #[test]

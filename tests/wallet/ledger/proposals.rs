@@ -15,6 +15,8 @@ use crate::support::process::{Process, wait_until};
 /// Two nodes with 100.00 each. The first syncs with the ledger through the proxy.
 fn start_proxied_pair() -> (Network, LedgerProxy, [String; 2]) {
     let (mut network, addresses) = crate::ledger::accounts::start_funded_pair();
+    // The proxy is then the only way to the ledger.
+    network.nodes[1].restart_with(|config| config.gateway = Some(false));
     let proxy = LedgerProxy::start(&mut network.nodes[0]);
     (network, proxy, addresses)
 }

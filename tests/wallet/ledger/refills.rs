@@ -70,6 +70,7 @@ fn refill_without_the_ledger_is_queued_and_takes_effect_after_a_restart() {
 #[test]
 fn refill_whose_answers_are_lost_or_whose_request_is_repeated_debits_once() {
     let (mut network, id) = start_funded_line(2, 0);
+    network.nodes[1].restart_with(|config| config.gateway = Some(false));
     let proxy = LedgerProxy::start(&mut network.nodes[0]);
     proxy.set_filter(|_| Verdict::DropResponse);
     for _ in 0..2 {

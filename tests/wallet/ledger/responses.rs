@@ -17,6 +17,8 @@ use crate::support::process::Exit;
 /// Two nodes without a channel. The account of node 0 holds 100.00.
 fn start_funded_network() -> Network {
     let mut network = Network::start(2, &[]);
+    // A proxy is then the only way to the ledger.
+    network.nodes[1].restart_with(|config| config.gateway = Some(false));
     network.start_ledger();
     network.run_ledger_command(&["fund", &network.nodes[0].get_address(), "100.00"]);
     network.nodes[0].run_json(&["channel", "sync"]);

@@ -87,22 +87,21 @@ fn invoice_does_not_wait_for_a_channel_that_was_replaced_before_the_restore() {
     network.pay_invoice(RELAY, PAYER, "1.00");
 }
 
-/// Checks the payer's money before and after its reservation returns to the account, which it cannot read.
-/// `balance_cents` is that of its open channel.
+/// Checks the payer's money while it cannot read its account, and after its reservation has returned there through a
+/// gateway. `balance_cents` is that of its open channel.
 fn check_channel_funds((mut network, link): (Network, Link), balance_cents: i64) {
+    wait_until("the relay has passed the outcome on", || {
+        get_figures(&network.nodes[PAYER], ["reserved_cents"]) != [0]
+    });
+    assert_only_channel_funds(&network.nodes[PAYER], balance_cents + RESERVED_CENTS);
     let ledger = network.nodes[PAYEE].home.read_config().unwrap().ledger;
-    network.nodes[RELAY].kill();
-    network.nodes[RELAY].edit_config(|config| config.ledger = ledger);
-    network.nodes[RELAY].start();
-    for is_reserved in [true, false] {
-        wait_until("the relay has passed the outcome on", || {
-            network.nodes.iter().for_each(|node| _ = node.run(&["channel", "sync"]));
-            (get_figures(&network.nodes[PAYER], ["reserved_cents"]) != [0]) == is_reserved
-        });
-        let reserved_cents = if is_reserved { RESERVED_CENTS } else { 0 };
-        assert_only_channel_funds(&network.nodes[PAYER], balance_cents + reserved_cents);
-        link.set_delay(Duration::ZERO);
-    }
+    network.nodes[RELAY].restart_with(|config| config.ledger = ledger);
+    network.pin_ledger_key(PAYER);
+    link.set_delay(Duration::ZERO);
+    wait_until("the reservation has returned", || {
+        network.nodes.iter().for_each(|node| _ = node.run(&["channel", "sync"]));
+        get_figures(&network.nodes[PAYER], ["reserved_cents"]) == [0]
+    });
     network.nodes.iter_mut().for_each(|node| node.kill());
     network.nodes[PAYER].start();
     assert_only_channel_funds(&network.nodes[PAYER], balance_cents);

@@ -66,6 +66,13 @@ impl Node {
         self.process = Some(process);
     }
 
+    /// Kills the node, and starts it with a configuration that `edit` has changed.
+    pub fn restart_with(&mut self, edit: impl FnOnce(&mut Config)) {
+        self.kill();
+        self.edit_config(edit);
+        self.start();
+    }
+
     /// Ends the node with SIGKILL.
     pub fn kill(&mut self) {
         self.process = None;
@@ -221,6 +228,12 @@ impl Network {
         node.edit_config(|it| it.fees = FeePolicy { base_cents: FEE_CENTS as u64, rate_ppm: 0 });
         node.start();
         self.nodes.push(node);
+    }
+
+    /// Restarts the node at `index` with the ledger's key in its configuration, so that it can use a gateway.
+    pub fn pin_ledger_key(&mut self, index: usize) {
+        let key = key_file::load(&self.directory.path().join("ledger")).unwrap().key();
+        self.nodes[index].restart_with(|config| config.ledger_key = Some(key));
     }
 
     pub fn create_ledger_command(&self, arguments: &[&str]) -> Command {

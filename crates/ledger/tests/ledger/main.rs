@@ -4,7 +4,6 @@ mod close;
 mod compatibility;
 mod downtime;
 mod fixture;
-mod forward;
 mod funding;
 mod hub;
 mod members;

@@ -187,6 +187,9 @@ impl Mesh {
                     count,
                 );
             }
+            (Control::Broadcast(payload), Role::Kiosk(_), _) => {
+                self.events.push_back(Event::Broadcast(payload))
+            }
             (Control::Vicinity(record), _, Some(sender)) => {
                 self.handle_vicinity_record(now, sender, &record)
             }

@@ -268,6 +268,19 @@ impl Mesh {
         self.propagate_changes(now);
     }
 
+    /// Sends `payload` once, at background priority, to the [nearby kiosks](Self::list_nearby_kiosks) except `excluded`.
+    pub fn broadcast_to_kiosks(&mut self, now: Instant, payload: &[u8], excluded: Option<Locator>) {
+        if !self.config.options.relay {
+            return;
+        }
+        self.wake(now);
+        let control = Control::Broadcast(payload.to_vec());
+        for locator in self.list_nearby_kiosks().into_iter().filter(|it| Some(*it) != excluded) {
+            self.send_control(now, locator.kiosk.into(), Priority::Background, &control);
+        }
+        self.propagate_changes(now);
+    }
+
     /// Ends the bundles of a delivered message whose sender gave it `token`.
     pub fn purge(&mut self, now: Instant, token: PurgeToken) {
         self.replicator.purge(now, token, None);

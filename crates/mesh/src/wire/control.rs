@@ -208,6 +208,8 @@ pub enum Control {
     Vicinity(VicinityRecord),
     /// For a channel peer of the phone: its home kiosk has lost it. `Located` follows its return.
     Departed(Binding),
+    /// Opaque bytes for the node of a nearby kiosk.
+    Broadcast(Vec<u8>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

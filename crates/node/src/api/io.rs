@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use meshpay_base::{Instant, LinkId, LinkKind};
 use meshpay_history::NodeEvent;
 use meshpay_protocol::WriteBatch;
-use meshpay_protocol::ledger::{AccountView, Signed, SyncRequest};
+use meshpay_protocol::ledger::{AccountView, SealedAnswer, SealedRequest, Signed, SyncRequest};
 
 use crate::DeviceStatus;
 use crate::api::{ApiError, Request, Response, WalletEvent};
@@ -13,6 +13,19 @@ use crate::api::{ApiError, Request, Response, WalletEvent};
 /// Matches a reply to its request. The driver chooses it, unique among the open requests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RequestId(pub u64);
+
+/// Matches an [`Input::LedgerForwarded`] to its [`Output::LedgerForward`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ForwardId(pub u64);
+
+/// Why the forwarded request of another node has no answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ForwardError {
+    /// The connection or the ledger has failed, so the same request may succeed later.
+    Unreachable,
+    /// The ledger will not answer this request.
+    Rejected,
+}
 
 /// Something that happened to a node.
 #[derive(Clone, Debug)]
@@ -42,6 +55,8 @@ pub enum Input {
     /// The answer to the last [`Output::Ledger`], or why there is none. The driver always gives
     /// one, within its own timeout.
     Ledger(Result<Box<Signed<AccountView>>, SyncError>),
+    /// The answer to the [`Output::LedgerForward`] with `id`. The driver always gives one, within its own timeout.
+    LedgerForwarded { id: ForwardId, result: Result<SealedAnswer, ForwardError> },
     /// The driver will drop the node after the commits that follow.
     Stop,
 }
@@ -95,6 +110,8 @@ pub enum Output {
     Wallet(WalletEvent),
     /// Send the sync to the ledger, then give [`Input::Ledger`]. At most one is in progress.
     Ledger(Box<Signed<SyncRequest>>),
+    /// Send the sealed request of another node to the ledger, then give [`Input::LedgerForwarded`]. Several may be in progress.
+    LedgerForward { id: ForwardId, request: SealedRequest },
     /// Append to the run's history, before any later output is acted on. Only with
     /// [`NodeConfig::record_history`](crate::NodeConfig::record_history).
     History(NodeEvent),

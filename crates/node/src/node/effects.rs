@@ -16,13 +16,7 @@ impl Node {
     pub(super) fn exchange_outputs(&mut self, now: Now, store: &dyn Store) {
         self.handle_effects(now, store);
         self.run_payments(now, store);
-        if let Some(request) = self.ledger_sync.start_due_sync(
-            &mut self.engine,
-            &mut self.town.enrollment,
-            now.monotonic,
-        ) {
-            self.emit_when_durable(Output::Ledger(request));
-        }
+        self.run_ledger_syncs(now, store);
         self.run_peer_requests(now.monotonic);
         if let Some(batch) =
             self.call_engine(now, store, |engine, context| engine.begin_commit(context))
@@ -95,7 +89,11 @@ impl Node {
                     self.pathfinder.router.handle_peer_restarted(instant, peer)
                 }
                 Effect::LedgerSyncNeeded => self.ledger_sync.request_sync(instant),
-                Effect::Barrier => self.outputs.handle_barrier(),
+                Effect::Barrier => {
+                    if let Some(id) = self.outputs.handle_barrier() {
+                        self.uplink.mark_durable(instant, id);
+                    }
+                }
                 Effect::History(event) => self.outputs.push(Output::History(*event)),
             }
         }

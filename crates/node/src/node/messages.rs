@@ -71,6 +71,14 @@ impl Node {
                 self.pathfinder.router.handle_reachability_changed(now.monotonic)
             }
             TransportEvent::PathChanged { is_reachable: false, .. } => {}
+            TransportEvent::Broadcast(payload) => {
+                let result = self.call_uplink(now.monotonic, |uplink, context| {
+                    uplink.handle_broadcast(context, &payload)
+                });
+                if let Err(reason) = result {
+                    self.rejection_counts.record_rejection(Address([0; 6]), reason);
+                }
+            }
             TransportEvent::StoreMap(bytes) => self.engine.store_kiosk_map(&bytes),
         }
         Ok(())
@@ -255,6 +263,17 @@ impl Node {
             }
             ControlKind::Status => {
                 self.town.survey.handle_reply(instant, sender, control.decode_body()?)?
+            }
+            ControlKind::Uplink => {
+                let message = control.decode_body()?;
+                let answer = self.call_uplink(instant, |uplink, context| {
+                    uplink.handle_message(context, sender, message)
+                })?;
+                if let Some(answer) = answer
+                    && !self.finish_forwarded_sync(now, store, &answer)?
+                {
+                    return Err(Rejection::Malformed.into());
+                }
             }
             ControlKind::PaidIds => {
                 let PaidIdReply { nonce, page } = control.decode_body()?;

@@ -224,7 +224,7 @@ impl Node {
                 );
                 return Ok(None);
             }
-            Request::ListProposals => Response::Proposals(self.engine.iter_proposals().collect()),
+            Request::ListProposals => Response::Proposals(self.list_proposals()),
             Request::AcceptProposal { id } => {
                 if let Some(channel) = self.describe_channel(id) {
                     return Ok(Some(channel));
@@ -580,6 +580,9 @@ impl Node {
             address: self.key.to_address(),
             kind: self.config.kind,
             contact: contact.to_string(),
+            ledger_key: self.engine.get_ledger_key(),
+            ledger_route: self.get_ledger_route(now.monotonic),
+            queued_rejection: self.ledger_sync.get_queued_rejection().map(str::to_owned),
             funds: compute_funds(&wallet),
             ledger_mismatch: self.ledger_sync.mismatch.clone(),
             has_automatic_reservations: self.policy_driver.policy.is_enabled(),

@@ -35,12 +35,14 @@ enum NodeTimer {
     /// The next query of a round that a client has started.
     TownSurvey,
     LedgerSync,
+    /// The announcements and forwards of a gateway, and the syncs through one.
+    Uplink,
 }
 
 impl NodeTimer {
     /// In the order in which they run. A payment's last attempt precedes its expiry, and that precedes
     /// the reply to a client whose wait ends at the same instant.
-    const ALL: [Self; 11] = [
+    const ALL: [Self; 12] = [
         Self::Power,
         Self::Router,
         Self::ReservationSearches,
@@ -52,6 +54,7 @@ impl NodeTimer {
         Self::PeerRequests,
         Self::TownSurvey,
         Self::LedgerSync,
+        Self::Uplink,
     ];
 }
 
@@ -96,6 +99,7 @@ impl Node {
             NodeTimer::Router | NodeTimer::ReservationSearches => {
                 self.payments.quotes.is_empty() && !self.reservations.has_requested_search()
             }
+            NodeTimer::LedgerSync | NodeTimer::Uplink => !self.ledger_sync.has_client(),
             _ => true,
         }
     }
@@ -114,6 +118,7 @@ impl Node {
             NodeTimer::PeerRequests => self.peers.get_next_deadline(),
             NodeTimer::TownSurvey => self.town.survey.get_next_deadline(),
             NodeTimer::LedgerSync => self.ledger_sync.get_next_deadline(),
+            NodeTimer::Uplink => self.uplink.get_next_deadline(&self.ledger_sync),
         }
     }
 
@@ -176,7 +181,10 @@ impl Node {
             }
             NodeTimer::TownSurvey => self.send_status_queries(instant),
             // Any input may advance these, so they run in the exchange of outputs that follows.
-            NodeTimer::PaymentStages | NodeTimer::PeerRequests | NodeTimer::LedgerSync => {}
+            NodeTimer::PaymentStages
+            | NodeTimer::PeerRequests
+            | NodeTimer::LedgerSync
+            | NodeTimer::Uplink => {}
         }
         Ok(())
     }

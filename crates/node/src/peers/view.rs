@@ -102,6 +102,16 @@ impl<'a> PeerView<'a> {
         self.mesh.get_reachable_kiosk_count()
     }
 
+    /// Returns the key of the neighbor `address`, if it has proven it.
+    pub fn get_neighbor_key(&self, address: Address) -> Option<NodeKey> {
+        self.mesh.get_neighbor_key(address)
+    }
+
+    /// Returns the position of this node.
+    pub fn get_locator(&self) -> Option<Locator> {
+        self.mesh.get_locator()
+    }
+
     /// Returns the encoded position of this node, which is empty if it has none.
     pub fn get_own_locator(&self) -> Vec<u8> {
         encode_locator(self.mesh.get_locator())

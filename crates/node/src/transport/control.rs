@@ -25,6 +25,7 @@ pub(crate) enum ControlKind {
     AdvertRequest,
     StatusQuery,
     Status,
+    Uplink,
 }
 
 /// A component's own message type.

@@ -555,8 +555,6 @@ fn get_transfer_kind(message: &Message) -> Option<TransferKind> {
     match message {
         Message::Update { .. } => Some(TransferKind::Update),
         Message::Handshake(_) => Some(TransferKind::Handshake),
-        Message::CloseActions(_) => Some(TransferKind::CloseActions),
-        Message::CloseResult(_) => Some(TransferKind::CloseResult),
         Message::ClosedChannel(_) => Some(TransferKind::ClosedChannel),
         _ => None,
     }

@@ -26,6 +26,8 @@ pub(crate) enum TransportEvent {
     PathChanged { peer: Address, is_reachable: bool },
     /// This leaf has gained a route to a kiosk.
     Attached,
+    /// A nearby node has sent these bytes to its kiosks. Nothing authenticates them.
+    Broadcast(Vec<u8>),
     /// The mesh's map of the kiosks, for the next boot.
     StoreMap(Vec<u8>),
 }
@@ -111,6 +113,7 @@ impl Transport {
                 self.sender.retransmitter.handle_attached(now);
                 TransportEvent::Attached
             }
+            Event::Broadcast(payload) => TransportEvent::Broadcast(payload),
             Event::StoreMap(bytes) => TransportEvent::StoreMap(bytes),
             Event::Reachable(peer) => {
                 self.handle_reachable(engine, now, peer);

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::fifo_map::FifoMap;
 use crate::transport::envelope::PAYMENT_MESSAGE_LIFETIME;
 
-const FRAGMENT_BYTES: usize = 4096;
+pub(crate) const FRAGMENT_BYTES: usize = 4096;
 /// The fragments of one request, which fit into the queue of any link.
 const WINDOW_FRAGMENT_COUNT: usize = MAX_SHORT_PAYLOAD_BYTES / FRAGMENT_BYTES;
 /// A larger message always travels in fragments, since it does not fit a mesh payload with its envelope.
@@ -39,9 +39,9 @@ pub(crate) type FragmentId = [u8; 16];
 pub(crate) enum TransferKind {
     Update,
     Handshake,
-    CloseActions,
-    CloseResult,
     ClosedChannel,
+    /// A sealed request for the ledger, or its answer. The other end need not be a channel peer.
+    Uplink,
 }
 
 /// The channel peer at the other end of a transfer, and the kind of its message.

@@ -227,6 +227,14 @@ impl Channel {
         }
     }
 
+    /// As [`get_listing`](Self::get_listing), for a caller that keeps the listing.
+    pub fn share_listing(&self) -> Arc<ListedChannel> {
+        match &self.backing {
+            Backing::Ledger(listing) => listing.clone(),
+            Backing::Hub(_) => unreachable!("hub channel {} has no listing", self.id),
+        }
+    }
+
     /// Returns the stage at the ledger. A hub channel is closed once its funding lock has ended.
     pub fn get_status(&self) -> &LedgerStatus {
         match &self.backing {

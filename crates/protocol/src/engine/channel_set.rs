@@ -55,10 +55,8 @@ pub(super) struct ChannelSet {
     pub(super) has_view: bool,
     /// Whether the ledger listed the node's channels in this boot, so that none is missing (X8).
     pub(super) is_complete: bool,
-    /// The peers for which the ledger has said the same in this boot (L9).
+    /// The peers for which the ledger has said the same in this boot.
     complete_peers: BTreeSet<Address>,
-    /// The closed channels whose outcome the ledger has signed for this boot, through the peer (L9).
-    pub(super) current_outcomes: BTreeSet<ChannelId>,
     /// The nodes that were asked for a channel or a close that this node does not know (S9).
     queried_peers: BTreeSet<Address>,
     /// For a channel that is new in this boot, the one that was fenced for it, and the last version
@@ -206,16 +204,6 @@ impl ChannelSet {
             None => is_new |= !std::mem::replace(&mut self.is_complete, true),
         }
         is_new
-    }
-
-    /// Notes that the ledger has no later channel with `peer`.
-    pub fn mark_peer_complete(&mut self, peer: Address) {
-        self.complete_peers.insert(peer);
-    }
-
-    /// Notes that the outcome of channel `id` is not older than this boot.
-    pub fn mark_outcome_current(&mut self, id: ChannelId) {
-        self.current_outcomes.insert(id);
     }
 
     fn knows_channels_with(&self, peer: Address) -> bool {

@@ -95,6 +95,12 @@ pub enum Defect {
     NoStatements,
     /// A ledger that has lost records decides the pending locks from before that by the ordinary rules.
     NoLockHold,
+    /// A node takes any view of its account for the answer to its sync.
+    AnyViewNonce,
+    /// A node applies the answers to its outstanding syncs in the order of their arrival.
+    AnyViewOrder,
+    /// A node takes the time in a delayed view for the time of its arrival.
+    ExactDelayedTime,
     /// An end never answers the peer's pending list.
     NoCountersignature,
     /// A relay ends its incoming funding lock at the first claim, while the outgoing one is open.

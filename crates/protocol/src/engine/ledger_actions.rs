@@ -203,11 +203,6 @@ fn prepare_fence(services: &Services, channel: &Channel) -> Option<ActionGroup> 
     is_needed.then(|| ActionGroup::new(channel.get_total(), action, true))
 }
 
-/// What this end has to do at the ledger for `channel` and its incoming locks.
-pub(super) fn list_channel_actions(services: &Services, channel: &Channel) -> Vec<Action> {
-    iter_channel_groups(services, channel).flat_map(|group| group.actions).collect()
-}
-
 /// The submission of `channel`. That of a frozen end may cause the payout, so it follows the proofs and claims in this
 /// end's lists: a declared lock may spend what they pay (L7).
 fn prepare_close(services: &Services, channel: &Channel) -> Option<ActionGroup> {

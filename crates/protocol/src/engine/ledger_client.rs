@@ -1,14 +1,17 @@
 //! Takes over what the ledger says, and keeps the channel list complete (L3 to L8, S9).
 
 mod order;
+mod peer_outcomes;
 mod proposals;
-mod proxy;
 mod statements;
+mod tickets;
 mod unused;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use meshpay_base::Instant;
 pub(super) use proposals::{make_opening, sign_opening};
+pub use tickets::SyncTicket;
 
 use super::channel_set::ChannelSet;
 use super::ledger_actions::SyncProgress;
@@ -16,11 +19,12 @@ use super::roles::Roles;
 use super::virtual_channel::{Event, prune_reservations};
 use super::{Defect, Effect, Scope, Services};
 use crate::amount::Amount;
+use crate::clock::{MAX_EXACT_ROUND_TRIP, SignedTime};
 use crate::credential::Credential;
 use crate::keys::NodeKey;
 use crate::ledger::{
     AccountView, Action, Certificate, ChannelList, Consent, Fences, LedgerStatus, ListedChannel,
-    Outcome, Proposal, RecoveryReport, Signed, SyncNonce, SyncRequest,
+    Outcome, Proposal, RecoveryReport, Signed, SyncRequest,
 };
 use crate::lock::ChannelId;
 use crate::records::Activity;
@@ -37,6 +41,9 @@ pub enum ViewError {
     /// The signature is invalid, or the answer is for another account or sync.
     #[error("the answer has an invalid signature or belongs to another request")]
     Invalid,
+    /// The answer to another sync has arrived since this one was signed, and may be newer (U3).
+    #[error("the answer to another request has arrived first")]
+    Superseded,
     /// The answer lacks a step of a channel that the same ledger has confirmed.
     #[error(
         "the ledger has forgotten what it confirmed of channel {0}, so its database is old; if the next \
@@ -74,7 +81,7 @@ pub(super) struct LedgerClient {
     syncs: SyncProgress,
     order: order::SyncOrder,
     statements: statements::Statements,
-    pub proxy: proxy::CloseProxy,
+    tickets: tickets::Tickets,
 }
 
 impl LedgerClient {
@@ -116,7 +123,7 @@ impl LedgerClient {
         }
         // A list of format 4 keeps a channel that only its peer has reported among the proposals.
         proposals.retain(|proposal| !ids.contains(&proposal.opening.to_channel_id()));
-        let (syncs, proxy) = Default::default();
+        let (syncs, tickets) = Default::default();
         Ok((
             Self {
                 key,
@@ -131,7 +138,7 @@ impl LedgerClient {
                 syncs,
                 order: scope.load(Key::SyncOrder)?.unwrap_or_default(),
                 statements: statements::Statements::new(attestations),
-                proxy,
+                tickets,
             },
             ids,
         ))
@@ -165,34 +172,43 @@ impl LedgerClient {
 
     pub fn prepare_sync(
         &mut self,
+        now: Instant,
         services: &mut Services,
         channels: &ChannelSet,
-        mut actions: Vec<Action>,
-    ) -> Signed<SyncRequest> {
-        actions.extend(self.proxy.iter_forwards());
+        actions: Vec<Action>,
+    ) -> (Signed<SyncRequest>, SyncTicket) {
         let sync_request = self.syncs.prepare_sync(services, channels, actions);
+        let ticket = self.tickets.issue_ticket(now, sync_request.nonce);
         let attested = self.statements.list_attested();
-        let statements = self.statements.start_sync(channels);
-        self.order.sign_sync_request(services, SyncRequest { attested, statements, ..sync_request })
+        let statements = self.statements.list_lost_statements(channels);
+        let sync_request = SyncRequest { attested, statements, ..sync_request };
+        (self.order.sign_sync_request(services, sync_request), ticket)
     }
 
-    /// Applies the ledger's answer to the sync with `nonce`.
+    /// Applies the ledger's answer to the sync of `ticket`.
     pub fn handle_account_view(
         &mut self,
         scope: &mut Scope<'_>,
         roles: &mut Roles,
-        nonce: SyncNonce,
+        ticket: &SyncTicket,
         signed: &Signed<AccountView>,
     ) -> Result<(), ViewError> {
         let view = &signed.body;
         if let Some(expected) = self.key.filter(|key| *key != signed.signer) {
             return Err(ViewError::OtherLedger { found: signed.signer, expected });
         }
-        if (view.account, view.nonce) != (scope.services.identity.key(), nonce) || !signed.verify()
-        {
+        let has_defect = |defect| scope.services.config.has_defect(defect);
+        let is_for_ticket = view.nonce == ticket.nonce || has_defect(Defect::AnyViewNonce);
+        if view.account != scope.services.identity.key() || !is_for_ticket || !signed.verify() {
             return Err(ViewError::Invalid);
         }
-        let (listings, kept_ids) = self.check_records(scope, signed)?;
+        if !self.tickets.is_valid(ticket) && !has_defect(Defect::AnyViewOrder) {
+            return Err(ViewError::Superseded);
+        }
+        self.tickets.invalidate_all();
+        let is_delayed = ticket.get_age(scope.now.monotonic) > MAX_EXACT_ROUND_TRIP
+            && !has_defect(Defect::ExactDelayedTime);
+        let (listings, kept_ids) = self.check_records(scope, ticket, signed)?;
         self.proposals.clone_from(&view.proposals);
         if self.key.is_none() && view.balance.is_none() {
             // Any ledger gives this answer, so it does not show which one is the node's.
@@ -206,12 +222,10 @@ impl LedgerClient {
         self.key = Some(signed.signer);
         self.is_restored &= view.complete_peers.is_some();
         scope.channels.ledger_key = self.key;
-        scope.services.clock.set_signed_time(
-            scope.now.monotonic,
-            view.time,
-            view.is_time_lower_bound,
-        );
-        scope.services.set_ledger_running_time(scope.now.monotonic, view.running_time);
+        let signed_time =
+            SignedTime { time: view.time, is_lower_bound: view.is_time_lower_bound, is_delayed };
+        scope.services.clock.set_signed_time(scope.now.monotonic, signed_time);
+        scope.services.set_ledger_running_time(scope.now.monotonic, view.running_time, is_delayed);
         self.credential = view.credential;
         self.account_balance = view.balance.unwrap_or_default();
         self.later_payouts = Amount::ZERO;
@@ -268,7 +282,6 @@ impl LedgerClient {
         }
         roles.handle_virtual_event(scope, Event::LedgerView(view))?;
         roles.payee.handle_filed_signatures(scope.services, view);
-        self.proxy.handle_view(scope, view);
         prune_reservations(scope)?;
         roles.prune_hub_channels(scope);
         self.syncs.finish_sync(scope.services, scope.channels, view);
@@ -291,13 +304,14 @@ impl LedgerClient {
     fn check_records(
         &mut self,
         scope: &mut Scope<'_>,
+        ticket: &SyncTicket,
         signed: &Signed<AccountView>,
     ) -> Result<(Vec<ListedChannel>, BTreeSet<ChannelId>), ViewError> {
         let mut listings = complete_listings(scope.channels, &signed.body)?;
         let listings_by_id = BTreeMap::from_iter(
             listings.iter().map(|it| (it.certificate.body.opening.to_channel_id(), it)),
         );
-        let comparison = self.statements.compare_view(scope, signed, &listings_by_id);
+        let comparison = self.statements.compare_view(scope, ticket, signed, &listings_by_id);
         if self.statements.has_lost_statements() {
             scope.services.outbox.push(Effect::LedgerSyncNeeded);
         }
@@ -379,7 +393,7 @@ impl LedgerClient {
         }
         let id = load_channel(scope, ListedChannel::new(certificate, LedgerStatus::Open))?;
         self.is_account_current = false;
-        self.statements.mark_overtaken(id);
+        self.statements.mark_overtaken(id, self.tickets.count_issued());
         let peer = scope.channels[id].peer().key;
         self.proposals.retain(|proposal| proposal.opening.find_side(&peer).is_none());
         self.store_channel_list(scope);

@@ -31,7 +31,7 @@ pub use config::{Defect, EngineConfig, Experiments, FundingLimits};
 pub use hub_channels::HubChannelView;
 pub use io::{Admission, Context, Effect, LockOffer, Outgoing, RequestError, Topic};
 use ledger_client::LedgerClient;
-pub use ledger_client::ViewError;
+pub use ledger_client::{SyncTicket, ViewError};
 use meshpay_base::Instant;
 pub(crate) use payee::IncomingRecord;
 use recovery::history_verifier::HistoryVerifier;
@@ -182,12 +182,6 @@ impl Engine {
                 if scope.verify_store_by_final_ranks(sender, &ranks) {
                     roles.reconcile_channels(scope, &[ranks.channel])?;
                 }
-            }
-            Message::CloseActions(signed) => {
-                ledger_client.proxy.handle_actions(scope, sender, *signed)
-            }
-            Message::CloseResult(signed) => {
-                ledger_client.handle_close_result(scope, roles, *signed)?
             }
             Message::ClosedChannel(statement) => {
                 ledger_client.handle_closed_channel(scope, roles, *statement)?
@@ -364,7 +358,6 @@ impl Engine {
         roles.payee.invoices.finish_changed(scope.services);
         roles.virtual_channels.poll(scope, &roles.payer);
         ledger_client.record_store(scope);
-        ledger_client.proxy.send_actions(scope);
         if scope.services.clock.poll_step(context.now) {
             scope.channels.announce_clock_step();
             roles.virtual_channels.handle_clock_step(context.now.monotonic);

@@ -3,15 +3,17 @@
 use std::time::Duration;
 
 use meshpay_base::{Address, NodeKind};
-use meshpay_base::{Now, Timestamp};
+use meshpay_base::{Instant, Now, Timestamp};
 use minicbor::bytes::{ByteSlice, ByteVec};
 
 use super::recovery::history_verifier::{BootIndex, HistoryScope, UnpaidWitness};
-use super::{Context, Engine, RequestError, Scope, ViewError, ledger_client};
+use super::{Context, Engine, RequestError, Scope, SyncTicket, ViewError, ledger_client};
 use crate::amount::{Amount, FeePolicy};
 use crate::codec::Stored;
 use crate::keys::NodeKey;
-use crate::ledger::{AccountView, Action, Signed, SyncNonce, SyncRequest};
+use crate::ledger::{
+    AccountView, Action, KnownListings, SealedAnswer, SealedRequest, Signed, SyncRequest,
+};
 use crate::lock::{ChannelId, ReleaseCause};
 use crate::onion::RouteHop;
 use crate::records::{
@@ -344,6 +346,11 @@ impl Engine {
             })
     }
 
+    /// Estimates the time since the ledger built the last view that this node has applied.
+    pub fn estimate_view_age(&self, now: Now) -> Duration {
+        self.services.clock.get_time(now) - self.services.clock.get_signed_time()
+    }
+
     /// The pinned key of the ledger.
     pub fn get_ledger_key(&self) -> Option<NodeKey> {
         self.ledger_client.get_certification().0
@@ -380,30 +387,57 @@ impl Engine {
 
     /// A sync that starts with `actions` and does what the channels need. Send it only after a
     /// barrier, since it may depend on state that is not durable yet.
-    pub fn prepare_sync(&mut self, mut actions: Vec<Action>) -> Signed<SyncRequest> {
+    pub fn prepare_sync(
+        &mut self,
+        now: Instant,
+        mut actions: Vec<Action>,
+    ) -> (Signed<SyncRequest>, SyncTicket) {
         actions.extend(self.roles.payee.iter_filings());
         actions.extend(self.roles.payee.iter_signature_queries());
         actions.extend(self.roles.payer.list_filings(&self.services));
         actions.extend(
             self.roles.virtual_channels.list_ledger_actions(&self.services, &self.channels),
         );
-        self.ledger_client.prepare_sync(&mut self.services, &self.channels, actions)
+        self.ledger_client.prepare_sync(now, &mut self.services, &self.channels, actions)
     }
 
-    /// Reports that a sync did not reach the ledger, so that closes go on through the peers (L9).
-    pub fn handle_sync_failure(&mut self, context: Context<'_>) {
-        let scope = &mut Scope::new(context, &mut self.services, &mut self.channels);
-        self.ledger_client.handle_sync_failure(scope);
+    /// Encrypts `request` for a gateway. Returns `None` unless the node has pinned its ledger's key, since a gateway
+    /// could otherwise pose as that ledger (U1).
+    pub fn seal_request(
+        &mut self,
+        request: &Signed<SyncRequest>,
+    ) -> Option<(SealedRequest, KnownListings)> {
+        let listings = self.channels.iter().map(|channel| channel.share_listing()).collect();
+        SealedRequest::seal(
+            request,
+            listings,
+            &self.get_ledger_key()?,
+            &self.services.draw_random(),
+        )
     }
 
-    /// Applies the ledger's answer to the sync with `nonce`.
+    /// Decrypts a gateway's `answer` to the request that was sealed with `listings`. The result is not verified yet.
+    pub fn open_answer(
+        &self,
+        answer: &SealedAnswer,
+        listings: &KnownListings,
+    ) -> Option<Signed<AccountView>> {
+        answer.open(&self.services.identity, &self.get_ledger_key()?, listings)
+    }
+
+    /// Reports that a sync did not reach the ledger. A peer that has had a final state paid out then says so (L9).
+    pub fn handle_sync_failure(&mut self) {
+        self.channels.repeat_final_states();
+    }
+
+    /// Applies the ledger's answer to the sync of `ticket`.
     pub fn handle_account_view(
         &mut self,
         context: Context<'_>,
-        nonce: SyncNonce,
+        ticket: &SyncTicket,
         signed: &Signed<AccountView>,
     ) -> Result<(), ViewError> {
         let scope = &mut Scope::new(context, &mut self.services, &mut self.channels);
-        self.ledger_client.handle_account_view(scope, &mut self.roles, nonce, signed)
+        self.ledger_client.handle_account_view(scope, &mut self.roles, ticket, signed)
     }
 }

@@ -6,7 +6,7 @@ use crate::codec::hash;
 use crate::keys::{Cipher, Identity, NodeKey};
 
 /// Bytes that only their sender and their recipient can read.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct EncryptedReply {
     sender: NodeKey,
     salt: [u8; 16],
@@ -23,6 +23,14 @@ impl EncryptedReply {
     ) -> Option<Self> {
         let ciphertext = derive_cipher(sender, recipient, salt)?.encrypt(0, plaintext);
         Some(Self { sender: sender.key(), salt, ciphertext })
+    }
+
+    pub(super) fn get_sender(&self) -> NodeKey {
+        self.sender
+    }
+
+    pub(super) fn count_bytes(&self) -> usize {
+        self.ciphertext.len()
     }
 
     /// Returns `None` unless the bytes were encrypted for `recipient`. Any key may have sent them.

@@ -10,6 +10,9 @@ use utoipa::ToSchema;
 
 use super::Refill;
 
+const QUEUED_EXPLANATION: &str = "Your request waits for a gateway to reach the ledger. Keep this device on and near \
+    other devices. After a restart, sync and check whether it was carried out.";
+
 /// The stage of a channel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[cfg_attr(feature = "uniffi", derive(uniffi::Enum))]
@@ -17,6 +20,8 @@ use super::Refill;
 pub enum ChannelPhase {
     /// One end has agreed at the ledger. No money has moved.
     Proposed,
+    /// This node's proposal, or its answer to one, waits for a gateway to reach the ledger.
+    Queued,
     /// The proposal was withdrawn or declined just now. It is not listed any more.
     Withdrawn,
     /// The peer has not answered since the node started, so the balances may be old.
@@ -117,7 +122,8 @@ impl Channel {
 
 impl From<api::ProposalView> for Channel {
     fn from(view: api::ProposalView) -> Self {
-        let api::ProposalView { id, is_outgoing, own_deposit, peer, refusal, opening } = view;
+        let api::ProposalView { id, is_outgoing, own_deposit, peer, refusal, opening, is_queued } =
+            view;
         let (own_deposit_cents, peer_deposit_cents) = (own_deposit.0, peer.deposit.0);
         let proposal = Proposal { is_outgoing, own_deposit_cents, peer_deposit_cents, refusal };
         Self {
@@ -126,7 +132,7 @@ impl From<api::ProposalView> for Channel {
             peer_key: peer.key,
             peer_kind: peer.kind,
             is_private: opening.is_private,
-            phase: ChannelPhase::Proposed,
+            phase: if is_queued { ChannelPhase::Queued } else { ChannelPhase::Proposed },
             version: 0,
             own_balance_cents: 0,
             peer_balance_cents: 0,
@@ -142,7 +148,11 @@ impl From<api::ProposalView> for Channel {
             dispute_ends_at: None,
             own_payout_cents: None,
             peer_payout_cents: None,
-            explanation: explain_proposal(&proposal),
+            explanation: if is_queued {
+                QUEUED_EXPLANATION.into()
+            } else {
+                explain_proposal(&proposal)
+            },
             proposal: Some(proposal),
         }
     }

@@ -30,6 +30,10 @@ pub struct Info {
     pub time: u64,
     /// The time of the last ledger sync by the ledger's clock; 0 before the first.
     pub ledger_time: u64,
+    /// The key of the wallet's ledger, which a new wallet needs to use a gateway; null until it is pinned.
+    #[schema(value_type = Option<String>)]
+    pub ledger_key: Option<NodeKey>,
+    pub ledger_route: LedgerRoute,
     /// `complete`; `unverified` until every channel has resumed and the node has synced with the ledger
     /// since its start; or `lost` once the node has run on an old or empty store.
     #[schema(value_type = String)]
@@ -47,6 +51,32 @@ pub struct Info {
     /// What the owner should know or fix, for display.
     pub warnings: Vec<String>,
     pub statistics: Statistics,
+}
+
+/// How a ledger sync would travel now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Enum))]
+#[serde(rename_all = "snake_case")]
+pub enum LedgerRoute {
+    /// Over the node's own connection.
+    Direct,
+    /// Over the mesh, through a gateway that has a connection.
+    Gateway,
+    /// To a gateway that keeps the request for its next window.
+    OfflineGateway,
+    /// The node knows no way. A phone looks for a gateway only when it needs one.
+    None,
+}
+
+impl From<api::LedgerRoute> for LedgerRoute {
+    fn from(route: api::LedgerRoute) -> Self {
+        match route {
+            api::LedgerRoute::Direct => Self::Direct,
+            api::LedgerRoute::Gateway => Self::Gateway,
+            api::LedgerRoute::OfflineGateway => Self::OfflineGateway,
+            api::LedgerRoute::None => Self::None,
+        }
+    }
 }
 
 /// Gauges, and counters since the node's boot.
@@ -122,6 +152,19 @@ impl Info {
                 format!("The wrong ledger may be answering: {cause}. Ask its operator.")
             }),
         );
+        warnings.extend(
+            info.queued_rejection.map(|cause| format!("A queued request has failed, on {cause}.")),
+        );
+        if info.is_restored
+            && info.ledger_key.is_none()
+            && info.ledger_route != api::LedgerRoute::Direct
+        {
+            warnings.push(
+                "This wallet does not know its ledger's key, so it cannot close a channel through a gateway. Set \
+                 `ledger_key` in config.toml to the key that `meshpay status` shows on a device that you trust."
+                    .into(),
+            );
+        }
         if info.is_restored && info.history == api::HistoryState::Unverified {
             warnings.push(
                 "This wallet was restored or copied, and waits for the ledger to list its channels. \
@@ -163,6 +206,8 @@ impl Info {
             kind: info.kind,
             time: time.0,
             ledger_time: info.ledger_time.0,
+            ledger_key: info.ledger_key,
+            ledger_route: info.ledger_route.into(),
             history: info.history,
             known_channel_history: info.known_channel_history,
             balance,
@@ -250,6 +295,8 @@ pub enum ErrorCode {
     Unavailable,
     /// 503: the node stopped, or the ledger's answer was lost. The request may have taken effect.
     Interrupted,
+    /// 504: the request waits for a gateway to reach the ledger. The node repeats it while it runs.
+    Queued,
 }
 
 /// The body of every response with an error status.
@@ -292,6 +339,7 @@ impl From<api::ApiError> for ErrorBody {
             ) => ErrorCode::Conflict,
             Refused(LimitReached { .. }) => ErrorCode::LimitReached,
             LedgerUnconfirmed(_) => ErrorCode::Interrupted,
+            LedgerQueued => ErrorCode::Queued,
             LedgerUnreachable(_) => ErrorCode::LedgerUnreachable,
             _ => ErrorCode::InvalidRequest,
         };

@@ -6,8 +6,10 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use meshpay_node::api::{Request, WalletEvent};
-use meshpay_node::{DeviceStatus, Input, Node, Output, RadioState, RequestId, SyncError};
-use meshpay_protocol::ledger::{Signed, SyncRequest};
+use meshpay_node::{
+    DeviceStatus, ForwardError, ForwardId, Input, Node, Output, RadioState, RequestId, SyncError,
+};
+use meshpay_protocol::ledger::{SealedRequest, Signed, SyncRequest};
 use meshpay_protocol::{PaymentStatus, WriteBatch};
 use tokio::task::{JoinError, JoinSet};
 
@@ -30,7 +32,7 @@ pub(super) struct EventLoop<'a, L> {
     links: &'a mut L,
     node: Node,
     store: Arc<RedbStore>,
-    /// At most one commit and one ledger sync.
+    /// At most one commit and one ledger sync, and the syncs that the node forwards.
     tasks: JoinSet<Result<Input, Fault>>,
     is_committing: bool,
     replies: HashMap<RequestId, ReplySender>,
@@ -247,6 +249,7 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
             }
             Output::Commit(batch) => self.start_commit(batch),
             Output::Ledger(sync_request) => self.start_ledger_sync(sync_request),
+            Output::LedgerForward { id, request } => self.start_forward(id, request),
             Output::Reply { id, result } => {
                 if let Some(reply) = self.replies.remove(&id) {
                     // The client may have disconnected.
@@ -308,6 +311,25 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
             } else {
                 Input::Ledger(Err(SyncError::NotApplied(cause.to_string())))
             })
+        });
+    }
+
+    fn start_forward(&mut self, id: ForwardId, request: SealedRequest) {
+        let ledger = self.runtime.config.ledger.clone();
+        self.tasks.spawn(async move {
+            let Some(address) = ledger else {
+                return Ok(Input::LedgerForwarded { id, result: Err(ForwardError::Unreachable) });
+            };
+            let result = meshpay_ledger::Client::new(address).forward_request(request).await;
+            let result = result.map_err(|cause| {
+                tracing::debug!(%cause, "forwarding a sync failed");
+                if cause.is_permanent() {
+                    ForwardError::Rejected
+                } else {
+                    ForwardError::Unreachable
+                }
+            });
+            Ok(Input::LedgerForwarded { id, result })
         });
     }
 }

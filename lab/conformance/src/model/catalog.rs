@@ -7,8 +7,8 @@ use super::steps::Fault::{
     self, Clock, DiskLoss, ForgedPayment, Forgery, KeyRestore, LostAnswer, Network, Reboot, Stall,
 };
 use super::steps::Request::{
-    self, Attempt, BackUp, CancelInvoice, Close, FailSync, PassDeadline, PassGracePeriod,
-    PassSyncInterval, Pay, SyncLedger, SyncOnce,
+    self, Attempt, BackUp, CancelInvoice, Close, PassDeadline, PassGracePeriod, PassSyncInterval,
+    Pay, SyncLedger, SyncOnce,
 };
 use crate::{Kind, Setup, World};
 
@@ -76,6 +76,7 @@ pub fn list_models() -> Vec<Model> {
         super::series_catalog::list_series_models(),
         super::split_catalog::list_split_models(),
         list_ledger_models(),
+        super::gateway_catalog::list_gateway_models(),
         super::recovery_catalog::list_recovery_models(),
         super::absence_catalog::list_absence_models(),
         list_dishonest_models(),
@@ -273,32 +274,6 @@ fn list_ledger_models() -> Vec<Model> {
                 SyncOnce(1),
             ])
             .with_script(&[SyncOnce(2), SyncOnce(2)]),
-        // The payee has frozen the channel, and the relay no longer reaches the ledger.
-        Model::new("close-by-proxy", 3, 1, &[Reboot, DiskLoss(&[1, 2])])
-            .with_preparation(|world| {
-                world.pay(TWO_HOPS, 10);
-                world.deliver_matching(|packet| packet.get_kind() != Kind::Secret);
-                world.close_channel(1, 2, false);
-                world.take_packets(|packet| packet.is_channel_message());
-                world.sync_ledger(1);
-                world.sync_ledger(2);
-            })
-            .with_script(&[FailSync(1), SyncLedger(2), SyncLedger(2)]),
-        // Both channels are closed. The payee releases by proxy, and may get the secret after a boot.
-        Model::new("release-by-proxy", 3, 1, &[Reboot, DiskLoss(&[2])])
-            .with_preparation(|world| {
-                world.pay(TWO_HOPS, 10);
-                world.deliver_matching(|packet| packet.get_kind() != Kind::Secret);
-                world.close_channel(1, 0, true);
-                world.close_channel(1, 2, true);
-                for node in [1, 0, 2, 1, 0, 2] {
-                    world.sync_ledger(node);
-                }
-                world.take_packets(|packet| packet.is_channel_message());
-                world.advance_time(crate::HOLD_DURATION);
-            })
-            .with_script(&[FailSync(2), SyncLedger(2)])
-            .with_script(&[SyncOnce(1)]),
         create_lost_release_model("lost-release").with_preparation(|world| {
             world.pay(TWO_HOPS, 10);
             world.deliver_matching(|packet| packet.get_kind() != Kind::Secret);

@@ -6,8 +6,8 @@ use super::steps::Fault::{
     self, DelayedSync, DiskLoss, ForgedSet, Forgery, LostAnswer, Network, OldChannelList, Reboot,
 };
 use super::steps::Request::{
-    AbortParts, Attempt, BackUp, CancelInvoice, Close, FailSync, Part, PassDeadline,
-    PassSyncInterval, SyncLedger, SyncOnce,
+    AbortParts, Attempt, BackUp, CancelInvoice, Close, Part, PassDeadline, PassSyncInterval,
+    SendToGateway, SyncLedger, SyncOnce,
 };
 use crate::{Kind, World};
 
@@ -141,7 +141,13 @@ pub(super) fn list_walk_models() -> Vec<Model> {
                 SyncLedger(0),
                 SyncLedger(2),
             ])
-            .with_script(&[FailSync(2), SyncOnce(1), FailSync(2), SyncOnce(1), SyncOnce(1)])
+            .with_script(&[
+                SendToGateway(2),
+                SyncOnce(1),
+                SendToGateway(2),
+                SyncOnce(1),
+                SyncOnce(1),
+            ])
             .with_script(&[const { SyncOnce(2) }; 5])
             .with_script(&[const { BackUp(2) }; 3])
     }))
@@ -206,12 +212,11 @@ pub(super) fn list_split_models() -> Vec<Model> {
         )
         .with_preparation(time_out_part_at_ledger)
         .with_script(&[SyncLedger(2)]),
-        // The relay holds the payee's release, and has not reached the ledger with it (L9).
+        // A gateway holds the payee's release, and has not reached the ledger with it.
         create_model("split-forwarded-release", 1, &[OldChannelList(2), DiskLoss(&[2])])
             .with_preparation(|world| {
                 time_out_part_at_ledger(world);
-                world.fail_sync(2);
-                world.deliver_channel_messages();
+                world.send_to_gateway(2);
             })
             .with_script(&[SyncLedger(2), SyncOnce(1)]),
         create_lost_release_model("split-lost-release")

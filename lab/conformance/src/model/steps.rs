@@ -7,7 +7,8 @@ use meshpay_protocol::state::Operation;
 use super::forgeries::{list_forged_refills, list_forgeries};
 use super::{Search, State};
 use crate::{
-    DAY, Forgery, HOLD_DURATION, LEDGER_SYNC_INTERVAL, NodeIndex, PaymentIndex, TIMEOUT, World,
+    DAY, Forgery, GatewayStep, HOLD_DURATION, LEDGER_SYNC_INTERVAL, NodeIndex, PaymentIndex,
+    TIMEOUT, World,
 };
 
 /// One line of a script.
@@ -57,8 +58,9 @@ pub(super) enum Request {
     SyncLedger(NodeIndex),
     /// One request and its answer, where [`Request::SyncLedger`] repeats them until nothing changes.
     SyncOnce(NodeIndex),
-    /// A sync that does not reach the ledger.
-    FailSync(NodeIndex),
+    /// A sync that a gateway holds. It forwards the request, and later the answer, at any time or never.
+    SendToGateway(NodeIndex),
+    PassDay,
     /// The dishonest node sends the ledger this action.
     SubmitAction(NodeIndex, Box<Action>),
     /// Lets 29 days pass. Every honest node then has to sync with the ledger.
@@ -74,6 +76,8 @@ pub(super) enum Fault {
     LostAnswer,
     /// A sync of one of these nodes reaches the ledger at any later time, and gets no answer.
     DelayedSync(&'static [NodeIndex]),
+    /// The gateway repeats a request or an answer, swaps two answers, or forges one.
+    Gateway,
     /// Any honest node loses power.
     Reboot,
     /// A commit of any node takes arbitrarily long, so that inputs share the next one.
@@ -137,6 +141,7 @@ pub(super) enum Step {
     DelaySync(NodeIndex),
     /// Delivers the delayed sync at this index.
     DeliverSync(usize),
+    Gateway(GatewayStep),
     /// With `loses_output`, the messages that the node had not transmitted yet are lost.
     Boot {
         node: NodeIndex,
@@ -168,7 +173,9 @@ impl Search {
             let request = requests.get(usize::from(state.positions[script]));
             let is_enabled = request.is_some_and(|request| match request {
                 Request::PassSyncInterval => state.due_nodes.is_empty(),
-                Request::SyncLedger(node) | Request::SyncOnce(node) => !world.is_stalled(*node),
+                Request::SyncLedger(node)
+                | Request::SyncOnce(node)
+                | Request::SendToGateway(node) => !world.is_stalled(*node),
                 _ => true,
             });
             steps.extend(
@@ -179,6 +186,9 @@ impl Search {
         }
         steps.extend(world.iter_nodes().filter(|node| world.is_stalled(*node)).map(Step::Unstall));
         steps.extend((0..world.count_delayed_syncs()).map(Step::DeliverSync));
+        steps.extend(
+            world.list_gateway_steps().into_iter().filter(|it| !it.is_fault()).map(Step::Gateway),
+        );
         steps.extend(world.get_ledger().is_recovering().then_some(Step::EndRecovery));
         let requesters = state.due_nodes.iter().filter(|node| !world.is_stalled(**node));
         steps.extend(requesters.copied().map(Step::DueSync));
@@ -213,6 +223,13 @@ impl Search {
                 let running = nodes.iter().copied().filter(|node| !world.is_stalled(*node));
                 steps.extend(running.map(Step::DelaySync));
             }
+            Fault::Gateway => steps.extend(
+                world
+                    .list_gateway_steps()
+                    .into_iter()
+                    .filter(|it| it.is_fault())
+                    .map(Step::Gateway),
+            ),
             Fault::Stall => steps.extend(honest_nodes.map(Step::Stall)),
             Fault::Clock => {
                 let offsets_s = [-365, -7, 0, 7, 365].map(|days| days * DAY.as_secs() as i64);
@@ -276,6 +293,9 @@ fn list_boots(world: &World, node: NodeIndex, disk: BootDisk, steps: &mut Vec<St
 impl Step {
     pub fn is_fault(&self) -> bool {
         use Step::{Deliver, DeliverSync, DueSync, EndRecovery, Repeat, Request, Unstall};
+        if let Self::Gateway(step) = self {
+            return step.is_fault();
+        }
         !matches!(
             self,
             Request { .. }
@@ -322,6 +342,7 @@ impl Step {
             Self::LoseAnswer(node) => world.send_one_sync(node, false),
             Self::DelaySync(node) => world.delay_sync(node),
             Self::DeliverSync(index) => world.deliver_sync(index),
+            Self::Gateway(step) => world.apply_gateway_step(step),
             Self::Stall(node) => world.set_stalled(node, true),
             Self::Unstall(node) => world.set_stalled(node, false),
             Self::Repeat(payment) => world.request_payment(payment, true),
@@ -400,7 +421,8 @@ impl Request {
             Self::Close { ends: [node, peer], force } => world.close_channel(node, peer, force),
             Self::SyncLedger(node) => world.sync_ledger(node),
             Self::SubmitAction(node, action) => drop(world.submit_actions(node, vec![*action])),
-            Self::FailSync(node) => world.fail_sync(node),
+            Self::SendToGateway(node) => _ = world.send_to_gateway(node),
+            Self::PassDay => world.advance_time(DAY),
             Self::SyncOnce(node) => world.send_one_sync(node, true),
             Self::PassSyncInterval => {
                 world.advance_time(LEDGER_SYNC_INTERVAL);

@@ -13,7 +13,7 @@ const ROUND_COUNT: usize = 6;
 
 impl World {
     /// Checks that every lock resolves within two payment timeouts: with the ledger and no exchange on a
-    /// closing channel, with every exchange and one end at the ledger, and with no ledger.
+    /// closing channel, with every exchange and one end behind a gateway, and with no ledger.
     pub fn check_prompt_closes(&self) -> Result<(), Violation> {
         let is_closing = |(_, channel): (_, ChannelView)| {
             !matches!(channel.phase, ChannelPhase::Open | ChannelPhase::Resuming)
@@ -32,7 +32,7 @@ impl World {
         let frozen = self.iter_honest_ends().filter(|(_, channel)| channel.is_frozen);
         if self.check_no_locks().is_err() {
             for node in std::collections::BTreeSet::from_iter(frozen.flat_map(|(ends, _)| ends)) {
-                self.clone().resolve_through_peers(node)?;
+                self.clone().resolve_through_gateway(node)?;
             }
         }
         let has_lost_disk = self.hosts.iter().any(|host| host.has_lost_disk);
@@ -90,13 +90,15 @@ impl World {
         self.check_no_locks()
     }
 
-    /// Every node but `offline_node` reaches the ledger (L9).
-    fn resolve_through_peers(&mut self, offline_node: NodeIndex) -> Result<(), Violation> {
+    /// Every node but `offline_node` reaches the ledger. That one has a gateway, whose answers come after the others' syncs (L9).
+    fn resolve_through_gateway(&mut self, offline_node: NodeIndex) -> Result<(), Violation> {
         self.pass_deadlines();
         for _ in 0..ROUND_COUNT {
-            for node in self.iter_nodes() {
-                if node == offline_node { self.fail_sync(node) } else { self.sync_ledger(node) }
-            }
+            self.fail_sync(offline_node);
+            self.sync_through_gateway(offline_node, |world| {
+                let others = world.iter_nodes().filter(|node| *node != offline_node);
+                others.for_each(|node| world.sync_ledger(node));
+            });
             self.run_until_stable(|_| true)?;
             if self.check_no_locks().is_ok() {
                 break;

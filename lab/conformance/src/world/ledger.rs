@@ -7,11 +7,18 @@ use meshpay_protocol::ledger::{
     AccountView, Action, Agreement, Certificate, Signed, SyncNonce, SyncRequest,
 };
 use meshpay_protocol::state::{Opening, Party};
-use meshpay_protocol::{Amount, Identity};
+use meshpay_protocol::{Amount, Identity, SyncTicket};
 
 use super::{DEPOSIT, LEDGER_SYNC_INTERVAL, NodeIndex, World};
 use crate::cache::Shared;
 use crate::node::Input;
+
+/// A signed sync, and what its sender keeps of it.
+#[derive(Clone, PartialEq, Hash)]
+pub(super) struct PreparedSync {
+    pub request: Shared<Signed<SyncRequest>>,
+    pub ticket: SyncTicket,
+}
 
 impl World {
     /// The ledger as of the last sync.
@@ -37,6 +44,12 @@ impl World {
         self.apply_input(node, Input::Close { channel, force });
     }
 
+    /// Makes the operator credit the account of `node` with `cents`, which are no gain. Call it once for each node.
+    pub fn add_funding(&mut self, node: NodeIndex, cents: u64) {
+        self.fund_account(node, cents, u8::MAX);
+        self.hosts[node].funding += cents;
+    }
+
     /// Funds both nodes and opens their next channel.
     pub fn open_channel(&mut self, nodes: [NodeIndex; 2]) {
         let (peer, amount) =
@@ -57,7 +70,7 @@ impl World {
     pub fn open_without_answer(&mut self, node: NodeIndex, peer: NodeIndex, deposit: Amount) {
         let party = (self.get_identity(peer).key(), NodeKind::Kiosk);
         let opening = self.get_engine(node).make_opening(party, deposit, Amount::ZERO).unwrap();
-        self.request_view(node, std::slice::from_ref(&opening));
+        self.send_sync(&self.prepare_sync(node, std::slice::from_ref(&opening)).request);
         self.sync_once(peer, &[opening]);
     }
 
@@ -121,37 +134,37 @@ impl World {
 
     /// Makes `node` send one sync. With `is_answered` it also receives the answer.
     pub fn send_one_sync(&mut self, node: NodeIndex, is_answered: bool) {
-        let view = self.request_view(node, &[]);
-        match is_answered {
-            true => self.apply_input(node, Input::View(view)),
-            false => self.skip_sync(node),
+        if is_answered {
+            self.sync_once(node, &[]);
+        } else {
+            self.send_sync(&self.prepare_sync(node, &[]).request);
+            self.skip_sync(node);
         }
     }
 
     /// Makes `node` send one sync that the ledger of `other` answers, as if a gateway had diverted it.
     pub fn divert_sync(&mut self, node: NodeIndex, other: &mut Self) {
-        let view = other.send_sync(&self.prepare_sync(node, &[]));
-        self.apply_input(node, Input::View(view));
+        let PreparedSync { request, ticket } = self.prepare_sync(node, &[]);
+        let view = other.send_sync(&request).expect("the sync changes no proposal");
+        self.apply_input(node, Input::View { ticket, view, is_trusted: true });
     }
 
-    /// Makes `node` send a sync that stays in flight until [`deliver_sync`](Self::deliver_visit).
+    /// Makes `node` send a sync that stays in flight until [`deliver_sync`](Self::deliver_sync).
     pub fn delay_sync(&mut self, node: NodeIndex) {
-        self.delayed_syncs.push(self.prepare_sync(node, &[]));
+        self.delayed_syncs.push(self.prepare_sync(node, &[]).request);
         self.skip_sync(node);
     }
 
     /// Advances the sequence of `node` past a sync with a refill that gets no answer. Any other sync can repeat.
     fn skip_sync(&mut self, node: NodeIndex) {
         if self.get_engine(node).iter_channels().any(|channel| channel.deposits.queued.is_some()) {
-            self.apply_input(node, Input::SkipSync);
+            self.apply_input(node, Input::PrepareSync);
         }
     }
 
-    /// Makes `node` send one sync, whose answer arrives after `run_meanwhile`.
-    pub fn delay_answer(&mut self, node: NodeIndex, run_meanwhile: impl FnOnce(&mut Self)) {
-        let view = self.request_view(node, &[]);
-        run_meanwhile(self);
-        self.apply_input(node, Input::View(view));
+    /// The actions of the sync that `node` would sign now.
+    pub fn list_sync_actions(&self, node: NodeIndex) -> Vec<Action> {
+        self.prepare_sync(node, &[]).request.body.actions.clone()
     }
 
     /// The number of syncs in flight.
@@ -196,52 +209,46 @@ impl World {
         let sync_request = SyncRequest::new(SyncNonce([0; 16]), actions);
         let sign = || Shared::new(Signed::sign(self.get_identity(node), sync_request.clone()));
         let signed = self.environment.0.syncs.get_or_compute(&(node, &sync_request), sign);
-        self.send_sync(&signed).body.clone()
+        self.send_sync(&signed).expect("a request without a sequence is answered").body.clone()
     }
 
     fn sync_once(&mut self, node: NodeIndex, openings: &[Opening]) {
-        let view = self.request_view(node, openings);
-        self.apply_input(node, Input::View(view));
+        let PreparedSync { request, ticket } = self.prepare_sync(node, openings);
+        let Some(view) = self.send_sync(&request) else {
+            // The engine's copy has signed the same request again, where a node draws another nonce.
+            self.apply_input(node, Input::PrepareSync);
+            return self.sync_once(node, openings);
+        };
+        self.apply_input(node, Input::View { ticket, view, is_trusted: true });
     }
 
-    fn request_view(
-        &mut self,
-        node: NodeIndex,
-        openings: &[Opening],
-    ) -> Shared<Signed<AccountView>> {
-        self.send_sync(&self.prepare_sync(node, openings))
-    }
-
-    fn prepare_sync(&self, node: NodeIndex, openings: &[Opening]) -> Shared<Signed<SyncRequest>> {
-        let current = &self.hosts[node].node;
+    /// Returns the sync that `node` would sign now. The node does not change.
+    pub(super) fn prepare_sync(&self, node: NodeIndex, openings: &[Opening]) -> PreparedSync {
+        let (current, now) = (&self.hosts[node].node, self.read_clocks(node).monotonic);
         // The copy keeps the sync's nonce out of the engine's state.
         let prepare = || {
             let actions =
                 openings.iter().map(|it| current.engine.sign_opening(it.clone())).collect();
-            Shared::new(current.engine.clone().prepare_sync(actions))
+            let (request, ticket) = current.engine.clone().prepare_sync(now, actions);
+            PreparedSync { request: Shared::new(request), ticket }
         };
-        self.environment.0.syncs.get_or_compute(&(current, openings), prepare)
+        self.environment.0.prepared_syncs.get_or_compute(&(current, now, openings), prepare)
     }
 
-    fn send_sync(
+    /// Returns the answer, which a repeated request that changes a proposal does not get.
+    pub(super) fn send_sync(
         &mut self,
         sync_request: &Shared<Signed<SyncRequest>>,
-    ) -> Shared<Signed<AccountView>> {
+    ) -> Option<Shared<Signed<AccountView>>> {
         let (environment, now) = (&self.environment.0, self.get_time());
         let (ledger, view) =
             environment.views.get_or_compute(&(&self.ledger, now, sync_request), || {
                 let mut ledger = Ledger::clone(&self.ledger);
                 let view = match ledger.handle_sync_request(now, sync_request) {
-                    // The engine's copy has signed the same request again, where a node draws another nonce.
-                    Err(RequestError::RepeatedSync) => {
-                        let identity = self.get_identity(self.find_node(&sync_request.signer));
-                        let nonce = SyncNonce(sync_request.body.nonce.0.map(|byte| !byte));
-                        let request = SyncRequest { nonce, ..sync_request.body.clone() };
-                        ledger.handle_sync_request(now, &Signed::sign(identity, request)).unwrap()
-                    }
-                    result => result.unwrap(),
+                    Err(RequestError::RepeatedSync) => None,
+                    result => Some(Shared::new(result.unwrap())),
                 };
-                (environment.ledgers.intern(ledger), Shared::new(view))
+                (environment.ledgers.intern(ledger), view)
             });
         self.ledger = ledger;
         view

@@ -12,7 +12,7 @@ use super::{DAY, FEE, HOLD_DURATION, NodeIndex, PaymentIndex, Status, TIMEOUT, W
 const HEALING_INTERVAL_COUNT: usize = 6;
 
 /// A broken promise.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Violation {
     /// A payment was shown as failed or not found, and also as saved or paid.
     FailedButPaid(PaymentIndex),
@@ -53,6 +53,10 @@ pub enum Violation {
     Livelock,
     /// A node's money changed by `gain`, which the payments that it showed do not explain.
     WrongBalance { node: NodeIndex, gain: i64 },
+    /// A node whose wall clock is right has taken another time from a view.
+    WrongTime(NodeIndex),
+    /// A node reports that the ledger has lost records, although it has not.
+    LedgerTakenForOld(NodeIndex),
     /// What a node says it owns has changed by `gain`, which the payments so far do not explain.
     WrongHoldings { node: NodeIndex, gain: i64 },
 }
@@ -65,6 +69,7 @@ impl World {
     /// Checks what must hold now, and what must hold if the world heals now with every message in
     /// flight lost.
     pub fn check_promises(&self) -> Result<(), Violation> {
+        self.gateway_violation.map_or(Ok(()), Err)?;
         let arguments = (&self.hosts, &self.ledger, self.elapsed, &self.observations);
         self.environment.0.verdicts.get_or_compute(&arguments, || {
             let mut world = self.clone();
@@ -215,6 +220,7 @@ impl World {
 
     /// What must hold in every state.
     pub(crate) fn check_invariants(&self) -> Result<(), Violation> {
+        self.gateway_violation.map_or(Ok(()), Err)?;
         require(self.ledger.audit().is_balanced(), Violation::TotalChanged)?;
         for (index, payment) in self.observations.payments.iter().enumerate() {
             let sale_count = self.count_sales(index);

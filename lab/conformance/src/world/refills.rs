@@ -14,8 +14,7 @@ impl World {
     /// Gives every account [`REFILL_FUNDS`], which its node then sees.
     pub fn fund_refills(&mut self) {
         for node in self.iter_nodes() {
-            self.fund_account(node, REFILL_FUNDS, u8::MAX);
-            self.hosts[node].funding += REFILL_FUNDS;
+            self.add_funding(node, REFILL_FUNDS);
             self.sync_ledger(node);
         }
         self.deliver_all();

@@ -1,11 +1,9 @@
 //! The consents of a close (L8), and funding locks at a close (V9).
 
 use meshpay_conformance::{DAY, DEPOSIT, Forgery, Status, TIMEOUT};
-use meshpay_protocol::codec::encode;
-use meshpay_protocol::ledger::{Action, CloseActions, Consent, LedgerStatus, Signed, Submission};
-use meshpay_protocol::limits::MAX_SYNC_REQUEST_BYTES;
+use meshpay_protocol::ChannelPhase;
+use meshpay_protocol::ledger::{Action, Consent, LedgerStatus};
 use meshpay_protocol::state::Operation::Add;
-use meshpay_protocol::{ChannelPhase, Message};
 
 use crate::dishonest::reveal_secret;
 use crate::funding::*;
@@ -192,7 +190,7 @@ fn restored_node_voids_a_channel_that_the_ledger_never_opened() {
 
 /// The payee consents to an idle close on an old copy, and then gets a lock and its secret back.
 #[test]
-fn committed_lock_on_a_refund_only_channel_is_paid_without_a_sync_of_its_offerer() {
+fn committed_lock_on_a_refund_only_channel_is_paid_with_its_offerer_behind_a_gateway() {
     let mut world = create_line();
     world.back_up(PAYEE);
     world.pay(&PATH, AMOUNT);
@@ -202,7 +200,7 @@ fn committed_lock_on_a_refund_only_channel_is_paid_without_a_sync_of_its_offerer
     world.close_channel(PAYEE, RELAY_2, false);
     for _ in 0..4 {
         world.sync_ledger(PAYEE);
-        world.fail_sync(RELAY_2);
+        world.sync_through_gateway(RELAY_2, |_| {});
         world.run_until_stable(|_| true).unwrap();
     }
     assert_eq!(world.get_status(PAYMENT), Some(Status::Saved));
@@ -222,33 +220,4 @@ fn secret_that_waits_for_a_fence_is_taken_when_the_channel_freezes() {
     }
     assert_eq!((world.count_sales(PAYMENT), world.compute_gain(PAYEE)), (1, AMOUNT as i64));
     assert_eq!(world.assert_heals(), PAID);
-}
-
-/// Whether node 0 takes the consent of node 1 to the ledger, if that is in more than `min_byte_count`
-/// bytes of actions. Copies of one submission stand in for a state with many locks.
-fn is_consent_forwarded(min_byte_count: usize) -> bool {
-    let mut world = World::new(&Setup::build_line(2));
-    world.make_dishonest(1);
-    world.close_channel(0, 1, true);
-    world.sync_ledger(0);
-    let (channel, evidence) = (world.get_channel(0, 1).id, world.list_evidence(1, 0).pop());
-    let submission =
-        Submission { consent: Consent::Full, ..Submission::new(evidence.unwrap().clone()) };
-    let action = Action::Submit { channel, submission: Box::new(submission) };
-    let action_count = min_byte_count / encode(&action).len() + 1;
-    let actions = CloseActions {
-        channel,
-        boot_nonce: world.get_engine(1).boot_nonce(),
-        encoded_actions: encode(&vec![action; action_count]),
-    };
-    let signed = Signed::sign(world.get_identity(1), actions);
-    world.deliver_forged(1, 0, Message::CloseActions(Box::new(signed)));
-    world.sync_ledger(0);
-    is_paid_out(&world, 0, 1)
-}
-
-#[test]
-fn peer_forwards_close_actions_that_exceed_one_sync() {
-    assert!(is_consent_forwarded(MAX_SYNC_REQUEST_BYTES / 2));
-    assert!(is_consent_forwarded(MAX_SYNC_REQUEST_BYTES), "the actions were dropped");
 }

@@ -220,8 +220,7 @@ fn small_proofs_neither_displace_a_dispute_nor_are_filed_twice() {
         }
         world.drop_packets();
     }
-    let prepare_actions =
-        |world: &World| world.get_engine(KIOSK).clone().prepare_sync(Vec::new()).body.actions;
+    let prepare_actions = |world: &World| world.list_sync_actions(KIOSK);
     let actions = prepare_actions(&world);
     assert!(matches!(actions[0], Action::Submit { .. }));
     assert!(actions.len() < peers.len() * MAX_LOCK_COUNT);

@@ -147,7 +147,10 @@ fn old_home_refuses_a_commit_that_ended_on_a_channel_which_it_never_knew() {
         world.drop_packets();
         world.restore_files(BENEFICIARY);
         assert_eq!(world.get_status(PAYMENT), Some(Status::Committed));
-        run_without_ledger_at_beneficiary(&mut world, |_| true);
+        world.sync_through_gateway(BENEFICIARY, |world| {
+            run_without_ledger_at_beneficiary(world, |_| true)
+        });
+        world.run_until_stable(|_| true).unwrap();
         assert_eq!(world.get_status(PAYMENT), Some(Status::Failed), "is_voucher: {is_voucher}");
         assert_eq!([FUNDER, RELAY].map(|node| world.compute_gain(node)), [0; 2]);
     }

@@ -1,7 +1,7 @@
 //! What a wallet says it owns, where its records are of different ages.
 
 use meshpay_conformance::{DAY, DEPOSIT, Kind, Status};
-use meshpay_protocol::{Amount, Holdings};
+use meshpay_protocol::{Amount, Holdings, Message};
 
 use crate::*;
 
@@ -83,10 +83,10 @@ fn locks_of_a_lost_payment_without_a_receipt_are_undecided() {
 }
 
 #[test]
-fn wallet_states_no_total_between_a_forwarded_payout_and_its_next_ledger_sync() {
+fn wallet_states_no_total_between_a_peers_statement_and_its_next_ledger_sync() {
     let mut world = World::new(&Setup::build_line(2));
     world.sync_with_honest_nodes();
-    // The pending funding lock makes node 0 go on passing the close's results to node 1.
+    // The pending funding lock makes node 0 answer a query with the ledger's statement (S9c).
     world.reserve(&[0, 1], AMOUNT);
     world.deliver_all();
     world.close_channel(0, 1, true);
@@ -96,10 +96,11 @@ fn wallet_states_no_total_between_a_forwarded_payout_and_its_next_ledger_sync() 
     world.drop_packets();
     world.retransmit(0);
     world.deliver_one(0, Kind::CloseNotice);
-    world.fail_sync(1);
-    world.deliver_one(1, Kind::CloseNotice);
+    world.sync_through_gateway(1, |_| {});
+    world.send_one_sync(1, false);
     world.sync_ledger(0);
-    world.deliver_one(0, Kind::CloseNotice);
+    world.deliver_forged(1, 0, Message::ChannelQuery);
+    world.deliver_matching(|packet| matches!(packet.get_message(), Message::ClosedChannel(_)));
     world.drop_packets();
     let holdings = world.compute_holdings(1);
     assert_eq!((holdings.sum_owned(), holdings.account), (None, Amount::ZERO));
@@ -114,7 +115,7 @@ fn wallet_states_no_total_between_a_forwarded_payout_and_its_next_ledger_sync() 
     let mut in_contact = world.clone();
     in_contact.deliver_all();
     assert_eq!(in_contact.compute_owned_gain(1), 0);
-    world.deliver_one(0, Kind::CloseNotice);
+    world.deliver_one(0, Kind::Handshake);
     assert_eq!((world.compute_holdings(1).sum_owned(), world.compute_owned_gain(1)), (None, 0));
     world.sync_ledger(1);
     world.deliver_all();

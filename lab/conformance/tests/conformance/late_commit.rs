@@ -42,7 +42,6 @@ fn late_proofs_that_miss_the_claim_expiry_reach_nobody() {
     for mut world in [create_committed(), create_committed_parts().0] {
         deliver_secrets_late(&mut world, World::reboot);
         world.delay_sync(PAYEE);
-        world.fail_sync(PAYEE);
         world.run_until_stable(|_| true).unwrap();
         [RELAY_1, RELAY_2, PAYER].into_iter().for_each(|node| world.sync_ledger(node));
         world.advance_time(25 * DAY);

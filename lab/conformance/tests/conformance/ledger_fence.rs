@@ -1,7 +1,6 @@
 //! A release by another boot of the payee never refunds a part of a saved payment (L10, P12).
 
 use meshpay_conformance::{DAY, HOLD_DURATION, Packet, Status, TIMEOUT};
-use meshpay_protocol::codec::decode;
 use meshpay_protocol::ledger::Action;
 use meshpay_protocol::{ChannelPhase, Message};
 
@@ -55,7 +54,6 @@ fn release_that_reaches_the_ledger_after_the_receipt_refunds_nothing() {
     for boot in BOOTS {
         let mut world = create_timed_out_part();
         world.delay_sync(PAYEE);
-        world.fail_sync(PAYEE);
         world.deliver_channel_messages();
         boot(&mut world, PAYEE);
         world.sync_ledger(PAYEE);
@@ -68,13 +66,14 @@ fn release_that_reaches_the_ledger_after_the_receipt_refunds_nothing() {
 }
 
 #[test]
-fn payee_without_the_ledger_replaces_an_earlier_fence_through_its_peer() {
+fn payee_without_the_ledger_replaces_an_earlier_fence_through_a_gateway() {
     let mut world = create_timed_out_part();
     world.reboot(PAYEE);
-    world.fail_sync(PAYEE);
     for _ in 0..4 {
-        world.run_until_stable(|_| true).unwrap();
-        world.sync_ledger(RELAY_1);
+        world.sync_through_gateway(PAYEE, |world| {
+            world.run_until_stable(|_| true).unwrap();
+            world.sync_ledger(RELAY_1);
+        });
     }
     assert_eq!(world.compute_gain(PAYEE), AMOUNT as i64);
     assert_eq!(world.assert_heals(), PAID);
@@ -113,19 +112,15 @@ fn release_on_a_backup_is_not_repeated_at_the_ledger() {
 }
 
 #[test]
-fn delayed_answer_does_not_replace_a_newer_outcome_from_the_peer() {
+fn delayed_answer_does_not_replace_a_newer_outcome() {
     let mut world = create_timed_out_part();
     let attempt = get_incoming_lock(&world, RELAY_1, PAYER).to_salted_id();
     world.reboot(PAYEE);
-    world.fail_sync(PAYEE);
-    world.delay_answer(PAYEE, |world| {
+    world.sync_through_gateway(PAYEE, |world| {
         world.deliver_channel_messages();
         world.deliver_forged(PAYER, PAYEE, Message::Abort { payment_id: PAYMENT_ID, attempt });
         world.deliver_channel_messages();
-        for _ in 0..2 {
-            world.sync_ledger(RELAY_1);
-            world.deliver_channel_messages();
-        }
+        world.sync_ledger(PAYEE);
         assert_eq!(count_locks(world, PAYEE, RELAY_1), 0);
     });
     assert_eq!(count_locks(&world, PAYEE, RELAY_1), 0);
@@ -168,14 +163,13 @@ fn restored_payee_files_the_part_of_a_saved_payment_without_its_relay() {
 }
 
 #[test]
-fn peer_that_withholds_the_result_of_a_release_gets_no_proof() {
+fn gateway_that_withholds_the_result_of_a_release_gets_no_proof() {
     for boot in [World::reboot as fn(&mut World, NodeIndex), World::wipe, World::restore] {
         let (mut world, secrets) = create_staggered_parts();
         close_first_channel(&mut world);
         world.back_up(PAYEE);
         world.advance_time(TIMEOUT);
-        world.fail_sync(PAYEE);
-        world.exchange(RELAY_1, PAYEE);
+        world.send_one_sync(PAYEE, false);
         world.sync_ledger(RELAY_1);
         world.drop_packets();
         assert_eq!(count_locks(&world, RELAY_1, PAYEE), 0);
@@ -183,11 +177,7 @@ fn peer_that_withholds_the_result_of_a_release_gets_no_proof() {
         world.exchange(RELAY_2, PAYEE);
         world.deliver(&secrets);
         world.drop_packets();
-        world.fail_sync(PAYEE);
-        let actions = world.get_packets().iter().find_map(|packet| match packet.get_message() {
-            Message::CloseActions(it) => decode::<Vec<Action>>(&it.body.encoded_actions).ok(),
-            _ => None,
-        });
-        assert!(matches!(actions.as_deref(), Some([Action::Fence { .. }])), "{actions:?}");
+        let actions = world.list_sync_actions(PAYEE);
+        assert!(matches!(actions[..], [Action::Fence { .. }]), "{actions:?}");
     }
 }

@@ -422,14 +422,14 @@ fn lock_that_was_released_before_a_restore_costs_a_wiped_relay_nothing() {
 }
 
 #[test]
-fn release_that_only_the_peer_passed_on_before_a_restore_costs_the_relay_nothing() {
+fn release_that_a_gateway_passed_on_before_a_restore_costs_the_relay_nothing() {
     let (mut world, filing) = withhold_proof_of_open_lock();
     close_last_hop(&mut world);
     let backup = world.clone();
     world.advance_time(100 * TIMEOUT);
     for _ in 0..3 {
         world.sync_ledger(PAYEE);
-        world.fail_sync(RELAY_2);
+        world.sync_through_gateway(RELAY_2, |_| {});
         world.deliver_matching(|packet| !packet.involves(PAYER) || packet.is_channel_message());
     }
     assert_eq!(count_locks(&world, PAYER, RELAY_1), 0);
@@ -440,7 +440,7 @@ fn release_that_only_the_peer_passed_on_before_a_restore_costs_the_relay_nothing
     world.submit_actions(PAYEE, vec![filing]);
     pass_intervals(&mut world, 3);
     let gains = PATH.map(|node| world.compute_gain(node));
-    assert_eq!(gains, REFUNDED, "the relay pays a lock whose release only its peer has shown");
+    assert_eq!(gains, REFUNDED, "the relay pays a lock whose release a gateway has shown");
 }
 
 /// Closes every channel of `PATH` with the lock pending, and lets the payee release it. Only `requesters` then

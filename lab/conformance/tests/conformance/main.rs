@@ -15,6 +15,7 @@ mod funder_records;
 mod funding;
 mod funding_priority;
 mod fuzz;
+mod gateway;
 mod hidden_channels;
 mod history;
 mod holdings;

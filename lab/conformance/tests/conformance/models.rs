@@ -82,7 +82,7 @@ mod defects {
         trusting_a_closed_channel_is_found: TrustClosedChannel, "resent-id-after-close", Violation::FailedButPaid(_),
         dropping_an_earlier_receipt_is_found: DropEarlierReceipt, "reused-id", Violation::Livelock,
         closing_a_series_late_is_found: CloseSeriesWhenPaid, "series-after-restore", Violation::PaidTwice(_),
-        filing_after_a_release_is_found: FileAfterRelease, "release-by-proxy", Violation::WrongBalance { .. },
+        filing_after_a_release_is_found: FileAfterRelease, "gateway-release", Violation::WrongBalance { .. },
         receipt_before_the_ledger_fence_is_found: NoLedgerFence, "split-ledger-release", Violation::PartlyPaid(_) | Violation::WrongBalance { .. },
         receipt_before_a_forwarded_release_is_found: NoLedgerFence, "split-forwarded-release", Violation::PartlyPaid(_) | Violation::WrongBalance { .. },
         keeping_the_secret_of_an_aborted_set_is_found: KeepAbortedSecret, "split-dishonest-first-hop", Violation::WrongBalance { node: 0, .. },
@@ -114,6 +114,9 @@ mod defects {
         omitted_commit_of_a_claim_is_found: NoClaimedCommit, "held-claim-sale", Violation::SavedButUnpaid(_),
         missing_hub_lock_limit_is_found: AnyHubLockCount, "hub-too-many-locks", Violation::WrongBalance { node: 2, .. },
         unchecked_hub_voucher_is_found: AnyHubVoucher, "hub-false-voucher", Violation::WrongBalance { node: 2, .. },
+        answer_to_another_sync_is_found: AnyViewNonce, "gateway-old-list", Violation::WrongBalance { .. } | Violation::FailedButPaid(_),
+        reordered_answer_is_found: AnyViewOrder, "gateway-order", Violation::LedgerTakenForOld(1),
+        exact_time_from_a_delayed_answer_is_found: ExactDelayedTime, "gateway-order", Violation::WrongTime(1),
         missing_countersignature_is_found: NoCountersignature, "crossing-payments", Violation::Wedged(_),
     }
 }

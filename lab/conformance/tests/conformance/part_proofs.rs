@@ -52,7 +52,7 @@ fn payer_keeps_no_proof_of_a_settled_part() {
         }
         assert_eq!(PATH.map(|node| world.compute_gain(node)), PAID);
         pass_intervals(&mut world, 2, &[PAYER]);
-        assert_eq!(world.get_engine(PAYER).clone().prepare_sync(Vec::new()).body.actions, []);
+        assert_eq!(world.list_sync_actions(PAYER), []);
     }
 }
 
@@ -230,8 +230,7 @@ fn ledger_learns_nothing_of_an_overdue_part_in_the_first_30_days() {
     world.exchange(RELAY_2, PAYEE);
     pass_intervals(&mut world, 1, &PATH);
     for node in PATH {
-        let request = world.get_engine(node).clone().prepare_sync(Vec::new());
-        assert_eq!(request.body.actions, []);
+        assert_eq!(world.list_sync_actions(node), []);
     }
 }
 
@@ -255,7 +254,7 @@ fn payer_files_the_proofs_of_300_payments_in_one_sync() {
     pass_intervals(&mut world, 1, &[PAYER]);
     world.advance_time(2 * DAY);
     world.send_one_sync(PAYER, true);
-    let actions = world.get_engine(PAYER).clone().prepare_sync(Vec::new()).body.actions;
+    let actions = world.list_sync_actions(PAYER);
     assert_eq!(actions.iter().filter(|it| matches!(it, Action::FileProof { .. })).count(), 300);
 }
 

@@ -8,9 +8,9 @@ use meshpay_base::{Instant, LinkId, LinkKind};
 use meshpay_emulator::model::LinkEventKind;
 use meshpay_history::{DeviceActivity, NodeEvent};
 use meshpay_node::api::{ApiError, PayRequest, Request, Response, Statistics, Wait, WalletEvent};
-use meshpay_node::{Input, Node, NodeConfig, Output, RadioState, RequestId};
+use meshpay_node::{ForwardId, Input, Node, NodeConfig, Output, RadioState, RequestId};
 use meshpay_protocol::codec::hash;
-use meshpay_protocol::ledger::{ChannelList, Signed, SyncRequest};
+use meshpay_protocol::ledger::{ChannelList, SealedRequest, Signed, SyncRequest};
 use meshpay_protocol::{Identity, InvoiceId, Receipt, ReservationView};
 use meshpay_scenario::{Fault, FaultKind};
 use rand::rngs::Xoshiro256PlusPlus;
@@ -43,11 +43,16 @@ pub(super) enum Command {
 
 pub(super) enum Report {
     History(Box<NodeEvent>),
-    Reply { id: RequestId, result: Box<Result<Response, ApiError>> },
+    Reply {
+        id: RequestId,
+        result: Box<Result<Response, ApiError>>,
+    },
     Received(Box<Receipt>),
     InvoiceChanged(InvoiceId),
     Reservation(Box<ReservationView>),
     SyncRequest(Box<Signed<SyncRequest>>),
+    /// The request of another node, which this one forwards as its gateway.
+    ForwardedRequest(ForwardId, Box<SealedRequest>),
     Recording(Box<Recording>),
     StoreFailed(String),
 }
@@ -326,6 +331,9 @@ impl Machine {
                 Report::Reply { id, result: Box::new(result) }
             }
             Output::Ledger(sync_request) => Report::SyncRequest(sync_request),
+            Output::LedgerForward { id, request } => {
+                Report::ForwardedRequest(id, Box::new(request))
+            }
             Output::History(event) => Report::History(Box::new(event)),
         };
         context.send_report(report);

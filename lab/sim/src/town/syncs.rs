@@ -1,7 +1,7 @@
 //! The nodes' syncs with the ledger, and their faults.
 
-use meshpay_node::Input;
-use meshpay_protocol::ledger::{AccountView, Signed, SyncRequest};
+use meshpay_node::{ForwardError, ForwardId, Input, SyncError};
+use meshpay_protocol::ledger::{AccountView, SealedRequest, Signed, SyncRequest};
 use meshpay_scenario::{NodeId, SECOND_US};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -13,7 +13,7 @@ use crate::engine::get_wall_time;
 
 /// From a node's ledger request to the answer.
 pub(super) const LEDGER_ROUND_TRIP_US: i64 = 100_000;
-const MAX_REQUEST_DELAY_US: u64 = 60 * SECOND_US;
+const MAX_DELAY_US: u64 = 60 * SECOND_US;
 
 /// Why a sync fails although the ledger runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -24,10 +24,15 @@ pub enum SyncFault {
     LostAnswer,
     /// The ledger applies the request after the node has given up on it, and perhaps rebooted.
     DelayedRequest,
+    /// A gateway holds the answer back.
+    DelayedAnswer,
+    /// A gateway returns the answer to an earlier request, perhaps of another node.
+    ReplacedAnswer,
 }
 
 impl SyncFault {
-    const ALL: [Self; 3] = [Self::LostRequest, Self::LostAnswer, Self::DelayedRequest];
+    const OF_CONNECTION: [Self; 3] = [Self::LostRequest, Self::LostAnswer, Self::DelayedRequest];
+    const OF_GATEWAY: [Self; 2] = [Self::DelayedAnswer, Self::ReplacedAnswer];
 }
 
 impl Town<'_> {
@@ -38,31 +43,71 @@ impl Town<'_> {
         sync_request: Box<Signed<SyncRequest>>,
     ) {
         let answer_us = time_us + LEDGER_ROUND_TRIP_US;
-        let result = if !self.is_ledger_reachable(answer_us)
+        let result = self.deliver_sync(time_us, node, sync_request);
+        let input = Input::Ledger(result.map_err(SyncError::NotApplied));
+        self.engine.schedule_command(answer_us, node, Command::Input(Box::new(input)));
+    }
+
+    /// Answers the request that the gateway `node` forwards. A faulty gateway also delays or replaces the answer.
+    pub(super) fn handle_forwarded_request(
+        &mut self,
+        time_us: i64,
+        node: NodeId,
+        id: ForwardId,
+        request: &SealedRequest,
+    ) {
+        let mut answer_us = time_us + LEDGER_ROUND_TRIP_US;
+        let mut result = match self.ledger.open_request(request) {
+            Some((request, known_ids)) => match self.deliver_sync(time_us, node, Box::new(request))
+            {
+                Ok(view) => {
+                    self.ledger.seal_answer(*view, &known_ids).ok_or(ForwardError::Rejected)
+                }
+                Err(_) => Err(ForwardError::Unreachable),
+            },
+            None => Err(ForwardError::Rejected),
+        };
+        if let Ok(answer) = &mut result {
+            let previous = self.last_sealed_answer.replace(answer.clone());
+            match self.draw_sync_fault(time_us, &SyncFault::OF_GATEWAY) {
+                Some(SyncFault::DelayedAnswer) => answer_us += self.draw_delay_us(),
+                Some(SyncFault::ReplacedAnswer) => *answer = previous.unwrap_or(answer.clone()),
+                _ => {}
+            }
+        }
+        let input = Input::LedgerForwarded { id, result };
+        self.engine.schedule_command(answer_us, node, Command::Input(Box::new(input)));
+    }
+
+    /// Sends `sync_request` over the connection of `node`.
+    fn deliver_sync(
+        &mut self,
+        time_us: i64,
+        node: NodeId,
+        sync_request: Box<Signed<SyncRequest>>,
+    ) -> Result<Box<Signed<AccountView>>, String> {
+        let answer_us = time_us + LEDGER_ROUND_TRIP_US;
+        if !self.is_ledger_reachable(answer_us)
             && !self.has_uplink(node, answer_us)
             && self.phase != Phase::Close
             || self.only_online_node.is_some_and(|online| online != node)
         {
-            Err("the internet is down".to_owned())
-        } else if let Some(fault) = self.draw_sync_fault(time_us) {
-            match fault {
-                SyncFault::LostRequest => {}
-                SyncFault::LostAnswer => _ = self.apply_sync(time_us, &sync_request),
-                SyncFault::DelayedRequest => {
-                    let delay_us =
-                        draw_log_uniform(&mut self.random, SECOND_US / 10..MAX_REQUEST_DELAY_US);
-                    self.tasks
-                        .push(time_us + delay_us.cast_signed(), Task::DeliverSync(sync_request));
-                }
-            }
-            Err(format!("the visit has the fault {fault:?}"))
-        } else {
-            self.apply_sync(time_us, &sync_request)
+            return Err("the internet is down".to_owned());
+        }
+        let Some(fault) = self.draw_sync_fault(time_us, &SyncFault::OF_CONNECTION) else {
+            return self.apply_sync(time_us, &sync_request);
         };
-        let command = Command::Input(Box::new(Input::Ledger(
-            result.map_err(meshpay_node::SyncError::NotApplied),
-        )));
-        self.engine.schedule_command(answer_us, node, command);
+        if fault == SyncFault::LostAnswer {
+            _ = self.apply_sync(time_us, &sync_request);
+        } else if fault == SyncFault::DelayedRequest {
+            let delivery_us = time_us + self.draw_delay_us();
+            self.tasks.push(delivery_us, Task::DeliverSync(sync_request));
+        }
+        Err(format!("the sync has the fault {fault:?}"))
+    }
+
+    fn draw_delay_us(&mut self) -> i64 {
+        draw_log_uniform(&mut self.random, SECOND_US / 10..MAX_DELAY_US).cast_signed()
     }
 
     fn has_uplink(&self, node: NodeId, time_us: i64) -> bool {
@@ -91,14 +136,14 @@ impl Town<'_> {
         view.map(Box::new).map_err(|error| error.to_string())
     }
 
-    fn draw_sync_fault(&mut self, time_us: i64) -> Option<SyncFault> {
+    fn draw_sync_fault(&mut self, time_us: i64, faults: &[SyncFault]) -> Option<SyncFault> {
         let rate = self.disruptions.sync_fault_rate;
         let is_active = self.phase == Phase::Storm
             && time_us >= self.disruptions.sync_fault_start_us.cast_signed();
         if !is_active || rate == 0.0 || !self.random.random_bool(rate) {
             return None;
         }
-        let fault = *SyncFault::ALL.choose(&mut self.random)?;
+        let fault = *faults.choose(&mut self.random)?;
         *self.sync_fault_counts.entry(fault).or_default() += 1;
         Some(fault)
     }

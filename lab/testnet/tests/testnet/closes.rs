@@ -12,7 +12,7 @@ const VENDOR: usize = 2;
 /// The vendor's submission and the ledger's outcome each exceed the largest mesh payload.
 #[test]
 #[ignore = "slow"]
-fn peer_forwards_the_close_of_a_channel_with_2250_reservations() {
+fn gateway_forwards_the_close_of_a_channel_with_2250_reservations() {
     let funders = [0, 3, 4, 5, 6, 7, 8, 9, 10];
     let channels = Vec::from_iter(funders.iter().chain([&VENDOR]).map(|node| [*node, RELAY]));
     let mut network = Setup { links: channels.clone(), ..Setup::create(11, &channels) }.start();

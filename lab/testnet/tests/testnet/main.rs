@@ -18,3 +18,4 @@ mod refills;
 mod retransmission;
 mod split_retries;
 mod town;
+mod uplink;

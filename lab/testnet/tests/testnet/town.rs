@@ -206,7 +206,9 @@ fn vendor_reports_a_rounded_fill_level_only_while_it_shares_it() {
 
 #[test]
 fn vendor_answers_no_kiosk_that_its_directory_lacks() {
-    let mut network = Setup::create_line(3).start();
+    let mut setup = Setup::create_line(3);
+    setup.configs[KIOSK].is_gateway = false;
+    let mut network = setup.start();
     set_roster(&mut network, 1, &[Role::Vendor], &[]);
     set_sharing(&mut network, 0, true);
     network.set_ledger_reachable(0, false);

@@ -87,7 +87,7 @@ impl ChannelSet {
     }
 
     /// Whether a lock waits to learn of a further channel with `peer`, or of a close (S9).
-    pub fn is_queried(&self, peer: Address) -> bool {
+    fn is_queried(&self, peer: Address) -> bool {
         self.queried_peers.contains(&peer)
     }
 

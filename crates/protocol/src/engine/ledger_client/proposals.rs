@@ -7,7 +7,7 @@ use crate::amount::Amount;
 use crate::engine::Services;
 use crate::engine::channel_set::ChannelSet;
 use crate::keys::NodeKey;
-use crate::ledger::{Action, Proposal, ProposalRefusal};
+use crate::ledger::{Action, ProposalRefusal};
 use crate::limits::{MAX_AUTOMATIC_CHANNEL_COUNT, MAX_CHANNEL_COUNT};
 use crate::state::{Opening, Party};
 use crate::view::{ProposalView, Refusal};
@@ -55,17 +55,7 @@ pub(in crate::engine) fn sign_opening(services: &Services, opening: Opening) -> 
 
 impl LedgerClient {
     pub fn iter_proposals(&self, own_key: NodeKey) -> impl Iterator<Item = ProposalView> {
-        self.proposals.iter().filter_map(move |Proposal { opening, proposer, refusal }| {
-            let side = opening.find_side(&own_key)?;
-            Some(ProposalView {
-                id: opening.to_channel_id(),
-                is_outgoing: side == *proposer,
-                own_deposit: opening.parties[side].deposit,
-                peer: opening.parties[side.opposite()],
-                refusal: *refusal,
-                opening: opening.clone(),
-            })
-        })
+        self.proposals.iter().filter_map(move |proposal| ProposalView::describe(proposal, own_key))
     }
 
     /// Agrees to the unanswered proposals that cost this node nothing, or says why it does not. One that

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::SyncTicket;
 use crate::channel::Channel;
 use crate::codec::{Digest, encode};
 use crate::engine::channel_set::ChannelSet;
@@ -19,8 +20,9 @@ pub(super) struct Statements {
     pub attestations: BTreeMap<ChannelId, Signed<Attestation>>,
     /// The channels that the next sync returns to the ledger.
     lost_ids: BTreeSet<ChannelId>,
-    /// The channels of which a peer has shown a later status since the running sync was signed.
-    overtaken_ids: BTreeSet<ChannelId>,
+    /// The channels of which a peer has shown a later status since the last answer, each with the number of syncs that
+    /// this boot had signed by then.
+    overtaken_ids: BTreeMap<ChannelId, u64>,
 }
 
 /// The channels for which the node knows more than a view.
@@ -39,9 +41,9 @@ impl Statements {
         Self { attestations, ..Self::default() }
     }
 
-    /// Notes that a peer has advanced channel `id`, so that the answer to a running sync may lack that.
-    pub fn mark_overtaken(&mut self, id: ChannelId) {
-        self.overtaken_ids.insert(id);
+    /// Notes that a peer has advanced channel `id`, so that the answers to the first `sync_count` syncs may lack that.
+    pub fn mark_overtaken(&mut self, id: ChannelId, sync_count: u64) {
+        self.overtaken_ids.insert(id, sync_count);
     }
 
     /// Keeps `attestation` if it is for the current outcome of `channel`. Returns whether it is new.
@@ -61,8 +63,7 @@ impl Statements {
     }
 
     /// Returns the lost statements that fit into the sync that is about to be signed.
-    pub fn start_sync(&mut self, channels: &ChannelSet) -> Vec<ChannelStatement> {
-        self.overtaken_ids.clear();
+    pub fn list_lost_statements(&self, channels: &ChannelSet) -> Vec<ChannelStatement> {
         let mut byte_count = 0;
         let statements = self.lost_ids.iter().map(|id| self.build_statement(&channels[*id]));
         let fitting = statements.take_while(|statement| {
@@ -77,11 +78,13 @@ impl Statements {
     pub fn compare_view(
         &mut self,
         scope: &Scope<'_>,
+        ticket: &SyncTicket,
         signed: &Signed<AccountView>,
         listings: &BTreeMap<ChannelId, &ListedChannel>,
     ) -> Comparison {
         let mut comparison = Comparison { is_complete: true, ..Comparison::default() };
-        let overtaken_ids = std::mem::take(&mut self.overtaken_ids);
+        let mut overtaken_ids = std::mem::take(&mut self.overtaken_ids);
+        overtaken_ids.retain(|_, sync_count| ticket.index < *sync_count);
         self.lost_ids.clear();
         for channel in
             scope.channels.iter().filter(|it| it.get_listing().certificate.signer == signed.signer)
@@ -107,7 +110,7 @@ impl Statements {
                 comparison.kept_ids.insert(channel.id);
             }
             comparison.is_complete &= status.is_some();
-            if status.is_none() && !overtaken_ids.contains(&channel.id) {
+            if status.is_none() && !overtaken_ids.contains_key(&channel.id) {
                 comparison.lost_id = Some(channel.id);
                 self.lost_ids.insert(channel.id);
             }

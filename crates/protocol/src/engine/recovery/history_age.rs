@@ -46,9 +46,17 @@ fn make_key(first_sequence: u64) -> Key {
 }
 
 impl Services {
-    /// Notes the running `time` in a view that arrives `now`.
-    pub(in crate::engine) fn set_ledger_running_time(&mut self, now: Instant, time: Timestamp) {
-        if self.ledger_running_time.is_none_or(|anchor| anchor.time != time) {
+    /// Notes the running `time` in a view that arrives `now`. If the view `is_delayed`, `time` only raises the estimate (U4).
+    pub(in crate::engine) fn set_ledger_running_time(
+        &mut self,
+        now: Instant,
+        time: Timestamp,
+        is_delayed: bool,
+    ) {
+        let is_outdated = |anchor: Anchor| {
+            if is_delayed { anchor.extrapolate(now) < time } else { anchor.time != time }
+        };
+        if self.ledger_running_time.is_none_or(is_outdated) {
             self.ledger_running_time = Some(Anchor { time, at: now });
             self.outbox.put(Key::LedgerRunningTime, &time);
         }

@@ -58,11 +58,7 @@ impl ChannelSet {
     /// as open: this boot's fence is countersigned (S5), or this boot has the ledger's outcome (L6).
     pub fn is_caught_up(&self, id: ChannelId) -> bool {
         let channel = &self[id];
-        if channel.is_closed() {
-            self.has_view || self.current_outcomes.contains(&id)
-        } else {
-            channel.is_resumed && !channel.needs_fence
-        }
+        if channel.is_closed() { self.has_view } else { channel.is_resumed && !channel.needs_fence }
     }
 
     /// The open incoming funding locks whose route continues with `peer`.

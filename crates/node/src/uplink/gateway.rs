@@ -1,0 +1,265 @@
+//! Stores the sealed requests of other nodes, forwards them to the ledger, and keeps the answers for repeats.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use meshpay_base::{Instant, Rate, TokenBucket};
+use meshpay_protocol::ledger::{SealedAnswer, SealedRequest};
+use meshpay_protocol::{Engine, NodeKey};
+
+use super::Outgoing;
+use super::wire::{ForwardRequest, SyncId, UplinkMessage};
+use crate::api::Rejection;
+use crate::api::io::{ForwardError, ForwardId};
+use crate::transport::Locator;
+
+/// How long a request or an answer is kept. It covers a daily window that fails once.
+pub(super) const STORAGE_TIME: Duration = Duration::from_secs(50 * 3600);
+const MAX_ENTRY_COUNT: usize = 8192;
+const MAX_STRANGER_COUNT: usize = 256;
+/// It has room for the close of a channel whose funding slots are all in use.
+const MAX_STORED_BYTES: usize = 32 << 20;
+/// A request costs one token, and a new one another for each so many bytes. A stranger's must be smaller than this.
+const TOKEN_BYTES: usize = 16 << 10;
+const REQUESTER_RATE: Rate = Rate { token_interval: Duration::from_secs(2), burst_token_count: 64 };
+/// Keys cost nothing, so all strangers also share this rate.
+const STRANGER_RATE: Rate = Rate::per_second(2, 64);
+/// The answers are then about 100 kbit/s, which leaves most of the gateway's radio to payments.
+const FORWARD_RATE: Rate = Rate::per_second(20, 20);
+/// Enough for [`FORWARD_RATE`] over a satellite link, on which a connection takes 1.5 s.
+const MAX_FORWARDING_COUNT: usize = 32;
+/// A request with which the connection fails more often is dropped, since it may be too large for the uplink.
+const MAX_FAILURE_COUNT: u32 = 4;
+
+/// The state of a gateway's own connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Connection {
+    Online,
+    /// Down, and expected to return.
+    Intermittent,
+    /// Down. Every node has had a connection before an outage, which is no reason to expect a window.
+    Lost,
+}
+
+/// The order in which requests are forwarded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Class {
+    WithAction,
+    WithoutAction,
+    /// From a key that has neither a credential nor a channel with the gateway.
+    Stranger,
+}
+
+#[derive(Debug)]
+enum State {
+    /// The request is in the queue, or on its way to the ledger.
+    Pending(SealedRequest),
+    Answered(SealedAnswer),
+    Rejected,
+}
+
+/// The newest request of one node.
+#[derive(Debug)]
+struct Entry {
+    id: SyncId,
+    locator: Option<Locator>,
+    class: Class,
+    stored_at: Instant,
+    bucket: TokenBucket,
+    /// How often the connection has failed with this request.
+    failure_count: u32,
+    state: State,
+}
+
+impl Entry {
+    fn count_bytes(&self) -> usize {
+        match &self.state {
+            State::Pending(request) => request.count_bytes(),
+            State::Answered(answer) => answer.count_bytes(),
+            State::Rejected => 0,
+        }
+    }
+
+    /// Returns what the requester with `key` is told. A request that is about to be forwarded needs no reply.
+    fn build_reply(&self, key: NodeKey, connection: Connection) -> Option<Outgoing> {
+        let is_online = connection == Connection::Online;
+        let message = match &self.state {
+            State::Pending(_) if is_online => return None,
+            State::Pending(_) => UplinkMessage::Stored {
+                id: self.id,
+                expects_window: connection == Connection::Intermittent,
+            },
+            State::Answered(answer) => {
+                UplinkMessage::Answer { id: self.id, answer: answer.clone(), is_online }
+            }
+            State::Rejected => UplinkMessage::Rejected(self.id),
+        };
+        Some(Outgoing { receiver: key, locator: self.locator, message })
+    }
+
+    fn to_queue_key(&self, key: NodeKey) -> (Class, Instant, NodeKey) {
+        (self.class, self.stored_at, key)
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Gateway {
+    entries: BTreeMap<NodeKey, Entry>,
+    /// The pending entries that the driver does not have.
+    queue: BTreeSet<(Class, Instant, NodeKey)>,
+    forwarding: BTreeMap<ForwardId, (NodeKey, SyncId)>,
+    forward_count: u64,
+    last_answer_at: Option<Instant>,
+    forward_bucket: TokenBucket,
+    stranger_bucket: TokenBucket,
+}
+
+impl Gateway {
+    /// Stores the `request` of `sender` in place of its earlier one, unless it is a repeat. Returns the reply.
+    pub fn handle_request(
+        &mut self,
+        now: Instant,
+        engine: &Engine,
+        sender: NodeKey,
+        request: ForwardRequest,
+        connection: Connection,
+    ) -> Result<Option<Outgoing>, Rejection> {
+        let known = self.entries.get_mut(&sender);
+        let is_certified = || {
+            let credential = engine.get_ledger_key().zip(request.credential);
+            credential.is_some_and(|(ledger_key, it)| it.is_valid(ledger_key, sender))
+        };
+        let is_stranger = known.as_ref().is_none_or(|it| it.class == Class::Stranger)
+            && engine.get_peer_key(sender.to_address()) != Some(sender)
+            && !is_certified();
+        let mut bucket = known.as_ref().map(|it| it.bucket).unwrap_or_default();
+        let repeated = known.filter(|it| it.id == request.id);
+        // The fragments of a repeated large message are not sent again.
+        let token_count =
+            1 + if repeated.is_some() { 0 } else { request.request.count_bytes() / TOKEN_BYTES };
+        let is_admitted = bucket.try_consume(now, REQUESTER_RATE, token_count)
+            && (!is_stranger
+                || token_count == 1 && self.stranger_bucket.try_consume(now, STRANGER_RATE, 1));
+        if !is_admitted {
+            return Err(Rejection::RequestRateLimit);
+        }
+        if let Some(entry) = repeated {
+            (entry.bucket, entry.locator) = (bucket, request.locator);
+            return Ok(entry.build_reply(sender, connection));
+        }
+        let class = match (is_stranger, request.has_action) {
+            (true, _) => Class::Stranger,
+            (false, true) => Class::WithAction,
+            (false, false) => Class::WithoutAction,
+        };
+        let (id, locator, state) = (request.id, request.locator, State::Pending(request.request));
+        let entry = Entry { id, locator, class, stored_at: now, bucket, failure_count: 0, state };
+        self.remove_entry(sender);
+        self.queue.insert(entry.to_queue_key(sender));
+        self.entries.insert(sender, entry);
+        self.evict_entries(now);
+        Ok(self
+            .entries
+            .get(&sender)
+            .ok_or(Rejection::RequestRateLimit)?
+            .build_reply(sender, connection))
+    }
+
+    /// Whether a node has used this one as its gateway within [`STORAGE_TIME`].
+    pub fn is_in_use(&self, now: Instant) -> bool {
+        self.entries.values().any(|entry| now - entry.stored_at < STORAGE_TIME)
+    }
+
+    /// Whether the ledger has answered a forwarded request within [`STORAGE_TIME`].
+    pub fn has_served(&self, now: Instant) -> bool {
+        self.last_answer_at.is_some_and(|at| now - at < STORAGE_TIME)
+    }
+
+    /// Returns when [`poll_forward`](Self::poll_forward) has a request.
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        (!self.queue.is_empty() && self.forwarding.len() < MAX_FORWARDING_COUNT)
+            .then(|| self.forward_bucket.get_ready_time(FORWARD_RATE))
+    }
+
+    /// Returns the next request for the ledger.
+    pub fn poll_forward(&mut self, now: Instant) -> Option<(ForwardId, SealedRequest)> {
+        self.get_next_deadline().filter(|at| *at <= now)?;
+        self.forward_bucket.consume(now, FORWARD_RATE, 1);
+        let (_, _, key) = self.queue.pop_first()?;
+        let Entry { id, state: State::Pending(request), .. } = &self.entries[&key] else {
+            unreachable!("a queued entry is pending")
+        };
+        self.forward_count += 1;
+        self.forwarding.insert(ForwardId(self.forward_count), (key, *id));
+        Some((ForwardId(self.forward_count), request.clone()))
+    }
+
+    /// Takes the driver's `result` for the request `id`. Returns the reply to its requester.
+    pub fn finish_forward(
+        &mut self,
+        now: Instant,
+        id: ForwardId,
+        result: Result<SealedAnswer, ForwardError>,
+        connection: Connection,
+    ) -> Option<Outgoing> {
+        let (key, sync_id) = self.forwarding.remove(&id)?;
+        let entry = self.entries.get_mut(&key).filter(|entry| entry.id == sync_id)?;
+        // The requester may have sent this id again after another one.
+        let is_queued = self.queue.contains(&entry.to_queue_key(key));
+        if is_queued || !matches!(entry.state, State::Pending(_)) {
+            return None;
+        }
+        if result.is_ok() {
+            self.last_answer_at = Some(now);
+        }
+        match result {
+            Ok(answer) => entry.state = State::Answered(answer),
+            Err(ForwardError::Unreachable) if entry.failure_count < MAX_FAILURE_COUNT => {
+                entry.failure_count += 1;
+                self.queue.insert(entry.to_queue_key(key));
+            }
+            Err(_) => entry.state = State::Rejected,
+        }
+        let reply = entry.build_reply(key, connection);
+        self.evict_entries(now);
+        reply
+    }
+
+    /// Removes the expired entries, and then those beyond the limits: the largest first, then strangers' and answered ones.
+    fn evict_entries(&mut self, now: Instant) {
+        let is_expired = |entry: &Entry| now - entry.stored_at >= STORAGE_TIME;
+        for (key, entry) in self.entries.extract_if(.., |_, entry| is_expired(entry)) {
+            self.queue.remove(&entry.to_queue_key(key));
+        }
+        while let Some(key) = self.find_excess_entry() {
+            self.remove_entry(key);
+        }
+    }
+
+    fn find_excess_entry(&self) -> Option<NodeKey> {
+        let entries = self.entries.iter();
+        let strangers = entries.clone().filter(|(_, entry)| entry.class == Class::Stranger);
+        let get_rank = |(_, entry): &(&NodeKey, &Entry)| {
+            let is_finished = !matches!(entry.state, State::Pending(_));
+            (is_finished, entry.class, Reverse(entry.stored_at))
+        };
+        let byte_count: usize = self.entries.values().map(Entry::count_bytes).sum();
+        let excess = if byte_count > MAX_STORED_BYTES {
+            entries.max_by_key(|(_, entry)| entry.count_bytes())
+        } else if strangers.clone().count() > MAX_STRANGER_COUNT {
+            strangers.max_by_key(get_rank)
+        } else if self.entries.len() > MAX_ENTRY_COUNT {
+            entries.max_by_key(get_rank)
+        } else {
+            None
+        };
+        excess.map(|(key, _)| *key)
+    }
+
+    fn remove_entry(&mut self, key: NodeKey) {
+        if let Some(entry) = self.entries.remove(&key) {
+            self.queue.remove(&entry.to_queue_key(key));
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! Exchanges the ledger's statements of closed channels with the channel peer (S9c).
+
+use super::{LedgerClient, update_listing};
+use crate::channel::Channel;
+use crate::engine::roles::Roles;
+use crate::engine::{Effect, Scope};
+use crate::funding::FundingSet;
+use crate::keys::NodeKey;
+use crate::ledger::{Attestation, ChannelStatement, LedgerStatus, ListedChannel, Outcome, Signed};
+use crate::lock::ChannelId;
+use crate::message::Message;
+use crate::store::StoreError;
+
+impl LedgerClient {
+    /// Sends `peer` the ledger's statement of each of their closed channels that has a pending lock (S9).
+    pub fn send_closed_channels(&self, scope: &mut Scope<'_>, peer: NodeKey) {
+        for channel in scope.channels.iter_with(peer.to_address()) {
+            if channel.peer().key == peer && channel.awaits_ledger() {
+                let statement = self.statements.build_statement(channel);
+                if statement.close.is_some() {
+                    scope.services.send_to(
+                        peer,
+                        &[],
+                        Message::ClosedChannel(Box::new(statement)),
+                        None,
+                    );
+                }
+            }
+        }
+    }
+
+    /// Takes over the outcome in a `statement` from the channel peer. It may be older than this boot, so
+    /// the channel's pending locks still wait for a sync.
+    pub fn handle_closed_channel(
+        &mut self,
+        scope: &mut Scope<'_>,
+        roles: &mut Roles,
+        statement: ChannelStatement,
+    ) -> Result<(), StoreError> {
+        let (id, statement_id) = (statement.get_opening().to_channel_id(), statement.to_id());
+        self.handle_certificate(scope, roles, statement.certificate)?;
+        let Some((outcome, attestation)) = statement.close.filter(|(outcome, attestation)| {
+            attestation.body.statement_id == statement_id
+                && outcome.funding.iter().all(FundingSet::is_complete)
+                && self.is_signed_by_ledger(scope, id, attestation)
+        }) else {
+            scope
+                .services
+                .reject_message("the statement has no outcome that the ledger has signed");
+            return Ok(());
+        };
+        if scope.channels.get(id).is_none_or(Channel::is_closed) {
+            return Ok(());
+        }
+        self.adopt_outcome(scope, id, outcome, &attestation)?;
+        scope.verify_store_by_close(id, attestation.body.submitted_ranks);
+        scope.services.outbox.push(Effect::LedgerSyncNeeded);
+        roles.reconcile_channels(scope, &[id])
+    }
+
+    /// Whether `signed`, which is about channel `id`, has the ledger's valid signature. A restored node that
+    /// does not know its ledger's key trusts the signer from which it took the channel (S9).
+    fn is_signed_by_ledger(
+        &self,
+        scope: &Scope<'_>,
+        id: ChannelId,
+        signed: &Signed<Attestation>,
+    ) -> bool {
+        let certifier = scope.channels.get(id).map(|it| it.get_listing().certificate.signer);
+        Some(signed.signer) == self.key.or(certifier) && signed.verify()
+    }
+
+    /// Stores the verified `outcome` of the known channel `id` if it is newer, and its `attestation`.
+    fn adopt_outcome(
+        &mut self,
+        scope: &mut Scope<'_>,
+        id: ChannelId,
+        outcome: Outcome,
+        attestation: &Signed<Attestation>,
+    ) -> Result<(), StoreError> {
+        let (channel, status) = (&scope.channels[id], LedgerStatus::Closed(outcome));
+        let is_newer = status.is_newer_than(channel.get_status());
+        if is_newer {
+            self.record_later_payout(channel.copy.side, channel.get_status(), &status);
+            let certificate = channel.get_listing().certificate.clone();
+            update_listing(scope, ListedChannel::new(certificate, status))?;
+            self.statements.mark_overtaken(id, self.tickets.count_issued());
+        }
+        if self.statements.insert_attestation(&scope.channels[id], attestation) || is_newer {
+            self.store_channel_list(scope);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,58 @@
+//! The connection over which a node forwards the requests of others, and what a dishonest gateway does there.
+
+use meshpay_base::Timestamp;
+use meshpay_ledger::Ledger;
+use meshpay_node::ForwardError;
+use meshpay_protocol::ledger::{SealedAnswer, SealedRequest};
+
+/// What a gateway does with every request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum GatewayFault {
+    /// It neither delivers nor answers it.
+    Drop,
+    /// It claims to have lost its connection.
+    Deny,
+    /// It delivers the request, and claims that the ledger has rejected it.
+    Reject,
+    /// It delivers the request, and returns the answer to its first one.
+    Replay,
+    /// It delivers the request twice, and returns the second result.
+    Duplicate,
+}
+
+#[derive(Default)]
+pub(crate) struct Forwarder {
+    pub fault: Option<GatewayFault>,
+    /// The requests that it has had while it reached the ledger.
+    pub request_count: usize,
+    /// The bytes of those requests and their answers.
+    pub byte_count: usize,
+    first_answer: Option<SealedAnswer>,
+}
+
+impl Forwarder {
+    /// Returns the result of `request`, if it gets one.
+    pub fn forward_request(
+        &mut self,
+        ledger: &mut Ledger,
+        now: Timestamp,
+        request: &SealedRequest,
+    ) -> Option<Result<SealedAnswer, ForwardError>> {
+        let mut deliver =
+            || ledger.handle_sealed_request(now, request).or(Err(ForwardError::Rejected));
+        self.request_count += 1;
+        let result = match self.fault {
+            None => deliver(),
+            Some(GatewayFault::Drop) => return None,
+            Some(GatewayFault::Deny) => Err(ForwardError::Unreachable),
+            Some(GatewayFault::Reject) => deliver().and(Err(ForwardError::Rejected)),
+            Some(GatewayFault::Replay) => {
+                deliver().map(|answer| self.first_answer.get_or_insert(answer).clone())
+            }
+            Some(GatewayFault::Duplicate) => deliver().and(deliver()),
+        };
+        self.byte_count +=
+            request.count_bytes() + result.as_ref().map_or(0, SealedAnswer::count_bytes);
+        Some(result)
+    }
+}
