@@ -8,7 +8,7 @@ pub mod lost_purchases;
 pub mod old_disks;
 pub mod open_parts;
 pub mod recovered_parts;
-pub mod restore_after_refill;
+pub mod restore_after_reopening;
 pub mod restores;
 pub mod secrets;
 pub mod spent_payouts;

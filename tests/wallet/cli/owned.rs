@@ -148,7 +148,7 @@ fn proposer_reads_the_first_message_of_a_channel_that_it_has_not_seen_open() {
     );
 }
 
-/// Node 0 runs without the ledger on a home from before the payout and the refill of its channel.
+/// Node 0 runs without the ledger on a home from before the payout and the reopening of its channel.
 fn restore_home_from_before_payout() -> Network {
     let mut network = Network::start_line(2);
     let [home, copy] = ["0", "copy"].map(|name| network.directory.path().join(name));

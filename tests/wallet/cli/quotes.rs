@@ -248,8 +248,8 @@ fn close_of_the_last_hop_ends_a_reservation_without_the_ledger() {
     }
 }
 
-/// Returns the id and the text of an invoice that node 2 has issued before it refilled its channel.
-fn refill_after_invoice() -> (Network, String, String) {
+/// Returns the id and the text of an invoice that node 2 has issued before it reopened its channel.
+fn reopen_after_invoice() -> (Network, String, String) {
     let mut network = Network::start_line(3);
     let (id, invoice) = network.nodes[2].create_invoice("3.00", "");
     network.start_ledger();
@@ -265,8 +265,8 @@ fn refill_after_invoice() -> (Network, String, String) {
 }
 
 #[test]
-fn invoice_that_a_refill_makes_unpayable_expires() {
-    let (network, id, invoice) = refill_after_invoice();
+fn invoice_that_a_reopening_makes_unpayable_expires() {
+    let (network, id, invoice) = reopen_after_invoice();
     assert_eq!(network.nodes[2].run(&["status", &id, "--json"]).parse_json()["status"], "expired");
     network.nodes[0].run(&["pay", &invoice]).expect_code(3);
     network.pay_invoice(0, 2, "3.00");
@@ -274,7 +274,7 @@ fn invoice_that_a_refill_makes_unpayable_expires() {
 
 #[test]
 fn quote_refuses_an_invoice_that_predates_every_open_channel() {
-    let (network, id, invoice) = refill_after_invoice();
+    let (network, id, invoice) = reopen_after_invoice();
     let (payer, vendor) = (&network.nodes[0], &network.nodes[2]);
     expect_refusal(payer, &invoice, "invalid_invoice");
     let replacement = vendor.run_json(&["invoice", "3.00", "--replaces", &id]);

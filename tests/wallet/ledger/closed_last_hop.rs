@@ -58,7 +58,7 @@ fn wait_for_release(network: &Network) {
 }
 
 /// Returns false if the set-up failed, because the commit arrived before the link was cut.
-fn check_commit_after_refill() -> bool {
+fn check_commit_after_reopening() -> bool {
     let (mut network, link, _) = start_reserved_line();
     let invoice = network.nodes[PAYEE].create_invoice("3.00", "").1;
     link.set_delay(Duration::from_millis(700));
@@ -89,7 +89,7 @@ fn check_commit_after_refill() -> bool {
 
 #[test]
 fn restarted_vendor_decides_a_commit_with_its_peer_as_the_gateway() {
-    let is_checked = (0..MAX_SETUP_COUNT).any(|_| check_commit_after_refill());
+    let is_checked = (0..MAX_SETUP_COUNT).any(|_| check_commit_after_reopening());
     assert!(is_checked, "the cut came too late in each of {MAX_SETUP_COUNT} set-ups");
 }
 

@@ -124,7 +124,7 @@ fn ledger_with_only_its_key_recovers_the_channels_of_a_roster() {
 }
 
 #[test]
-fn payments_survive_the_loss_of_two_refills() {
+fn payments_survive_the_loss_of_two_reopenings() {
     let (mut network, old) = start_pair_with_backup(&[[0, 1]]);
     for _ in 0..2 {
         close_channels(&network, [0, 1]);

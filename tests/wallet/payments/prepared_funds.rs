@@ -1,4 +1,4 @@
-//! Prepared reservations beside payments that need their money, quotes and channel refills.
+//! Prepared reservations beside payments that need their money, quotes and channel reopenings.
 
 use std::fs;
 use std::time::Duration;
@@ -108,7 +108,7 @@ fn reservation_is_reopened_after_a_restart_during_its_close() {
 }
 
 #[test]
-fn preparation_reserves_again_after_a_channel_refill() {
+fn preparation_reserves_again_after_a_channel_reopening() {
     let (mut network, reserved_cents) = start_prepared_line();
     network.start_ledger();
     close_channel(&network, [0, 1], &[]);

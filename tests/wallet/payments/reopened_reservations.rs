@@ -20,7 +20,7 @@ fn pay_out_channel(network: &mut Network, [own, peer]: [usize; 2]) {
 }
 
 #[test]
-fn preparation_reserves_again_after_the_vendor_refills_its_channel() {
+fn preparation_reserves_again_after_the_vendor_reopens_its_channel() {
     let (mut network, reserved_cents) = start_prepared_line();
     pay_out_channel(&mut network, [VENDOR, 2]);
     network.open_channel([VENDOR, 2]);

@@ -15,7 +15,7 @@ use crate::amount::Amount;
 use crate::ledger::{Consent, DisputeStatus, LedgerStatus, Submission, SubmittedRanks};
 use crate::limits::{DISPUTE_WINDOW, OFF_LEDGER_MARGIN};
 use crate::route::RoutedLock;
-use crate::state::{Operation, Side};
+use crate::state::{Operation, Side, SignedState};
 
 const DIRECT_RESOLUTION_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -174,7 +174,8 @@ impl Channel {
         // An end that has frozen the channel for its peer must not depend on that peer's next sync.
         let is_forced = self.close_intent == CloseIntent::Unilateral
             || consent == Consent::Full && self.has_peer_submitted();
-        let evidence = &copy.record.evidence;
+        let opening_evidence = self.is_evidence_invalid.then(|| SignedState::new(&copy.opening));
+        let evidence = opening_evidence.as_ref().unwrap_or(&copy.record.evidence);
         let is_filed = dispute.is_some_and(|dispute| {
             (dispute.ends_at.is_some() || !is_forced)
                 && dispute.submitted[copy.side]
@@ -182,7 +183,11 @@ impl Channel {
         });
         (!is_filed && !self.is_closed()).then(|| Submission {
             evidence: evidence.clone(),
-            offered: copy.list_offered_locks(),
+            offered: if self.is_evidence_invalid {
+                Default::default()
+            } else {
+                copy.list_offered_locks()
+            },
             consent,
             is_forced,
         })

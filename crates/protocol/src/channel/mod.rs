@@ -128,6 +128,8 @@ pub(crate) struct Channel {
     pub close_intent: CloseIntent,
     /// The channel's metadata holds it.
     pub refill_request: Option<RefillRequest>,
+    /// Whether a view of this boot has shown that the ledger would reject this copy for a forged refill (D3).
+    pub is_evidence_invalid: bool,
     /// What this end tells the ledger in a close. The channel list holds it (L8).
     pub consent: Option<Consent>,
     /// The ledger's time when `consent` last changed, or at the last sync before the boot.
@@ -196,6 +198,7 @@ impl Channel {
             copy,
             close_intent,
             refill_request: None,
+            is_evidence_invalid: false,
             consent: None,
             consent_since: None,
             has_close_notice: false,

@@ -333,13 +333,14 @@ impl Engine {
         Ok(())
     }
 
-    /// Whether the ledger may have an update that this node waits for: on a proposal, a close or a pending
-    /// lock.
+    /// Whether the ledger may have an update that this node waits for: on a proposal, a refill, a close or a
+    /// pending lock.
     pub fn is_awaiting_ledger(&self) -> bool {
         self.iter_proposals().any(|it| it.is_outgoing && it.refusal.is_none())
             || self.channels.iter().any(|channel| {
                 let funding = channel.get_funding_set(channel.copy.side);
                 channel.is_closing() && !channel.is_closed()
+                    || channel.find_queued_deposit().is_some()
                     || channel.is_closed()
                         && (channel.iter_unresolved_locks().next().is_some()
                             || funding.count_open() > 0)

@@ -228,7 +228,7 @@ fn explain_failed_hop(
         (ReleaseCause::NoLiquidity, Party::Payee) if sender != Party::Payer => (
             receiver,
             format!("The payee cannot receive {amount}: its channel with {from} is full."),
-            "The payee must spend money, or open a channel that its peer funds. A smaller amount \
+            "The payee must spend money, or ask a channel peer for a refill. A smaller amount \
              may fit.",
         ),
         (ReleaseCause::NoLiquidity, _) => (

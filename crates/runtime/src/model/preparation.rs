@@ -106,8 +106,8 @@ impl From<api::ReceivingRoom> for ReceivingRoom {
             (false, true) => "",
             (false, false) => " That matters only if you will sell: a vendor needs more.",
             (true, false) => {
-                " That is too little for a vendor. Before the outage, open a channel that its peer \
-                 funds, or spend some of your balance."
+                " That is too little for a vendor. Before the outage, ask a channel peer for a \
+                 refill, or spend some of your balance."
             }
         };
         let explanation = format!(

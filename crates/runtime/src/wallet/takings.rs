@@ -70,7 +70,7 @@ pub(super) fn describe_filling(
             let reserved = format_amount(reserved_cents);
             warning += &format!(", besides the {reserved} that customers have reserved");
         }
-        warning + ". Paying others makes room, and so does a new channel that its peer funds."
+        warning + ". Paying others makes room, and so does a refill by your channel peer."
     })
 }
 

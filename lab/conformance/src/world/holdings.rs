@@ -36,7 +36,7 @@ impl World {
             let (id, side) = (opening.to_channel_id(), opening.find_side(&key)?);
             let payout = match (engine.get_channel(id)?.phase, &listing.status) {
                 (ChannelPhase::Closed { own_payout, .. }, _) => own_payout.0,
-                // Its successor has shown the node that it is paid out.
+                // A later opening has shown the node that it is paid out.
                 (_, LedgerStatus::Closed(outcome)) if !funded_ids.contains(&id) => {
                     outcome.payouts[side].0
                 }

@@ -232,6 +232,9 @@ fn first_sync_of_a_node_that_has_only_its_key_closes_a_channel_with_a_forged_ref
     world.sync_ledger(VENDOR);
     assert!(!world.get_channel(VENDOR, KIOSK).is_usable());
     assert_eq!(world.get_ledger().get_epoch(), None);
+    world.pass_sync_interval();
+    world.pass_sync_interval();
+    assert_eq!(get_account_cents(&world, VENDOR), REFILL_FUNDS + DEPOSIT);
 }
 
 #[test]

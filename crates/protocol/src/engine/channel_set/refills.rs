@@ -2,7 +2,7 @@
 
 use super::ChannelSet;
 use crate::amount::Amount;
-use crate::channel::{Channel, CloseIntent, RefillRequest};
+use crate::channel::{Channel, RefillRequest};
 use crate::engine::{Defect, Effect, Scope, Services};
 use crate::keys::NodeKey;
 use crate::ledger::{AccountView, LedgerStatus, RefillRefusal};
@@ -49,12 +49,14 @@ impl ChannelSet {
     }
 
     /// Forces the close of each channel whose peer has forged a refill, while this node did not know `ledger_key` (D3).
+    /// The only valid state that it can still submit is the opening's.
     pub fn close_forged_channels(&mut self, ledger_key: &NodeKey) {
         let forged = self.iter().filter(|channel| {
-            channel.close_intent != CloseIntent::Unilateral
+            !channel.is_evidence_invalid
                 && channel.has_forged_refill(channel.get_listing().get_refill_totals(), ledger_key)
         });
         for id in Vec::from_iter(forged.map(|channel| channel.id)) {
+            self.touch(id).is_evidence_invalid = true;
             self.close_channel(id, true).expect("the channel is known");
         }
     }

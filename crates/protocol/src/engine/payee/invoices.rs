@@ -284,7 +284,7 @@ impl Invoices {
         }
     }
 
-    /// Ends the lifetime of each open invoice that can use none of the open channels, as after a refill.
+    /// Ends the lifetime of each open invoice that can use none of the open channels, as after a reopening.
     pub fn expire_unpayable(&mut self, scope: &Scope<'_>) {
         // Each close calls this, so the channels are searched once for each `channel_count`.
         let mut verdicts = BTreeMap::new();

@@ -1,4 +1,4 @@
-//! A wallet that is restored without the ledger after a refill, with a reservation on its closed channel.
+//! A wallet that is restored without the ledger after a reopening, with a reservation on its closed channel.
 
 use std::time::Duration;
 
@@ -40,7 +40,7 @@ fn open_first_hop(network: &Network, deposit: &str) {
 
 /// Returns a line of three whose payer has reserved 7.00, moved 15.00 of its payout into a new channel,
 /// run `use_channel`, been restored and learned `channel_count` channels, and the payee's link, which is cut.
-pub fn restore_after_refill(
+pub fn restore_after_reopening(
     channel_count: usize,
     use_channel: impl FnOnce(&Network),
 ) -> (Network, Link) {
@@ -74,7 +74,7 @@ pub fn restore_after_refill(
 
 #[test]
 fn invoice_does_not_wait_for_a_channel_that_was_replaced_before_the_restore() {
-    let (mut network, _link) = restore_after_refill(2, |_| ());
+    let (mut network, _link) = restore_after_reopening(2, |_| ());
     let payer = &mut network.nodes[PAYER];
     for _ in 0..2 {
         let (id, _) = payer.create_invoice("1.00", "");
@@ -109,7 +109,7 @@ fn check_channel_funds((mut network, link): (Network, Link), balance_cents: i64)
 
 #[test]
 fn restored_wallet_does_not_count_a_withdrawn_payout() {
-    let restored = restore_after_refill(2, |network| {
+    let restored = restore_after_reopening(2, |network| {
         network.run_ledger_command(&["withdraw", &network.nodes[PAYER].get_address(), "5.00"]);
     });
     check_channel_funds(restored, 1500);
@@ -122,8 +122,8 @@ fn spend_and_close(network: &Network) {
 }
 
 #[test]
-fn wallet_restored_after_two_refills_counts_no_spent_money() {
-    let restored = restore_after_refill(2, |network| {
+fn wallet_restored_after_two_reopenings_counts_no_spent_money() {
+    let restored = restore_after_reopening(2, |network| {
         spend_and_close(network);
         open_first_hop(network, "3.00");
     });
@@ -131,8 +131,8 @@ fn wallet_restored_after_two_refills_counts_no_spent_money() {
 }
 
 #[test]
-fn wallet_restored_after_the_close_of_its_refilled_channel_counts_no_spent_money() {
-    check_channel_funds(restore_after_refill(1, spend_and_close), 0);
+fn wallet_restored_after_the_close_of_its_reopened_channel_counts_no_spent_money() {
+    check_channel_funds(restore_after_reopening(1, spend_and_close), 0);
 }
 
 #[test]
