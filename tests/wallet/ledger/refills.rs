@@ -145,3 +145,40 @@ fn invalid_refill_names_its_cause_and_moves_nothing() {
     run_refill(&[&id, "1.00"]).expect_error(1, "is closing or closed");
     wait_for_payouts(&network, [18_000, 10_000]);
 }
+
+#[test]
+#[ignore = "slow"]
+fn no_payment_fails_while_both_ends_refill_and_the_ledger_is_killed() {
+    const SALE_COUNT: usize = 40;
+    const REFILL_COUNT: u64 = 20;
+    let (mut network, id) = start_funded_line(2, 0);
+    network.run_ledger_command(&["fund", &network.nodes[1].get_address(), "80.00"]);
+    let nodes = std::mem::take(&mut network.nodes);
+    std::thread::scope(|scope| {
+        for (node, peer, amount) in [(&nodes[0], &nodes[1], "2.00"), (&nodes[1], &nodes[0], "1.00")]
+        {
+            scope.spawn(move || {
+                for _ in 0..SALE_COUNT {
+                    node.run_json(&["pay", &peer.create_invoice(amount, "").1]);
+                }
+            });
+            let id = &id;
+            scope.spawn(move || {
+                for deposit_cents in (1..=REFILL_COUNT).map(|index| 10_000 + 300 * index) {
+                    let exit =
+                        node.run(&["channel", "refill", id, "--to", &format!("{deposit_cents}c")]);
+                    assert!(matches!(exit.code, Some(0 | 4)), "{}", exit.stderr);
+                }
+            });
+        }
+        (0..5).for_each(|_| network.start_ledger());
+    });
+    network.nodes = nodes;
+    for node in &network.nodes {
+        node.run_json(&["channel", "refill", &id, "--to", "160.00"]);
+    }
+    network.start_ledger();
+    assert_eq!(get_audit(&network)["in_channels"], 32_000);
+    close_channel(&network, [1, 0], &[]);
+    wait_for_payouts(&network, [14_000, 22_000]);
+}

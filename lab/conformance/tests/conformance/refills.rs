@@ -1,6 +1,6 @@
 //! Refills of an open channel (D1 to D5).
 
-use meshpay_conformance::{DEPOSIT, Forgery, REFILL_FUNDS, Setup, Status, World};
+use meshpay_conformance::{DEPOSIT, Forgery, Packet, REFILL_FUNDS, Setup, Status, World};
 use meshpay_ledger::wire::recovery::{RecoveryStep, StatementEffect};
 use meshpay_protocol::ledger::{Action, LedgerStatus, RefillRefusal, Signed};
 use meshpay_protocol::limits::MAX_DAILY_REFILL_COUNT;
@@ -300,4 +300,32 @@ fn operator_assigns_the_payouts_of_a_close_whose_refill_it_has_rejected() {
     world.apply_recovery_step(step).unwrap();
     assert_eq!(get_ledger_status(&world).get_outcome().unwrap().payouts, payouts);
     assert!(world.get_ledger().audit().is_balanced());
+}
+
+#[test]
+fn declared_lock_that_spends_a_lost_refill_becomes_pending_after_the_adoption() {
+    let mut world = create_funded_line(2);
+    world.reboot(KIOSK);
+    world.refill_channel(ENDS, REFILL);
+    world.pay(&ENDS, SALE);
+    // The first list after the resume holds the refill and the lock, and never arrives.
+    world.deliver_matching(|packet| packet.sender == VENDOR || is_without_list(packet));
+    world.drop_packets();
+    assert_eq!(world.get_channel(KIOSK, VENDOR).locks.len(), 1);
+    assert_eq!(world.get_channel(VENDOR, KIOSK).deposits.peer.0, DEPOSIT);
+    world.restore_ledger_backup();
+    world.end_recovery();
+    world.close_channel(KIOSK, VENDOR, true);
+    [KIOSK, KIOSK, VENDOR, KIOSK, VENDOR].into_iter().for_each(|node| world.sync_ledger(node));
+    assert!(matches!(get_ledger_status(&world), LedgerStatus::Disputed(_)));
+    let id = world.get_recovery_status().statements[0].id;
+    world.apply_recovery_step(RecoveryStep::AdoptStatement(id)).unwrap();
+    assert_eq!(get_ledger_status(&world).get_outcome().unwrap().locks[0].lock.amount.0, SALE);
+}
+
+/// Whether `packet` carries no pending list.
+fn is_without_list(packet: &Packet) -> bool {
+    let snapshot = packet.get_message().get_handshake().and_then(|it| it.snapshot.as_ref());
+    let update = packet.get_message().get_update().or(snapshot.map(|it| &it.update));
+    update.is_none_or(|update| update.pending_list.is_none())
 }
