@@ -9,7 +9,7 @@ use super::steps::Request::{
     Attempt, BackUp, Close, CloseReservation, PassSyncInterval, Pay, PayByVoucher, PayThroughHub,
     Refill, Reserve, SyncLedger, SyncOnce,
 };
-use crate::{DEPOSIT, Kind, World};
+use crate::{DEPOSIT, Kind, Packet, World};
 
 const ONE_HOP: &[usize] = &[0, 1];
 const TWO_HOPS: &[usize] = &[0, 1, 2];
@@ -18,6 +18,11 @@ const LARGE_AMOUNT: u64 = DEPOSIT + 200;
 
 fn create_model(name: &'static str, node_count: usize, fault_count: u8, faults: &[Fault]) -> Model {
     Model::new(name, node_count, fault_count, faults).with_preparation(fund_and_back_up)
+}
+
+/// The model `refill-disks` covers the orders of a resume.
+fn is_handshake(packet: &Packet) -> bool {
+    packet.get_kind() == Kind::Handshake
 }
 
 /// The backups of the nodes and of the ledger lack every refill.
@@ -83,10 +88,12 @@ pub(super) fn list_models() -> Vec<Model> {
             .with_script(&[Refill([0, 1], REFILL), SyncOnce(0), Pay(ONE_HOP, LARGE_AMOUNT)])
             .with_script(&[Close { ends: [1, 0], force: false }, SyncLedger(1)]),
         create_model("refill-and-forced-close", 2, 1, &[LostAnswer, DiskLoss(&[0, 1])])
+            .with_instant_packets(is_handshake)
             .with_script(&[Refill([0, 1], REFILL), SyncOnce(0), Pay(ONE_HOP, LARGE_AMOUNT)])
             .with_script(&[Close { ends: [1, 0], force: true }, SyncLedger(1)]),
         create_model("declared-lock-spends-refill", 3, 1, &[DiskLoss(&[2]), LedgerRestore])
             .with_preparation(forward_on_refill)
+            .with_instant_packets(|it| is_handshake(it) || it.involves(0))
             .with_script(&[Close { ends: [1, 2], force: true }, SyncLedger(1), SyncLedger(2)]),
         // The depositor can submit a state from before any of its refills, or forge one.
         create_model("dishonest-depositor", 2, 2, &[Forgery, ForgedRefill])
@@ -104,6 +111,7 @@ pub(super) fn list_models() -> Vec<Model> {
             .with_script(&[Refill([0, 1], REFILL), SyncLedger(0), Pay(ONE_HOP, LARGE_AMOUNT)]),
         create_model("ledger-loses-refill", 2, 2, &[LedgerRestore, DiskLoss(&[0, 1])])
             .with_preparation(spend_refill)
+            .with_instant_packets(is_handshake)
             .with_script(&[Close { ends: [1, 0], force: true }, SyncLedger(1), SyncLedger(0)]),
         create_model("ledger-loses-undelivered-refill", 2, 1, &[LedgerRestore])
             .with_preparation(refill_first_hop)
@@ -122,7 +130,7 @@ pub(super) fn list_models() -> Vec<Model> {
                 world.reserve(TWO_HOPS, 10);
                 world.deliver_all();
             })
-            .with_instant_packets(|it| it.get_kind() == Kind::Handshake)
+            .with_instant_packets(is_handshake)
             .with_script(&[PayByVoucher([0, 2], 3), CloseReservation(0)])
             .with_script(&[Refill([0, 1], REFILL), SyncLedger(0)]),
         create_model("refill-under-hub-channel", 4, 1, &[Reboot])
@@ -131,7 +139,7 @@ pub(super) fn list_models() -> Vec<Model> {
                 world.reserve_at_hub(TWO_HOPS, 12);
                 world.deliver_all();
             })
-            .with_instant_packets(|it| it.get_kind() == Kind::Handshake || it.involves(0))
+            .with_instant_packets(|it| is_handshake(it) || it.involves(0))
             .with_script(&[PayThroughHub(&[0, 2, 3], 3)])
             .with_script(&[Refill([1, 2], REFILL), SyncLedger(1)]),
     ]
