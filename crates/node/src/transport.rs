@@ -113,7 +113,7 @@ impl Transport {
         while let Some(outgoing) = self.sender.delayed_acks.poll_expired(now) {
             self.transmit_message(engine, now, &outgoing);
         }
-        self.sender.retransmit_expired(engine, now);
+        self.sender.retransmit_expired(engine, &self.mesh, now);
         std::iter::from_fn(|| self.sender.poll_echo_receiver(engine, &self.mesh, now)).collect()
     }
 

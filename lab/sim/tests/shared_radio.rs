@@ -28,7 +28,6 @@ fn ends_agree_within_one_exchange_on_a_slow_radio() {
 }
 
 #[test]
-#[should_panic(expected = "ExchangeAgreement")]
 fn ends_agree_within_one_exchange_on_a_slow_radio_with_eight_other_new_links() {
     assert_eq!(run_scenario(10), None);
 }

@@ -5,6 +5,7 @@ pub(crate) mod estimator;
 mod frame_limits;
 mod overload;
 mod pacer;
+mod precedence;
 mod queue;
 mod quota;
 mod receiver;
@@ -22,6 +23,7 @@ use meshpay_base::{Instant, LINK_QUEUE_FRAME_COUNT, LinkId};
 use self::estimator::{RadioEstimator, RttEstimator};
 use self::frame_limits::FrameLimits;
 use self::pacer::{Pacer, Tier};
+use self::precedence::{ExchangeWait, Pause};
 pub(crate) use self::queue::Flow;
 use self::quota::{Aggregate, LinkQuotas};
 pub use self::receiver::Received;
@@ -67,6 +69,12 @@ struct Link {
     receiver: Receiver,
     pacer: Pacer,
     quotas: LinkQuotas,
+    exchange_wait: ExchangeWait,
+    pause: Pause,
+    /// The last pause that the neighbor was asked for.
+    requested_pause: Pause,
+    /// When the last frame was built that no pause has restricted.
+    unrestricted_at: Instant,
     max_resolve_wait_frame_count: u32,
 }
 
@@ -82,6 +90,10 @@ impl Link {
             receiver: Receiver::default(),
             pacer: Pacer::default(),
             quotas: LinkQuotas::default(),
+            exchange_wait: ExchangeWait::default(),
+            pause: Pause::default(),
+            requested_pause: Pause::default(),
+            unrestricted_at: Instant::default(),
             max_resolve_wait_frame_count: 0,
         }
     }
@@ -185,14 +197,34 @@ impl Link {
         }
     }
 
-    fn handle_drained(&mut self, now: Instant, frame_count: usize, radio: &mut RadioEstimator) {
+    /// Returns whether the link's direct messages have waited too long for other links.
+    fn handle_drained(
+        &mut self,
+        now: Instant,
+        frame_count: usize,
+        radio: &mut RadioEstimator,
+    ) -> bool {
+        let mut is_late = false;
         for _ in 0..frame_count.min(LINK_QUEUE_FRAME_COUNT) {
+            let is_direct = self.has_direct_frame();
             if let Some(sequence) = self.pacer.pop_drained(now, radio) {
                 self.sender.handle_drained(now, sequence);
             }
+            is_late |= self.exchange_wait.add_sample(now, self.pacer.get_last_delay(), is_direct);
         }
         self.sender.answer_delay = self.pacer.overload.get_answer_delay();
         self.sender.frame_airtime = radio.compute_airtime(self.mtu_bytes).min(MAX_FRAME_AIRTIME);
+        is_late
+    }
+
+    /// Returns whether a payment message of this node for the neighbor has yet to leave the driver.
+    fn has_direct_frame(&self) -> bool {
+        self.scheduler.has_direct_backlog() || self.sender.has_unsent_direct_frame()
+    }
+
+    /// Returns whether the link should get no optional traffic.
+    fn is_overloaded(&self, now: Instant) -> bool {
+        self.pacer.overload.is_overloaded(now) || self.pause.is_active(now)
     }
 
     /// The tier of this link's urgent frames. It yields like bulk traffic while another link of
@@ -217,7 +249,7 @@ impl Link {
         }
         // On a lossy link with spare time, a duplicate saves the round trip of a retransmission.
         let may_duplicate = radio.is_lossy()
-            && !self.pacer.overload.is_overloaded(now)
+            && !self.is_overloaded(now)
             && !self.scheduler.has_urgent_backlog()
             && self.scheduler.get_queue_delay(now, false) < CONGESTED_QUEUE_DELAY
             && self.pacer.find_pause_end(now, Tier::Bulk).is_none();
@@ -253,9 +285,14 @@ impl Link {
             None => {
                 let has_spare_time = self.pacer.find_spare_time(now).is_none();
                 // An overloaded radio carries only what an exchange of the two ends needs.
-                let is_restricted = self.pacer.find_overload_pause_end(now).is_some()
+                let is_overloaded = self.pacer.find_overload_pause_end(now).is_some()
                     || self.pacer.has_late_frame(now, radio);
-                if !may_send_new || is_restricted && !self.scheduler.has_exchange_backlog() {
+                let is_restricted = is_overloaded
+                    || self.pause.find_ready_time(now, self.unrestricted_at).is_some();
+                let may_send = !is_restricted
+                    || self.scheduler.has_exchange_backlog()
+                    || !is_overloaded && self.scheduler.has_counter_backlog();
+                if !may_send_new || !may_send {
                     return None;
                 }
                 self.sender.push(self.scheduler.build_frame(
@@ -264,6 +301,9 @@ impl Link {
                     may_send_bulk && !is_restricted,
                     has_spare_time,
                 )?);
+                if !is_restricted {
+                    self.unrestricted_at = now;
+                }
                 self.sender.start_transmission(true)?
             }
         };
@@ -321,6 +361,7 @@ impl Link {
         let ready_times = pause_ends.into_iter().flatten().chain(self.pacer.find_spare_time(now));
         let ready_times = ready_times.chain(self.scheduler.sent_prefix.find_deadline(now));
         let ready_times = ready_times.chain(self.pacer.find_overload_pause_end(now));
+        let ready_times = ready_times.chain(self.pause.find_ready_time(now, self.unrestricted_at));
         let ready_times = ready_times.chain(self.pacer.find_overdue_time(now));
         let timeouts = self.sender.get_next_deadline().into_iter().chain(self.sender.ack_deadline);
         ready_times.filter(|_| self.has_data()).chain(timeouts).min()

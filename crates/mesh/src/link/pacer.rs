@@ -112,6 +112,11 @@ impl Pacer {
         frame.sequence
     }
 
+    /// Returns how long the last drained frame waited for other links.
+    pub fn get_last_delay(&self) -> Duration {
+        self.recent_delays[0]
+    }
+
     /// Removes a data frame that the driver has not confirmed in time, and returns its sequence number.
     pub fn pop_overdue(&mut self, now: Instant) -> Option<u8> {
         let timeout = DRAIN_TIMEOUT + 2 * self.overload.get_answer_delay();

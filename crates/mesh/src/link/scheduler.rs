@@ -62,6 +62,8 @@ pub(crate) struct FrameBody {
     pub needs_ack: bool,
     /// Whether it holds a part of a packet that a person may wait for.
     pub is_interactive: bool,
+    /// Whether it holds a part of this node's payment message for the neighbor.
+    pub is_direct: bool,
 }
 
 impl FrameBody {
@@ -74,7 +76,7 @@ impl FrameBody {
 /// How a message for the neighbor's mesh is queued.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum LinkMessageClass {
-    /// Needed before any delivery to the neighbor, so it passes the other classes.
+    /// Needed before any delivery to the neighbor, or to free the radio for one, so it passes the other classes.
     Handshake,
     /// Replaces its predecessor.
     Advertisement,
@@ -84,9 +86,10 @@ enum LinkMessageClass {
 impl From<&LinkMessage> for LinkMessageClass {
     fn from(message: &LinkMessage) -> Self {
         match message {
-            LinkMessage::Hello { .. } | LinkMessage::Identity { .. } | LinkMessage::Proof(_) => {
-                Self::Handshake
-            }
+            LinkMessage::Hello { .. }
+            | LinkMessage::Identity { .. }
+            | LinkMessage::Proof(_)
+            | LinkMessage::Pause { .. } => Self::Handshake,
             LinkMessage::Advertisement(_) => Self::Advertisement,
             _ => Self::Other,
         }
@@ -212,6 +215,12 @@ impl Scheduler {
         let partial = &self.partial_messages[Stream::Link.get_index()];
         partial.as_ref().is_some_and(|partial| partial.is_direct)
             || self.link_messages.front().is_some_and(|it| it.class == LinkMessageClass::Handshake)
+    }
+
+    /// Returns whether a lock or a resolution of a counter payment waits.
+    pub fn has_counter_backlog(&self) -> bool {
+        self.has_backlog(Priority::Lock)
+            || self.iter_waiting(Stream::Packets(Priority::Resolve)).any(|packet| packet.is_urgent)
     }
 
     pub fn has_urgent_backlog(&self) -> bool {
@@ -401,6 +410,7 @@ impl Scheduler {
                 body.is_interactive |= message.is_direct && stream != Stream::Link
                     || stream == Stream::Packets(Priority::Lock)
                     || stream == Stream::Packets(Priority::Resolve) && is_urgent;
+                body.is_direct |= message.is_direct && stream == Stream::Packets(Priority::Resolve);
                 if !is_last {
                     message.offset = end;
                     self.partial_messages[index] = Some(Box::new(message));

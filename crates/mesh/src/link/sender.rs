@@ -108,6 +108,12 @@ impl Sender {
         self.window.iter().all(|frame| frame.state == State::Suspended)
     }
 
+    /// Whether a frame with a direct message is due, or in the driver's queue.
+    pub fn has_unsent_direct_frame(&self) -> bool {
+        let is_unsent = |frame: &&SentFrame| matches!(frame.state, State::Due | State::Queued);
+        self.window.iter().filter(is_unsent).any(|frame| frame.body.is_direct)
+    }
+
     pub fn push(&mut self, body: FrameBody) {
         let sequence = self.base_sequence.wrapping_add(self.window.len() as u8);
         if self.window.capacity() == 0 {

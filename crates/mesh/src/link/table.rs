@@ -7,6 +7,7 @@ use meshpay_base::{Address, Instant, LinkId, LinkKind, NodeKind, Rate, TokenBuck
 
 use super::estimator::RadioEstimator;
 use super::pacer::Tier;
+use super::precedence::Pause;
 use super::quota::Aggregate;
 use super::{Flow, Link, Received, SessionError};
 use crate::congestion::{CONGESTED_QUEUE_DELAY, QueueDelay};
@@ -91,6 +92,8 @@ pub(crate) struct LinkTable {
     ids: Vec<LinkId>,
     /// What was measured of each radio. Links of one kind and MTU are taken to share a radio.
     radios: Vec<((LinkKind, usize), RadioEstimator)>,
+    /// The last pause of each of `radios`.
+    radio_pauses: Vec<Pause>,
     /// The links that had a direct backlog when they were last polled.
     direct_links: Vec<LinkId>,
     /// The links that may have a frame to send, or a deadline other than the one in `deadlines`.
@@ -121,6 +124,7 @@ impl LinkTable {
             slots: Vec::new(),
             ids: Vec::new(),
             radios: Vec::new(),
+            radio_pauses: Vec::new(),
             direct_links: Vec::new(),
             dirty_links: Vec::new(),
             deadlines: Vec::new(),
@@ -142,6 +146,7 @@ impl LinkTable {
         let radio_index =
             self.radios.iter().position(|radio| radio.0 == key).unwrap_or_else(|| {
                 self.radios.push((key, RadioEstimator::default()));
+                self.radio_pauses.push(Pause::default());
                 self.radios.len() - 1
             });
         // The round trips of Internet links have nothing in common.
@@ -163,7 +168,10 @@ impl LinkTable {
             sent_borders: Vec::new(),
             received_borders: Vec::new(),
             request_bucket: TokenBucket::default(),
-            link: Box::new(Link::new(mtu_bytes, session, rtt)),
+            link: Box::new(Link {
+                pause: self.radio_pauses[radio_index],
+                ..Link::new(mtu_bytes, session, rtt)
+            }),
         });
         self.has_changed |= kind == LinkKind::Radio;
     }
@@ -212,7 +220,12 @@ impl LinkTable {
         let radio = &mut self.radios[slot.radio_index].1;
         let session = slot.link.session;
         match slot.link.handle_frame(now, bytes, radio, output) {
-            Ok(()) => self.update_slot(index),
+            Ok(()) => {
+                if !output.is_empty() {
+                    self.request_pause(now, index);
+                }
+                self.update_slot(index)
+            }
             // The session number stays, so that the neighbor does not restart again.
             Err(SessionError::Restarted) => {
                 self.restart_session(index, session);
@@ -259,9 +272,53 @@ impl LinkTable {
     pub fn handle_drained(&mut self, now: Instant, id: LinkId, frame_count: usize) {
         if let Some(index) = self.find_index(id) {
             let slot = &mut self.slots[index];
-            slot.link.handle_drained(now, frame_count, &mut self.radios[slot.radio_index].1);
+            let radio_index = slot.radio_index;
+            let is_late =
+                slot.link.handle_drained(now, frame_count, &mut self.radios[radio_index].1);
+            if is_late && slot.kind == LinkKind::Radio {
+                self.pause_radio(now, radio_index);
+            }
             self.mark_dirty(id);
         }
+    }
+
+    /// Pauses all links of the radio at `radio_index`, since an exchange on one of them is late.
+    fn pause_radio(&mut self, now: Instant, radio_index: usize) {
+        if !self.radio_pauses[radio_index].is_renewable(now) {
+            return;
+        }
+        let ((_, mtu_bytes), radio) = &self.radios[radio_index];
+        let is_shared = |slot: &Slot| slot.radio_index == radio_index;
+        let link_count = self.slots.iter().filter(|it| is_shared(it) && !it.is_silent).count();
+        let pause = Pause::for_radio(now, radio.compute_airtime(link_count * mtu_bytes));
+        self.radio_pauses[radio_index] = pause;
+        for slot in self.slots.iter_mut().filter(|it| is_shared(it)) {
+            slot.link.pause.extend(pause);
+        }
+    }
+
+    /// Asks the neighbor at `index`, which has just sent a message, to join a pause of its link's radio.
+    fn request_pause(&mut self, now: Instant, index: usize) {
+        let Slot { radio_index, ref mut link, .. } = self.slots[index];
+        let pause = self.radio_pauses[radio_index];
+        if pause.is_active(now) && link.requested_pause.is_renewable(now) {
+            link.requested_pause = Pause::from_request(now, pause.get_duration());
+            let duration_ms = pause.get_duration().as_millis() as u16;
+            link.scheduler.push_link_message(&LinkMessage::Pause { duration_ms }, false);
+        }
+    }
+
+    /// Pauses link `id` for `duration`, as its neighbor has requested.
+    pub fn handle_pause(&mut self, now: Instant, id: LinkId, duration: Duration) {
+        if let Some(slot) = self.find_slot(id) {
+            slot.link.pause.extend(Pause::from_request(now, duration));
+        }
+    }
+
+    /// Returns whether a direct message on link `id` has yet to leave, or its answer may wait for a paused radio.
+    pub fn is_exchange_delayed(&self, now: Instant, id: LinkId) -> bool {
+        let link = self.find_index(id).map(|index| &self.slots[index].link);
+        link.is_some_and(|link| link.has_direct_frame() || link.is_overloaded(now))
     }
 
     pub fn handle_timeout(&mut self, now: Instant) {
@@ -471,23 +528,23 @@ impl LinkTable {
     /// Whether link `id` and the radios at its ends have time left for optional traffic.
     pub fn is_idle(&self, now: Instant, id: LinkId, is_excess: bool) -> bool {
         self.find_index(id).is_some_and(|index| {
-            let Link { scheduler, pacer, .. } = &*self.slots[index].link;
+            let link @ Link { scheduler, pacer, .. } = &*self.slots[index].link;
             scheduler.count_bytes_ahead(Stream::new(Priority::Bundle, is_excess))
                 < MAX_IDLE_BACKLOG_BYTES
                 && scheduler.get_queue_delay(now, is_excess) < CONGESTED_QUEUE_DELAY
                 && pacer.find_pause_end(now, Tier::Bulk).is_none()
-                && !pacer.overload.is_overloaded(now)
+                && !link.is_overloaded(now)
         })
     }
 
     /// Returns whether the frames of link `id` wait for a radio that is overloaded.
     pub fn is_overloaded(&self, now: Instant, id: LinkId) -> bool {
-        self.find_index(id).is_some_and(|it| self.slots[it].link.pacer.overload.is_overloaded(now))
+        self.find_index(id).is_some_and(|it| self.slots[it].link.is_overloaded(now))
     }
 
     /// Iterates over the radio neighbors whose links are not overloaded.
     pub fn iter_responsive_neighbors(&self, now: Instant) -> impl Iterator<Item = &Neighbor> {
-        let slots = self.slots.iter().filter(move |it| !it.link.pacer.overload.is_overloaded(now));
+        let slots = self.slots.iter().filter(move |it| !it.link.is_overloaded(now));
         slots.filter_map(Slot::get_usable_neighbor).filter(|neighbor| neighbor.is_radio)
     }
 

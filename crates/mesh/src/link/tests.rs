@@ -144,3 +144,32 @@ fn prefixes_hold_a_link_for_a_bounded_share_of_the_time() {
         assert!((150..270).contains(&open_count), "{open_count} of 1000 prefixes were sent");
     }
 }
+
+#[test]
+fn paused_link_sends_one_frame_per_pause_besides_direct_messages_and_locks() {
+    let direct = Flow::Direct { has_topic: true, has_alias: false };
+    let (duration, radio) = (Duration::from_secs(4), RadioEstimator::default());
+    let now = START + 2 * duration;
+    for (flow, priority, is_sent) in [
+        (Flow::Own, Priority::Resolve, false),
+        (Flow::Own, Priority::Discovery, false),
+        (Flow::Own, Priority::Lock, true),
+        (direct, Priority::Resolve, true),
+    ] {
+        let mut link = create_loaded_link(0);
+        link.pause = Pause::from_request(now, duration);
+        for _ in 0..2 {
+            link.scheduler.push_link_message(&LinkMessage::Probe, false);
+            poll_frames(&mut link, now);
+        }
+        assert_eq!(link.sender.get_frame_count(), 1);
+        link.push_packet(now, flow, Packet { priority, ..create_packet() }, &radio);
+        assert_eq!(!poll_frames(&mut link, now).is_empty(), is_sent, "{flow:?}, {priority:?}");
+    }
+}
+
+#[test]
+fn neighbor_cannot_request_a_pause_above_the_limit() {
+    let pause = Pause::from_request(START, Duration::from_millis(u16::MAX.into()));
+    assert!(!pause.is_active(START + Duration::from_secs(8)));
+}

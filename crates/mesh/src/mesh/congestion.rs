@@ -13,6 +13,12 @@ impl Mesh {
         self.peers.get(now, destination).queue_delay.get(now)
     }
 
+    /// Returns whether `neighbor` has a radio link on which a message or its answer probably still waits.
+    pub fn is_exchange_delayed(&self, now: Instant, neighbor: Address) -> bool {
+        let link = self.links.find_radio_link(neighbor);
+        link.is_some_and(|link| self.links.is_exchange_delayed(now, link))
+    }
+
     /// Whether the packets that this node has lately received or relayed met congestion. The node
     /// should then start no optional work.
     pub fn is_congested(&self, now: Instant) -> bool {

@@ -212,8 +212,7 @@ impl Mesh {
         }
         self.statistics.delivered_count += 1;
         self.statistics.delivered_hop_count += u64::from(packet.progress.hop_count);
-        let is_detoured = (packet.progress.hop_count > 1 || is_replicated)
-            && self.links.find_radio_link(source).is_some();
+        let is_detoured = self.is_detoured(source, arrival);
         self.events.push_back(Event::Delivered {
             source,
             payload: packet.payload,
@@ -221,6 +220,12 @@ impl Mesh {
             is_replicated,
             arrival,
         });
+    }
+
+    /// Returns whether the packet of `arrival` was relayed or carried, although `sender` is a neighbor.
+    pub fn is_detoured(&self, sender: Address, arrival: Arrival) -> bool {
+        (arrival.progress.hop_count > 1 || arrival.bundle_age_s.is_some())
+            && self.links.find_radio_link(sender).is_some()
     }
 
     /// Tells the mesh that the payload of `arrival` is authentic and from `sender`. The mesh remembers

@@ -361,6 +361,9 @@ impl Mesh {
             Received::Link(LinkMessage::Proof(proof)) => {
                 dispatch!(self.authenticator.handle_proof(now, link, proof))
             }
+            Received::Link(LinkMessage::Pause { duration_ms }) => {
+                self.links.handle_pause(now, link, Duration::from_millis(duration_ms.into()))
+            }
             Received::Link(message) => self.handle_link_message(now, link, message),
             Received::Packet(packet) => {
                 self.propagate_changes(now);
@@ -427,6 +430,7 @@ impl Mesh {
             | LinkMessage::Advertisement(_)
             | LinkMessage::Borders(_)
             | LinkMessage::Solicit { .. }
+            | LinkMessage::Pause { .. }
             | LinkMessage::Probe => {}
         }
     }

@@ -69,6 +69,10 @@ pub enum LinkMessage {
         lease_s: u16,
         scope: SolicitScope,
     },
+    /// Asks the neighbor to leave the sender's radio to exchanges and counter payments.
+    Pause {
+        duration_ms: u16,
+    },
 }
 
 /// Which phones relay a solicitation. A later variant includes the earlier ones.

@@ -41,7 +41,7 @@ impl ChallengeLimit {
         session: Option<PeerSession>,
     ) -> bool {
         let may_draw_challenge = match message {
-            Message::Handshake(_) => true,
+            Message::Handshake(_) | Message::HubHandshake(_) => true,
             Message::Update { echo, .. } => session.is_none_or(|session| session.echo != *echo),
             _ => false,
         };
@@ -107,10 +107,13 @@ mod tests {
 
     #[test]
     fn detoured_handshakes_beyond_the_burst_are_dropped() {
-        let (mut limit, message) = (ChallengeLimit::default(), make_challenge(1).message);
-        let now = Instant(0) + Duration::from_secs(60);
-        let admitted = (0..100).filter(|_| limit.admit_detoured(now, &message, None));
-        assert!((8..=9).contains(&admitted.count()));
-        assert!(limit.admit_detoured(now + DETOURED_RATE.token_interval, &message, None));
+        let handshake = make_challenge(1).message.get_handshake().unwrap().clone();
+        for message in [Message::Handshake(handshake.clone()), Message::HubHandshake(handshake)] {
+            let (mut limit, now) =
+                (ChallengeLimit::default(), Instant(0) + Duration::from_secs(60));
+            let admitted = (0..100).filter(|_| limit.admit_detoured(now, &message, None));
+            assert!((8..=9).contains(&admitted.count()));
+            assert!(limit.admit_detoured(now + DETOURED_RATE.token_interval, &message, None));
+        }
     }
 }

@@ -173,7 +173,7 @@ impl Transport {
         engine: &mut Engine,
         now: Instant,
         mut delivery: Delivery,
-        is_detoured: bool,
+        mut is_detoured: bool,
     ) -> TransportEvent {
         let (alias, mut inner_envelope) = (delivery.source, None);
         if delivery.payload.starts_with(&[ANONYMOUS_KIND]) {
@@ -184,6 +184,7 @@ impl Transport {
                     delivery.arrival =
                         delivery.arrival.resolve_alias(hidden.locator, hidden.initial_hop_count);
                     delivery.source = hidden.address;
+                    is_detoured = self.mesh.is_detoured(hidden.address, delivery.arrival);
                     inner_envelope = Some(envelope);
                 }
                 Ok(Revealed::Anonymous(control, token)) => {

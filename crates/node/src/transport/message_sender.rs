@@ -57,9 +57,12 @@ impl MessageSender {
     }
 
     /// Has `engine` repeat each message whose answer is overdue.
-    pub fn retransmit_expired(&mut self, engine: &mut Engine, now: Instant) {
+    pub fn retransmit_expired(&mut self, engine: &mut Engine, mesh: &Mesh, now: Instant) {
         while let Some(topic) = self.retransmitter.poll_expired(now) {
-            if !engine.retransmit(topic) {
+            let is_delayed = |receiver| mesh.is_exchange_delayed(now, receiver);
+            if !self.retransmitter.postpone_repeat(now, topic, is_delayed)
+                && !engine.retransmit(topic)
+            {
                 self.retransmitter.cancel(topic);
             }
         }

@@ -15,6 +15,10 @@ const MAX_TIMEOUT: Duration = Duration::from_secs(120);
 /// early repeat on a long path adds to the congestion that delayed it (`journal/measurements/radio-capacity.md`).
 const QUEUEING_FACTOR: u32 = 16;
 const MAX_QUEUEING_DELAY: Duration = Duration::from_secs(8);
+/// A repeat for a neighbor waits while their link is busy, in this many steps of [`POSTPONEMENT`]. The link
+/// loses nothing, so the repeat and its answer would only delay the original's.
+const MAX_POSTPONEMENT_COUNT: u8 = 4;
+const POSTPONEMENT: Duration = Duration::from_secs(1);
 /// The latency that is assumed toward a node of unknown position.
 const DEFAULT_LATENCY: Duration = Duration::from_millis(125);
 /// The resumes of idle channels that start per second after a boot. Each takes about 1.5 kB
@@ -128,6 +132,8 @@ struct Timer {
     may_be_carried: bool,
     /// The carried transmissions that timed out.
     loss_count: usize,
+    /// How often [`Retransmitter::postpone_repeat`] has delayed the next transmission.
+    postponement_count: u8,
 }
 
 impl Retransmitter {
@@ -153,6 +159,7 @@ impl Retransmitter {
                 retry_count,
                 backoff_count,
                 loss_count,
+                postponement_count: 0,
                 is_carried: matches!(path, Path::Carried(_)),
                 may_be_carried: !matches!(path, Path::LiveOnly),
             },
@@ -215,6 +222,8 @@ impl Retransmitter {
         let earliest = if is_neighbor { now } else { now + MIN_TIMEOUT };
         self.move_deadlines(receiver, |timer, deadline| {
             (timer.backoff_count, timer.is_carried) = (0, false);
+            // The original may have taken another path.
+            timer.postponement_count = MAX_POSTPONEMENT_COUNT;
             earliest.max(timer.sent_at + MIN_TIMEOUT).min(deadline)
         });
     }
@@ -298,6 +307,23 @@ impl Retransmitter {
         self.deadlines.pop_due(now)
     }
 
+    /// Restarts the fired timer of `topic` if `is_delayed` holds for its receiver. Returns whether it did.
+    pub fn postpone_repeat(
+        &mut self,
+        now: Instant,
+        topic: Topic,
+        is_delayed: impl FnOnce(Address) -> bool,
+    ) -> bool {
+        let Some(timer) = self.timers.get_mut(&topic) else { return false };
+        let is_postponed =
+            timer.postponement_count < MAX_POSTPONEMENT_COUNT && is_delayed(timer.receiver);
+        if is_postponed {
+            timer.postponement_count += 1;
+            self.deadlines.set(topic, Some(now + POSTPONEMENT));
+        }
+        is_postponed
+    }
+
     pub fn cancel(&mut self, topic: Topic) {
         self.remove(topic);
     }
@@ -352,6 +378,25 @@ mod tests {
             assert_eq!(retransmitter.poll_expired(now), Some(TOPIC));
         }
         assert_eq!(timeouts_s, [2, 4, 8, 16, 32, 64, 120, 120, 120]);
+    }
+
+    #[test]
+    fn a_busy_link_postpones_a_repeat_by_a_bounded_time_unless_the_contact_is_new() {
+        for (is_new_contact, expected_ms) in [(false, 6000), (true, 2000)] {
+            let mut retransmitter = Retransmitter::default();
+            retransmitter.handle_send(at_ms(0), TOPIC, RECEIVER, LIVE);
+            if is_new_contact {
+                retransmitter.handle_reachable(at_ms(1000), RECEIVER, true);
+            }
+            let repeat_time = loop {
+                let now = retransmitter.get_next_deadline().unwrap();
+                assert_eq!(retransmitter.poll_expired(now), Some(TOPIC));
+                if !retransmitter.postpone_repeat(now, TOPIC, |_| true) {
+                    break now;
+                }
+            };
+            assert_eq!(repeat_time, at_ms(expected_ms));
+        }
     }
 
     #[test]
