@@ -73,7 +73,7 @@
 - [A wallet restored after two refills counted spent money](estimate-after-two-refills.md)
 - [A failed payment called a channel full that had room](estimate-reported-as-a-full-channel.md)
 - [The account of a restored or outdated wallet is only an estimate](estimate-without-the-ledger.md)
-- [An exchange is late on a radio that many links share (open)](exchange-on-a-shared-radio.md)
+- [An exchange was late on a radio that many links share](exchange-on-a-shared-radio.md)
 - [A quote called an excluded channel full](excluded-channel-shown-as-full.md)
 - [A full disk under standard output turned an effect into exit code 1](exit-code-on-a-full-output.md)
 - [Open: a paid invoice expired after both ends of its reservation lost their disks](expired-after-both-ends-lose-a-voucher.md)

@@ -1,4 +1,4 @@
-# An exchange is late on a radio that many links share (open)
+# An exchange was late on a radio that many links share
 
 Found by the fault search, in seed 1799541804 of 79fe7d01: nodes 8 and 9 had a direct link from 426.1 s, and agreed on version 37 at 438.6 s.
 The checker allowed them until 438.2 s (promise 3). No money was at risk.
@@ -32,5 +32,37 @@ A second run counted the link messages that busy nodes queued. At one with 197 l
 | option | verdict |
 | --- | --- |
 | Divide the device's rate by its number of links in `exchange_us` | True to the link model, but it lengthens the time that promise 3 and the lock bound allow. Not done. |
-| A node with a direct backlog asks its other neighbors to pause | Keeps the bound among honest nodes. It changes the frame format and the share of on-time payments, so it needs measurements in all towns. Not tried. |
+| A node with a direct backlog asks its other neighbors to pause | Keeps the bound among honest nodes. Built, as below. |
 | A node with many links passes a query to fewer of them, or drops it in an overload | Aims at the largest share above. It changes which phones a search finds, so it needs measurements in all towns. Not tried. |
+
+## The fix
+
+A trace of every frame and message in the smallest case, in the town above and in two seeds of the fault search with hubs found three causes.
+
+1. **Pacing keeps the radio full.** Each link pauses in proportion to its own wait, so the waits settle just below the 300 ms of an overload, and the exchange gets one frame per turn. A kiosk with 90 links was saturated for 60 s, with 39% link messages.
+   *A node whose direct messages have waited too long now pauses all links of its radio, and asks each neighbor that sends to pause too.* Only the busy node knows that an exchange is late, so this needs a message.
+2. **Repeats on a reliable link.** The end-to-end timer fired after 2 s while the original was still on the link, and each repeat drew another snapshot. *A repeat for a neighbor now waits up to 4 s more while that link is busy.*
+3. **Old hub handshakes.** Bundles from earlier boots arrived when the links came up, and each drew a chain of challenges: 234 handshakes for 4 hub channels in 22 s. The limit on detoured handshakes
+   missed those of hub channels, and saw only their sender's alias. *It now covers them.*
+
+Any change moves a seed's faults, so the two seeds pass with each change alone, which shows nothing. The table therefore counts the violations of six such seeds with the checker's slack cut from 10 s to 2 s.
+
+| change | smallest case: agreement after (bound 16.3 s) | violations with 2 s of slack |
+| --- | --- | --- |
+| none | 29 s | 61 |
+| only the pause | within the bound | 42 |
+| only later repeats | late | 56 |
+| only the limit on hub handshakes | late | 45 |
+| the pause and later repeats | within the bound | 31 |
+| all three | within the bound | 26 |
+
+Over 240 seeds with hubs, that stricter checker reports 66 violations before and 31 after. The town above has 4 violations before and none after (one seed), and that kiosk's radio is free after 15 s.
+
+**Wrong guess.** That idle hub channels cause the traffic. The drain closes them, which is work that must be done; the waste lay in the repeats.
+
+**Cost.** A pause needs 1.5 s of waiting, so most towns never start one. The counter shares were equal in small towns of the presets `port-halder`, `storm`, `scattered`, `payday`, `harsh-radio` and `bluetooth --crowded`, and in the second generator's `lossy`.
+With 12,000 payments an hour in `bluetooth --crowded --node-count 420`, 16.14% were on time against 16.29%. A neighbor's request pauses only its own link, for at most 8 s.
+
+**What remains.** Exchanges do not yield to each other, so a radio with more of them at once than it can carry in the bound still breaks it. The pause reacts to waits in the driver's queue, which a UDP socket does not show.
+
+**Tests.** `ends_agree_within_one_exchange_on_a_slow_radio_with_eight_other_new_links`, and one unit test for each change.
