@@ -7,7 +7,7 @@ use meshpay_protocol::{Experiments, FeePolicy, FundingLimits};
 use meshpay_routing::RouterOptions;
 use serde::{Deserialize, Serialize};
 
-use crate::PowerOptions;
+use crate::{PowerOptions, RefillOptions};
 
 /// The settings of a node. Every field has a default.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,6 +27,7 @@ pub struct NodeConfig {
     pub reservations: ReservationOptions,
     /// Whether the node accepts every channel that the ledger's roster plans for it, without its user.
     pub accept_roster: bool,
+    pub refills: RefillOptions,
     /// Whether the node emits [`Output::History`](crate::Output::History).
     pub record_history: bool,
     /// The time between two ledger syncs while the ledger answers.
@@ -52,6 +53,7 @@ impl Default for NodeConfig {
             grace_period_s: None,
             reservations: ReservationOptions::default(),
             accept_roster: false,
+            refills: RefillOptions::default(),
             record_history: false,
             ledger_interval_s: 120,
             is_gateway: true,

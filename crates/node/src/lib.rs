@@ -13,6 +13,7 @@ mod pathfinding;
 mod payments;
 mod peers;
 mod power;
+mod refill_policy;
 mod reservations;
 mod town;
 
@@ -24,6 +25,7 @@ pub use config::{NodeConfig, ReservationOptions};
 pub use meshpay_mesh::MIN_MTU_BYTES;
 pub use node::Node;
 pub use power::{DeviceStatus, PowerMode, PowerOptions, PowerState};
+pub use refill_policy::RefillOptions;
 pub use reservations::policy::is_automatic_reservation;
 pub use transport::envelope::{
     MAX_URGENT_TIME_LEFT, PAYMENT_MESSAGE_LIFETIME, URGENT_EXCHANGE_TIME,

@@ -7,7 +7,7 @@ use std::str::FromStr;
 
 use meshpay_base::NodeKind;
 use meshpay_mesh::MeshOptions;
-use meshpay_node::{PowerOptions, ReservationOptions};
+use meshpay_node::{PowerOptions, RefillOptions, ReservationOptions};
 use meshpay_protocol::limits::{MAX_HOP_COUNT, MAX_LOCK_COUNT};
 use meshpay_protocol::{FeePolicy, FundingLimits};
 use serde::{Deserialize, Serialize};
@@ -66,6 +66,8 @@ pub struct Config {
     /// Whether the node accepts every channel that the ledger's roster plans for it, without its user.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub accept_roster: bool,
+    /// What a kiosk deposits by itself; `None` as for `mesh`.
+    pub refills: Option<RefillOptions>,
     /// When a phone relays, and how long it sleeps; `None` as for `mesh`.
     pub power: Option<PowerOptions>,
     /// What the HTTP API admits.
@@ -163,6 +165,7 @@ impl Default for Config {
             funding: None,
             reservations: None,
             accept_roster: false,
+            refills: None,
             power: None,
             api_limits: ApiLimits::default(),
             emulator: None,
@@ -225,6 +228,7 @@ impl Config {
             ("funding.max_channel_percent", funding.max_channel_percent),
             ("funding.max_funder_percent", funding.max_funder_percent),
             ("reservations.budget_percent", self.reservations.unwrap_or_default().budget_percent),
+            ("refills.max_daily_percent", self.refills.unwrap_or_default().max_daily_percent),
             ("power.min_battery_percent", power.min_battery_percent),
         ] {
             require(percent <= 100, key, percent, "expected 0 to 100")?;

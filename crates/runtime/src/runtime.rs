@@ -282,6 +282,7 @@ impl NodeRuntime {
             funding: config.funding.unwrap_or_default(),
             reservations: config.reservations.unwrap_or_default(),
             accept_roster: config.accept_roster,
+            refills: config.refills.unwrap_or_default(),
             mesh: config.mesh.clone().unwrap_or_default(),
             ..NodeConfig::default()
         };

@@ -45,6 +45,16 @@ impl Engine {
         Ok(self.services.outbox.get::<ByteVec>(store, Key::KioskMap)?.map(Vec::from))
     }
 
+    /// Stores the refill policy's record with the next commit.
+    pub fn put_refill_record(&mut self, record: &impl Stored) {
+        self.services.outbox.put(Key::RefillPolicy, record);
+    }
+
+    /// The last argument of [`put_refill_record`](Self::put_refill_record).
+    pub fn get_refill_record<T: Stored>(&self, store: &dyn Store) -> Result<Option<T>, StoreError> {
+        self.services.outbox.get(store, Key::RefillPolicy)
+    }
+
     /// Sets where this node is. Locks and requests to close carry it to the payee.
     pub fn set_locator(&mut self, locator: Vec<u8>) {
         self.roles.payer.set_locator(locator);

@@ -56,6 +56,8 @@ define_keys! {
     RoutingTable = 15,
     /// The mesh's map of the kiosks, which the engine does not interpret.
     KioskMap = 90,
+    /// What a kiosk's refill policy has observed, which the engine does not interpret.
+    RefillPolicy = 91,
     /// A virtual channel at its funder. Each kind of record is followed by its finished kind.
     Reservation(reservation: ReservationKey) = 16,
     FinishedReservation(reservation: ReservationKey) = 17,

@@ -15,6 +15,7 @@ mod quotes;
 
 mod reachability;
 mod refills;
+mod refill_policy;
 mod retransmission;
 mod split_retries;
 mod town;

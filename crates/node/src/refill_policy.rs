@@ -1,0 +1,155 @@
+//! What a kiosk moves from its account into channels by itself, after each view of the ledger.
+
+mod allocation;
+mod outflow;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use meshpay_base::Timestamp;
+use meshpay_protocol::state::Opening;
+use meshpay_protocol::{Amount, ChannelId, ChannelView, Engine, Store, StoreError};
+use minicbor::{Decode, Encode};
+use serde::{Deserialize, Serialize};
+
+use self::allocation::{Demand, allocate_budget};
+use self::outflow::{DAY, Outflows};
+
+/// The least time between two stored samples without a deposit.
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(3600);
+/// A smaller addition is not worth a certificate.
+const MIN_REFILL_CENTS: u64 = 100;
+
+/// The operator's limits on what a kiosk deposits by itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RefillOptions {
+    /// The share of the account that it may deposit in one UTC day. 0 turns the policy off.
+    pub max_daily_percent: u8,
+    /// What always stays in the account.
+    pub min_account_cents: u64,
+    /// The most that it deposits in a channel that a newcomer proposes. It never exceeds the newcomer's deposit.
+    pub max_newcomer_cents: u64,
+}
+
+impl Default for RefillOptions {
+    fn default() -> Self {
+        Self { max_daily_percent: 50, min_account_cents: 0, max_newcomer_cents: 0 }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
+struct RefillRecord {
+    #[n(0)]
+    outflows: Outflows,
+    /// The latest UTC day of the ledger's time, counted from 1970.
+    #[n(1)]
+    day_index: u64,
+    /// What the policy has deposited on that day.
+    #[n(2)]
+    deposited_cents: u64,
+}
+
+#[derive(Debug)]
+pub(crate) struct RefillPolicy {
+    options: RefillOptions,
+    record: RefillRecord,
+    /// The listed proposals that it has accepted in this boot.
+    accepted_ids: BTreeSet<ChannelId>,
+}
+
+impl RefillPolicy {
+    pub fn load(
+        options: RefillOptions,
+        engine: &Engine,
+        store: &dyn Store,
+    ) -> Result<Self, StoreError> {
+        let record = match engine.get_refill_record(store) {
+            // The averages are learned anew.
+            Err(StoreError::Corrupt { .. }) => RefillRecord::default(),
+            result => result?.unwrap_or_default(),
+        };
+        Ok(Self { options, record, accepted_ids: BTreeSet::new() })
+    }
+
+    /// Queues the refills that are due, and returns the proposals to accept.
+    pub fn handle_view(&mut self, engine: &mut Engine) -> Vec<Opening> {
+        let (time, account_balance) = engine.get_account();
+        let channels = Vec::from_iter(engine.iter_channels().filter(ChannelView::is_usable));
+        let queued_cents = channels.iter().map(get_queued_cents).sum();
+        let initial_budget_cents =
+            self.compute_budget(time, account_balance.0.saturating_sub(queued_cents));
+        let mut budget_cents = initial_budget_cents;
+        let openings = self.select_proposals(engine, &mut budget_cents);
+
+        let samples = channels.iter().map(|channel| (channel.id, compute_sent_cents(channel)));
+        let outflows = self.record.outflows.add_sample(time, samples);
+        let demands = Vec::from_iter(channels.iter().map(|channel| Demand {
+            available: (channel.own_balance.0 + get_queued_cents(channel)) as f64,
+            deposit: channel.deposits.own.0 as f64,
+            daily_outflow: outflows.get_daily_cents(channel.id),
+        }));
+        for (channel, cents) in channels.iter().zip(allocate_budget(&demands, budget_cents)) {
+            let deposit = Amount(channel.deposits.own.0 + get_queued_cents(channel) + cents);
+            if cents >= MIN_REFILL_CENTS && engine.refill_channel(channel.id, deposit).is_ok() {
+                budget_cents -= cents;
+            }
+        }
+
+        let sampled_at = self.record.outflows.sampled_at;
+        if budget_cents < initial_budget_cents
+            || sampled_at.is_none_or(|at| at + SAMPLE_INTERVAL <= time)
+        {
+            self.record.deposited_cents += initial_budget_cents - budget_cents;
+            self.record.outflows = outflows;
+            engine.put_refill_record(&self.record);
+        }
+        openings
+    }
+
+    /// Returns what the limits still allow at `time`, with `free_cents` in the account.
+    fn compute_budget(&mut self, time: Timestamp, free_cents: u64) -> u64 {
+        let day_index = time.0 / DAY.as_secs();
+        if day_index > self.record.day_index {
+            (self.record.day_index, self.record.deposited_cents) = (day_index, 0);
+        }
+        let deposited_cents = self.record.deposited_cents;
+        let daily_cents = (free_cents.saturating_add(deposited_cents) / 100)
+            .saturating_mul(self.options.max_daily_percent.into());
+        let spare_cents = free_cents.saturating_sub(self.options.min_account_cents);
+        daily_cents.saturating_sub(deposited_cents).min(spare_cents)
+    }
+
+    /// Returns the newcomers' proposals that fit the limits, and takes their deposits from `budget_cents`.
+    fn select_proposals(&mut self, engine: &Engine, budget_cents: &mut u64) -> Vec<Opening> {
+        let proposals = Vec::from_iter(
+            engine.iter_proposals().filter(|it| !it.is_outgoing && it.refusal.is_none()),
+        );
+        self.accepted_ids.retain(|id| proposals.iter().any(|proposal| proposal.id == *id));
+        let mut openings = Vec::new();
+        for proposal in proposals {
+            let max_cents =
+                self.options.max_newcomer_cents.min(proposal.peer.deposit.0).min(*budget_cents);
+            // The engine accepts a proposal that takes no deposit.
+            if (1..=max_cents).contains(&proposal.own_deposit.0)
+                && self.accepted_ids.insert(proposal.id)
+            {
+                *budget_cents -= proposal.own_deposit.0;
+                openings.push(proposal.opening);
+            }
+        }
+        openings
+    }
+}
+
+/// What the channel's queued refill will take from the account.
+fn get_queued_cents(channel: &ChannelView) -> u64 {
+    channel.deposits.queued.map_or(0, |deposit| deposit.saturating_sub(channel.deposits.own).0)
+}
+
+/// What this end has paid over the channel, less what it has received. Open locks are not paid yet.
+fn compute_sent_cents(channel: &ChannelView) -> f64 {
+    let locks = channel.locks.iter().filter(|lock| lock.is_outgoing).map(|lock| lock.amount);
+    let held: Amount = locks.chain([channel.own_balance, channel.funding.outgoing_amount]).sum();
+    channel.deposits.own.0 as f64 - held.0 as f64
+}

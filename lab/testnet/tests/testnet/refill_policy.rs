@@ -1,0 +1,106 @@
+//! What a kiosk deposits by itself.
+
+use std::time::Duration;
+
+use meshpay_node::RefillOptions;
+use meshpay_node::api::Request;
+use meshpay_protocol::Amount;
+use meshpay_testnet::{DEPOSIT_CENTS, DiskState, NodeIndex, Setup, TestNetwork};
+
+use crate::uplink::{fund_account, open_window};
+
+const CUSTOMER: NodeIndex = 0;
+const GATEWAY: NodeIndex = 1;
+const KIOSK: NodeIndex = 2;
+const VENDOR: NodeIndex = 3;
+const DAY: Duration = Duration::from_secs(24 * 3600);
+
+/// Starts a line in which only the kiosks' sides toward the vendor are scarce, after a first window.
+fn start_market(options: RefillOptions, account_cents: u64) -> TestNetwork {
+    let mut setup = Setup::create_line(4);
+    setup.channels[0].deposits[0] = Amount(100 * DEPOSIT_CENTS);
+    setup.configs.iter_mut().for_each(|config| config.refills = options);
+    let mut network = setup.start();
+    fund_account(&mut network, GATEWAY, account_cents);
+    fund_account(&mut network, KIOSK, account_cents);
+    run_window(&mut network);
+    network
+}
+
+fn run_window(network: &mut TestNetwork) {
+    open_window(network, GATEWAY);
+    network.advance_time(Duration::from_secs(600));
+    network.set_ledger_reachable(GATEWAY, false);
+}
+
+fn sell_for_a_day(network: &mut TestNetwork, cents: u64) {
+    network.pay_invoice(CUSTOMER, VENDOR, cents);
+    network.advance_time(DAY);
+    run_window(network);
+}
+
+fn get_account_cents(network: &mut TestNetwork, node: NodeIndex) -> u64 {
+    let key = network.get_info(node).key;
+    network.ledger.get_balance(&key).0
+}
+
+#[test]
+fn daily_window_lets_a_vendor_sell_four_times_its_channel_although_the_kiosks_reboot() {
+    let mut network = start_market(RefillOptions::default(), 10 * DEPOSIT_CENTS);
+    for _ in 0..5 {
+        sell_for_a_day(&mut network, 8000);
+        network.restart_node(KIOSK, DiskState::Intact);
+        network.restart_node(GATEWAY, DiskState::Intact);
+        network.advance_time(Duration::from_secs(60));
+    }
+    let balances = network.get_idle_balances();
+    assert_eq!(balances[VENDOR], DEPOSIT_CENTS + 40_000);
+    let account_cents = get_account_cents(&mut network, KIOSK);
+    assert_eq!(balances[KIOSK] + account_cents, 12 * DEPOSIT_CENTS + 5 * 2);
+    assert!(account_cents > 4 * DEPOSIT_CENTS, "{account_cents}");
+}
+
+#[test]
+fn channel_that_lasts_gets_no_refill() {
+    let mut network = start_market(RefillOptions::default(), 10 * DEPOSIT_CENTS);
+    sell_for_a_day(&mut network, 2000);
+    assert_eq!(get_account_cents(&mut network, KIOSK), 10 * DEPOSIT_CENTS);
+}
+
+#[test]
+fn refills_stay_within_the_operators_limits_across_a_reboot() {
+    let default = RefillOptions::default();
+    for (options, expected_cents) in [
+        (RefillOptions { max_daily_percent: 0, ..default }, 10_000),
+        (RefillOptions { max_daily_percent: 20, ..default }, 8000),
+        (RefillOptions { min_account_cents: 9000, ..default }, 9000),
+    ] {
+        let mut network = start_market(options, 10_000);
+        sell_for_a_day(&mut network, 9000);
+        network.restart_node(KIOSK, DiskState::Intact);
+        run_window(&mut network);
+        assert_eq!(get_account_cents(&mut network, KIOSK), expected_cents, "{options:?}");
+    }
+}
+
+#[test]
+fn kiosk_matches_a_newcomers_deposit_up_to_its_limit() {
+    for (deposit_cents, kiosk_cents, is_opened) in
+        [(3000, 2000, true), (3000, 2001, false), (1000, 1001, false)]
+    {
+        let mut setup = Setup::create(4, &[[0, 1], [1, 2]]);
+        setup.configs[KIOSK].refills.max_newcomer_cents = 2000;
+        let mut network = setup.start();
+        fund_account(&mut network, KIOSK, 10_000);
+        fund_account(&mut network, VENDOR, 10_000);
+        open_window(&mut network, GATEWAY);
+        let (peer, deposit) = (network.get_address(KIOSK), Amount(deposit_cents));
+        let request = Request::OpenChannel { peer, deposit, peer_deposit: Amount(kiosk_cents) };
+        network.send_request(VENDOR, request).unwrap();
+        network.advance_time(Duration::from_secs(300));
+        assert_eq!(network.list_channels(VENDOR).len(), usize::from(is_opened), "{kiosk_cents}");
+        if is_opened {
+            network.pay_invoice(CUSTOMER, VENDOR, kiosk_cents);
+        }
+    }
+}
