@@ -12,7 +12,7 @@ mod town;
 
 use std::time::Duration;
 
-use meshpay_base::{Instant, Now};
+use meshpay_base::{Instant, NodeKind, Now};
 use meshpay_mesh::{Mesh, MeshConfig};
 use meshpay_protocol::codec::hash;
 use meshpay_protocol::ledger::ChannelList;
@@ -37,6 +37,7 @@ use crate::peers::own_address::AddressBuilder;
 use crate::peers::reachability::Reachability;
 use crate::peers::{PeerView, Peers};
 use crate::power::Power;
+use crate::refill_policy::RefillPolicy;
 use crate::reservations::Reservations;
 use crate::reservations::policy::PolicyDriver;
 use crate::town::Town;
@@ -60,6 +61,8 @@ pub struct Node {
     payments: Payments,
     ledger_sync: LedgerSync,
     uplink: Uplink,
+    /// Only a kiosk has one.
+    refill_policy: Option<RefillPolicy>,
     reservations: Reservations,
     policy_driver: PolicyDriver,
     probes: Probes,
@@ -157,6 +160,9 @@ impl Node {
                 config.is_gateway,
                 u32::from_le_bytes(hash("uplink", &seed).truncate()),
             ),
+            refill_policy: (kind == NodeKind::Kiosk)
+                .then(|| RefillPolicy::load(config.refills, &engine, store))
+                .transpose()?,
             probes: Probes::new(identity.clone(), derive_seed("probes")),
             power: Power::new(now.monotonic, kind, config.power),
             transport: Transport::new(

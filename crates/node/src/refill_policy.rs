@@ -72,13 +72,18 @@ impl RefillPolicy {
         Ok(Self { options, record, accepted_ids: BTreeSet::new() })
     }
 
-    /// Queues the refills that are due, and returns the proposals to accept.
-    pub fn handle_view(&mut self, engine: &mut Engine) -> Vec<Opening> {
+    /// Queues the refills that are due, and returns the proposals to accept. It leaves the account the
+    /// `planned` deposits of the roster, and those of the kiosk's own proposals.
+    pub fn handle_view(&mut self, engine: &mut Engine, planned: Amount) -> Vec<Opening> {
         let (time, account_balance) = engine.get_account();
-        let channels = Vec::from_iter(engine.iter_channels().filter(ChannelView::is_usable));
-        let queued_cents = channels.iter().map(get_queued_cents).sum();
+        let channels =
+            Vec::from_iter(engine.iter_channels().filter(|it| it.is_usable() && !it.is_private));
+        let proposed = engine.iter_proposals().filter(|it| it.is_outgoing && it.refusal.is_none());
+        let queued = channels.iter().map(|channel| Amount(get_queued_cents(channel)));
+        let promised: Amount =
+            proposed.map(|it| it.own_deposit).chain(queued).chain([planned]).sum();
         let initial_budget_cents =
-            self.compute_budget(time, account_balance.0.saturating_sub(queued_cents));
+            self.compute_budget(time, account_balance.saturating_sub(promised).0);
         let mut budget_cents = initial_budget_cents;
         let openings = self.select_proposals(engine, &mut budget_cents);
 
@@ -123,7 +128,9 @@ impl RefillPolicy {
     /// Returns the newcomers' proposals that fit the limits, and takes their deposits from `budget_cents`.
     fn select_proposals(&mut self, engine: &Engine, budget_cents: &mut u64) -> Vec<Opening> {
         let proposals = Vec::from_iter(
-            engine.iter_proposals().filter(|it| !it.is_outgoing && it.refusal.is_none()),
+            engine
+                .iter_proposals()
+                .filter(|it| !it.is_outgoing && it.refusal.is_none() && !it.opening.is_private),
         );
         self.accepted_ids.retain(|id| proposals.iter().any(|proposal| proposal.id == *id));
         let mut openings = Vec::new();

@@ -132,6 +132,15 @@ impl Node {
         if result == SyncResult::Applied {
             let peers = PeerView::new(now, &self.transport, &self.peers.reachability);
             self.uplink.send_hints(&self.engine, peers);
+            self.run_refill_policy(now);
+        }
+    }
+
+    fn run_refill_policy(&mut self, now: Instant) {
+        let Some(policy) = &mut self.refill_policy else { return };
+        let planned = self.town.enrollment.sum_unopened_deposits(&self.engine);
+        for opening in policy.handle_view(&mut self.engine, planned) {
+            self.ledger_sync.queue_request(now, None, LedgerRequest::Accept(opening));
         }
     }
 

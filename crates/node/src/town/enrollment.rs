@@ -192,6 +192,13 @@ impl Enrollment {
         Some((percent - percent % FILL_STEP_PERCENT) as u8)
     }
 
+    /// What the planned channels that have not opened will take from the account.
+    pub fn sum_unopened_deposits(&self, engine: &Engine) -> Amount {
+        let channels = self.describe_membership(engine).into_iter().flat_map(|it| it.channels);
+        let unopened = channels.filter(|channel| channel.state != PlannedChannelState::Opened);
+        unopened.map(|channel| channel.own_deposit).sum()
+    }
+
     pub fn describe_membership(&self, engine: &Engine) -> Option<MembershipView> {
         let (membership, proposals) = (self.get_membership()?, Proposals::load(engine));
         let describe_channel = |channel: &PlannedChannel| {

@@ -14,8 +14,8 @@ mod quick_refusals;
 mod quotes;
 
 mod reachability;
-mod refills;
 mod refill_policy;
+mod refills;
 mod retransmission;
 mod split_retries;
 mod town;

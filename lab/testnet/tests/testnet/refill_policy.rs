@@ -95,7 +95,12 @@ fn kiosk_matches_a_newcomers_deposit_up_to_its_limit() {
         fund_account(&mut network, VENDOR, 10_000);
         open_window(&mut network, GATEWAY);
         let (peer, deposit) = (network.get_address(KIOSK), Amount(deposit_cents));
-        let request = Request::OpenChannel { peer, deposit, peer_deposit: Amount(kiosk_cents) };
+        let request = Request::OpenChannel {
+            peer,
+            deposit,
+            peer_deposit: Amount(kiosk_cents),
+            is_private: false,
+        };
         network.send_request(VENDOR, request).unwrap();
         network.advance_time(Duration::from_secs(300));
         assert_eq!(network.list_channels(VENDOR).len(), usize::from(is_opened), "{kiosk_cents}");

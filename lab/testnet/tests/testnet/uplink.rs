@@ -21,12 +21,12 @@ fn create_setup() -> Setup {
     Setup::create(5, &[[0, 1], [1, 2], [2, 3]])
 }
 
-fn fund_account(network: &mut TestNetwork, node: NodeIndex, cents: u64) {
+pub fn fund_account(network: &mut TestNetwork, node: NodeIndex, cents: u64) {
     let (id, account) = (DepositId([node as u8; 16]), network.get_info(node).key);
     network.ledger.deposit(Deposit { id, account, amount: Amount(cents) }).unwrap();
 }
 
-fn open_window(network: &mut TestNetwork, gateway: NodeIndex) {
+pub fn open_window(network: &mut TestNetwork, gateway: NodeIndex) {
     network.set_ledger_reachable(gateway, true);
     network.wait_until("the gateway has a connection", |network| {
         network.get_info(gateway).ledger_route == LedgerRoute::Direct

@@ -1,0 +1,3 @@
+# Which channels a kiosk refills
+
+Measurements follow.
