@@ -168,7 +168,10 @@ impl MemberChecks<'_> {
 
     fn check_preparation(&self) -> Option<(Problem, String)> {
         let has_money = self.iter_channels().any(|[own, _]| own.deposit > Amount::ZERO);
-        if self.summary.member.role != Role::Resident || !has_money {
+        if self.summary.member.role != Role::Resident
+            || !has_money
+            || self.summary.has_private_channel
+        {
             return None;
         }
         let end = self.criteria.now + Duration::from_secs(self.criteria.day_count * DAY_S);

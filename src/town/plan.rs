@@ -19,6 +19,9 @@ use crate::planning::{Assumptions, describe_plan};
 use crate::wallet::output::{escape_text, format_table};
 
 const DEFAULT_OUTAGE_DAY_COUNT: f64 = 10.0;
+const PRIVATE_CHANNEL_NOTE: &str = "Private channels pay with no kiosk in reach. Until they close, a vendor \
+    cannot spend what it takes on them, and its refunds and batches may need --force. If the kiosks reach \
+    every counter, pass --no-private-channels.";
 const ROSTER_COLUMNS: [&str; 9] = [
     "name",
     "kind",
@@ -70,6 +73,9 @@ pub fn plan_town(args: PlanArgs) -> anyhow::Result<ExitCode> {
         ),
     ];
     print_line(sections.join("\n\n"))?;
+    if plan.channels.iter().any(|channel| channel.is_private) {
+        print_line(PRIVATE_CHANNEL_NOTE)?;
+    }
     Ok(ExitCode::SUCCESS)
 }
 
@@ -102,15 +108,16 @@ fn write_roster(input: &Input, plan: &Plan, path: &Path) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn describe_input(Input { town, .. }: &Input) -> String {
+fn describe_input(Input { town, labels, .. }: &Input) -> String {
     let kiosk_count = town.members.iter().filter(|member| member.kind == NodeKind::Kiosk).count();
     let total_cents: u64 = town.members.iter().map(|member| member.money_cents).sum();
     let purchase_cents: u64 = town.purchases.iter().map(|purchase| purchase.amount_cents).sum();
     format!(
-        "Read {} phones with {}, {kiosk_count} kiosks with {}, {} positions, and {} purchases for {}.",
+        "Read {} phones with {}, {kiosk_count} kiosks with {}, {} addresses, {} positions, and {} purchases for {}.",
         town.members.len() - kiosk_count,
         format_amount(total_cents - town.sum_kiosk_money_cents()),
         format_amount(town.sum_kiosk_money_cents()),
+        labels.iter().filter(|label| !label.address.is_empty()).count(),
         town.members.iter().filter(|member| member.position.is_some()).count(),
         town.purchases.len(),
         format_amount(purchase_cents),

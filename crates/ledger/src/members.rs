@@ -160,12 +160,12 @@ impl LedgerState {
                 is_proposed_by(&peer, &key) || is_proposer && !is_proposed_by(&key, &peer);
             Some(PendingChannel { peer, is_awaiting_member })
         });
-        let open = self
-            .iter_channels(&key)
-            .filter(|channel| channel.stage == Stage::Open && !channel.get_opening().is_private);
+        let open = self.iter_channels(&key).filter(|channel| channel.stage == Stage::Open);
+        let (private, public): (Vec<_>, Vec<_>) = open.partition(|it| it.get_opening().is_private);
         MemberSummary {
             member: member.clone(),
-            open_channels: open.map(list_parties).collect(),
+            open_channels: public.into_iter().map(list_parties).collect(),
+            has_private_channel: !private.is_empty(),
             pending_channels: pending_channels.collect(),
             last_report: self.members.reports.get(&key).copied(),
         }

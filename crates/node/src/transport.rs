@@ -183,6 +183,11 @@ impl Transport {
         self.sender.expedite_resume(engine, now, peer, is_urgent);
     }
 
+    /// Asks the peers of all dormant private channels to resume, since the history waits for them.
+    pub fn request_dormant_resumes(&mut self, now: Instant) {
+        self.sender.private_resumes.request_round(now);
+    }
+
     /// Brings forward the repeats of the carried messages for `peer`, which has answered on a live path.
     pub fn handle_live_answer(&mut self, now: Instant, peer: Address) {
         self.sender.retransmitter.handle_live_message(now, peer);

@@ -9,8 +9,8 @@ use crate::private::DirectDeposit;
 use crate::town::{Options, Town};
 use crate::{Plan, PlannedChannel};
 
-/// The most private channels of one payee. That leaves a quarter of a node's limit to others.
-const MAX_CUSTOMER_COUNT: usize = 3000;
+/// A payee with this many channels gets no further private one. A node's limit is 4,096.
+const MAX_CHANNEL_COUNT: usize = 3200;
 
 pub fn size_channels(
     town: &Town,
@@ -65,13 +65,14 @@ impl Deposits {
         topology: &Topology,
         deposits: &[DirectDeposit],
     ) {
-        let mut customer_counts = vec![0; town.members.len()];
+        let mut channel_counts = vec![0; town.members.len()];
+        topology.member_hubs.iter().flatten().for_each(|&hub| channel_counts[hub] += 1);
         for &DirectDeposit { payer, payee, amount_cents, .. } in deposits {
             if !topology.member_hubs[payer].contains(&payee) {
-                if customer_counts[payee] >= MAX_CUSTOMER_COUNT {
+                if channel_counts[payee] >= MAX_CHANNEL_COUNT {
                     continue;
                 }
-                customer_counts[payee] += 1;
+                channel_counts[payee] += 1;
                 self.private_hops.insert((payer, payee));
             }
             self.free_cents[payer] -= amount_cents;

@@ -122,6 +122,18 @@ fn only_spare_money_goes_into_private_channels() {
 }
 
 #[test]
+fn hub_at_which_everybody_buys_stays_below_the_channel_limit() {
+    let mut town = create_town(AMPLE_CENTS);
+    town.members.resize(10_000, Member::new(NodeKind::Phone, AMPLE_CENTS));
+    let purchases =
+        (MEMBER_COUNT..10_000).map(|payer| Purchase { payer, payee: 0, amount_cents: 500 });
+    town.purchases.extend(purchases);
+    let plan = plan_channels(&town, &OPTIONS).unwrap();
+    let channel_count = plan.channels.iter().filter(|channel| channel.ends.contains(&0)).count();
+    assert!(plan.hubs.contains(&0) && (3000..3300).contains(&channel_count), "{channel_count}");
+}
+
+#[test]
 fn forecast_names_the_money_that_is_short() {
     let poor_residents = forecast_purchases(&create_town(5000), &OPTIONS).unwrap();
     let mut town = create_town(AMPLE_CENTS);

@@ -8,16 +8,19 @@ use meshpay_planner::{Member, Position, Purchase, Town};
 use meshpay_protocol::Amount;
 use meshpay_table::{Row, quote_text, read_text};
 
+use crate::console::print_diagnostic;
 use crate::ledger::roster::table::{self as roster, derive_name_key};
 use crate::money_table::{Columns, parse_money_table, read_money_table};
 
 const MAX_MEMBER_COUNT: usize = 100_000;
+/// The titles and unknown columns that a warning shows.
+const MAX_QUOTED_COUNT: usize = 5;
 /// Half the equator.
 const MAX_COORDINATE_M: f64 = 2e7;
 const MEMBER_COLUMNS: Columns<2> = Columns {
     required: &["name", "kind", "money"],
-    optional: &["address"],
-    labels: &["daily_takings", "nearest_kiosk", "x_m", "y_m"],
+    optional: &[],
+    labels: &["address", "daily_takings", "nearest_kiosk", "x_m", "y_m"],
     amounts: ["money", "daily_takings"],
 };
 const PURCHASE_COLUMNS: Columns<1> = Columns {
@@ -57,27 +60,40 @@ impl Input {
 
     fn read_members(&mut self, path: &Path) -> anyhow::Result<()> {
         let (text, mut keys, mut total) = (read_text(path)?, HashSet::new(), Amount::ZERO);
-        parse_money_table(path, &text, &MEMBER_COLUMNS, |row, [money, daily_takings]| {
-            let (name, address) = (row.get_text("name"), row.get_text("address"));
-            let kind = row.get_cell("kind").parse_choice(&KINDS)?;
-            let mut listed = roster::Member::new(name)?;
-            listed.add_row(kind, address, Amount::ZERO, &mut keys)?;
-            if self.indices.insert(derive_name_key(name), self.labels.len()).is_some() {
-                return Err(format!("an earlier row has the name {}", quote_text(name)));
-            }
-            if self.labels.len() == MAX_MEMBER_COUNT {
-                return Err(format!("a plan has at most {MAX_MEMBER_COUNT} members"));
-            }
-            total = add_amount(total, money, "money")?;
-            self.labels.push(Label { name: name.into(), address: address.into() });
-            self.town.members.push(Member {
-                is_vendor: listed.is_vendor,
-                daily_takings_cents: Some(daily_takings.0).filter(|&cents| cents > 0),
-                position: parse_position(row)?,
-                ..Member::new(listed.kind.unwrap_or(NodeKind::Phone), money.0)
-            });
-            Ok(())
-        })?;
+        let unread_texts =
+            parse_money_table(path, &text, &MEMBER_COLUMNS, |row, [money, daily_takings]| {
+                if row.get_text("money").is_empty() {
+                    return Err(row.get_cell("money").describe_error("an amount, which may be 0"));
+                }
+                let (name, address) = (row.get_text("name"), row.get_text("address"));
+                let kind = row.get_cell("kind").parse_choice(&KINDS)?;
+                let mut listed = roster::Member::new(name)?;
+                listed.add_row(kind, address, Amount::ZERO, &mut keys)?;
+                if self.indices.insert(derive_name_key(name), self.labels.len()).is_some() {
+                    return Err(format!("an earlier row has the name {}", quote_text(name)));
+                }
+                if self.labels.len() == MAX_MEMBER_COUNT {
+                    return Err(format!("a plan has at most {MAX_MEMBER_COUNT} members"));
+                }
+                total = add_amount(total, money, "money")?;
+                self.labels.push(Label { name: name.into(), address: address.into() });
+                self.town.members.push(Member {
+                    is_vendor: listed.is_vendor,
+                    daily_takings_cents: Some(daily_takings.0).filter(|&cents| cents > 0),
+                    position: parse_position(row)?,
+                    ..Member::new(listed.kind.unwrap_or(NodeKind::Phone), money.0)
+                });
+                Ok(())
+            })?;
+        if !unread_texts.is_empty() {
+            let quoted =
+                Vec::from_iter(unread_texts.iter().take(MAX_QUOTED_COUNT).map(|it| quote_text(it)));
+            print_diagnostic(format!(
+                "warning: {}: not read: {}",
+                path.display(),
+                quoted.join(", ")
+            ));
+        }
         // A row may name a kiosk whose own row comes later.
         parse_money_table(path, &text, &MEMBER_COLUMNS, |row, _| {
             if row.get_text("nearest_kiosk").is_empty() {

@@ -42,6 +42,7 @@ fn planned_roster_opens_a_town_whose_private_channel_pays_without_kiosks() {
     town.network.run_ledger_command(&["setup", &roster, "--homes", &homes, "--total=1320.00"]);
     town.join_all(&["#1 Ana", "bakery"]);
     town.sync_until_funded(132_000);
+    assert_eq!(town.list_findings(&[]), [""; 0]);
     let funds = town.nodes["#1 Ana"].run_json(&["balance"]);
     let mut parts = funds["parts"].as_array().unwrap().iter();
     let private_cents = &parts.find(|part| part["state"] == "private").unwrap()["amount_cents"];
@@ -61,6 +62,7 @@ fn invalid_row_is_named_and_leaves_no_roster() {
         ("market,kiosk", ".market,kiosk", "members.csv, line 5: name is \".market\""),
         ("resident", "tourist", "members.csv, line 3: kind is \"tourist\""),
         ("300.00", "-300.00", "members.csv, line 3: money is \"-300.00\""),
+        ("300.00", "", "members.csv, line 3: money is \"\"; expected an amount"),
         ("300.00", "9999999999.00", "members.csv, line 3: the sum of money exceeds"),
         ("20.00,hall", "20.00,hal", "members.csv, line 2: nearest_kiosk is \"hal\""),
         (
@@ -79,4 +81,16 @@ fn invalid_row_is_named_and_leaves_no_roster() {
         assert!(exit.code == Some(1) && exit.stderr.contains(expected), "{new}: {}", exit.stderr);
         assert!(!directory.path().join("roster.csv").exists());
     }
+}
+
+#[test]
+fn unknown_column_is_named_and_changes_no_channel() {
+    let directory = tempfile::tempdir().unwrap();
+    let read_roster = || fs::read_to_string(directory.path().join("roster.csv")).unwrap();
+    assert_eq!(run_plan(directory.path(), MEMBERS, PURCHASES).stderr, "");
+    let expected = read_roster();
+    let members = MEMBERS.replace('\n', ",note\n").replacen("note", "adress", 1);
+    let exit = run_plan(directory.path(), &members, PURCHASES);
+    assert!(exit.stderr.contains("members.csv: not read: \"adress\""), "{}", exit.stderr);
+    assert_eq!(read_roster(), expected);
 }

@@ -45,7 +45,7 @@ fn runbook_runs_as_written() {
     let mut town = Town::start_ledger();
     ["ana", "bakery"].iter().for_each(|name| town.add_phone(name, &[]));
     for (name, sample) in
-        ["town.csv", "purchases.csv"].into_iter().zip(iter_blocks(RUNBOOK, "```csv\n"))
+        ["members.csv", "purchases.csv"].into_iter().zip(iter_blocks(RUNBOOK, "```csv\n"))
     {
         let fill_address = |text: String, (name, node): (_, &Node)| {
             text.replace(&format!("mpa1{name}..."), &node.get_address())

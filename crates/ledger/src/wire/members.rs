@@ -52,8 +52,10 @@ pub struct PendingChannel {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MemberSummary {
     pub member: Member,
-    /// The ends of each channel that is neither closed nor disputed, with their deposits and refills.
+    /// The ends of each channel that is neither closed, disputed nor private, with their deposits and refills.
     pub open_channels: Vec<[Party; 2]>,
+    /// Whether a private channel is open.
+    pub has_private_channel: bool,
     pub pending_channels: Vec<PendingChannel>,
     pub last_report: Option<ReadinessReport>,
 }

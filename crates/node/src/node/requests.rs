@@ -168,9 +168,11 @@ impl Node {
                 Response::LockedFunds(self.engine.sum_locked_funds(&payment))
             }
             Request::GetSentHistory { payee } => {
+                self.transport.request_dormant_resumes(now.monotonic);
                 Response::HistoryState(self.engine.get_sent_history(payee))
             }
             Request::GetKnownChannelHistory { payee } => {
+                self.transport.request_dormant_resumes(now.monotonic);
                 let result =
                     self.engine.confirm_unpaid(HistoryScope::Sent(Some(payee.to_address())));
                 Response::HistoryState(result.err().unwrap_or(HistoryState::Complete))
@@ -184,12 +186,15 @@ impl Node {
                 );
                 return Ok(None);
             }
-            Request::RegisterRefund { sale, id } => Response::HistoryState(
-                self.call_engine(now, store, |engine, context| {
-                    engine.register_refund(context, &sale, id)
-                })
-                .map_err(Failure::Store)?,
-            ),
+            Request::RegisterRefund { sale, id } => {
+                self.transport.request_dormant_resumes(now.monotonic);
+                Response::HistoryState(
+                    self.call_engine(now, store, |engine, context| {
+                        engine.register_refund(context, &sale, id)
+                    })
+                    .map_err(Failure::Store)?,
+                )
+            }
             Request::SetPowerMode(mode) => {
                 self.power.options.mode = mode;
                 self.update_power_state(now.monotonic);

@@ -24,6 +24,8 @@ pub(super) struct PrivateResumes {
     next_poll_at: Option<Instant>,
     last_polled_peer: Option<Address>,
     round_pause: Duration,
+    /// Whether a client waits for the history's verification, which is worth the rest of one round.
+    is_round_requested: bool,
 }
 
 impl PrivateResumes {
@@ -34,6 +36,7 @@ impl PrivateResumes {
             next_poll_at: None,
             last_polled_peer: None,
             round_pause: ROUND_PAUSES[0],
+            is_round_requested: false,
         }
     }
 
@@ -64,16 +67,25 @@ impl PrivateResumes {
         }
     }
 
+    /// Asks each dormant peer once, unless a round or its pause is running.
+    pub fn request_round(&mut self, now: Instant) {
+        if !self.dormant_peers.is_empty() {
+            self.is_round_requested = true;
+            self.next_poll_at.get_or_insert(now);
+        }
+    }
+
     /// Returns the peer whose turn it is, and requests its resume.
     pub fn poll_due_peer(&mut self, engine: &Engine, now: Instant) -> Option<Address> {
         self.next_poll_at.take_if(|time| *time <= now)?;
-        if self.dormant_peers.is_empty() || !engine.is_awaiting_all_peers() {
+        if !self.is_round_requested && !engine.is_awaiting_all_peers() {
             return None;
         }
         let start = self.last_polled_peer.map_or(Bound::Unbounded, Bound::Excluded);
         self.last_polled_peer = self.dormant_peers.range((start, Bound::Unbounded)).next().copied();
         let Some(peer) = self.last_polled_peer else {
-            self.next_poll_at = Some(now + self.round_pause);
+            self.is_round_requested = false;
+            self.next_poll_at = (!self.dormant_peers.is_empty()).then(|| now + self.round_pause);
             self.round_pause = ROUND_PAUSES[1].min(2 * self.round_pause);
             return None;
         };

@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use meshpay_base::NodeKind;
 use meshpay_ledger::provision::ChannelPlan;
-use meshpay_protocol::{Amount, ChannelPhase, ChannelView, InvoiceStatus, PaymentStatus};
+use meshpay_node::api::{Request, Response};
+use meshpay_protocol::{
+    Amount, ChannelPhase, ChannelView, HistoryState, InvoiceStatus, PaymentStatus,
+};
 use meshpay_testnet::{DEPOSIT_CENTS, DiskState, NodeIndex, Setup, TestNetwork};
 
 const CUSTOMER: NodeIndex = 0;
@@ -145,4 +148,27 @@ fn unpaid_invoice_of_an_earlier_boot_expires_without_meeting_the_private_peers()
     network.restart_node(VENDOR, DiskState::Intact);
     network.advance_time(120 * MINUTE);
     assert_eq!(network.get_invoice_status(VENDOR, id), InvoiceStatus::Expired);
+}
+
+/// Returns whether the vendor can vouch for its payments to the employee, a minute after it was first asked.
+fn verify_wage_history(network: &mut TestNetwork) -> bool {
+    let payee = network.get_info(EMPLOYEE).key;
+    network.send_request(VENDOR, Request::GetKnownChannelHistory { payee }).unwrap();
+    network.advance_time(MINUTE);
+    let response = network.send_request(VENDOR, Request::GetKnownChannelHistory { payee });
+    matches!(response, Ok(Response::HistoryState(HistoryState::Complete)))
+}
+
+#[test]
+fn question_about_the_history_resumes_the_private_channels() {
+    assert!(verify_wage_history(&mut start_connected_town()));
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the history waits for the customer")]
+fn absent_private_peer_does_not_hold_up_the_history_of_another_payee() {
+    let mut network = start_connected_town();
+    network.stop_node(CUSTOMER);
+    assert!(verify_wage_history(&mut network), "the history waits for the customer");
 }
