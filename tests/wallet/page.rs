@@ -7,6 +7,7 @@ pub mod outage;
 pub mod refills;
 pub mod refunds;
 pub mod repeats;
+pub mod scanner;
 pub mod statements;
 pub mod undecided_sales;
 pub mod updates;

@@ -54,7 +54,7 @@ export function setOutage(cause) {
  * @template T
  * @param {string} path
  * @param {AbortSignal | null} signal
- * @param {object} [body]
+ * @param {Uint8Array<ArrayBuffer> | Record<string, unknown> | PayRequest} [body] Bytes, or JSON.
  * @returns {Promise<T>}
  */
 export async function callApi(path, signal, body, method = body ? "POST" : "GET") {
@@ -63,7 +63,11 @@ export async function callApi(path, signal, body, method = body ? "POST" : "GET"
   let response;
   let content;
   try {
-    response = await fetchFromNode(path, { method, body: JSON.stringify(body), signal });
+    response = await fetchFromNode(path, {
+      method,
+      body: body instanceof Uint8Array ? body : JSON.stringify(body),
+      signal,
+    });
     const isJson = response.headers.get("content-type") === "application/json";
     content = await (isJson ? response.json() : response.text());
   } catch {

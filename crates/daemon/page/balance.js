@@ -75,7 +75,7 @@ function createBalanceCard(balance, payees) {
     createElement(
       "div",
       { className: "actions" },
-      createElement("a", { href: "#pay" }, "Send money"),
+      createElement("a", { href: "#scan" }, "Scan to pay"),
       createElement("a", { href: "#receive" }, "Request money"),
     ),
   );

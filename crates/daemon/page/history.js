@@ -5,7 +5,7 @@ import { createCodeDisclosure } from "./codes.js";
 import { createButton, createForm } from "./controls.js";
 import { createCard, createElementCache, createRow, createText, setChildren } from "./dom.js";
 import { formatAmount, formatTime } from "./format.js";
-import { beginRefund } from "./pay.js";
+import { beginOrder } from "./pay.js";
 import { createBadge } from "./payees.js";
 
 const KIND_TEXTS = {
@@ -27,7 +27,7 @@ function createReceipt(receipt, isRefundable, signal) {
     return createCodeDisclosure("Receipt", receipt, signal);
   }
   const disclosure = createCodeDisclosure("Receipt and refund", receipt, signal);
-  disclosure.append(createButton("Refund", () => beginRefund(receipt)));
+  disclosure.append(createButton("Refund", () => beginOrder(receipt)));
   return disclosure;
 }
 

@@ -16,6 +16,7 @@ import { formatAmount, formatTime } from "./format.js";
 import { createBadge, formatNode } from "./payees.js";
 import { invoiceTracker } from "./results.js";
 import { showScreen } from "./screen.js";
+import { playSaleSound } from "./sound.js";
 
 const INVOICE_KEY = "invoice";
 /** The last answer for that invoice, for a node that returns with an older store. */
@@ -263,6 +264,9 @@ export async function followInvoice(root, signal, id, showForm) {
       const details = [...createWarningCards(warnings), code, badge];
       const card = createInvoiceCard(invoice, details, advice);
       const hasEnded = [...FINAL_STATUSES, "unknown"].includes(invoice.status);
+      if (invoice.status === "paid" && shown) {
+        playSaleSound();
+      }
       if (!isAbandoned) {
         sessionStorage.setItem(SHOWN_KEY, hasEnded ? id : "");
         setChildren(

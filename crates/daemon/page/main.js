@@ -6,6 +6,7 @@ import { showHistory } from "./history.js";
 import { showPay } from "./pay.js";
 import { loadPayees } from "./payees.js";
 import { showPreparation } from "./prepare.js";
+import { showScanner } from "./scanner.js";
 import { showScreen } from "./screen.js";
 import { adoptToken } from "./signature.js";
 import { showTill } from "./till.js";
@@ -15,6 +16,7 @@ import { showTown } from "./town.js";
 const TABS = new Map([
   ["#balance", showBalance],
   ["#pay", showPay],
+  ["#scan", showScanner],
   ["#receive", showTill],
   ["#history", showHistory],
   ["#channels", showChannels],
@@ -26,7 +28,7 @@ const TABS = new Map([
 function showCurrentTab(isReload) {
   adoptToken();
   const fragment = TABS.has(location.hash) ? location.hash : "#balance";
-  let title = fragment === "#town" ? "Town" : "Prepare for an outage";
+  let title = { "#town": "Town", "#scan": "Scan to pay" }[fragment] ?? "Prepare for an outage";
   for (const link of document.querySelectorAll("nav a")) {
     link.ariaCurrent = link.getAttribute("href") === fragment ? "page" : null;
     if (link.ariaCurrent) {

@@ -46,13 +46,23 @@ const REFUSAL_KEY = "payment-refusal";
 /** The reasons of failure after which the same invoice cannot be paid. */
 const INVOICE_FAILURES = ["invalid_invoice", "invoice_taken", "refused"];
 
-/** The receipt whose refund the Pay tab confirms when it is next shown. */
-let receiptToRefund = "";
+/** The code that the Pay tab confirms when it is next shown. */
+let nextSource = "";
 
-/** @param {string} receipt */
-export function beginRefund(receipt) {
-  receiptToRefund = receipt;
-  location.hash = "#pay";
+/** @param {string} source An invoice, an address, or the receipt of a payment to refund. */
+export function beginOrder(source) {
+  nextSource = source;
+  // The browser's Back button must not turn the camera on again.
+  if (location.hash === "#scan") {
+    location.replace("#pay");
+  } else {
+    location.hash = "#pay";
+  }
+}
+
+/** Returns whether this tab has sent a request whose result the Pay tab has yet to show. */
+export function hasUnshownPayment() {
+  return Boolean(sessionStorage.getItem(REQUEST_KEY) && !sessionStorage.getItem(SHOWN_KEY));
 }
 
 /**
@@ -61,8 +71,8 @@ export function beginRefund(receipt) {
  * @type {Tab}
  */
 export async function showPay(root, signal, isReload) {
-  const source = receiptToRefund || (isReload && sessionStorage.getItem(CONFIRMATION_KEY));
-  receiptToRefund = "";
+  const source = nextSource || (isReload && sessionStorage.getItem(CONFIRMATION_KEY));
+  nextSource = "";
   sessionStorage.setItem(CONFIRMATION_KEY, source || "");
   const reservation = findStoredReservation(isReload);
   if (source) {
@@ -113,14 +123,20 @@ async function loadConfirmation(root, signal, source, notice) {
 function showTargetForm(root, signal) {
   sessionStorage.removeItem(REQUEST_KEY);
   sessionStorage.removeItem(CONFIRMATION_KEY);
-  const properties = { name: "target", required: true, rows: 4, spellcheck: false };
+  const properties = { name: "target", required: true, rows: 2, spellcheck: false };
   const input = createElement("textarea", { ...properties, placeholder: "mpi1… or mpa1…" });
-  const label = createElement("label", {}, "Paste the invoice or address that you scanned", input);
+  const label = createElement("label", {}, "Or paste an invoice or address", input);
   const form = createForm(
     "Continue",
     async () => confirmOrder(await resolvePayee(input.value, signal), null, signal),
     label,
   );
+  input.addEventListener("input", (event) => {
+    if (event instanceof InputEvent && event.inputType === "insertFromPaste") {
+      // After the form has seen this event, which clears its error.
+      setTimeout(() => form.requestSubmit());
+    }
+  });
   /** @param {string} name */
   const selectName = (name) => {
     input.value = name;
@@ -137,7 +153,20 @@ function showTargetForm(root, signal) {
   sessionStorage.removeItem(REFUSAL_KEY);
   const notice = refusal && createErrorCard(refusal);
   const endedSlot = createEndedPaymentSlot(signal);
-  setChildren(root, notice, form, payeeSlot.element, paymentSlot.element, endedSlot.element);
+  const scanLink = createElement(
+    "a",
+    { href: "#scan", className: "button primary" },
+    "Scan to pay",
+  );
+  setChildren(
+    root,
+    notice,
+    scanLink,
+    form,
+    payeeSlot.element,
+    paymentSlot.element,
+    endedSlot.element,
+  );
   const loadData = () => Promise.all([loadPayees(signal), loadPayments(signal)]);
   /** @param {Awaited<ReturnType<typeof loadData>>} data */
   const showData = ([payees, { active, ended }]) => {

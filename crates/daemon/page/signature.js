@@ -89,12 +89,14 @@ async function computeMac(key, lines) {
  */
 async function sendSignedRequest(key, nonce, path, options) {
   const [address, salt] = [`${location.hostname}:${location.port || 80}`, createRandomId()];
-  const digest = encodeHex(await crypto.subtle.digest("SHA-256", encodeText(options.body ?? "")));
+  const { body = "" } = options;
+  const isJson = typeof body === "string";
+  const digest = encodeHex(await crypto.subtle.digest("SHA-256", isJson ? encodeText(body) : body));
   const lines = ["request", address, nonce, options.method, path, salt, digest];
   const mac = await computeMac(key, lines);
   const headers = {
     authorization: `Meshpay ${salt}.${digest}.${mac}`,
-    "content-type": "application/json",
+    "content-type": isJson ? "application/json" : "application/octet-stream",
   };
   const expectedProof = await computeMac(key, ["response", mac]);
   const response = await fetch(path, { ...options, headers });

@@ -17,6 +17,7 @@ import { createEntryCache } from "./history.js";
 import { findStoredInvoiceId, followInvoice, probePeers } from "./invoice.js";
 import { invoiceTracker } from "./results.js";
 import { showScreen } from "./screen.js";
+import { enableSound, playSaleSound } from "./sound.js";
 
 const UNFINISHED_INVOICES_PATH = "/v1/invoices?is_unfinished=true&limit=1000";
 const SEARCH_INTERVAL_MS = 10_000;
@@ -32,6 +33,7 @@ const STATUS_LABELS = {
 
 /** @type {Tab} */
 export function showTill(root, signal, isReload) {
+  root.addEventListener("click", enableSound);
   const id = findStoredInvoiceId(isReload);
   return id ? followInvoice(root, signal, id, leaveInvoice) : showInvoiceForm(root, signal);
 }
@@ -238,12 +240,17 @@ function showInvoiceForm(root, signal) {
     addressSlot,
     takingsSlot.element,
   );
+  let shownSaleCount = Number.POSITIVE_INFINITY;
   /** @param {Awaited<ReturnType<typeof loadTill>>} data */
   const showData = ({ address, short_address, warnings, takings, endedSales, invoices }) => {
     warningSlot.showData(warnings);
     invoiceSlot.showData(invoices);
     endedSlot.showData(endedSales);
     takingsSlot.showData(takings);
+    if (takings.count > shownSaleCount) {
+      playSaleSound();
+    }
+    shownSaleCount = takings.count;
     // Beside the code, so that the vendor sees a payment while a customer scans it.
     const [newest] = takings.latest_sales;
     const label = newest ? `Latest, at ${formatClockTime(newest.time)}` : "Nothing received today";

@@ -55,6 +55,10 @@ interface Peer {
   hub_cents: number;
 }
 
+interface Scan {
+  texts: string[];
+}
+
 interface Quote {
   fee_cents: number;
   reservable_cents: number | null;
@@ -235,7 +239,7 @@ interface HistoryPage {
 /** The options of `fetch` that a call of the API sets. */
 interface RequestOptions {
   method: string;
-  body: string | undefined;
+  body: string | Uint8Array<ArrayBuffer> | undefined;
   signal: AbortSignal | null;
 }
 

@@ -36,6 +36,7 @@ const MAX_PREPARE_BODY_BYTES: usize = 5 << 20;
 const JOIN_PATH: &str = "/v1/town/join";
 /// Fits the ids of the most channels.
 const MAX_JOIN_BODY_BYTES: usize = 128 << 10;
+const SCAN_PATH: &str = "/v1/scans";
 /// For the head of a request, for its body, between the requests of a connection, and for a client
 /// that does not read its response.
 const IO_TIMEOUT: Duration = Duration::from_secs(10);
@@ -146,6 +147,7 @@ async fn read_request(
     let max_byte_count = match head.uri.path() {
         PREPARE_PATH => MAX_PREPARE_BODY_BYTES,
         JOIN_PATH => MAX_JOIN_BODY_BYTES,
+        SCAN_PATH => crate::qr::MAX_FRAME_SIDE_PIXELS.pow(2),
         _ => MAX_BODY_BYTES,
     };
     let body = read_body(body, max_byte_count).await?;

@@ -135,6 +135,11 @@ impl Wallet {
         crate::qr::render_svg(&request.text).map_err(WalletError::reject)
     }
 
+    /// Reads the QR codes in a camera frame, which has one byte of luminance per pixel, row by row.
+    pub fn scan_frame(&self, width: usize, pixels: Vec<u8>) -> Result<Scan, WalletError> {
+        Ok(crate::qr::scan_frame(width, &pixels)?)
+    }
+
     /// Subscribes to every later event.
     pub fn subscribe_events(&self) -> Result<EventStream, WalletError> {
         self.access_node(|node| EventStream(Mutex::new(node.get_wallet().subscribe_events())))

@@ -16,6 +16,7 @@ mod quote;
 mod refill;
 mod refund;
 mod reservation;
+mod scan;
 mod takings;
 mod town;
 
@@ -42,6 +43,7 @@ pub use quote::{Quote, QuoteRequest};
 pub use refill::{Refill, RefillChannelRequest, RefillStatus};
 pub use refund::{PaidIdsQuery, PayeeRecord, Refund, derive_payment_ids, iter_legacy_payment_ids};
 pub use reservation::{Reservation, ReservationPhase, ReservationRequest};
+pub use scan::{FrameQuery, Scan};
 pub use takings::{Takings, TakingsInterval, TakingsQuery};
 pub use town::{
     JoinRequest, MemberProblem, MemberStatus, Membership, PlannedChannel, PlannedChannelState,

@@ -89,7 +89,7 @@ fn every_documented_operation_is_served_and_needs_the_token() {
             operation_count += 1;
         }
     }
-    assert_eq!(operation_count, 42);
+    assert_eq!(operation_count, 43);
 }
 
 #[test]
@@ -112,6 +112,8 @@ fn malformed_and_oversized_requests_get_a_named_error() {
         ("POST", "/v1/invoices", &large_body, 413, "8192 bytes"),
         ("POST", "/v1/payments", r#"{"id":"12","target":""}"#, 400, "32 hexadecimal digits"),
         ("POST", "/v1/qr", r#"{"text":"<svg>"}"#, 400, "letters and digits"),
+        ("POST", "/v1/scans?width=0", "", 400, "0 bytes and width 0"),
+        ("POST", "/v1/scans?width=2", "abc", 400, "expected whole rows"),
         ("GET", "/v1/history?limit=0", "", 400, "limit is 0"),
         (
             "GET",

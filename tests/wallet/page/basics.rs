@@ -78,7 +78,7 @@ async fn resident_pays_the_code_on_the_vendors_till() {
         resident.capture_view(name).await;
     }
     resident.click_label("Pay").await;
-    resident.wait_for_text("Paste the invoice").await;
+    resident.wait_for_text("Or paste an invoice").await;
 }
 
 #[tokio::test]
@@ -106,7 +106,7 @@ async fn resident_saves_pays_and_removes_a_payee() {
     for label in ["New payment", name, "Remove this payee", "Remove"] {
         browser.click_label(label).await;
     }
-    browser.wait_for_text("Paste the invoice").await;
+    browser.wait_for_text("Or paste an invoice").await;
     assert_eq!(payer.run_json(&["payee", "list"]), json!([]));
 }
 

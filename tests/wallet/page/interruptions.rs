@@ -12,7 +12,7 @@ async fn reload_before_the_request_is_sent_is_not_reported_as_a_restart() {
     let network = Network::start_line(2);
     let browser = Browser::open_wallet(&network.nodes[0]).await;
     browser.click_label("Pay").await;
-    browser.wait_for_text("Paste the invoice").await;
+    browser.wait_for_text("Or paste an invoice").await;
     // The page stores this just before it sends the request.
     let repeat = json!({
         "id": PAYMENT_ID, "target": network.nodes[1].get_address(), "amount_cents": 300, "is_repeat": true

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use fantoccini::actions::{InputSource, MOUSE_BUTTON_LEFT, PointerAction, TouchActions};
 use fantoccini::elements::Element;
+use fantoccini::key::Key;
 use fantoccini::{Client, ClientBuilder, Locator};
 use hyper_util::client::legacy::connect::HttpConnector;
 use rustix::process::{Signal, kill_process_group};
@@ -36,6 +37,13 @@ impl Drop for Browser {
 
 impl Browser {
     pub async fn open_wallet(node: &Node) -> Self {
+        let browser = Self::open_link(&get_text(&node.run_json(&["wallet"])["url"]), &[]).await;
+        browser.wait_for_text("You can pay anyone now").await;
+        browser
+    }
+
+    /// Starts Chromium with the further command-line `options`, and opens `url`.
+    pub async fn open_link(url: &str, options: &[&str]) -> Self {
         // With port 0, chromedriver picks a free IPv6 port and exits if IPv4 has it in use.
         let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
         let profile = tempfile::tempdir().unwrap();
@@ -46,6 +54,7 @@ impl Browser {
         let mut arguments =
             vec!["headless", "disable-gpu", "disable-quic", "disable-component-update"];
         arguments.extend(rustix::process::geteuid().is_root().then_some("no-sandbox"));
+        arguments.extend(options);
         let screen = json!({ "width": SCREEN_WIDTH, "height": 740, "pixelRatio": 2 });
         let options = json!({ "args": arguments, "mobileEmulation": { "deviceMetrics": screen } });
         let client = ClientBuilder::new(HttpConnector::new())
@@ -54,8 +63,7 @@ impl Browser {
             .await
             .unwrap();
         let browser = Self { client, driver, _profile: profile };
-        browser.client.goto(&get_text(&node.run_json(&["wallet"])["url"])).await.unwrap();
-        browser.wait_for_text("You can pay anyone now").await;
+        browser.client.goto(url).await.unwrap();
         browser
     }
 
@@ -138,6 +146,15 @@ impl Browser {
         let field = self.find_element(&format!("//*[@name='{name}']")).await;
         field.clear().await.unwrap();
         field.send_keys(text).await.unwrap();
+    }
+
+    /// Pastes `text` into the field `name` from the clipboard, as the keyboard does.
+    pub async fn paste_text(&self, name: &str, text: &str) {
+        self.fill_field(name, text).await;
+        let field = self.find_element(&format!("//*[@name='{name}']")).await;
+        for key in ['a', 'x', 'v'] {
+            field.send_keys(&format!("{}{key}", char::from(Key::Control))).await.unwrap();
+        }
     }
 
     pub async fn enter_target(&self, target: &str) {

@@ -1,5 +1,6 @@
 //! The handlers of the API. Their doc comments are the text of the OpenAPI document.
 
+use axum::body::Bytes;
 use axum::extract::{Path, Query, State};
 use axum::http::header;
 use axum::response::IntoResponse;
@@ -8,6 +9,7 @@ use axum::{Extension, Json};
 use meshpay_protocol::{ChannelId, InvoiceId, NodeKey, PaymentId, ReservationId};
 use meshpay_runtime::Wallet;
 use meshpay_runtime::model::*;
+use tokio::sync::{Mutex, oneshot};
 
 use super::ErrorResponse;
 use super::arrival::ArrivalTime;
@@ -446,6 +448,23 @@ pub(super) async fn render_qr_code(
     let image =
         qr::render_svg(&body.text).map_err(|it| ErrorBody::new(ErrorCode::InvalidRequest, it))?;
     Ok(([(header::CONTENT_TYPE, "image/svg+xml")], image))
+}
+
+/// Reads the QR codes in a camera frame, which has one byte of luminance per pixel, row by row.
+#[utoipa::path(post, path = "/v1/scans", params(FrameQuery),
+    request_body(content = String, content_type = "application/octet-stream"),
+    responses((status = OK, description = "The codes", body = Scan)))]
+pub(super) async fn scan_frame(Query(query): Query<FrameQuery>, pixels: Bytes) -> Answer<Scan> {
+    // One frame at a time, on a thread of its own: the node's commits need the blocking pool.
+    static SCAN_LOCK: Mutex<()> = Mutex::const_new(());
+    let guard = SCAN_LOCK.lock().await;
+    let (sender, receiver) = oneshot::channel();
+    let thread = std::thread::Builder::new().name("scanner".into()).spawn(move || {
+        let _guard = guard;
+        sender.send(qr::scan_frame(query.width, &pixels)).ok();
+    });
+    thread.map_err(|cause| ErrorBody::new(ErrorCode::Unavailable, cause))?;
+    Ok(Json(receiver.await.map_err(|cause| ErrorBody::new(ErrorCode::Unavailable, cause))??))
 }
 
 /// Returns the Prometheus metrics, also while the node is stopped by a storage failure.

@@ -20,6 +20,7 @@ macro_rules! include_script {
 const FILES: &[(&str, &str, &str)] = &[
     ("/", "text/html; charset=utf-8", include_str!("../../page/index.html")),
     ("/wallet.css", "text/css; charset=utf-8", include_str!("../../page/wallet.css")),
+    ("/licenses.txt", "text/plain; charset=utf-8", include_str!("../../page/licenses.txt")),
     include_script!("api.js"),
     include_script!("balance.js"),
     include_script!("channels.js"),
@@ -39,8 +40,10 @@ const FILES: &[(&str, &str, &str)] = &[
     include_script!("prepare.js"),
     include_script!("reservations.js"),
     include_script!("results.js"),
+    include_script!("scanner.js"),
     include_script!("screen.js"),
     include_script!("signature.js"),
+    include_script!("sound.js"),
     include_script!("till.js"),
     include_script!("town.js"),
 ];

@@ -52,6 +52,7 @@ pub(super) fn build_routes() -> Router<Wallet> {
         .route("/v1/town/status", get(get_town_status))
         .route("/v1/events", get(stream_events))
         .route("/v1/qr", post(render_qr_code))
+        .route(super::SCAN_PATH, post(scan_frame))
         .route("/metrics", get(get_metrics))
 }
 
@@ -78,7 +79,8 @@ const BODILESS_PATHS: [&str; 5] = [
 pub(super) fn check_unread_input(head: &Parts, body: &[u8]) -> Result<(), ErrorBody> {
     let path = head.extensions.get::<MatchedPath>().map_or("", MatchedPath::as_str);
     let (method, query) = (&head.method, head.uri.query().unwrap_or_default());
-    let reads_query = method.is_safe() && QUERY_PATHS.contains(&path) || path == "/v1/refunds";
+    let reads_query = method.is_safe() && QUERY_PATHS.contains(&path)
+        || ["/v1/refunds", super::SCAN_PATH].contains(&path);
     let reads_body = method == "POST" && !BODILESS_PATHS.contains(&path);
     let has_no_field = || {
         let object = serde_json::from_slice::<Option<serde_json::Map<_, _>>>(body);
@@ -108,7 +110,8 @@ pub(super) fn check_unread_input(head: &Parts, body: &[u8]) -> Result<(), ErrorB
         get_metrics, list_payees, save_payee, remove_payee, get_takings, prepare_refund,
         list_reservations, open_reservation, close_reservation, create_quote, prepare_for_outage,
         get_funds, set_automatic_reservations, set_power_mode, report_device_status,
-        get_membership, join_town, set_fill_level_sharing, get_town_status, refill_channel
+        get_membership, join_town, set_fill_level_sharing, get_town_status, refill_channel,
+        scan_frame
     ),
     components(schemas(ErrorBody)),
     security(("token" = []))
