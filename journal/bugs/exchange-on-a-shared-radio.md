@@ -39,7 +39,7 @@ A second run counted the link messages that busy nodes queued. At one with 197 l
 
 A trace of every frame and message in the smallest case, in the town above and in two seeds of the fault search with hubs found three causes.
 
-1. **Pacing keeps the radio full.** Each link pauses in proportion to its own wait, so the waits settle just below the 300 ms of an overload, and the exchange gets one frame per turn. A kiosk with 90 links was saturated for 60 s, with 39% link messages.
+1. **Pacing keeps the radio full.** Each link pauses in proportion to its own wait, so the waits settle just below the 300 ms of an overload, and the exchange gets one frame per turn. A kiosk with 90 links was saturated for 60 s, with about 40% link messages.
    *A node whose direct messages have waited too long now pauses all links of its radio, and asks each neighbor that sends to pause too.* Only the busy node knows that an exchange is late, so this needs a message.
 2. **Repeats on a reliable link.** The end-to-end timer fired after 2 s while the original was still on the link, and each repeat drew another snapshot. *A repeat for a neighbor now waits up to 4 s more while that link is busy.*
 3. **Old hub handshakes.** Bundles from earlier boots arrived when the links came up, and each drew a chain of challenges: 234 handshakes for 4 hub channels in 22 s. The limit on detoured handshakes

@@ -79,6 +79,7 @@
 - [Routes without a connected backbone](reachability-routing.md)
 - [Resumes after a reboot](reboot-storms.md)
 - [A recovered accept asks for no commit](recovered-accepts.md)
+- [Which channels a kiosk refills](refill-policy.md)
 - [A refund proves that it is one (P14)](refund-token.md)
 - [The draws of a voucher share a last hop or an expiry (V16c to V16e)](related-draws.md)
 - [Replication along an age gradient](replication.md)

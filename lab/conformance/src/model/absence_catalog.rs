@@ -71,7 +71,9 @@ pub(super) fn list_absence_models() -> Vec<Model> {
                 world.drop_packets();
             }),
         // The ledger alone shows the sale to a beneficiary that has lost its disk beside a held claim (V14h).
+        // Once the funder has answered, the sale waits for its receipt instead (V15f).
         hold_claim("held-claim-sale", &[DiskLoss(&[2])])
+            .with_absent_node(0)
             .with_preparation(approach_claim_expiry)
             .with_invariant(World::check_sales_after_partition),
         hold_claim("filed-lock", &[Reboot, LostAnswer, DelayedSync(&[2])])

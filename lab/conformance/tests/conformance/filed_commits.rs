@@ -215,6 +215,46 @@ fn sale_is_shown_although_the_beneficiary_loses_its_disk_beside_a_held_claim() {
     }
 }
 
+/// The restored beneficiary has had the funder's answer but not its receipt.
+fn create_with_lost_returned_receipt() -> World {
+    let mut world = create_with_unresumed_lock(&FUNDING_PATH);
+    for _ in 0..2 {
+        world.advance_time(29 * DAY);
+        FUNDING_PATH.into_iter().for_each(|node| world.sync_ledger(node));
+    }
+    world.advance_time(3 * DAY);
+    world.back_up(BENEFICIARY);
+    world.drop_packets();
+    [BENEFICIARY, RELAY].into_iter().for_each(|node| world.sync_ledger(node));
+    world.deliver_matching(|packet| !packet.involves(BENEFICIARY));
+    world.drop_packets();
+    world.restore(BENEFICIARY);
+    world.deliver_one(BENEFICIARY, Kind::Beneficiary);
+    world.deliver_one(FUNDER, Kind::Funder);
+    world.drop_packets();
+    world
+}
+
+fn assert_sale_is_shown_after_healing(mut world: World) {
+    assert_eq!(world.assert_heals(), [-4, 0, 4]);
+    let sale_count = world.list_activities(BENEFICIARY).into_iter().filter(is_sale).count();
+    assert_eq!(sale_count, 1, "the beneficiary shows the sale");
+}
+
+#[test]
+fn funder_repeats_a_lost_returned_receipt() {
+    assert_sale_is_shown_after_healing(create_with_lost_returned_receipt());
+}
+
+/// A known issue (`journal/bugs/sale-beside-a-held-claim.md`).
+#[test]
+#[should_panic(expected = "the beneficiary shows the sale")]
+fn sale_is_shown_although_its_returned_receipt_is_lost_before_a_long_partition() {
+    let mut world = create_with_lost_returned_receipt();
+    run_partition(&mut world, [0, 1, 0]);
+    assert_sale_is_shown_after_healing(world);
+}
+
 #[test]
 fn funder_without_a_record_cannot_abort_a_held_claim() {
     let mut world = create_with_held_claim();
