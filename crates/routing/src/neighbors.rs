@@ -18,6 +18,8 @@ use crate::{Output, Radio};
 const FIRST_ROUND_DELAY: Duration = Duration::from_secs(4);
 /// The interval at which a kiosk measures its channels and pulls from the kiosks around it.
 const KIOSK_ROUND_INTERVAL: Duration = Duration::from_secs(12);
+/// The same where most phones sleep. Few of them relay, so most of what a round brings are renewals.
+const SLEEP_KIOSK_ROUND_INTERVAL: Duration = Duration::from_secs(40);
 /// Balances change only with payments, so a kiosk's interval is at least this share of the time since
 /// the last one that it saw, up to the limit. Reports of phones must still spread within their lifetime.
 const IDLE_TIME_PER_ROUND_INTERVAL: u32 = 4;
@@ -51,6 +53,8 @@ pub struct Neighbors {
     round_at: Instant,
     /// When this node last saw a payment or a search.
     active_at: Instant,
+    /// A kiosk's interval while payments are under way.
+    min_interval: Duration,
 }
 
 impl Neighbors {
@@ -62,6 +66,7 @@ impl Neighbors {
             anchor: Anchor::default(),
             round_at: now + shared.add_jitter(FIRST_ROUND_DELAY),
             active_at: now,
+            min_interval: KIOSK_ROUND_INTERVAL,
         }
     }
 
@@ -73,7 +78,7 @@ impl Neighbors {
     pub fn record_activity(&mut self, shared: &Shared, now: Instant) {
         self.active_at = now;
         if shared.config.kind == NodeKind::Kiosk {
-            self.round_at = self.round_at.min(now + KIOSK_ROUND_INTERVAL * 3 / 2);
+            self.round_at = self.round_at.min(now + self.min_interval * 3 / 2);
         }
     }
 
@@ -88,7 +93,11 @@ impl Neighbors {
         let is_kiosk = shared.config.kind == NodeKind::Kiosk;
         let interval = if is_kiosk {
             let idle_interval = (now - self.active_at) / IDLE_TIME_PER_ROUND_INTERVAL;
-            idle_interval.clamp(KIOSK_ROUND_INTERVAL, MAX_KIOSK_ROUND_INTERVAL)
+            let is_slow =
+                radio.is_sleep_common() && is_mostly_live(shared.table.get_graph(), radio);
+            self.min_interval =
+                if is_slow { SLEEP_KIOSK_ROUND_INTERVAL } else { KIOSK_ROUND_INTERVAL };
+            idle_interval.clamp(self.min_interval, MAX_KIOSK_ROUND_INTERVAL)
         } else {
             PHONE_ROUND_INTERVAL
         };

@@ -20,7 +20,9 @@ const URGENT_RECORD_RATE: Rate =
     Rate { token_interval: Duration::from_secs(10), burst_token_count: 3 };
 /// A change that alters no path by more than one link waits for this many more record intervals.
 /// Links at the limit of the radio's range cause such changes all the time.
-const MINOR_INTERVAL_FACTOR: u32 = 15;
+const MIN_MINOR_INTERVAL_COUNT: u32 = 15;
+/// In a large town it waits for one interval per this many kiosks, since it matters to few of them.
+const KIOSKS_PER_MINOR_INTERVAL: u32 = 5;
 /// A new edge is urgent if it saves more than this cost.
 const URGENT_SAVING: u16 = 30;
 const URGENT_FLUSH_DELAY: Duration = Duration::from_millis(40);
@@ -346,7 +348,9 @@ impl Backbone {
             && !self.is_boot_unannounced()
             && self.is_minor_change(&advertised, &edges, LINK_COST.into())
         {
-            self.next_record_at + self.get_record_interval() * MINOR_INTERVAL_FACTOR
+            let interval_count = self.get_kiosk_count() as u32 / KIOSKS_PER_MINOR_INTERVAL;
+            self.next_record_at
+                + self.get_record_interval() * interval_count.max(MIN_MINOR_INTERVAL_COUNT)
         } else {
             self.next_record_at
         };
