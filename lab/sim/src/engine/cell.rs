@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
-use std::sync::atomic::{AtomicI64, AtomicU16, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU16, Ordering};
 use std::sync::{Mutex, MutexGuard};
 use std::time::Instant;
 
@@ -23,16 +23,21 @@ pub(super) struct Envelope<C> {
 /// When hosts may have an input.
 type Wakeups = BinaryHeap<Reverse<(i64, NodeId)>>;
 
-/// Aligned so that no two cells share a cache line.
+/// Aligned so that no two values share a cache line.
 #[repr(align(128))]
+#[derive(Default)]
+pub(super) struct Padded<T>(pub T);
+
 struct Cell<C> {
     /// No later than the first input in `wakeups` and `inbox`, or than the one that is running. In an
     /// epoch it changes only under the lock of `inbox`.
     next_us: AtomicI64,
-    /// The thread that runs the cell holds it.
-    wakeups: Mutex<Wakeups>,
+    /// Whether `wakeups` is locked. Threads poll this instead, which does not slow the holder.
+    is_running: AtomicBool,
     /// Other threads add to it while the cell runs.
     inbox: Mutex<Vec<Envelope<C>>>,
+    /// The thread that runs the cell holds it.
+    wakeups: Padded<Mutex<Wakeups>>,
 }
 
 impl<C> Cell<C> {
@@ -54,7 +59,8 @@ impl<D: Device> Cells<D> {
     pub fn new(hosts: Vec<Host<D>>, cell_count: usize) -> Self {
         let create_cell = |_| Cell {
             next_us: AtomicI64::new(i64::MAX),
-            wakeups: Mutex::default(),
+            is_running: AtomicBool::new(false),
+            wakeups: Padded::default(),
             inbox: Mutex::default(),
         };
         Self {
@@ -106,7 +112,11 @@ impl<D: Device> Cells<D> {
         workspace: &mut Workspace<D>,
     ) -> bool {
         let (cell, epoch) = (&self.cells[usize::from(cell_id)], scheduler.get_epoch());
-        let Ok(mut wakeups) = cell.wakeups.try_lock() else { return false };
+        if cell.is_running.load(Ordering::Relaxed) {
+            return false;
+        }
+        let Ok(mut wakeups) = cell.wakeups.0.try_lock() else { return false };
+        cell.is_running.store(true, Ordering::Relaxed);
         let start = Instant::now();
         workspace.envelopes.append(&mut lock_mutex(&cell.inbox));
         workspace.envelopes.drain(..).for_each(|it| self.deliver_envelope(it, &mut wakeups));
@@ -133,6 +143,7 @@ impl<D: Device> Cells<D> {
         let inbox = lock_mutex(&cell.inbox);
         let next_us = inbox.iter().map(|envelope| envelope.time_us).fold(wakeup_us, i64::min);
         cell.next_us.store(next_us, Ordering::Release);
+        cell.is_running.store(false, Ordering::Relaxed);
         drop(inbox);
         workspace.busy_duration += start.elapsed();
         workspace.task_count += 1;
@@ -144,7 +155,7 @@ impl<D: Device> Cells<D> {
         let old_id = self.cell_ids[node as usize].swap(cell, Ordering::Relaxed);
         let old_cell = &self.cells[usize::from(old_id)];
         let mut wakeups = Vec::new();
-        lock_mutex(&old_cell.wakeups).retain(|wakeup| {
+        lock_mutex(&old_cell.wakeups.0).retain(|wakeup| {
             wakeups.extend((wakeup.0.1 == node).then_some(*wakeup));
             wakeup.0.1 != node
         });
@@ -158,7 +169,7 @@ impl<D: Device> Cells<D> {
         let (mut wakeups, mut envelopes) = (Vec::new(), Vec::new());
         for cell in &self.cells {
             cell.next_us.store(i64::MAX, Ordering::Relaxed);
-            wakeups.extend(lock_mutex(&cell.wakeups).drain());
+            wakeups.extend(lock_mutex(&cell.wakeups.0).drain());
             envelopes.append(&mut lock_mutex(&cell.inbox));
         }
         for (stored_id, &cell) in self.cell_ids.iter().zip(cell_ids) {
@@ -174,7 +185,7 @@ impl<D: Device> Cells<D> {
     ) {
         for wakeup @ Reverse((time_us, node)) in wakeups {
             let cell = &self.cells[usize::from(self.get_cell_id(node))];
-            lock_mutex(&cell.wakeups).push(wakeup);
+            lock_mutex(&cell.wakeups.0).push(wakeup);
             cell.lower_next_us(time_us);
         }
         envelopes.into_iter().for_each(|envelope| self.send_envelope(envelope));

@@ -14,7 +14,7 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use super::Device;
-use super::cell::{Cells, lock_mutex};
+use super::cell::{Cells, Padded, lock_mutex};
 use super::epoch::{Epoch, NEVER};
 use super::host::Workspace;
 use super::partition::{CELLS_PER_REGION, CellId};
@@ -26,16 +26,13 @@ pub(super) const MAX_THREAD_COUNT: usize = 64;
 const HELP_DELAY_NS: u64 = 5_000;
 /// How long a thread polls before it offers its core to other processes.
 const YIELD_INTERVAL_NS: u64 = 50_000;
+/// The pause instructions between two polls of a thread that has found no work.
+const POLL_PAUSE_COUNT: usize = 16;
 /// How long a thread waits for the next epoch before it sleeps.
 const SLEEP_DELAY: Duration = Duration::from_millis(5);
 
 /// The worker that calls [`Pool::run_epoch`].
 const MAIN_INDEX: usize = 0;
-
-/// Aligned so that no two values share a cache line.
-#[repr(align(128))]
-#[derive(Default)]
-struct Padded<T>(T);
 
 struct Worker<D: Device> {
     /// About when the thread last advanced its region, or found nothing to advance.
@@ -228,6 +225,9 @@ impl<D: Device> Shared<D> {
                 active_at_ns = self.read_clock_ns();
             } else if now_ns > active_at_ns + YIELD_INTERVAL_NS && other_index == index {
                 return;
+            } else {
+                // Polling takes cache lines from the threads that work, and half of a shared core.
+                (0..POLL_PAUSE_COUNT).for_each(|_| std::hint::spin_loop());
             }
         }
     }
