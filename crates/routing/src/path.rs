@@ -22,10 +22,23 @@ impl Hop {
     }
 }
 
-#[derive(Clone, Copy)]
-struct Label {
-    cost: u32,
-    last_edge: u16,
+/// A path's cost, its number of hops and its last edge, from the highest bits down. So the minimum
+/// needs no branch, and of equal costs it keeps the one that was found first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Label(u64);
+
+impl Label {
+    fn new(cost: u32, hop_count: usize, last_edge: usize) -> Self {
+        Self(u64::from(cost) << 32 | (hop_count as u64) << 16 | last_edge as u64)
+    }
+
+    fn get_cost(self) -> u32 {
+        (self.0 >> 32) as u32
+    }
+
+    fn get_last_edge(self) -> usize {
+        usize::from(self.0 as u16)
+    }
 }
 
 /// The cheapest path from one source to every vertex, for every hop limit up to a maximum.
@@ -40,24 +53,21 @@ pub struct PathTree<'a> {
 
 impl<'a> PathTree<'a> {
     pub fn compute(graph: &'a Graph, costs: &Costs, source: usize, max_hop_count: usize) -> Self {
-        let mut first = vec![Label { cost: BLOCKED, last_edge: 0 }; graph.get_vertices().len()];
-        first[source].cost = 0;
+        let mut first = vec![Label::new(BLOCKED, 0, 0); graph.get_vertices().len()];
+        first[source] = Label::new(0, 0, 0);
         let mut layers = vec![first];
-        for limit in 0..max_hop_count {
-            let previous = &layers[limit];
+        for hop_count in 1..=max_hop_count {
+            let previous = &layers[hop_count - 1];
             let mut layer = previous.clone();
-            let mut has_improved = false;
-            for (index, (edge, cost)) in graph.get_edges().iter().zip(costs).enumerate() {
+            for (index, (edge, costs)) in graph.get_edges().iter().zip(costs).enumerate() {
                 let ends = edge.get_ends();
                 for side in 0..2 {
-                    let cost = previous[ends[side]].cost.saturating_add(cost[side]);
-                    if cost < layer[ends[1 - side]].cost {
-                        layer[ends[1 - side]] = Label { cost, last_edge: index as u16 };
-                        has_improved = true;
-                    }
+                    let cost = previous[ends[side]].get_cost().saturating_add(costs[side]);
+                    let label = &mut layer[ends[1 - side]];
+                    *label = Label::new(cost, hop_count, index).min(*label);
                 }
             }
-            if !has_improved {
+            if layer == *previous {
                 break;
             }
             layers.push(layer);
@@ -67,7 +77,7 @@ impl<'a> PathTree<'a> {
 
     /// The smallest number of hops to `vertex`.
     pub fn get_hop_count(&self, vertex: usize) -> Option<usize> {
-        self.layers.iter().position(|layer| layer[vertex].cost != BLOCKED)
+        self.layers.iter().position(|layer| layer[vertex].get_cost() != BLOCKED)
     }
 
     /// The hops of the cheapest path of at most `max_hop_count` hops, from `vertex` back to the
@@ -75,13 +85,13 @@ impl<'a> PathTree<'a> {
     pub fn trace_path(&self, mut vertex: usize, max_hop_count: usize) -> impl Iterator<Item = Hop> {
         self.layers.iter().take(max_hop_count.saturating_add(1)).rev().map_while(move |layer| {
             let label = layer[vertex];
-            if label.cost == 0 || label.cost == BLOCKED {
+            if [0, BLOCKED].contains(&label.get_cost()) {
                 return None;
             }
-            let ends = self.graph.get_edges()[usize::from(label.last_edge)].get_ends();
+            let ends = self.graph.get_edges()[label.get_last_edge()].get_ends();
             let side = usize::from(ends[0] == vertex);
             vertex = ends[side];
-            Some(Hop { edge: label.last_edge.into(), side })
+            Some(Hop { edge: label.get_last_edge(), side })
         })
     }
 }

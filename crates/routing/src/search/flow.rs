@@ -69,6 +69,7 @@ impl Flow {
     fn add_parts(&mut self, division: &Division<'_>, mut min_capacity: Amount) {
         let Division { step, plan, open_parts, amount, .. } = *division;
         let (mut costs, mut rejected_count) = (plan.costs.clone(), 0);
+        let mut is_halving = false;
         costs.iter_mut().flatten().for_each(|cost| path::add_penalty(cost, HOP_PENALTY_MS));
         while open_parts.len() + self.parts.len() < MAX_PART_COUNT
             && rejected_count < MAX_REJECTED_PATH_COUNT
@@ -79,9 +80,18 @@ impl Flow {
                 return;
             }
             let Some(path) = plan.find_path(&self.block_narrow_hops(&costs, min_capacity)) else {
+                // Without this test, a flow that falls short searches once more per bit of its amount.
+                let has_narrow_path =
+                    || plan.find_path(&self.block_narrow_hops(&costs, Amount(1))).is_some();
+                if min_capacity == Amount(1)
+                    || !std::mem::replace(&mut is_halving, true) && !has_narrow_path()
+                {
+                    return;
+                }
                 min_capacity.0 /= 2;
                 continue;
             };
+            is_halving = false;
             let price = |amount| Part { hops: plan.price_path(step, &path, amount), amount };
             if let Some(hop) = self.find_full_hop(division, &path, &price(Amount(1))) {
                 costs[hop.edge][hop.side] = BLOCKED;
