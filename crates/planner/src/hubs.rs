@@ -25,10 +25,12 @@ const MAX_SAMPLE_COUNT: usize = 2000;
 const NEAREST_KIOSK_COUNT: usize = 2;
 const MAX_ADJACENT_KIOSK_COUNT: usize = 4;
 pub const MIN_VENDOR_HUB_COUNT: usize = 3;
-/// An invoice's hints name 12 channels: these, and those with the adjacent kiosks.
-const MAX_VENDOR_HUB_COUNT: usize = 8;
+/// A vendor's wallet offers its customers hub channels only at the kiosks of its 8 largest channels.
+const MAX_VENDOR_KIOSK_COUNT: usize = 8;
 /// A vendor gets a further hub for this many expected sales, so that no channel is too small for one.
 const MIN_SALES_PER_HUB: f64 = 40.0;
+
+const _: () = assert!(MAX_ADJACENT_KIOSK_COUNT + MIN_VENDOR_HUB_COUNT <= MAX_VENDOR_KIOSK_COUNT);
 
 pub struct Topology {
     pub hubs: Vec<usize>,
@@ -189,12 +191,13 @@ fn select_vendor_hubs(
     adjacent_kiosks: &[usize],
 ) -> Vec<usize> {
     let sale_count = demand.takings_cents[vendor] / demand.sale_cents[vendor];
-    let hub_count = ((sale_count / MIN_SALES_PER_HUB) as usize)
-        .clamp(MIN_VENDOR_HUB_COUNT, MAX_VENDOR_HUB_COUNT);
     let mut hubs = Vec::from_iter(source_shares.keys().copied());
     hubs.sort_by(|first, second| source_shares[second].total_cmp(&source_shares[first]));
     hubs.sort_by_key(|hub| !adjacent_kiosks.contains(hub));
     let adjacent_count = hubs.iter().filter(|hub| adjacent_kiosks.contains(hub)).count();
+    let max_count = MAX_VENDOR_KIOSK_COUNT - (adjacent_kiosks.len() - adjacent_count);
+    let hub_count =
+        ((sale_count / MIN_SALES_PER_HUB) as usize).clamp(MIN_VENDOR_HUB_COUNT, max_count);
     hubs.truncate(hub_count.max(adjacent_count));
     hubs
 }

@@ -19,8 +19,9 @@ const DEMAND_SHIFT_SHARE: f64 = 0.4;
 /// The share of a hub's payments to a vendor without a channel there that cross to another hub. The
 /// others start at their payer's second hub.
 const TRANSIT_SHARE: f64 = 0.6;
-/// The share of the sales without the hubs in reach that go through a kiosk beside the vendor.
-const ADJACENT_SHARE: f64 = 0.5;
+/// The share of a vendor's sales for which each kiosk beside it gets money. Below 5% of its capacity,
+/// the vendor's wallet would offer no hub channel there.
+const ADJACENT_SHARE: f64 = 0.1;
 
 /// One direction of a channel: its sender and its receiver.
 pub type Hop = (usize, usize);
@@ -46,8 +47,7 @@ pub fn estimate_needs(
     for vendor in demand.iter_vendors() {
         let net_cents = net_share * (demand.takings_cents[vendor] + shift_cents);
         needs.add_hub_sales(vendor, net_cents);
-        let adjacent_share = ADJACENT_SHARE * (1.0 - options.kiosk_reach_share);
-        needs.add_adjacent_sales(vendor, adjacent_share * net_cents);
+        needs.add_adjacent_sales(vendor, ADJACENT_SHARE * net_cents);
     }
     needs.hop_cents
 }
@@ -102,11 +102,9 @@ impl Needs<'_> {
         }
     }
 
-    /// Lets `vendor` receive `net_cents` through the kiosks beside it, at which customers reserve.
-    fn add_adjacent_sales(&mut self, vendor: usize, net_cents: f64) {
-        let kiosks = &self.topology.adjacent_kiosks[vendor];
-        for &kiosk in kiosks {
-            let kiosk_cents = net_cents / kiosks.len() as f64;
+    /// Lets `vendor` receive `kiosk_cents` through each kiosk beside it, at which customers reserve.
+    fn add_adjacent_sales(&mut self, vendor: usize, kiosk_cents: f64) {
+        for &kiosk in &self.topology.adjacent_kiosks[vendor] {
             self.add_need((kiosk, vendor), kiosk_cents);
             let hubs = &self.topology.member_hubs[kiosk];
             for &hub in hubs {

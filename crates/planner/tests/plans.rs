@@ -90,6 +90,24 @@ fn vendor_has_a_channel_with_the_kiosk_beside_it() {
 }
 
 #[test]
+fn kiosks_beside_a_vendor_are_among_the_channels_that_its_wallet_advertises() {
+    let mut town = create_town(SCARCE_CENTS);
+    // Without positions and with no other vendor beside them, these do not become hubs.
+    town.members.iter_mut().for_each(|member| member.position = None);
+    town.members.resize(MEMBER_COUNT + 4, Member::new(NodeKind::Kiosk, 0));
+    town.members[FIRST_RESIDENT..MEMBER_COUNT]
+        .iter_mut()
+        .for_each(|it| it.nearby_kiosks = (0..KIOSK_COUNT).collect());
+    town.members[KIOSK_COUNT].nearby_kiosks = (MEMBER_COUNT..MEMBER_COUNT + 4).collect();
+    let plan = plan_channels(&town, &OPTIONS).unwrap();
+    assert!(plan.hubs.iter().all(|&hub| hub < KIOSK_COUNT));
+    let channels = list_channels(&plan, KIOSK_COUNT, false);
+    let min_cents = sum_capacity_cents(&plan, KIOSK_COUNT) / 20;
+    assert_eq!(channels.iter().filter(|(_, deposits)| deposits[1] >= min_cents).count(), 8);
+    assert_eq!(channels.len(), 8);
+}
+
+#[test]
 fn vendor_capacity_follows_its_takings_and_the_outage_length() {
     let mut town = create_town(AMPLE_CENTS);
     town.members[KIOSK_COUNT].daily_takings_cents = Some(400_000);
