@@ -7,6 +7,7 @@ pub mod closes;
 pub mod downtime;
 pub mod exit_codes;
 pub mod fence;
+pub mod gateways;
 pub mod limits;
 pub mod lost_filings;
 pub mod lost_roster;

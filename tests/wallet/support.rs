@@ -5,5 +5,6 @@ pub mod camera;
 pub mod committed_payment;
 pub mod ledger_proxy;
 pub mod link;
+pub mod namespace;
 pub mod network;
 pub mod process;

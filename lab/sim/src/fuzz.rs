@@ -22,9 +22,9 @@ use meshpay_report::{RunChecker, RunOptions};
 use meshpay_runner::{Setting, SettingError};
 
 pub use self::case::{
-    ABSENCE_SEEDS, Case, HUB_ABSENCE_SEEDS, HUB_SEEDS, INTERRUPTED_SEEDS, LEDGER_RESTORE_SEEDS,
-    PRIVATE_CHANNEL_SEEDS, REFILL_SEEDS, SPLIT_ABSENCE_SEEDS, UNANSWERED_SEEDS,
-    VOUCHER_ABSENCE_SEEDS, generate_case,
+    ABSENCE_SEEDS, Case, GATEWAY_SEEDS, HUB_ABSENCE_SEEDS, HUB_SEEDS, INTERRUPTED_SEEDS,
+    LEDGER_RESTORE_SEEDS, PRIVATE_CHANNEL_SEEDS, REFILL_SEEDS, SPLIT_ABSENCE_SEEDS,
+    UNANSWERED_SEEDS, VOUCHER_ABSENCE_SEEDS, generate_case,
 };
 use crate::town::{CrashPoint, DiskOptions, Observer, TownResult, run_town};
 
@@ -177,7 +177,7 @@ pub fn run_case(case: &Case) -> Outcome {
             coverage.add_count("replay of a link".into(), result.replay_count);
             coverage.add_count("ledger recovery".into(), result.has_ledger_recovered.into());
             for (fault, count) in &result.sync_fault_counts {
-                coverage.add_count(format!("fault {fault:?} of a visit"), *count);
+                coverage.add_count(format!("fault {fault:?} of a sync"), *count);
             }
             match checker.finish_run() {
                 Ok((verdict, run)) => {

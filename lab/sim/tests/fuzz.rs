@@ -81,6 +81,17 @@ fn promises_hold_in_towns_with_refills() {
 }
 
 #[test]
+fn promises_hold_if_only_gateways_reach_the_ledger() {
+    let start = meshpay_sim::fuzz::GATEWAY_SEEDS.start;
+    let summary = search_seeds(start..start + 16, &[], 2, |_| {}).unwrap();
+    assert!(summary.failures.is_empty(), "{:?}", summary.failures);
+    for name in ["fault DelayedAnswer", "fault ReplacedAnswer", "forced close", "refilled channel"]
+    {
+        assert!(summary.coverage.sum_counts(name) > 0, "the slice has no {name:?}");
+    }
+}
+
+#[test]
 fn promises_hold_in_towns_with_private_channels() {
     let start = meshpay_sim::fuzz::PRIVATE_CHANNEL_SEEDS.start;
     let summary = search_seeds(start..start + 16, &[], 2, |_| {}).unwrap();

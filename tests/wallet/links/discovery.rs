@@ -8,27 +8,22 @@ use meshpay_protocol::FeePolicy;
 use rustix::process::{Signal, kill_process};
 use serde_json::Value;
 
+use crate::support::namespace::Namespace;
 use crate::support::network::{Network, Node};
 use crate::support::process::{Exit, Process, assert_contains, wait_until};
 
 /// A network namespace with one node in it.
 struct Device<'a> {
-    namespace: String,
-    node: &'a Node,
+    /// Dropped before its namespace.
     process: Option<Process>,
-}
-
-fn run_ip(arguments: &str) {
-    Exit::run(Command::new("ip").args(arguments.split(' '))).expect_code(0);
+    namespace: Namespace,
+    node: &'a Node,
 }
 
 impl<'a> Device<'a> {
     /// Starts `node` with no listed neighbor, on a device that is on no network.
     fn start(name: &str, node: &'a Node) -> Self {
-        let namespace = format!("meshpay-{}-{name}", std::process::id());
-        run_ip(&format!("netns add {namespace}"));
-        let mut device = Self { namespace, node, process: None };
-        device.configure(&["link set lo up"]);
+        let mut device = Self { namespace: Namespace::create(name), node, process: None };
         node.edit_config(|config| {
             (config.udp_listen, config.neighbors) = ("0.0.0.0:0".parse().ok(), Vec::new());
         });
@@ -38,17 +33,11 @@ impl<'a> Device<'a> {
     }
 
     fn configure(&self, commands: &[&str]) {
-        for command in commands {
-            run_ip(&format!("-n {} {command}", self.namespace));
-        }
+        self.namespace.configure(commands);
     }
 
-    /// Connects the interface `name` of this device to the interface `peer_name` of `peer`.
     fn connect(&self, name: &str, peer: &Self, peer_name: &str) {
-        let namespace = &peer.namespace;
-        let add = format!("link add {name} type veth peer name {peer_name} netns {namespace}");
-        self.configure(&[&add, &format!("link set {name} up")]);
-        peer.configure(&[&format!("link set {peer_name} up")]);
+        self.namespace.connect(name, &peer.namespace, peer_name);
     }
 
     /// Joins a network on which no other device answers.
@@ -85,10 +74,7 @@ impl<'a> Device<'a> {
     }
 
     fn create_command(&self, arguments: &[&str]) -> Command {
-        let mut command = Command::new("ip");
-        command.args(["netns", "exec", &self.namespace, env!("CARGO_BIN_EXE_meshpay")]);
-        command.args(arguments).env("MESHPAY_HOME", self.node.home.get_directory());
-        command
+        self.namespace.create_node_command(self.node, arguments)
     }
 
     fn run_json(&self, arguments: &[&str]) -> Value {
@@ -102,13 +88,6 @@ impl<'a> Device<'a> {
     fn pay_invoice(&self, payee: &Self) {
         let invoice = payee.run_json(&["invoice", "1.00"]);
         assert_eq!(self.run_json(&["pay", invoice["text"].as_str().unwrap()])["status"], "saved");
-    }
-}
-
-impl Drop for Device<'_> {
-    fn drop(&mut self) {
-        self.process = None;
-        Command::new("ip").args(["netns", "delete", &self.namespace]).status().ok();
     }
 }
 
@@ -128,7 +107,8 @@ fn phone_pays_at_one_hotspot_and_then_at_another() {
     // The kiosks share only link-local IPv6, and the phone has only IPv4.
     north.connect("backbone", &south, "backbone");
     let disable_ipv6 = "net.ipv6.conf.default.disable_ipv6=1";
-    run_ip(&format!("netns exec {} sysctl -q {disable_ipv6}", phone.namespace));
+    let sysctl = ["netns", "exec", &phone.namespace.name, "sysctl", "-q", disable_ipv6];
+    Exit::run(Command::new("ip").args(sysctl)).expect_code(0);
     north.open_hotspot("192.0.2.1");
     south.open_hotspot("198.51.100.1");
     vendor.join_hotspot(&south, "vendor", "198.51.100.7");

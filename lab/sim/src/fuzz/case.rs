@@ -43,6 +43,9 @@ pub const HUB_ABSENCE_SEEDS: Range<u64> = 7_000_000_000..8_000_000_000;
 pub const VOUCHER_ABSENCE_SEEDS: Range<u64> = 8_000_000_000..9_000_000_000;
 /// The seeds with refills. Those whose remainder by 3 is 0 also restore the ledger, and those with 1 add hub channels.
 pub const REFILL_SEEDS: Range<u64> = 9_000_000_000..10_000_000_000;
+/// The seeds in which only gateways reach the ledger during the storm. Those whose remainder by 4 is 0 or 1 have refills,
+/// and those with 2 interrupt a split payment.
+pub const GATEWAY_SEEDS: Range<u64> = 10_000_000_000..11_000_000_000;
 /// The seeds in which half of the channels are private.
 pub const PRIVATE_CHANNEL_SEEDS: Range<u64> = 20_000_000_000..21_000_000_000;
 
@@ -84,7 +87,9 @@ pub fn generate_case(seed: u64, settings: &[Setting]) -> Result<Case, SettingErr
     let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
     let node_count = random.random_range(3..=10);
     let duration_us = random.random_range(200..=600) * SECOND_US;
+    let has_gateways = GATEWAY_SEEDS.contains(&seed);
     let is_interrupted = INTERRUPTED_SEEDS.contains(&seed)
+        || has_gateways && seed % 4 == 2
         || UNANSWERED_SEEDS.contains(&seed)
         || LEDGER_RESTORE_SEEDS.contains(&seed) && !seed.is_multiple_of(2);
     let has_absent_payee = SPLIT_ABSENCE_SEEDS.contains(&seed);
@@ -94,7 +99,7 @@ pub fn generate_case(seed: u64, settings: &[Setting]) -> Result<Case, SettingErr
         || has_absent_payee
         || has_absent_hub
         || has_absent_beneficiary;
-    let has_refills = REFILL_SEEDS.contains(&seed);
+    let has_refills = REFILL_SEEDS.contains(&seed) || has_gateways && seed % 4 < 2;
     let has_hubs = HUB_SEEDS.contains(&seed) || has_absent_hub || has_refills && seed % 3 == 1;
     let may_exceed_guarantee = seed % 8 == 7 && !is_interrupted && !has_absence;
     let mut generator = Generator { random, node_count, duration_us, may_exceed_guarantee };
@@ -192,6 +197,9 @@ pub fn generate_case(seed: u64, settings: &[Setting]) -> Result<Case, SettingErr
         generator.draw_refills(&mut case);
     }
     generator.draw_sync_faults(&mut case);
+    if has_gateways {
+        generator.draw_gateways(&mut case);
+    }
     if LEDGER_RESTORE_SEEDS.contains(&seed)
         || (HUB_SEEDS.contains(&seed) || has_refills) && seed.is_multiple_of(3)
     {

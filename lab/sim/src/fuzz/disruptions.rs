@@ -99,7 +99,7 @@ impl Generator {
 
     /// Closes up to two channels, each just before or just after the start of a payment that is
     /// likely to cross it.
-    fn draw_forced_closes(&mut self, scenario: &Scenario) -> Vec<ForcedClose> {
+    pub(super) fn draw_forced_closes(&mut self, scenario: &Scenario) -> Vec<ForcedClose> {
         let mut closes = Vec::new();
         for _ in 0..self.random.random_range(1..=2) {
             let Some(payment) = scenario.payments.choose(&mut self.random) else { break };

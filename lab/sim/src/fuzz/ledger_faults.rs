@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use meshpay_history::{Entry, Fingerprint, NodeEvent, PaymentStatus, Record};
-use meshpay_scenario::{Contact, Contacts, FaultKind, Method, Payment, SECOND_US, merge_contacts};
+use meshpay_scenario::{
+    Contact, Contacts, FaultKind, Interval, Method, Payment, SECOND_US, merge_contacts,
+};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 
@@ -60,6 +62,27 @@ impl Generator {
         } else if case.options.disruptions.ledger_return_us.is_some() {
             case.options.disruptions.sync_fault_rate = self.choose_value(&[0.2, 0.6, 0.9, 0.9]);
         }
+    }
+
+    /// Leaves the ledger to the windows of one or two gateways until the storm ends, and closes channels meanwhile.
+    pub(super) fn draw_gateways(&mut self, case: &mut Case) {
+        let disruptions = &mut case.options.disruptions;
+        if disruptions.allows_full_drain() && !case.may_exceed_guarantee {
+            disruptions.forced_closes = self.draw_forced_closes(&case.scenario);
+        }
+        disruptions.ledger_return_us = Some(self.duration_us);
+        disruptions.sync_fault_rate = self.choose_value(&[0.0, 0.2, 0.4]);
+        let mut windows = Vec::new();
+        for _ in 0..self.random.random_range(1..=2) {
+            let node = self.random.random_range(0..self.node_count);
+            let mut start_us = 0;
+            while start_us < self.duration_us {
+                let end_us = start_us + self.draw_scale(20 * SECOND_US..self.duration_us);
+                windows.push((node, Interval { start_us, end_us: end_us.min(self.duration_us) }));
+                start_us = end_us + self.draw_scale(5 * SECOND_US..120 * SECOND_US);
+            }
+        }
+        case.scenario.uplinks = windows.into_iter().collect();
     }
 
     /// Restores the ledger during the storm's closes and refills, or the final closes.
