@@ -32,3 +32,7 @@ Every state with a frozen channel and a lock must now also resolve with each end
 A code review asked whether a dishonest peer could take such a proof out of the actions, and use it upstream. Since the [ledger fence](ledger-fence.md) there is none to take:
 a rebooted payee signs no receipt until the ledger has signed an outcome with its fence, which either shows the refund or voids the release.
 `ledger_fence::peer_that_withholds_the_result_of_a_release_gets_no_proof` in `lab/conformance` checks that, and passed without a change.
+
+## Replaced
+
+[Gateways](../decisions/ledger-over-the-mesh.md) have replaced this. They carry the whole sync, sealed, which answers the objection to the first option.

@@ -17,7 +17,7 @@ use meshpay_base::{Instant, NodeKind, Rate, TokenBucket};
 use meshpay_protocol::codec::{decode, encode};
 use meshpay_protocol::ledger::{AccountView, SealedAnswer, SealedRequest, Signed};
 use meshpay_protocol::state::BootNonce;
-use meshpay_protocol::{ChannelPhase, Engine, Identity, NodeKey};
+use meshpay_protocol::{ChannelPhase, Credential, Engine, Identity, NodeKey};
 
 use self::announcer::Announcer;
 use self::directory::{Directory, MAX_GATEWAY_COUNT};
@@ -301,9 +301,15 @@ impl Uplink {
             }
             UplinkMessage::Request(_) if !self.is_gateway => return Err(Rejection::UnexpectedKind),
             UplinkMessage::Request(request) => {
+                let is_known = |credential: Option<Credential>| {
+                    let credential = engine.get_ledger_key().zip(credential);
+                    engine.get_peer_key(sender.to_address()) == Some(sender)
+                        || credential
+                            .is_some_and(|(ledger_key, it)| it.is_valid(ledger_key, sender))
+                };
                 let connection = self.get_connection(now, sync.is_online());
                 let reply =
-                    self.gateway.handle_request(now, engine, sender, *request, connection)?;
+                    self.gateway.handle_request(now, sender, *request, connection, is_known)?;
                 reply.into_iter().for_each(|reply| self.send_message(now, reply));
                 self.announcer.resume_announcements(now);
                 sync.expedite_retry(now);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use meshpay_base::{Instant, Rate, TokenBucket};
 use meshpay_protocol::ledger::{SealedAnswer, SealedRequest};
-use meshpay_protocol::{Engine, NodeKey};
+use meshpay_protocol::{Credential, NodeKey};
 
 use super::Outgoing;
 use super::wire::{ForwardRequest, SyncId, UplinkMessage};
@@ -117,22 +117,18 @@ pub(super) struct Gateway {
 
 impl Gateway {
     /// Stores the `request` of `sender` in place of its earlier one, unless it is a repeat. Returns the reply.
+    /// `is_known` tells whether `sender` has a channel with this node, or owns the credential.
     pub fn handle_request(
         &mut self,
         now: Instant,
-        engine: &Engine,
         sender: NodeKey,
         request: ForwardRequest,
         connection: Connection,
+        is_known: impl FnOnce(Option<Credential>) -> bool,
     ) -> Result<Option<Outgoing>, Rejection> {
         let known = self.entries.get_mut(&sender);
-        let is_certified = || {
-            let credential = engine.get_ledger_key().zip(request.credential);
-            credential.is_some_and(|(ledger_key, it)| it.is_valid(ledger_key, sender))
-        };
         let is_stranger = known.as_ref().is_none_or(|it| it.class == Class::Stranger)
-            && engine.get_peer_key(sender.to_address()) != Some(sender)
-            && !is_certified();
+            && !is_known(request.credential);
         let mut bucket = known.as_ref().map(|it| it.bucket).unwrap_or_default();
         let repeated = known.filter(|it| it.id == request.id);
         // The fragments of a repeated large message are not sent again.
@@ -261,5 +257,65 @@ impl Gateway {
         if let Some(entry) = self.entries.remove(&key) {
             self.queue.remove(&entry.to_queue_key(key));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meshpay_protocol::codec::{decode, encode, hash};
+
+    use super::*;
+
+    fn create_key(index: usize) -> NodeKey {
+        NodeKey(hash("test-key", &index).0)
+    }
+
+    /// Stores a request of `byte_count` bytes from the node with `index`, at `index` seconds.
+    fn store_request(gateway: &mut Gateway, index: usize, class: Class, byte_count: usize) -> bool {
+        let request = decode(&encode(&(create_key(0), [0u8; 16], vec![0u8; byte_count]))).unwrap();
+        let has_action = class == Class::WithAction;
+        let request =
+            ForwardRequest { id: 1, credential: None, locator: None, has_action, request };
+        let (now, is_known) =
+            (Instant(0) + Duration::from_secs(index as u64), class != Class::Stranger);
+        gateway
+            .handle_request(now, create_key(index), request, Connection::Intermittent, |_| is_known)
+            .is_ok()
+    }
+
+    #[test]
+    fn requests_with_actions_go_first_and_those_of_strangers_last() {
+        let mut gateway = Gateway::default();
+        let classes = [Class::Stranger, Class::WithoutAction, Class::WithAction, Class::WithAction];
+        for (index, class) in classes.into_iter().enumerate() {
+            assert!(store_request(&mut gateway, index, class, index));
+        }
+        let requests = std::iter::from_fn(|| gateway.poll_forward(Instant(0)));
+        assert_eq!(
+            Vec::from_iter(requests.map(|(_, request)| request.count_bytes())),
+            [2, 3, 1, 0]
+        );
+    }
+
+    #[test]
+    fn strangers_and_large_requests_displace_no_small_one() {
+        let mut gateway = Gateway::default();
+        store_request(&mut gateway, 0, Class::WithoutAction, 100);
+        (1..=1000).for_each(|index| _ = store_request(&mut gateway, index, Class::Stranger, 100));
+        assert!(!store_request(&mut gateway, 1001, Class::Stranger, TOKEN_BYTES));
+        (1002..1005)
+            .for_each(|index| _ = store_request(&mut gateway, index, Class::WithAction, 12 << 20));
+        assert!(gateway.entries.contains_key(&create_key(0)));
+        assert_eq!([gateway.entries.len(), gateway.queue.len()], [1 + MAX_STRANGER_COUNT + 2; 2]);
+    }
+
+    #[test]
+    fn entries_are_bounded_in_number_and_age() {
+        let mut gateway = Gateway::default();
+        (0..MAX_ENTRY_COUNT + 10)
+            .for_each(|index| _ = store_request(&mut gateway, index, Class::WithAction, 0));
+        assert_eq!([gateway.entries.len(), gateway.queue.len()], [MAX_ENTRY_COUNT; 2]);
+        store_request(&mut gateway, 2 * STORAGE_TIME.as_secs() as usize, Class::WithAction, 0);
+        assert_eq!([gateway.entries.len(), gateway.queue.len()], [1; 2]);
     }
 }

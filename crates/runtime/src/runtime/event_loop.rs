@@ -24,8 +24,8 @@ use crate::model::{ErrorBody, ErrorCode};
 /// Requests that the node has not answered, and whose client still waits.
 const MAX_OPEN_REQUEST_COUNT: usize = 16_384;
 
-const NO_LEDGER_WARNING: &str = "This wallet has no ledger address, so it cannot open a channel or \
-    contest a close. Set `ledger` in its configuration.";
+const NO_LEDGER_WARNING: &str = "This wallet has no ledger address, so it can open a channel or \
+    contest a close only through a gateway. Set `ledger` in its configuration.";
 
 pub(super) struct EventLoop<'a, L> {
     runtime: &'a mut NodeRuntime,

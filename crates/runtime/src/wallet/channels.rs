@@ -41,7 +41,7 @@ impl Wallet {
 
     /// Starts to close a channel. The node submits the close when it reaches the ledger.
     ///
-    /// For a proposal, withdraws or declines it, which needs the ledger now.
+    /// For a proposal, withdraws or declines it, which needs the ledger or a gateway.
     pub async fn close_channel(
         &self,
         id: ChannelId,

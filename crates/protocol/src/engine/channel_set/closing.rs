@@ -99,8 +99,8 @@ impl ChannelSet {
     }
 
     /// Sends a notice if both ends of channel `id` have asked for its close, a lock keeps its state from
-    /// becoming final, and the peer has not submitted. A peer without the ledger then acts through this
-    /// end, which has just reached it (L9). That freezes the channel, so a lock first gets its grace period.
+    /// becoming final, and the peer has not submitted. A peer without the ledger then syncs through this
+    /// end, which has just reached it (L9). Its submission freezes the channel, so a lock first gets its grace period.
     fn request_submission(
         &mut self,
         services: &mut Services,
