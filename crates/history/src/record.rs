@@ -35,7 +35,7 @@ pub struct Record {
 pub enum Entry {
     /// The first record. The recorder derives it from the scenario.
     Header(Header),
-    /// A channel of the scenario with its opening balances. The recorder derives it.
+    /// A channel with its opening balances. The recorder derives those of the scenario.
     Channel { node_a: NodeId, node_b: NodeId, balance_a: u64, balance_b: u64 },
     /// A node's key. It precedes every node event.
     Identity {

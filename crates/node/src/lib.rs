@@ -7,6 +7,7 @@ mod context;
 
 mod fifo_map;
 
+mod fund_pooling;
 mod ledger_sync;
 mod node;
 mod pathfinding;

@@ -4,6 +4,7 @@ mod dispatch;
 mod effects;
 mod ledger;
 mod messages;
+mod pooling;
 mod power;
 mod requests;
 mod routes;
@@ -28,6 +29,7 @@ use crate::api::output_queue::OutputQueue;
 use crate::api::{Rejection, RejectionCounts, Statistics};
 use crate::config::NodeConfig;
 use crate::context::NodeContext;
+use crate::fund_pooling::PoolingTimer;
 use crate::ledger_sync::LedgerSync;
 use crate::pathfinding::probes::Probes;
 use crate::pathfinding::{Pathfinder, RouterAction};
@@ -63,6 +65,8 @@ pub struct Node {
     uplink: Uplink,
     /// Only a kiosk has one.
     refill_policy: Option<RefillPolicy>,
+    /// Only a phone with [`RefillOptions::pool_funds`](crate::RefillOptions::pool_funds) has one.
+    pooling_timer: Option<PoolingTimer>,
     reservations: Reservations,
     policy_driver: PolicyDriver,
     probes: Probes,
@@ -163,6 +167,8 @@ impl Node {
             refill_policy: (kind == NodeKind::Kiosk)
                 .then(|| RefillPolicy::load(config.refills, &engine, store))
                 .transpose()?,
+            pooling_timer: (kind == NodeKind::Phone && config.refills.pool_funds)
+                .then(|| PoolingTimer::start(now.monotonic)),
             probes: Probes::new(identity.clone(), derive_seed("probes")),
             power: Power::new(now.monotonic, kind, config.power),
             transport: Transport::new(

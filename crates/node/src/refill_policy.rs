@@ -20,7 +20,7 @@ const SAMPLE_INTERVAL: Duration = Duration::from_secs(3600);
 /// A smaller addition is not worth a certificate.
 const MIN_REFILL_CENTS: u64 = 100;
 
-/// The operator's limits on what a kiosk deposits by itself.
+/// The limits on what a node deposits by itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct RefillOptions {
@@ -30,11 +30,20 @@ pub struct RefillOptions {
     pub min_account_cents: u64,
     /// The most that it deposits in a channel that a newcomer proposes. It never exceeds the newcomer's deposit.
     pub max_newcomer_cents: u64,
+    /// Whether a phone moves its money into a kiosk channel while it reaches the ledger only through a gateway.
+    /// Off, because it also closes channels of peers that have not chosen it. Turn it on in all wallets of a
+    /// town that expects an uplink. `journal/decisions/funds-on-late-days.md` has the gain.
+    pub pool_funds: bool,
 }
 
 impl Default for RefillOptions {
     fn default() -> Self {
-        Self { max_daily_percent: 50, min_account_cents: 0, max_newcomer_cents: 0 }
+        Self {
+            max_daily_percent: 50,
+            min_account_cents: 0,
+            max_newcomer_cents: 0,
+            pool_funds: false,
+        }
     }
 }
 
@@ -79,7 +88,7 @@ impl RefillPolicy {
         let channels =
             Vec::from_iter(engine.iter_channels().filter(|it| it.is_usable() && !it.is_private));
         let proposed = engine.iter_proposals().filter(|it| it.is_outgoing && it.refusal.is_none());
-        let queued = channels.iter().map(|channel| Amount(get_queued_cents(channel)));
+        let queued = channels.iter().map(|channel| channel.deposits.get_queued_amount());
         let promised: Amount =
             proposed.map(|it| it.own_deposit).chain(queued).chain([planned]).sum();
         let initial_budget_cents =
@@ -90,12 +99,13 @@ impl RefillPolicy {
         let samples = channels.iter().map(|channel| (channel.id, compute_sent_cents(channel)));
         let outflows = self.record.outflows.add_sample(time, samples);
         let demands = Vec::from_iter(channels.iter().map(|channel| Demand {
-            available: (channel.own_balance.0 + get_queued_cents(channel)) as f64,
+            available: (channel.own_balance.0 + channel.deposits.get_queued_amount().0) as f64,
             deposit: channel.deposits.own.0 as f64,
             daily_outflow: outflows.get_daily_cents(channel.id),
         }));
         for (channel, cents) in channels.iter().zip(allocate_budget(&demands, budget_cents)) {
-            let deposit = Amount(channel.deposits.own.0 + get_queued_cents(channel) + cents);
+            let deposit =
+                Amount(channel.deposits.own.0 + channel.deposits.get_queued_amount().0 + cents);
             if cents >= MIN_REFILL_CENTS && engine.refill_channel(channel.id, deposit).is_ok() {
                 budget_cents -= cents;
             }
@@ -147,11 +157,6 @@ impl RefillPolicy {
         }
         openings
     }
-}
-
-/// What the channel's queued refill will take from the account.
-fn get_queued_cents(channel: &ChannelView) -> u64 {
-    channel.deposits.queued.map_or(0, |deposit| deposit.saturating_sub(channel.deposits.own).0)
 }
 
 /// What this end has paid over the channel, less what it has received. Open locks are not paid yet.

@@ -64,6 +64,13 @@ pub struct DepositView {
     pub refusal: Option<RefillRefusal>,
 }
 
+impl DepositView {
+    /// Returns what the queued refill will take from the account.
+    pub fn get_queued_amount(&self) -> Amount {
+        self.queued.map_or(Amount::ZERO, |deposit| deposit.saturating_sub(self.own))
+    }
+}
+
 /// The open funding locks of a channel, with those in this end's pending list. What they hold is in
 /// neither balance.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

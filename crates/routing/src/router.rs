@@ -347,6 +347,16 @@ impl Router {
         self.shared.table.has_node(address)
     }
 
+    /// Lists the kiosks with which the table shows an open channel of the node at `address`.
+    pub fn list_kiosk_peers(&self, address: Address) -> Vec<Address> {
+        let graph = self.shared.table.get_graph();
+        let Some(vertex) = graph.find_vertex(address) else { return Vec::new() };
+        let open_edges = graph.get_edges().iter().filter(|edge| !edge.state.is_closed());
+        let peers = open_edges
+            .filter_map(|edge| Some(graph.get_edge_vertices(edge)[1 - edge.find_side(vertex)?]));
+        peers.filter(|peer| peer.is_kiosk()).map(|peer| peer.address).collect()
+    }
+
     /// Runs the timers that are due.
     pub fn handle_timeout(&mut self, now: Instant, radio: &dyn Radio) {
         self.gossip.handle_timeout(&mut self.shared, now, radio);

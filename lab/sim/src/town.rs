@@ -14,6 +14,7 @@ mod drain;
 mod faulty_backend;
 mod ledger_restore;
 mod machine;
+mod new_channels;
 mod power;
 mod preparation;
 mod refills;
@@ -251,7 +252,13 @@ struct Town<'a> {
     phase: Phase,
     keys: Vec<NodeKey>,
     nodes_by_key: HashMap<NodeKey, NodeId>,
-    /// In the order of the scenario's channels.
+    /// Those of the scenario, and then those that nodes have opened by themselves.
+    channels: Vec<meshpay_scenario::Channel>,
+    /// Whether the phones open and close channels by themselves.
+    pools_funds: bool,
+    /// Whether every node reaches the ledger, to finish what it has queued in the storm.
+    is_flushing_requests: bool,
+    /// In the order of `channels`.
     openings: Vec<Opening>,
     ledger: Ledger,
     ledger_restore: Option<ledger_restore::RestoreProgress>,
@@ -338,6 +345,9 @@ impl<'a> Town<'a> {
             phase: Phase::PreStorm,
             nodes_by_key: keys.iter().copied().zip(0..).collect(),
             keys,
+            channels: scenario.channels.clone(),
+            pools_funds: options.config.refills.pool_funds,
+            is_flushing_requests: false,
             openings,
             ledger_restore: options
                 .disruptions

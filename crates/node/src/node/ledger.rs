@@ -123,6 +123,9 @@ impl Node {
             self.uplink.record_answer(now.monotonic, answer);
         }
         self.follow_sync(now.monotonic, result);
+        if result == SyncResult::Applied {
+            self.pool_funds(now.monotonic);
+        }
         Ok(result != SyncResult::Unanswered)
     }
 

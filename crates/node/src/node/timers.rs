@@ -7,6 +7,7 @@ use super::Node;
 use crate::api::Response;
 use crate::api::io::Output;
 use crate::context::NodeContext;
+use crate::fund_pooling::PoolingTimer;
 use crate::peers::PeerView;
 use crate::peers::own_address::AddressBuilder;
 use crate::peers::reachability::EchoTarget;
@@ -34,6 +35,8 @@ enum NodeTimer {
     PeerRequests,
     /// The next query of a round that a client has started.
     TownSurvey,
+    /// The next look for money that should move into a kiosk channel.
+    FundPooling,
     LedgerSync,
     /// The announcements and forwards of a gateway, and the syncs through one.
     Uplink,
@@ -42,7 +45,7 @@ enum NodeTimer {
 impl NodeTimer {
     /// In the order in which they run. A payment's last attempt precedes its expiry, and that precedes
     /// the reply to a client whose wait ends at the same instant.
-    const ALL: [Self; 12] = [
+    const ALL: [Self; 13] = [
         Self::Power,
         Self::Router,
         Self::ReservationSearches,
@@ -53,6 +56,7 @@ impl NodeTimer {
         Self::PaymentStages,
         Self::PeerRequests,
         Self::TownSurvey,
+        Self::FundPooling,
         Self::LedgerSync,
         Self::Uplink,
     ];
@@ -117,6 +121,7 @@ impl Node {
             NodeTimer::PaymentStages => self.payments.get_stage_deadline(),
             NodeTimer::PeerRequests => self.peers.get_next_deadline(),
             NodeTimer::TownSurvey => self.town.survey.get_next_deadline(),
+            NodeTimer::FundPooling => self.pooling_timer.as_ref().map(PoolingTimer::get_deadline),
             NodeTimer::LedgerSync => self.ledger_sync.get_next_deadline(),
             NodeTimer::Uplink => self.uplink.get_next_deadline(&self.ledger_sync),
         }
@@ -180,6 +185,7 @@ impl Node {
                 }
             }
             NodeTimer::TownSurvey => self.send_status_queries(instant),
+            NodeTimer::FundPooling => self.request_pooling_view(instant),
             // Any input may advance these, so they run in the exchange of outputs that follows.
             NodeTimer::PaymentStages
             | NodeTimer::PeerRequests

@@ -82,6 +82,10 @@ impl Town<'_> {
         let identity = Identity::from_seed(&provision::derive_ledger_seed(seed));
         self.ledger = Ledger::restore(identity, records);
         self.ledger.start_run(seed);
+        // The history before the checkpoint has their records.
+        for key in self.keys.clone() {
+            self.adopt_new_channels(key);
+        }
         self.ledger_records = checkpoint.ledger_records;
         self.invoices = decode_state(&checkpoint.invoices)?;
         self.pre_storm_bytes = checkpoint.pre_storm_bytes;

@@ -14,7 +14,7 @@ use super::tasks::Purpose;
 use super::{Phase, SparseSyncs, Town, TownError};
 
 /// The time between two rounds of ledger syncs.
-const ROUND_US: u64 = 2 * SECOND_US;
+pub(super) const ROUND_US: u64 = 2 * SECOND_US;
 
 /// After this many rounds, the channels that remain are closed unilaterally.
 const MAX_COOPERATIVE_ROUND_COUNT: usize = 150;
@@ -39,7 +39,7 @@ impl Town<'_> {
         self.start_phase(Phase::Close);
         self.submit_old_states()?;
         let is_cooperative = |&index: &usize| {
-            let channel = &self.scenario.channels[index];
+            let channel = &self.channels[index];
             !is_forced && self.disruptions.is_channel_cooperative(index, channel)
         };
         let (mut open_indices, mut forced_indices): (Vec<_>, Vec<_>) =
@@ -73,7 +73,7 @@ impl Town<'_> {
 
     /// Lists the ends of those of `forced_indices` that nothing kept from closing cooperatively.
     pub(super) fn list_stuck_channels(&self, forced_indices: &[usize]) -> Vec<[NodeId; 2]> {
-        let channels = forced_indices.iter().map(|&index| (index, &self.scenario.channels[index]));
+        let channels = forced_indices.iter().map(|&index| (index, &self.channels[index]));
         channels
             .filter(|(index, channel)| self.disruptions.is_channel_cooperative(*index, channel))
             .map(|(_, channel)| [channel.node_a, channel.node_b])
@@ -84,7 +84,7 @@ impl Town<'_> {
     /// Lets each node that restored an old disk on purpose close its channels before its peers do.
     fn submit_old_states(&mut self) -> Result<(), TownError> {
         for Fault { node, .. } in self.disruptions.iter_restores() {
-            for (index, channel) in self.scenario.channels.iter().enumerate() {
+            for (index, channel) in self.channels.clone().into_iter().enumerate() {
                 if [channel.node_a, channel.node_b].contains(&node) {
                     self.request_close(node, index, CloseMode::ForcedAtRisk);
                 }
@@ -109,7 +109,7 @@ impl Town<'_> {
 
     /// Records each channel that a node has begun to close without its client (L4).
     pub(super) fn record_started_closes(&mut self) {
-        for (index, channel) in self.scenario.channels.iter().enumerate() {
+        for (index, channel) in self.channels.clone().into_iter().enumerate() {
             let status = self.ledger.get_status(self.openings[index].to_channel_id());
             if !matches!(status, Some(LedgerStatus::Open)) {
                 self.push_record(Entry::ForcedClose { node: channel.node_a, peer: channel.node_b });
@@ -171,7 +171,7 @@ impl Town<'_> {
     /// Asks one end of each channel to close it; the second end if the first is not cooperative.
     fn request_closes(&mut self, indices: &[usize], force: bool) {
         for &index in indices {
-            let Channel { node_a, node_b, .. } = self.scenario.channels[index];
+            let Channel { node_a, node_b, .. } = self.channels[index];
             let node = if self.disruptions.is_cooperative(node_a) { node_a } else { node_b };
             self.request_close(
                 node,
@@ -188,7 +188,7 @@ impl Town<'_> {
 
     fn request_syncs(&mut self, indices: &[usize]) {
         self.request_statements();
-        let channels = indices.iter().map(|&index| self.scenario.channels[index]);
+        let channels = indices.iter().map(|&index| self.channels[index]);
         let nodes: BTreeSet<_> =
             channels.flat_map(|channel| [channel.node_a, channel.node_b]).collect();
         for node in nodes {
@@ -204,7 +204,7 @@ impl Town<'_> {
     }
 
     fn record_payouts(&mut self) {
-        for (index, channel) in self.scenario.channels.iter().enumerate() {
+        for (index, channel) in self.channels.clone().into_iter().enumerate() {
             let side_a = self.openings[index].find_side(&self.keys[channel.node_a as usize]);
             let (Some(outcome), Some(side_a)) = (self.find_outcome(index), side_a) else {
                 continue;

@@ -21,6 +21,7 @@ impl Town<'_> {
         self.add_drain_contacts(pairs);
         self.run_for(self.scenario.settings.get_max_setup_us())?;
         self.sync_queued_refills();
+        self.flush_pooling_requests()?;
         for node in self.iter_nodes() {
             self.drain_reservations(node);
         }

@@ -90,6 +90,7 @@ impl Town<'_> {
         if !self.is_ledger_reachable(answer_us)
             && !self.has_uplink(node, answer_us)
             && self.phase != Phase::Close
+            && !self.is_flushing_requests
             || self.only_online_node.is_some_and(|online| online != node)
         {
             return Err("the internet is down".to_owned());
@@ -131,6 +132,9 @@ impl Town<'_> {
         let view = self.ledger.handle_sync_request(get_wall_time(time_us), sync_request);
         if self.ledger.get_revision() != revision {
             self.count_ledger_change();
+            for entry in self.adopt_new_channels(sync_request.signer) {
+                self.push_record_at(time_us, entry);
+            }
         }
         self.operate_ledger();
         view.map(Box::new).map_err(|error| error.to_string())

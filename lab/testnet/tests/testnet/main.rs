@@ -3,6 +3,7 @@
 mod automatic_reservations;
 mod closes;
 mod contacts;
+mod fund_pooling;
 mod funding_plan;
 mod hub_transport;
 mod hubs;

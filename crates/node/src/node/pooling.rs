@@ -1,0 +1,67 @@
+//! Carries out the steps of [`fund_pooling`](crate::fund_pooling).
+
+use meshpay_base::{Instant, NodeKind};
+use meshpay_protocol::{Amount, NodeKey, Refusal};
+
+use super::Node;
+use crate::fund_pooling::{PoolingStep, PoolingTimer, plan_pooling};
+use crate::ledger_sync::LedgerRequest;
+use crate::peers::control_sender::KeySources;
+
+impl Node {
+    /// Asks a gateway for a view if money should move. Only its answer shows that a close would end.
+    pub(super) fn request_pooling_view(&mut self, now: Instant) {
+        self.pooling_timer = Some(PoolingTimer::start(now));
+        if self.ledger_sync.get_forwarding_time().is_none()
+            && !self.ledger_sync.has_forwarded_sync()
+            && !self.list_pooling_steps().is_empty()
+        {
+            self.ledger_sync.request_forwarded_sync(now);
+        }
+    }
+
+    /// Starts the steps that are due after a view that a gateway has delivered.
+    pub(super) fn pool_funds(&mut self, now: Instant) {
+        for step in self.list_pooling_steps() {
+            // The next view repeats a refused step.
+            self.start_pooling_step(now, step).ok();
+        }
+    }
+
+    fn list_pooling_steps(&self) -> Vec<PoolingStep> {
+        // The engine does not know what a queued proposal will take from the account.
+        if self.pooling_timer.is_none()
+            || !self.ledger_sync.is_offline()
+            || self.ledger_sync.iter_request_peers().next().is_some()
+        {
+            return Vec::new();
+        }
+        let kept_amount = Amount(self.config.refills.min_account_cents)
+            .saturating_add(self.town.enrollment.sum_unopened_deposits(&self.engine));
+        let sources = KeySources { engine: &self.engine, routing: &self.pathfinder };
+        let sender = &self.peers.control_sender;
+        plan_pooling(&self.engine, kept_amount, |peer: NodeKey| {
+            let kiosks = self.pathfinder.router.list_kiosk_peers(peer.to_address()).into_iter();
+            kiosks
+                .filter_map(|address| sender.find_key(&self.transport, sources, address))
+                .collect()
+        })
+    }
+
+    fn start_pooling_step(&mut self, now: Instant, step: PoolingStep) -> Result<(), Refusal> {
+        match step {
+            PoolingStep::Open { kiosk, deposit } => {
+                let opening =
+                    self.engine.make_opening((kiosk, NodeKind::Kiosk), deposit, Amount::ZERO)?;
+                self.transport.remember_key(kiosk);
+                self.ledger_sync.queue_request(now, None, LedgerRequest::Open(opening));
+                Ok(())
+            }
+            PoolingStep::Refill { id, deposit } => self.engine.refill_channel(id, deposit),
+            PoolingStep::Close(id) => {
+                self.town.enrollment.revoke_consent(&mut self.engine, id);
+                self.engine.close_channel(id, false)
+            }
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! A phone that moves its money into a kiosk channel through a gateway.
+
+use std::time::Duration;
+
+use meshpay_base::NodeKind;
+use meshpay_node::RefillOptions;
+use meshpay_protocol::ChannelView;
+use meshpay_testnet::{DEPOSIT_CENTS, DiskState, NodeIndex, Setup, TestNetwork};
+
+use crate::uplink::{fund_account, open_window};
+
+/// Has channels only with [`RELATIVE`] and [`FRIEND`].
+const DEPENDANT: NodeIndex = 0;
+const RELATIVE: NodeIndex = 1;
+const FRIEND: NodeIndex = 2;
+const GATEWAY: NodeIndex = 3;
+const VENDOR: NodeIndex = 4;
+const KIOSK_CHANNELS: [[NodeIndex; 2]; 3] =
+    [[RELATIVE, GATEWAY], [FRIEND, GATEWAY], [GATEWAY, VENDOR]];
+const HOUR: Duration = Duration::from_secs(3600);
+const POOLING: RefillOptions = RefillOptions {
+    max_daily_percent: 50,
+    min_account_cents: 0,
+    max_newcomer_cents: 0,
+    pool_funds: true,
+};
+
+/// Starts a town in which each phone hears the gateway, and [`DEPENDANT`] has a channel with each of `peers`.
+fn start_town(options: RefillOptions, peers: &[NodeIndex]) -> TestNetwork {
+    let phone_channels = peers.iter().map(|&peer| [DEPENDANT, peer]);
+    let mut setup = Setup::create(5, &Vec::from_iter(phone_channels.chain(KIOSK_CHANNELS)));
+    for (node, config) in setup.configs.iter_mut().enumerate() {
+        config.kind = if node == GATEWAY { NodeKind::Kiosk } else { NodeKind::Phone };
+        config.refills = options;
+    }
+    setup.links = [[DEPENDANT, GATEWAY]].into_iter().chain(KIOSK_CHANNELS).collect();
+    setup.start()
+}
+
+fn run_window(network: &mut TestNetwork) {
+    network.advance_time(2 * HOUR);
+    open_window(network, GATEWAY);
+    network.advance_time(Duration::from_secs(600));
+    network.set_ledger_reachable(GATEWAY, false);
+}
+
+/// Lists the peer's kind and the own balance of each usable channel of `node`.
+fn list_balances(network: &mut TestNetwork, node: NodeIndex) -> Vec<(NodeKind, u64)> {
+    let channels = network.list_channels(node).into_iter().filter(ChannelView::is_usable);
+    channels.map(|channel| (channel.peer_kind, channel.own_balance.0)).collect()
+}
+
+#[test]
+fn phones_end_with_all_their_money_in_one_kiosk_channel_although_they_reboot() {
+    let mut network = start_town(POOLING, &[RELATIVE, FRIEND]);
+    network.pay_invoice(DEPENDANT, RELATIVE, 1000);
+    network.pay_invoice(DEPENDANT, FRIEND, 2000);
+    for _ in 0..4 {
+        run_window(&mut network);
+        assert!(!list_balances(&mut network, DEPENDANT).is_empty());
+        for node in [DEPENDANT, RELATIVE, FRIEND] {
+            network.restart_node(node, DiskState::Intact);
+        }
+    }
+    network.advance_time(HOUR);
+    for (node, expected_cents) in [
+        (DEPENDANT, 2 * DEPOSIT_CENTS - 3000),
+        (RELATIVE, 2 * DEPOSIT_CENTS + 1000),
+        (FRIEND, 2 * DEPOSIT_CENTS + 2000),
+    ] {
+        assert_eq!(
+            list_balances(&mut network, node),
+            [(NodeKind::Kiosk, expected_cents)],
+            "{node}"
+        );
+    }
+    [RELATIVE, FRIEND].into_iter().for_each(|node| network.stop_node(node));
+    network.pay_invoice(DEPENDANT, VENDOR, 500);
+}
+
+#[test]
+fn only_channel_of_a_phone_stays_open() {
+    let mut network = start_town(POOLING, &[RELATIVE]);
+    network.pay_invoice(DEPENDANT, RELATIVE, 1000);
+    (0..3).for_each(|_| run_window(&mut network));
+    assert_eq!(list_balances(&mut network, DEPENDANT), [(NodeKind::Phone, DEPOSIT_CENTS - 1000)]);
+}
+
+#[test]
+fn account_keeps_the_users_minimum() {
+    let mut network = start_town(RefillOptions { min_account_cents: 2000, ..POOLING }, &[]);
+    fund_account(&mut network, RELATIVE, 5000);
+    run_window(&mut network);
+    network.send_request(RELATIVE, meshpay_node::api::Request::SyncLedger).ok();
+    run_window(&mut network);
+    assert_eq!(list_balances(&mut network, RELATIVE), [(NodeKind::Kiosk, DEPOSIT_CENTS + 3000)]);
+}
+
+#[test]
+fn nothing_moves_by_default_or_without_a_gateway_or_with_a_direct_connection() {
+    for (options, has_window, is_online) in
+        [(RefillOptions::default(), true, false), (POOLING, false, false), (POOLING, true, true)]
+    {
+        let mut network = start_town(options, &[RELATIVE, FRIEND]);
+        for node in [DEPENDANT, RELATIVE, FRIEND] {
+            network.set_ledger_reachable(node, is_online);
+        }
+        match has_window {
+            true => run_window(&mut network),
+            false => network.advance_time(6 * HOUR),
+        }
+        let balances = list_balances(&mut network, DEPENDANT);
+        assert_eq!(balances, [(NodeKind::Phone, DEPOSIT_CENTS); 2], "{options:?} {has_window}");
+    }
+}
