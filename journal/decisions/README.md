@@ -35,6 +35,7 @@
 - [What a new user ran into](first-use.md)
 - [Funding locks at a close (V9)](funding-locks-at-the-ledger.md)
 - [Funding locks in the channel state](funding-locks.md)
+- [Funds on late days](funds-on-late-days.md)
 - [Hedged attempts, or one at a time](hedged-attempts.md)
 - [The ledger holds a claim until its last hop is paid out (V14f)](held-claims.md)
 - [Why the checks missed hidden old disks](hidden-old-disks.md)

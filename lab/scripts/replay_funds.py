@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
-"""Replays a scenario's payments by maximum flow, and names the cut that refuses each counter payment.
+"""Replays a scenario's payments by maximum flow, and names the cut that refuses each one.
 
 The radio is perfect, every node relays, and a payment may split without limit. Whether a payment
 fits then depends only on the earlier payments' ends and amounts, and not on their routes. So no
-router and no circular rebalancing can pay one that this replay refuses, after the same earlier ones.
+router and no circular rebalancing can pay one that it refuses, after the same earlier ones.
+It prints each day's shares of the counter payments.
 """
 
 import argparse

@@ -1,0 +1,80 @@
+# Funds on late days
+
+On its channels as given, `storm` at 315 nodes falls from 83% on day 1 to 53% on day 10. The only bound was a replay on shortest paths, with 56% on day 10.
+The guess was that splits, longer routes and circular rebalancing would lift that bound. They do not.
+
+## The limit
+
+`lab/scripts/replay_funds.py TOWN` replays the payments by maximum flow: the radio is perfect, every node relays, and a payment splits without limit.
+Whether a payment fits then depends only on what each node has paid and received, and not on any route. It is no optimum over all policies, since refusing large payments pays more small ones.
+
+| counter payments funded, % | day 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `storm --seed 301`, 6,300 nodes | 99.4 | 96.4 | 90.6 | 85.6 | 80.4 | 75.1 | 72.3 | 68.3 | 68.0 | 67.8 |
+| the same with 315 nodes | 99.5 | 94.3 | 86.1 | 74.9 | 67.9 | 70.3 | 60.3 | 63.0 | 60.8 | 55.6 |
+| that, with `--loss-percent 15` | 84.1 | 79.2 | 77.5 | 67.4 | 60.1 | 59.0 | 51.1 | 52.4 | 56.0 | 47.5 |
+| that town in the simulator, on time (57d1a49e, seed 1) | 83.1 | 76.1 | 75.9 | 68.5 | 62.4 | 61.1 | 53.5 | 52.4 | 51.3 | 53.3 |
+| the second generator's `tight` | 97.3 | 63.8 | 90.0 | 74.3 | 74.4 | 66.9 | | | | |
+| that town in the simulator, on time | 77.5 | 58.6 | 77.4 | 67.1 | 64.5 | 62.0 | | | | |
+
+**The simulator is already at the replay whose radio loses 15%.** From day 4 on, the residents spend what wages bring them, so a payment that the radio loses leaves its money to a later one.
+
+**The cut that binds is on the residents' side.** Of the 32 points that the full town lacks on day 10:
+
+| points | cut |
+| --- | --- |
+| 11.0 | The payer owns less than the amount. |
+| 16.8 | The payer owns it, but in channels with phones, and the kiosk channels of those few phones are empty. |
+| 3.1 | The payee's channels are full. |
+| 1.3 | Any other cut, such as the channels between kiosks. |
+
+Channels between residents hold 44% of their money, 426,000 of 976,000. Payments move it between the two ends, and never change that sum.
+So at most 76% of the affordable payments are funded on day 10, and the target of 90% is out of reach on these channels. In `tight`, full vendors bind too: 31 points on day 2.
+
+At noon of days 1 to 5 in the small town, reservations held 33, 28, 26, 24 and 20% of the residents' side of their kiosk channels, and 13 falling to 5% of the vendors' room.
+
+## What was tried on the given channels
+
+A throwaway replay with 6 hops and 12 parts tried each idea first. In it, a counter payment of a payer with a kiosk channel passes only phones that are awake. Figures are points on day 10.
+
+| idea | 315 nodes | 6,300 nodes |
+| --- | --- | --- |
+| residents rebalance in circles toward their kiosk channel, over phones that are awake | -1 | -1 |
+| the same, as if every phone were awake | -2 | 0 |
+| vendors spend over their fullest channel | 0 | |
+| one path instead of 12 parts | 0 | |
+| wages wait a day for room | 0 | 0 |
+| remote payments spare scarce kiosk channels | +3 | 0 |
+| a phone relays only if two or three times the amount stays in its kiosk channel | +5 | +3 |
+| 30% of the wages are lost at random | -14 | -10 |
+
+The simulator then ran the likely ones, each alone, from a checkpoint of the small town after day 5. A day has 1,050 counter payments, and every device reboots at the checkpoint.
+
+| counter payments on time | day 6 | 7 | 8 | 9 |
+| --- | --- | --- | --- | --- |
+| unchanged, and without that reboot | 642 | 562 | 550 | 539 |
+| a phone keeps twice the relayed amount | 631 | 560 | 552 | |
+| that, and 20.00 more against remote payments | 634 | 572 | 561 | 548 |
+| no reservation of another may leave a channel toward a kiosk under 15.00 | 633 | 554 | | |
+| a wallet whose kiosk channel is under 3 typical amounts reserves like one without it | 633 | 540 | | |
+| the same under 6 typical amounts | 636 | 545 | | |
+| deferred payments pay 2 s for a hop that they empty | 631 | 562 | 550 | 536 |
+| deferred payments retry a full hop after minutes instead of seconds | 628 | 561 | 534 | 542 |
+
+None was kept. The reserve against remote payments gains under 1 point, and costs those payments 6 to 14.
+The replay's gain for the reserve was a wrong lead: it comes from refusing large payments, and a payer without a kiosk channel already pays only what fits its small hub channels.
+
+What is left on the given channels is the wages. The simulator delivers 56% of their value. Most of the rest exceeds what the payee can receive, and that payee is rarely short of money.
+About 8% of the deliverable value ends as `interrupted`, because the vendor reboots before the sleeping payee accepts. By the last row of the replay, that costs 3 to 4 points on day 10.
+Continuing a payment after a boot needs a deadline that survives it, which promise 4 rules out today.
+
+## With an uplink
+
+| day 10 of the full town, 6 hops | funded, % |
+| --- | --- |
+| as given | 68 |
+| kiosks have unlimited funds toward vendors, kiosks and residents | 69 |
+| each resident's money is in one kiosk channel from the start | 73 |
+| both | 79, which is 99% of the affordable |
+
+So the kiosks' refills alone gain little in `storm`, and the residents' money must move. `refills.pool_funds` [does that](../../docs/internals/refill-policy.md#pooling-a-phones-money) with the existing closes, refills and proposals.
