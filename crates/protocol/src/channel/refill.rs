@@ -16,8 +16,9 @@ pub(crate) enum RefillRequest {
     /// Every sync asks for this cumulative deposit.
     #[n(0)]
     Queued(#[n(0)] Amount),
+    /// A later sync that was already on its way may still get this deposit.
     #[n(1)]
-    Refused(#[n(0)] RefillRefusal),
+    Refused(#[n(0)] Amount, #[n(1)] RefillRefusal),
 }
 
 impl Channel {

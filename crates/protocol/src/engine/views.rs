@@ -169,7 +169,7 @@ fn describe_deposits(channel: &Channel) -> DepositView {
         peer: deposits[channel.peer_side()],
         queued: channel.find_queued_deposit(),
         refusal: match channel.refill_request {
-            Some(RefillRequest::Refused(refusal)) => Some(refusal),
+            Some(RefillRequest::Refused(_, refusal)) => Some(refusal),
             Some(RefillRequest::Queued(_)) | None => None,
         },
     }

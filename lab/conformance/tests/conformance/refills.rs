@@ -1,6 +1,8 @@
 //! Refills of an open channel (D1 to D5).
 
-use meshpay_conformance::{DEPOSIT, Forgery, Packet, REFILL_FUNDS, Setup, Status, World};
+use meshpay_conformance::{
+    DEPOSIT, Forgery, GatewayStep, Packet, REFILL_FUNDS, Setup, Status, World,
+};
 use meshpay_ledger::wire::recovery::{RecoveryStep, StatementEffect};
 use meshpay_protocol::ledger::{Action, LedgerStatus, RefillRefusal, Signed};
 use meshpay_protocol::limits::MAX_DAILY_REFILL_COUNT;
@@ -127,6 +129,23 @@ fn refused_refill_does_not_apply_when_its_request_is_repeated_after_a_deposit() 
     assert_eq!(get_account_cents(&world, KIOSK), REFILL_FUNDS + 1);
     world.refill_channel(ENDS, REFILL_FUNDS + 1);
     assert_eq!((get_account_cents(&world, KIOSK), get_deposits(&world).refusal), (0, None));
+}
+
+#[test]
+fn refusal_ends_when_a_later_sync_that_was_on_its_way_gets_the_refill() {
+    let mut world = create_funded_line(2);
+    world.request_refill(ENDS, REFILL_FUNDS + 1);
+    let first_index = world.send_to_gateway(KIOSK);
+    world.delay_sync(KIOSK);
+    world.apply_gateway_step(GatewayStep::Forward(first_index));
+    let mut steps = world.list_gateway_steps().into_iter();
+    world.apply_gateway_step(steps.find(|step| !step.is_fault()).unwrap());
+    assert_eq!(get_deposits(&world).refusal, Some(RefillRefusal::InsufficientBalance));
+    world.fund_account(KIOSK, 1, 0);
+    world.deliver_sync(0);
+    world.sync_ledger(KIOSK);
+    let deposits = get_deposits(&world);
+    assert_eq!((deposits.own.0, deposits.refusal), (DEPOSIT + REFILL_FUNDS + 1, None));
 }
 
 #[test]

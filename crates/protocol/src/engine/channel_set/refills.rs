@@ -36,12 +36,18 @@ impl ChannelSet {
     /// Ends each queued refill that `view` has certified or refused. The channels must have its listings.
     pub fn decide_refills(&mut self, services: &mut Services, view: &AccountView) {
         let decisions = self.iter().filter_map(|channel| {
-            let Some(RefillRequest::Queued(deposit)) = channel.refill_request else { return None };
-            if deposit <= channel.get_deposits()[channel.copy.side] {
-                return Some((channel.id, None));
-            }
-            let refusal = find_refusal(channel, deposit, view)?;
-            Some((channel.id, Some(RefillRequest::Refused(refusal))))
+            let request = match channel.refill_request? {
+                RefillRequest::Queued(deposit) | RefillRequest::Refused(deposit, _)
+                    if deposit <= channel.get_deposits()[channel.copy.side] =>
+                {
+                    None
+                }
+                RefillRequest::Queued(deposit) => {
+                    Some(RefillRequest::Refused(deposit, find_refusal(channel, deposit, view)?))
+                }
+                RefillRequest::Refused(..) => return None,
+            };
+            Some((channel.id, request))
         });
         for (id, request) in Vec::from_iter(decisions) {
             self.set_refill_request(services, id, request);
