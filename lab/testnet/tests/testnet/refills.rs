@@ -52,3 +52,28 @@ fn peer_that_is_away_during_a_refill_can_be_paid_from_it_on_its_return() {
     network.connect_nodes([1, 2]);
     network.pay_invoice(0, 2, LARGE_CENTS);
 }
+
+#[test]
+fn kiosk_refills_forty_channels_through_a_gateway_that_is_online_for_a_minute() {
+    const KIOSK: usize = 1;
+    const GATEWAY: usize = 3;
+    const CHANNEL_COUNT: usize = 40;
+    let peers = (0..=CHANNEL_COUNT).filter(|node| *node != KIOSK);
+    let mut setup = Setup::create(CHANNEL_COUNT + 1, &Vec::from_iter(peers.map(|it| [KIOSK, it])));
+    // The other peers are out of reach.
+    setup.links.truncate(GATEWAY);
+    let mut network = setup.start();
+    let (account, amount) = (network.get_info(KIOSK).key, Amount(100 * CHANNEL_COUNT as u64));
+    network.ledger.deposit(Deposit { id: DepositId([1; 16]), account, amount }).unwrap();
+    let deposit = Amount(DEPOSIT_CENTS + 100);
+    for channel in network.list_channels(KIOSK) {
+        network.send_request(KIOSK, Request::RefillChannel { id: channel.id, deposit }).unwrap();
+    }
+    network.advance_time(Duration::from_secs(600));
+    network.set_ledger_reachable(GATEWAY, true);
+    network.advance_time(Duration::from_secs(65));
+    let deposits = Vec::from_iter(network.list_channels(KIOSK).iter().map(|it| it.deposits.own));
+    assert_eq!(deposits, [deposit; CHANNEL_COUNT]);
+    assert_eq!(network.ledger.get_balance(&account), Amount::ZERO);
+    assert_eq!(network.list_channels(0)[0].deposits.peer, deposit);
+}
