@@ -109,8 +109,14 @@ pub(super) fn list_models() -> Vec<Model> {
                 world.make_dishonest(1);
             })
             .with_script(&[Refill([0, 1], REFILL), SyncLedger(0), Pay(ONE_HOP, LARGE_AMOUNT)]),
-        create_model("ledger-loses-refill", 2, 2, &[LedgerRestore, DiskLoss(&[0, 1])])
+        create_model("ledger-loses-refill", 2, 1, &[LedgerRestore])
             .with_preparation(spend_refill)
+            .with_script(&[Close { ends: [1, 0], force: true }, SyncLedger(1), SyncLedger(0)]),
+        create_model("ledger-and-end-lose-refill", 2, 1, &[DiskLoss(&[0, 1])])
+            .with_preparation(|world| {
+                spend_refill(world);
+                world.restore_ledger_backup();
+            })
             .with_instant_packets(is_handshake)
             .with_script(&[Close { ends: [1, 0], force: true }, SyncLedger(1), SyncLedger(0)]),
         create_model("ledger-loses-undelivered-refill", 2, 1, &[LedgerRestore])
