@@ -121,15 +121,30 @@ impl World {
     pub fn sync_ledger(&mut self, node: NodeIndex) {
         assert!(!self.is_stalled(node), "a visit waits for the node's commit");
         // A sync can restore an expiry entry that the next one prunes, so the states may form a cycle.
-        let mut states = Vec::new();
+        let (mut states, mut undecidable_requests) = (Vec::new(), Vec::new());
         loop {
             let state = (self.ledger.clone(), self.hosts[node].node.clone());
             if states.contains(&state) {
                 return;
             }
             states.push(state);
+            if let Some(request) = self.find_undecidable_refill(node) {
+                if undecidable_requests.contains(&request) {
+                    return;
+                }
+                undecidable_requests.push(request);
+            }
             self.sync_once(node, &[]);
         }
+    }
+
+    /// Returns the next sync of `node` without its nonce and sequence, if it has a refill for a recovering ledger.
+    /// Each such sync advances the node's sequence, so the states never repeat.
+    fn find_undecidable_refill(&self, node: NodeIndex) -> Option<SyncRequest> {
+        let request = self.ledger.is_recovering().then(|| self.prepare_sync(node, &[]).request)?;
+        let has_refill = request.body.actions.iter().any(|it| matches!(it, Action::Refill { .. }));
+        let nonce = SyncNonce([0; 16]);
+        has_refill.then(|| SyncRequest { nonce, sequence: None, ..request.body.clone() })
     }
 
     /// Makes `node` send one sync. With `is_answered` it also receives the answer.
