@@ -81,6 +81,7 @@
 - [Resumes after a reboot](reboot-storms.md)
 - [A recovered accept asks for no commit](recovered-accepts.md)
 - [Which channels a kiosk refills](refill-policy.md)
+- [Refills of an open channel](refills.md)
 - [A refund proves that it is one (P14)](refund-token.md)
 - [The draws of a voucher share a last hop or an expiry (V16c to V16e)](related-draws.md)
 - [Replication along an age gradient](replication.md)
