@@ -18,7 +18,7 @@ use serde::Serialize;
 use sha2::Sha256;
 use zeroize::Zeroizing;
 
-use crate::codec::{Digest, encode, hash};
+use crate::codec::{Digest, encode, hash, hash_encoding};
 
 /// The number of pairwise keys that an identity caches.
 const PAIR_KEY_CACHE_SIZE: usize = 4096;
@@ -59,7 +59,7 @@ define_bytes! {
 impl NodeKey {
     /// The short name of the node.
     pub fn to_address(&self) -> Address {
-        Address(hash("address", self).truncate())
+        Address(hash_encoding("address", &self.0).truncate())
     }
 
     /// Whether `signature` is this key's signature of `digest`. Verification is strict, so every

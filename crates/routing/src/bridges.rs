@@ -45,11 +45,13 @@ impl Bridges {
         self.graph.merge(&offered.filter_edges(|_, edge| find_phone_side(offered, edge).is_some()));
         let (vertices, edges) = (self.graph.get_vertices(), self.graph.get_edges());
         let is_fresh = |edge: &Edge| edge.observed_at.get_age(now) < REPORT_LIFETIME;
-        let distances_ms: Vec<Option<u32>> = (vertices.iter())
-            .map(|vertex| {
-                vertex.is_kiosk().then(|| estimate_delay(own, vertex.address, radio))?.get_ms()
-            })
-            .collect();
+        let kiosks =
+            vertices.iter().filter(|vertex| vertex.is_kiosk()).map(|vertex| vertex.address);
+        let mut estimates = radio.estimate_paths(&Vec::from_iter(kiosks)).into_iter();
+        let distances_ms = Vec::from_iter(vertices.iter().map(|vertex| {
+            let delay = Delay::from_estimate(vertex.is_kiosk().then(|| estimates.next())??);
+            if vertex.address == own { Delay::MIN } else { delay }.get_ms()
+        }));
         let mut legs_ms = vec![[u32::MAX; 2]; vertices.len()];
         let mut phones = Vec::with_capacity(edges.len());
         for (index, edge) in edges.iter().enumerate().filter(|(_, edge)| is_fresh(edge)) {

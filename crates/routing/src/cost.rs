@@ -182,11 +182,16 @@ impl CostModel {
         graph.get_edges().iter().map(|edge| [self.compute_radio_cost(graph, edge); 2]).collect()
     }
 
-    /// The cost of each hop of `graph` for one payment.
-    pub fn compute_payment_costs(&self, graph: &Graph, payee: Address, amount: Amount) -> Costs {
+    /// The cost of each hop of `graph` for one payment. `radio_costs` are those of the same graph.
+    pub fn compute_payment_costs(
+        &self,
+        graph: &Graph,
+        radio_costs: &Costs,
+        payee: Address,
+        amount: Amount,
+    ) -> Costs {
         let target = graph.find_vertex(payee).unwrap_or(usize::MAX);
-        let compute_edge_costs = |edge: &Edge| {
-            let radio_ms = self.compute_radio_cost(graph, edge);
+        let compute_edge_costs = |(edge, &[radio_ms, _]): (&Edge, &[u32; 2])| {
             let age_seconds = self.get_age(graph, edge).as_secs_f32();
             let trust = HALF_TRUST_SECONDS / (HALF_TRUST_SECONDS + age_seconds);
             [0, 1].map(|side| {
@@ -198,9 +203,11 @@ impl CostModel {
                     &mut cost,
                     liquidity_ms.saturating_mul(self.default_delay_ms) / DEFAULT_DELAY_MS,
                 );
-                let balance = edge.state.liquidity[side].get_max().max(amount);
-                let share = amount.0 as f32 / balance.0.max(1) as f32;
-                add_penalty(&mut cost, (SCARCITY_MS * share * (self.scale - 1) as f32) as u32);
+                if self.scale > 1 {
+                    let balance = edge.state.liquidity[side].get_max().max(amount);
+                    let share = amount.0 as f32 / balance.0.max(1) as f32;
+                    add_penalty(&mut cost, (SCARCITY_MS * share * (self.scale - 1) as f32) as u32);
+                }
                 if edge.get_ends()[1 - side] == target {
                     let delay_ms = self.get_delay_ms(graph, edge) as f32;
                     add_penalty(&mut cost, (LAST_HOP_EXTRA_DELAY_FACTOR * delay_ms) as u32);
@@ -212,7 +219,7 @@ impl CostModel {
                 cost
             })
         };
-        graph.get_edges().iter().map(compute_edge_costs).collect()
+        graph.get_edges().iter().zip(radio_costs).map(compute_edge_costs).collect()
     }
 
     fn get_age(&self, graph: &Graph, edge: &Edge) -> Duration {

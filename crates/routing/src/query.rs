@@ -97,7 +97,9 @@ pub fn answer_query(
     let ends = graph.find_vertex(PAYER).zip(graph.find_vertex(payee)).map(Into::into);
     let model = shared.create_cost_model(&graph, ends, now, radio);
     let bounds = query.amount.to_bounds();
-    let [mut costs, max_costs] = bounds.map(|it| model.compute_payment_costs(&graph, payee, it));
+    let radio_costs = model.compute_radio_costs(&graph);
+    let [mut costs, max_costs] =
+        bounds.map(|it| model.compute_payment_costs(&graph, &radio_costs, payee, it));
     // A hop that can carry only some amounts of the range is a last resort.
     for (cost, max_cost) in costs.iter_mut().flatten().zip(max_costs.into_iter().flatten()) {
         match max_cost {

@@ -6,6 +6,7 @@ use meshpay_base::{Address, Instant, NodeKind};
 
 use super::{Mesh, Role};
 use crate::backbone::LINK_COST;
+use crate::id::KioskId;
 use crate::wire::packet::Endpoint;
 use crate::{Locator, PathEstimate};
 
@@ -43,7 +44,8 @@ impl Mesh {
         locator: Option<Locator>,
     ) -> PathEstimate {
         let direct = self.links.iter_neighbors().filter(|neighbor| neighbor.address == destination);
-        self.estimate_path_with(now, destination, locator, direct.map(|it| it.is_radio).min())
+        let is_radio = direct.map(|it| it.is_radio).min();
+        self.estimate_path_with(now, destination, locator, is_radio, self.estimate_hop_latency())
     }
 
     /// [`Self::estimate_path`] for each of `destinations`, with one pass over the links.
@@ -51,10 +53,11 @@ impl Mesh {
         let mut links =
             Vec::from_iter(self.links.iter_neighbors().map(|it| (it.address, it.is_radio)));
         links.sort_unstable();
+        let hop_latency = self.estimate_hop_latency();
         let estimate = |&destination: &Address| {
             let first = links.get(links.partition_point(|link| link.0 < destination));
             let is_radio = first.filter(|link| link.0 == destination).map(|link| link.1);
-            self.estimate_path_with(now, destination, None, is_radio)
+            self.estimate_path_with(now, destination, None, is_radio, hop_latency)
         };
         destinations.iter().map(estimate).collect()
     }
@@ -66,10 +69,13 @@ impl Mesh {
         destination: Address,
         locator: Option<Locator>,
         is_radio: Option<bool>,
+        hop_latency: Duration,
     ) -> PathEstimate {
+        let estimate_hops =
+            |hop_count| PathEstimate::Live { latency: hop_latency * hop_count, hop_count };
         match is_radio {
             Some(false) => return PathEstimate::Live { latency: INTERNET_LATENCY, hop_count: 0 },
-            Some(true) => return self.estimate_hops(1),
+            Some(true) => return estimate_hops(1),
             None => {}
         }
         let location = self.peers.get(now, destination);
@@ -83,12 +89,16 @@ impl Mesh {
         {
             return PathEstimate::Unreachable;
         }
-        let contact_age = self.replicator.get_contact_age(now, destination);
-        let by_age = contact_age
-            .filter(|age| *age <= MAX_LIVE_AGE)
-            .map(|age| age.div_duration_f32(AGE_PER_LINK) as u32 + 1);
-        if self.presence.is_absent(&self.role, destination) && by_age.is_none() {
+        let by_age = || {
+            let contact_age = self.replicator.get_contact_age(now, destination);
+            let live_age = contact_age.filter(|age| *age <= MAX_LIVE_AGE);
+            live_age.map(|age| age.div_duration_f32(AGE_PER_LINK) as u32 + 1)
+        };
+        if self.presence.is_absent(&self.role, destination) && by_age().is_none() {
             return PathEstimate::Unreachable;
+        }
+        if let Some(hop_count) = self.count_hops_to_kiosk(destination.into()) {
+            return estimate_hops(hop_count);
         }
         let endpoint = self.resolve_endpoint(now, destination, locator);
         if self.has_lost_visitor(now, destination, endpoint) {
@@ -96,16 +106,7 @@ impl Mesh {
         }
         let observed_hop_count = location.hop_count.map(u32::from);
         let hop_count = match &self.role {
-            Role::Kiosk(kiosk) => {
-                let get_hop_count = |id| {
-                    kiosk
-                        .backbone
-                        .get_distance(id)
-                        .map(|cost| u32::from(cost / u16::from(LINK_COST)))
-                };
-                let phone_hop_count = || Some(get_hop_count(endpoint.kiosk?)? + 1);
-                get_hop_count(destination.into()).or_else(phone_hop_count)
-            }
+            Role::Kiosk(_) => endpoint.kiosk.and_then(|id| Some(self.count_hops_to_kiosk(id)? + 1)),
             Role::Phone(phone) => match (phone.get_presumed_home(), endpoint.kiosk) {
                 (Some(home), _) if home.kiosk == destination.into() => Some(home.hop_count.into()),
                 (Some(_), kiosk) if !self.replicator.is_probably_live(now, kiosk) => None,
@@ -124,8 +125,8 @@ impl Mesh {
         };
         let by_packet = observed_hop_count
             .filter(|_| matches!(self.role, Role::Phone(_)) && location.is_recently_live(now));
-        if let Some(hop_count) = hop_count.or_else(host_route).or(by_packet).or(by_age) {
-            return self.estimate_hops(hop_count);
+        if let Some(hop_count) = hop_count.or_else(host_route).or(by_packet).or_else(by_age) {
+            return estimate_hops(hop_count);
         }
         // A kiosk in the same cloud of phones would have offered itself.
         let is_cut_off = endpoint.get_phone().is_none() && self.get_kiosk_hop_count().is_none();
@@ -141,13 +142,18 @@ impl Mesh {
         }
     }
 
+    /// The links from this kiosk to the kiosk `id`, by its map.
+    fn count_hops_to_kiosk(&self, id: KioskId) -> Option<u32> {
+        let Role::Kiosk(kiosk) = &self.role else { return None };
+        Some(u32::from(kiosk.backbone.get_distance(id)? / u16::from(LINK_COST)))
+    }
+
     /// Whether this kiosk is where `phone` was last seen, and has no path to it any more.
     fn has_lost_visitor(&self, now: Instant, phone: Address, endpoint: Endpoint) -> bool {
         let Role::Kiosk(kiosk) = &self.role else { return false };
         // A phone names no kiosk until it has registered.
         let was_adjacent = || self.peers.get(now, phone).hop_count == Some(1);
         endpoint.kiosk.map_or_else(was_adjacent, |id| id == self.id)
-            && kiosk.backbone.get_distance(phone.into()).is_none()
             && kiosk.directory.find_remote(now, phone).is_none_or(|id| id == self.id)
             && self.find_host_link(now, phone).is_none()
             && !self.is_idle_visitor(now, phone)
@@ -231,11 +237,9 @@ impl Mesh {
         })
     }
 
-    fn estimate_hops(&self, hop_count: u32) -> PathEstimate {
+    fn estimate_hop_latency(&self) -> Duration {
         let min_latency =
             self.links.get_radio_rtt().unwrap_or(DEFAULT_RTT) / 2 + MIN_SERIALIZATION_TIME;
-        let hop_latency =
-            min_latency.max(self.links.estimate_round_trip(2 * TYPICAL_MESSAGE_BYTES) / 2);
-        PathEstimate::Live { latency: hop_latency * hop_count, hop_count }
+        min_latency.max(self.links.estimate_round_trip(2 * TYPICAL_MESSAGE_BYTES) / 2)
     }
 }

@@ -62,11 +62,13 @@ impl Plan {
         }
         let ends = graph.find_vertex(payer).zip(graph.find_vertex(payee)).map(Into::into);
         let model = step.shared.create_cost_model(&graph, ends, step.now, step.radio);
-        let mut costs = model.compute_payment_costs(&graph, payee, amount);
+        let radio_costs = model.compute_radio_costs(&graph);
+        let mut costs = model.compute_payment_costs(&graph, &radio_costs, payee, amount);
         if step.order.max_open_attempt_count == 1 && amount == step.order.amount {
             // A relay gives one funder only a share of its side.
             let wide = model.compute_payment_costs(
                 &graph,
+                &radio_costs,
                 payee,
                 Amount(amount.0.saturating_mul(FUNDING_SHARE_DIVISOR)),
             );

@@ -68,6 +68,11 @@ impl Candidate {
     pub fn get_key(&self) -> CandidateKey {
         CandidateKey { address: self.contact.key.to_address(), is_hub: self.is_hub }
     }
+
+    /// As a comparison with [`Self::get_key`], without the hash of an address.
+    pub fn is_at(&self, node: NodeKey, is_hub: bool) -> bool {
+        (self.contact.key, self.is_hub) == (node, is_hub)
+    }
 }
 
 /// A node that the user may pay.
@@ -199,7 +204,7 @@ impl ReservationPolicy {
         );
         let to_candidate_key =
             |key: NodeKey| CandidateKey { address: key.to_address(), is_hub: true };
-        let has_reservation = |key| funds.iter_usable(to_candidate_key(key)).next().is_some();
+        let has_reservation = |key| funds.iter_usable(key, true).next().is_some();
         // A hub that no listing names any more still pays through the other kiosks.
         keys.extend(
             funds.reservations.iter().filter(|view| view.is_routable).map(|view| view.peer),
@@ -210,22 +215,22 @@ impl ReservationPolicy {
             _ if has_reservation(key) => Some(EXISTING_HUB_FACTOR),
             _ => self.may_reserve(funds.time, to_candidate_key(key)).then_some(1.0),
         };
-        let mut hubs =
-            Vec::from_iter(keys.into_iter().filter_map(|key| Some((key, get_preference(key)?))));
+        let mut hubs = Vec::from_iter(keys.into_iter().filter_map(|key| {
+            let reaches = payees.iter().map(|payee| payee.estimate_reach(key, backbone_share));
+            Some((key, get_preference(key)?, Vec::from_iter(reaches)))
+        }));
         let mut candidates = Vec::new();
         while candidates.len() < MAX_HUB_COUNT {
-            let shares = hubs.iter().enumerate().map(|(index, &(key, preference))| {
-                let parts = payees.iter().map(|it| {
-                    it.share * it.compute_needed_part(it.estimate_reach(key, backbone_share))
-                });
+            let shares = hubs.iter().enumerate().map(|(index, (_, preference, reaches))| {
+                let parts = (payees.iter().zip(reaches))
+                    .map(|(payee, &reach)| payee.share * payee.compute_needed_part(reach));
                 let share: f32 = parts.sum();
                 (index, share, preference * share)
             });
             let Some((index, share, _)) = shares.max_by(|a, b| a.2.total_cmp(&b.2)) else { break };
-            let (key, _) = hubs.swap_remove(index);
+            let (key, _, reaches) = hubs.swap_remove(index);
             let (mut contact, mut is_speculative) = (None, true);
-            for payee in payees.iter_mut() {
-                let reach = payee.estimate_reach(key, backbone_share);
+            for (payee, reach) in payees.iter_mut().zip(reaches) {
                 payee.served_twice = payee.served_twice.max(reach.min(payee.served));
                 payee.served = payee.served.max(reach);
                 if payee.list_hubs().iter().any(|hub| hub.key == key) {

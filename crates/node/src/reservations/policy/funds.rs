@@ -3,8 +3,6 @@
 use meshpay_base::Timestamp;
 use meshpay_protocol::{Amount, NodeKey, ReservationId, ReservationPhase, ReservationView};
 
-use super::forecast::CandidateKey;
-
 /// Whether a wallet chose the reservation `id` by itself, and closes it when it needs the money.
 pub fn is_automatic_reservation(id: ReservationId) -> bool {
     id.get_tag().is_some()
@@ -48,10 +46,14 @@ impl Funds {
         balances.filter(|it| it.0 == peer).map(|it| it.1).sum()
     }
 
-    /// The reservations of `key` that are opening or open, the user's own too.
-    pub(super) fn iter_usable(&self, key: CandidateKey) -> impl Iterator<Item = &ReservationView> {
+    /// The reservations at `peer` that are opening or open, the user's own too.
+    pub(super) fn iter_usable(
+        &self,
+        peer: NodeKey,
+        is_hub: bool,
+    ) -> impl Iterator<Item = &ReservationView> {
         self.reservations.iter().filter(move |view| {
-            CandidateKey::from_view(view) == key
+            (view.peer, view.is_routable) == (peer, is_hub)
                 && matches!(view.phase, ReservationPhase::Opening | ReservationPhase::Open)
         })
     }

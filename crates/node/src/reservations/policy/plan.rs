@@ -102,7 +102,10 @@ impl ReservationPolicy {
         }
         let is_unfunded = |(candidate, bid): &(&Candidate, Bid)| {
             bid.held == Amount::ZERO
-                && plan.additions.iter().all(|it| it.candidate.get_key() != candidate.get_key())
+                && plan
+                    .additions
+                    .iter()
+                    .all(|it| !it.candidate.is_at(candidate.contact.key, candidate.is_hub))
         };
         plan.unfunded =
             bidders.into_iter().zip(bids).filter(is_unfunded).map(|(it, _)| it.clone()).collect();
@@ -113,7 +116,8 @@ impl ReservationPolicy {
     /// Returns `None` if no reservation may start to open at `candidate` now.
     fn make_bid(&self, funds: &Funds, candidate: &Candidate) -> Option<Bid> {
         let key = candidate.get_key();
-        let is_opening = funds.iter_usable(key).any(|view| view.phase == ReservationPhase::Opening);
+        let iter_usable = || funds.iter_usable(candidate.contact.key, candidate.is_hub);
+        let is_opening = iter_usable().any(|view| view.phase == ReservationPhase::Opening);
         let min_priority =
             self.record.attempts.get_min_priority(funds.time, key, self.coverage.reaches_town());
         // On slow or carried links, the messages of a reservation delay other payments.
@@ -126,7 +130,7 @@ impl ReservationPolicy {
         });
         (!is_opening && self.may_reserve(funds.time, key)).then_some(Bid {
             demand: candidate.demand,
-            held: funds.iter_usable(key).map(get_remainder).sum(),
+            held: iter_usable().map(get_remainder).sum(),
             priority: candidate.min_priority?.max(min_priority),
             is_speculative: candidate.is_speculative,
         })
@@ -152,8 +156,15 @@ impl ReservationPolicy {
         for view in views {
             let (key, remainder) = (CandidateKey::from_view(view), get_remainder(view));
             let is_kept = |it: &&ReservationView| plan.surplus.iter().all(|(id, _)| *id != it.id);
-            let held: Amount = funds.iter_usable(key).filter(is_kept).map(get_remainder).sum();
-            let demand = candidates.iter().find(|it| it.get_key() == key).map(|it| it.demand);
+            let held: Amount = funds
+                .iter_usable(view.peer, view.is_routable)
+                .filter(is_kept)
+                .map(get_remainder)
+                .sum();
+            let demand = candidates
+                .iter()
+                .find(|it| it.is_at(view.peer, view.is_routable))
+                .map(|it| it.demand);
             let gain = demand.map(|it| it.estimate_gain(held.saturating_sub(remainder), held));
             let expected_gain = prices.late_share * gain.unwrap_or(0.0);
             let tag = view.id.get_tag().expect("the reservation is automatic");

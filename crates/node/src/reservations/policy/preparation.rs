@@ -7,7 +7,6 @@ use meshpay_base::Instant;
 use meshpay_protocol::text::Contact;
 use meshpay_protocol::{Amount, NodeKey, ReservationPhase};
 
-use super::forecast::CandidateKey;
 use super::funds::get_remainder;
 use super::{Funds, Opening, ReservationPolicy};
 use crate::api::PlannedReservation;
@@ -118,7 +117,7 @@ impl ReservationPolicy {
     fn describe_holdings(&self, funds: &Funds, payee: NodeKey, is_hub: bool) -> PlannedReservation {
         let address = payee.to_address();
         let (opening, open): (Vec<_>, Vec<_>) = funds
-            .iter_usable(CandidateKey { address, is_hub })
+            .iter_usable(payee, is_hub)
             .partition(|view| view.phase == ReservationPhase::Opening);
         let opening = opening.into_iter().max_by_key(|view| view.capacity);
         PlannedReservation {
