@@ -25,6 +25,7 @@
 - [A phone away from its anchor was not found after a boot of the town](bindings-after-a-boot-of-the-town.md)
 - [A channel list from before the first boot rejected every peer](channel-list-from-init.md)
 - [The checker expected a second signature for a lock that was closed](checker-reopened-lock.md)
+- [A packet for a forgotten phone circled until its hop limit](circling-lookups.md)
 - [A long downtime left too little time for three visits in sequence](claim-period-after-a-downtime.md)
 - [A short contact redeemed nothing, and a restored vendor closed its reservations](claims-wait-for-a-poll.md)
 - [One replica's wrong clock moved the ledger's time (R7b)](clock-of-a-new-leader.md)

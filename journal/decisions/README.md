@@ -88,6 +88,7 @@
 - [Where the wallet reserves money](reservation-policy.md)
 - [Finding channel paths without a global map](route-discovery.md)
 - [Links that share a radio](shared-radio.md)
+- [Ten full days of `storm`: fewer packets, and a region for each thread](simulator-regions.md)
 - [How a payer slows down](source-control.md)
 - [Split payments (M1 to M3)](split-payments.md)
 - [Reading tables that spreadsheets saved](spreadsheet-input.md)

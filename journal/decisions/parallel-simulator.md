@@ -1,5 +1,7 @@
 # A simulator for 6,300 nodes and ten days
 
+The scheduler below was [replaced](simulator-regions.md).
+
 ## The problem
 
 Ten days have 81 million windows of 10.64 ms, so a run of 2 hours leaves 89 µs for each. The engine met at a barrier after every window and ran the link model on one thread.
@@ -75,7 +77,7 @@ The preparation of `storm` took 67 s for 948 s of work. With 32 threads, the pro
 **The limit** is the critical path: the real time with unlimited threads and a free scheduler. [A patch](parallel-simulator.patch) on d77854bd counts it, with `CRIT=1`. It runs one window per task,
 and starts each task at the latest virtual end of the tasks that may affect it, with their measured durations. The engine reaches 68 to 79% of that limit, and the limit misses the target.
 
-The path consists of long inshould put most cells next to each other, which would bring the barrier back. In `storm`, on one thread, 27,000 inputs in 300 s took over 150 µs: one per window, and a third of all work. Kiosks had 86% of them, and about 40% of their time
+The path consists of long inputs. In `storm`, on one thread, 27,000 inputs in 300 s took over 150 µs: one per window, and a third of all work. Kiosks had 86% of them, and about 40% of their time
 was the shortest paths and components of the kiosk map. The town is about ten cells wide, so an input that lasts longer than ten ordinary windows stops all of it.
 Shorter inputs at kiosks therefore gain more than any scheduler can.
 
