@@ -7,7 +7,11 @@
 use std::time::Duration;
 
 use meshpay_base::{Instant, NodeKind};
-use meshpay_protocol::{Amount, ChannelId, ChannelPhase, ChannelView, Engine, NodeKey};
+use meshpay_protocol::{
+    Amount, ChannelId, ChannelPhase, ChannelView, Engine, NodeKey, ReservationId,
+};
+
+use crate::reservations::policy::is_automatic_reservation;
 
 /// How often an offline wallet looks for money to move.
 const CHECK_INTERVAL: Duration = Duration::from_secs(3600);
@@ -21,7 +25,7 @@ pub(crate) enum PoolingStep {
     Open { kiosk: NodeKey, deposit: Amount },
     /// Raises the cumulative own deposit of channel `id` to `deposit`.
     Refill { id: ChannelId, deposit: Amount },
-    /// Closes the channel cooperatively.
+    /// Closes the channel cooperatively, and the automatic reservations that it funds.
     Close(ChannelId),
 }
 
@@ -60,7 +64,11 @@ pub(crate) fn plan_pooling(
         .saturating_sub(queued_amounts.chain([proposed_amount, kept_amount]).sum());
     // A peer with a kiosk channel keeps that one, since no wallet closes it by this policy.
     let closable_channels = (phone_channels.iter())
-        .filter(|it| get_own_funds(it) >= MIN_AMOUNT && !list_kiosks(it.peer).is_empty());
+        .filter(|it| get_own_funds(it) >= MIN_AMOUNT && !list_kiosks(it.peer).is_empty())
+        .filter(|it| {
+            it.locks.is_empty()
+                && list_funded_reservations(engine, it.id).into_iter().all(is_automatic_reservation)
+        });
 
     if let Some(target) = kiosk_channels.iter().max_by_key(|channel| channel.deposits.own) {
         let deposit = [target.deposits.own, target.deposits.get_queued_amount(), spare_amount];
@@ -88,6 +96,12 @@ pub(crate) fn plan_pooling(
     let source = closable_channels.max_by_key(|channel| channel.own_balance);
     let source = source.filter(|_| phone_channels.len() > 1 && !is_closing);
     Vec::from_iter(source.map(|channel| PoolingStep::Close(channel.id)))
+}
+
+/// Lists the wallet's reservations whose first hop is the channel `id`.
+pub(crate) fn list_funded_reservations(engine: &Engine, id: ChannelId) -> Vec<ReservationId> {
+    let ids = engine.iter_reservations().map(|view| view.id);
+    ids.filter(|&it| engine.find_funding_channel(it) == Some(id)).collect()
 }
 
 /// What this end holds of `channel`, with its funding locks.

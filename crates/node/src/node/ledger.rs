@@ -124,7 +124,7 @@ impl Node {
         }
         self.follow_sync(now.monotonic, result);
         if result == SyncResult::Applied {
-            self.pool_funds(now.monotonic);
+            self.pool_funds(now, store);
         }
         Ok(result != SyncResult::Unanswered)
     }

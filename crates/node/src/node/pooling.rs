@@ -1,10 +1,10 @@
 //! Carries out the steps of [`fund_pooling`](crate::fund_pooling).
 
-use meshpay_base::{Instant, NodeKind};
-use meshpay_protocol::{Amount, NodeKey, Refusal};
+use meshpay_base::{Instant, NodeKind, Now};
+use meshpay_protocol::{Amount, NodeKey, Refusal, Store};
 
 use super::Node;
-use crate::fund_pooling::{PoolingStep, PoolingTimer, plan_pooling};
+use crate::fund_pooling::{PoolingStep, PoolingTimer, list_funded_reservations, plan_pooling};
 use crate::ledger_sync::LedgerRequest;
 use crate::peers::control_sender::KeySources;
 
@@ -12,19 +12,19 @@ impl Node {
     /// Asks a gateway for a view if money should move. Only its answer shows that a close would end.
     pub(super) fn request_pooling_view(&mut self, now: Instant) {
         self.pooling_timer = Some(PoolingTimer::start(now));
-        if self.ledger_sync.get_forwarding_time().is_none()
-            && !self.ledger_sync.has_forwarded_sync()
-            && !self.list_pooling_steps().is_empty()
-        {
-            self.ledger_sync.request_forwarded_sync(now);
+        let is_requested = self.ledger_sync.has_forwarded_sync()
+            || self.ledger_sync.iter_queued_requests().next().is_some();
+        // Without a queued request, the search for a gateway would back off to one query a day.
+        if !is_requested && !self.list_pooling_steps().is_empty() {
+            self.ledger_sync.queue_request(now, None, LedgerRequest::Synchronize);
         }
     }
 
     /// Starts the steps that are due after a view that a gateway has delivered.
-    pub(super) fn pool_funds(&mut self, now: Instant) {
+    pub(super) fn pool_funds(&mut self, now: Now, store: &dyn Store) {
         for step in self.list_pooling_steps() {
             // The next view repeats a refused step.
-            self.start_pooling_step(now, step).ok();
+            self.start_pooling_step(now, store, step).ok();
         }
     }
 
@@ -48,17 +48,28 @@ impl Node {
         })
     }
 
-    fn start_pooling_step(&mut self, now: Instant, step: PoolingStep) -> Result<(), Refusal> {
+    fn start_pooling_step(
+        &mut self,
+        now: Now,
+        store: &dyn Store,
+        step: PoolingStep,
+    ) -> Result<(), Refusal> {
         match step {
             PoolingStep::Open { kiosk, deposit } => {
                 let opening =
                     self.engine.make_opening((kiosk, NodeKind::Kiosk), deposit, Amount::ZERO)?;
                 self.transport.remember_key(kiosk);
-                self.ledger_sync.queue_request(now, None, LedgerRequest::Open(opening));
+                self.ledger_sync.queue_request(now.monotonic, None, LedgerRequest::Open(opening));
                 Ok(())
             }
             PoolingStep::Refill { id, deposit } => self.engine.refill_channel(id, deposit),
             PoolingStep::Close(id) => {
+                // Their money would otherwise stay pending at the ledger until they expire.
+                self.call_reservations(now, store, |engine, reservations, _, context| {
+                    for reservation_id in list_funded_reservations(engine, id) {
+                        reservations.close_reservation(engine, context, reservation_id);
+                    }
+                });
                 self.town.enrollment.revoke_consent(&mut self.engine, id);
                 self.engine.close_channel(id, false)
             }

@@ -41,6 +41,7 @@ impl Town<'_> {
         if !self.pools_funds {
             return Ok(());
         }
+        self.record_started_closes();
         self.is_flushing_requests = true;
         for _ in 0..FLUSH_ROUND_COUNT {
             for node in self.iter_nodes() {
@@ -49,6 +50,7 @@ impl Town<'_> {
             self.run_for(ROUND_US)?;
         }
         self.is_flushing_requests = false;
+        self.record_started_closes();
         let pairs = self.channels.iter().map(|channel| (channel.node_a, channel.node_b));
         let pairs = self.drain_pairs.add_pairs(pairs);
         self.add_drain_contacts(pairs);

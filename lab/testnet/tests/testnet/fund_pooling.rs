@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use meshpay_base::NodeKind;
 use meshpay_node::RefillOptions;
+use meshpay_node::api::Request;
 use meshpay_protocol::ChannelView;
 use meshpay_testnet::{DEPOSIT_CENTS, DiskState, NodeIndex, Setup, TestNetwork};
 
@@ -91,7 +92,7 @@ fn account_keeps_the_users_minimum() {
     let mut network = start_town(RefillOptions { min_account_cents: 2000, ..POOLING }, &[]);
     fund_account(&mut network, RELATIVE, 5000);
     run_window(&mut network);
-    network.send_request(RELATIVE, meshpay_node::api::Request::SyncLedger).ok();
+    network.send_request(RELATIVE, Request::SyncLedger).ok();
     run_window(&mut network);
     assert_eq!(list_balances(&mut network, RELATIVE), [(NodeKind::Kiosk, DEPOSIT_CENTS + 3000)]);
 }
@@ -112,4 +113,24 @@ fn nothing_moves_by_default_or_without_a_gateway_or_with_a_direct_connection() {
         let balances = list_balances(&mut network, DEPENDANT);
         assert_eq!(balances, [(NodeKind::Phone, DEPOSIT_CENTS); 2], "{options:?} {has_window}");
     }
+}
+
+#[test]
+fn channel_that_funds_a_reservation_of_the_user_stays_open() {
+    let mut network = start_town(POOLING, &[RELATIVE, FRIEND]);
+    network.open_reservation(DEPENDANT, VENDOR, 1000);
+    (0..4).for_each(|_| run_window(&mut network));
+    let balances = list_balances(&mut network, DEPENDANT);
+    assert!(balances.contains(&(NodeKind::Kiosk, DEPOSIT_CENTS)), "{balances:?}");
+    assert_eq!(balances.len(), 2, "{balances:?}");
+}
+
+#[test]
+fn money_of_an_automatic_reservation_moves_with_its_channel() {
+    let mut network = start_town(POOLING, &[RELATIVE, FRIEND]);
+    network.prepare_reservation(DEPENDANT, VENDOR);
+    let request = Request::SetAutomaticReservations { is_enabled: false };
+    network.send_request(DEPENDANT, request).unwrap();
+    (0..4).for_each(|_| run_window(&mut network));
+    assert_eq!(list_balances(&mut network, DEPENDANT), [(NodeKind::Kiosk, 2 * DEPOSIT_CENTS)]);
 }
