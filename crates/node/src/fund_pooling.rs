@@ -25,7 +25,7 @@ pub(crate) enum PoolingStep {
     Open { kiosk: NodeKey, deposit: Amount },
     /// Raises the cumulative own deposit of channel `id` to `deposit`.
     Refill { id: ChannelId, deposit: Amount },
-    /// Closes the channel cooperatively, and the automatic reservations that it funds.
+    /// Closes the channel cooperatively.
     Close(ChannelId),
 }
 
@@ -98,8 +98,16 @@ pub(crate) fn plan_pooling(
     Vec::from_iter(source.map(|channel| PoolingStep::Close(channel.id)))
 }
 
+/// Lists the automatic reservations whose first hop either end has begun to close. Their money would stay
+/// pending at the ledger until they expire.
+pub(crate) fn list_stranded_reservations(engine: &Engine) -> Vec<ReservationId> {
+    let channels = engine.iter_channels().filter(|channel| !channel.is_usable());
+    let ids = channels.flat_map(|channel| list_funded_reservations(engine, channel.id));
+    ids.filter(|&id| is_automatic_reservation(id)).collect()
+}
+
 /// Lists the wallet's reservations whose first hop is the channel `id`.
-pub(crate) fn list_funded_reservations(engine: &Engine, id: ChannelId) -> Vec<ReservationId> {
+fn list_funded_reservations(engine: &Engine, id: ChannelId) -> Vec<ReservationId> {
     let ids = engine.iter_reservations().map(|view| view.id);
     ids.filter(|&it| engine.find_funding_channel(it) == Some(id)).collect()
 }

@@ -4,7 +4,7 @@ use meshpay_base::{Instant, NodeKind, Now};
 use meshpay_protocol::{Amount, NodeKey, Refusal, Store};
 
 use super::Node;
-use crate::fund_pooling::{PoolingStep, PoolingTimer, list_funded_reservations, plan_pooling};
+use crate::fund_pooling::{PoolingStep, PoolingTimer, list_stranded_reservations, plan_pooling};
 use crate::ledger_sync::LedgerRequest;
 use crate::peers::control_sender::KeySources;
 
@@ -24,7 +24,14 @@ impl Node {
     pub(super) fn pool_funds(&mut self, now: Now, store: &dyn Store) {
         for step in self.list_pooling_steps() {
             // The next view repeats a refused step.
-            self.start_pooling_step(now, store, step).ok();
+            self.start_pooling_step(now.monotonic, step).ok();
+        }
+        if self.pooling_timer.is_some() {
+            self.call_reservations(now, store, |engine, reservations, _, context| {
+                for id in list_stranded_reservations(engine) {
+                    reservations.close_reservation(engine, context, id);
+                }
+            });
         }
     }
 
@@ -48,28 +55,17 @@ impl Node {
         })
     }
 
-    fn start_pooling_step(
-        &mut self,
-        now: Now,
-        store: &dyn Store,
-        step: PoolingStep,
-    ) -> Result<(), Refusal> {
+    fn start_pooling_step(&mut self, now: Instant, step: PoolingStep) -> Result<(), Refusal> {
         match step {
             PoolingStep::Open { kiosk, deposit } => {
                 let opening =
                     self.engine.make_opening((kiosk, NodeKind::Kiosk), deposit, Amount::ZERO)?;
                 self.transport.remember_key(kiosk);
-                self.ledger_sync.queue_request(now.monotonic, None, LedgerRequest::Open(opening));
+                self.ledger_sync.queue_request(now, None, LedgerRequest::Open(opening));
                 Ok(())
             }
             PoolingStep::Refill { id, deposit } => self.engine.refill_channel(id, deposit),
             PoolingStep::Close(id) => {
-                // Their money would otherwise stay pending at the ledger until they expire.
-                self.call_reservations(now, store, |engine, reservations, _, context| {
-                    for reservation_id in list_funded_reservations(engine, id) {
-                        reservations.close_reservation(engine, context, reservation_id);
-                    }
-                });
                 self.town.enrollment.revoke_consent(&mut self.engine, id);
                 self.engine.close_channel(id, false)
             }

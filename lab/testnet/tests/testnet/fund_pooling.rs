@@ -128,9 +128,14 @@ fn channel_that_funds_a_reservation_of_the_user_stays_open() {
 #[test]
 fn money_of_an_automatic_reservation_moves_with_its_channel() {
     let mut network = start_town(POOLING, &[RELATIVE, FRIEND]);
+    network.pay_invoice(DEPENDANT, RELATIVE, 1000);
+    network.pay_invoice(DEPENDANT, FRIEND, 1000);
     network.prepare_reservation(DEPENDANT, VENDOR);
     let request = Request::SetAutomaticReservations { is_enabled: false };
     network.send_request(DEPENDANT, request).unwrap();
     (0..4).for_each(|_| run_window(&mut network));
-    assert_eq!(list_balances(&mut network, DEPENDANT), [(NodeKind::Kiosk, 2 * DEPOSIT_CENTS)]);
+    assert_eq!(
+        list_balances(&mut network, DEPENDANT),
+        [(NodeKind::Kiosk, 2 * DEPOSIT_CENTS - 2000)]
+    );
 }
