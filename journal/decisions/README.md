@@ -47,6 +47,7 @@
 - [Floods of packets, replicas and locks](jamming.md)
 - [Routes between kiosks](kiosk-routing.md)
 - [How the ledger decides a close](ledger-disputes.md)
+- [Ledger syncs over the mesh](ledger-over-the-mesh.md)
 - [Recovery by statements, instead of an incremental repair](ledger-recovery.md)
 - [The ledger runs on Raft, and catches up after every boot](ledger-replication.md)
 - [One entry point for the ledger](ledger-state-machine.md)
