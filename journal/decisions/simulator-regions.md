@@ -37,7 +37,14 @@ The profile is flat, since most inputs relay one packet, and wait for memory. A 
 
 At full size, with the new engine, the first hour took 17 to 25 ms a simulated second with the first change and the counters, and 13 to 15 with the first four. With the fifth, the pauses below,
 other changes of the project and a timer on each input, it took 12 to 17, so no further gain is shown.
-The limit on copies slows the detection of a neighbor that drops only packets for which no customer waits, where most packets are undeliverable anyway. That cost was not measured.
+The limit on copies slows the detection of a neighbor that drops only packets for which no customer waits, where most packets are undeliverable anyway. The delay was not measured.
+Counter and remote payments on time, in percent, one run each:
+
+| town | without the limit | with it |
+| --- | --- | --- |
+| `port-halder` at 840 nodes, with 4 kiosks that drop packets | 76.2, 78.0 | 75.6, 78.0 |
+| `storm` at 315 nodes for 3 hours, with 2 such kiosks | 83.3, 65.5 | 83.6, 66.5 |
+| a burst of payments at 1,890 nodes, all honest | 86.6, 54.6 | 86.9, 54.7 |
 
 ## The engine
 
