@@ -74,6 +74,7 @@
 - [One plan by expected use](plan-by-expected-use.md)
 - [Power modes and the mailbox](power-modes.md)
 - [Preparing for an outage](preparation.md)
+- [Private channels with vendors](private-channels.md)
 - [Messages that name neither end](private-messages.md)
 - [Probe before locking, or lock at once](probe-before-lock.md)
 - [Quotes that the payment contradicted](quote-verdicts.md)
@@ -103,6 +104,7 @@
 - [Which tests a newcomer runs](test-tiers.md)
 - [Enrollment without custody, and `town check`](town-enrollment.md)
 - [The town generator](town-generator.md)
+- [The town's planner](town-planner.md)
 - [The town's status at a kiosk](town-status.md)
 - [Checking virtual channels on the real code](virtual-channel-checks.md)
 - [One receipt, one total, several reservations](voucher-binding.md)
