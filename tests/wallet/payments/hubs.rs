@@ -259,7 +259,6 @@ fn payment_id_pays_once_after_the_funder_has_lost_its_disk() {
 
 #[test]
 #[ignore = "slow"]
-#[should_panic(expected = "the payment to an address waits for the absent peer")]
 fn hub_channels_pay_an_address_together_while_a_wider_channel_is_out_of_reach() {
     let mut network = start_market();
     let hub = network.nodes[HUB].get_address();

@@ -30,7 +30,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use meshpay_base::{Instant, NodeKind, Timestamp};
+use meshpay_base::{Address, Instant, NodeKind, Timestamp};
 use meshpay_protocol::text::Contact;
 use meshpay_protocol::{
     Amount, AutomaticTag, FailureReason, FundingPriority, NodeKey, Party, Payment, PaymentId,
@@ -123,6 +123,8 @@ pub(crate) struct ReservationPolicy {
     sampled_at: Option<Instant>,
     /// Whether the latest plan saw a channel with a kiosk.
     has_kiosk_channel: bool,
+    /// The phones with which that plan saw a channel.
+    phone_peers: Vec<Address>,
     plan_at: Option<Instant>,
     planned_at: Option<Instant>,
     /// No plan is made before this time.
@@ -148,6 +150,7 @@ impl ReservationPolicy {
             coverage: Coverage::Unknown,
             sampled_at: None,
             has_kiosk_channel: false,
+            phone_peers: Vec::new(),
             plan_at: None,
             planned_at: None,
             paused_until: Instant(0),
@@ -216,6 +219,11 @@ impl ReservationPolicy {
     /// Whether the wallet expects enough late purchases to open reservations.
     fn is_reserving(&self, time: Timestamp) -> bool {
         self.is_enabled() && self.estimate_late_share(time) >= MIN_LATE_SHARE
+    }
+
+    fn record_peers(&mut self, funds: &Funds) {
+        self.has_kiosk_channel = !funds.kiosk_peers.is_empty();
+        self.phone_peers = funds.iter_phone_peers().map(|key| key.to_address()).collect();
     }
 
     fn record_coverage(&mut self, (now, time): (Instant, Timestamp), coverage: Coverage) {
@@ -336,15 +344,23 @@ impl ReservationPolicy {
         let attempts = &mut self.record.attempts;
         match view.phase {
             ReservationPhase::Open => attempts.reset_delay(key),
-            ReservationPhase::Failed(FailureReason::HopFailed { receiver, cause, .. })
+            ReservationPhase::Failed(FailureReason::HopFailed { sender, receiver, cause })
                 if super::is_lack_of_room(cause) =>
             {
                 // A higher priority is admitted further, and is earned by a smaller amount.
                 let next = FundingPriority::ALL.into_iter().find(|it| *it > tag.priority);
-                attempts.raise_priority(time, key, next.unwrap_or(FundingPriority::High));
+                let min_priority = next.unwrap_or(FundingPriority::High);
+                attempts.raise_priority(time, key, min_priority);
                 // The routes to all hubs start alike.
                 if let Some(next) = next.filter(|_| key.is_hub && receiver != Party::Payee) {
                     attempts.raise_priority(time, CandidateKey::ANY_HUB, next);
+                }
+                // Without a kiosk channel, the routes to all payees pass the same few phones.
+                if !self.has_kiosk_channel
+                    && receiver != Party::Payee
+                    && matches!(sender, Party::Relay(relay) if self.phone_peers.contains(&relay))
+                {
+                    attempts.raise_priority(time, CandidateKey::ANY_PAYEE, min_priority);
                 }
                 match next {
                     Some(_) => attempts.reset_delay(key),
@@ -362,7 +378,7 @@ impl ReservationPolicy {
     /// Makes a new plan, and returns its first actions.
     fn run_plan(&mut self, now: Instant, funds: &Funds) -> Vec<Action> {
         self.planned_at = Some(now);
-        self.has_kiosk_channel = !funds.kiosk_peers.is_empty();
+        self.record_peers(funds);
         let (time, is_reserving) = (funds.time, self.is_reserving(funds.time));
         self.plan_at = None;
         if !is_reserving && funds.iter_automatic().next().is_none() {
@@ -373,7 +389,7 @@ impl ReservationPolicy {
         // Over the internet, a failed search is repeated once the routing table has grown.
         self.plan_at =
             Some(now + if is_following_up { 10 * ONLINE_PLAN_DELAY } else { PLAN_INTERVAL });
-        let plan = self.build_plan(funds, self.estimate_late_share(time));
+        let plan = self.build_plan(funds, self.estimate_late_share(time), false);
         self.values = plan.values;
 
         let mut actions = Vec::new();
@@ -404,7 +420,7 @@ impl ReservationPolicy {
     fn handle_yield_request(&mut self, funds: &Funds, id: ReservationId) -> Option<Action> {
         let view = funds.iter_automatic().find(|view| view.id == id)?;
         let (time, key) = (funds.time, CandidateKey::from_view(view));
-        self.values = self.build_plan(funds, self.estimate_late_share(time)).values;
+        self.values = self.build_plan(funds, self.estimate_late_share(time), false).values;
         self.record.attempts.raise_priority(time, key, FundingPriority::High);
         (*self.values.get(&id)? < 1.0).then(|| {
             self.record.attempts.extend_delay(time, key);

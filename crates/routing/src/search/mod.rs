@@ -552,11 +552,12 @@ impl Strategy {
     }
 }
 
-/// Whether a customer waits, and the own channels with a live path cover the amount only together.
+/// Whether the own channels with a live path cover the amount only together. A deferred payment
+/// rather waits for the absent peer, since no probe may reach its payee.
 fn lacks_live_channel(step: &SearchContext<'_>, plan: &Plan) -> bool {
     let live = step.iter_own_channels().filter(|own| own.is_usable && plan.may_be_live(own.peer));
     let (widest, total) = live.fold((Amount::ZERO, Amount::ZERO), |(widest, total), own| {
         (widest.max(own.outbound), total.saturating_add(own.outbound))
     });
-    step.schedule.is_interactive && widest < step.order.amount && step.order.amount < total
+    !step.schedule.is_deferred && widest < step.order.amount && step.order.amount < total
 }

@@ -145,6 +145,21 @@ fn payment_is_split_among_hub_channels_at_one_hub_and_at_two() {
 }
 
 #[test]
+fn payment_to_an_address_is_split_among_hubs_while_a_wider_channel_is_out_of_reach() {
+    let mut network = start_market();
+    for hub in [HUB, SECOND_HUB] {
+        network.open_hub_channel(PAYER, hub, HUB_CENTS / 2);
+    }
+    network.stop_node(RELAY);
+    network.advance_time(Duration::from_secs(30));
+    let address = network.get_address(VENDOR);
+    let request = network.build_pay_request(&address, Some(HUB_CENTS * 3 / 4));
+    let status = network.send_payment(PAYER, request).status;
+    let PaymentStatus::Saved { path: Some(path), .. } = status else { panic!("{status:?}") };
+    assert_eq!(path.parts.len(), 2);
+}
+
+#[test]
 fn max_fee_covers_the_hub_and_the_relays_under_it() {
     let mut network = start_market();
     network.open_hub_channel(PAYER, HUB, HUB_CENTS);

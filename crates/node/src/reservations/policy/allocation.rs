@@ -10,6 +10,8 @@ use meshpay_protocol::{Amount, FundingPriority};
 const HORIZON_PURCHASE_COUNT: f32 = 3.0;
 /// The payments that the unreserved balance must cover in that time, with remote and relayed ones.
 const BALANCE_PAYMENT_COUNT: f32 = 4.0;
+/// The payments of a relay's phone peers that need its balance, as a multiple of its own payments.
+const RELAYED_SHARE: f32 = 1.0;
 /// The variance of the logarithm of an amount.
 const AMOUNT_VARIANCE: f32 = 1.0;
 /// The least share of the purchases that reserving the whole wallet would have to pay. It stands for
@@ -85,6 +87,8 @@ pub(super) struct Prices {
     pub late_share: f32,
     /// Whether the wallet has seen that its live routes reach the town.
     pub reaches_town: bool,
+    /// Whether other phones pay and reserve through the wallet's balance.
+    pub is_relay: bool,
 }
 
 impl Prices {
@@ -100,7 +104,8 @@ impl Prices {
         let demand = Demand { share, typical_amount: self.typical_amount };
         // The gain of the first steps is flat, so a small balance has the price of those.
         let end = balance.max(self.typical_amount);
-        (1.0 - self.late_share) * demand.estimate_gain(end.saturating_sub(self.typical_amount), end)
+        let use_share = 1.0 - self.late_share + if self.is_relay { RELAYED_SHARE } else { 0.0 };
+        use_share * demand.estimate_gain(end.saturating_sub(self.typical_amount), end)
     }
 }
 

@@ -50,8 +50,8 @@ impl Attempts {
         is_connected: bool,
     ) -> FundingPriority {
         let lifetime = if is_connected { CONNECTED_PRIORITY_LIFETIME } else { PRIORITY_LIFETIME };
-        let keys = [key].into_iter().chain(key.is_hub.then_some(CandidateKey::ANY_HUB));
-        let entries = keys.filter_map(|key| self.0.get(&key));
+        let shared_key = if key.is_hub { CandidateKey::ANY_HUB } else { CandidateKey::ANY_PAYEE };
+        let entries = [key, shared_key].into_iter().filter_map(|key| self.0.get(&key));
         let current = entries.filter(|entry| time < entry.refused_at + lifetime);
         current.map(|entry| entry.min_priority).max().unwrap_or_default()
     }

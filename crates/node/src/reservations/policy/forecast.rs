@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meshpay_base::{Address, Timestamp};
+use meshpay_base::Address;
 use meshpay_protocol::text::Contact;
 use meshpay_protocol::{FundingPriority, NodeKey, ReservationView};
 use minicbor::{Decode, Encode};
@@ -24,6 +24,9 @@ const UNLISTED_DISCOUNT: f32 = 0.6;
 const CONTACT_SHARE: f32 = 0.12;
 /// The probability that a hub fails although it is in reach. This makes a second hub useful.
 const HUB_FAILURE_PROBABILITY: f32 = 0.1;
+/// The same for a wallet without a kiosk channel. Its hubs also serve distant vendors, and so fail
+/// whenever they are cut off from the other kiosks.
+const RELAYED_HUB_FAILURE_PROBABILITY: f32 = 0.4;
 /// While the kiosks reach each other, any hub pays a vendor through that vendor's hubs with this
 /// probability, and a payee without a listing with the second.
 const RELAYED_REACH: f32 = 0.9;
@@ -45,8 +48,9 @@ pub(crate) struct CandidateKey {
 }
 
 impl CandidateKey {
-    /// Stands for what holds for every hub.
+    /// These stand for what holds for every hub, and for every payee.
     pub const ANY_HUB: Self = Self { address: Address([0; 6]), is_hub: true };
+    pub const ANY_PAYEE: Self = Self { is_hub: false, ..Self::ANY_HUB };
 
     pub fn from_view(view: &ReservationView) -> Self {
         Self { address: view.peer.to_address(), is_hub: view.is_routable }
@@ -85,6 +89,8 @@ struct Payee<'a> {
     /// The parts of its purchases that at least one, and at least two, of the chosen hubs can pay.
     served: f32,
     served_twice: f32,
+    /// The part of `served` that a single hub fails to pay.
+    hub_failure_probability: f32,
 }
 
 impl Payee<'_> {
@@ -96,7 +102,7 @@ impl Payee<'_> {
     /// reach at the same times, so a second one mostly replaces a failed first.
     fn compute_needed_part(&self, reach: f32) -> f32 {
         (reach - self.served).max(0.0)
-            + HUB_FAILURE_PROBABILITY * (reach.min(self.served) - self.served_twice).max(0.0)
+            + self.hub_failure_probability * (reach.min(self.served) - self.served_twice).max(0.0)
     }
 
     /// Returns the part of this payee's purchases that the hub `key` can pay.
@@ -121,7 +127,7 @@ impl ReservationPolicy {
         let history = &self.record.history;
         let min_balance = history.get_typical_amount().0.saturating_mul(MIN_CHANNEL_STEP_COUNT);
         let has_channel = |key: NodeKey| funds.get_channel_balance(key).0 >= min_balance;
-        let mut payees = self.list_payees(funds.time);
+        let mut payees = self.list_payees(funds);
         payees.retain(|payee| payee.contact.key != self.own_key && !has_channel(payee.contact.key));
         let mut candidates = match self.options.use_hubs {
             true => self.choose_hubs(funds, &mut payees, has_channel),
@@ -148,8 +154,12 @@ impl ReservationPolicy {
     }
 
     /// Weighs the user's purchases, the vendors' listings and the frequent contacts.
-    fn list_payees(&self, time: Timestamp) -> Vec<Payee<'_>> {
-        let record = &self.record;
+    fn list_payees(&self, funds: &Funds) -> Vec<Payee<'_>> {
+        let (record, time) = (&self.record, funds.time);
+        let hub_failure_probability = match funds.kiosk_peers.is_empty() {
+            true => RELAYED_HUB_FAILURE_PROBABILITY,
+            false => HUB_FAILURE_PROBABILITY,
+        };
         let listings = Vec::from_iter(record.directory.iter_others());
         let mut payees = BTreeMap::new();
         // A saved address has the newer routing hints, since the user has scanned it.
@@ -163,7 +173,15 @@ impl ReservationPolicy {
             let has_paid = record.history.has_paid(contact.key.to_address());
             payees.insert(
                 contact.key,
-                Payee { contact, listing, has_paid, share: 0.0, served: 0.0, served_twice: 0.0 },
+                Payee {
+                    contact,
+                    listing,
+                    has_paid,
+                    share: 0.0,
+                    served: 0.0,
+                    served_twice: 0.0,
+                    hub_failure_probability,
+                },
             );
         }
         let reserves_ahead = self.options.reserve_ahead && record.history.is_buyer(self.kind);

@@ -46,6 +46,20 @@ impl Funds {
         balances.filter(|it| it.0 == peer).map(|it| it.1).sum()
     }
 
+    /// Returns the part of `balance` that needs no other phone, or all of it without a kiosk channel.
+    pub(super) fn get_live_balance(&self) -> Amount {
+        if self.kiosk_peers.is_empty() {
+            return self.balance;
+        }
+        let balances = self.channel_balances.iter();
+        balances.filter(|it| self.kiosk_peers.contains(&it.0)).map(|it| it.1).sum()
+    }
+
+    /// Iterates over the channel peers that are phones.
+    pub(super) fn iter_phone_peers(&self) -> impl Iterator<Item = NodeKey> {
+        self.channel_balances.iter().map(|it| it.0).filter(|key| !self.kiosk_peers.contains(key))
+    }
+
     /// The reservations at `peer` that are opening or open, the user's own too.
     pub(super) fn iter_usable(
         &self,

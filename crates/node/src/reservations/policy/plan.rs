@@ -8,7 +8,7 @@ use meshpay_protocol::{
     Amount, AutomaticTag, FundingPriority, ReservationId, ReservationPhase, ReservationView,
 };
 
-use super::allocation::{Bid, Budget, Prices, allocate_budget};
+use super::allocation::{Bid, Budget, Grant, Prices, allocate_budget};
 use super::forecast::{Candidate, CandidateKey};
 use super::funds::{get_remainder, get_unspent, take_percent};
 use super::{Coverage, Funds, MIN_LATE_SHARE, Opening, ReservationPolicy};
@@ -28,6 +28,9 @@ const MIN_SIZE_PERCENT: u64 = 50;
 const MIN_HUB_SIZE_PERCENT: u64 = 200;
 /// A reservation is closed if its gain is this many times below the price.
 const CLOSE_FACTOR: f32 = 3.0;
+/// Reservations are closed for the balance only while that is below this share of them. Some vendors of
+/// a connected town are cut off, and a payment that lacks money closes what it needs.
+const MIN_BALANCE_PERCENT: u64 = 50;
 /// Until this age, a reservation is valued as if all routes could fail again.
 const OUTAGE_MEMORY: Duration = Duration::from_secs(4 * 86_400);
 
@@ -59,57 +62,89 @@ pub(super) struct Plan {
     pub values: BTreeMap<ReservationId, f32>,
 }
 
+/// Returns the reservation that gives `candidate` its `grant`, unless that is too small.
+fn make_addition(
+    funds: &Funds,
+    budget: Budget,
+    candidate: &Candidate,
+    bid: Bid,
+    grant: &Grant,
+) -> Option<Addition> {
+    let (refill_percent, size_percent) = match candidate.is_hub {
+        true => (MIN_HUB_REFILL_PERCENT, MIN_HUB_SIZE_PERCENT),
+        false => (MIN_REFILL_PERCENT, MIN_SIZE_PERCENT),
+    };
+    let max_balance = funds.channel_balances.iter().map(|it| it.1).max().unwrap_or_default();
+    let capacity = grant.amount.min(take_percent(max_balance, 100 - FEE_MARGIN_PERCENT));
+    // A channel peer's route would be that channel, which pays it anyway.
+    (capacity > funds.get_channel_balance(candidate.contact.key)
+        && capacity >= take_percent(bid.held, refill_percent)
+        && capacity >= take_percent(bid.demand.typical_amount, size_percent).min(budget.max_held))
+    .then(|| Addition { candidate: candidate.clone(), capacity, priority: grant.priority })
+}
+
 impl ReservationPolicy {
     /// Plans for a town in which `late_share` of the purchases have no timely live route.
-    pub(super) fn build_plan(&self, funds: &Funds, late_share: f32) -> Plan {
+    /// `expects_listings` is set if listings that name hubs may soon arrive.
+    pub(super) fn build_plan(
+        &self,
+        funds: &Funds,
+        late_share: f32,
+        expects_listings: bool,
+    ) -> Plan {
         let mut candidates = self.forecast_purchases(funds);
         if funds.kiosk_peers.is_empty() && late_share >= MIN_LATE_SHARE {
             // Without a kiosk channel, a hub is also the shorter route, so it pays timely purchases too.
             let hubs = candidates.iter_mut().filter(|candidate| candidate.is_hub);
             hubs.for_each(|hub| hub.demand.share /= late_share);
         }
-        let typical_amount = self.record.history.get_typical_amount();
+        // In a partition no channel has a live route, so money behind a phone is as useful as any.
+        let is_partitioned = self.coverage == Coverage::Partitioned;
+        let has_kiosk_channel = !funds.kiosk_peers.is_empty();
+        let balance = if is_partitioned { funds.balance } else { funds.get_live_balance() };
         let prices = Prices {
             total: funds.sum_total(),
-            typical_amount,
+            typical_amount: self.record.history.get_typical_amount(),
             late_share,
             reaches_town: self.coverage.reaches_town(),
+            is_relay: has_kiosk_channel
+                && !is_partitioned
+                && funds.iter_phone_peers().next().is_some(),
         };
-        let (bidders, bids): (Vec<&Candidate>, Vec<Bid>) =
+        let (bidders, mut bids): (Vec<&Candidate>, Vec<Bid>) =
             candidates.iter().filter_map(|it| Some((it, self.make_bid(funds, it)?))).unzip();
         let budget = self.compute_budget(funds);
-        let allocation = allocate_budget(&bids, prices, budget, funds.balance);
-
-        let mut plan = Plan::default();
-        let max_capacity = funds.channel_balances.iter().map(|it| it.1).max().unwrap_or_default();
-        let max_capacity = take_percent(max_capacity, 100 - FEE_MARGIN_PERCENT);
-        for grant in &allocation.grants {
-            let (candidate, bid) = (bidders[grant.bid_index], bids[grant.bid_index]);
-            let (refill_percent, size_percent) = match candidate.is_hub {
-                true => (MIN_HUB_REFILL_PERCENT, MIN_HUB_SIZE_PERCENT),
-                false => (MIN_REFILL_PERCENT, MIN_SIZE_PERCENT),
-            };
-            let capacity = grant.amount.min(max_capacity);
-            // A channel peer's route would be that channel, which pays it anyway.
-            if capacity > funds.get_channel_balance(candidate.contact.key)
-                && capacity >= take_percent(bid.held, refill_percent)
-                && capacity
-                    >= take_percent(bid.demand.typical_amount, size_percent).min(budget.max_held)
-            {
-                let (candidate, priority) = (candidate.clone(), grant.priority);
-                plan.additions.push(Addition { candidate, capacity, priority });
-            }
-        }
-        let is_unfunded = |(candidate, bid): &(&Candidate, Bid)| {
+        let allocate = |bids: &[Bid]| {
+            let allocation = allocate_budget(bids, prices, budget, balance);
+            let additions = allocation.grants.iter().filter_map(|grant| {
+                make_addition(funds, budget, bidders[grant.bid_index], bids[grant.bid_index], grant)
+            });
+            (Vec::from_iter(additions), allocation.unfunded_gain)
+        };
+        let (mut additions, mut unfunded_gain) = allocate(&bids);
+        let is_unfunded = |(candidate, bid): &(&&Candidate, &Bid)| {
             bid.held == Amount::ZERO
-                && plan
-                    .additions
+                && additions
                     .iter()
                     .all(|it| !it.candidate.is_at(candidate.contact.key, candidate.is_hub))
         };
-        plan.unfunded =
-            bidders.into_iter().zip(bids).filter(is_unfunded).map(|(it, _)| it.clone()).collect();
-        self.value_reservations(&mut plan, funds, &candidates, prices, allocation.unfunded_gain);
+        let unfunded = bidders.iter().zip(&bids).filter(is_unfunded).map(|(it, _)| (*it).clone());
+        let unfunded = unfunded.collect();
+
+        // A phone that relays has room for few purchases, and one hub pays most payees from that room.
+        let awaits_hub = expects_listings && self.options.use_hubs
+            || additions.iter().any(|addition| addition.candidate.is_hub)
+            || funds
+                .iter_automatic()
+                .any(|it| it.is_routable && it.phase == ReservationPhase::Opening);
+        if awaits_hub && !has_kiosk_channel && !is_partitioned {
+            for (bid, _) in bids.iter_mut().zip(&bidders).filter(|(_, bidder)| !bidder.is_hub) {
+                bid.priority = FundingPriority::High;
+            }
+            (additions, unfunded_gain) = allocate(&bids);
+        }
+        let mut plan = Plan { additions, unfunded, ..Plan::default() };
+        self.value_reservations(&mut plan, funds, &candidates, prices, unfunded_gain);
         plan
     }
 
@@ -148,9 +183,9 @@ impl ReservationPolicy {
         let mut views = Vec::from_iter(funds.iter_automatic());
         views.retain(|view| view.phase == ReservationPhase::Open);
         views.sort_by_key(|view| get_remainder(view));
-        let mut balance = funds.balance;
+        let mut balance = funds.get_live_balance();
         // Beyond the budget, a close makes no room.
-        let reserved: Amount = funds.reservations.iter().map(get_unspent).sum();
+        let mut reserved: Amount = funds.reservations.iter().map(get_unspent).sum();
         let mut unfunded_gain =
             if reserved <= self.get_total_budget(funds) { unfunded_gain } else { 0.0 };
         for view in views {
@@ -182,7 +217,8 @@ impl ReservationPolicy {
                 gain if tag.is_prepared || is_recent => gain.unwrap_or(f32::MAX),
                 _ => expected_gain,
             };
-            let balance_price = match prices.reaches_town {
+            let lacks_balance = balance < take_percent(reserved, MIN_BALANCE_PERCENT);
+            let balance_price = match prices.reaches_town && lacks_balance {
                 true => prices.compute_balance_price(balance),
                 false => 0.0,
             };
@@ -194,6 +230,7 @@ impl ReservationPolicy {
             if remainder == Amount::ZERO || is_useless || is_needed && self.is_enabled() {
                 plan.surplus.push((view.id, key));
                 balance = balance.saturating_add(remainder);
+                reserved = reserved.saturating_sub(remainder);
                 // The next plan sees whether the returned money suffices.
                 unfunded_gain = 0.0;
             }

@@ -41,7 +41,7 @@ impl ReservationPolicy {
         old_payees: Vec<Contact>,
     ) -> PreparationPlan {
         self.import_purchases(funds, purchases, old_payees);
-        self.has_kiosk_channel = !funds.kiosk_peers.is_empty();
+        self.record_peers(funds);
         self.record.prepared_at = Some(funds.time);
         self.record.attempts.reset_delays();
         let follow_up_at = now + MIN_FOLLOW_UP_DELAY + self.compute_jitter(FOLLOW_UP_SPREAD);
@@ -56,7 +56,10 @@ impl ReservationPolicy {
                 view.phase = ReservationPhase::Open;
             }
         }
-        let plan = self.build_plan(&opened_funds, self.assume_late_share(funds.time));
+        let expects_listings =
+            self.is_enabled() && self.record.directory.iter_others().next().is_none();
+        let plan =
+            self.build_plan(&opened_funds, self.assume_late_share(funds.time), expects_listings);
         let openings = plan.additions.into_iter().map(|addition| addition.into_opening(true));
         let mut reservations = Vec::from_iter(openings.map(|opening| {
             let planned = self.describe_holdings(funds, opening.contact.key, opening.is_hub);

@@ -20,6 +20,7 @@ const PRICE: Amount = Amount(400);
 const OWN_INDEX: u8 = 199;
 /// The other end of the wallet's channel.
 const PEER_INDEX: u8 = 200;
+const PHONE_INDEX: u8 = 201;
 const HUB: u8 = 100;
 const SECOND_HUB: u8 = 101;
 
@@ -37,6 +38,9 @@ struct Wallet {
     policy: ReservationPolicy,
     elapsed: Duration,
     balance: Amount,
+    peer_kind: NodeKind,
+    /// The balance of a second channel, with a phone. No reservation takes it.
+    phone_balance: Option<Amount>,
     reservations: Vec<ReservationView>,
     coverage: Coverage,
     /// Why a reservation fails, if it does.
@@ -76,6 +80,8 @@ impl Wallet {
             policy: create_policy(PolicyRecord::default()),
             elapsed: Duration::ZERO,
             balance: Amount(balance_cents),
+            peer_kind: NodeKind::Phone,
+            phone_balance: None,
             reservations: Vec::new(),
             coverage,
             find_failure: |_| None,
@@ -89,12 +95,14 @@ impl Wallet {
 
     fn get_funds(&self) -> Funds {
         let (balance, reservations) = (self.balance, self.reservations.clone());
+        let peer = create_contact(PEER_INDEX).key;
+        let phone_channel = self.phone_balance.map(|it| (create_contact(PHONE_INDEX).key, it));
         Funds {
             time: self.get_times().1,
-            balance,
-            channel_balances: vec![(create_contact(PEER_INDEX).key, balance)],
+            balance: balance.saturating_add(self.phone_balance.unwrap_or_default()),
+            channel_balances: [(peer, balance)].into_iter().chain(phone_channel).collect(),
             private_balances: Vec::new(),
-            kiosk_peers: Vec::new(),
+            kiosk_peers: Vec::from_iter((self.peer_kind == NodeKind::Kiosk).then_some(peer)),
             offered: reservations.iter().map(get_unspent).sum(),
             reservations,
         }
@@ -478,15 +486,58 @@ fn adverts_are_ignored_by_a_vendor_and_when_turned_off() {
 }
 
 #[test]
-fn connected_town_takes_prepared_money_back_only_from_a_wallet_that_lacks_it() {
-    let keeps_reservations = |balance_cents| {
-        let mut wallet = Wallet::new(balance_cents, Coverage::Online);
-        assert!(wallet.prepare(&[1, 1, 1, 2]) > 0);
+fn connected_town_takes_prepared_money_back_only_from_a_wallet_that_has_spent_its_balance() {
+    let keeps_reservations = |is_spent| {
+        let mut wallet = Wallet::new(5000, Coverage::Online);
+        wallet.peer_kind = NodeKind::Kiosk;
+        let added_cents = wallet.prepare(&[1, 1, 1, 2]);
+        assert!(added_cents > 0);
         wallet.coverage = Coverage::Connected;
+        if is_spent {
+            wallet.balance = Amount(100);
+        }
         wallet.replan();
-        wallet.sum_all_held() > 0
+        wallet.sum_all_held() == added_cents
     };
-    assert_eq!([5000, 100_000].map(keeps_reservations), [false, true]);
+    assert_eq!([false, true].map(keeps_reservations), [true, false]);
+}
+
+#[test]
+fn wallet_without_a_kiosk_channel_opens_its_hub_before_its_less_useful_reservations() {
+    let mut wallet = Wallet::new(50_000, Coverage::Online);
+    wallet.prepare(&[1, 2, 3, 4, 5, 6]);
+    wallet.receive_adverts((1..=10).map(|index| create_advert(index, 50, &[(HUB, 60)])));
+    let is_less_useful = |it: &Opening| !it.is_hub && it.tag.priority < FundingPriority::High;
+    let find_first_time = |is_match: &dyn Fn(&Opening) -> bool| {
+        wallet.openings.iter().find(|(_, opening)| is_match(opening)).unwrap().0
+    };
+    assert!(find_first_time(&|opening| opening.is_hub) < find_first_time(&is_less_useful));
+}
+
+#[test]
+fn relay_keeps_most_of_a_small_kiosk_balance_however_much_it_has_with_a_phone() {
+    let mut wallet = Wallet::new(6000, Coverage::Online);
+    (wallet.peer_kind, wallet.phone_balance) = (NodeKind::Kiosk, Some(Amount(6000)));
+    wallet.prepare(&[1, 1, 2, 2, 3, 4]);
+    wallet.receive_adverts((1..=10).map(|index| create_advert(index, 50, &[])));
+    assert!((3000..6000).contains(&wallet.balance.0), "{:?}", wallet.balance);
+}
+
+#[test]
+fn refusal_by_the_first_phone_raises_the_priority_at_every_payee() {
+    let mut wallet = Wallet::new(100_000, Coverage::Partitioned);
+    wallet.find_failure = |opening| {
+        let [sender, receiver] =
+            [PEER_INDEX, HUB].map(|index| Party::Relay(create_contact(index).key.to_address()));
+        let failure =
+            FailureReason::HopFailed { sender, receiver, cause: ReleaseCause::FundingLimit };
+        (opening.tag.priority < FundingPriority::High).then_some(failure)
+    };
+    wallet.buy(1, PRICE, Route::Slow);
+    wallet.openings.clear();
+    wallet.buy(2, PRICE, Route::Slow);
+    assert!(wallet.sum_held(2) > 0);
+    assert!(wallet.openings.iter().all(|(_, it)| it.tag.priority == FundingPriority::High));
 }
 
 #[test]
