@@ -85,7 +85,7 @@ impl SearchCache {
     pub fn create_split_plan(&self, step: &SearchContext<'_>) -> Plan {
         let graph = self.create_snapshot(step);
         let mut plan = Plan::new(step, graph, Amount(1), step.get_reclaimable());
-        if step.schedule.is_interactive {
+        if !step.schedule.is_deferred {
             plan.block_absent_peers(step, step.order.amount, step.get_reclaimable());
         }
         self.add_penalties(step, plan)

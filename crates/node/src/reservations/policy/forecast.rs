@@ -11,7 +11,7 @@ use super::advert::{HubOffer, make_hub_contact};
 use super::allocation::Demand;
 use super::directory::Listing;
 use super::vendor::PRIOR_REACH;
-use super::{Funds, ReservationPolicy};
+use super::{Coverage, Funds, ReservationPolicy};
 
 /// As how many of the user's purchases the town's habits count: at least, for each known payee or
 /// vendor, and at most.
@@ -24,8 +24,8 @@ const UNLISTED_DISCOUNT: f32 = 0.6;
 const CONTACT_SHARE: f32 = 0.12;
 /// The probability that a hub fails although it is in reach. This makes a second hub useful.
 const HUB_FAILURE_PROBABILITY: f32 = 0.1;
-/// The same for a wallet without a kiosk channel. Its hubs also serve distant vendors, and so fail
-/// whenever they are cut off from the other kiosks.
+/// The same for a wallet without a kiosk channel, outside a partition. Its hubs also serve distant
+/// vendors, and so fail whenever they are cut off from the other kiosks.
 const RELAYED_HUB_FAILURE_PROBABILITY: f32 = 0.4;
 /// While the kiosks reach each other, any hub pays a vendor through that vendor's hubs with this
 /// probability, and a payee without a listing with the second.
@@ -156,7 +156,8 @@ impl ReservationPolicy {
     /// Weighs the user's purchases, the vendors' listings and the frequent contacts.
     fn list_payees(&self, funds: &Funds) -> Vec<Payee<'_>> {
         let (record, time) = (&self.record, funds.time);
-        let hub_failure_probability = match funds.kiosk_peers.is_empty() {
+        let is_relayed = funds.kiosk_peers.is_empty() && self.coverage != Coverage::Partitioned;
+        let hub_failure_probability = match is_relayed {
             true => RELAYED_HUB_FAILURE_PROBABILITY,
             false => HUB_FAILURE_PROBABILITY,
         };

@@ -298,16 +298,21 @@ fn wallet_with_less_money_than_three_purchases_reserves_a_quarter_at_its_vendor(
 
 #[test]
 fn repeated_preparation_adds_nothing_and_its_reservations_outlast_fast_purchases() {
-    let mut wallet = Wallet::new(100_000, Coverage::Online);
-    wallet.receive_adverts([create_advert(3, 50, &[(HUB, 50)])]);
-    assert!(wallet.prepare(&[1, 2, 2]) > 0);
-    wallet.advance_time(HOUR);
-    let reservations = wallet.reservations.clone();
-    wallet.reboot();
-    assert_eq!(wallet.prepare(&[1, 2, 2]), 0);
-    (0..3).for_each(|_| _ = wallet.buy(2, Amount(1), Route::Fast));
-    wallet.advance_time(10 * 24 * HOUR);
-    assert!(reservations.iter().all(|old| wallet.reservations.iter().any(|it| it.id == old.id)));
+    for peer_kind in [NodeKind::Kiosk, NodeKind::Phone] {
+        let mut wallet = Wallet { peer_kind, ..Wallet::new(100_000, Coverage::Online) };
+        wallet.receive_adverts([create_advert(3, 50, &[(HUB, 50)])]);
+        assert!(wallet.prepare(&[1, 2, 2]) > 0);
+        let prepared_cents = [1, 2, 3, HUB].map(|index| (index, wallet.sum_held(index)));
+        wallet.advance_time(HOUR);
+        wallet.reboot();
+        assert_eq!(wallet.prepare(&[1, 2, 2]), 0);
+        (0..3).for_each(|_| _ = wallet.buy(2, Amount(1), Route::Fast));
+        wallet.advance_time(10 * 24 * HOUR);
+        for (index, cents) in prepared_cents {
+            let spent_cents = if index == 2 { 3 } else { 0 };
+            assert!(wallet.sum_held(index) + spent_cents >= cents, "{peer_kind:?} {index}");
+        }
+    }
 }
 
 #[test]
@@ -367,7 +372,7 @@ fn hub_without_a_route_is_replaced_by_the_next() {
 }
 
 #[test]
-fn where_the_kiosks_reach_each_other_one_hub_serves_the_vendors_of_others() {
+fn where_the_kiosks_reach_each_other_two_hubs_serve_the_vendors_of_others() {
     let count_large_hubs = |coverage| {
         let mut wallet = Wallet::new(40_000, coverage);
         for _ in 0..5 {
@@ -379,7 +384,7 @@ fn where_the_kiosks_reach_each_other_one_hub_serves_the_vendors_of_others() {
         let held = Vec::from_iter((1..=4).map(|index| wallet.sum_held(HUB + index)));
         held.iter().filter(|cents| **cents * 2 > *held.iter().max().unwrap()).count()
     };
-    assert_eq!([Coverage::Partitioned, Coverage::Relayed].map(count_large_hubs), [4, 1]);
+    assert_eq!([Coverage::Partitioned, Coverage::Relayed].map(count_large_hubs), [4, 2]);
 }
 
 #[test]
