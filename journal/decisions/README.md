@@ -42,6 +42,7 @@
 - [A hub channel is a channel with another backing (H1 to H7, H10)](hub-channels-in-the-engine.md)
 - [The claims of a hub channel, their filings and their checks (H2, H3, H8, H9)](hub-claims.md)
 - [Routes that start at a hub, and a quick refusal](hub-routes.md)
+- [Hubs first, and a relay's kiosk balance](hubs-first.md)
 - [Idle phones](idle-phones.md)
 - [Parts that wait for other parts (M1, M2, P5)](incomplete-sets.md)
 - [Floods of packets, replicas and locks](jamming.md)

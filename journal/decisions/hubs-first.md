@@ -19,7 +19,7 @@ A build that logged the wallet's channels and reservations at each purchase gave
 | the vendor's channels are full | 0.1 | | | 0.5 | 11.3 | 0 |
 | a funded first hop had a live path, and the router was late or a relay lacked funds | 1.5 | 0.7 | 1.2 | 1.3 | 1.5 | 0.1 |
 
-The columns of 302 and 303 omit classes under 0.6. No late purchase was at the payer's own hub, so that limit of hub channels (H1b) costs nothing in these towns.
+The columns of 302 and 303 omit classes under 0.6. That a hub channel cannot pay its own hub (H1b) costs at most 0.1.
 
 A quarter of `storm`'s phones have no kiosk channel, and had 38 to 45% on time in towns 302 and 303, against 65% for the others. Their money passes a phone whose kiosk channel holds a median of 73.00.
 The first plan of a preparation knows no hub yet, so small reservations at past payees filled that channel, and so did the relay's own. In town 301, phones refused 709 hub channels of the high priority.
@@ -49,14 +49,14 @@ Percent of 1,450 counter payments on time in the first 2 hours, one run each, fr
 
 - Against an earlier reference, never closing for the balance gave 63.6 for 62.1 in town 302, and 79.7 for 80.1 in town 301. Change 4 lies between the two. Refusing the relays' requests to yield changed nothing.
 - Change 5 was measured only with the halving, in the preparation of `prepared`: 1,276 failed reservations for 1,779, and the same share on time in a replay.
-- No change gains alone: restraining only the relays gave 79.6 in town 301, only the wallets behind them 80.6, and both 83.2.
+- In earlier forms, restraining only the relays gave 79.6 in town 301, only the wallets behind them 80.6, and both 83.2.
 
 ## What failed
 
 - **A budget of half the kiosk balance, and hubs sized for twice the purchases.** With the ordering they gave town 301 its best 83.5, but `prepared` fell from 72.6 to 69.3. Hubs pay nothing there, and money behind a phone is as good as any.
 - **Halving alone** lost a point in town 301.
 - **Valuing a vendor by its own measured reach,** whatever the wallet's late share, gained nothing. Most purchases at a cut-off vendor are first visits, and its advert reaches few sleeping phones.
-- **A late accept.** Up to 5.5 points are purchases at a vendor where a reservation is still opening. The guess was that its accept arrives at the counter, just after the payment has gone to the router. None opened within 15 s: the lock had not reached the vendor.
+- **A late accept.** Up to 5.5 points are purchases at a vendor where a reservation is still opening. The guess was that its accept arrives at the counter, just after the payment has gone to the router. None opened within 15 s, so the lock had probably not reached the vendor.
 - A larger share for strangers, a lower price, and a higher assumed backbone share each changed a replay of the prepared state by under 1.5 points, in both directions.
 
 ## What stands in the way

@@ -84,6 +84,8 @@ With all of that and the halving, the first 4 hours of `storm` have 79.2; 65.7, 
 
 ## What stands in the way
 
+[Hubs first](hubs-first.md) has a later loss budget, and addresses the second and the fifth of these.
+
 - **`sleeping`: the vendors' channels.** 19 points are late for liquidity although a route is live. The busiest vendor sells for 1,624.00 and can receive 570.00. The replay's limit under that is about 74.
 - **`storm`: the phones that relay.** In one run, wallets without a kiosk channel had 55% on time, and the others 88%. Their relay holds 40.00 to 100.00 toward its kiosk, shares that with its own reservations, and sleeps,
   so a hub channel rarely exceeds three purchases. A channel with a kiosk would mend that; no policy does.
