@@ -14,6 +14,8 @@ fn forward_only_actions(has_actions: bool) -> Verdict {
 fn proposal_that_is_delivered_twice_is_undecided() {
     let (mut network, addresses) = start_funded_pair();
     let proxy = LedgerProxy::start(&mut network.nodes[0]);
+    // As a gateway, the peer could forward a sync that decides the proposal.
+    network.nodes[1].kill();
     proxy.set_filter(|_| Verdict::Duplicate);
     network.nodes[0].run(&["channel", "open", &addresses[1], "80.00"]).expect_code(4);
 }
