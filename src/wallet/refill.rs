@@ -4,7 +4,7 @@ use anyhow::ensure;
 use meshpay_daemon::{Client, ClientError};
 use meshpay_protocol::ChannelId;
 use meshpay_runtime::model::{
-    Channel, ErrorBody, ErrorCode, RefillChannelRequest, RefillStatus, format_amount,
+    Channel, ErrorBody, ErrorCode, Refill, RefillChannelRequest, RefillStatus, format_amount,
 };
 
 use super::{Context, Outcome, parse_amount};
@@ -38,10 +38,8 @@ pub(super) async fn refill_channel(
         }
     };
     let mut channel = client.refill_channel(id, RefillChannelRequest { deposit_cents }).await?;
-    let is_queued =
-        |it: &Channel| it.refill.as_ref().is_some_and(|it| it.status == RefillStatus::Queued);
     for _ in 0..MAX_SYNC_COUNT {
-        if !is_queued(&channel) {
+        if find_queued_refill(&channel, deposit_cents).is_none() {
             break;
         }
         // The refill is stored, so no later error may say that the command had no effect.
@@ -52,25 +50,39 @@ pub(super) async fn refill_channel(
             break;
         }
     }
-    let (outcome, line) = match &channel.refill {
-        Some(refill) if refill.status == RefillStatus::Refused => {
-            let error = ErrorBody::new(ErrorCode::Conflict, &refill.explanation);
-            return Err(ClientError::Api(error).into());
-        }
-        Some(refill) => (Outcome::Undecided, refill.explanation.clone()),
-        None => {
-            let [deposit, balance] =
-                [channel.own_deposit_cents, channel.own_balance_cents].map(format_amount);
-            (
-                Outcome::Success,
+    // Only the deposit tells the outcome, since a kiosk's policy or another client may have replaced the request.
+    let (outcome, line) = if channel.own_deposit_cents >= deposit_cents {
+        let [deposit, balance] =
+            [channel.own_deposit_cents, channel.own_balance_cents].map(format_amount);
+        let line = format!(
+            "Your deposits in channel {id} total {deposit}, and your balance there is {balance}."
+        );
+        (Outcome::Success, line)
+    } else if let Some(refill) = find_queued_refill(&channel, deposit_cents) {
+        (Outcome::Undecided, refill.explanation.clone())
+    } else {
+        let refusal = channel.refill.filter(|refill| refill.status == RefillStatus::Refused);
+        let message = refusal.map_or_else(
+            || {
                 format!(
-                    "Your deposits in channel {id} total {deposit}, and your balance there is {balance}."
-                ),
-            )
-        }
+                    "The refill was refused or replaced: your deposits in channel {id} total {}, not {}. \
+                     Check your account with `meshpay balance`.",
+                    format_amount(channel.own_deposit_cents),
+                    format_amount(deposit_cents)
+                )
+            },
+            |refill| refill.explanation,
+        );
+        return Err(ClientError::Api(ErrorBody::new(ErrorCode::Conflict, message)).into());
     };
     context.printer.print_outcome(&channel, || vec![line]);
     Ok(outcome)
+}
+
+/// Returns the queued refill of `channel`, if it raises the own deposit to at least `deposit_cents`.
+fn find_queued_refill(channel: &Channel, deposit_cents: u64) -> Option<&Refill> {
+    let missing_cents = deposit_cents.saturating_sub(channel.own_deposit_cents);
+    channel.refill.as_ref().filter(|it| missing_cents > 0 && it.amount_cents >= Some(missing_cents))
 }
 
 async fn get_channel(client: &Client, id: ChannelId) -> Result<Channel, ClientError> {
