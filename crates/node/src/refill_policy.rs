@@ -85,6 +85,10 @@ impl RefillPolicy {
     /// `planned` deposits of the roster, and those of the kiosk's own proposals.
     pub fn handle_view(&mut self, engine: &mut Engine, planned: Amount) -> Vec<Opening> {
         let (time, account_balance) = engine.get_account();
+        if time == Timestamp(0) {
+            // The engine takes no time from a ledger that lacks its account. A sample would start the averages in 1970.
+            return Vec::new();
+        }
         let channels =
             Vec::from_iter(engine.iter_channels().filter(|it| it.is_usable() && !it.is_private));
         let proposed = engine.iter_proposals().filter(|it| it.is_outgoing && it.refusal.is_none());
@@ -96,7 +100,8 @@ impl RefillPolicy {
         let mut budget_cents = initial_budget_cents;
         let openings = self.select_proposals(engine, &mut budget_cents);
 
-        let samples = channels.iter().map(|channel| (channel.id, compute_sent_cents(channel)));
+        let samples = (channels.iter())
+            .map(|it| (it.id, (!engine.is_copy_lost(it.id)).then(|| compute_sent_cents(it))));
         let outflows = self.record.outflows.add_sample(time, samples);
         let demands = Vec::from_iter(channels.iter().map(|channel| Demand {
             available: (channel.own_balance.0 + channel.deposits.get_queued_amount().0) as f64,

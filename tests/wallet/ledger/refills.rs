@@ -1,5 +1,7 @@
 //! `channel refill`, with the ledger, the depositor or its peer failing at each step.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use serde_json::Value;
 
 use crate::api::http::send_request;
@@ -28,6 +30,8 @@ fn get_audit(network: &Network) -> Value {
 #[test]
 fn vendor_with_a_full_channel_sells_again_after_its_kiosk_has_refilled_it() {
     let (mut network, id) = start_funded_line(3, 1);
+    network.nodes[1]
+        .restart_with(|config| config.refills.get_or_insert_default().max_daily_percent = 0);
     network.nodes[2].kill();
     network.nodes[2].edit_config(|config| config.ledger = None);
     network.nodes[2].start();
@@ -46,6 +50,48 @@ fn vendor_with_a_full_channel_sells_again_after_its_kiosk_has_refilled_it() {
     assert_eq!(network.get_idle_balances(), [6998, 15_002, 23_000]);
     let kinds = network.nodes[1].list_history_kinds();
     assert_eq!(kinds.iter().filter(|kind| *kind == "deposit").count(), 3);
+}
+
+/// Starts a line whose kiosk has emptied its channel to the vendor since its last view. Returns that channel's id.
+fn start_kiosk_with_a_due_refill() -> (Network, String) {
+    let (network, id) = start_funded_line(3, 1);
+    network.nodes[1].run_json(&["channel", "sync"]);
+    network.pay_invoice(1, 2, "100.00");
+    network.wait_until_idle();
+    (network, id)
+}
+
+#[test]
+fn kiosk_that_has_synced_before_it_had_an_account_refills_by_its_outflow() {
+    let (network, _) = start_kiosk_with_a_due_refill();
+    for _ in 0..2 {
+        network.nodes[1].run_json(&["channel", "sync"]);
+    }
+    let account_cents = get_audit(&network)["in_accounts"].as_u64().unwrap();
+    assert_eq!(account_cents, 4000, "the policy deposits its daily limit");
+}
+
+#[test]
+fn refused_refill_fails_although_the_kiosks_policy_replaces_it() {
+    let (network, id) = start_kiosk_with_a_due_refill();
+    network.nodes[1].run(&["channel", "refill", &id, "80.01"]).expect_error(1, "refused");
+}
+
+#[test]
+fn certified_refill_succeeds_although_the_kiosks_policy_queues_another() {
+    let (mut network, id) = start_funded_line(3, 1);
+    for index in [0, 2] {
+        network.nodes[index].restart_with(|config| config.gateway = Some(false));
+    }
+    let proxy = LedgerProxy::start(&mut network.nodes[1]);
+    network.pay_invoice(1, 2, "100.00");
+    network.wait_until_idle();
+    static IS_FIRST_SYNC: AtomicBool = AtomicBool::new(true);
+    proxy.set_filter(|_| match IS_FIRST_SYNC.swap(false, Ordering::Relaxed) {
+        true => Verdict::Forward,
+        false => Verdict::DropResponse,
+    });
+    network.nodes[1].run(&["channel", "refill", &id, "1.00"]).expect_code(0);
 }
 
 #[test]

@@ -21,11 +21,11 @@ pub(super) struct Outflows {
     channels: BTreeMap<ChannelId, Outflow>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Encode, Decode)]
+#[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]
 struct Outflow {
-    /// What this end had sent, less what it had received, at the last sample.
+    /// What this end had sent, less what it had received, at the last sample. Absent if that was unknown.
     #[n(0)]
-    sent_cents: f64,
+    sent_cents: Option<f64>,
     /// The weighted sum of the changes of `sent_cents`.
     #[n(1)]
     recent_cents: f64,
@@ -33,18 +33,20 @@ struct Outflow {
 
 impl Outflows {
     /// Returns the averages after a sample at `time` of each channel's net sent cents since its opening.
-    /// The first sample shows no outflow, since the period that it covers is unknown.
+    /// A channel's first known value shows no outflow unless it has opened since the last sample, because the period
+    /// that it covers is unknown.
     pub fn add_sample(
         &self,
         time: Timestamp,
-        sent_cents: impl Iterator<Item = (ChannelId, f64)>,
+        sent_cents: impl Iterator<Item = (ChannelId, Option<f64>)>,
     ) -> Self {
         let elapsed_days =
             self.sampled_at.map_or(0.0, |at| (time.max(at) - at).div_duration_f64(DAY));
         let decay = 0.5_f64.powf(elapsed_days);
         let channels = sent_cents.map(|(id, sent_cents)| {
-            let last = self.channels.get(&id).copied().unwrap_or_default();
-            let change = if self.sampled_at.is_some() { sent_cents - last.sent_cents } else { 0.0 };
+            let initial = Outflow { sent_cents: self.sampled_at.map(|_| 0.0), recent_cents: 0.0 };
+            let last = self.channels.get(&id).unwrap_or(&initial);
+            let change = sent_cents.zip(last.sent_cents).map_or(0.0, |(new, old)| new - old);
             (id, Outflow { sent_cents, recent_cents: last.recent_cents * decay + change })
         });
         Self {
@@ -71,8 +73,8 @@ mod tests {
             let mut outflows = Outflows::default();
             for hour in (0..=96).step_by(interval_hours) {
                 let sent_cents = 5000.0 + 10.0 * hour as f64;
-                outflows =
-                    outflows.add_sample(Timestamp(hour * 3600), [(id, sent_cents)].into_iter());
+                outflows = outflows
+                    .add_sample(Timestamp(hour * 3600), [(id, Some(sent_cents))].into_iter());
             }
             assert_eq!(outflows.get_daily_cents(id).round(), 240.0, "{interval_hours}");
         }

@@ -321,6 +321,12 @@ impl Engine {
         self.channels.refill_channel(&mut self.services, id, deposit)
     }
 
+    /// Whether the balances of channel `id` are only those of its opening, because the store has lost its copy.
+    pub fn is_copy_lost(&self, id: ChannelId) -> bool {
+        self.channels.get(id).is_some_and(|it| !it.is_resumed && it.copy.state.version == 0)
+            && !self.services.get_channel_metadata(id).is_known_since_opening
+    }
+
     /// Asks for the close of channel `id`. With `force`, the ledger pays after the dispute window even
     /// if the peer never answers.
     pub fn close_channel(&mut self, id: ChannelId, force: bool) -> Result<(), Refusal> {

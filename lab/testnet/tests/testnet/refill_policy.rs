@@ -68,6 +68,18 @@ fn channel_that_lasts_gets_no_refill() {
 }
 
 #[test]
+fn sales_before_a_disk_loss_are_no_outflow() {
+    let mut network = start_market(RefillOptions::default(), 10 * DEPOSIT_CENTS);
+    (0..4).for_each(|_| sell_for_a_day(&mut network, 1500));
+    network.disconnect_nodes([KIOSK, VENDOR]);
+    network.restart_node(KIOSK, DiskState::Empty);
+    run_window(&mut network);
+    network.connect_nodes([KIOSK, VENDOR]);
+    sell_for_a_day(&mut network, 1500);
+    assert_eq!(get_account_cents(&mut network, KIOSK), 10 * DEPOSIT_CENTS);
+}
+
+#[test]
 fn refills_stay_within_the_operators_limits_across_a_reboot() {
     let default = RefillOptions::default();
     for (options, expected_cents) in [
