@@ -8,4 +8,5 @@ mod operation;
 #[path = "../wallet/support/process.rs"]
 mod process;
 mod proxy;
+mod refills;
 mod workload;

@@ -41,7 +41,7 @@ pub struct Workload {
 }
 
 /// Repeats `call` until the ledger has decided it.
-async fn call_until_decided<T, F: Future<Output = Result<T, ClientError>>>(
+pub async fn call_until_decided<T, F: Future<Output = Result<T, ClientError>>>(
     call: impl Fn() -> F,
 ) -> Option<T> {
     let repeat = async {
