@@ -230,6 +230,8 @@
 - [New records had the format version of 0.3](record-version-4.md)
 - [A recovery command that took effect exited with 1](recovery-command-delivered-twice.md)
 - [A recovery named the wrong time for the operator's books](recovery-names-the-time-of-detection.md)
+- [Two samples that misled the refill policy](refill-policy-samples.md)
+- [`channel refill` reported the outcome of a kiosk's automatic refill](refill-replaced-by-the-policy.md)
 - [One refund after many equal sales stalled the node](refund-after-many-equal-sales.md)
 - [`refund` returned a sale that was already paid back](refund-after-repayment.md)
 - [A refund that was recorded before its sale was never linked](refund-before-its-sale.md)
@@ -357,6 +359,7 @@
 - [An authenticated link read an untagged frame when its sequence number wrapped](untagged-frame-at-wrap.md)
 - [The close of a channel whose ends never met was not paid](unused-channel-close.md)
 - [An old "You own" was not marked as estimated](unverified-balance-without-its-mark.md)
+- [A wallet without the ledger's key trusted any refill](unverified-refill.md)
 - [Usage errors ignored `--json`](usage-errors-as-json.md)
 - [A vendor that lost its store refunded a saved voucher, and showed it as paid](vendor-loses-voucher.md)
 - [One header bit dropped the last commit of a version 1 store at its upgrade](version-1-header-bit.md)

@@ -364,15 +364,19 @@ impl ChannelState {
         let amount = refill.total.saturating_sub(self.sides[side].get_refill_total());
         if amount == Amount::ZERO {
             return Err(ListError::RefillNotHigher);
+        } else if refill.total > Amount::MAX {
+            return Err(ListError::Overflow);
         }
         self.credit(side, amount)?;
         self.sides[side].refill = Some(Arc::new(*refill));
         Ok(amount)
     }
 
+    /// The balance may exceed [`Amount::MAX`], since a forged refill can raise the total above it (D3). That limit
+    /// would make the validity of one list depend on the other.
     fn credit(&mut self, side: Side, amount: Amount) -> Result<(), ListError> {
         let balance = &mut self.sides[side].balance;
-        *balance = balance.checked_add(amount).ok_or(ListError::Overflow)?;
+        balance.0 = balance.0.checked_add(amount.0).ok_or(ListError::Overflow)?;
         Ok(())
     }
 }

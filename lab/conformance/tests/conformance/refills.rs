@@ -1,5 +1,8 @@
 //! Refills of an open channel (D1 to D5).
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use meshpay_conformance::{
     DEPOSIT, Forgery, GatewayStep, Packet, REFILL_FUNDS, Setup, Status, World,
 };
@@ -7,7 +10,7 @@ use meshpay_ledger::wire::recovery::{RecoveryStep, StatementEffect};
 use meshpay_protocol::ledger::{Action, LedgerStatus, RefillRefusal, Signed};
 use meshpay_protocol::limits::MAX_DAILY_REFILL_COUNT;
 use meshpay_protocol::state::{Operation, Refill};
-use meshpay_protocol::{Activity, Amount, ChannelPhase, DepositView, Message};
+use meshpay_protocol::{Activity, Amount, ChannelPhase, DepositView, Lock, Message};
 
 const KIOSK: usize = 0;
 const VENDOR: usize = 1;
@@ -233,20 +236,101 @@ fn node_that_has_only_its_key_takes_a_refill() {
     assert_eq!(world.get_channel(VENDOR, KIOSK).peer_balance.0, DEPOSIT + REFILL);
 }
 
+/// Returns a line of three whose second node has only its key, and has taken the first node's refill.
+fn create_unverified_refill() -> World {
+    let mut world = create_funded_line(3);
+    world.refill_channel([VENDOR, 2], REFILL);
+    world.deliver_all();
+    world.restore_key(VENDOR);
+    world.deliver_all();
+    world.refill_channel(ENDS, REFILL);
+    world.deliver_all();
+    world
+}
+
 #[test]
-fn first_sync_of_a_node_that_has_only_its_key_closes_a_channel_with_a_forged_refill() {
+fn node_that_has_only_its_key_takes_and_forwards_only_what_the_opening_covers() {
+    for path in [&ENDS[..], &[KIOSK, VENDOR, 2]] {
+        let mut world = create_unverified_refill();
+        let pay = |world: &mut World, cents| {
+            let payment = world.pay(path, cents);
+            world.deliver_all();
+            world.get_status(payment) == Some(Status::Saved)
+        };
+        assert!(pay(&mut world, DEPOSIT - 100));
+        assert!(!pay(&mut world, 200), "{path:?}");
+        world.sync_ledger(VENDOR);
+        assert!(pay(&mut world, 200));
+        world.assert_heals();
+    }
+}
+
+#[test]
+fn node_that_has_only_its_key_takes_no_voucher_that_a_refill_funds() {
+    for has_ledger_key in [false, true] {
+        let mut world = create_unverified_refill();
+        if has_ledger_key {
+            world.sync_ledger(VENDOR);
+        }
+        world.reserve(&ENDS, SALE);
+        world.deliver_all();
+        let payment = world.pay_by_voucher(ENDS, SALE, None);
+        world.deliver_all();
+        assert_eq!(world.count_sales(payment), usize::from(has_ledger_key));
+        world.assert_heals();
+    }
+}
+
+#[test]
+fn node_that_has_only_its_key_defers_a_recovered_lock_that_a_refill_funds() {
+    let mut world = create_funded_line(2);
+    world.refill_channel(ENDS, REFILL);
+    let payment = world.pay(&ENDS, SALE);
+    world.deliver_matching(|packet| !matches!(packet.get_message(), Message::Secret { .. }));
+    assert_eq!(world.get_status(payment), Some(Status::Committed));
+    world.restore_key(VENDOR);
+    world.deliver_all();
+    assert_eq!(world.count_sales(payment), 0);
+    world.sync_ledger(VENDOR);
+    world.deliver_all();
+    assert_eq!(world.get_status(payment), Some(Status::Saved));
+    assert_eq!(world.assert_heals(), SOLD);
+}
+
+/// The vendor has only its key, and trusts a certificate that the kiosk has signed. Returns a refill of `cents`
+/// with the kiosk's signature.
+fn create_forged_certifier(cents: u64) -> (World, Operation) {
     let mut world = create_funded_line(2);
     let kiosk = world.get_identity(KIOSK).clone();
     let agreement = world.get_ledger().list_channels(&kiosk.key()).remove(0).certificate.body;
     let side = agreement.opening.find_side(&kiosk.key()).unwrap();
-    let refill = Refill::sign(&kiosk, &agreement.opening, side, Amount(REFILL));
+    let refill = Refill::sign(&kiosk, &agreement.opening, side, Amount(cents));
     world.make_dishonest(KIOSK);
     world.restore_key(VENDOR);
     world.drop_packets();
     let certificate = Box::new(Signed::sign(&kiosk, agreement));
     world.deliver_forged(KIOSK, VENDOR, Message::Certificate(certificate));
     world.deliver_all();
-    world.deliver_forged_list(ENDS, Forgery::Concurrent, &[Operation::Refill(refill)]);
+    (world, Operation::Refill(refill))
+}
+
+#[test]
+fn release_merges_with_a_forged_refill_that_raises_the_balance_to_the_maximum() {
+    const LOCK: u64 = 10;
+    let (mut world, refill) = create_forged_certifier(Amount::MAX.0 - DEPOSIT + LOCK);
+    // The vendor releases a lock whose terms it cannot read.
+    let (lock, ..) = world.forge_lock(&ENDS, LOCK, 1);
+    let lock =
+        Arc::new(Lock { deadline: lock.deadline + Duration::from_secs(1), ..(*lock).clone() });
+    world.deliver_forged_list(ENDS, Forgery::Concurrent, &[Operation::Add(lock)]);
+    world.deliver_forged_list(ENDS, Forgery::Concurrent, &[refill]);
+    assert_eq!(world.get_channel(VENDOR, KIOSK).peer_balance.0, Amount::MAX.0 + LOCK);
+}
+
+#[test]
+fn first_sync_of_a_node_that_has_only_its_key_closes_a_channel_with_a_forged_refill() {
+    let (mut world, refill) = create_forged_certifier(REFILL);
+    world.deliver_forged_list(ENDS, Forgery::Concurrent, &[refill]);
     assert_eq!(world.get_channel(VENDOR, KIOSK).peer_balance.0, DEPOSIT + REFILL);
     world.sync_ledger(VENDOR);
     assert!(!world.get_channel(VENDOR, KIOSK).is_usable());

@@ -67,6 +67,23 @@ impl ChannelSet {
         }
     }
 
+    /// Whether the peer on channel `id` has spent or locked a part of a refill that this node cannot verify, or knows
+    /// to be forged. The node then gives nothing for an incoming lock (D3b). A hub channel depends on its last hop.
+    pub fn has_unverified_spending(&self, id: ChannelId) -> bool {
+        let Some(channel) = self.get(id).filter(|channel| !channel.is_closed()) else {
+            return false;
+        };
+        if let Some(hub) = channel.get_hub() {
+            return hub.funding_channel.is_some_and(|id| self.has_unverified_spending(id));
+        }
+        channel.peer_state().balance < channel.peer_state().get_refill_total()
+            && self.ledger_key.is_none_or(|key| {
+                // The first view with the key has closed a channel with a forged refill.
+                channel.is_closing()
+                    && channel.has_forged_refill(channel.get_listing().get_refill_totals(), &key)
+            })
+    }
+
     fn set_refill_request(
         &mut self,
         services: &mut Services,

@@ -23,7 +23,8 @@ enum Coverage {
     Covered(BeneficiaryStatus),
     /// They do by this store, and a claim expiry may precede the next sync. So the ledger decides (V14).
     Expiring,
-    /// This node lacks a last hop's answer, a record, a claim, or the ledger's decision on another voucher.
+    /// This node lacks a last hop's answer, a record, a claim, the ledger's key (D3b), or the ledger's decision on
+    /// another voucher.
     Undecided,
     /// Another of them has closed, and a lost copy of the store may have paid the voucher there. The
     /// funder learns that from its first hop (V16).
@@ -80,6 +81,7 @@ impl Beneficiary {
                 it.provisional_voucher.is_some_and(|hash| hash != offer.hash)
                     && !scope.services.config.has_defect(Defect::VoucherBesideHeldClaim)
             })
+            && !draws.iter().any(|(it, _)| scope.channels.has_unverified_spending(it.last_hop))
             && draws.iter().all(|(it, _)| {
                 it.is_caught_up(scope.channels)
                     || can_ledger_decide && it.find_open_lock(scope.channels).is_some()
