@@ -101,6 +101,7 @@
 - [A downtime of the ledger freezes money beyond the promised 90 days](freeze-after-a-downtime.md)
 - [A funder's record never finished without the vendor (V7)](funder-record-without-vendor.md)
 - [A future time in `--accept-lost-revision` was clamped](future-loss-time.md)
+- [Faults in the syncs through gateways](gateway-review.md)
 - [The ends of a void channel could open no other](generation-after-void-channel.md)
 - [The history log lacked a reservation](history-log-after-a-kill.md)
 - [`history_log` stopped a start that `--check` had passed](history-log-at-start.md)

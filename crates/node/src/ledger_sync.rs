@@ -87,6 +87,8 @@ pub(crate) struct LedgerSync {
     viewed_at: Option<Instant>,
     /// Of the last signed sync.
     last_sequence: Option<u64>,
+    /// Of the last sync for a gateway.
+    last_forwarded_sequence: Option<u64>,
     requests: RequestQueue,
     /// The node's own answers to the proposals of the last view. The ledger ignores outdated ones.
     answers: Vec<Action>,
@@ -122,6 +124,7 @@ impl LedgerSync {
             demand_count: 0,
             viewed_at: None,
             last_sequence: None,
+            last_forwarded_sequence: None,
             requests: RequestQueue::default(),
             answers: Vec::new(),
             has_account: None,
@@ -330,6 +333,7 @@ impl LedgerSync {
     ) -> Signed<SyncRequest> {
         let (request, running) = self.sign_sync(engine, enrollment, now);
         self.requests.mark_forwarded(now);
+        self.last_forwarded_sequence = running.sequence;
         (self.forwarded, self.forward_at) = (Some(running), None);
         self.earliest_forward_at = now + MIN_FORWARDING_INTERVAL;
         request
@@ -459,14 +463,21 @@ impl LedgerSync {
         let lacks_report = view.epoch.is_some_and(|epoch| sync.reported_epoch != Some(epoch));
         let is_overtaken =
             sync.sequence < Some(view.sequence) && Some(view.sequence) <= self.last_sequence;
-        self.requests.handle_view(&sync.requests, view, lacks_report || is_overtaken);
+        // A gateway can deliver a later sync with the same actions until the ledger has seen that sequence (U5).
+        let has_held_successor = Some(view.sequence) < self.last_forwarded_sequence
+            && sync.sequence < self.last_forwarded_sequence;
+        let is_repeatable = lacks_report || is_overtaken || has_held_successor;
+        self.requests.handle_view(&sync.requests, view, is_repeatable);
         if !view.rejections.is_empty() {
             // Repeating a rejected action at once would only be rejected again.
             self.earliest_at = now + MIN_RETRY_INTERVAL;
             self.earliest_forward_at = self.earliest_at;
         }
         let sent = std::mem::replace(&mut self.answers, engine.answer_proposals());
-        if !self.requests.is_empty() || self.answers.iter().any(|answer| !sent.contains(answer)) {
+        if has_held_successor
+            || !self.requests.is_empty()
+            || self.answers.iter().any(|answer| !sent.contains(answer))
+        {
             (self.next_at, self.earliest_forward_at) = (now, now);
             self.schedule_forwarding(now);
         } else if sync.demand_count != self.demand_count {

@@ -259,7 +259,7 @@ impl Uplink {
         let peers = context.peers;
         match decode(payload).or(Err(Rejection::Malformed))? {
             Broadcast::Query { key, locator } => {
-                self.answer_query(context.engine, peers, key, locator)
+                self.answer_query(context.engine, peers, key, locator, false)
             }
             Broadcast::Offer { offer, sender } => {
                 let relayed =
@@ -284,7 +284,13 @@ impl Uplink {
         let UplinkContext { engine, sync, peers } = context;
         let now = peers.now;
         match message {
-            UplinkMessage::Query(locator) => self.answer_query(engine, peers, sender, locator)?,
+            UplinkMessage::Query(locator) => {
+                self.answer_query(engine, peers, sender, locator, false)?
+            }
+            UplinkMessage::CloseQuery(locator) => {
+                let offers_self = self.is_gateway && has_ledger_close(engine, sender);
+                self.answer_query(engine, peers, sender, locator, offers_self)?
+            }
             UplinkMessage::Offers(offers) => {
                 for offer in offers {
                     self.handle_offer(UplinkContext { engine, sync, peers }, offer)?;
@@ -307,7 +313,12 @@ impl Uplink {
                         || credential
                             .is_some_and(|(ledger_key, it)| it.is_valid(ledger_key, sender))
                 };
-                let connection = self.get_connection(now, sync.is_online());
+                let connection = match self.get_connection(now, sync.is_online()) {
+                    Connection::Lost if has_ledger_close(engine, sender) => {
+                        Connection::Intermittent
+                    }
+                    connection => connection,
+                };
                 let reply =
                     self.gateway.handle_request(now, sender, *request, connection, is_known)?;
                 reply.into_iter().for_each(|reply| self.send_message(now, reply));
@@ -420,10 +431,13 @@ impl Uplink {
         let neighbors = peers.iter_neighbors().filter_map(|it| peers.get_neighbor_key(it));
         let adjacent = open.map(|it| it.peer).chain(neighbors).take_while(|_| sync.has_client());
         let mut receivers = BTreeSet::new();
-        let candidates = sync.iter_request_peers().chain(closing.map(|it| it.peer)).chain(adjacent);
-        for receiver in candidates.filter(|it| receivers.insert(*it)).take(MAX_QUERY_RECEIVER_COUNT)
+        let to_query = |receiver| (receiver, UplinkMessage::Query(locator));
+        let queries = (sync.iter_request_peers().map(to_query))
+            .chain(closing.map(|it| (it.peer, UplinkMessage::CloseQuery(locator))))
+            .chain(adjacent.map(to_query));
+        for (receiver, message) in
+            queries.filter(|it| receivers.insert(it.0)).take(MAX_QUERY_RECEIVER_COUNT)
         {
-            let message = UplinkMessage::Query(locator);
             self.actions.push_back(UplinkAction::Send(Outgoing {
                 receiver,
                 locator: None,
@@ -438,11 +452,16 @@ impl Uplink {
         peers: PeerView,
         receiver: NodeKey,
         locator: Option<Locator>,
+        offers_self: bool,
     ) -> Result<(), Rejection> {
         if !self.query_bucket.try_consume(peers.now, QUERY_RATE, 1) {
             return Err(Rejection::RequestRateLimit);
         }
-        let offers = self.list_offers(engine, peers);
+        let mut offers = self.list_offers(engine, peers);
+        if offers_self && offers.iter().all(|it| it.announcement.signer != self.own_key) {
+            offers.truncate(MAX_GATEWAY_COUNT - 1);
+            offers.push(self.announcer.sign_unrecorded_offer(engine, peers.get_locator()));
+        }
         if !offers.is_empty() {
             let message = UplinkMessage::Offers(offers);
             self.send_message(peers.now, Outgoing { receiver, locator, message });
@@ -486,4 +505,13 @@ impl Uplink {
         }
         self.actions.push_back(UplinkAction::Send(outgoing));
     }
+}
+
+/// Whether this node has taken the close of its channel with `peer` to the ledger, or has seen it there. It is then
+/// likely to reach the ledger again, perhaps only while it is out of that peer's range (L9).
+fn has_ledger_close(engine: &Engine, peer: NodeKey) -> bool {
+    engine.get_channel_with(peer.to_address()).is_some_and(|channel| {
+        channel.is_frozen
+            || matches!(channel.phase, ChannelPhase::Disputed { .. } | ChannelPhase::Closed { .. })
+    })
 }

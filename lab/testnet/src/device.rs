@@ -33,6 +33,7 @@ pub(crate) struct Device {
     pub node: Option<Node>,
     pub boot_count: u32,
     pub is_ledger_reachable: bool,
+    pub ledger_round_trip: std::time::Duration,
     pub forwarder: crate::gateway::Forwarder,
     /// Whether the node drops the packets that it has acknowledged, as with a full queue.
     pub is_overloaded: bool,

@@ -17,7 +17,7 @@ use crate::{GatewayFault, NodeIndex};
 
 pub(crate) const START_TIME: Timestamp = Timestamp(1_800_000_000);
 const COMMIT_DURATION: Duration = Duration::from_millis(2);
-const LEDGER_ROUND_TRIP: Duration = Duration::from_millis(50);
+pub(crate) const LEDGER_ROUND_TRIP: Duration = Duration::from_millis(50);
 const MTU_BYTES: usize = 1200;
 /// Bounds every wait in virtual time, so that a defect fails a test instead of hanging it.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(600);
@@ -186,6 +186,11 @@ impl TestNetwork {
 
     pub fn set_ledger_reachable(&mut self, node: NodeIndex, is_reachable: bool) {
         self.devices[node].is_ledger_reachable = is_reachable;
+    }
+
+    /// Sets the time that each further direct sync of `node` takes.
+    pub fn set_ledger_round_trip(&mut self, node: NodeIndex, round_trip: Duration) {
+        self.devices[node].ledger_round_trip = round_trip;
     }
 
     /// Makes `node` a dishonest gateway, or with `None` an honest one.
@@ -367,7 +372,8 @@ impl TestNetwork {
                     self.schedule_event(COMMIT_DURATION, node, Event::Commit(batch));
                 }
                 Output::Ledger(request) => {
-                    self.schedule_event(LEDGER_ROUND_TRIP, node, Event::LedgerRequest(request));
+                    let round_trip = self.devices[node].ledger_round_trip;
+                    self.schedule_event(round_trip, node, Event::LedgerRequest(request));
                 }
                 Output::LedgerForward { id, request } => {
                     self.schedule_event(

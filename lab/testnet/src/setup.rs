@@ -9,7 +9,7 @@ use meshpay_node::NodeConfig;
 use meshpay_protocol::{Amount, FeePolicy, Identity, MemoryStore};
 
 use crate::device::{Device, Disk};
-use crate::network::START_TIME;
+use crate::network::{LEDGER_ROUND_TRIP, START_TIME};
 use crate::{NodeIndex, TestNetwork};
 
 /// What each end puts into each channel by default.
@@ -81,6 +81,7 @@ impl Setup {
             node: None,
             boot_count: 0,
             is_ledger_reachable: false,
+            ledger_round_trip: LEDGER_ROUND_TRIP,
             forwarder: Default::default(),
             is_overloaded: false,
             is_radio_off: false,

@@ -54,7 +54,7 @@ struct PendingRequest {
     waiting_since: Option<Instant>,
     /// Why no direct sync has decided the request.
     error: Option<ApiError>,
-    /// Whether a gateway may have the request, so that it can take effect at any later time.
+    /// Whether a gateway may have the request or one that it replaces, which can take effect at any later time.
     is_forwarded: bool,
     /// Whether a gateway keeps the request for a later window.
     is_stored: bool,
@@ -85,18 +85,19 @@ impl RequestQueue {
         let get_keys =
             |it: &LedgerRequest| it.get_opening().map(|it| it.parties.map(|party| party.key));
         let is_opening = |it: &LedgerRequest| !matches!(it, LedgerRequest::Cancel(_));
-        self.requests.retain(|_, old| {
-            old.client.is_some()
-                || !is_opening(&old.request)
-                || get_keys(&old.request) != get_keys(&request)
+        let replaced = self.requests.extract_if(.., |_, old| {
+            old.client.is_none()
+                && is_opening(&old.request)
+                && get_keys(&old.request) == get_keys(&request)
         });
+        let is_forwarded = replaced.filter(|(_, old)| old.is_forwarded).count() > 0;
         self.request_count += 1;
         let pending = PendingRequest {
             request,
             client,
             waiting_since: None,
             error: None,
-            is_forwarded: false,
+            is_forwarded,
             is_stored: false,
         };
         self.requests.insert(self.request_count, pending);

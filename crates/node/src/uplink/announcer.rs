@@ -98,18 +98,29 @@ impl Announcer {
         engine: &Engine,
         locator: Option<Locator>,
     ) -> Option<GatewayOffer> {
-        let window = self.window.as_mut()?;
-        let next_sequence = self.last.as_ref().map_or(0, |(last, _)| last.body.sequence + 1);
-        let sequence = next_sequence.max(engine.get_account().0.0.saturating_mul(SEQUENCE_RATE));
+        let sequence = self.compute_next_sequence(engine);
+        self.window.as_mut()?.id.get_or_insert(sequence);
+        let offer = self.sign_unrecorded_offer(engine, locator);
+        self.last = Some((offer.announcement.clone(), now));
+        Some(offer)
+    }
+
+    /// Signs an announcement, also while the node is offline. [`get_past_offer`](Self::get_past_offer) never returns it.
+    pub fn sign_unrecorded_offer(&self, engine: &Engine, locator: Option<Locator>) -> GatewayOffer {
+        let sequence = self.compute_next_sequence(engine);
         let announcement = Announcement {
             sequence,
-            window: *window.id.get_or_insert(sequence),
+            window: self.window.as_ref().and_then(|it| it.id).unwrap_or(sequence),
             credential: engine.get_certification().1,
             locator,
         };
         let announcement = Signed::sign(&self.identity, announcement);
-        self.last = Some((announcement.clone(), now));
-        Some(GatewayOffer { announcement, age_s: 0, hop_count: 0, is_offline: false })
+        GatewayOffer { announcement, age_s: 0, hop_count: 0, is_offline: self.window.is_none() }
+    }
+
+    fn compute_next_sequence(&self, engine: &Engine) -> u64 {
+        let next_sequence = self.last.as_ref().map_or(0, |(last, _)| last.body.sequence + 1);
+        next_sequence.max(engine.get_account().0.0.saturating_mul(SEQUENCE_RATE))
     }
 
     /// Whether the connection may return. That of a kiosk has done so before, or the node has booted without one, so that

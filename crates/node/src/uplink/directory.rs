@@ -15,6 +15,8 @@ pub(super) const MAX_GATEWAY_COUNT: usize = 4;
 const ONLINE_LIFETIME: Duration = Duration::from_secs(300);
 /// How long a gateway is expected to have another window.
 pub(super) const GATEWAY_LIFETIME: Duration = Duration::from_secs(3 * 24 * 3600);
+/// One in so many unanswered requests goes to the gateway that has waited longest, whatever the others claim.
+const ROUND_ROBIN_PERIOD: usize = 3;
 
 /// What an accepted [`GatewayOffer`] has told.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,6 +35,8 @@ pub(super) struct KnownGateway {
     online_until: Instant,
     /// When this node last sent a request, unless a valid answer has arrived since.
     unanswered_at: Option<Instant>,
+    /// When this node last sent it a request, or else learned of it.
+    waiting_since: Instant,
     /// Whether it has ever delivered a valid answer.
     has_answered: bool,
     /// Whether it expects no window. The entry then only keeps older offers out.
@@ -69,6 +73,8 @@ impl KnownGateway {
 #[derive(Debug, Default)]
 pub(super) struct Directory {
     gateways: Vec<KnownGateway>,
+    /// The requests to all gateways since the last valid answer.
+    unanswered_count: usize,
 }
 
 impl Directory {
@@ -84,12 +90,16 @@ impl Directory {
         &mut self,
         now: Instant,
         ledger_key: NodeKey,
-        offer: GatewayOffer,
+        mut offer: GatewayOffer,
     ) -> Result<Option<DirectoryUpdate>, Rejection> {
         let (key, body) = (offer.announcement.signer, &offer.announcement.body);
         let known = self.find_gateway(key);
         if !offer.announcement.verify() {
             return Err(Rejection::Malformed);
+        }
+        if let Some(known) = &known {
+            // Only the sender claims `age_s`, and a later announcement is not older than the known one.
+            offer.age_s = offer.age_s.min(known.to_offer(now).age_s);
         }
         let age = Duration::from_secs(offer.age_s.into());
         let online_time = if offer.is_offline { Duration::ZERO } else { ONLINE_LIFETIME };
@@ -99,8 +109,8 @@ impl Directory {
                 && known.as_ref().is_none_or(|it| it.offer.announcement.body.window != body.window),
             is_certified: body.credential.is_some_and(|it| it.is_valid(ledger_key, key)),
         };
-        let (unanswered_at, has_answered) =
-            known.map_or((None, false), |it| (it.unanswered_at, it.has_answered));
+        let (unanswered_at, waiting_since, has_answered) = known
+            .map_or((None, now, false), |it| (it.unanswered_at, it.waiting_since, it.has_answered));
         self.gateways.retain(|it| it.get_key() != key);
         self.gateways.push(KnownGateway {
             offer,
@@ -108,6 +118,7 @@ impl Directory {
             is_certified: update.is_certified,
             online_until,
             unanswered_at,
+            waiting_since,
             has_answered,
             is_retired: false,
         });
@@ -141,17 +152,21 @@ impl Directory {
         self.gateways.iter().any(|it| it.is_online(now))
     }
 
-    /// Returns the gateway for the next request. One that has left a request unanswered goes last, and those take turns,
-    /// so a dishonest gateway cannot keep a node from an honest one.
+    /// Returns the gateway for the next request. One that has left a request unanswered goes last. Anybody can claim a
+    /// connection under a new key, so the selection is round-robin once in [`ROUND_ROBIN_PERIOD`] unanswered requests.
     pub fn select_gateway(&self, now: Instant) -> Option<&KnownGateway> {
+        if (self.unanswered_count + 1).is_multiple_of(ROUND_ROBIN_PERIOD) {
+            return self.iter_gateways().min_by_key(|it| it.waiting_since);
+        }
         self.iter_gateways().min_by_key(|it| {
             (it.unanswered_at.is_some(), !it.is_online(now), it.unanswered_at, !it.has_answered)
         })
     }
 
     pub fn record_request(&mut self, now: Instant, key: NodeKey) {
+        self.unanswered_count += 1;
         if let Some(gateway) = self.find_gateway(key) {
-            gateway.unanswered_at = Some(now);
+            (gateway.unanswered_at, gateway.waiting_since) = (Some(now), now);
         }
     }
 
@@ -165,6 +180,7 @@ impl Directory {
 
     /// Notes a valid answer from the gateway with `key`.
     pub fn record_answer(&mut self, now: Instant, key: NodeKey, is_online: bool) {
+        self.unanswered_count = 0;
         if let Some(gateway) = self.find_gateway(key) {
             gateway.online_until = if is_online { now + ONLINE_LIFETIME } else { now };
             gateway.unanswered_at = None;
@@ -175,5 +191,62 @@ impl Directory {
 
     fn find_gateway(&mut self, key: NodeKey) -> Option<&mut KnownGateway> {
         self.gateways.iter_mut().find(|it| it.get_key() == key)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meshpay_base::NodeKind;
+    use meshpay_protocol::{Credential, Identity};
+
+    use super::super::wire::Announcement;
+    use super::*;
+
+    const LEDGER: u8 = 0;
+    const HONEST: u8 = 1;
+
+    fn create_identity(index: u8) -> Identity {
+        Identity::from_seed(&[index; 32])
+    }
+
+    /// Inserts an offer of the gateway with `index`. Only [`HONEST`] is certified, and only it is offline.
+    fn insert_offer(directory: &mut Directory, now: Instant, index: u8, sequence: u64, age_s: u32) {
+        let (ledger, gateway) = (create_identity(LEDGER), create_identity(index));
+        let is_honest = index == HONEST;
+        let credential =
+            is_honest.then(|| Credential::issue(&ledger, gateway.key(), NodeKind::Kiosk));
+        let announcement = Announcement { sequence, window: 0, credential, locator: None };
+        let announcement = Signed::sign(&gateway, announcement);
+        let offer = GatewayOffer { announcement, age_s, hop_count: 0, is_offline: is_honest };
+        directory.insert_offer(now, ledger.key(), offer).unwrap();
+    }
+
+    #[test]
+    fn gateways_that_never_answer_do_not_get_every_request() {
+        for has_fresh_keys in [false, true] {
+            let (mut directory, honest_key) = (Directory::default(), create_identity(HONEST).key());
+            insert_offer(&mut directory, Instant(0), HONEST, 0, 0);
+            let receivers = Vec::from_iter((0..100).map(|index| {
+                let now = Instant(0) + Duration::from_secs(index.into());
+                let key_index = if has_fresh_keys { 2 + index } else { 2 };
+                insert_offer(&mut directory, now, key_index, index.into(), 0);
+                let key = directory.select_gateway(now).unwrap().get_key();
+                directory.record_request(now, key);
+                key
+            }));
+            let mut windows = receivers.windows(ROUND_ROBIN_PERIOD * MAX_GATEWAY_COUNT);
+            assert!(
+                windows.all(|it| it.contains(&honest_key)),
+                "has_fresh_keys = {has_fresh_keys}"
+            );
+        }
+    }
+
+    #[test]
+    fn false_age_of_a_relayed_announcement_removes_no_gateway() {
+        let mut directory = Directory::default();
+        insert_offer(&mut directory, Instant(0), HONEST, 0, 0);
+        insert_offer(&mut directory, Instant(0), HONEST, 1, u32::MAX);
+        assert_eq!(directory.iter_gateways().count(), 1);
     }
 }

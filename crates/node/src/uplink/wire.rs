@@ -53,6 +53,8 @@ pub(crate) struct ForwardRequest {
 pub(crate) enum UplinkMessage {
     /// Asks for [`Self::Offers`]. A node that knows no gateway does not answer.
     Query(Option<Locator>),
+    /// As [`Self::Query`], from the other end of a close. A receiver that has taken the close to the ledger offers itself.
+    CloseQuery(Option<Locator>),
     Offers(Vec<GatewayOffer>),
     /// The ledger has a proposal or a close that concerns the receiver. The sender has used this gateway.
     SyncHint(GatewayOffer),

@@ -30,3 +30,28 @@ fn gateway_forwards_the_close_of_a_channel_with_2250_reservations() {
         matches!(network.list_channels(VENDOR)[0].phase, ChannelPhase::Closed { .. })
     });
 }
+
+/// The vendor's phone reaches the ledger once a day, and only while it is out of the relay's range.
+#[test]
+fn peer_carries_a_close_to_a_connection_elsewhere() {
+    const FUNDER: usize = 0;
+    const HOUR: Duration = Duration::from_secs(3600);
+    let mut network = Setup::create_line(3).start();
+    network.open_reservation(FUNDER, VENDOR, 100);
+    network.stop_node(FUNDER);
+    let id = network.list_channels(VENDOR)[0].id;
+    network.disconnect_nodes([RELAY, VENDOR]);
+    network.send_request(VENDOR, Request::CloseChannel { id, mode: CloseMode::Forced }).unwrap();
+    for _ in 0..5 {
+        network.disconnect_nodes([RELAY, VENDOR]);
+        network.set_ledger_reachable(VENDOR, true);
+        network.advance_time(HOUR);
+        network.set_ledger_reachable(VENDOR, false);
+        network.advance_time(HOUR);
+        network.connect_nodes([RELAY, VENDOR]);
+        network.advance_time(22 * HOUR);
+    }
+    let phases = [RELAY, VENDOR]
+        .map(|node| network.list_channels(node).iter().find(|it| it.id == id).unwrap().phase);
+    assert!(phases.iter().all(|phase| matches!(phase, ChannelPhase::Closed { .. })), "{phases:?}");
+}

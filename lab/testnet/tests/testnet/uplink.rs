@@ -149,6 +149,39 @@ fn rejection_of_a_queued_request_is_reported() {
     assert!(list_proposals(&mut network, VISITOR).is_empty());
 }
 
+/// A direct sync over a slow connection is rejected, while the gateway stores a later sync with the same proposal.
+#[test]
+fn rejected_proposal_is_not_delivered_later() {
+    let mut network = start_after_window();
+    fund_account(&mut network, RESIDENT, 5000);
+    network.set_ledger_round_trip(RESIDENT, Duration::from_millis(1500));
+    network.set_ledger_reachable(RESIDENT, true);
+    assert_eq!(request_channel(&mut network, RESIDENT, 6000).unwrap_err(), ApiError::LedgerQueued);
+    network.wait_until("the rejection is reported", |network| {
+        network.get_info(RESIDENT).queued_rejection.is_some()
+    });
+    let (id, account) = (DepositId([9; 16]), network.get_info(RESIDENT).key);
+    network.stop_node(RESIDENT);
+    network.ledger.deposit(Deposit { id, account, amount: Amount(5000) }).unwrap();
+    open_window(&mut network, GATEWAY);
+    network.advance_time(HOUR);
+    assert_eq!(network.ledger.get_balance(&account), Amount(10_000));
+}
+
+#[test]
+fn withdrawal_stays_queued_while_a_forgotten_gateway_may_hold_the_proposal() {
+    let mut network = start_after_window();
+    fund_account(&mut network, RESIDENT, 5000);
+    assert_eq!(request_channel(&mut network, RESIDENT, 3000).unwrap_err(), ApiError::LedgerQueued);
+    let id = list_proposals(&mut network, RESIDENT)[0].id;
+    network.disconnect_nodes([RESIDENT, GATEWAY]);
+    network.advance_time(4 * DAY);
+    assert_eq!(network.get_info(RESIDENT).ledger_route, LedgerRoute::None);
+    let result =
+        network.send_request(RESIDENT, Request::CloseChannel { id, mode: CloseMode::Cooperative });
+    assert_eq!(result.unwrap_err(), ApiError::LedgerQueued);
+}
+
 #[test]
 fn request_fails_without_effect_if_no_gateway_is_known() {
     let mut network = create_setup().start();
