@@ -266,7 +266,7 @@ fn node_that_has_only_its_key_takes_and_forwards_only_what_the_opening_covers() 
 }
 
 #[test]
-fn node_that_has_only_its_key_takes_no_voucher_that_a_refill_funds() {
+fn node_that_has_only_its_key_lets_no_voucher_that_a_refill_funds_pay_an_open_invoice() {
     for has_ledger_key in [false, true] {
         let mut world = create_unverified_refill();
         if has_ledger_key {
@@ -274,7 +274,8 @@ fn node_that_has_only_its_key_takes_no_voucher_that_a_refill_funds() {
         }
         world.reserve(&ENDS, SALE);
         world.deliver_all();
-        let payment = world.pay_by_voucher(ENDS, SALE, None);
+        let invoice_id = world.create_invoice(VENDOR, SALE);
+        let payment = world.pay_by_voucher(ENDS, SALE, Some(invoice_id));
         world.deliver_all();
         assert_eq!(world.count_sales(payment), usize::from(has_ledger_key));
         world.assert_heals();
@@ -282,16 +283,13 @@ fn node_that_has_only_its_key_takes_no_voucher_that_a_refill_funds() {
 }
 
 #[test]
-fn node_that_has_only_its_key_defers_a_recovered_lock_that_a_refill_funds() {
+fn node_that_has_only_its_key_settles_a_recovered_lock_that_a_refill_funds() {
     let mut world = create_funded_line(2);
     world.refill_channel(ENDS, REFILL);
     let payment = world.pay(&ENDS, SALE);
     world.deliver_matching(|packet| !matches!(packet.get_message(), Message::Secret { .. }));
     assert_eq!(world.get_status(payment), Some(Status::Committed));
     world.restore_key(VENDOR);
-    world.deliver_all();
-    assert_eq!(world.count_sales(payment), 0);
-    world.sync_ledger(VENDOR);
     world.deliver_all();
     assert_eq!(world.get_status(payment), Some(Status::Saved));
     assert_eq!(world.assert_heals(), SOLD);

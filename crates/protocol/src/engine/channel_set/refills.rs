@@ -68,7 +68,7 @@ impl ChannelSet {
     }
 
     /// Whether the peer on channel `id` has spent or locked a part of a refill that this node cannot verify, or knows
-    /// to be forged. The node then gives nothing for an incoming lock (D3b). A hub channel depends on its last hop.
+    /// to be forged. The node then takes no new lock from it (D3b). A hub channel depends on its last hop.
     pub fn has_unverified_spending(&self, id: ChannelId) -> bool {
         let Some(channel) = self.get(id).filter(|channel| !channel.is_closed()) else {
             return false;

@@ -36,8 +36,7 @@ impl DeferredSecrets {
 
 impl Payee {
     /// Whether a list or a ledger request of an earlier boot may still release the lock at `reference`
-    /// (P12), or the ledger lacks the full consent that makes it honour the lock (L8), or the lock is
-    /// recovered and may spend a forged refill (D3b).
+    /// (P12), or the ledger lacks the full consent that makes it honour the lock (L8).
     pub(super) fn must_defer_secret(
         &self,
         scope: &mut Scope<'_>,
@@ -49,7 +48,6 @@ impl Payee {
         let skips_fence =
             channel.is_frozen() && defects.iter().any(|it| scope.services.config.has_defect(*it));
         is_recovered && channel.needs_fence && !skips_fence
-            || is_recovered && scope.channels.has_unverified_spending(reference.channel)
             || !scope.channels.check_enforceable(reference.channel)
     }
 

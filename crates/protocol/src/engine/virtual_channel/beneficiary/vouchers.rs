@@ -37,6 +37,7 @@ impl Beneficiary {
     fn check_coverage(
         &self,
         scope: &Scope<'_>,
+        payee: &Payee,
         reservation: &IncomingReservation,
         offer: &VoucherOffer,
     ) -> Result<Coverage, StoreError> {
@@ -76,12 +77,18 @@ impl Beneficiary {
         let can_ledger_decide = is_expiring
             && sum == offer.amount
             && !scope.services.config.has_defect(Defect::NoConditionalClaim);
+        // A lost store cannot have accepted a voucher for an open invoice, and may have accepted any other.
+        let lacks_ledger_key =
+            draws.iter().any(|(it, _)| scope.channels.has_unverified_spending(it.last_hop))
+                && !reservation.holds.contains(offer)
+                && (offer.to_terms(condition).invoice_id)
+                    .is_some_and(|id| payee.invoices.is_open(id, scope.now.monotonic));
         let is_decidable = others.len() == offer.other_draws.len()
             && !draws.iter().any(|(it, _)| {
                 it.provisional_voucher.is_some_and(|hash| hash != offer.hash)
                     && !scope.services.config.has_defect(Defect::VoucherBesideHeldClaim)
             })
-            && !draws.iter().any(|(it, _)| scope.channels.has_unverified_spending(it.last_hop))
+            && !lacks_ledger_key
             && draws.iter().all(|(it, _)| {
                 it.is_caught_up(scope.channels)
                     || can_ledger_decide && it.find_open_lock(scope.channels).is_some()
@@ -120,7 +127,7 @@ impl Beneficiary {
             }
             Payability::Payable => payee.invoices.check_new_lock(scope, &terms)?,
         };
-        let result = match (payee_cause, self.check_coverage(scope, reservation, offer)?) {
+        let result = match (payee_cause, self.check_coverage(scope, payee, reservation, offer)?) {
             (Some(cause), _) | (_, Coverage::Refused(cause)) => Err(cause),
             (_, Coverage::Undecided) => {
                 let awaits_other_draw =
@@ -170,7 +177,7 @@ impl Beneficiary {
             payee.confirm_payment(scope, Receipt { terms, signature })?;
             return Ok(Some(VoucherDecision::Paid(signature)));
         }
-        let coverage = self.check_coverage(scope, reservation, offer)?;
+        let coverage = self.check_coverage(scope, payee, reservation, offer)?;
         let payability = match payee.check_voucher(scope, &terms)? {
             Payability::Payable
                 if self.bypasses_channel_check(scope, payee, reservation, &terms) =>
