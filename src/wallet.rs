@@ -184,7 +184,7 @@ pub fn run_command<A: clap::Args>(
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let outcome = runtime.block_on(command(&context, args.command)).unwrap_or_else(|error| {
         let (outcome, code) = classify_error(&error);
-        context.printer.print_error(&ErrorBody { code, message: format!("{error:#}") });
+        context.printer.print_error(&ErrorBody::new(code, format!("{error:#}")));
         outcome
     });
     Ok(ExitCode::from(outcome as u8))

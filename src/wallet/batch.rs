@@ -20,7 +20,7 @@ use anyhow::{Context as _, ensure};
 use futures_util::{StreamExt, stream};
 use meshpay_daemon::{Client, ClientError};
 use meshpay_runtime::model::{
-    ErrorBody, ErrorCode, Failure, FailureParty, HistoryState, PayRequest,
+    ErrorBody, ErrorCode, Failure, FailureParty, HistoryState, Message, PayRequest, Text,
 };
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -189,10 +189,13 @@ async fn find_lost_repeats(
 }
 
 fn build_repeat_failure(message: String) -> Failure {
+    let next_step = Message::from(Text::CorrectBatchName);
     Failure {
         reason: "repeats_lost_payment".to_owned(),
+        cause: Text::RepeatsLostPayment.into(),
         message,
-        remedy: "Correct --batch, or add --after.".to_owned(),
+        remedy: next_step.text.clone(),
+        next_step,
         party: Some(FailureParty::Payer),
         relay: None,
         locked_cents: None,

@@ -64,7 +64,7 @@ pub(super) async fn refund_payment(context: &Context, args: RefundArgs) -> anyho
         };
         Ok((history, refund?))
     };
-    let (_, Refund { id, target, amount_cents, memo, payment, warnings }) =
+    let (_, Refund { id, target, amount_cents, memo, payment, warnings, .. }) =
         wait_for_verification(read, |(history, refund)| {
             *history != HistoryState::Unverified
                 || refund.warnings.is_empty()

@@ -6,7 +6,7 @@ use meshpay_daemon::{Client, ClientError};
 use meshpay_protocol::text::{Invoice, Target};
 use meshpay_protocol::{FailureReason, ReservationId};
 use meshpay_runtime::model::{
-    ErrorBody, ErrorCode, QuoteRequest, Reservation, ReservationPhase, ReservationRequest,
+    ErrorBody, ErrorCode, QuoteRequest, Reservation, ReservationPhase, ReservationRequest, Text,
     format_amount, get_variant_name,
 };
 
@@ -79,7 +79,7 @@ pub(super) async fn manage_reservations(
                 && let Some(cents) = find_reservable_cents(&client, request.target).await
                 && (1..amount).contains(&cents)
             {
-                failure.remedy = format!("Up to {} fits.", format_amount(cents));
+                failure.set_next_step(Text::ReserveUpTo { amount_cents: cents });
             }
             (listed.unwrap_or(Reservation { phase: ReservationPhase::Closed, ..reservation }), true)
         }

@@ -1,11 +1,12 @@
 // Calls to the node's HTTP API, and the notice that the node does not answer.
 
+import { translate, translateMessage } from "./language.js";
 import { fetchFromNode } from "./signature.js";
 
 const POLL_INTERVAL_MS = 1000;
 /** How long a call may be unanswered, beyond the wait that it asks for, before the page says so. */
 const RESPONSE_TIMEOUT_MS = 3000;
-const NO_ANSWER_TEXT = "The node does not answer. Check that it is running.";
+const NO_ANSWER_TEXT = translate("error.no_answer");
 
 /** The query of a call that waits for a final status. */
 export const WAIT_QUERY = `wait=final&timeout_ms=${POLL_INTERVAL_MS}`;
@@ -18,10 +19,11 @@ const MESH_PATHS = new Set([QUOTE_PATH, "/v1/refunds"]);
 export class ApiError extends Error {
   /**
    * @param {string} code
-   * @param {string} message
+   * @param {string} message In the user's language.
+   * @param {unknown} [details]
    */
-  constructor(code, message) {
-    super(message);
+  constructor(code, message, details) {
+    super(message, { cause: details });
     this.code = code;
   }
 
@@ -42,7 +44,7 @@ export class ApiError extends Error {
  */
 export function setOutage(cause) {
   const notice = document.getElementById("outage");
-  const text = cause && `${cause} This page keeps trying.`;
+  const text = cause && translate("error.outage", { cause });
   if (notice && notice.textContent !== text) {
     notice.textContent = text;
   }
@@ -76,12 +78,14 @@ export async function callApi(path, signal, body, method = body ? "POST" : "GET"
   } finally {
     clearTimeout(timer);
   }
-  const error = response.ok ? null : new ApiError(content.code, content.message);
+  // Without a token, the refusal is made up by the page and has no body.
+  const summary = content?.summary ?? { code: "error_unauthorized", parameters: {}, text: "" };
+  const code = response.status === 401 ? "unauthorized" : content?.code;
+  const error = response.ok
+    ? null
+    : new ApiError(code, translateMessage(summary).text, content.message);
   if (!error?.isTransient) {
     setOutage("");
-  }
-  if (response.status === 401) {
-    throw new ApiError("unauthorized", "Open the link that `meshpay wallet` prints.");
   }
   if (error) {
     throw error;
@@ -110,7 +114,7 @@ export async function retryCall(call, signal) {
       if (!(error instanceof ApiError && error.isTransient)) {
         throw error;
       }
-      setOutage(error.message.replace(/\.?$/, "."));
+      setOutage(error.message);
     }
     await sleep(signal);
   }

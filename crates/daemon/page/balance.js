@@ -10,10 +10,11 @@ import {
   createSection,
   createSlot,
   createText,
-  createWarningCards,
 } from "./dom.js";
-import { formatAmount, formatTime } from "./format.js";
+import { formatAmount } from "./format.js";
 import { createEntryCache } from "./history.js";
+import { translate } from "./language.js";
+import { createWarningCards, formatMessage } from "./messages.js";
 import { createBadge, formatNode } from "./payees.js";
 import { createEndedPaymentSlot, createPaymentCard, loadPayments } from "./payment.js";
 import { createPowerSwitch } from "./power.js";
@@ -33,14 +34,20 @@ const MAX_LISTED_COUNT = 12;
  */
 function createHeadline({ owned_cents, channel_funds_cents, account_time, ...funds }) {
   if (owned_cents !== null) {
-    return [createText("You own"), createText(formatAmount(owned_cents), "amount")];
+    return [
+      createText(translate("balance.owned")),
+      createText(formatAmount(owned_cents), "amount"),
+    ];
   }
   return [
-    createText("In your channels and reservations"),
+    createText(translate("balance.in_channels")),
     createText(formatAmount(channel_funds_cents), "amount"),
     account_time !== null &&
-      createRow(`At the ledger on ${formatTime(account_time)}`, formatAmount(funds.account_cents)),
-    ...funds.unconfirmed_sources.map((sentence) => createText(sentence, "muted")),
+      createRow(
+        translate("balance.account", { time: account_time }),
+        formatAmount(funds.account_cents),
+      ),
+    ...funds.coded_unconfirmed_sources.map((source) => createText(formatMessage(source), "muted")),
   ];
 }
 
@@ -55,37 +62,40 @@ function createBalanceCard(balance, payees) {
   return createCard(
     "balance",
     ...createHeadline(balance),
-    createRow("You can pay anyone now", formatAmount(balance.payable_cents)),
+    createRow(translate("balance.payable"), formatAmount(balance.payable_cents)),
     hubCents > 0 &&
-      createText(
-        `That includes ${formatAmount(hubCents)} at your hubs, which pays anyone whom they can reach.`,
-        "muted",
-      ),
+      createText(translate("balance.includes_hubs", { amount_cents: hubCents }), "muted"),
     reclaimedCents > 0 &&
       createText(
-        `That includes ${formatAmount(reclaimedCents)} of your reservations, which a payment takes back if it needs them.`,
+        translate("balance.includes_reservations", { amount_cents: reclaimedCents }),
         "muted",
       ),
     ...reachable.map(({ key, short_address, reserved_cents }) =>
-      createRow(`Reserved at ${formatNode(key, short_address)}`, formatAmount(reserved_cents)),
+      createRow(
+        translate("balance.reserved_at", { name: formatNode(key, short_address) }),
+        formatAmount(reserved_cents),
+      ),
     ),
-    createRow("Anyone can pay you now", formatAmount(balance.max_receivable_cents)),
+    createRow(translate("balance.receivable"), formatAmount(balance.max_receivable_cents)),
     balance.reserved_by_payers_cents > 0 &&
-      createRow("Reserved by your customers", formatAmount(balance.reserved_by_payers_cents)),
+      createRow(
+        translate("balance.reserved_by_payers"),
+        formatAmount(balance.reserved_by_payers_cents),
+      ),
     createElement(
       "div",
       { className: "actions" },
-      createElement("a", { href: "#scan" }, "Scan to pay"),
-      createElement("a", { href: "#receive" }, "Request money"),
+      createElement("a", { href: "#scan" }, translate("tab.scan")),
+      createElement("a", { href: "#receive" }, translate("balance.request")),
     ),
   );
 }
 
 /** @param {FundsPart[]} parts */
 function createPartCards(parts) {
-  const rows = parts.flatMap(({ label, amount_cents, explanation }) => [
-    createRow(label, formatAmount(amount_cents)),
-    createText(explanation, "muted"),
+  const rows = parts.flatMap(({ coded_label, amount_cents, coded_explanation }) => [
+    createRow(formatMessage(coded_label), formatAmount(amount_cents)),
+    createText(formatMessage(coded_explanation), "muted"),
   ]);
   return parts.every(({ state }) => state === "available") ? [] : [createCard("list", ...rows)];
 }
@@ -98,7 +108,7 @@ function createPeerCards(peers) {
       formatAmount(peer.balance_cents + peer.reserved_cents + peer.hub_cents),
     ),
     createText(
-      `${peer.kind ? `Your channel's ${peer.kind}` : peer.hub_cents > 0 ? "Your hub" : "Payee"}: ${peer.contact}`,
+      `${peer.kind ? translate("balance.channel_peer", { kind: peer.kind }) : peer.hub_cents > 0 ? translate("balance.hub") : translate("balance.payee")}: ${formatMessage(peer.coded_contact)}`,
       peer.is_in_reach ? "muted" : "muted warning",
     ),
   ]);
@@ -156,31 +166,40 @@ export function showBalance(root, signal) {
     return slot.showData;
   };
   const showWarnings = addSection(null, createWarningCards);
-  const showPlanned = addSection("Planned channels", createJoinCards);
+  const showPlanned = addSection(translate("town.planned"), createJoinCards);
   const showTotals = addSection(null, (/** @type {[Totals, Peer[]]} */ data) => [
     createBalanceCard(...data),
   ]);
-  const showPayments = addSection("Payments in progress", (/** @type {Payment[]} */ all) =>
+  const showPayments = addSection(translate("payment.active"), (/** @type {Payment[]} */ all) =>
     all.map((it) => createPaymentCard(it, signal)),
   );
   const endedSlot = createEndedPaymentSlot(signal);
   root.append(endedSlot.element);
-  const showParts = addSection("Where your money is", createPartCards);
-  const showLocks = addSection("Locked funds", (/** @type {Channel[]} */ all) =>
+  const showParts = addSection(translate("balance.parts"), createPartCards);
+  const showLocks = addSection(translate("balance.locked"), (/** @type {Channel[]} */ all) =>
     all.flatMap(createLockCards).slice(0, MAX_LISTED_COUNT),
   );
-  const showPeers = addSection("Contact", createPeerCards);
-  const showEntries = addSection("Recent", createEntryCache(signal));
-  const showReservations = addSection("Reservations", createElementCache(createReservationCard));
-  const showSettings = addSection("Outages", (/** @type {boolean} */ isEnabled) => [
-    createElement("a", { href: "#prepare", className: "button" }, "Prepare for an outage"),
-    createAutomaticSwitch(isEnabled),
-  ]);
-  const showTownLink = addSection("Town", (/** @type {boolean} */ isMember) =>
-    isMember ? [createElement("a", { href: "#town", className: "button" }, "Show the town")] : [],
+  const showPeers = addSection(translate("balance.contact"), createPeerCards);
+  const showEntries = addSection(translate("balance.recent"), createEntryCache(signal));
+  const showReservations = addSection(
+    translate("balance.reservations"),
+    createElementCache(createReservationCard),
   );
-  const showPower = addSection("Battery", (/** @type {PowerMode | null} */ mode) =>
-    mode ? [createPowerSwitch(mode)] : [],
+  const showSettings = addSection(
+    translate("balance.outages"),
+    (/** @type {boolean} */ isEnabled) => [
+      createElement("a", { href: "#prepare", className: "button" }, translate("tab.prepare")),
+      createAutomaticSwitch(isEnabled),
+    ],
+  );
+  const showTownLink = addSection(translate("tab.town"), (/** @type {boolean} */ isMember) =>
+    isMember
+      ? [createElement("a", { href: "#town", className: "button" }, translate("balance.show_town"))]
+      : [],
+  );
+  const showPower = addSection(
+    translate("balance.battery"),
+    (/** @type {PowerMode | null} */ mode) => (mode ? [createPowerSwitch(mode)] : []),
   );
   /** @param {Awaited<ReturnType<typeof loadBalance>>} data */
   const show = ({
@@ -193,7 +212,7 @@ export function showBalance(root, signal) {
     entries,
     membership,
   }) => {
-    showWarnings(funds.warnings);
+    showWarnings(funds.coded_warnings);
     showPlanned(membership);
     showTotals([funds, payees]);
     showPayments(payments.active);

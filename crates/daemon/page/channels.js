@@ -4,6 +4,7 @@ import { callApi, watchData } from "./api.js";
 import { createAmountInput, createButton, createForm } from "./controls.js";
 import {
   createCard,
+  createDiagnosis,
   createElement,
   createElementCache,
   createRow,
@@ -12,6 +13,8 @@ import {
   setChildren,
 } from "./dom.js";
 import { formatAmount, formatTime, parseAmount } from "./format.js";
+import { translate } from "./language.js";
+import { formatMessage } from "./messages.js";
 import { createBadge, formatNode } from "./payees.js";
 import { createReservationCard } from "./reservations.js";
 
@@ -23,30 +26,41 @@ export function createLockCards(channel) {
   return channel.locks.map((lock) =>
     createCard(
       "lock",
-      createRow(lock.is_outgoing ? "Your funds" : "Incoming", formatAmount(lock.amount_cents)),
-      createText(
-        `Locked in your channel with ${channel.peer_kind} ${formatNode(channel.peer_key, channel.peer)}.`,
+      createRow(
+        lock.is_outgoing ? translate("channels.own_funds") : translate("channels.incoming"),
+        formatAmount(lock.amount_cents),
       ),
-      createText(lock.explanation, "muted"),
+      createText(
+        translate("channels.locked", {
+          kind: channel.peer_kind,
+          name: formatNode(channel.peer_key, channel.peer),
+        }),
+      ),
+      createText(formatMessage(lock.coded_explanation), "muted"),
     ),
   );
 }
 
 /**
  * The terms of a proposal, and the buttons that answer it at the ledger.
- * @param {string} id
+ * @param {Channel} channel
  * @param {Proposal} proposal
  */
-function createProposalRows(id, proposal) {
+function createProposalRows({ id, phase }, proposal) {
   /** @param {string} action */
   const send = (action) => async () => {
     await callApi(`/v1/channels/${id}/${action}`, null, {});
   };
   return [
-    createRow("Your deposit", formatAmount(proposal.own_deposit_cents)),
-    createRow("Their deposit", formatAmount(proposal.peer_deposit_cents)),
-    !proposal.is_outgoing && createForm("Accept", send("accept")),
-    createForm(proposal.is_outgoing ? "Withdraw" : "Decline", send("close")),
+    createRow(translate("channels.own_deposit"), formatAmount(proposal.own_deposit_cents)),
+    createRow(translate("channels.peer_deposit"), formatAmount(proposal.peer_deposit_cents)),
+    !proposal.is_outgoing &&
+      phase !== "queued" &&
+      createForm(translate("channels.accept"), send("accept")),
+    createForm(
+      proposal.is_outgoing ? translate("channels.withdraw") : translate("channels.decline"),
+      send("close"),
+    ),
   ];
 }
 
@@ -56,20 +70,25 @@ function createProposalRows(id, proposal) {
  */
 function createRefillControl({ id, own_deposit_cents }) {
   const control = createElement("div", { className: "refill" });
-  const showButton = () => setChildren(control, createButton("Add money", showForm));
+  const showButton = () =>
+    setChildren(control, createButton(translate("channels.add_money"), showForm));
   const showForm = () => {
     const input = createAmountInput("amount", true);
     const submit = async () => {
       const amountCents = parseAmount(input.value);
       if (amountCents === 0) {
-        throw new Error("Enter at least 0.01.");
+        throw new Error(translate("channels.zero_refill"));
       }
       const request = { deposit_cents: own_deposit_cents + amountCents };
       await callApi(`/v1/channels/${id}/refill`, null, request);
       showButton();
     };
-    const label = createElement("label", {}, "Amount from your ledger account", input);
-    setChildren(control, createForm("Refill", submit, label), createButton("Cancel", showButton));
+    const label = createElement("label", {}, translate("channels.refill_amount"), input);
+    setChildren(
+      control,
+      createForm(translate("channels.refill"), submit, label),
+      createButton(translate("common.cancel"), showButton),
+    );
     input.focus();
   };
   showButton();
@@ -84,34 +103,39 @@ function createChannelCard(channel, refillControl) {
   const { reserved_cents, own_reserved_cents, own_reserving_cents } = channel;
   const otherCents = reserved_cents - own_reserved_cents - own_reserving_cents;
   const amounts = [
-    createRow("Yours", formatAmount(channel.own_balance_cents)),
-    createRow("Theirs", formatAmount(channel.peer_balance_cents)),
-    own_reserved_cents > 0 && createRow("Reserved", formatAmount(own_reserved_cents)),
-    own_reserving_cents > 0 && createRow("Being reserved", formatAmount(own_reserving_cents)),
-    otherCents > 0 && createRow("Also held", formatAmount(otherCents)),
-    otherCents > 0 &&
-      createText(
-        "That is the reservations of others, and what you paid from yours until the peer confirms it.",
-        "muted",
-      ),
+    createRow(translate("channels.own_balance"), formatAmount(channel.own_balance_cents)),
+    createRow(translate("channels.peer_balance"), formatAmount(channel.peer_balance_cents)),
+    own_reserved_cents > 0 &&
+      createRow(translate("channels.reserved"), formatAmount(own_reserved_cents)),
+    own_reserving_cents > 0 &&
+      createRow(translate("channels.reserving"), formatAmount(own_reserving_cents)),
+    otherCents > 0 && createRow(translate("channels.held"), formatAmount(otherCents)),
+    otherCents > 0 && createText(translate("channels.held_explanation"), "muted"),
   ];
   return createCard(
     "channel",
-    createRow(`With ${channel.peer_kind}`, createBadge(channel.peer_key, channel.peer)),
-    ...(channel.proposal ? createProposalRows(channel.id, channel.proposal) : amounts),
+    createRow(
+      translate("channels.with", { kind: channel.peer_kind }),
+      createBadge(channel.peer_key, channel.peer),
+    ),
+    ...(channel.proposal ? createProposalRows(channel, channel.proposal) : amounts),
     channel.dispute_ends_at !== null &&
-      createRow("Dispute window ends", formatTime(channel.dispute_ends_at)),
-    createText(channel.explanation, "muted"),
-    createText(channel.id, "code"),
-    channel.phase !== "closed" && createText(channel.refill?.explanation ?? null),
+      createRow(translate("channels.dispute_end"), formatTime(channel.dispute_ends_at)),
+    createText(formatMessage(channel.coded_explanation), "muted"),
+
+    channel.phase !== "closed" &&
+      createText(channel.refill && formatMessage(channel.refill.coded_explanation)),
     ["open", "resuming"].includes(channel.phase) && refillControl,
     ...createLockCards(channel),
+    createDiagnosis(
+      `Channel ${channel.id}, peer ${channel.peer}. ${channel.refill?.explanation ?? ""}`,
+    ),
   );
 }
 
 /** @type {View} */
 export function showChannels(root, signal) {
-  const hint = "No channels. Open one with `meshpay channel open` while the ledger is reachable.";
+  const hint = translate("channels.empty");
   const load = async () => {
     /** @type {[Channel[], Reservation[]]} */
     const [channels, all] = await Promise.all([
@@ -142,10 +166,19 @@ export function showChannels(root, signal) {
       channels.length === 0 && createText(hint),
       ...channels.map((channel, index) => createChannelCard(channel, controls[index])),
       channelCount > channels.length &&
-        createText(`\`meshpay channel list\` shows all ${channelCount}.`, "muted"),
-      createSection("Reserved for you by your payers", createReservationCards(reservations)),
+        createText(
+          translate("channels.more", { command: "meshpay channel list", count: channelCount }),
+          "muted",
+        ),
+      createSection(
+        translate("channels.incoming_reservations"),
+        createReservationCards(reservations),
+      ),
       count > reservations.length &&
-        createText(`\`meshpay reservation list\` shows all ${count}.`, "muted"),
+        createText(
+          translate("channels.more", { command: "meshpay reservation list", count }),
+          "muted",
+        ),
     );
     if (focused instanceof HTMLInputElement) {
       focused.focus({ preventScroll: true });

@@ -3,6 +3,7 @@
 import { callApi, retryCall } from "./api.js";
 import { createButton } from "./controls.js";
 import { createElement, createErrorCard, setChildren } from "./dom.js";
+import { translate } from "./language.js";
 
 /**
  * @param {string} text
@@ -12,7 +13,7 @@ export async function createQrCode(text, signal) {
   /** @type {string} */
   const svg = await retryCall(() => callApi("/v1/qr", signal, { text }), signal);
   const src = `data:image/svg+xml,${encodeURIComponent(svg)}`;
-  return createElement("img", { className: "qr-code", alt: "QR code", src });
+  return createElement("img", { className: "qr-code", alt: translate("codes.qr_code"), src });
 }
 
 /**
@@ -24,9 +25,11 @@ export function createCopyableText(text) {
   const copyText = async () => {
     getSelection()?.selectAllChildren(code);
     const result = navigator.clipboard.writeText(text);
-    button.textContent = await result.then(() => "Copied").catch(() => "Selected");
+    button.textContent = await result
+      .then(() => translate("codes.copied"))
+      .catch(() => translate("codes.selected"));
   };
-  const button = createButton("Copy", copyText);
+  const button = createButton(translate("codes.copy"), copyText);
   return createElement("div", { className: "copyable" }, code, button);
 }
 

@@ -9,10 +9,11 @@ import {
   createRow,
   createSlot,
   createText,
-  createWarningCards,
   setChildren,
 } from "./dom.js";
-import { formatAmount, formatTime, parseAmount } from "./format.js";
+import { formatAmount, parseAmount } from "./format.js";
+import { translate } from "./language.js";
+import { createFailureCard, createWarningCards } from "./messages.js";
 import { findPayableCents, hasRunningRequest, listWarnings, refreshOrder } from "./order.js";
 import { createBadge, createPayeeEditor } from "./payees.js";
 import { createPaymentCard, isFinal } from "./payment.js";
@@ -24,6 +25,20 @@ const QUOTE_DELAY_MS = 300;
 /** A refusal is checked again at this interval, since a device may have come into reach. */
 const QUOTE_RETRY_DELAY_MS = 5000;
 
+const MAX_TIMEOUT_S = 86_400;
+
+/**
+ * The browser's own check of a field says nothing while the field is folded away.
+ * @param {string} text Seconds.
+ */
+function parseTimeoutMs(text) {
+  const timeoutS = Number(text);
+  if (!Number.isInteger(timeoutS) || timeoutS < 1 || timeoutS > MAX_TIMEOUT_S) {
+    throw new Error(translate("error.timeout", { max_count: MAX_TIMEOUT_S }));
+  }
+  return timeoutS * 1000;
+}
+
 /**
  * Returns an element that follows the status of an earlier payment of the same invoice or refund.
  * @param {Payment} earlier
@@ -32,11 +47,10 @@ const QUOTE_RETRY_DELAY_MS = 5000;
  */
 function createEarlierPayment(earlier, isRefund, signal) {
   const slot = createSlot((/** @type {Payment} */ payment) => {
-    const verb = payment.status === "saved" ? "paid" : "began to pay";
-    const [object, time] = [isRefund ? "this refund" : "this", formatTime(payment.created_at)];
+    const key = `earlier.${payment.status === "saved" ? "paid" : "begun"}${isRefund ? "_refund" : ""}`;
     return [
       payment.status !== "failed" &&
-        createCard("advice", `You ${verb} ${object} at ${time}. Do not pay it again.`),
+        createCard("advice", translate(key, { time: payment.created_at })),
       createPaymentCard(payment, signal),
     ];
   });
@@ -81,7 +95,7 @@ export function createConfirmation(order, { pay, reserve, leave }, signal) {
   if (target.payment) {
     return [
       createEarlierPayment(target.payment, order.refund !== null, signal),
-      createButton("New payment", leave),
+      createButton(translate("pay.new_payment"), leave),
     ];
   }
   const payableSlot = createElement("span", {}, formatAmount(order.payableCents));
@@ -89,22 +103,21 @@ export function createConfirmation(order, { pay, reserve, leave }, signal) {
     "centered",
     target.amount_cents !== null && createText(formatAmount(target.amount_cents), "amount"),
     createText(target.memo),
-    createRow("To", createBadge(target.payee_key, target.payee)),
+    createRow(translate("payment.to"), createBadge(target.payee_key, target.payee)),
     order.reservedCents > 0 &&
-      createRow("Reserved at this payee", formatAmount(order.reservedCents)),
-    createRow("Can be paid now", payableSlot),
+      createRow(translate("confirmation.reserved"), formatAmount(order.reservedCents)),
+    createRow(translate("confirmation.payable"), payableSlot),
   );
   const form = createPaymentForm(order, payableSlot, pay, signal);
   if (target.expires_at !== null && target.expires_at < funds.time) {
-    const time = formatTime(target.expires_at);
     return [
-      createCard("failure", `This invoice expired at ${time}. Ask the payee for a new one.`),
+      createCard("failure", translate("confirmation.expired", { time: target.expires_at })),
       summary,
-      createButton("New payment", leave),
+      createButton(translate("pay.new_payment"), leave),
       createElement(
         "details",
         {},
-        createElement("summary", {}, "One of the clocks is wrong"),
+        createElement("summary", {}, translate("confirmation.wrong_clock")),
         form,
       ),
     ];
@@ -113,7 +126,7 @@ export function createConfirmation(order, { pay, reserve, leave }, signal) {
     summary,
     createWarnings(order, signal),
     form,
-    createButton("Cancel", leave),
+    createButton(translate("common.cancel"), leave),
     target.amount_cents === null && createPayeeEditor(text, target.payee_key, signal, leave),
     !order.refund && createReservationForm(reserve, false),
     !order.refund && target.amount_cents === null && createReservationForm(reserve, true),
@@ -127,7 +140,7 @@ export function createConfirmation(order, { pay, reserve, leave }, signal) {
  * @param {AbortSignal} signal
  */
 function createPaymentForm(
-  { text, refund, target, amountCents, payableCents },
+  { text, refund, target, amountCents, payableCents, reservedCents },
   payableSlot,
   pay,
   signal,
@@ -135,9 +148,8 @@ function createPaymentForm(
   const amount = createAmountInput("amount", true);
   amount.value = amountCents === null ? "" : formatAmount(amountCents);
   const maxFee = createAmountInput("max_fee", false);
-  maxFee.placeholder = "The fee above";
-  const range = { type: "number", min: "1", max: "86400", required: true };
-  const timeout = createElement("input", { ...range, name: "timeout", value: "30" });
+  maxFee.placeholder = translate("confirmation.default_fee");
+  const timeout = createElement("input", { name: "timeout", inputMode: "numeric", value: "30" });
   /** @param {number | null} defaultFeeCents */
   const readAmounts = (defaultFeeCents) => ({
     amount_cents: target.amount_cents ?? parseAmount(amount.value),
@@ -146,13 +158,21 @@ function createPaymentForm(
   const totalSlot = createElement("div", {});
   /** @param {string} fee @param {string} total */
   const showFee = (fee, total) => {
-    setChildren(totalSlot, createRow("Relay fee", fee), createRow("Total", total));
-    Object.assign(button, { className: "", textContent: "Pay now" });
+    setChildren(
+      totalSlot,
+      createRow(translate("payment.fee"), fee),
+      createRow(translate("confirmation.total"), total),
+    );
+    Object.assign(button, { className: "", textContent: translate("confirmation.pay_now") });
   };
-  /** @param {string} cause */
-  const showRefusal = (cause) => {
-    setChildren(totalSlot, createCard("failure", `This payment would fail. ${cause}`));
-    Object.assign(button, { className: "secondary", textContent: "Try anyway" });
+  const headline = createText(translate("confirmation.would_fail"), "muted");
+  /** @param {HTMLElement} card */
+  const showRefusal = (card) => {
+    setChildren(totalSlot, card);
+    Object.assign(button, {
+      className: "secondary",
+      textContent: translate("confirmation.try_anyway"),
+    });
   };
   let updateCount = 0;
   /** @type {number | null} The quoted fee that the form shows. */
@@ -166,9 +186,17 @@ function createPaymentForm(
     const cents = amounts.amount_cents;
     const limitCents = amounts.max_fee_cents ?? Math.max(Math.floor(cents / 20), 50);
     if (cents > payableCents) {
-      showRefusal(`${formatAmount(payableCents)} can be paid now.`);
+      const cause =
+        reservedCents > 0 && reservedCents === payableCents
+          ? translate("node.reservation_short", { missing_cents: cents - payableCents })
+          : translate("node.payable_limit", { payable_cents: payableCents });
+      const nextStep = createText(translate("node.pay_less_or_later"), "next-step");
+      showRefusal(createCard("failure", headline, createText(cause), nextStep));
     } else {
-      showFee(`at most ${formatAmount(limitCents)}`, `at most ${formatAmount(cents + limitCents)}`);
+      showFee(
+        translate("confirmation.at_most", { amount_cents: limitCents }),
+        translate("confirmation.at_most", { amount_cents: cents + limitCents }),
+      );
     }
     await sleep(signal, updateIndex > 1 ? QUOTE_DELAY_MS : 0);
     while (updateIndex === updateCount) {
@@ -178,7 +206,7 @@ function createPaymentForm(
         return;
       }
       if (quote.failure) {
-        showRefusal(quote.failure.message);
+        showRefusal(createFailureCard(quote.failure, headline));
       } else {
         shownFeeCents = quote.fee_cents;
         showFee(formatAmount(quote.fee_cents), formatAmount(cents + quote.fee_cents));
@@ -199,7 +227,7 @@ function createPaymentForm(
       memo: refund?.memo ?? null,
       target: text,
       ...readAmounts(shownFeeCents),
-      timeout_ms: timeout.valueAsNumber * 1000,
+      timeout_ms: parseTimeoutMs(timeout.value),
       sent_at_ms: Date.now(),
       is_repeat: false,
       // A refund's id is derived, so it may have been used.
@@ -210,12 +238,19 @@ function createPaymentForm(
   const options = createElement(
     "details",
     {},
-    createElement("summary", {}, "Fee and timeout"),
-    createElement("label", {}, "Highest relay fee", maxFee),
-    createElement("label", {}, "Timeout in seconds", timeout),
+    createElement("summary", {}, translate("confirmation.options")),
+    createElement("label", {}, translate("confirmation.max_fee"), maxFee),
+    createElement("label", {}, translate("confirmation.timeout"), timeout),
   );
-  const amountField = target.amount_cents === null && createElement("label", {}, "Amount", amount);
-  const form = createForm("Pay now", submit, amountField, totalSlot, options);
+  const amountField =
+    target.amount_cents === null && createElement("label", {}, translate("common.amount"), amount);
+  const form = createForm(
+    translate("confirmation.pay_now"),
+    submit,
+    amountField,
+    totalSlot,
+    options,
+  );
   const button = /** @type {HTMLButtonElement} */ (form.lastElementChild);
   form.addEventListener("input", updateTotal);
   updateTotal();

@@ -6,25 +6,37 @@ import { createElement, createErrorCard, setChildren } from "./dom.js";
 /** Longer than the gap of a double tap, and than the reaction to a change of the screen. */
 const TAP_GUARD_MS = 500;
 
-let lastTapTimeMs = 0;
+/** So many taps in a row on a new button are aimed at it. */
+const DELIBERATE_TAP_COUNT = 4;
+const TAP_POLL_INTERVAL_MS = 50;
+
+/** @type {PointerEvent[]} */
+let recentTaps = [];
 addEventListener(
   "pointerdown",
-  () => {
-    lastTapTimeMs = performance.now();
+  (tap) => {
+    recentTaps = [...recentTaps, tap].slice(-DELIBERATE_TAP_COUNT);
   },
   { capture: true },
 );
 
 /**
- * Disables `button` until it has been shown for `TAP_GUARD_MS` without a tap on the screen.
+ * Disables `button` until it has been shown for `TAP_GUARD_MS` without a tap on the screen, or the
+ * user keeps tapping it.
  * @param {HTMLButtonElement} button
  */
 function guardButton(button) {
+  const startTimeMs = performance.now();
+  /** @param {PointerEvent} tap */
+  const isOnButton = ({ x, y, timeStamp }) => {
+    const { left, right, top, bottom } = button.getBoundingClientRect();
+    return timeStamp > startTimeMs && x >= left && x <= right && y >= top && y <= bottom;
+  };
   const enableButton = () => {
-    const remainingMs = lastTapTimeMs + TAP_GUARD_MS - performance.now();
-    button.disabled = remainingMs > 0;
+    const isTapping = performance.now() < (recentTaps.at(-1)?.timeStamp ?? 0) + TAP_GUARD_MS;
+    button.disabled = isTapping && recentTaps.filter(isOnButton).length < DELIBERATE_TAP_COUNT;
     if (button.disabled) {
-      setTimeout(enableButton, remainingMs);
+      setTimeout(enableButton, TAP_POLL_INTERVAL_MS);
     }
   };
   button.disabled = true;

@@ -1,5 +1,7 @@
 // Elements that the views share. Text never passes through an HTML parser.
 
+import { translate } from "./language.js";
+
 /**
  * @template {keyof HTMLElementTagNameMap} T
  * @param {T} tag
@@ -94,14 +96,20 @@ export function createSection(title, cards) {
   return cards.length > 0 && createElement("div", {}, createElement("h2", {}, title), ...cards);
 }
 
-/** @param {unknown} error */
-export function createErrorCard(error) {
-  const card = createCard("failure", error instanceof Error ? error.message : String(error));
-  card.role = "alert";
-  return card;
+/**
+ * Returns a collapsed section with `text`, which is technical and in English.
+ * @param {string | undefined} text
+ */
+export function createDiagnosis(text) {
+  const summary = createElement("summary", {}, translate("common.details"));
+  const content = createElement("p", { lang: "en" }, text ?? null);
+  return text ? createElement("details", { className: "diagnosis" }, summary, content) : null;
 }
 
-/** @param {string[]} warnings */
-export function createWarningCards(warnings) {
-  return warnings.map((warning) => createCard("warning", warning));
+/** @param {unknown} error Its `cause`, if that is a string, has the technical details. */
+export function createErrorCard(error) {
+  const { message, cause } = error instanceof Error ? error : new Error(String(error));
+  const card = createCard("failure", message, typeof cause === "string" && createDiagnosis(cause));
+  card.role = "alert";
+  return card;
 }

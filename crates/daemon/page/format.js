@@ -1,5 +1,7 @@
 // Amounts and times, to and from text.
 
+import { language, translate } from "./language.js";
+
 /** @param {number} cents */
 export function formatAmount(cents) {
   const digits = String(Math.abs(cents)).padStart(3, "0");
@@ -26,25 +28,36 @@ export function parseAmount(text) {
   const ascii = text.trim().replace(/\p{Nd}/gu, convertDigit);
   const match = /^(?=\D?\d)(\d{0,10})(?:[.,٫،．，。](\d{0,2}))?$/.exec(ascii);
   if (!match) {
-    throw new Error(`"${text}" is not an amount. Enter a number such as 2.50.`);
+    throw new Error(translate("error.amount", { text }));
   }
   return Number(`${match[1]}${(match[2] ?? "").padEnd(2, "0")}`);
 }
 
+/** Prefers the browser's regional variant of the page's language. */
+function listLocales() {
+  return [...navigator.languages.filter((tag) => tag.split("-")[0] === language), language];
+}
+
 /** @param {number} timeS Seconds since the Unix epoch. */
 export function formatTime(timeS) {
-  return new Date(timeS * 1000).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
+  return new Date(timeS * 1000).toLocaleString(listLocales(), {
+    dateStyle: "medium",
+    timeStyle: "short",
+  });
 }
 
 /** @param {number} timeS Seconds since the Unix epoch. */
 export function formatClockTime(timeS) {
-  return new Date(timeS * 1000).toLocaleTimeString();
+  return new Date(timeS * 1000).toLocaleTimeString(listLocales());
 }
 
 /**
- * @param {number} count
- * @param {string} noun
+ * Uses the largest unit of which `durationS` has about two or more.
+ * @param {number} durationS
  */
-export function formatCount(count, noun) {
-  return `${count} ${noun}${count === 1 ? "" : "s"}`;
+export function formatDuration(durationS) {
+  const units = Object.entries({ year: 365 * 86_400, day: 86_400, hour: 3600, minute: 60 });
+  const [unit, unitS] = units.find(([, lengthS]) => durationS >= 1.5 * lengthS) ?? ["second", 1];
+  const count = Math.round(durationS / unitS);
+  return count.toLocaleString(language, { style: "unit", unit, unitDisplay: "long" });
 }

@@ -5,17 +5,10 @@ import { createCodeDisclosure } from "./codes.js";
 import { createButton, createForm } from "./controls.js";
 import { createCard, createElementCache, createRow, createText, setChildren } from "./dom.js";
 import { formatAmount, formatTime } from "./format.js";
+import { translate } from "./language.js";
+import { createFailureCard } from "./messages.js";
 import { beginOrder } from "./pay.js";
 import { createBadge } from "./payees.js";
-
-const KIND_TEXTS = {
-  deposit: "Channel deposit",
-  payout: "Channel paid out",
-  sent: "Paid",
-  failed: "Not paid",
-  received: "Received",
-  relay_fee: "Fee earned",
-};
 
 /**
  * @param {string} receipt
@@ -24,10 +17,10 @@ const KIND_TEXTS = {
  */
 function createReceipt(receipt, isRefundable, signal) {
   if (!isRefundable) {
-    return createCodeDisclosure("Receipt", receipt, signal);
+    return createCodeDisclosure(translate("payment.receipt"), receipt, signal);
   }
-  const disclosure = createCodeDisclosure("Receipt and refund", receipt, signal);
-  disclosure.append(createButton("Refund", () => beginOrder(receipt)));
+  const disclosure = createCodeDisclosure(translate("history.receipt_and_refund"), receipt, signal);
+  disclosure.append(createButton(translate("history.refund"), () => beginOrder(receipt)));
   return disclosure;
 }
 
@@ -37,22 +30,23 @@ function createReceipt(receipt, isRefundable, signal) {
  */
 function createEntryCard(entry, signal) {
   const change = `${entry.change_cents > 0 ? "+" : ""}${formatAmount(entry.change_cents)}`;
-  const fee = entry.fee_cents ? `fee ${formatAmount(entry.fee_cents)}` : null;
-  const refundKind = entry.kind === "sent" ? "Refund paid" : "Refund received";
-  const kind = entry.refund_of ? refundKind : KIND_TEXTS[entry.kind];
+  const fee = entry.fee_cents ? translate("history.fee", { fee_cents: entry.fee_cents }) : null;
+  const refundKind =
+    entry.kind === "sent" ? translate("history.refund_paid") : translate("history.refund_received");
+  const kind = entry.refund_of ? refundKind : translate(`history.kind.${entry.kind}`);
   const isRefundable = entry.kind === "received" && !entry.refund_of && !entry.refunded_by;
   const title =
     entry.counterparty_key && entry.counterparty
       ? createBadge(entry.counterparty_key, entry.counterparty)
-      : "Relayed payment";
+      : translate("history.relayed");
   const details = [kind, formatTime(entry.time), fee].filter(Boolean).join(" · ");
   return createCard(
-    `entry ${entry.kind}`,
+    `entry ${entry.refunded_by ? "refunded" : entry.kind}`,
     createRow(title, entry.failure ? formatAmount(entry.amount_cents) : change),
     createText(entry.memo),
-    entry.refunded_by && createText("Refunded", "warning"),
+    entry.refunded_by && createText(translate("history.refunded"), "warning"),
     createText(details, "muted"),
-    entry.failure && createText(`${entry.failure.message} ${entry.failure.remedy}`, "failure"),
+    entry.failure && createFailureCard(entry.failure),
     entry.receipt && createReceipt(entry.receipt, isRefundable, signal),
   );
 }
@@ -73,7 +67,7 @@ export function createEntryCache(signal) {
  */
 function createHistoryCards(page, signal) {
   const cards = page.entries.map((entry) => createEntryCard(entry, signal));
-  const form = createForm("Show older", async () => {
+  const form = createForm(translate("history.older"), async () => {
     /** @type {HistoryPage} */
     const next = await callApi(`/v1/history?before=${page.next_before}`, signal);
     form.replaceWith(...createHistoryCards(next, signal));
@@ -96,7 +90,7 @@ export function showHistory(root, signal) {
     if (index >= 0 && !added.some((entry) => entry.refund_of)) {
       root.prepend(...added.map((entry) => createEntryCard(entry, signal)));
     } else {
-      const hint = page.entries.length === 0 && createText("Nothing has happened yet.");
+      const hint = page.entries.length === 0 && createText(translate("history.empty"));
       setChildren(root, hint, ...createHistoryCards(page, signal));
     }
   };

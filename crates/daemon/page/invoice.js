@@ -9,10 +9,11 @@ import {
   createErrorCard,
   createRow,
   createText,
-  createWarningCards,
   setChildren,
 } from "./dom.js";
-import { formatAmount, formatTime } from "./format.js";
+import { formatAmount, formatClockTime, formatTime } from "./format.js";
+import { translate } from "./language.js";
+import { createWarningCards } from "./messages.js";
 import { createBadge, formatNode } from "./payees.js";
 import { invoiceTracker } from "./results.js";
 import { showScreen } from "./screen.js";
@@ -29,26 +30,14 @@ const PROBE_INTERVAL_MS = 16_000;
 const MAX_NAMED_PEER_COUNT = 3;
 const UNDECIDED_STATUSES = ["checking", "unknown"];
 
-/** The class, the headline and the explanation of each status. */
-const STATUS_TEXTS = {
-  open: ["", "", "Waiting for the payment…"],
-  checking: [
-    "pending",
-    "Checking…",
-    "A payment may be under way, or may have arrived before a restart.",
-  ],
-  cancelled: ["failure", "Cancelled", "This request can no longer be paid."],
-  unknown: [
-    "unknown",
-    "Not known",
-    "This wallet cannot tell whether it was paid before a restart.",
-  ],
-  paid: ["success", "Paid", "The money is yours."],
-  expired: [
-    "failure",
-    "Expired",
-    "It was not paid, and can no longer be: its time ended, or this device restarted.",
-  ],
+/** The class of each status. */
+const STATUS_CLASSES = {
+  open: "",
+  checking: "pending",
+  cancelled: "failure",
+  unknown: "unknown",
+  paid: "success",
+  expired: "failure",
 };
 
 /**
@@ -80,13 +69,13 @@ export async function probePeers(signal) {
  * @param {Invoice} invoice
  * @param {Info} info
  */
-function listWarnings(invoice, { warnings, balance }) {
-  const limit = formatAmount(balance.max_receivable_cents);
-  const isTooLarge = invoice.amount_cents > balance.max_receivable_cents;
-  const exception = balance.reserved_by_payers_cents > 0 ? ", except from a reservation" : "";
-  return isTooLarge
-    ? [...warnings, `Your channels can receive at most ${limit} now${exception}.`]
-    : warnings;
+function listWarnings(invoice, { coded_warnings, balance }) {
+  const limit_cents = balance.max_receivable_cents;
+  const key =
+    balance.reserved_by_payers_cents > 0 ? "invoice.limit_with_reservations" : "invoice.limit";
+  return invoice.amount_cents > limit_cents
+    ? [...coded_warnings, translate(key, { limit_cents })]
+    : coded_warnings;
 }
 
 /**
@@ -98,16 +87,19 @@ function listAdvice({ amount_cents, status }, funds) {
   const absent = funds.peers.filter(({ kind, is_in_reach }) => kind && !is_in_reach);
   const names = absent
     .slice(0, MAX_NAMED_PEER_COUNT)
-    .map(({ kind, key, short_address }) => `${kind} ${formatNode(key, short_address)}`);
+    .map(
+      ({ kind, key, short_address }) =>
+        `${translate(`role.${kind}`)} ${formatNode(key, short_address)}`,
+    );
   const reservedCents = funds.voucher_waits.length > 0 ? 0 : funds.reserved_by_payers_cents;
   const isPayable = amount_cents <= Math.max(funds.max_receivable_cents, reservedCents);
   return [
     status === "checking" && names.length > 0
-      ? `This device waits for ${names.join(", ")}${absent.length > names.length ? " and others" : ""}. Bring the devices in range once.`
+      ? translate(absent.length > names.length ? "invoice.waits_for_more" : "invoice.waits", {
+          names: names.join(", "),
+        })
       : null,
-    isPayable
-      ? "Finish the sale with a new code: a customer who has paid will not pay it again."
-      : "A new code cannot be paid now. It only lets a customer who has paid return the receipt.",
+    isPayable ? translate("invoice.use_new_code") : translate("invoice.new_code_unpayable"),
   ];
 }
 
@@ -117,19 +109,20 @@ function listAdvice({ amount_cents, status }, funds) {
  * @param {(string | null)[]} advice
  */
 function createInvoiceCard(invoice, details, advice) {
-  const [className, headline, explanation] = STATUS_TEXTS[invoice.status];
-  const { receipt } = invoice;
+  const { receipt, status } = invoice;
+  const className = STATUS_CLASSES[status];
   return createCard(
     `centered ${className}`,
-    createText(headline, `verdict ${className}`),
+    status !== "open" && createText(translate(`invoice.status.${status}`), `verdict ${className}`),
     createText(formatAmount(invoice.amount_cents), "amount"),
     createText(invoice.memo),
     ...details,
-    receipt && createRow("From", createBadge(receipt.payer_key, receipt.payer)),
-    !invoice.text && createRow("Time", formatTime(invoice.created_at)),
-    createText(explanation),
+    receipt && createRow(translate("invoice.from"), createBadge(receipt.payer_key, receipt.payer)),
+    !invoice.text && createRow(translate("invoice.created"), formatTime(invoice.created_at)),
+    createText(translate(`invoice.explanation.${status}`)),
     ...advice.map((sentence) => createText(sentence)),
-    invoice.text && createText(`Valid until ${formatTime(invoice.expires_at)}`, "muted"),
+    invoice.text &&
+      createText(translate("invoice.valid_until", { time: invoice.expires_at }), "muted"),
     invoice.text && createCopyableText(invoice.text),
   );
 }
@@ -183,6 +176,25 @@ async function findReplacementId({ status, replacement }, signal) {
 }
 
 /**
+ * Returns the payments to the static address that have the amount of `invoice` and are not older.
+ * A customer may have scanned the printed code instead of the screen.
+ * @param {Invoice} invoice
+ * @param {AbortSignal} signal
+ */
+async function listAddressSales({ amount_cents, created_at }, signal) {
+  /** @type {Takings} */
+  const { latest_sales } = await callApi(`/v1/takings?since=${created_at}`, signal);
+  return latest_sales.filter((sale) => !sale.invoice_id && sale.amount_cents === amount_cents);
+}
+
+/** @param {HistoryEntry} sale */
+function createAddressSaleCard({ amount_cents, time, counterparty, counterparty_key }) {
+  const payer = formatNode(counterparty_key ?? "", counterparty ?? "");
+  const parameters = { amount_cents, payer, clock: formatClockTime(time) };
+  return createCard("success", translate("invoice.address_sale", parameters));
+}
+
+/**
  * Shows the invoice until it is final.
  * @param {HTMLElement} root
  * @param {AbortSignal} signal
@@ -214,6 +226,7 @@ export async function followInvoice(root, signal, id, showForm) {
     follow(next.id);
   };
   let shown = "";
+  let shownSaleCount = 0;
   let isAbandoned = false;
   /**
    * Hides the code at once. If a payment came first, the screen stays and shows it.
@@ -221,12 +234,19 @@ export async function followInvoice(root, signal, id, showForm) {
    */
   const abandon = (shownStatus) => {
     isAbandoned = true;
-    setChildren(slot, createCard("centered", createText("Cancelling…", "verdict pending")));
+    setChildren(
+      slot,
+      createCard("centered", createText(translate("invoice.cancelling"), "verdict pending")),
+    );
     cancelInvoice(shownStatus).catch(showError);
   };
   /** @param {unknown} error */
   const showError = (error) => {
-    setChildren(slot, createErrorCard(error), createButton("New request", leave));
+    setChildren(
+      slot,
+      createErrorCard(error),
+      createButton(translate("invoice.new_request"), leave),
+    );
   };
   /** @param {Invoice["status"]} shownStatus */
   const cancelInvoice = async (shownStatus) => {
@@ -257,24 +277,35 @@ export async function followInvoice(root, signal, id, showForm) {
     } else if (!isAbandoned) {
       invoiceTracker.removeId(id);
     }
-    const state = JSON.stringify([invoice.status, warnings, advice]);
+    const sales = invoice.text ? await listAddressSales(invoice, signal) : [];
+    const state = JSON.stringify([invoice.status, warnings, advice, sales]);
     if (state !== shown) {
       const code = invoice.text && (await createQrCode(invoice.text, signal));
       const badge = info && createBadge(info.key, info.short_address);
-      const details = [...createWarningCards(warnings), code, badge];
+      const details = [
+        ...sales.map(createAddressSaleCard),
+        ...createWarningCards(warnings),
+        code,
+        badge,
+      ];
       const card = createInvoiceCard(invoice, details, advice);
       const hasEnded = [...FINAL_STATUSES, "unknown"].includes(invoice.status);
-      if (invoice.status === "paid" && shown) {
+      if (shown && (invoice.status === "paid" || sales.length > shownSaleCount)) {
         playSaleSound();
       }
+      shownSaleCount = sales.length;
       if (!isAbandoned) {
         sessionStorage.setItem(SHOWN_KEY, hasEnded ? id : "");
         setChildren(
           slot,
           card,
           [...UNDECIDED_STATUSES, "expired"].includes(invoice.status) &&
-            createForm("Show a new code for this sale", () => replaceInvoice(invoice)),
-          createButton("New request", hasEnded ? leave : () => abandon(invoice.status)),
+            createForm(translate("invoice.replace"), () => replaceInvoice(invoice)),
+          createButton(
+            hasEnded ? translate("invoice.new_request") : translate("invoice.back"),
+            leave,
+          ),
+          !hasEnded && createButton(translate("invoice.cancel"), () => abandon(invoice.status)),
         );
       }
       shown = state;

@@ -3,6 +3,7 @@
 import { showBalance } from "./balance.js";
 import { showChannels } from "./channels.js";
 import { showHistory } from "./history.js";
+import { translate, translateDocument } from "./language.js";
 import { showPay } from "./pay.js";
 import { loadPayees } from "./payees.js";
 import { showPreparation } from "./prepare.js";
@@ -28,14 +29,11 @@ const TABS = new Map([
 function showCurrentTab(isReload) {
   adoptToken();
   const fragment = TABS.has(location.hash) ? location.hash : "#balance";
-  let title = { "#town": "Town", "#scan": "Scan to pay" }[fragment] ?? "Prepare for an outage";
+
   for (const link of document.querySelectorAll("nav a")) {
     link.ariaCurrent = link.getAttribute("href") === fragment ? "page" : null;
-    if (link.ariaCurrent) {
-      title = link.textContent.trim();
-    }
   }
-  document.querySelector("h1")?.replaceChildren(title);
+  document.querySelector("h1")?.replaceChildren(translate(`tab.${fragment.slice(1)}`));
   showScreen(async (root, signal) => {
     // Without the address book, views show addresses instead of names.
     await loadPayees(signal).catch(() => signal.throwIfAborted());
@@ -43,5 +41,6 @@ function showCurrentTab(isReload) {
   });
 }
 
+translateDocument();
 addEventListener("hashchange", () => showCurrentTab(false));
 showCurrentTab(true);

@@ -1,7 +1,7 @@
 // Loads what a confirmation shows, and finds the payments and reservations that it may repeat.
 
 import { ApiError, callApi } from "./api.js";
-import { formatAmount, formatTime } from "./format.js";
+import { translate } from "./language.js";
 import { findPayee, loadPayees } from "./payees.js";
 
 /** How long after a payment another one to the same payee gets a warning. */
@@ -128,7 +128,11 @@ export async function loadOrder(source, amountCents, signal) {
 export async function refreshOrder(order) {
   const { source, refund, startSequence } = order;
   const activity = await loadActivity(source, refund, startSequence, null).catch((error) => {
-    throw new ApiError("unavailable", `Nothing was sent. ${error.message}`);
+    throw new ApiError(
+      "unavailable",
+      translate("order.not_sent", { cause: error.message }),
+      error.cause,
+    );
   });
   return { ...order, ...activity };
 }
@@ -140,8 +144,7 @@ export async function refreshOrder(order) {
  */
 export function checkPayeeName({ payeeName }, current) {
   if (payeeName !== undefined && payeeName !== current.payeeName) {
-    const cause = `this address is no longer saved as "${payeeName}"`;
-    throw new ApiError("conflict", `Nothing was sent, because ${cause}.`);
+    throw new ApiError("conflict", translate("order.renamed", { name: payeeName }));
   }
 }
 
@@ -200,20 +203,21 @@ export function hasRunningRequest(order) {
  * @param {Order} order
  */
 export function listWarnings(order) {
-  const warnings = [...(order.refund?.warnings ?? [])];
+  /** @type {(Message | string)[]} */
+  const warnings = [...(order.refund?.coded_warnings ?? [])];
   const {
     active: [active],
     recent: [recent],
   } = listSimilarPayments(order);
   if (active) {
-    const amount = formatAmount(active.amount_cents);
-    warnings.push(`Your payment of ${amount} to this payee is still running. This is another.`);
+    warnings.push(translate("order.running", { amount_cents: active.amount_cents }));
   } else if (recent) {
-    const [amount, time] = [formatAmount(recent.amount_cents), formatTime(recent.time)];
-    warnings.push(`You paid this payee ${amount} at ${time}. This is another payment.`);
+    warnings.push(
+      translate("order.recent", { amount_cents: recent.amount_cents, time: recent.time }),
+    );
   }
   for (const { amount_cents } of order.reservations.filter(({ phase }) => phase === "opening")) {
-    warnings.push(`Your reservation of ${formatAmount(amount_cents)} here is still opening.`);
+    warnings.push(translate("order.opening", { amount_cents }));
   }
   return warnings;
 }

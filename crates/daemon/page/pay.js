@@ -13,7 +13,8 @@ import {
   createText,
   setChildren,
 } from "./dom.js";
-import { formatAmount, formatTime } from "./format.js";
+import { formatAmount } from "./format.js";
+import { translate } from "./language.js";
 import {
   checkPayeeName,
   hasNewPayment,
@@ -21,7 +22,7 @@ import {
   loadOrder,
   refreshOrder,
 } from "./order.js";
-import { createPayeeButtons, loadPayees, resolvePayee } from "./payees.js";
+import { createPayeeButtons, formatNode, loadPayees, resolvePayee } from "./payees.js";
 import {
   createEndedPaymentSlot,
   createPaymentCard,
@@ -107,8 +108,8 @@ export async function showPay(root, signal, isReload) {
  * @param {Child} notice The result of the last request.
  */
 async function loadConfirmation(root, signal, source, notice) {
-  const cancelButton = createButton("Cancel", () => showScreen(showTargetForm));
-  setChildren(root, createCard("centered", "Preparing the payment…"), cancelButton);
+  const cancelButton = createButton(translate("common.cancel"), () => showScreen(showTargetForm));
+  setChildren(root, createCard("centered", translate("pay.preparing")), cancelButton);
   try {
     showConfirmation(await retryCall(() => loadOrder(source, null, signal), signal), notice);
   } catch (error) {
@@ -124,10 +125,10 @@ function showTargetForm(root, signal) {
   sessionStorage.removeItem(REQUEST_KEY);
   sessionStorage.removeItem(CONFIRMATION_KEY);
   const properties = { name: "target", required: true, rows: 2, spellcheck: false };
-  const input = createElement("textarea", { ...properties, placeholder: "mpi1… or mpa1…" });
-  const label = createElement("label", {}, "Or paste an invoice or address", input);
+  const input = createElement("textarea", properties);
+  const label = createElement("label", {}, translate("pay.paste"), input);
   const form = createForm(
-    "Continue",
+    translate("pay.continue"),
     async () => confirmOrder(await resolvePayee(input.value, signal), null, signal),
     label,
   );
@@ -143,11 +144,11 @@ function showTargetForm(root, signal) {
     form.requestSubmit();
   };
   const payeeSlot = createSlot((/** @type {Payee[]} */ payees) => [
-    createSection("Saved payees", createPayeeButtons(payees, selectName)),
+    createSection(translate("pay.saved_payees"), createPayeeButtons(payees, selectName)),
   ]);
   const paymentSlot = createSlot((/** @type {Payment[]} */ payments) => {
     const cards = payments.map((payment) => createPaymentCard(payment, signal));
-    return [createSection("Payments in progress", cards)];
+    return [createSection(translate("payment.active"), cards)];
   });
   const refusal = sessionStorage.getItem(REFUSAL_KEY);
   sessionStorage.removeItem(REFUSAL_KEY);
@@ -156,7 +157,7 @@ function showTargetForm(root, signal) {
   const scanLink = createElement(
     "a",
     { href: "#scan", className: "button primary" },
-    "Scan to pay",
+    translate("tab.scan"),
   );
   setChildren(
     root,
@@ -221,9 +222,9 @@ function showConfirmation(order, notice) {
 function createRequestCard(request) {
   return createCard(
     "centered",
-    createText("Paying…", "verdict pending"),
+    createText(translate("payment.status.pending"), "verdict pending"),
     createText(formatAmount(request.amount_cents), "amount"),
-    createText("The result of the payment is not known yet. Do not pay again.", "muted"),
+    createText(translate("pay.undecided"), "muted"),
   );
 }
 
@@ -248,10 +249,13 @@ async function sendPayment(root, signal, order, request) {
       sessionStorage.removeItem(REQUEST_KEY);
     }
     if (signal.aborted) {
-      const amount = formatAmount(request.amount_cents);
-      const time = formatTime(request.sent_at_ms / 1000);
-      const subject = `Your payment of ${amount} to ${order.payeeName ?? order.target.payee} at ${time}`;
-      sessionStorage.setItem(REFUSAL_KEY, `${subject} was not made. ${error.message}`);
+      const notice = translate("pay.not_made", {
+        amount_cents: request.amount_cents,
+        payee: order.payeeName ?? formatNode(order.target.payee_key, order.target.payee),
+        time: request.sent_at_ms / 1000,
+        cause: error.message,
+      });
+      sessionStorage.setItem(REFUSAL_KEY, notice);
     } else {
       const notice = createErrorCard(error);
       notice.classList.toggle("transient", error.isTransient);
@@ -264,7 +268,7 @@ async function sendPayment(root, signal, order, request) {
       current = await refreshOrder(order);
       checkPayeeName(order, current);
       if (hasNewPayment(order, current)) {
-        throw new ApiError("conflict", "Nothing was sent, because another payment came first.");
+        throw new ApiError("conflict", translate("pay.other_came_first"));
       }
       // Without the signal, so that a change of the tab does not abort the request.
       return await callApi("/v1/payments", null, request);
@@ -289,7 +293,8 @@ async function sendPayment(root, signal, order, request) {
 async function followPayment(root, signal, repeat, answer) {
   const slot = createElement("div", { role: "status" }, createRequestCard(repeat));
   setChildren(root, slot);
-  const createRestartButton = () => createButton("New payment", () => showScreen(showTargetForm));
+  const createRestartButton = () =>
+    createButton(translate("pay.new_payment"), () => showScreen(showTargetForm));
   const source = sessionStorage.getItem(SOURCE_KEY) ?? repeat.target;
   const retry = () => confirmOrder(source, repeat.amount_cents, signal);
   // Only the vendor can vouch for a refund of which neither end has a record.
@@ -331,13 +336,13 @@ async function followPayment(root, signal, repeat, answer) {
         setChildren(
           slot,
           createPaymentCard(payment, signal),
-          canRetry && createForm("Try again", retry),
+          canRetry && createForm(translate("pay.retry"), retry),
           payment.status === "unknown" &&
             source !== repeat.target &&
-            createForm("It was not refunded: refund it", forceRefund),
+            createForm(translate("pay.force_refund"), forceRefund),
           // A pending payment is decided by its deadline. The other statuses can last for hours.
           payment.status === "pending"
-            ? createButton("Stop this payment", stop)
+            ? createButton(translate("pay.stop"), stop)
             : createRestartButton(),
         );
       }

@@ -3,6 +3,7 @@
 import { ApiError, callApi } from "./api.js";
 import { createButton, createForm } from "./controls.js";
 import { createElement } from "./dom.js";
+import { translate } from "./language.js";
 
 /** @type {Payee[]} */
 let payees = [];
@@ -33,11 +34,31 @@ export function findPayee(key) {
 }
 
 /**
+ * Returns six digits that tell nodes without a name apart. They catch a mix-up, not a forgery.
+ * @param {string} shortAddress
+ */
+function formatNumber(shortAddress) {
+  const digits = String(Number.parseInt(shortAddress, 16) % 1e6).padStart(6, "0");
+  return translate("payees.number", { number: `${digits.slice(0, 3)}-${digits.slice(3)}` });
+}
+
+/**
  * @param {string} key
  * @param {string} shortAddress
  */
 export function formatNode(key, shortAddress) {
-  return findPayee(key)?.name ?? shortAddress;
+  return findPayee(key)?.name ?? formatNumber(shortAddress);
+}
+
+/**
+ * Names a node in an explanation, which has no key. No decision to pay may rest on that name.
+ * @param {string} shortAddress
+ */
+export function formatShortAddress(shortAddress) {
+  return formatNode(
+    payees.find((it) => it.short_address === shortAddress)?.key ?? "",
+    shortAddress,
+  );
 }
 
 /**
@@ -73,9 +94,17 @@ export function createPayeeEditor(address, key, signal, handleChange) {
     handleChange();
   };
   const form = payee
-    ? createForm("Remove", submit)
-    : createForm("Save", submit, createElement("label", {}, "Name", name));
-  const summary = createElement("summary", {}, payee ? "Remove this payee" : "Save this payee");
+    ? createForm(translate("payees.remove"), submit)
+    : createForm(
+        translate("payees.save"),
+        submit,
+        createElement("label", {}, translate("payees.name"), name),
+      );
+  const summary = createElement(
+    "summary",
+    {},
+    payee ? translate("payees.remove_title") : translate("payees.save_title"),
+  );
   return createElement("details", {}, summary, form);
 }
 

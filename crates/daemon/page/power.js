@@ -3,20 +3,17 @@
 import { callApi } from "./api.js";
 import { createForm } from "./controls.js";
 import { createCard, createRow, createText } from "./dom.js";
+import { translate } from "./language.js";
 
 /** The name and the explanation of each mode, and the label of its button. */
 const MODE_TEXTS = {
-  auto: [
-    "Automatic",
-    "This phone passes on other people's payments until its battery is low.",
-    "Relay until the battery is low",
+  auto: [translate("power.auto"), translate("power.auto_explanation"), translate("power.set_auto")],
+  relay: [
+    translate("power.relay"),
+    translate("power.relay_explanation"),
+    translate("power.set_relay"),
   ],
-  relay: ["Always", "This phone passes on other people's payments at any charge.", "Always relay"],
-  leaf: [
-    "Never",
-    "This phone sleeps between your payments, so money that others send you arrives later.",
-    "Save battery",
-  ],
+  leaf: [translate("power.leaf"), translate("power.leaf_explanation"), translate("power.set_leaf")],
 };
 
 /** @param {PowerMode} mode */
@@ -30,7 +27,7 @@ export function createPowerSwitch(mode) {
   );
   return createCard(
     "setting",
-    createRow("Relaying", name),
+    createRow(translate("power.title"), name),
     createText(explanation, "muted"),
     ...forms,
   );

@@ -8,23 +8,15 @@ import {
   createRow,
   createSection,
   createText,
-  createWarningCards,
   setChildren,
 } from "./dom.js";
-import { formatAmount, formatCount, parseAmount } from "./format.js";
+import { formatAmount, parseAmount } from "./format.js";
+import { translate } from "./language.js";
+import { createWarningCards, formatMessage } from "./messages.js";
 import { createBadge, findPayee, formatNode, loadPayees, resolvePayee } from "./payees.js";
 import { createReservationCard } from "./reservations.js";
 
 const PATH = "/v1/prepare";
-const NO_VENDOR_TEXT =
-  "No vendor is known yet. Add yours below. A paid invoice counts as a purchase, but a payment to an address does not.";
-const NO_BUDGET_TEXT = "Too little of your money is left to reserve at your vendors.";
-const OMISSION_TEXT =
-  "is not in the plan: too little of your money is left to reserve, or your own channel with this vendor holds enough.";
-const REMOVAL_TEXT =
-  "was removed from the plan, because its address is no longer saved under that name.";
-const ASKED_TEXT =
-  "Nothing is reserved yet. The wallet reserves at vendors as your channel peers name them.";
 
 /**
  * Whether the address book has changed since it gave `key` the name `savedName`.
@@ -38,12 +30,14 @@ function hasLostName({ key, savedName }) {
 function createPlanCard(planned) {
   const { payee, payee_key, is_hub, purchase_count, existing_cents, amount_cents } = planned;
   const purchaseText =
-    purchase_count > 0 ? formatCount(purchase_count, "purchase") : "No purchase with this wallet";
-  const reason = is_hub ? "A hub, which pays the vendors in its reach" : purchaseText;
+    purchase_count > 0
+      ? translate("prepare.purchases", { count: purchase_count })
+      : translate("prepare.no_purchase");
+  const reason = is_hub ? translate("prepare.hub") : purchaseText;
   return createCard(
     "plan",
     createRow(createBadge(payee_key, payee), amount_cents > 0 && `+${formatAmount(amount_cents)}`),
-    createText(`${reason} · ${formatAmount(existing_cents)} reserved`, "muted"),
+    createText(translate("prepare.reason", { reason, amount_cents: existing_cents }), "muted"),
   );
 }
 
@@ -62,12 +56,17 @@ function createPurchaseForm(addPurchase, signal) {
     form.reset();
   };
   const form = createForm(
-    "Add to the plan",
+    translate("prepare.add"),
     submit,
-    createElement("label", {}, "The vendor's address or saved name", payee),
-    createElement("label", {}, "What you usually pay there", amount),
+    createElement("label", {}, translate("prepare.vendor"), payee),
+    createElement("label", {}, translate("prepare.usual_amount"), amount),
   );
-  return createElement("details", {}, createElement("summary", {}, "Add a vendor"), form);
+  return createElement(
+    "details",
+    {},
+    createElement("summary", {}, translate("prepare.add_title")),
+    form,
+  );
 }
 
 /** @type {View} */
@@ -101,8 +100,10 @@ export function showPreparation(root, signal) {
     const purchases = await refreshPurchases();
     const renamed = shownPayees.find(hasLostName);
     if (renamed) {
-      const cause = `an address is no longer saved as "${renamed.savedName}"`;
-      throw new ApiError("conflict", `Nothing was reserved, because ${cause}.`);
+      throw new ApiError(
+        "conflict",
+        translate("prepare.renamed", { name: renamed.savedName ?? "" }),
+      );
     }
     /** @type {Preparation} */
     const { reservations } = await callApi(PATH, null, { purchases });
@@ -124,8 +125,8 @@ export function showPreparation(root, signal) {
         savedName: findPayee(payee_key)?.name,
       })),
       warnings: [
-        ...omitted.map(([, name]) => `${name} ${OMISSION_TEXT}`),
-        ...[...removedNames].map((name) => `${name} ${REMOVAL_TEXT}`),
+        ...omitted.map(([, name]) => translate("prepare.omitted", { name })),
+        ...[...removedNames].map((name) => translate("prepare.removed", { name })),
       ],
       opened: openedIds && all.filter(({ id }) => openedIds?.includes(id)),
     };
@@ -134,9 +135,13 @@ export function showPreparation(root, signal) {
   /** @param {Awaited<ReturnType<typeof load>>} data */
   const show = ({ plan, shownPayees, warnings, opened }) => {
     const { reservations, vendor_budget_cents, unfunded_payee_count, room } = plan;
-    const emptyText = unfunded_payee_count > 0 ? NO_BUDGET_TEXT : NO_VENDOR_TEXT;
+    const emptyText =
+      unfunded_payee_count > 0 ? translate("prepare.no_budget") : translate("prepare.no_vendor");
     const totalCents = reservations.reduce((sum, { amount_cents }) => sum + amount_cents, 0);
-    const label = totalCents > 0 ? `Reserve ${formatAmount(totalCents)}` : "Ask for vendors";
+    const label =
+      totalCents > 0
+        ? translate("prepare.reserve", { amount_cents: totalCents })
+        : translate("prepare.ask");
     const canReserve = totalCents > 0 || (vendor_budget_cents > 0 && !opened);
     setChildren(
       planSlot,
@@ -144,22 +149,22 @@ export function showPreparation(root, signal) {
       reservations.length === 0 && createCard("advice", emptyText),
       ...createWarningCards(warnings),
       vendor_budget_cents > 0 &&
-        createText(
-          `Up to ${formatAmount(vendor_budget_cents)} more goes to vendors that your channel peers name within 15 minutes.`,
-          "muted",
-        ),
+        createText(translate("prepare.budget", { amount_cents: vendor_budget_cents }), "muted"),
       canReserve && createForm(label, () => reserve(shownPayees)),
-      opened?.length === 0 && createCard("success", ASKED_TEXT),
-      opened && createSection("Result", opened.map(createReservationCard)),
+      opened?.length === 0 && createCard("success", translate("prepare.asked")),
+      opened && createSection(translate("prepare.result"), opened.map(createReservationCard)),
     );
     const className = room.is_vendor && !room.has_room ? "warning" : "";
-    setChildren(roomSlot, createSection("If you sell", [createCard(className, room.explanation)]));
+    setChildren(
+      roomSlot,
+      createSection(translate("prepare.selling"), [
+        createCard(className, formatMessage(room.coded_explanation)),
+      ]),
+    );
   };
   setChildren(
     root,
-    createText(
-      "Money reserved at a vendor pays there with no other device in reach. It stays yours.",
-    ),
+    createText(translate("prepare.introduction")),
     planSlot,
     createPurchaseForm(addPurchase, signal),
     roomSlot,

@@ -10,57 +10,52 @@ import {
   createText,
   setChildren,
 } from "./dom.js";
-import { formatAmount, formatTime, parseAmount } from "./format.js";
+import { formatAmount, parseAmount } from "./format.js";
+import { translate } from "./language.js";
+import { createFailureCard } from "./messages.js";
 import { checkPayeeName, holdSpendingLock, listManualReservations, refreshOrder } from "./order.js";
-import { createBadge } from "./payees.js";
+import { createBadge, formatNode } from "./payees.js";
 
 const OPENING_POLL_INTERVAL_MS = 200;
 const REQUEST_KEY = "reservation";
 
-const HUB_TEXT =
-  "A hub: the money pays anyone whom this device can reach, but not the device itself.";
+const HUB_TEXT = translate("reservations.hub_effect");
 
-const PHASE_TEXTS = {
-  opening: "Waits for the payee to accept it. Nothing is paid.",
-  open: "It can be paid with no other device in reach, until",
-  closing: "Closing. The unspent money returns once the route is in contact.",
-  closed: "Closed.",
-  failed: "Nothing was reserved.",
-};
+/** @param {Reservation} reservation */
+function describePhase({ phase, is_hub, expires_at, peer, peer_key }) {
+  const key = `reservations.phase.${phase === "open" && is_hub ? "open_hub" : phase}`;
+  return translate(key, { time: expires_at, name: formatNode(peer_key, peer) });
+}
 
 /** @param {Reservation} reservation */
 export function createReservationCard(reservation) {
   const { id, phase, failure, paid_cents, unredeemed_cents } = reservation;
-  const expiry = phase === "open" ? ` ${formatTime(reservation.expires_at)}.` : "";
+
   const close = async () => {
     await callApi(`/v1/reservations/${id}/close`, null, {});
   };
   const cents =
     phase === "open" ? reservation.available_cents : reservation.amount_cents - paid_cents;
-  const phaseText = phase === "open" && reservation.is_hub ? "Open until" : PHASE_TEXTS[phase];
+
   const isEmpty = phase === "open" && cents === 0;
   return createCard(
     `reservation ${phase}`,
     createRow(createBadge(reservation.peer_key, reservation.peer), formatAmount(cents)),
-    reservation.is_automatic &&
-      createText("Automatic: the wallet takes it back when you need it elsewhere.", "muted"),
+    reservation.is_automatic && createText(translate("reservations.automatic"), "muted"),
     reservation.is_hub &&
-      createText(
-        reservation.is_outgoing ? HUB_TEXT : "This device passes it on as a hub.",
-        "muted",
-      ),
-    paid_cents > 0 && createRow("Paid from it", formatAmount(paid_cents)),
+      createText(reservation.is_outgoing ? HUB_TEXT : translate("reservations.own_hub"), "muted"),
+    paid_cents > 0 && createRow(translate("reservations.paid"), formatAmount(paid_cents)),
     !reservation.is_outgoing &&
       unredeemed_cents > 0 &&
-      createRow("Not yet in your balance", formatAmount(unredeemed_cents)),
-    createText(isEmpty ? "All of it is spent." : phaseText + expiry, "muted"),
-    failure && createText(`${failure.message} ${failure.remedy}`, "failure"),
+      createRow(translate("reservations.unredeemed"), formatAmount(unredeemed_cents)),
+    createText(isEmpty ? translate("reservations.spent") : describePhase(reservation), "muted"),
+    failure && createFailureCard(failure),
     ["opening", "open"].includes(phase) &&
       createElement(
         "details",
         {},
-        createElement("summary", {}, "Close this reservation"),
-        createForm("Return the unspent money", close),
+        createElement("summary", {}, translate("reservations.close_title")),
+        createForm(translate("reservations.close"), close),
       ),
   );
 }
@@ -71,12 +66,17 @@ export function createReservationCard(reservation) {
  */
 export function createReservationForm(reserve, isHub) {
   const [name, title, effect, action] = isHub
-    ? ["hub_amount", "Use this device as a hub", HUB_TEXT, "Reserve at the hub"]
+    ? [
+        "hub_amount",
+        translate("reservations.hub_title"),
+        HUB_TEXT,
+        translate("reservations.reserve_at_hub"),
+      ]
     : [
         "reserved_amount",
-        "Reserve money at this payee",
-        "You can then pay this payee with no other device in reach.",
-        "Reserve",
+        translate("reservations.title"),
+        translate("reservations.payee_effect"),
+        translate("reservations.reserve"),
       ];
   const amount = Object.assign(createAmountInput(name, false), { required: true });
   const submit = async () => reserve(parseAmount(amount.value), isHub);
@@ -84,8 +84,12 @@ export function createReservationForm(reserve, isHub) {
     "details",
     {},
     createElement("summary", {}, title),
-    createText(`${effect} It stays your money.`, "muted"),
-    createForm(action, submit, createElement("label", {}, "Amount to reserve", amount)),
+    createText(translate("reservations.effect", { effect }), "muted"),
+    createForm(
+      action,
+      submit,
+      createElement("label", {}, translate("reservations.amount"), amount),
+    ),
   );
 }
 
@@ -102,16 +106,18 @@ async function createFailureNotice({ target, amount_cents }, failure, signal) {
       ? await callApi(QUOTE_PATH, signal, { target }).catch(() => null)
       : null;
   const cents = quote?.reservable_cents ?? 0;
-  const remedy =
-    cents > 0 && cents < amount_cents ? `Up to ${formatAmount(cents)} fits.` : failure.remedy;
-  return createErrorCard(`Nothing was reserved. ${failure.message} ${remedy}`);
+  const next_step =
+    cents > 0 && cents < amount_cents
+      ? { code: "reserve_up_to", parameters: { amount_cents: String(cents) }, text: "" }
+      : failure.next_step;
+  return createFailureCard({ ...failure, next_step }, translate("reservations.phase.failed"));
 }
 
 /** @param {number} amountCents */
 function createProgressCard(amountCents) {
   return createCard(
     "centered",
-    createText("Reserving…", "verdict pending"),
+    createText(translate("reservations.reserving"), "verdict pending"),
     createText(formatAmount(amountCents), "amount"),
   );
 }
@@ -154,8 +160,9 @@ export async function openReservation(root, signal, order, amountCents, isHub) {
     const { reservations } = current;
     const other = reservations.find(({ id, failure }) => !failure && !earlierIds.includes(id));
     if (other) {
-      const amount = formatAmount(other.amount_cents);
-      throw new Error(`Nothing was sent, because another reservation of ${amount} came first.`);
+      throw new Error(
+        translate("reservations.other_came_first", { amount_cents: other.amount_cents }),
+      );
     }
     stored.earlierIds = reservations.map(({ id }) => id);
     sessionStorage.setItem(REQUEST_KEY, JSON.stringify(stored));
@@ -179,7 +186,7 @@ export async function openReservation(root, signal, order, amountCents, isHub) {
  * @param {StoredReservation} stored
  */
 export async function followReservation(root, signal, { request, payeeKey, earlierIds }) {
-  const amount = formatAmount(request.amount_cents);
+  const { amount_cents } = request;
   let isWaiting = true;
   const stopWaiting = () => {
     isWaiting = false;
@@ -187,13 +194,13 @@ export async function followReservation(root, signal, { request, payeeKey, earli
   setChildren(
     root,
     createProgressCard(request.amount_cents),
-    createButton("Continue without waiting", stopWaiting),
+    createButton(translate("reservations.stop_waiting"), stopWaiting),
   );
   const findReservation = async () => {
     /** @type {Reservation[]} */
     const all = await retryCall(() => callApi("/v1/reservations", signal), signal);
     return listManualReservations(all, payeeKey).find(
-      ({ id, amount_cents }) => amount_cents === request.amount_cents && !earlierIds.includes(id),
+      (it) => it.amount_cents === amount_cents && !earlierIds.includes(it.id),
     );
   };
   let reservation = await findReservation();
@@ -203,17 +210,20 @@ export async function followReservation(root, signal, { request, payeeKey, earli
   }
   sessionStorage.removeItem(REQUEST_KEY);
   if (!reservation) {
-    const advice = `${amount} may have been reserved. Look at the Balance tab before you reserve again.`;
+    const advice = translate("reservations.uncertain", { amount_cents });
     return createCard("warning", advice);
   }
   if (reservation.failure) {
     return createFailureNotice(request, reservation.failure, signal);
   }
   const { phase } = reservation;
-  const holder = reservation.is_hub ? "hub" : "payee";
+  const key = reservation.is_hub ? "reservations.opened_hub" : "reservations.opened";
   return phase === "open"
-    ? createCard("success", `${amount} is reserved at this ${holder}. Nothing is paid yet.`)
-    : createCard("warning", `Your reservation of ${amount}: ${PHASE_TEXTS[phase]}`);
+    ? createCard("success", translate(key, { amount_cents }))
+    : createCard(
+        "warning",
+        translate("reservations.result", { amount_cents, phase: describePhase(reservation) }),
+      );
 }
 
 /** @param {boolean} isEnabled */
@@ -223,11 +233,14 @@ export function createAutomaticSwitch(isEnabled) {
   };
   return createCard(
     "setting",
-    createRow("Automatic reservations", isEnabled ? "On" : "Off"),
-    createText(
-      "When purchases are slow, the wallet reserves at your vendors. The money stays yours.",
-      "muted",
+    createRow(
+      translate("reservations.switch"),
+      isEnabled ? translate("common.on") : translate("common.off"),
     ),
-    createForm(isEnabled ? "Turn off" : "Turn on", submit),
+    createText(translate("reservations.switch_explanation"), "muted"),
+    createForm(
+      isEnabled ? translate("reservations.turn_off") : translate("reservations.turn_on"),
+      submit,
+    ),
   );
 }

@@ -3,6 +3,7 @@
 import { ApiError } from "./api.js";
 import { createButton } from "./controls.js";
 import { createSection, createSlot } from "./dom.js";
+import { translate } from "./language.js";
 
 /** The most results that are kept. The history has the others. */
 const MAX_TRACKED_COUNT = 12;
@@ -58,7 +59,12 @@ function createTracker(storageKey) {
       };
       return items.length === 0
         ? []
-        : [createSection(title, [...items.map(createResult), createButton("Dismiss", dismiss)])];
+        : [
+            createSection(title, [
+              ...items.map(createResult),
+              createButton(translate("results.dismiss"), dismiss),
+            ]),
+          ];
     });
     return slot;
   };

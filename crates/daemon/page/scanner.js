@@ -3,6 +3,7 @@
 import { callApi, retryCall, sleep } from "./api.js";
 import { createButton } from "./controls.js";
 import { createCard, createElement, createSlot, setChildren } from "./dom.js";
+import { translate } from "./language.js";
 import { beginOrder, hasUnshownPayment } from "./pay.js";
 import { showScreen } from "./screen.js";
 
@@ -85,21 +86,17 @@ async function waitForCode(video, showAdvice, signal) {
     if (texts.length > 0) {
       decodeTimeMs = performance.now();
       showAdvice(
-        codes.length > 1
-          ? "Several codes are in view. Move closer to the one that you want to pay."
-          : "This is not a meshpay code. Ask the seller for their meshpay code.",
+        codes.length > 1 ? translate("scanner.several_codes") : translate("scanner.foreign_code"),
       );
     } else if (performance.now() - decodeTimeMs > ADVICE_DELAY_MS) {
-      showAdvice(
-        "No code can be read yet. Hold the phone still, with the whole code in the square.",
-      );
+      showAdvice(translate("scanner.unreadable"));
     }
   }
   return null;
 }
 
 function createPasteLink() {
-  return createElement("a", { href: "#pay", className: "button" }, "Paste a code instead");
+  return createElement("a", { href: "#pay", className: "button" }, translate("scanner.paste"));
 }
 
 /**
@@ -108,7 +105,7 @@ function createPasteLink() {
  */
 function showStoppedScanner(text) {
   showScreen(async (root) => {
-    const button = createButton("Turn the camera on", () => showScreen(showScanner), "");
+    const button = createButton(translate("scanner.restart"), () => showScreen(showScanner), "");
     setChildren(root, createCard("warning", text), button, createPasteLink());
   });
 }
@@ -122,8 +119,12 @@ export async function showScanner(root, signal) {
   const video = createElement("video", { className: "viewfinder" });
   const adviceSlot = createSlot((/** @type {string} */ text) => [createCard("advice", text)]);
   adviceSlot.element.role = "status";
-  adviceSlot.showData("Point the camera at the code.");
-  const licenses = createElement("a", { href: "/licenses.txt", className: "muted" }, "Licenses");
+  adviceSlot.showData(translate("scanner.aim"));
+  const licenses = createElement(
+    "a",
+    { href: "/licenses.txt", className: "muted" },
+    translate("scanner.licenses"),
+  );
   setChildren(root, video, adviceSlot.element, createPasteLink(), licenses);
   try {
     await startCamera(video, signal);
@@ -131,8 +132,8 @@ export async function showScanner(root, signal) {
     signal.throwIfAborted();
     return showStoppedScanner(
       error instanceof DOMException && error.name === "NotAllowedError"
-        ? "This page may not use the camera. Allow the camera in the browser's settings for this page."
-        : "No camera is available. Close other apps that use it, or paste the code.",
+        ? translate("scanner.denied")
+        : translate("scanner.no_camera"),
     );
   }
   const code = await waitForCode(video, adviceSlot.showData, signal);
@@ -140,6 +141,6 @@ export async function showScanner(root, signal) {
   if (code) {
     beginOrder(code);
   } else {
-    showStoppedScanner("The camera was turned off to save the battery.");
+    showStoppedScanner(translate("scanner.timed_out"));
   }
 }

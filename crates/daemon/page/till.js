@@ -9,12 +9,14 @@ import {
   createRow,
   createSection,
   createSlot,
-  createWarningCards,
   setChildren,
 } from "./dom.js";
-import { formatAmount, formatClockTime, formatCount, parseAmount } from "./format.js";
+import { formatAmount, formatClockTime, parseAmount } from "./format.js";
 import { createEntryCache } from "./history.js";
 import { findStoredInvoiceId, followInvoice, probePeers } from "./invoice.js";
+import { translate } from "./language.js";
+import { createWarningCards } from "./messages.js";
+import { formatShortAddress } from "./payees.js";
 import { invoiceTracker } from "./results.js";
 import { showScreen } from "./screen.js";
 import { enableSound, playSaleSound } from "./sound.js";
@@ -23,12 +25,12 @@ const UNFINISHED_INVOICES_PATH = "/v1/invoices?is_unfinished=true&limit=1000";
 const SEARCH_INTERVAL_MS = 10_000;
 /** @type {Record<Invoice["status"], string>} */
 const STATUS_LABELS = {
-  open: "Open",
-  checking: "Checking",
-  unknown: "Not known",
-  paid: "Paid",
-  expired: "Not paid",
-  cancelled: "Not paid",
+  open: translate("till.open"),
+  checking: translate("till.checking"),
+  unknown: translate("invoice.status.unknown"),
+  paid: translate("invoice.status.paid"),
+  expired: translate("payment.status.failed"),
+  cancelled: translate("payment.status.failed"),
 };
 
 /** @type {Tab} */
@@ -58,10 +60,10 @@ function createInvoiceForm(signal) {
     showInvoice(invoice.id);
   };
   return createForm(
-    "Request payment",
+    translate("till.request"),
     submit,
-    createElement("label", {}, "Amount", amount),
-    createElement("label", {}, "What it is for (optional)", memo),
+    createElement("label", {}, translate("common.amount"), amount),
+    createElement("label", {}, translate("till.memo"), memo),
   );
 }
 
@@ -120,7 +122,7 @@ function createInvoiceButton({ id, status, amount_cents, created_at }) {
 
 /** @param {Parameters<typeof createInvoiceButton>[0][]} invoices */
 function createInvoiceList(invoices) {
-  return [createSection("Requests that are not final", invoices.map(createInvoiceButton))];
+  return [createSection(translate("till.undecided"), invoices.map(createInvoiceButton))];
 }
 
 /**
@@ -152,10 +154,16 @@ async function loadEndedSales(undecided, signal) {
 function createTakingsCard(takings) {
   return createCard(
     "takings",
-    createRow(formatCount(takings.count, "sale"), formatAmount(takings.amount_cents)),
+    createRow(
+      translate("till.sales", { count: takings.count }),
+      formatAmount(takings.amount_cents),
+    ),
     takings.refund_count > 0 &&
-      createRow(formatCount(takings.refund_count, "refund"), formatAmount(-takings.refund_cents)),
-    takings.refund_count > 0 && createRow("Net", formatAmount(takings.net_cents)),
+      createRow(
+        translate("till.refunds", { count: takings.refund_count }),
+        formatAmount(-takings.refund_cents),
+      ),
+    takings.refund_count > 0 && createRow(translate("till.net"), formatAmount(takings.net_cents)),
   );
 }
 
@@ -187,7 +195,7 @@ function createInvoiceLoader(signal) {
  */
 async function loadTill(loadInvoices, signal) {
   /** @type {Info} */
-  const { address, short_address, time, warnings } = await callApi("/v1/info", signal);
+  const { address, short_address, time, coded_warnings } = await callApi("/v1/info", signal);
   const midnight = new Date(time * 1000).setHours(0, 0, 0, 0) / 1000;
   // A clock that was fast has dated sales after `time`.
   const nextMidnight = new Date(time * 1000).setHours(24, 0, 0, 0) / 1000;
@@ -200,7 +208,7 @@ async function loadTill(loadInvoices, signal) {
   return {
     address,
     short_address,
-    warnings: [...warnings, ...takings.warnings],
+    warnings: [...coded_warnings, ...takings.coded_warnings],
     takings,
     endedSales: await loadEndedSales(invoices, signal),
     invoices: invoices.map(({ id, status, amount_cents, created_at }) => ({
@@ -219,13 +227,10 @@ function showInvoiceForm(root, signal) {
     createSlot(createWarningCards),
     createSlot(createInvoiceList),
   ];
-  const endedSlot = invoiceTracker.createResultSlot(
-    "Requests that have ended",
-    createInvoiceButton,
-  );
+  const endedSlot = invoiceTracker.createResultSlot(translate("till.ended"), createInvoiceButton);
   const createSaleCards = createEntryCache(signal);
   const takingsSlot = createSlot((/** @type {Takings} */ takings) => [
-    createSection("Takings today", [
+    createSection(translate("till.takings"), [
       createTakingsCard(takings),
       ...createSaleCards(takings.latest_sales),
     ]),
@@ -253,14 +258,20 @@ function showInvoiceForm(root, signal) {
     shownSaleCount = takings.count;
     // Beside the code, so that the vendor sees a payment while a customer scans it.
     const [newest] = takings.latest_sales;
-    const label = newest ? `Latest, at ${formatClockTime(newest.time)}` : "Nothing received today";
+    const label = newest
+      ? translate("till.latest", { clock: formatClockTime(newest.time) })
+      : translate("till.nothing_received");
     setChildren(
       newestSlot,
       createRow(label, newest ? `+${formatAmount(newest.amount_cents)}` : null),
     );
     // Drawn once, so that the code stays open while payments arrive.
     if (!addressSlot.hasChildNodes()) {
-      const disclosure = createCodeDisclosure(`Your address (${short_address})`, address, signal);
+      const disclosure = createCodeDisclosure(
+        translate("till.address", { name: formatShortAddress(short_address) }),
+        address,
+        signal,
+      );
       addressSlot.append(createCard("received", newestSlot, disclosure));
     }
   };

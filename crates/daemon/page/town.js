@@ -11,20 +11,22 @@ import {
   createText,
   setChildren,
 } from "./dom.js";
-import { formatAmount, formatCount } from "./format.js";
+import { formatAmount } from "./format.js";
+import { translate } from "./language.js";
+import { formatShortAddress } from "./payees.js";
 
 export const MEMBERSHIP_PATH = "/v1/town/membership";
 
 const STATE_TEXTS = {
-  offered: "Waits for you.",
-  accepted: "Accepted. It opens once the peer has accepted too.",
-  opened: "Opened.",
+  offered: translate("town.offered"),
+  accepted: translate("town.accepted"),
+  opened: translate("town.opened"),
 };
 const PROBLEM_TEXTS = {
-  down: "Down",
-  low_battery: "Low battery",
-  refusing_payments: "Refuses payments",
-  running_full: "Running full",
+  down: translate("town.down"),
+  low_battery: translate("town.low_battery"),
+  refusing_payments: translate("town.refusing_payments"),
+  running_full: translate("town.running_full"),
 };
 
 /**
@@ -39,9 +41,12 @@ function createName(name) {
 function createPlannedCard(channel) {
   return createCard(
     "channel",
-    createRow(`With ${channel.peer_role}`, createName(channel.peer_name ?? channel.peer)),
-    createRow("You deposit", formatAmount(channel.own_deposit_cents)),
-    createRow("You can receive", formatAmount(channel.peer_deposit_cents)),
+    createRow(
+      translate("channels.with", { kind: channel.peer_role }),
+      createName(channel.peer_name ?? formatShortAddress(channel.peer)),
+    ),
+    createRow(translate("town.deposit"), formatAmount(channel.own_deposit_cents)),
+    createRow(translate("town.receivable"), formatAmount(channel.peer_deposit_cents)),
     createText(STATE_TEXTS[channel.state], "muted"),
   );
 }
@@ -55,16 +60,14 @@ export function createJoinCards(membership) {
   if (!membership || offered.length === 0) {
     return [];
   }
-  const total = formatAmount(membership.offered_deposit_cents);
+  const { offered_deposit_cents: amount_cents, account_cents } = membership;
   const accept = async () => {
     await callApi("/v1/town/join", null, { channel_ids: offered.map(({ id }) => id) });
   };
   return [
     ...offered.map(createPlannedCard),
-    createText(
-      `Accepting moves ${total} of the ${formatAmount(membership.account_cents)} in your account into ${formatCount(offered.length, "channel")}. That money stays yours.`,
-    ),
-    createForm(`Accept and deposit ${total}`, accept),
+    createText(translate("town.effect", { amount_cents, account_cents, count: offered.length })),
+    createForm(translate("town.accept", { amount_cents }), accept),
   ];
 }
 
@@ -72,12 +75,12 @@ export function createJoinCards(membership) {
 function createSharingSwitch(isShared) {
   return createCard(
     "setting",
-    createRow("Share your fill level", isShared ? "On" : "Off"),
-    createText(
-      "While this is on, the town's kiosks and its operator learn how full your channels are, in steps of 10%.",
-      "muted",
+    createRow(
+      translate("town.sharing"),
+      isShared ? translate("common.on") : translate("common.off"),
     ),
-    createForm(isShared ? "Stop sharing" : "Share", async () => {
+    createText(translate("town.sharing_explanation"), "muted"),
+    createForm(isShared ? translate("town.stop_sharing") : translate("town.share"), async () => {
       await callApi("/v1/town/sharing", null, { is_enabled: !isShared });
     }),
   );
@@ -86,13 +89,13 @@ function createSharingSwitch(isShared) {
 /** @param {Membership | null} membership */
 function createMembershipCards(membership) {
   if (!membership) {
-    return [createText("No roster lists this wallet yet. Give its address to the operator.")];
+    return [createText(translate("town.not_listed"))];
   }
   const { name, role, channels, is_fill_level_shared } = membership;
   const accepted = channels.filter(({ state }) => state === "accepted" && role !== "kiosk");
   return [
-    createCard("", createRow(`Listed as ${role}`, createName(name))),
-    createSection("Planned channels", [
+    createCard("", createRow(translate("town.listed_as", { kind: role }), createName(name))),
+    createSection(translate("town.planned"), [
       ...createJoinCards(membership),
       ...accepted.map(createPlannedCard),
     ]),
@@ -120,10 +123,11 @@ function createStatusCards(status) {
   const createOtherCards = (role) =>
     members.filter((it) => it.role === role && it.problems.length === 0).map(createMemberCard);
   return [
-    createSection("Needs attention", attention.map(createMemberCard)),
-    createSection("Kiosks", createOtherCards("kiosk")),
-    createSection("Vendors", createOtherCards("vendor")),
-    remaining_query_count > 0 && createText(`Asking ${remaining_query_count} more.`, "muted"),
+    createSection(translate("town.attention"), attention.map(createMemberCard)),
+    createSection(translate("town.kiosks"), createOtherCards("kiosk")),
+    createSection(translate("town.vendors"), createOtherCards("vendor")),
+    remaining_query_count > 0 &&
+      createText(translate("town.asking", { count: remaining_query_count }), "muted"),
   ];
 }
 

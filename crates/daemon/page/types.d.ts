@@ -1,11 +1,17 @@
 // The fields of the API's JSON bodies that the page reads. /openapi.json has all of them.
 
+interface Message {
+  code: string;
+  parameters: Record<string, string>;
+  text: string;
+}
+
 interface Info {
   address: string;
   short_address: string;
   key: string;
   time: number;
-  warnings: string[];
+  coded_warnings: Message[];
   balance: Balance;
 }
 
@@ -29,17 +35,17 @@ interface Funds extends Balance {
   has_automatic_reservations: boolean;
   power_mode: PowerMode | null;
   parts: FundsPart[];
-  unconfirmed_sources: string[];
+  coded_unconfirmed_sources: Message[];
   voucher_waits: string[];
   peers: Peer[];
-  warnings: string[];
+  coded_warnings: Message[];
 }
 
 interface FundsPart {
   state: string;
   amount_cents: number;
-  label: string;
-  explanation: string;
+  coded_label: Message;
+  coded_explanation: Message;
 }
 
 interface Peer {
@@ -49,7 +55,7 @@ interface Peer {
   is_in_reach: boolean;
   takes_vouchers: boolean;
   last_heard_at: number | null;
-  contact: string;
+  coded_contact: Message;
   balance_cents: number;
   reserved_cents: number;
   hub_cents: number;
@@ -84,13 +90,14 @@ interface Preparation {
   reservations: PlannedReservation[];
   vendor_budget_cents: number;
   unfunded_payee_count: number;
-  room: { is_vendor: boolean; has_room: boolean; explanation: string };
+  room: { is_vendor: boolean; has_room: boolean; coded_explanation: Message };
 }
 
 interface Failure {
   reason: string;
+  cause: Message;
+  next_step: Message;
   message: string;
-  remedy: string;
 }
 
 interface PayRequest {
@@ -160,7 +167,7 @@ interface Refund {
   amount_cents: number;
   memo: string;
   payment: Payment | null;
-  warnings: string[];
+  coded_warnings: Message[];
 }
 
 interface Reservation {
@@ -186,7 +193,7 @@ interface Takings {
   refund_cents: number;
   net_cents: number;
   latest_sales: HistoryEntry[];
-  warnings: string[];
+  coded_warnings: Message[];
 }
 
 interface Proposal {
@@ -201,17 +208,17 @@ interface Channel {
   peer_key: string;
   peer_kind: string;
   phase: string;
-  explanation: string;
+  coded_explanation: Message;
   proposal: Proposal | null;
   own_deposit_cents: number;
-  refill: { status: "queued" | "refused"; explanation: string } | null;
+  refill: { status: "queued" | "refused"; explanation: string; coded_explanation: Message } | null;
   own_balance_cents: number;
   peer_balance_cents: number;
   reserved_cents: number;
   own_reserved_cents: number;
   own_reserving_cents: number;
   dispute_ends_at: number | null;
-  locks: { is_outgoing: boolean; amount_cents: number; explanation: string }[];
+  locks: { is_outgoing: boolean; amount_cents: number; coded_explanation: Message }[];
 }
 
 interface HistoryEntry {
@@ -227,6 +234,7 @@ interface HistoryEntry {
   memo: string;
   receipt: string | null;
   failure: Failure | null;
+  invoice_id: string | null;
   refund_of: string | null;
   refunded_by: string | null;
 }
@@ -294,7 +302,10 @@ type Tab = (root: HTMLElement, signal: AbortSignal, isReload: boolean) => Promis
 
 /** The properties that the page sets on an element. */
 type Properties = Partial<
-  Pick<HTMLElement, "className" | "dir" | "inputMode" | "onclick" | "role" | "spellcheck"> &
+  Pick<
+    HTMLElement,
+    "className" | "dir" | "inputMode" | "lang" | "onclick" | "role" | "spellcheck"
+  > &
     Pick<HTMLInputElement, "autocomplete" | "max" | "maxLength" | "min" | "name" | "placeholder"> &
     Pick<HTMLInputElement, "alt" | "required" | "src" | "type" | "value"> &
     Pick<HTMLAnchorElement, "href"> &

@@ -7,6 +7,7 @@ mod failure;
 mod funds;
 mod history;
 mod invoice;
+mod message;
 mod node;
 mod payee;
 mod payment;
@@ -29,6 +30,7 @@ pub use funds::{Balance, Funds, FundsPart, FundsState, Peer};
 pub use history::{HistoryEntry, HistoryKind, HistoryPage, HistoryQuery};
 pub use invoice::{Invoice, InvoicePage, InvoiceQuery, InvoiceRequest, InvoiceStatus};
 pub use meshpay_node::api::HistoryState;
+pub use message::{Message, Text};
 pub use node::{ErrorBody, ErrorCode, Event, Info, LedgerRoute, Statistics};
 pub use payee::{Payee, PayeeRequest};
 pub use payment::{

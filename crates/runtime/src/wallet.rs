@@ -28,7 +28,9 @@ use tokio::sync::{Mutex, mpsc};
 use self::history_index::HistoryIndex;
 use self::payees::PayeeQueues;
 use self::quoted_fees::QuotedFees;
-use crate::model::{ErrorBody, ErrorCode, Event, HistoryQuery, Info, PayRequest, Wait, WaitQuery};
+use crate::model::{
+    ErrorBody, ErrorCode, Event, HistoryQuery, Info, Message, PayRequest, Wait, WaitQuery,
+};
 use crate::runtime::{Command, NodeHandle};
 use crate::{AddressBook, Config};
 
@@ -127,7 +129,8 @@ impl Wallet {
         let mut info = Info::describe(info, self.handle.clock.get_now().wall);
         let (links, warnings) = self.handle.get_link_status();
         info.links = links;
-        info.warnings.extend(warnings);
+        info.warnings.extend(Message::list_texts(&warnings));
+        info.coded_warnings.extend(warnings);
         info
     }
 

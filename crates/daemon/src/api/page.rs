@@ -1,13 +1,16 @@
 //! What is served without a token: the files of the wallet page, and the OpenAPI document.
 
+use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use axum::Router;
 use axum::http::header;
 use axum::routing::get;
+use meshpay_runtime::model::Message;
 
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \
     img-src data:; connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+const JSON: &str = "application/json";
 const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
 
 macro_rules! include_script {
@@ -21,6 +24,7 @@ const FILES: &[(&str, &str, &str)] = &[
     ("/", "text/html; charset=utf-8", include_str!("../../page/index.html")),
     ("/wallet.css", "text/css; charset=utf-8", include_str!("../../page/wallet.css")),
     ("/licenses.txt", "text/plain; charset=utf-8", include_str!("../../page/licenses.txt")),
+    ("/locales/es.json", JSON, include_str!("../../page/locales/es.json")),
     include_script!("api.js"),
     include_script!("balance.js"),
     include_script!("channels.js"),
@@ -31,7 +35,9 @@ const FILES: &[(&str, &str, &str)] = &[
     include_script!("format.js"),
     include_script!("history.js"),
     include_script!("invoice.js"),
+    include_script!("language.js"),
     include_script!("main.js"),
+    include_script!("messages.js"),
     include_script!("order.js"),
     include_script!("pay.js"),
     include_script!("payees.js"),
@@ -53,9 +59,24 @@ static DOCUMENT: LazyLock<String> = LazyLock::new(|| {
     super::routes::build_document().to_json().expect("the document has only string keys")
 });
 
+/// The page's texts, and the node's messages under `node.CODE`.
+static ENGLISH_CATALOG: LazyLock<String> = LazyLock::new(|| {
+    let mut catalog: BTreeMap<String, String> =
+        serde_json::from_str(include_str!("../../page/locales/en.json"))
+            .expect("the catalog maps keys to texts");
+    catalog.extend(
+        Message::list_templates().map(|(code, text)| (format!("node.{code}"), text.into())),
+    );
+    serde_json::to_string(&catalog).expect("the catalog has only string keys")
+});
+
 pub(super) fn build_routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
-    let get_document = async || ([(header::CONTENT_TYPE, "application/json")], DOCUMENT.as_str());
-    let router = Router::new().route("/openapi.json", get(get_document));
+    let serve_json = |json: &'static LazyLock<String>| {
+        get(async move || ([(header::CONTENT_TYPE, JSON)], json.as_str()))
+    };
+    let router = Router::new()
+        .route("/openapi.json", serve_json(&DOCUMENT))
+        .route("/locales/en.json", serve_json(&ENGLISH_CATALOG));
     FILES.iter().fold(router, |router, &(path, content_type, content)| {
         let headers = [
             (header::CONTENT_TYPE, content_type),

@@ -7,31 +7,32 @@ use meshpay_protocol::{ChannelId, HistoryState, InvoiceId, NodeKey, PaymentId, R
 
 use crate::RunError;
 use crate::link::RadioError;
-use crate::model::{ErrorBody, ErrorCode, get_variant_name};
+use crate::model::{ErrorBody, ErrorCode, Message, get_variant_name};
 
 /// Why a call has no result.
 #[derive(Debug, thiserror::Error, uniffi::Error)]
 pub enum WalletError {
     /// `code` is that of the HTTP API. Only after `Interrupted` may the call have taken effect.
+    /// `summary` is for the user, and `reason` has the technical details.
     #[error("{reason}")]
-    Failed { code: ErrorCode, reason: String },
+    Failed { code: ErrorCode, reason: String, summary: Message },
 }
 
 impl WalletError {
     pub(super) fn reject(cause: impl ToString) -> Self {
-        Self::Failed { code: ErrorCode::InvalidRequest, reason: cause.to_string() }
+        ErrorBody::new(ErrorCode::InvalidRequest, cause).into()
     }
 }
 
 impl From<ErrorBody> for WalletError {
-    fn from(ErrorBody { code, message }: ErrorBody) -> Self {
-        Self::Failed { code, reason: message }
+    fn from(ErrorBody { code, message, summary }: ErrorBody) -> Self {
+        Self::Failed { code, reason: message, summary: *summary }
     }
 }
 
 impl From<RunError> for WalletError {
     fn from(error: RunError) -> Self {
-        Self::Failed { code: ErrorCode::Unavailable, reason: error.to_string() }
+        ErrorBody::new(ErrorCode::Unavailable, error).into()
     }
 }
 

@@ -8,10 +8,7 @@ use meshpay_protocol::{Amount, ChannelId, NodeKey};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::Refill;
-
-const QUEUED_EXPLANATION: &str = "Your request waits for a gateway to reach the ledger. Keep this device on and near \
-    other devices. After a restart, sync and check whether it was carried out.";
+use super::{Message, Refill, Text};
 
 /// The stage of a channel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -97,6 +94,8 @@ pub struct Channel {
     pub proposal: Option<Proposal>,
     /// What the phase means and what the channel waits for, for display.
     pub explanation: String,
+    /// `explanation` with its code.
+    pub coded_explanation: Message,
 }
 
 /// The terms of a channel that only one end has agreed to.
@@ -114,9 +113,13 @@ pub struct Proposal {
 
 impl Channel {
     pub(crate) fn describe_withdrawn(view: api::ProposalView) -> Self {
-        let verb = if view.is_outgoing { "withdrawn" } else { "declined" };
-        let explanation = format!("The proposal is {verb}. No money has moved.");
-        Self { phase: ChannelPhase::Withdrawn, explanation, ..view.into() }
+        let coded_explanation = Message::from(if view.is_outgoing {
+            Text::ProposalWithdrawn
+        } else {
+            Text::ProposalDeclined
+        });
+        let explanation = coded_explanation.text.clone();
+        Self { phase: ChannelPhase::Withdrawn, explanation, coded_explanation, ..view.into() }
     }
 }
 
@@ -126,6 +129,11 @@ impl From<api::ProposalView> for Channel {
             view;
         let (own_deposit_cents, peer_deposit_cents) = (own_deposit.0, peer.deposit.0);
         let proposal = Proposal { is_outgoing, own_deposit_cents, peer_deposit_cents, refusal };
+        let coded_explanation = Message::from(if is_queued {
+            Text::ProposalQueued
+        } else {
+            explain_proposal(&proposal)
+        });
         Self {
             id,
             peer: peer.key.to_address(),
@@ -148,63 +156,39 @@ impl From<api::ProposalView> for Channel {
             dispute_ends_at: None,
             own_payout_cents: None,
             peer_payout_cents: None,
-            explanation: if is_queued {
-                QUEUED_EXPLANATION.into()
-            } else {
-                explain_proposal(&proposal)
-            },
+            explanation: coded_explanation.text.clone(),
+            coded_explanation,
             proposal: Some(proposal),
         }
     }
 }
 
-fn explain_proposal(proposal: &Proposal) -> String {
-    let (proposer, recipient) =
-        if proposal.is_outgoing { ("your", "the peer") } else { ("the peer's", "this device") };
-    match proposal.refusal {
-        None if proposal.is_outgoing => {
-            "Waits for the peer to accept at the ledger. Your deposit stays in your account until \
-             then, and you can withdraw the proposal."
-                .into()
+fn explain_proposal(proposal: &Proposal) -> Text {
+    match (proposal.refusal, proposal.is_outgoing) {
+        (None, true) => Text::ProposalWaitsForPeer,
+        (None, false) => Text::ProposalWaitsForYou,
+        (Some(ProposalRefusal::Declined), true) => Text::ProposalRefusedByPeer,
+        (Some(ProposalRefusal::Declined), false) => Text::ProposalRefusedByYou,
+        (Some(ProposalRefusal::ChannelLimit), _) => {
+            Text::ProposalChannelLimit { channel_count: MAX_AUTOMATIC_CHANNEL_COUNT as u64 }
         }
-        None => "Waits for you to accept or decline. Accepting moves both deposits, and drops \
-                 any proposal of yours to this peer."
-            .into(),
-        Some(ProposalRefusal::Declined) => format!("Refused: {recipient} declined it."),
-        Some(ProposalRefusal::ChannelLimit) => format!(
-            "Refused: {recipient} has {MAX_AUTOMATIC_CHANNEL_COUNT} channels or more, and accepts none by \
-             itself. Its owner can still accept."
-        ),
-        Some(ProposalRefusal::WrongKind) => format!(
-            "Refused: {recipient} has changed between phone and kiosk. Propose again with its \
-             current address."
-        ),
-        Some(ProposalRefusal::InsufficientBalance) => {
-            format!("Cannot open: {proposer} account no longer holds the deposit.")
-        }
-        Some(ProposalRefusal::VoidChannel) => format!(
-            "Refused before the ledger's upgrade. The owner of {recipient} can still accept."
-        ),
+        (Some(ProposalRefusal::WrongKind), _) => Text::ProposalWrongKind,
+        (Some(ProposalRefusal::InsufficientBalance), true) => Text::ProposalOwnBalance,
+        (Some(ProposalRefusal::InsufficientBalance), false) => Text::ProposalPeerBalance,
+        (Some(ProposalRefusal::VoidChannel), _) => Text::ProposalVoid,
     }
 }
 
-fn explain_phase(view: &api::ChannelView) -> &'static str {
+fn explain_phase(view: &api::ChannelView) -> Text {
     match view.phase {
-        api::ChannelPhase::Resuming => {
-            "The peer has not answered since this device started, so the amounts may be old."
-        }
-        api::ChannelPhase::Open => "Open.",
-        api::ChannelPhase::Closing => {
-            "Closing. The ledger pays out once the peer has agreed, directly or at the ledger."
-        }
-        api::ChannelPhase::Disputed { .. } => {
-            "Closing. The ledger pays out once both ends have agreed there, or else when the \
-             dispute window ends."
-        }
+        api::ChannelPhase::Resuming => Text::ChannelResuming,
+        api::ChannelPhase::Open => Text::ChannelOpen,
+        api::ChannelPhase::Closing => Text::ChannelClosing,
+        api::ChannelPhase::Disputed { .. } => Text::ChannelDisputed,
         api::ChannelPhase::Closed { .. } if view.locks.len() + view.funding.lock_count > 0 => {
-            "Closed. The ledger has paid out all but the locked funds."
+            Text::ChannelClosedWithLocks
         }
-        api::ChannelPhase::Closed { .. } => "Closed and paid out at the ledger.",
+        api::ChannelPhase::Closed { .. } => Text::ChannelClosed,
     }
 }
 
@@ -223,6 +207,7 @@ impl From<api::ChannelView> for Channel {
         };
         let (own_payout_cents, peer_payout_cents) = payouts.unzip();
         let peer = view.peer.to_address();
+        let coded_explanation = Message::from(explain_phase(&view));
         Self {
             id: view.id,
             peer,
@@ -249,7 +234,8 @@ impl From<api::ChannelView> for Channel {
             own_payout_cents,
             peer_payout_cents,
             proposal: None,
-            explanation: explain_phase(&view).into(),
+            explanation: coded_explanation.text.clone(),
+            coded_explanation,
         }
     }
 }
@@ -281,34 +267,29 @@ pub struct Lock {
     pub waits_for: LockWait,
     /// What the lock waits for, for display.
     pub explanation: String,
+    /// `explanation` with its code.
+    pub coded_explanation: Message,
 }
 
 impl Lock {
     fn describe(lock: &api::LockView, peer: Address) -> Self {
-        let (waits_for, explanation) = match lock.wait {
-            api::LockWait::Peer => (
-                LockWait::Peer,
-                format!(
-                    "Waits for {peer} to confirm that the payment was paid or refunded. Keep this \
-                     device on and near other devices."
-                ),
-            ),
-            api::LockWait::NextHop(next) => (
-                LockWait::NextHop,
-                format!("This device relayed the payment, and waits for the outcome from {next}."),
-            ),
-            api::LockWait::Payer => {
-                (LockWait::Payer, "Waits for the payer to confirm or cancel the payment.".into())
+        let (waits_for, text) = match lock.wait {
+            api::LockWait::Peer => (LockWait::Peer, Text::LockWaitsForPeer { peer_address: peer }),
+            api::LockWait::NextHop(peer_address) => {
+                (LockWait::NextHop, Text::LockWaitsForNextHop { peer_address })
             }
-            api::LockWait::Ledger => (
-                LockWait::Ledger,
-                "Waits at the ledger, which pays or refunds this amount once its receiver knows the \
-                 outcome, and at the latest once it has run for 90 days after the payment's deadline."
-                    .into(),
-            ),
+            api::LockWait::Payer => (LockWait::Payer, Text::LockWaitsForPayer),
+            api::LockWait::Ledger => (LockWait::Ledger, Text::LockWaitsForLedger),
         };
-        let (is_outgoing, amount_cents) = (lock.is_outgoing, lock.amount.0);
-        Self { is_outgoing, amount_cents, deadline: lock.deadline.0, waits_for, explanation }
+        let coded_explanation = Message::from(text);
+        Self {
+            is_outgoing: lock.is_outgoing,
+            amount_cents: lock.amount.0,
+            deadline: lock.deadline.0,
+            waits_for,
+            explanation: coded_explanation.text.clone(),
+            coded_explanation,
+        }
     }
 }
 

@@ -6,7 +6,7 @@ use meshpay_protocol::{Amount, FailureReason, Party, ReleaseCause};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::format_amount;
+use super::{Message, Text, format_amount};
 
 /// The role of the node that caused a failure.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -27,9 +27,13 @@ pub enum FailureParty {
 pub struct Failure {
     /// A stable name, such as `no_route`.
     pub reason: String,
-    /// The cause, for display.
+    /// The cause in one sentence.
+    pub cause: Message,
+    /// What to do.
+    pub next_step: Message,
+    /// The cause with its technical details, in English.
     pub message: String,
-    /// What to do, for display.
+    /// The text of `next_step`.
     pub remedy: String,
     /// Whose funds, device or settings caused the failure. Null if that is unknown.
     pub party: Option<FailureParty>,
@@ -40,19 +44,22 @@ pub struct Failure {
     pub locked_cents: Option<u64>,
 }
 
-/// The responsible node, the message and the remedy.
-type Explanation = (Option<Party>, String, &'static str);
+const INTERRUPTION_DETAILS: &str = "The payment was interrupted before it had paid anything: either \
+    its request did not reach the wallet, or the wallet restarted.";
 
-const NEW_INVOICE_REMEDY: &str = "Ask the payee for a new invoice.";
-const FEE_REMEDY: &str = "Pay again with a higher maximum fee.";
-const CLOCK_REMEDY: &str = "Check the date and time on this device and on the payee's, or let both sync with the ledger. Then \
-     pay again.";
-const RELAY_FUNDS_REMEDY: &str = "Pay a smaller amount, or pay again later.";
+struct Explanation {
+    party: Option<Party>,
+    cause: Text,
+    next_step: Text,
+    /// A more exact wording of `cause`, if there is one.
+    details: Option<String>,
+}
 
 impl Failure {
     /// Describes the failure of a payment of `amount`.
     pub fn new(reason: FailureReason, amount: Amount) -> Self {
-        let (party, message, remedy) = explain_reason(reason, amount);
+        let Explanation { party, cause, next_step, details } = explain_reason(reason, amount);
+        let (cause, next_step) = (Message::from(cause), Message::from(next_step));
         let (party, relay) = match party {
             None => (None, None),
             Some(Party::Payer) => (Some(FailureParty::Payer), None),
@@ -61,12 +68,20 @@ impl Failure {
         };
         Self {
             reason: reason.as_str().into(),
-            message,
-            remedy: remedy.into(),
+            message: details.unwrap_or_else(|| cause.text.clone()),
+            remedy: next_step.text.clone(),
+            cause,
+            next_step,
             party,
             relay,
             locked_cents: None,
         }
+    }
+
+    /// Replaces the advice.
+    pub fn set_next_step(&mut self, next_step: Text) {
+        self.next_step = next_step.into();
+        self.remedy = self.next_step.text.clone();
     }
 
     /// Whether money that was out of reach, or too little, can have caused the failure.
@@ -90,9 +105,8 @@ impl Failure {
             "No route answered over this device's direct links, and `mesh.relay = false` in \
                         its config.toml allows no others."
                 .into();
-        self.remedy =
-            "Remove that setting and restart the node, or pay while the payee is on and in range."
-                .into();
+        self.cause = Text::RelayingOff.into();
+        self.set_next_step(Text::EnableRelaying);
     }
 
     /// Records that the payment's open locks hold `locked`, and says so in the message.
@@ -110,85 +124,35 @@ impl Failure {
 }
 
 fn explain_reason(reason: FailureReason, amount: Amount) -> Explanation {
-    let (party, message, remedy) = match reason {
+    let (payer, payee) = (Some(Party::Payer), Some(Party::Payee));
+    let (party, cause, next_step) = match reason {
         FailureReason::InsufficientFunds { fee, balance, channel_balance } => {
             return explain_insufficient_funds(amount, fee, balance, channel_balance);
-        }
-        FailureReason::FeeAboveLimit { fee, max_fee } => {
-            let [fee, max_fee] = [fee, max_fee].map(|it| format_amount(it.0));
-            let message = format!("The relays charge {fee}, and your maximum fee is {max_fee}.");
-            return (Some(Party::Payer), message, FEE_REMEDY);
         }
         FailureReason::HopFailed { sender, receiver, cause } => {
             return explain_failed_hop(amount, sender, receiver, cause);
         }
-        FailureReason::NoChannel => (
-            Some(Party::Payer),
-            "This wallet has no open channel.",
-            "Open a channel while the ledger is reachable, or restore the wallet's channels.",
-        ),
-        FailureReason::NoLink => (
-            Some(Party::Payer),
-            "This device had no link to any other device.",
-            "Check that its radio or network is on and that another device is in range, then pay \
-             again.",
-        ),
-        FailureReason::NoRoute => (
-            None,
-            "No known path of channels leads to the payee.",
-            "Ask the payee whether their wallet has an open channel, and pay a new invoice of \
-             theirs.",
-        ),
-        FailureReason::NoLiquidity => (
-            None,
-            "The paths to the payee have too little funds for this amount, even together.",
-            RELAY_FUNDS_REMEDY,
-        ),
-        FailureReason::Timeout => (
-            None,
-            "The payment did not reach the payee in time, or the payee did not answer.",
-            "Check that the payee's device is on, or pay again with a longer timeout.",
-        ),
-        FailureReason::Refused => {
-            (Some(Party::Payee), "The payee refused the payment.", NEW_INVOICE_REMEDY)
+        FailureReason::FeeAboveLimit { fee, max_fee } => {
+            let cause = Text::FeeAboveLimit { fee_cents: fee.0, max_fee_cents: max_fee.0 };
+            (payer, cause, Text::RaiseFee)
         }
-        FailureReason::InvalidInvoice => (
-            Some(Party::Payee),
-            "The invoice has expired, or the payee's device has restarted since creating it.",
-            NEW_INVOICE_REMEDY,
-        ),
-        FailureReason::InvoiceTaken => (
-            Some(Party::Payee),
-            "Another payment has paid this invoice, or is paying it.",
-            "Check your history and ask the payee before you pay again.",
-        ),
-        FailureReason::InvoiceCancelled => {
-            (Some(Party::Payee), "The payee has cancelled this invoice.", NEW_INVOICE_REMEDY)
-        }
-        FailureReason::InvoiceUnknown => (
-            Some(Party::Payee),
-            "The payee's device has restarted, and cannot tell whether this invoice is paid.",
-            "Check your history and ask the payee before you pay a new invoice.",
-        ),
-        FailureReason::Cancelled => {
-            (Some(Party::Payer), "The payment was cancelled.", "Pay again if you still want to.")
-        }
-        FailureReason::FeeTooHigh => {
-            (Some(Party::Payer), "Every path costs more than the maximum fee.", FEE_REMEDY)
-        }
-        FailureReason::Clock => (
-            None,
-            "This device's clock disagrees with that of a relay, the payee or the ledger.",
-            CLOCK_REMEDY,
-        ),
-        FailureReason::Interrupted => (
-            Some(Party::Payer),
-            "The payment was interrupted before it had paid anything: either its request did not \
-             reach the wallet, or the wallet restarted.",
-            "Pay again.",
-        ),
+        FailureReason::NoChannel => (payer, Text::NoChannel, Text::OpenChannel),
+        FailureReason::NoLink => (payer, Text::NoLink, Text::CheckRadio),
+        FailureReason::NoRoute => (None, Text::NoRoute, Text::AskForChannel),
+        FailureReason::NoLiquidity => (None, Text::NoLiquidity, Text::PayLessOrLater),
+        FailureReason::Timeout => (None, Text::Timeout, Text::CheckPayeeDevice),
+        FailureReason::Refused => (payee, Text::Refused, Text::AskForInvoice),
+        FailureReason::InvalidInvoice => (payee, Text::InvalidInvoice, Text::AskForInvoice),
+        FailureReason::InvoiceTaken => (payee, Text::InvoiceTaken, Text::CheckHistory),
+        FailureReason::InvoiceCancelled => (payee, Text::InvoiceCancelled, Text::AskForInvoice),
+        FailureReason::InvoiceUnknown => (payee, Text::InvoiceUnknown, Text::CheckHistory),
+        FailureReason::Cancelled => (payer, Text::Cancelled, Text::PayAgainIfNeeded),
+        FailureReason::FeeTooHigh => (payer, Text::FeeTooHigh, Text::RaiseFee),
+        FailureReason::Clock => (None, Text::Clock, Text::CheckClocks),
+        FailureReason::Interrupted => (payer, Text::Interrupted, Text::PayAgain),
     };
-    (party, message.into(), remedy)
+    let details = (reason == FailureReason::Interrupted).then(|| INTERRUPTION_DETAILS.into());
+    Explanation { party, cause, next_step, details }
 }
 
 fn explain_insufficient_funds(
@@ -214,7 +178,18 @@ fn explain_insufficient_funds(
              {channel_text}."
         )
     };
-    (Some(Party::Payer), message, "Pay a smaller amount, or receive money first.")
+    let cause = if balance < required {
+        let required_cents = if balance < amount { amount.0 } else { required.0 };
+        Text::InsufficientFunds { balance_cents: balance.0, required_cents }
+    } else {
+        Text::ChannelTooSmall { balance_cents: channel_balance.0 }
+    };
+    Explanation {
+        party: Some(Party::Payer),
+        cause,
+        next_step: Text::PayLessOrReceive,
+        details: Some(message),
+    }
 }
 
 fn explain_failed_hop(
@@ -223,63 +198,76 @@ fn explain_failed_hop(
     receiver: Party,
     cause: ReleaseCause,
 ) -> Explanation {
+    let amount_cents = amount.0;
     let (amount, from, to) = (format_amount(amount.0), name_party(sender), name_party(receiver));
-    let (party, message, remedy) = match (cause, receiver) {
+    let (party, details, cause, next_step) = match (cause, receiver) {
         (ReleaseCause::NoLiquidity, Party::Payee) if sender != Party::Payer => (
             receiver,
             format!("The payee cannot receive {amount}: its channel with {from} is full."),
-            "The payee must spend money, or ask a channel peer for a refill. A smaller amount \
-             may fit.",
+            Text::PayeeFull { amount_cents },
+            Text::PayeeMustMakeRoom,
         ),
         (ReleaseCause::NoLiquidity, _) => (
             sender,
             format!("The channel from {from} to {to} holds too little for {amount}."),
-            RELAY_FUNDS_REMEDY,
+            Text::RelayFunds { amount_cents },
+            Text::PayLessOrLater,
         ),
         (ReleaseCause::Unreachable, _) => (
             receiver,
             format!("No answer from {to} reached {from} in time."),
-            "Pay again when that device is on and in range, or with a longer timeout.",
+            match receiver {
+                Party::Relay(relay_address) => Text::RelaySilent { relay_address },
+                _ => Text::PayeeSilent,
+            },
+            Text::PayWhenInRange,
         ),
         (ReleaseCause::UnknownPeer, _) if sender == Party::Payer => (
             sender,
             format!(
                 "The channel from {from} to {to} is closing, or opened after this payment began."
             ),
-            "Pay again once this device has an open channel.",
+            Text::ChannelNotOpen,
+            Text::PayWithOpenChannel,
         ),
         (ReleaseCause::UnknownPeer, _) => (
             sender,
             format!("The channel from {from} to {to} is not open."),
-            "Pay a new invoice or address of the payee, which names its current channels.",
+            Text::ChannelNotOpen,
+            Text::PayNewCode,
         ),
         (ReleaseCause::FundingLimit, _) => (
             sender,
             format!("The channel from {from} to {to} has no room for a reservation of {amount}."),
-            "Reserve a smaller amount, or pay without a reservation.",
+            Text::NoReservationRoom { amount_cents },
+            Text::ReserveLess,
         ),
         (ReleaseCause::TooManyLocks, _) => (
             sender,
             format!("The channel from {from} to {to} has too many payments under way."),
-            "Pay again later.",
+            Text::ChannelBusy,
+            Text::PayAgainLater,
         ),
         (ReleaseCause::Expired, _) => (
             sender,
             format!("The payment's time ran out before it got to {from}."),
-            "Pay again with a longer timeout.",
+            Text::Timeout,
+            Text::RaiseTimeout,
         ),
         (ReleaseCause::DeadlineTooFar, _) => (
             sender,
             format!("The date on {from} differs from this device's by more than two weeks."),
-            CLOCK_REMEDY,
+            Text::Clock,
+            Text::CheckClocks,
         ),
         _ => (
             sender,
             format!("The payment got to {from}, which returned it ({}).", cause.as_str()),
-            "Pay again.",
+            Text::Returned,
+            Text::PayAgain,
         ),
     };
-    (Some(party), message, remedy)
+    Explanation { party: Some(party), cause, next_step, details: Some(details) }
 }
 
 fn name_party(party: Party) -> String {

@@ -8,7 +8,7 @@ use meshpay_protocol::NodeKey;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Info, format_amount, format_duration, get_variant_name};
+use super::{Failure, Info, Message, Text, format_amount};
 
 /// A node's money in figures.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -82,34 +82,21 @@ impl Balance {
     }
 
     /// Returns a sentence on each source that has yet to confirm its part of the money.
-    fn list_unconfirmed_sources(&self) -> Vec<String> {
-        let channels = match self.unconfirmed_channel_count {
-            0 => None,
-            1 => Some("The peer of 1 channel has".to_owned()),
-            count => Some(format!("The peers of {count} channels have")),
-        };
-        let sentences = [
-            channels.map(|subject| format!("{subject} yet to confirm the balance.")),
-            self.has_unconfirmed_reservation.then(|| {
-                "The other end of a reservation has not confirmed its payments since this device started.".into()
-            }),
-            (self.undecided_cents > 0).then(|| {
-                format!(
-                    "A further {} is locked for payments whose outcome this wallet does not know yet.",
-                    format_amount(self.undecided_cents)
-                )
-            }),
-            (self.later_payout_cents > 0).then(|| {
-                format!(
-                    "Closed channels have paid {} into your account, which these figures do not include yet.",
-                    format_amount(self.later_payout_cents)
-                )
-            }),
-            (!self.is_account_current).then(|| {
-                "Your total needs a ledger sync: a deposit or a payout may have changed your account.".into()
-            }),
+    fn list_unconfirmed_sources(&self) -> Vec<Message> {
+        let texts = [
+            match self.unconfirmed_channel_count as u64 {
+                0 => None,
+                1 => Some(Text::UnconfirmedChannel),
+                channel_count => Some(Text::UnconfirmedChannels { channel_count }),
+            },
+            self.has_unconfirmed_reservation.then_some(Text::UnconfirmedReservation),
+            (self.undecided_cents > 0)
+                .then_some(Text::UndecidedLocks { amount_cents: self.undecided_cents }),
+            (self.later_payout_cents > 0)
+                .then_some(Text::LaterPayouts { amount_cents: self.later_payout_cents }),
+            (!self.is_account_current).then_some(Text::AccountNotCurrent),
         ];
-        sentences.into_iter().flatten().collect()
+        texts.into_iter().flatten().map(Message::from).collect()
     }
 }
 
@@ -162,6 +149,8 @@ pub struct Funds {
     pub parts: Vec<FundsPart>,
     /// Why `owned_cents` is null, for display.
     pub unconfirmed_sources: Vec<String>,
+    /// `unconfirmed_sources` with their codes.
+    pub coded_unconfirmed_sources: Vec<Message>,
     /// The channel peers, the hubs and the payees of reservations, those with the most money first.
     pub peers: Vec<Peer>,
     /// The channel peers that must answer once after this node's start. Until then, customers cannot
@@ -170,6 +159,8 @@ pub struct Funds {
     pub voucher_waits: Vec<Address>,
     /// The warnings of the node's info, and one if a vendor's channels are filling.
     pub warnings: Vec<String>,
+    /// `warnings` with their codes.
+    pub coded_warnings: Vec<Message>,
 }
 
 /// Where a part of a wallet's money is.
@@ -207,8 +198,12 @@ pub struct FundsPart {
     pub amount_cents: u64,
     /// The state, for display.
     pub label: String,
+    /// `label` with its code.
+    pub coded_label: Message,
     /// What the money waits for, for display.
     pub explanation: String,
+    /// `explanation` with its code.
+    pub coded_explanation: Message,
 }
 
 /// A node on which some of the wallet's money depends.
@@ -228,6 +223,8 @@ pub struct Peer {
     pub last_heard_at: Option<u64>,
     /// The state of the contact, for display.
     pub contact: String,
+    /// `contact` with its code.
+    pub coded_contact: Message,
     /// This wallet's balance in the channel.
     pub balance_cents: u64,
     /// The most that one payment to this peer can take from reservations, with no relay in reach.
@@ -245,25 +242,22 @@ pub struct Peer {
 impl Peer {
     fn describe(peer: &api::PeerFunds, time: u64) -> Self {
         let silence_s = peer.silence.map(|silence| silence.as_secs());
-        let contact = match (peer.is_in_reach, silence_s) {
-            (true, _) if peer.is_suspended => {
-                "in reach, but restarted and waiting for its channel peer".into()
-            }
-            (true, Some(..60) | None) => "in reach".into(),
-            (true, Some(age_s)) => format!("last heard {} ago", format_duration(age_s.max(90))),
-            (false, None) => "out of reach, not heard lately".into(),
-            (false, Some(..90)) => "out of reach, last heard a moment ago".into(),
-            (false, Some(age_s)) => {
-                format!("out of reach, last heard {} ago", format_duration(age_s))
-            }
-        };
+        let contact = Message::from(match (peer.is_in_reach, silence_s) {
+            (true, _) if peer.is_suspended => Text::ContactRestarted,
+            (true, Some(..60) | None) => Text::ContactInReach,
+            (true, Some(age_s)) => Text::ContactLastHeard { age_s: age_s.max(90) },
+            (false, None) => Text::ContactNotHeard,
+            (false, Some(..90)) => Text::ContactJustLost,
+            (false, Some(age_s)) => Text::ContactLost { age_s },
+        });
         Self {
             short_address: peer.key.to_address(),
             key: peer.key,
             kind: peer.kind,
             is_in_reach: peer.is_in_reach,
             last_heard_at: silence_s.map(|silence_s| time.saturating_sub(silence_s)),
-            contact,
+            contact: contact.text.clone(),
+            coded_contact: contact,
             balance_cents: peer.balance.0,
             reserved_cents: peer.reserved.0,
             hub_cents: peer.hub_balance.0,
@@ -280,98 +274,55 @@ fn list_parts(funds: &api::Funds) -> Vec<FundsPart> {
     let api::ReservedFunds { own, opening, unredeemed, relayed, .. } = funds.reserved;
     let account = funds.holdings.sum_owned().map(|_| funds.holdings.account).unwrap_or_default();
     let account_text = match funds.proposed.0 {
-        0 => "It can be paid once you put it into a channel.".to_owned(),
-        cents => {
-            format!("Of that, {} waits for peers to accept your channels.", format_amount(cents))
-        }
+        0 => Text::PartAccount,
+        amount_cents => Text::PartAccountProposed { amount_cents },
     };
+    let has_hub = funds.peers.iter().any(|peer| peer.hub_balance.0 > 0);
+    let reserved_text = if has_hub { Text::PartReservedAtHub } else { Text::PartReserved };
     let parts = [
-        (Available, available, "Ready to pay", "It pays anyone whom your channel peers can reach."),
-        (
-            OutOfReach,
-            funds.out_of_reach,
-            "Out of reach",
-            "It can be paid again when its channel peer is in reach.",
-        ),
-        (
-            Private,
-            funds.private,
-            "In private channels",
-            "Each pays only its own peer, with no kiosk in reach.",
-        ),
-        (
-            Reserved,
-            own.saturating_sub(opening),
-            "Reserved",
-            match funds.peers.iter().any(|peer| peer.hub_balance.0 > 0) {
-                true => {
-                    "It pays its payee, or anyone whom its hub can reach, and returns when you close the reservation."
-                }
-                false => {
-                    "It pays its payee with no relay in reach, and returns when you close the reservation."
-                }
-            },
-        ),
-        (
-            Reserving,
-            opening,
-            "Being reserved",
-            "It pays nothing until its payee accepts the reservation, and returns if that fails.",
-        ),
-        (
-            Locked,
-            funds.unsettled,
-            "Locked",
-            "It waits for channel peers to confirm how its payments ended.",
-        ),
-        (
-            Unredeemed,
-            unredeemed,
-            "Incoming",
-            "It was paid to you from reservations. You can spend it after the next contact with your channel peer.",
-        ),
-        (
-            Relayed,
-            relayed,
-            "Held for others",
-            "It backs reservations through this device until they are spent or closed.",
-        ),
-        (
-            Closing,
-            funds.closing,
-            "Closing",
-            "The ledger pays it into your account when its channel has closed.",
-        ),
-        (Account, account, "At the ledger", &account_text),
+        (Available, available, Text::LabelAvailable, Text::PartAvailable),
+        (OutOfReach, funds.out_of_reach, Text::LabelOutOfReach, Text::PartOutOfReach),
+        (Private, funds.private, Text::LabelPrivate, Text::PartPrivate),
+        (Reserved, own.saturating_sub(opening), Text::LabelReserved, reserved_text),
+        (Reserving, opening, Text::LabelReserving, Text::PartReserving),
+        (Locked, funds.unsettled, Text::LabelLocked, Text::PartLocked),
+        (Unredeemed, unredeemed, Text::LabelUnredeemed, Text::PartUnredeemed),
+        (Relayed, relayed, Text::LabelRelayed, Text::PartRelayed),
+        (Closing, funds.closing, Text::LabelClosing, Text::PartClosing),
+        (Account, account, Text::LabelAccount, account_text),
     ];
     let parts = parts.into_iter().filter(|(_, amount, ..)| amount.0 > 0);
-    Vec::from_iter(parts.map(|(state, amount, label, explanation)| FundsPart {
-        state,
-        amount_cents: amount.0,
-        label: label.into(),
-        explanation: explanation.into(),
+    Vec::from_iter(parts.map(|(state, amount, label, explanation)| {
+        let [coded_label, coded_explanation] = [label, explanation].map(Message::from);
+        FundsPart {
+            state,
+            amount_cents: amount.0,
+            label: coded_label.text.clone(),
+            coded_label,
+            explanation: coded_explanation.text.clone(),
+            coded_explanation,
+        }
     }))
 }
 
 /// Warns if no kiosk among the channel peers is in reach, or without kiosks no peer at all.
-pub(super) fn describe_lost_contact(peers: &[api::PeerFunds]) -> Option<String> {
+pub(super) fn describe_lost_contact(peers: &[api::PeerFunds]) -> Option<Text> {
     let kind = [NodeKind::Kiosk, NodeKind::Phone]
         .into_iter()
         .find(|kind| peers.iter().any(|peer| peer.kind == Some(*kind)))?;
     let relays = peers.iter().filter(|peer| peer.kind == Some(kind));
     let peer = relays.max_by_key(|peer| (peer.is_in_reach, peer.balance))?;
-    (!peer.is_in_reach).then(|| {
-        let Peer { short_address, contact, .. } = Peer::describe(peer, 0);
-        format!(
-            "Your channel peer, {} {short_address}, is {contact}. Only reservations and other channels can pay now.",
-            get_variant_name(kind)
-        )
+    (!peer.is_in_reach).then(|| Text::PeerOutOfReach {
+        peer_kind: kind,
+        peer_address: peer.key.to_address(),
+        detail: Peer::describe(peer, 0).contact,
     })
 }
 
 impl Funds {
     pub(crate) fn describe(funds: &api::Funds, info: Info) -> Self {
-        let Info { balance, time, has_automatic_reservations, warnings, .. } = info;
+        let Info { balance, time, has_automatic_reservations, warnings, coded_warnings, .. } = info;
+        let coded_unconfirmed_sources = balance.list_unconfirmed_sources();
         let mut peers = Vec::from_iter(funds.peers.iter().map(|peer| Peer::describe(peer, time)));
         peers
             .sort_by_key(|peer| Reverse(peer.balance_cents + peer.reserved_cents + peer.hub_cents));
@@ -381,10 +332,12 @@ impl Funds {
             has_automatic_reservations,
             power_mode: (info.kind == NodeKind::Phone).then_some(info.power_mode),
             parts: list_parts(funds),
-            unconfirmed_sources: balance.list_unconfirmed_sources(),
+            unconfirmed_sources: Message::list_texts(&coded_unconfirmed_sources),
+            coded_unconfirmed_sources,
             peers,
             voucher_waits: funds.voucher_waits.clone(),
             warnings,
+            coded_warnings,
         }
     }
 
@@ -448,18 +401,35 @@ impl Funds {
         }
     }
 
-    /// Explains why less than `amount_cents` can be paid to `payee` now, if the wallet owns more.
-    pub(crate) fn explain_shortage(&self, payee: NodeKey, amount_cents: u64) -> Option<String> {
+    /// Adds to `failure` why less than `amount_cents` can be paid to `payee` now, if the wallet owns more.
+    pub(crate) fn explain_shortage(
+        &self,
+        failure: &mut Failure,
+        payee: NodeKey,
+        amount_cents: u64,
+    ) {
         let (payable_cents, held) = (self.find_payable_cents(payee), self.describe_held_funds());
-        let is_suspended = |it: &Peer| it.key == payee && it.is_in_reach && !it.takes_vouchers;
-        let cause = match self.peers.iter().any(is_suspended) {
-            true => {
-                " The payee has restarted, and takes no payment from a reservation until it has \
-                     been in contact with its channel peer."
-            }
-            false => "",
-        };
-        (payable_cents < amount_cents && !held.is_empty())
-            .then(|| format!("{cause} {} can be paid now.{held}", format_amount(payable_cents)))
+        if payable_cents >= amount_cents || held.is_empty() {
+            return;
+        }
+        let peer = self.peers.iter().find(|peer| peer.key == payee && peer.is_in_reach);
+        if peer.is_some_and(|peer| !peer.takes_vouchers) {
+            failure.message += " The payee has restarted, and takes no payment from a reservation \
+                                until it has been in contact with its channel peer.";
+            failure.cause = Text::PayeeRestarted.into();
+            failure.set_next_step(Text::PayeeMustReachKiosk);
+        } else if self.get_part_cents(FundsState::OutOfReach) > 0 {
+            let is_reserved =
+                payable_cents > 0 && peer.is_some_and(|peer| peer.reserved_cents == payable_cents);
+            failure.cause = Message::from(match is_reserved {
+                true => Text::ReservationShort { missing_cents: amount_cents - payable_cents },
+                false => Text::PayableLimit { payable_cents },
+            });
+            failure.set_next_step(match payable_cents {
+                0 => Text::PayWhenKioskInReach,
+                _ => Text::PayLessOrReachKiosk,
+            });
+        }
+        failure.message += &format!(" {} can be paid now.{held}", format_amount(payable_cents));
     }
 }

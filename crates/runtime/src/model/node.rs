@@ -2,13 +2,14 @@
 
 use meshpay_base::{Address, NodeKind, Timestamp};
 use meshpay_node::api;
-use meshpay_protocol::NodeKey;
 use meshpay_protocol::limits::DISPUTE_WINDOW;
+use meshpay_protocol::text::TextError;
+use meshpay_protocol::{Amount, NodeKey};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::funds::describe_lost_contact;
-use super::{Balance, Payment, PowerMode, PowerState, Receipt, format_duration};
+use super::{Balance, Message, Payment, PowerMode, PowerState, Receipt, Text};
 use crate::link::LinkDescription;
 
 /// A node's identity, funds and counters.
@@ -50,6 +51,8 @@ pub struct Info {
     pub links: Vec<LinkDescription>,
     /// What the owner should know or fix, for display.
     pub warnings: Vec<String>,
+    /// `warnings` with their codes.
+    pub coded_warnings: Vec<Message>,
     pub statistics: Statistics,
 }
 
@@ -101,88 +104,68 @@ pub struct Statistics {
     pub commit_count: u64,
 }
 
-fn describe_clock_error(api::ClockError { offset_s, reference }: api::ClockError) -> String {
-    let direction = if offset_s < 0 { "behind" } else { "ahead of" };
-    let reference = match reference {
-        api::ClockReference::Ledger => "the ledger's",
-        api::ClockReference::Peers => "its channel peers'",
-    };
-    format!(
-        "This device's clock is about {} {direction} {reference}. Either may be wrong: \
-         check the date and time, which the history records.",
-        format_duration(offset_s.unsigned_abs())
-    )
+fn describe_clock_error(api::ClockError { offset_s, reference }: api::ClockError) -> Text {
+    let (is_behind, offset_s) = (offset_s < 0, offset_s.unsigned_abs());
+    match (reference, is_behind) {
+        (api::ClockReference::Ledger, true) => Text::ClockBehindLedger { offset_s },
+        (api::ClockReference::Ledger, false) => Text::ClockAheadOfLedger { offset_s },
+        (api::ClockReference::Peers, true) => Text::ClockBehindPeers { offset_s },
+        (api::ClockReference::Peers, false) => Text::ClockAheadOfPeers { offset_s },
+    }
 }
 
 /// Warns in the last third of the dispute window, within which a node must reach the ledger (L2).
-fn describe_overdue_sync(info: &api::NodeInfo, wall_time: Timestamp) -> Option<String> {
+fn describe_overdue_sync(info: &api::NodeInfo, wall_time: Timestamp) -> Option<Text> {
     const DAY_S: u64 = 86_400;
     let offset_s = info.clock_error.map_or(0, |error| error.offset_s);
     let elapsed_s = wall_time.0.saturating_sub_signed(offset_s).saturating_sub(info.ledger_time.0);
     let (day_count, max_day_count) = (elapsed_s / DAY_S, DISPUTE_WINDOW.as_secs() / DAY_S);
     let has_channel = info.funds.peers.iter().any(|peer| peer.kind.is_some());
-    (has_channel && info.ledger_time > Timestamp(0) && 3 * day_count >= 2 * max_day_count).then(|| {
-        let urgency = match max_day_count.saturating_sub(day_count) {
-            0 => "now".to_owned(),
-            1 => "within a day".to_owned(),
-            count => format!("within {count} days"),
-        };
-        format!(
-            "The last ledger sync was {day_count} days ago. Connect this device to the ledger \
-             {urgency}: after {max_day_count} days, a peer's close with an old balance can cost you \
-             money. If the device is online, check `ledger` in config.toml."
-        )
-    })
+    (has_channel && info.ledger_time > Timestamp(0) && 3 * day_count >= 2 * max_day_count).then(
+        || match max_day_count.saturating_sub(day_count) * DAY_S {
+            0 => Text::SyncOverdue { day_count, max_day_count },
+            remaining_s => Text::SyncDueSoon { day_count, remaining_s, max_day_count },
+        },
+    )
 }
 
 impl Info {
     pub(crate) fn describe(info: api::NodeInfo, time: Timestamp) -> Self {
         let counters = info.statistics;
         let mut warnings = Vec::from_iter(describe_overdue_sync(&info, time));
-        warnings.extend(info.funds.duplicate_key_reporters.first().map(|peer| {
-            format!(
-                "Another device with this wallet's key has used the channel with {peer}, so the balance \
-                 here may be old. Two devices with one key can lose money: turn one off for good. If it \
-                 is the other one, restart this node."
-            )
-        }));
+        warnings.extend(
+            info.funds
+                .duplicate_key_reporters
+                .first()
+                .map(|&peer_address| Text::DuplicateKey { peer_address }),
+        );
         warnings.extend(info.clock_error.map(describe_clock_error));
         warnings.extend(
-            info.ledger_mismatch.map(|cause| {
-                format!("The wrong ledger may be answering: {cause}. Ask its operator.")
-            }),
+            info.ledger_mismatch.map(|detail| Text::WrongLedger { detail: detail.to_string() }),
         );
         warnings.extend(
-            info.queued_rejection.map(|cause| format!("A queued request has failed, on {cause}.")),
+            info.queued_rejection
+                .map(|detail| Text::QueuedRequestFailed { detail: detail.to_string() }),
         );
         if info.is_restored
             && info.ledger_key.is_none()
             && info.ledger_route != api::LedgerRoute::Direct
         {
-            warnings.push(
-                "This wallet does not know its ledger's key, so it cannot close a channel through a gateway. Set \
-                 `ledger_key` in config.toml to the key that `meshpay status` shows on a device that you trust."
-                    .into(),
-            );
+            warnings.push(Text::NoLedgerKey);
         }
         if info.is_restored && info.history == api::HistoryState::Unverified {
-            warnings.push(
-                "This wallet was restored or copied, and waits for the ledger to list its channels. \
-                 New payments work, but earlier ones may be missing."
-                    .into(),
-            );
+            warnings.push(Text::Restored);
         }
         let power_state = info.power_state.into();
         if counters.link_count == 0 && power_state != PowerState::Asleep {
-            warnings.push("No other device is in range, so payments cannot travel.".into());
+            warnings.push(Text::NoDeviceInRange);
         }
-        warnings.extend(info.funds.voucher_waits.first().map(|peer| {
-            format!(
-                "This device has restarted, and waits for channel peer {peer} to confirm its data. \
-                 Until then, customers cannot pay from the reservations through that peer. Bring the \
-                 two devices in range once."
-            )
-        }));
+        warnings.extend(
+            info.funds
+                .voucher_waits
+                .first()
+                .map(|&peer_address| Text::ReservationsSuspended { peer_address }),
+        );
         let balance = Balance::from(&info.funds);
         let capacities = [
             balance.max_sendable_cents,
@@ -197,8 +180,9 @@ impl Info {
             let is_new = counters.link_count > 0 && info.funds.voucher_waits.is_empty();
             warnings.extend(is_new.then_some(warning));
         } else if capacities == [0; 4] {
-            warnings.push("No channel can carry a payment now. Check yours, or open one.".into());
+            warnings.push(Text::NoUsableChannel);
         }
+        let coded_warnings = Vec::from_iter(warnings.into_iter().map(Message::from));
         Self {
             address: info.contact,
             short_address: info.address,
@@ -215,7 +199,8 @@ impl Info {
             power_mode: info.power_mode.into(),
             power_state,
             links: Vec::new(),
-            warnings,
+            warnings: Message::list_texts(&coded_warnings),
+            coded_warnings,
             statistics: Statistics {
                 link_count: counters.link_count,
                 channel_count: counters.channel_count,
@@ -238,6 +223,7 @@ impl Info {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[cfg_attr(feature = "uniffi", derive(uniffi::Enum))]
 #[serde(tag = "type", rename_all = "snake_case")]
+#[expect(clippy::large_enum_variant, reason = "an event is serialized at once, and not stored")]
 pub enum Event {
     /// A payment of this node has a new status.
     Payment { payment: Payment },
@@ -304,14 +290,37 @@ pub enum ErrorCode {
 #[error("{message}")]
 pub struct ErrorBody {
     pub code: ErrorCode,
-    /// The cause, for display.
+    /// The cause with its technical details, in English.
     pub message: String,
+    /// The cause in one sentence and a next step, for the user.
+    #[serde(default)]
+    pub summary: Box<Message>,
 }
 
 impl ErrorBody {
-    /// Creates an error with `message` as its text.
+    /// Creates an error with the details `message`, and the general summary of `code`.
     pub fn new(code: ErrorCode, message: impl ToString) -> Self {
-        Self { code, message: message.to_string() }
+        let summary = match code {
+            ErrorCode::InvalidRequest | ErrorCode::MethodNotAllowed | ErrorCode::TooLarge => {
+                Text::ErrorInvalidRequest
+            }
+            ErrorCode::Expired => Text::ErrorExpired,
+            ErrorCode::Unauthorized => Text::ErrorUnauthorized,
+            ErrorCode::NotFound => Text::ErrorNotFound,
+            ErrorCode::Unrecorded => Text::ErrorUnrecorded,
+            ErrorCode::Conflict => Text::ErrorConflict,
+            ErrorCode::LimitReached => Text::ErrorLimitReached,
+            ErrorCode::LedgerUnreachable => Text::ErrorLedgerUnreachable,
+            ErrorCode::Queued => Text::ErrorQueued,
+            ErrorCode::Unavailable => Text::ErrorUnavailable,
+            ErrorCode::Interrupted => Text::ErrorInterrupted,
+        };
+        Self { code, message: message.to_string(), summary: Box::new(summary.into()) }
+    }
+
+    /// Replaces the general summary.
+    pub fn with_summary(self, summary: Text) -> Self {
+        Self { summary: Box::new(summary.into()), ..self }
     }
 }
 
@@ -343,6 +352,20 @@ impl From<api::ApiError> for ErrorBody {
             LedgerUnreachable(_) => ErrorCode::LedgerUnreachable,
             _ => ErrorCode::InvalidRequest,
         };
-        Self::new(code, error)
+        let body = Self::new(code, &error);
+        let summary = match error {
+            InvalidTarget(TextError::WrongPrefix(_) | TextError::TooLong(_)) => {
+                Text::ErrorForeignCode
+            }
+            InvalidTarget(_) => Text::ErrorDamagedCode,
+            OwnAddress => Text::ErrorOwnCode,
+            InvalidAmount(_) => Text::ErrorInvalidAmount { max_cents: Amount::MAX.0 },
+            MemoTooLong { fitting_count, .. } => {
+                Text::ErrorMemoTooLong { character_count: fitting_count as u64 }
+            }
+            Refused(InvoiceAlreadyPaid(_) | InvoiceBeingPaid(_)) => Text::ErrorAlreadyPaid,
+            _ => return body,
+        };
+        body.with_summary(summary)
     }
 }

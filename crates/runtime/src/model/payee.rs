@@ -5,7 +5,7 @@ use meshpay_protocol::NodeKey;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{ErrorBody, ErrorCode};
+use super::{ErrorBody, ErrorCode, Text};
 use crate::PayeeError;
 
 /// A request to save a payee.
@@ -49,6 +49,11 @@ impl From<PayeeError> for ErrorBody {
             PayeeError::NotDurable(_) => ErrorCode::Interrupted,
             PayeeError::Home(_) => ErrorCode::Unavailable,
         };
-        Self::new(code, error)
+        let body = Self::new(code, &error);
+        match error {
+            PayeeError::InvalidName(_) => body.with_summary(Text::ErrorInvalidName),
+            PayeeError::DuplicateName(_) => body.with_summary(Text::ErrorDuplicateName),
+            _ => body,
+        }
     }
 }

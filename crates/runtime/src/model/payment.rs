@@ -8,7 +8,7 @@ use meshpay_protocol::{self as protocol, Amount, InvoiceId, NodeKey, PaymentId, 
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::Failure;
+use super::{Failure, Text};
 
 /// The status at which a request is answered, unless its timeout comes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -243,8 +243,9 @@ impl From<protocol::PaymentPart> for PaymentPart {
 fn describe_failure(reason: protocol::FailureReason, order: &protocol::Order) -> Failure {
     let mut failure = Failure::new(reason, order.amount);
     if reason == protocol::FailureReason::InvoiceTaken && order.invoice_id.is_none() {
-        failure.message = "Another attempt of this refund or batch row has paid it.".into();
-        failure.remedy = "Do not pay again. The history shows that payment.".into();
+        failure.cause = Text::AttemptPaid.into();
+        failure.message = failure.cause.text.clone();
+        failure.set_next_step(Text::DoNotPayAgain);
     }
     failure
 }

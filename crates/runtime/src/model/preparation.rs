@@ -6,7 +6,7 @@ use meshpay_protocol::{Amount, NodeKey, ReservationId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::format_amount;
+use super::{Message, Text};
 
 /// A request to reserve money where the wallet is likely to pay. A repeat adds only what is missing.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -97,32 +97,28 @@ pub struct ReceivingRoom {
     pub free_reservation_count: u64,
     /// The verdict and its remedy, for display.
     pub explanation: String,
+    /// `explanation` with its code.
+    pub coded_explanation: Message,
 }
 
 impl From<api::ReceivingRoom> for ReceivingRoom {
     fn from(room: api::ReceivingRoom) -> Self {
-        let verdict = match (room.is_vendor, room.has_room) {
-            (true, true) => " That is enough for your recent customers.",
-            (false, true) => "",
-            (false, false) => " That matters only if you will sell: a vendor needs more.",
-            (true, false) => {
-                " That is too little for a vendor. Before the outage, ask a channel peer for a \
-                 refill, or spend some of your balance."
-            }
-        };
-        let explanation = format!(
-            "Customers have reserved {} with you. Your channels have room for {} more.{verdict}",
-            format_amount(room.reserved.0),
-            format_amount(room.free.0),
-        );
+        let (reserved_cents, free_cents) = (room.reserved.0, room.free.0);
+        let coded_explanation = Message::from(match (room.is_vendor, room.has_room) {
+            (true, true) => Text::RoomEnough { reserved_cents, free_cents },
+            (false, true) => Text::Room { reserved_cents, free_cents },
+            (false, false) => Text::RoomSmall { reserved_cents, free_cents },
+            (true, false) => Text::RoomTooSmall { reserved_cents, free_cents },
+        });
         Self {
             is_vendor: room.is_vendor,
             has_room: room.has_room,
             reservation_count: room.reservation_count,
-            reserved_cents: room.reserved.0,
-            free_cents: room.free.0,
+            reserved_cents,
+            free_cents,
             free_reservation_count: room.free_reservation_count,
-            explanation,
+            explanation: coded_explanation.text.clone(),
+            coded_explanation,
         }
     }
 }

@@ -4,7 +4,7 @@ use meshpay_node::api::DepositView;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::format_amount;
+use super::{Message, Text};
 
 /// A request to move more of the ledger account into an open channel.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
@@ -36,23 +36,29 @@ pub struct Refill {
     pub amount_cents: Option<u64>,
     /// What the refill waits for, or why it was refused, for display.
     pub explanation: String,
+    /// `explanation` with its code.
+    pub coded_explanation: Message,
 }
 
 impl Refill {
     pub(super) fn from_deposits(deposits: &DepositView) -> Option<Self> {
-        if let Some(deposit) = deposits.queued {
-            let amount_cents = deposit.saturating_sub(deposits.own).0;
-            let explanation = format!(
-                "A refill of {} is queued. It takes effect when this device next reaches the ledger.",
-                format_amount(amount_cents)
-            );
-            return Some(Self {
-                status: RefillStatus::Queued,
-                amount_cents: Some(amount_cents),
-                explanation,
-            });
-        }
-        let explanation = format!("The ledger has refused the refill: {}.", deposits.refusal?);
-        Some(Self { status: RefillStatus::Refused, amount_cents: None, explanation })
+        let (status, amount_cents, text) = match deposits.queued {
+            Some(deposit) => {
+                let amount_cents = deposit.saturating_sub(deposits.own).0;
+                (RefillStatus::Queued, Some(amount_cents), Text::RefillQueued { amount_cents })
+            }
+            None => (
+                RefillStatus::Refused,
+                None,
+                Text::RefillRefused { detail: deposits.refusal?.to_string() },
+            ),
+        };
+        let coded_explanation = Message::from(text);
+        Some(Self {
+            status,
+            amount_cents,
+            explanation: coded_explanation.text.clone(),
+            coded_explanation,
+        })
     }
 }

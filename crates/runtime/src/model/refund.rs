@@ -4,7 +4,7 @@ use meshpay_protocol::{NodeKey, PaymentId};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::Payment;
+use super::{Message, Payment};
 
 /// How many attempts of release 0.2 at one payment are recognized without a record of the failed ones.
 const LEGACY_ATTEMPT_COUNT: u64 = 1000;
@@ -47,6 +47,8 @@ pub struct Refund {
     pub payment: Option<Payment>,
     /// Why the payment may have been refunded although `payment` is null, for display.
     pub warnings: Vec<String>,
+    /// `warnings` with their codes.
+    pub coded_warnings: Vec<Message>,
 }
 
 /// Returns the id of the payment to `payee` for `subject` after `failure_count` of them have failed,

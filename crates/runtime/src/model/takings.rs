@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::HistoryEntry;
+use super::{HistoryEntry, Message};
 
 /// Selects the sales and refunds of a span of time.
 #[derive(Clone, Copy, Debug, Default, Deserialize, IntoParams)]
@@ -39,6 +39,8 @@ pub struct Takings {
     pub latest_sales: Vec<HistoryEntry>,
     /// Says for display that the channels are filling, whatever the span, or that sales may be missing.
     pub warnings: Vec<String>,
+    /// `warnings` with their codes.
+    pub coded_warnings: Vec<Message>,
 }
 
 impl Takings {

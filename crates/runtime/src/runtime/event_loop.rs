@@ -19,13 +19,10 @@ use crate::RedbStore;
 use crate::clock::get_system_time;
 use crate::copy_marker::save_channel_list;
 use crate::link::{LinkDriver, LinkEvent};
-use crate::model::{ErrorBody, ErrorCode};
+use crate::model::{ErrorBody, ErrorCode, Text};
 
 /// Requests that the node has not answered, and whose client still waits.
 const MAX_OPEN_REQUEST_COUNT: usize = 16_384;
-
-const NO_LEDGER_WARNING: &str = "This wallet has no ledger address, so it can open a channel or \
-    contest a close only through a gateway. Set `ledger` in its configuration.";
 
 pub(super) struct EventLoop<'a, L> {
     runtime: &'a mut NodeRuntime,
@@ -199,9 +196,12 @@ impl<'a, L: LinkDriver> EventLoop<'a, L> {
         while let Some(Call { mut request, sent_at, reply }) = next {
             self.update_device_status()?;
             if matches!(request, Request::GetInfo | Request::ProbeFunds { .. }) {
-                let (links, mut warnings) = (self.links.list_links(), self.links.list_warnings());
+                let (links, details) = (self.links.list_links(), self.links.list_warnings());
+                let mut warnings = Vec::from_iter(
+                    details.into_iter().map(|detail| Text::LinkProblem { detail }.into()),
+                );
                 if self.runtime.config.ledger.is_none() {
-                    warnings.push(NO_LEDGER_WARNING.into());
+                    warnings.push(Text::NoLedgerAddress.into());
                 }
                 self.runtime.handle.set_link_status((links, warnings));
             }

@@ -13,7 +13,7 @@ use crate::Config;
 use crate::clock::{Clock, get_system_time};
 use crate::link::LinkDescription;
 use crate::metrics::Metrics;
-use crate::model::{ErrorBody, ErrorCode};
+use crate::model::{ErrorBody, ErrorCode, Message};
 
 /// Lets a request with the shortest timeout pass. The node decides that much before its deadline.
 const DELAY_TOLERANCE: Duration = Duration::from_millis(100);
@@ -22,7 +22,7 @@ const CALL_QUEUE_LENGTH: usize = 1024;
 const EVENT_QUEUE_LENGTH: usize = 8192;
 
 /// The links that are up, and the driver's warnings.
-type LinkStatus = (Vec<LinkDescription>, Vec<String>);
+type LinkStatus = (Vec<LinkDescription>, Vec<Message>);
 
 pub(super) type ReplySender = oneshot::Sender<Result<Response, ErrorBody>>;
 

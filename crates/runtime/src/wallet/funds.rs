@@ -23,7 +23,8 @@ impl Wallet {
         let index = self.update_history_index().await?;
         let warning = describe_filling(&index, &info.funds, self.handle.clock.get_now().wall.0);
         let mut funds = self.describe_funds(*info);
-        funds.warnings.extend(warning);
+        funds.warnings.extend(warning.iter().map(|message| message.text.clone()));
+        funds.coded_warnings.extend(warning);
         Ok(funds)
     }
 

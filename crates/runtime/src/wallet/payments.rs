@@ -8,7 +8,8 @@ use meshpay_protocol::{Amount, FailureReason, NodeKey, PaymentId, Refusal, text}
 use super::{Answer, Wallet, call_node};
 use crate::clock::get_system_time;
 use crate::model::{
-    ErrorCode, Failure, PayRequest, Payment, PaymentStatus, Target, TextRequest, Wait, WaitQuery,
+    ErrorCode, Failure, PayRequest, Payment, PaymentStatus, Target, Text, TextRequest, Wait,
+    WaitQuery,
 };
 
 /// The longest wait inside the node, where a disconnected client's request cannot be cancelled.
@@ -19,8 +20,6 @@ const CAUSE_TIMEOUT: Duration = Duration::from_millis(80);
 const MAX_CAUSE_AGE: Duration = Duration::from_secs(10);
 const LOST_ID_MESSAGE: &str = "This id has not paid. Either this device restarted during the payment, or \
     it did not start it because the id may have failed in history that this wallet has lost.";
-const LOST_ID_REMEDY: &str =
-    "Pay again. If you choose the id, take a new one and add --first (API: is_first).";
 
 impl Wallet {
     /// Pays an invoice or an address.
@@ -110,7 +109,8 @@ impl Wallet {
                     Ok(api::HistoryState::Lost)
                 )
             {
-                (failure.message, failure.remedy) = (LOST_ID_MESSAGE.into(), LOST_ID_REMEDY.into());
+                failure.message = LOST_ID_MESSAGE.into();
+                failure.set_next_step(Text::PayWithNewId);
             }
         }
         payment
@@ -148,6 +148,6 @@ impl Wallet {
             }
         }
         let funds = self.describe_funds(*info);
-        failure.message.extend(funds.explain_shortage(payee, amount.0));
+        funds.explain_shortage(failure, payee, amount.0);
     }
 }

@@ -9,8 +9,8 @@ use meshpay_protocol::{Activity, NodeKey, Payment, PaymentId, PaymentStatus, Rec
 
 use super::{Answer, Wallet, call_node};
 use crate::model::{
-    ErrorBody, ErrorCode, HistoryEntry, HistoryKind, HistoryQuery, PaidIdsQuery, Refund,
-    TextRequest, derive_payment_ids, iter_legacy_payment_ids,
+    ErrorBody, ErrorCode, HistoryEntry, HistoryKind, HistoryQuery, Message, PaidIdsQuery, Refund,
+    Text, TextRequest, derive_payment_ids, iter_legacy_payment_ids,
 };
 
 const NO_ANSWER_TEXT: &str = "The payer has not answered, and must be in reach for a refund.";
@@ -60,16 +60,13 @@ impl Wallet {
         &self,
         terms: &Terms,
         sale: Option<&HistoryEntry>,
-    ) -> Answer<Option<String>> {
+    ) -> Answer<Option<Text>> {
         // Read first, so that a payment that ends meanwhile is in the history.
         for payment in self.list_active_payments().await? {
             if (payment.payee_key, payment.amount_cents) == (terms.payer, terms.amount.0)
                 && !self.update_history_index().await?.is_refund_id(terms, payment.id)
             {
-                return Ok(Some(format!(
-                    "Payment {} of the same amount to this payer is still running, and may return this payment.",
-                    payment.id
-                )));
+                return Ok(Some(Text::RepaymentRunning { payment_id: payment.id.to_string() }));
             }
         }
         let query = HistoryQuery {
@@ -82,11 +79,8 @@ impl Wallet {
                 && it.refund_of.or(it.refunded_by).is_none()
                 && sale.is_none_or(|sale| sale.sequence < it.sequence)
         });
-        Ok(entry.await?.map(|entry| {
-            format!(
-                "Payment {} sent this payer the same amount recently, and may have returned this payment already.",
-                entry.id.unwrap_or_default()
-            )
+        Ok(entry.await?.map(|entry| Text::RepaymentRecent {
+            payment_id: entry.id.unwrap_or_default().to_string(),
         }))
     }
 
@@ -168,7 +162,9 @@ impl Wallet {
         request: TextRequest,
         query: PaidIdsQuery,
     ) -> Answer<Refund> {
-        let reject = |cause: String| ErrorBody::new(ErrorCode::InvalidRequest, cause);
+        let reject = |cause: String| {
+            ErrorBody::new(ErrorCode::InvalidRequest, cause).with_summary(Text::ErrorNotRefundable)
+        };
         let receipt: Receipt =
             request.text.parse().map_err(|it| reject(format!("invalid receipt: {it}")))?;
         let info = call_node!(self, Request::GetInfo, Response::Info);
@@ -209,25 +205,22 @@ impl Wallet {
         let warning = match history {
             _ if payment.is_some() => None,
             HistoryState::Complete => None,
-            HistoryState::Lost => Some(
-                "This wallet has lost history, so it cannot tell whether it has refunded this payment.",
-            ),
-            HistoryState::Unverified => Some(
-                "If this wallet's data is from a backup, it may have refunded this payment already: a \
-                 channel peer has not answered since it started, it has restarted with a reservation at \
-                 the payer, or it has not synced with the ledger since its home was copied.",
-            ),
+            HistoryState::Lost => Some(Text::RefundHistoryLost),
+            HistoryState::Unverified => Some(Text::RefundHistoryUnverified),
         };
         let mut warnings = Vec::new();
         if payment.is_none() {
             warnings.extend(self.describe_repayment(&receipt.terms, sale.as_ref()).await?);
         }
-        warnings.extend(warning.map(str::to_owned));
+        warnings.extend(warning);
+        let coded_warnings = Vec::from_iter(warnings.into_iter().map(Message::from));
+        let warnings = Message::list_texts(&coded_warnings);
         if payment.is_none() && history != HistoryState::Complete {
             // The payer answers a request with that id by its receipt, but cannot relate it to `id`.
             let paid_ids = paid_ids.map_err(|error| match error.code {
                 ErrorCode::Expired => {
                     ErrorBody::new(error.code, format!("{} {NO_ANSWER_TEXT}", warnings.join(" ")))
+                        .with_summary(Text::ErrorPayerAbsent)
                 }
                 _ => error,
             })?;
@@ -242,6 +235,14 @@ impl Wallet {
             Contact { key, kind: NodeKind::Phone, locator: Vec::new(), hints: Vec::new() };
         let (amount_cents, memo) =
             (receipt.terms.amount.0, format!("Refund of payment {subject:.8}"));
-        Ok(Refund { id, target: contact.to_string(), amount_cents, memo, payment, warnings })
+        Ok(Refund {
+            id,
+            target: contact.to_string(),
+            amount_cents,
+            memo,
+            payment,
+            warnings,
+            coded_warnings,
+        })
     }
 }

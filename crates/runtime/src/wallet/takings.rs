@@ -4,14 +4,12 @@ use meshpay_node::api::{self, Request, Response};
 
 use super::history_index::HistoryIndex;
 use super::{Answer, Wallet, call_node};
-use crate::model::{Takings, TakingsInterval, TakingsQuery, format_amount};
+use crate::model::{Message, Takings, TakingsInterval, TakingsQuery, Text};
 
 const DAY_S: u64 = 86_400;
 /// A node with fewer payments in a day may not be a vendor's. It is warned only if one more such
 /// payment would fail.
 const MIN_WARNING_PAYMENT_COUNT: u64 = 3;
-const LOSS_WARNING: &str =
-    "This wallet has lost history, so these takings may lack sales and refunds.";
 
 fn sum_span(index: &HistoryIndex, times: std::ops::Range<u64>) -> Takings {
     let mut intervals = Vec::<TakingsInterval>::new();
@@ -40,6 +38,7 @@ fn sum_span(index: &HistoryIndex, times: std::ops::Range<u64>) -> Takings {
         intervals,
         latest_sales: Vec::new(),
         warnings: Vec::new(),
+        coded_warnings: Vec::new(),
     }
 }
 
@@ -49,28 +48,24 @@ pub(super) fn describe_filling(
     index: &HistoryIndex,
     funds: &api::Funds,
     time: u64,
-) -> Option<String> {
+) -> Option<Message> {
     let (room_cents, reserved_cents) = (funds.room.0, funds.reserved.receivable.0);
     let Takings { count, amount_cents, .. } = sum_span(index, time.saturating_sub(DAY_S)..time + 1);
     let is_too_small = room_cents.saturating_mul(count) < amount_cents;
     let is_selling = count >= MIN_WARNING_PAYMENT_COUNT || is_too_small;
     let demand_cents = reserved_cents + if is_selling { amount_cents } else { 0 };
     (is_too_small || room_cents < demand_cents / 2).then(|| {
-        let mut warning = format!(
-            "Your channels are filling: they can receive {} more",
-            format_amount(room_cents)
-        );
-        if is_selling {
-            warning += &match room_cents / (amount_cents / count) {
-                0 => ", which is less than one of your usual payments".to_owned(),
-                payment_count => format!(", which is about {payment_count} of your usual payments"),
-            };
-        }
-        if reserved_cents > 0 {
-            let reserved = format_amount(reserved_cents);
-            warning += &format!(", besides the {reserved} that customers have reserved");
-        }
-        warning + ". Paying others makes room, and so does a refill by your channel peer."
+        Message::from(match is_selling.then(|| room_cents / (amount_cents / count)) {
+            None => Text::ChannelsFilling { room_cents, reserved_cents },
+            Some(0) if reserved_cents > 0 => {
+                Text::ChannelsFullReserved { room_cents, reserved_cents }
+            }
+            Some(0) => Text::ChannelsFull { room_cents },
+            Some(payment_count) if reserved_cents > 0 => {
+                Text::ChannelsFillingSoonReserved { room_cents, payment_count, reserved_cents }
+            }
+            Some(payment_count) => Text::ChannelsFillingSoon { room_cents, payment_count },
+        })
     })
 }
 
@@ -82,22 +77,20 @@ impl Wallet {
         let time = self.handle.clock.get_now().wall.0;
         let times = query.since.unwrap_or(0)..query.until.unwrap_or(u64::MAX);
         let mut takings = sum_span(&index, times.clone());
-        takings.warnings.extend(describe_filling(&index, &info.funds, time));
+        takings.coded_warnings.extend(describe_filling(&index, &info.funds, time));
         if let Some(sequence) = info.loss_sequence {
             // The dates of the entries after the loss may be those of a wrong clock.
             let precedes_span = info.clock_error.is_none()
                 && (time < times.start
                     || sequence < self.count_old_entries(time - times.start + 1).await?);
             if !precedes_span {
-                takings.warnings.push(LOSS_WARNING.into());
+                takings.coded_warnings.push(Text::TakingsIncomplete.into());
             }
         }
         if let refund_cents @ 1.. = index.sum_unlinked_refunds(times.clone()) {
-            takings.warnings.push(format!(
-                "These takings omit {} in refunds of purchases of which this wallet has no record.",
-                format_amount(refund_cents)
-            ));
+            takings.coded_warnings.push(Text::TakingsOmitRefunds { refund_cents }.into());
         }
+        takings.warnings = Message::list_texts(&takings.coded_warnings);
         let sales = index.iter_payments(times).filter(|it| it.is_sale()).map(|it| it.sequence);
         for sequence in Vec::from_iter(sales.rev().take(Takings::LATEST_SALE_COUNT)) {
             let request = Request::ListHistory { before: Some(sequence + 1), limit: 1 };
