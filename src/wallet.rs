@@ -6,6 +6,7 @@ mod batch;
 mod channel;
 mod history;
 mod invoice;
+mod name;
 pub mod output;
 mod overview;
 mod payee;
@@ -99,6 +100,8 @@ pub enum Command {
     Phrase(Args<NoArgs>),
     /// Print the address that others pay and open channels to
     Address(Args<overview::AddressArgs>),
+    /// Show or set the name that payers see on your invoices and your address
+    Name(Args<name::NameArgs>),
     /// Request a payment
     Invoice(Args<invoice::InvoiceArgs>),
     /// List the invoices
@@ -155,6 +158,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Restore(args) => run_command(args, setup::restore_wallet),
         Command::Phrase(args) => run_command(args, setup::show_phrase),
         Command::Address(args) => run_command(args, overview::show_address),
+        Command::Name(args) => run_command(args, name::manage_name),
         Command::Invoice(args) => run_command(args, invoice::create_invoice),
         Command::Invoices(args) => run_command(args, invoice::list_invoices),
         Command::Pay(args) => run_command(args, payment::pay_target),

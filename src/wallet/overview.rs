@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use meshpay_daemon::qr;
 use meshpay_protocol::Identity;
-use meshpay_protocol::text::Contact;
+use meshpay_protocol::text::{Contact, attach_name};
 use meshpay_runtime::model::{Channel, LedgerRoute, format_amount, get_variant_name};
 use serde_json::json;
 
@@ -45,7 +45,11 @@ pub(super) async fn show_address(context: &Context, args: AddressArgs) -> anyhow
             let home = context.home.locate_home()?;
             let (key, kind) =
                 (Identity::from_seed(&*home.read_seed()?).key(), home.read_config()?.kind);
-            (Contact { key, kind, locator: Vec::new(), hints: Vec::new() }.to_string(), key)
+            let text = Contact { key, kind, locator: Vec::new(), hints: Vec::new() }.to_string();
+            match home.read_name()? {
+                Some(name) => (attach_name(&text, &name)?, key),
+                None => (text, key),
+            }
         }
         Err(error) => return Err(error.into()),
     };

@@ -4,6 +4,7 @@ import { callApi, QUOTE_PATH, sleep, watchData } from "./api.js";
 import { createAmountInput, createButton, createForm } from "./controls.js";
 import {
   createCard,
+  createDiagnosis,
   createElement,
   createErrorCard,
   createRow,
@@ -37,6 +38,18 @@ function parseTimeoutMs(text) {
     throw new Error(translate("error.timeout", { max_count: MAX_TIMEOUT_S }));
   }
   return timeoutS * 1000;
+}
+
+/**
+ * Returns the cents in the amount field of `form`, or `null` if it has none or no valid amount.
+ * @param {HTMLFormElement} form
+ */
+function readTypedAmount(form) {
+  try {
+    return parseAmount(String(new FormData(form).get("amount")));
+  } catch {
+    return null;
+  }
 }
 
 /**
@@ -90,8 +103,8 @@ function createWarnings(order, signal) {
  * @param {AbortSignal} signal
  * @returns {Child[]}
  */
-export function createConfirmation(order, { pay, reserve, leave }, signal) {
-  const { text, target, funds } = order;
+export function createConfirmation(order, { pay, reserve, reload, leave }, signal) {
+  const { target, funds } = order;
   if (target.payment) {
     return [
       createEarlierPayment(target.payment, order.refund !== null, signal),
@@ -127,9 +140,13 @@ export function createConfirmation(order, { pay, reserve, leave }, signal) {
     createWarnings(order, signal),
     form,
     createButton(translate("common.cancel"), leave),
-    target.amount_cents === null && createPayeeEditor(text, target.payee_key, signal, leave),
+    !order.refund &&
+      createPayeeEditor(target, signal, (isSaved) =>
+        isSaved ? reload(readTypedAmount(form)) : leave(),
+      ),
     !order.refund && createReservationForm(reserve, false),
     !order.refund && target.amount_cents === null && createReservationForm(reserve, true),
+    createDiagnosis(`Short address ${target.payee}, key ${target.payee_key}`),
   ];
 }
 

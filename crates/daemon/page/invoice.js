@@ -281,7 +281,7 @@ export async function followInvoice(root, signal, id, showForm) {
     const state = JSON.stringify([invoice.status, warnings, advice, sales]);
     if (state !== shown) {
       const code = invoice.text && (await createQrCode(invoice.text, signal));
-      const badge = info && createBadge(info.key, info.short_address);
+      const badge = info && createBadge(info.key, info.short_address, info.name);
       const details = [
         ...sales.map(createAddressSaleCard),
         ...createWarningCards(warnings),

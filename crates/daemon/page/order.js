@@ -2,7 +2,7 @@
 
 import { ApiError, callApi } from "./api.js";
 import { translate } from "./language.js";
-import { findPayee, loadPayees } from "./payees.js";
+import { findImitatedPayee, findPayee, loadPayees, storeClaimedName } from "./payees.js";
 
 /** How long after a payment another one to the same payee gets a warning. */
 const RECENT_PAYMENT_S = 300;
@@ -83,6 +83,7 @@ async function loadActivity(source, shownRefund, startSequence, signal) {
     Object.assign(target, { amount_cents, memo, payment });
   }
   const reservations = listManualReservations(allReservations, target.payee_key);
+  storeClaimedName(target);
   const payeeName = findPayee(target.payee_key)?.name;
   return { text, refund, target, payeeName, activePayments, entries, reservations };
 }
@@ -199,12 +200,16 @@ export function hasRunningRequest(order) {
 }
 
 /**
- * Returns the known reasons why this may pay or reserve for the same thing twice.
+ * Returns the known reasons why this may pay or reserve for the same thing twice, or at the wrong payee.
  * @param {Order} order
  */
 export function listWarnings(order) {
   /** @type {(Message | string)[]} */
   const warnings = [...(order.refund?.coded_warnings ?? [])];
+  const imitated = findImitatedPayee(order.target);
+  if (imitated) {
+    warnings.push(translate("order.imitation", { name: imitated.name }));
+  }
   const {
     active: [active],
     recent: [recent],

@@ -206,7 +206,13 @@ function showConfirmation(order, notice) {
   showScreen(async (root, signal) => {
     const noticeSlot = createElement("div", {}, notice);
     root.addEventListener("input", () => noticeSlot.querySelector(".failure")?.remove());
-    setChildren(root, noticeSlot, ...createConfirmation(order, { pay, reserve, leave }, signal));
+    /** @param {number | null} amountCents */
+    const reload = (amountCents) => confirmOrder(order.source, amountCents, signal);
+    setChildren(
+      root,
+      noticeSlot,
+      ...createConfirmation(order, { pay, reserve, reload, leave }, signal),
+    );
     await watchNode(() => {
       noticeSlot.querySelector(".transient")?.remove();
       // The form asks for the fee again, as after a change of its amount.

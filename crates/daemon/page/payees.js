@@ -5,6 +5,9 @@ import { createButton, createForm } from "./controls.js";
 import { createElement } from "./dom.js";
 import { translate } from "./language.js";
 
+const CLAIMED_NAMES_KEY = "claimed-names";
+const MAX_CLAIMED_NAME_COUNT = 200;
+
 /** @type {Payee[]} */
 let payees = [];
 
@@ -33,6 +36,31 @@ export function findPayee(key) {
   return payees.find((payee) => payee.key === key);
 }
 
+/** @returns {Map<string, string>} The names in the codes that this browser has read, by key. */
+function loadClaimedNames() {
+  return new Map(JSON.parse(localStorage.getItem(CLAIMED_NAMES_KEY) ?? "[]"));
+}
+
+/** @param {Target} target */
+export function storeClaimedName({ payee_key, claimed_name }) {
+  if (claimed_name) {
+    const others = [...loadClaimedNames()].filter(([key]) => key !== payee_key);
+    const entries = [...others, [payee_key, claimed_name]].slice(-MAX_CLAIMED_NAME_COUNT);
+    localStorage.setItem(CLAIMED_NAMES_KEY, JSON.stringify(entries));
+  }
+}
+
+/**
+ * Returns the saved payee whose name `target` claims with another key.
+ * @param {Target} target
+ */
+export function findImitatedPayee({ payee_key, claimed_name }) {
+  const { compare } = new Intl.Collator("en", { sensitivity: "base", ignorePunctuation: true });
+  return claimed_name && !findPayee(payee_key)
+    ? payees.find(({ name }) => compare(name, claimed_name) === 0)
+    : undefined;
+}
+
 /**
  * Returns six digits that tell nodes without a name apart. They catch a mix-up, not a forgery.
  * @param {string} shortAddress
@@ -47,7 +75,10 @@ function formatNumber(shortAddress) {
  * @param {string} shortAddress
  */
 export function formatNode(key, shortAddress) {
-  return findPayee(key)?.name ?? formatNumber(shortAddress);
+  const claimedName = loadClaimedNames().get(key);
+  // The isolates keep the name's direction from reordering the text around it.
+  const claim = claimedName && `\u2068${claimedName}\u2069 (${translate("payees.unverified")})`;
+  return findPayee(key)?.name ?? claim ?? formatNumber(shortAddress);
 }
 
 /**
@@ -66,10 +97,18 @@ export function formatShortAddress(shortAddress) {
  * it with the one on the payee's screen.
  * @param {string} key
  * @param {string} shortAddress
+ * @param {string | null} ownName The name of this wallet, if the badge is its own.
  */
-export function createBadge(key, shortAddress) {
-  const label = formatNode(key, shortAddress);
-  const badge = createElement("span", { className: "badge" }, createElement("bdi", {}, label));
+export function createBadge(key, shortAddress, ownName = null) {
+  const name = ownName ?? findPayee(key)?.name;
+  const claimedName = name ? undefined : loadClaimedNames().get(key);
+  const label = createElement("bdi", {}, name ?? claimedName ?? formatNumber(shortAddress));
+  const tag = claimedName ? createElement("small", {}, translate("payees.unverified")) : null;
+  const badge = createElement(
+    "span",
+    { className: "badge" },
+    createElement("span", {}, label, tag),
+  );
   for (const [index, digits] of [shortAddress.slice(0, 6), shortAddress.slice(6)].entries()) {
     badge.style.setProperty(`--hue-${index}`, String(Number.parseInt(digits, 16) % 360));
   }
@@ -77,21 +116,25 @@ export function createBadge(key, shortAddress) {
 }
 
 /**
- * Returns a collapsed form that saves `address` under a name, or removes it if it is saved.
- * @param {string} address
- * @param {string} key The key in `address`.
+ * Returns a collapsed form that saves the payee of `target` under a name, or removes it if it is saved.
+ * @param {Target} target
  * @param {AbortSignal} signal
- * @param {() => void} handleChange
+ * @param {(isSaved: boolean) => void | Promise<void>} handleChange
  */
-export function createPayeeEditor(address, key, signal, handleChange) {
-  const payee = findPayee(key);
-  const name = createElement("input", { name: "name", required: true, maxLength: 40 });
+export function createPayeeEditor({ address, payee_key, claimed_name }, signal, handleChange) {
+  const payee = findPayee(payee_key);
+  const name = createElement("input", {
+    name: "name",
+    required: true,
+    maxLength: 40,
+    value: claimed_name ?? "",
+  });
   const submit = async () => {
     await (payee
       ? callApi(`/v1/payees/${payee.key}`, signal, undefined, "DELETE")
       : callApi("/v1/payees", signal, { name: name.value, address }));
     await loadPayees(signal);
-    handleChange();
+    await handleChange(!payee);
   };
   const form = payee
     ? createForm(translate("payees.remove"), submit)

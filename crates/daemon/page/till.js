@@ -150,6 +150,21 @@ async function loadEndedSales(undecided, signal) {
   return sales.filter(({ id, original }) => !saleIds.includes(original ?? id));
 }
 
+/** @param {string | null} name */
+function createNameEditor(name) {
+  const input = createElement("input", { name: "own_name", maxLength: 40, value: name ?? "" });
+  const submit = async () => {
+    await callApi("/v1/name", null, { name: input.value.trim() || null });
+  };
+  const label = createElement("label", {}, translate("till.name"), input);
+  const summary = createElement(
+    "summary",
+    {},
+    name ? translate("till.rename") : translate("till.add_name"),
+  );
+  return createElement("details", {}, summary, createForm(translate("payees.save"), submit, label));
+}
+
 /** @param {Takings} takings */
 function createTakingsCard(takings) {
   return createCard(
@@ -195,7 +210,7 @@ function createInvoiceLoader(signal) {
  */
 async function loadTill(loadInvoices, signal) {
   /** @type {Info} */
-  const { address, short_address, time, coded_warnings } = await callApi("/v1/info", signal);
+  const { address, name, short_address, time, coded_warnings } = await callApi("/v1/info", signal);
   const midnight = new Date(time * 1000).setHours(0, 0, 0, 0) / 1000;
   // A clock that was fast has dated sales after `time`.
   const nextMidnight = new Date(time * 1000).setHours(24, 0, 0, 0) / 1000;
@@ -207,6 +222,7 @@ async function loadTill(loadInvoices, signal) {
   ]);
   return {
     address,
+    name,
     short_address,
     warnings: [...coded_warnings, ...takings.coded_warnings],
     takings,
@@ -245,9 +261,11 @@ function showInvoiceForm(root, signal) {
     addressSlot,
     takingsSlot.element,
   );
+  /** @type {string | null | undefined} */
+  let shownName;
   let shownSaleCount = Number.POSITIVE_INFINITY;
   /** @param {Awaited<ReturnType<typeof loadTill>>} data */
-  const showData = ({ address, short_address, warnings, takings, endedSales, invoices }) => {
+  const showData = ({ address, name, short_address, warnings, takings, endedSales, invoices }) => {
     warningSlot.showData(warnings);
     invoiceSlot.showData(invoices);
     endedSlot.showData(endedSales);
@@ -265,14 +283,15 @@ function showInvoiceForm(root, signal) {
       newestSlot,
       createRow(label, newest ? `+${formatAmount(newest.amount_cents)}` : null),
     );
-    // Drawn once, so that the code stays open while payments arrive.
-    if (!addressSlot.hasChildNodes()) {
-      const disclosure = createCodeDisclosure(
-        translate("till.address", { name: formatShortAddress(short_address) }),
-        address,
-        signal,
+    // Drawn only for a new name, so that the code stays open while payments arrive.
+    if (name !== shownName) {
+      shownName = name;
+      const label = translate("till.address", { name: name ?? formatShortAddress(short_address) });
+      const disclosure = createCodeDisclosure(label, address, signal);
+      setChildren(
+        addressSlot,
+        createCard("received", newestSlot, disclosure, createNameEditor(name)),
       );
-      addressSlot.append(createCard("received", newestSlot, disclosure));
     }
   };
   probePeers(signal);

@@ -7,6 +7,7 @@ interface Message {
 }
 
 interface Info {
+  name: string | null;
   address: string;
   short_address: string;
   key: string;
@@ -137,6 +138,7 @@ interface Payee {
 }
 
 interface Target {
+  claimed_name: string | null;
   address: string;
   payee: string;
   payee_key: string;
@@ -288,6 +290,7 @@ interface StoredReservation {
 interface OrderActions {
   pay: (request: PayRequest) => void;
   reserve: (amountCents: number, isHub: boolean) => void;
+  reload: (amountCents: number | null) => Promise<void>;
   leave: () => void;
 }
 

@@ -166,6 +166,11 @@ impl Client {
         self.get("/v1/funds").await
     }
 
+    /// Sets or removes the name on the wallet's invoices and its address.
+    pub async fn set_name(&self, name: Option<String>) -> Result<Info, ClientError> {
+        self.post("/v1/name", &NameRequest { name }).await
+    }
+
     /// Creates an invoice.
     pub async fn create_invoice(&self, request: &InvoiceRequest) -> Result<Invoice, ClientError> {
         self.post("/v1/invoices", request).await

@@ -1,19 +1,22 @@
 //! The text forms that people scan, paste and keep: addresses, invoices and receipts. Each is
 //! Bech32m over a format version and the encoded value.
 
+mod named;
+
 use bech32::primitives::decode::CheckedHrpstring;
 use bech32::{Bech32m, Hrp};
 use meshpay_base::{NodeKind, Timestamp};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub use self::named::{MAX_NAME_BYTES, MAX_NAMED_TEXT_LENGTH, PayeeName, attach_name, split_name};
 use crate::amount::Amount;
 use crate::codec::{DecodeError, decode_versioned, encode, encode_versioned};
 use crate::keys::NodeKey;
 use crate::limits::{MAX_LOCATOR_BYTES, MAX_MEMO_BYTES};
 use crate::terms::{InvoiceId, Receipt, TermsBlinding};
 
-/// The longest text form, in characters.
+/// The longest text form without a name, in characters.
 pub const MAX_TEXT_LENGTH: usize = 400;
 
 const TEXT_VERSION: u8 = 1;
@@ -25,6 +28,8 @@ const BLINDED_VERSION: u8 = 3;
 const SIZED_PART_VERSION: u8 = 4;
 /// The version of a receipt whose terms have a refund token.
 const TOKEN_VERSION: u8 = 5;
+/// The version of an invoice or an address that starts with its payee's name.
+const NAMED_VERSION: u8 = 6;
 const URI_SCHEME: &str = "meshpay:";
 const ADDRESS_PREFIX: &str = "mpa";
 const INVOICE_PREFIX: &str = "mpi";
@@ -168,6 +173,7 @@ impl std::str::FromStr for Contact {
     type Err = TextError;
 
     fn from_str(text: &str) -> Result<Self, TextError> {
+        let text = &split_name(text)?.1;
         let contact: Self =
             parse_text(text, (ADDRESS_PREFIX, TEXT_VERSION), "an address, which starts with mpa1")?;
         contact.validate()?;
@@ -197,6 +203,7 @@ impl std::str::FromStr for Invoice {
 
     fn from_str(text: &str) -> Result<Self, TextError> {
         const EXPECTED: &str = "an invoice, which starts with mpi1";
+        let text = &split_name(text)?.1;
         let invoice: Self = match parse_text(text, (INVOICE_PREFIX, TEXT_VERSION), EXPECTED) {
             Err(TextError::Content(DecodeError::UnsupportedVersion {
                 found: REPLACEMENT_VERSION,

@@ -224,6 +224,7 @@ export_operations! {
     join_town(request: JoinRequest) -> Membership;
     set_fill_level_sharing(request: SharingRequest) -> Membership;
     get_town_status() -> TownStatus;
+    set_name(request: NameRequest) -> Info;
     list_payees() -> Vec<Payee>;
     save_payee(request: PayeeRequest) -> Payee;
     remove_payee(key: NodeKey) -> Vec<Payee>;

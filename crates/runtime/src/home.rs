@@ -10,13 +10,14 @@ use std::path::{Path, PathBuf};
 use meshpay_node::PowerMode;
 use meshpay_protocol::Identity;
 use meshpay_protocol::ledger::ChannelList;
+use meshpay_protocol::text::PayeeName;
 use rustix::fs::{FlockOperation, flock};
 use rustix::io::Errno;
 use zeroize::Zeroizing;
 
 use crate::files::{
-    LOCK_FILE, create_private_directory, lock_home, read_bytes, read_optional_value, read_text,
-    replace_file, write_durably,
+    LOCK_FILE, create_private_directory, lock_home, read_bytes, read_optional_text,
+    read_optional_value, read_text, replace_file, write_durably,
 };
 use crate::list_owner::{has_other_owner, names_owner};
 use crate::model::get_variant_name;
@@ -28,6 +29,7 @@ const API_ADDRESS_FILE: &str = "api.address";
 const API_PORT_FILE: &str = "api.port";
 const CLOCK_OFFSET_FILE: &str = "clock.offset";
 const POWER_MODE_FILE: &str = "power.mode";
+const NAME_FILE: &str = "name.txt";
 const KEY_REMEDY: &str = "Put back a copy of identity.key, or move it away and run `meshpay restore` with the recovery phrase";
 
 /// The secret from which a node derives all of its keys.
@@ -205,6 +207,18 @@ impl Home {
         // A key behind a symbolic link stays on its own device.
         let target = path.canonicalize().map_err(HomeError::wrap_io(&path))?;
         write_durably(&target, key_file::encode_key_file(&*self.read_seed()?).as_bytes())
+    }
+
+    /// Reads the name that the wallet puts on its invoices and its address.
+    pub fn read_name(&self) -> Result<Option<PayeeName>, HomeError> {
+        let path = self.directory.join(NAME_FILE);
+        let text = read_optional_text(&path)?.filter(|text| !text.trim().is_empty());
+        text.map(|text| text.parse()).transpose().map_err(HomeError::wrap_invalid(&path))
+    }
+
+    pub(crate) fn write_name(&self, name: Option<&PayeeName>) -> Result<(), HomeError> {
+        let line = format!("{}\n", name.map_or("", PayeeName::as_str));
+        write_durably(&self.directory.join(NAME_FILE), line.as_bytes())
     }
 
     /// The file with the bearer token of the API.

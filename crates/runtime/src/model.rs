@@ -32,7 +32,7 @@ pub use invoice::{Invoice, InvoicePage, InvoiceQuery, InvoiceRequest, InvoiceSta
 pub use meshpay_node::api::HistoryState;
 pub use message::{Message, Text};
 pub use node::{ErrorBody, ErrorCode, Event, Info, LedgerRoute, Statistics};
-pub use payee::{Payee, PayeeRequest};
+pub use payee::{NameRequest, Payee, PayeeRequest};
 pub use payment::{
     PayRequest, Payment, PaymentPart, PaymentStatus, Receipt, Target, TextRequest, Wait, WaitQuery,
 };

@@ -1,6 +1,6 @@
 //! QR codes of invoices, addresses and receipts.
 
-use meshpay_protocol::text::MAX_TEXT_LENGTH;
+use meshpay_protocol::text::MAX_NAMED_TEXT_LENGTH;
 use qrcode::render::{svg, unicode};
 use qrcode::{EcLevel, QrCode};
 
@@ -11,11 +11,11 @@ pub const MAX_FRAME_SIDE_PIXELS: usize = 1024;
 
 /// The text is not a meshpay text form.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[error("expected 1 to {MAX_TEXT_LENGTH} ASCII letters and digits")]
+#[error("expected 1 to {MAX_NAMED_TEXT_LENGTH} ASCII letters and digits")]
 pub struct QrError;
 
 fn encode_text(text: &str) -> Result<QrCode, QrError> {
-    let is_valid = (1..=MAX_TEXT_LENGTH).contains(&text.len())
+    let is_valid = (1..=MAX_NAMED_TEXT_LENGTH).contains(&text.len())
         && text.bytes().all(|byte| byte.is_ascii_alphanumeric());
     // Bech32m ignores case, and upper case takes 5.5 bits a character instead of 8.
     let encode = || QrCode::with_error_correction_level(text.to_ascii_uppercase(), EcLevel::L).ok();

@@ -26,7 +26,7 @@ use crate::files::{FileLock, create_private_directory, lock_directory, lock_home
 use crate::history_log::HistoryLog;
 use crate::link::{DriverPair, EmulatorSession, LinkDriver, NetworkDriver, UdpDriver};
 use crate::model::{ErrorBody, ErrorCode};
-use crate::{AddressBook, Config, DatabaseError, Home, HomeError, RedbStore, Wallet};
+use crate::{Config, DatabaseError, Home, HomeError, RedbStore, Wallet};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(250);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
@@ -161,7 +161,7 @@ impl NodeRuntime {
         let (handle, calls, commands) = NodeHandle::create();
         handle.clock.set_offset(home.read_clock_offset()?);
         let timer = handle.clock.create_timer().map_err(RunError::Timer)?;
-        let wallet = Wallet::new(handle.clone(), AddressBook::new(&home));
+        let wallet = Wallet::new(handle.clone(), &home);
         Ok(Self {
             home,
             config,

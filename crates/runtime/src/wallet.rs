@@ -5,6 +5,7 @@ mod funds;
 mod history;
 mod history_index;
 mod invoices;
+mod name;
 mod paid_ids;
 mod payees;
 mod payments;
@@ -26,13 +27,14 @@ use meshpay_protocol::limits::MAX_TIMEOUT;
 use tokio::sync::{Mutex, mpsc};
 
 use self::history_index::HistoryIndex;
+use self::name::OwnName;
 use self::payees::PayeeQueues;
 use self::quoted_fees::QuotedFees;
 use crate::model::{
     ErrorBody, ErrorCode, Event, HistoryQuery, Info, Message, PayRequest, Wait, WaitQuery,
 };
 use crate::runtime::{Command, NodeHandle};
-use crate::{AddressBook, Config};
+use crate::{AddressBook, Config, Home};
 
 /// The result of a wallet operation. It is given only once the state that it reports is durable.
 pub type Answer<T> = Result<T, ErrorBody>;
@@ -54,6 +56,7 @@ use call_node;
 pub struct Wallet {
     handle: Arc<NodeHandle>,
     address_book: AddressBook,
+    own_name: OwnName,
     payee_queues: PayeeQueues,
     history_index: Arc<Mutex<HistoryIndex>>,
     quoted_fees: Arc<Mutex<QuotedFees>>,
@@ -76,10 +79,11 @@ impl Events {
 }
 
 impl Wallet {
-    pub(crate) fn new(handle: Arc<NodeHandle>, address_book: AddressBook) -> Self {
+    pub(crate) fn new(handle: Arc<NodeHandle>, home: &Home) -> Self {
         Self {
             handle,
-            address_book,
+            address_book: AddressBook::new(home),
+            own_name: OwnName::load(home),
             payee_queues: PayeeQueues::default(),
             history_index: Arc::default(),
             quoted_fees: Arc::default(),
@@ -129,6 +133,8 @@ impl Wallet {
         let mut info = Info::describe(info, self.handle.clock.get_now().wall);
         let (links, warnings) = self.handle.get_link_status();
         info.links = links;
+        info.name = self.own_name.get_name().map(|name| name.as_str().to_owned());
+        info.address = self.own_name.attach_to(info.address);
         info.warnings.extend(Message::list_texts(&warnings));
         info.coded_warnings.extend(warnings);
         info

@@ -215,6 +215,16 @@ pub(super) async fn cancel_invoice(
     Ok(Json(wallet.cancel_invoice(id).await?))
 }
 
+/// Sets or removes the name that payers see on this wallet's invoices and its address.
+#[utoipa::path(post, path = "/v1/name",
+    responses((status = OK, description = "The node", body = Info)))]
+pub(super) async fn set_name(
+    State(wallet): State<Wallet>,
+    Json(request): Json<NameRequest>,
+) -> Answer<Info> {
+    Ok(Json(wallet.set_name(request).await?))
+}
+
 /// Returns the saved payees, sorted by name.
 #[utoipa::path(get, path = "/v1/payees",
     responses((status = OK, description = "The payees", body = Vec<Payee>)))]

@@ -39,6 +39,7 @@ pub(super) fn build_routes() -> Router<Wallet> {
         .route("/v1/history/{key}/paid", get(list_paid_ids))
         .route("/v1/history/{key}/payee-records", get(list_payee_records))
         .route("/v1/takings", get(get_takings))
+        .route("/v1/name", post(set_name))
         .route("/v1/payees", get(list_payees).post(save_payee))
         .route("/v1/payees/{key}", delete(remove_payee))
         .route("/v1/channels", get(list_channels).post(open_channel))
@@ -111,7 +112,7 @@ pub(super) fn check_unread_input(head: &Parts, body: &[u8]) -> Result<(), ErrorB
         list_reservations, open_reservation, close_reservation, create_quote, prepare_for_outage,
         get_funds, set_automatic_reservations, set_power_mode, report_device_status,
         get_membership, join_town, set_fill_level_sharing, get_town_status, refill_channel,
-        scan_frame
+        scan_frame, set_name
     ),
     components(schemas(ErrorBody)),
     security(("token" = []))

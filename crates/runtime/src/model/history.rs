@@ -95,6 +95,10 @@ pub struct HistoryEntry {
     pub memo: String,
     /// The receipt (`mpr1...`) of a sent or received payment.
     pub receipt: Option<String>,
+    /// The invoice that a received payment has paid. Null for a payment to the address.
+    #[serde(default)]
+    #[schema(value_type = Option<String>)]
+    pub invoice_id: Option<protocol::InvoiceId>,
     pub failure: Option<Failure>,
     /// If this sent or received payment is a refund, the id of the payment that it returns.
     #[schema(value_type = Option<String>)]
@@ -120,6 +124,7 @@ impl From<protocol::HistoryEntry> for HistoryEntry {
                 id,
                 memo: String::new(),
                 receipt: None,
+                invoice_id: None,
                 failure: None,
                 refund_of: None,
                 refunded_by: None,
@@ -147,7 +152,12 @@ impl From<protocol::HistoryEntry> for HistoryEntry {
                 let terms = &receipt.terms;
                 let party = Some((terms.payer, terms.payment_id.to_string()));
                 let entry = create_entry(HistoryKind::Received, terms.amount, party);
-                Self { memo, receipt: Some(receipt.to_string()), ..entry }
+                Self {
+                    memo,
+                    receipt: Some(receipt.to_string()),
+                    invoice_id: terms.invoice_id,
+                    ..entry
+                }
             }
             Activity::FeeEarned { fee } => create_entry(HistoryKind::RelayFee, fee, None),
         };

@@ -18,6 +18,9 @@ use crate::link::LinkDescription;
 pub struct Info {
     /// The static address (`mpa1...`), which others pay and open channels to.
     pub address: String,
+    /// What the wallet calls itself in `address` and in its invoices.
+    #[serde(default)]
+    pub name: Option<String>,
     /// The short address, which names the node in paths and histories.
     #[schema(value_type = String)]
     pub short_address: Address,
@@ -185,6 +188,7 @@ impl Info {
         let coded_warnings = Vec::from_iter(warnings.into_iter().map(Message::from));
         Self {
             address: info.contact,
+            name: None,
             short_address: info.address,
             key: info.key,
             kind: info.kind,

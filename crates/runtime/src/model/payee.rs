@@ -19,6 +19,15 @@ pub struct PayeeRequest {
     pub address: String,
 }
 
+/// A request to name this wallet.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
+#[serde(deny_unknown_fields)]
+pub struct NameRequest {
+    /// 1 to 40 bytes of UTF-8. Null removes the name.
+    pub name: Option<String>,
+}
+
 /// A saved payee.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[cfg_attr(feature = "uniffi", derive(uniffi::Record))]

@@ -336,7 +336,7 @@ impl From<&protocol::Receipt> for Receipt {
 #[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
 #[serde(deny_unknown_fields)]
 pub struct TextRequest {
-    /// At most 400 characters.
+    /// At most 466 characters.
     pub text: String,
 }
 
@@ -350,6 +350,9 @@ pub struct Target {
     /// The payee's public key.
     #[schema(value_type = String)]
     pub payee_key: NodeKey,
+    /// The name in the text. Anyone can claim any name: show it as unverified, unless `payee_key` is saved.
+    #[serde(default)]
+    pub claimed_name: Option<String>,
     /// The payee's address (`mpa1...`).
     pub address: String,
     /// Null for an address.
@@ -371,6 +374,7 @@ impl From<text::Target> for Target {
         Self {
             payee: contact.key.to_address(),
             payee_key: contact.key,
+            claimed_name: None,
             address: contact.to_string(),
             amount_cents: invoice.as_ref().map(|invoice| invoice.amount.0),
             expires_at: invoice.as_ref().map(|invoice| invoice.expires_at.0),

@@ -17,7 +17,7 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 impl Wallet {
     /// Creates an invoice.
     pub async fn create_invoice(&self, request: InvoiceRequest) -> Answer<Invoice> {
-        Ok((*call_node!(self, request.into(), Response::Invoice)).into())
+        Ok(self.describe_invoice(*call_node!(self, request.into(), Response::Invoice)))
     }
 
     /// Returns an invoice, optionally once it is neither open nor checking, and its `sale_status` is not `checking`.
@@ -44,11 +44,16 @@ impl Wallet {
         }
     }
 
+    fn describe_invoice(&self, mut view: InvoiceView) -> Invoice {
+        view.text = view.text.map(|text| self.own_name.attach_to(text));
+        view.into()
+    }
+
     /// Converts `view`, and adds to an unpaid replacement what the other invoices say of its sale.
     async fn describe_sale(&self, mut view: InvoiceView) -> Answer<Invoice> {
         use InvoiceStatus::*;
         let sale_ids = std::mem::take(&mut view.sale_ids);
-        let mut invoice = Invoice::from(view);
+        let mut invoice = self.describe_invoice(view);
         if matches!(invoice.status, Open | Paid) {
             return Ok(invoice);
         }
@@ -96,7 +101,10 @@ impl Wallet {
         let request = Request::ListInvoices { before, limit, is_unfinished };
         let views = call_node!(self, request, Response::Invoices);
         let next_before = views.get(limit - 1).map(|it| it.record.sequence).filter(|&it| it > 0);
-        Ok(InvoicePage { invoices: views.into_iter().map(Invoice::from).collect(), next_before })
+        Ok(InvoicePage {
+            invoices: views.into_iter().map(|view| self.describe_invoice(view)).collect(),
+            next_before,
+        })
     }
 
     /// Makes an invoice take no new payment.

@@ -87,6 +87,8 @@ impl Wallet {
     pub async fn decode_target(&self, request: TextRequest) -> Answer<Target> {
         let mut target =
             Target::from(request.text.parse::<text::Target>().map_err(ApiError::from)?);
+        let (name, _) = text::split_name(&request.text).map_err(ApiError::from)?;
+        target.claimed_name = name.map(|name| name.as_str().to_owned());
         if target.amount_cents.is_some() {
             let request = Request::FindInvoicePayment { invoice: request.text };
             target.payment =
