@@ -21,6 +21,7 @@ mod reservation;
 mod setup;
 mod status;
 mod takings;
+mod token;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -135,7 +136,9 @@ pub enum Command {
     /// Check a receipt; needs no node
     Receipt(Args<receipt::ReceiptArgs>),
     /// Print the link to the wallet page
-    Wallet(Args<NoArgs>),
+    Wallet(Args<overview::LinkArgs>),
+    /// Create and revoke API tokens that cannot spend, for a till or a monitor
+    Token(Args<token::TokenArgs>),
 }
 
 /// What every command works with.
@@ -175,6 +178,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Prepare(args) => run_command(args, prepare::prepare_wallet),
         Command::Power(args) => run_command(args, power::manage_power),
         Command::Receipt(args) => run_command(args, receipt::verify_receipt),
+        Command::Token(args) => run_command(args, token::manage_tokens),
         Command::Wallet(args) => run_command(args, overview::show_page_link),
     }
 }

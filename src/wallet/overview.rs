@@ -3,15 +3,17 @@
 use std::io::{self, IsTerminal};
 use std::time::Duration;
 
+use anyhow::Context as _;
 use meshpay_daemon::qr;
 use meshpay_protocol::Identity;
 use meshpay_protocol::text::{Contact, attach_name};
 use meshpay_runtime::model::{Channel, LedgerRoute, format_amount, get_variant_name};
+use meshpay_runtime::{TokenFile, TokenScope};
 use serde_json::json;
 
 use super::output::{format_field, format_local_time, format_table};
 use super::payee::Payees;
-use super::{Context, NoArgs, Outcome};
+use super::{Context, Outcome};
 
 /// How long `address` waits for the node's route hints.
 const HINT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -21,6 +23,13 @@ pub struct AddressArgs {
     /// Also print a QR code
     #[arg(long, conflicts_with = "json")]
     qr: bool,
+}
+
+#[derive(clap::Args)]
+pub struct LinkArgs {
+    /// Print the link to a till, with the token of this name (see `meshpay token`)
+    #[arg(long, value_name = "NAME")]
+    till: Option<String>,
 }
 
 /// Returns `text`, after its QR code if `has_qr_code`.
@@ -142,14 +151,25 @@ pub(super) async fn show_node(context: &Context) -> anyhow::Result<Outcome> {
     Ok(Outcome::Success)
 }
 
-pub(super) async fn show_page_link(context: &Context, _: NoArgs) -> anyhow::Result<Outcome> {
-    let token = context.home.locate_home()?.read_token()?;
+pub(super) async fn show_page_link(context: &Context, args: LinkArgs) -> anyhow::Result<Outcome> {
+    let home = context.home.locate_home()?;
+    let (fragment, permission) = match args.till {
+        None => (format!("token={}", home.read_token()?), "spend your money"),
+        Some(name) => {
+            let tokens = TokenFile::new(&home).list_tokens()?;
+            let token = tokens.iter().find(|it| it.name == name && it.scope == TokenScope::Till);
+            let token = token.with_context(|| {
+                format!("no till has the token {name:?}: run `meshpay token create --scope till`")
+            })?;
+            (format!("token={}&scope=till", token.format_secret()), "sell, but not spend")
+        }
+    };
     let address = context.create_client(Duration::ZERO)?.verify_address().await?;
     // A browser sends no fragment, so the token is in no request line.
-    let url = format!("http://{address}/#token={token}");
+    let url = format!("http://{address}/#{fragment}");
     context
         .printer
-        .print_note("Open this link on this device. Whoever has it can spend your money.");
+        .print_note(&format!("Open this link on this device. Whoever has it can {permission}."));
     context.printer.print_result(&json!({ "url": url }), || vec![url.clone()])?;
     Ok(Outcome::Success)
 }

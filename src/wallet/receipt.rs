@@ -1,10 +1,6 @@
 //! `receipt verify`.
 
-use anyhow::Context as _;
-use meshpay_protocol::Receipt;
-use meshpay_protocol::text::Contact;
-use meshpay_runtime::model::{self, format_amount};
-use serde_json::json;
+use meshpay_runtime::model::{ReceiptRequest, format_amount};
 
 use super::output::{format_field, format_local_time};
 use super::{Context, Outcome};
@@ -32,24 +28,13 @@ pub(super) async fn verify_receipt(
     args: ReceiptArgs,
 ) -> anyhow::Result<Outcome> {
     let ReceiptCommand::Verify { receipt, payee } = args.command;
-    let payee = payee.map(|text| text.parse::<Contact>()).transpose().context("invalid --payee")?;
-    let verdict = match receipt.parse::<Receipt>() {
-        Ok(receipt) if !receipt.verify() => Err("the signature is not the payee's".to_owned()),
-        Ok(receipt) if payee.is_some_and(|payee| payee.key != receipt.terms.payee) => {
-            Err("the payee is not the node of --payee".to_owned())
-        }
-        result => result.map_err(|error| error.to_string()),
+    let verdict = ReceiptRequest { receipt, payee }.verify_receipt()?;
+    let Some(terms) = &verdict.receipt else {
+        let cause = verdict.cause.as_deref().unwrap_or_default();
+        context.printer.print_result(&verdict, || vec![format!("INVALID receipt: {cause}.")])?;
+        return Ok(Outcome::Negative);
     };
-    let receipt = match verdict {
-        Ok(receipt) => receipt,
-        Err(cause) => {
-            let result = json!({ "is_valid": false, "cause": cause });
-            context.printer.print_result(&result, || vec![format!("INVALID receipt: {cause}.")])?;
-            return Ok(Outcome::Negative);
-        }
-    };
-    let terms = model::Receipt::from(&receipt);
-    context.printer.print_result(&json!({ "is_valid": true, "receipt": terms }), || {
+    context.printer.print_result(&verdict, || {
         let (payer, payee) = (terms.payer_key.to_address(), terms.payee_key.to_address());
         let amount = format_amount(terms.amount_cents);
         let mut lines = vec![

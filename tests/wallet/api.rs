@@ -16,3 +16,4 @@ pub mod start_and_stop;
 pub mod start_faults;
 pub mod stopped_vendor;
 pub mod storage;
+pub mod tokens;

@@ -9,6 +9,7 @@ import { translate } from "./language.js";
 import { createFailureCard } from "./messages.js";
 import { beginOrder } from "./pay.js";
 import { createBadge } from "./payees.js";
+import { isTill } from "./signature.js";
 
 /**
  * @param {string} receipt
@@ -16,7 +17,7 @@ import { createBadge } from "./payees.js";
  * @param {AbortSignal} signal
  */
 function createReceipt(receipt, isRefundable, signal) {
-  if (!isRefundable) {
+  if (!isRefundable || isTill()) {
     return createCodeDisclosure(translate("payment.receipt"), receipt, signal);
   }
   const disclosure = createCodeDisclosure(translate("history.receipt_and_refund"), receipt, signal);

@@ -123,7 +123,13 @@ function createInvoiceCard(invoice, details, advice) {
     ...advice.map((sentence) => createText(sentence)),
     invoice.text &&
       createText(translate("invoice.valid_until", { time: invoice.expires_at }), "muted"),
-    invoice.text && createCopyableText(invoice.text),
+    invoice.text &&
+      createElement(
+        "details",
+        {},
+        createElement("summary", {}, translate("invoice.text")),
+        createCopyableText(invoice.text),
+      ),
   );
 }
 

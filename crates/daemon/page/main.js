@@ -9,7 +9,7 @@ import { loadPayees } from "./payees.js";
 import { showPreparation } from "./prepare.js";
 import { showScanner } from "./scanner.js";
 import { showScreen } from "./screen.js";
-import { adoptToken } from "./signature.js";
+import { adoptToken, isTill } from "./signature.js";
 import { showTill } from "./till.js";
 import { showTown } from "./town.js";
 
@@ -28,7 +28,9 @@ const TABS = new Map([
 /** @param {boolean} isReload */
 function showCurrentTab(isReload) {
   adoptToken();
-  const fragment = TABS.has(location.hash) ? location.hash : "#balance";
+  const requested = TABS.has(location.hash) ? location.hash : "#balance";
+  const fragment = isTill() ? "#receive" : requested;
+  document.body.classList.toggle("till", isTill());
 
   for (const link of document.querySelectorAll("nav a")) {
     link.ariaCurrent = link.getAttribute("href") === fragment ? "page" : null;

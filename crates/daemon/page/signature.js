@@ -4,6 +4,7 @@
 const DATABASE_NAME = "wallet";
 const STORE_NAME = "keys";
 const TOKEN_KEY = "token";
+const SCOPE_KEY = "scope";
 /** The statuses of the refusals that precede the authentication, and so have no proof. */
 const UNPROVEN_STATUSES = [401, 429];
 
@@ -61,13 +62,20 @@ async function importToken(token) {
   return key;
 }
 
+/** Returns whether the link was a till's. That only hides what the node would refuse. */
+export function isTill() {
+  return localStorage.getItem(SCOPE_KEY) === "till";
+}
+
 /**
  * Loads the key. A token replaces it, and is removed from the URL's fragment, where it would stay in
  * the history.
  */
 export function adoptToken() {
-  const token = new URLSearchParams(location.hash.slice(1)).get("token");
+  const parameters = new URLSearchParams(location.hash.slice(1));
+  const token = parameters.get("token");
   if (token) {
+    localStorage.setItem(SCOPE_KEY, parameters.get(SCOPE_KEY) ?? "");
     history.replaceState(null, "", "#balance");
   }
   signingKey = token ? importToken(token) : accessKeyStore((store) => store.get(TOKEN_KEY));

@@ -19,6 +19,7 @@ import { createWarningCards } from "./messages.js";
 import { formatShortAddress } from "./payees.js";
 import { invoiceTracker } from "./results.js";
 import { showScreen } from "./screen.js";
+import { isTill } from "./signature.js";
 import { enableSound, playSaleSound } from "./sound.js";
 
 const UNFINISHED_INVOICES_PATH = "/v1/invoices?is_unfinished=true&limit=1000";
@@ -290,7 +291,7 @@ function showInvoiceForm(root, signal) {
       const disclosure = createCodeDisclosure(label, address, signal);
       setChildren(
         addressSlot,
-        createCard("received", newestSlot, disclosure, createNameEditor(name)),
+        createCard("received", newestSlot, disclosure, !isTill() && createNameEditor(name)),
       );
     }
   };

@@ -1,5 +1,6 @@
 //! The HTTP server: connections, authentication, limits and the error format.
 
+mod access;
 mod arrival;
 mod connections;
 mod handlers;
@@ -22,12 +23,14 @@ use meshpay_base::{Instant, Rate, TokenBucket};
 use meshpay_runtime::clock::get_boot_time;
 use meshpay_runtime::model::{ErrorBody, ErrorCode};
 use meshpay_runtime::{ApiLimits, Wallet};
-use subtle::ConstantTimeEq;
+
 use tokio::net::TcpListener;
 
+pub(crate) use self::access::Authenticator;
+use self::access::Caller;
 use self::connections::Authentication;
 pub(crate) use self::listener::bind_api;
-use crate::signature::{NONCE_HEADER, PROOF_HEADER, SCHEME, Signature, Signer};
+use crate::signature::{NONCE_HEADER, PROOF_HEADER};
 
 const MAX_BODY_BYTES: usize = 8 << 10;
 const PREPARE_PATH: &str = "/v1/prepare";
@@ -45,17 +48,17 @@ const IO_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) async fn serve_api(
     listener: TcpListener,
     wallet: Wallet,
-    signer: Signer,
+    authenticator: Authenticator,
     limits: ApiLimits,
 ) -> Infallible {
-    let router = build_router(wallet, signer, limits);
+    let router = build_router(wallet, authenticator, limits);
     connections::serve_connections(listener, router, limits.max_connection_count.get() as usize)
         .await
 }
 
-fn build_router(wallet: Wallet, signer: Signer, limits: ApiLimits) -> Router {
+fn build_router(wallet: Wallet, authenticator: Authenticator, limits: ApiLimits) -> Router {
     let admission = Arc::new(Admission {
-        signer,
+        authenticator,
         max_requests_per_s: limits.max_requests_per_s.get(),
         bucket: Mutex::default(),
     });
@@ -70,34 +73,12 @@ fn build_router(wallet: Wallet, signer: Signer, limits: ApiLimits) -> Router {
 }
 
 struct Admission {
-    signer: Signer,
+    authenticator: Authenticator,
     max_requests_per_s: u32,
     bucket: Mutex<TokenBucket>,
 }
 
 impl Admission {
-    /// Accepts the token or a signature, and returns the latter.
-    fn authenticate_request(&self, head: &Parts) -> Result<Option<Signature>, ErrorBody> {
-        let authorization = head.headers.get(header::AUTHORIZATION).and_then(|it| it.to_str().ok());
-        let (scheme, credentials) =
-            authorization.and_then(|it| it.split_once(' ')).unwrap_or_default();
-        if scheme.eq_ignore_ascii_case("bearer")
-            && credentials.as_bytes().ct_eq(self.signer.token.as_bytes()).into()
-        {
-            return Ok(None);
-        }
-        if scheme.eq_ignore_ascii_case(SCHEME)
-            && let Some(signature) = Signature::parse(credentials)
-            && let Some(target) = head.uri.path_and_query()
-            && self.signer.verify_head(&head.method, target.as_str(), &signature)
-        {
-            return Ok(Some(signature));
-        }
-        let message = "expected the header `Authorization: Bearer TOKEN` or a signature, with the \
-                       token that api.token held at the node's start";
-        Err(ErrorBody::new(ErrorCode::Unauthorized, message))
-    }
-
     /// Admits one second of requests as a burst, of which the bucket lends the last.
     fn check_rate(&self) -> Result<(), ErrorBody> {
         let limit = self.max_requests_per_s;
@@ -117,32 +98,38 @@ async fn admit_request(
     request: Request,
     next: Next,
 ) -> Response {
-    let ((head, body), signer) = (request.into_parts(), &admission.signer);
-    let signature = match admission.authenticate_request(&head) {
-        Ok(signature) => signature,
-        Err(error) => {
-            return ([(NONCE_HEADER, signer.nonce.clone())], ErrorResponse(error)).into_response();
-        }
+    let ((head, body), authenticator) = (request.into_parts(), &admission.authenticator);
+    let refuse = |error| {
+        ([(NONCE_HEADER, authenticator.signer.nonce.clone())], ErrorResponse(error)).into_response()
+    };
+    let caller = match authenticator.authenticate_request(&head) {
+        Ok(caller) => caller,
+        Err(error) => return refuse(error),
     };
     if let Some(authentication) = head.extensions.get::<Authentication>() {
         authentication.confirm();
     }
-    let proof = signature.as_ref().map(|it| [(PROOF_HEADER, signer.compute_proof(it))]);
-    let response = match read_request(&admission, head, body, signature).await {
+    let is_read = head.method.is_safe();
+    let response = match read_request(&admission, head, body, &caller).await {
         // `finish_response` drops the headers of an error that it rewrites, so it runs first.
         Ok(request) => finish_response(next.run(request).await).await,
         Err(error) => ErrorResponse(error).into_response(),
     };
-    (proof, response).into_response()
+    // A read can wait for a day. The answer to a write is kept, since a refusal would deny its effect.
+    if is_read && authenticator.is_revoked(&caller) {
+        return refuse(ErrorBody::new(ErrorCode::Unauthorized, "the token has been revoked"));
+    }
+    (caller.proof.map(|proof| [(PROOF_HEADER, proof)]), response).into_response()
 }
 
-/// Checks the rate, then reads and checks the body.
+/// Checks the scope and the rate, then reads and checks the body.
 async fn read_request(
     admission: &Admission,
     head: Parts,
     body: Body,
-    signature: Option<Signature>,
+    caller: &Caller,
 ) -> Result<Request, ErrorBody> {
+    caller.authorize_request(&head)?;
     admission.check_rate()?;
     let max_byte_count = match head.uri.path() {
         PREPARE_PATH => MAX_PREPARE_BODY_BYTES,
@@ -151,7 +138,7 @@ async fn read_request(
         _ => MAX_BODY_BYTES,
     };
     let body = read_body(body, max_byte_count).await?;
-    if signature.is_some_and(|it| !it.covers_body(&body)) {
+    if caller.signature.as_ref().is_some_and(|it| !it.covers_body(&body)) {
         return Err(ErrorBody::new(ErrorCode::Unauthorized, "the signature is of another body"));
     }
     routes::check_unread_input(&head, &body)?;
@@ -211,6 +198,7 @@ impl IntoResponse for ErrorResponse {
         let status = match error.code {
             ErrorCode::InvalidRequest | ErrorCode::Expired => StatusCode::BAD_REQUEST,
             ErrorCode::Unauthorized => StatusCode::UNAUTHORIZED,
+            ErrorCode::Forbidden => StatusCode::FORBIDDEN,
             ErrorCode::NotFound | ErrorCode::Unrecorded => StatusCode::NOT_FOUND,
             ErrorCode::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             ErrorCode::Conflict => StatusCode::CONFLICT,

@@ -4,7 +4,9 @@ use std::io;
 use std::path::Path;
 
 use meshpay_runtime::link::LinkDriver;
-use meshpay_runtime::{Config, DatabaseError, Home, NodeRuntime, RedbStore, RunError, Wallet};
+use meshpay_runtime::{
+    Config, DatabaseError, Home, NodeRuntime, RedbStore, RunError, TokenFile, Wallet,
+};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::api;
@@ -93,7 +95,9 @@ async fn serve_node(
         |cause| RunError::Bind { key: "api_listen", address: config.api_listen, cause };
     let (listener, address) = api::bind_api(home, config.api_listen).await.map_err(wrap_error)?;
     let signer = Signer { token, address, nonce: create_nonce() };
-    let server = tokio::spawn(api::serve_api(listener, wallet.clone(), signer, config.api_limits));
+    let authenticator = api::Authenticator { signer, token_file: TokenFile::new(home) };
+    let server =
+        tokio::spawn(api::serve_api(listener, wallet.clone(), authenticator, config.api_limits));
     let announce = || {
         home.write_api_address(address)?;
         tracing::info!(%node, api = %address, "node started");

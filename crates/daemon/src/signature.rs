@@ -39,6 +39,7 @@ impl Signature {
 }
 
 /// Signs for one process of a node. Its signatures are valid at no other `address` or `nonce`.
+#[derive(Clone)]
 pub(crate) struct Signer {
     pub token: String,
     pub address: SocketAddr,

@@ -140,6 +140,11 @@ impl Wallet {
         Ok(crate::qr::scan_frame(width, &pixels)?)
     }
 
+    /// Checks that the payee has signed a receipt. It also works after `stop`.
+    pub fn verify_receipt(&self, request: ReceiptRequest) -> Result<ReceiptVerdict, WalletError> {
+        Ok(request.verify_receipt()?)
+    }
+
     /// Subscribes to every later event.
     pub fn subscribe_events(&self) -> Result<EventStream, WalletError> {
         self.access_node(|node| EventStream(Mutex::new(node.get_wallet().subscribe_events())))

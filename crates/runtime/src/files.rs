@@ -27,6 +27,13 @@ const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 pub(crate) struct FileLock(File);
 
 impl FileLock {
+    /// Locks the edits of the file at `path`, which is replaced by each, through a second file.
+    pub fn acquire_beside(path: &Path, timeout: Duration) -> Result<Self, HomeError> {
+        let lock_path = path.with_extension("lock");
+        let file = File::options().append(true).create(true).mode(0o600).open(&lock_path);
+        Self::acquire(file.map_err(HomeError::wrap_io(&lock_path))?, &lock_path, timeout)
+    }
+
     /// Waits up to `timeout` for the lock of `file`, which is open at `path`. The standard library's
     /// locks fail on Android before Rust 1.98.
     pub fn acquire(file: File, path: &Path, timeout: Duration) -> Result<Self, HomeError> {

@@ -24,6 +24,7 @@ mod phrase;
 pub mod qr;
 mod runtime;
 mod store;
+mod tokens;
 mod unused_home;
 mod wallet;
 
@@ -38,6 +39,7 @@ pub use payees::{AddressBook, PayeeError};
 pub use phrase::{PhraseError, decode_recovery_phrase, encode_recovery_phrase};
 pub use runtime::{NodeRuntime, RunError};
 pub use store::{DatabaseError, RedbStore};
+pub use tokens::{ScopedToken, TokenError, TokenFile, TokenScope};
 pub use wallet::{Answer, Events, Wallet};
 
 #[cfg(feature = "uniffi")]

@@ -20,6 +20,7 @@ mod reservation;
 mod scan;
 mod takings;
 mod town;
+mod verdict;
 
 pub use channel::{
     Channel, ChannelPhase, CloseChannelRequest, Lock, LockWait, OpenChannelRequest,
@@ -51,6 +52,7 @@ pub use town::{
     JoinRequest, MemberProblem, MemberStatus, Membership, PlannedChannel, PlannedChannelState,
     QueryState, SharingRequest, TownStatus,
 };
+pub use verdict::{ReceiptRequest, ReceiptVerdict};
 
 /// Formats cents as units with two decimals, such as `-2.50`.
 pub fn format_amount(cents: impl Into<i128>) -> String {

@@ -1,8 +1,6 @@
 //! The address book: the payees that the wallet's owner has saved under a name. Names never leave
 //! the device.
 
-use std::fs::File;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -115,10 +113,7 @@ impl AddressBook {
         &self,
         edit: impl FnOnce(&mut Vec<Payee>) -> Result<T, PayeeError>,
     ) -> Result<T, PayeeError> {
-        let lock_path = self.path.with_extension("lock");
-        let file = File::options().append(true).create(true).mode(0o600).open(&lock_path);
-        let file = file.map_err(HomeError::wrap_io(&lock_path))?;
-        let _lock = FileLock::acquire(file, &lock_path, LOCK_TIMEOUT)?;
+        let _lock = FileLock::acquire_beside(&self.path, LOCK_TIMEOUT)?;
         let mut payees = self.list_payees()?;
         let result = edit(&mut payees)?;
         payees.sort_by_cached_key(|payee| payee.name.to_lowercase());

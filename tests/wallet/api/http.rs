@@ -46,7 +46,7 @@ pub fn format_request(node: &Node, method: &str, path: &str, body: &str) -> Stri
 }
 
 /// Sends `request` and reads the response, or the head of an event stream.
-fn exchange_text(node: &Node, request: &str) -> Response {
+pub fn exchange_text(node: &Node, request: &str) -> Response {
     let mut stream = open_connection(node);
     stream.write_all(request.as_bytes()).unwrap();
     let (mut bytes, mut buffer) = (Vec::new(), [0; 4096]);
@@ -89,7 +89,7 @@ fn every_documented_operation_is_served_and_needs_the_token() {
             operation_count += 1;
         }
     }
-    assert_eq!(operation_count, 44);
+    assert_eq!(operation_count, 45);
 }
 
 #[test]
@@ -130,6 +130,10 @@ fn malformed_and_oversized_requests_get_a_named_error() {
     }
     let large_head = format!("GET /v1/info HTTP/1.0\r\nPadding: {}\r\n\r\n", "x".repeat(40_000));
     assert_eq!(exchange_text(&node, &large_head).status, 431);
+    assert_eq!(
+        send_request(&node, "POST", "/v1/scans?width=1", "x").parse_json()["texts"],
+        json!([])
+    );
     assert_eq!(send_request(&node, "GET", "/v1/info", "").status, 200);
 }
 
@@ -204,4 +208,18 @@ async fn events_metrics_and_logs_report_a_payment() {
     assert!(
         lines.iter().any(|line| line["payment"] == payment["id"] && line["amount_cents"] == 200)
     );
+}
+
+#[test]
+fn api_verifies_a_receipt_as_the_command_does() {
+    let network = Network::start_line(2);
+    let receipt = get_text(&network.pay_invoice(0, 1, "2.00")["receipt"]);
+    for (node, is_valid) in network.nodes.iter().zip([false, true]) {
+        let payee = node.get_address();
+        let body = json!({ "receipt": receipt, "payee": payee }).to_string();
+        let verdict = send_request(node, "POST", "/v1/receipts/verify", &body).parse_json();
+        assert_eq!(verdict["is_valid"], is_valid);
+        let arguments = ["receipt", "verify", &receipt, "--payee", &payee, "--json"];
+        assert_eq!(verdict, node.run(&arguments).parse_json());
+    }
 }

@@ -61,7 +61,7 @@ fn receipt_verifies_without_a_node() {
         Exit::run(&mut create_command(&["receipt", "verify", receipt, "--payee", payee]))
     };
     assert_contains(&verify(&receipt, &payee).expect_code(0).stdout, "paid it 2.50");
-    assert_contains(&verify(&receipt, &payer).expect_code(3).stdout, "not the node of --payee");
+    assert_contains(&verify(&receipt, &payer).expect_code(3).stdout, "not the expected one");
     let mut altered: Receipt = receipt.parse().unwrap();
     altered.terms.amount = Amount(25_000);
     assert_contains(&verify(&altered.to_string(), &payee).expect_code(3).stdout, "signature");

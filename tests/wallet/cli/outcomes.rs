@@ -247,7 +247,7 @@ async fn till_is_checking_after_a_restart_with_a_late_link_and_then_paid() {
     network.nodes[1].start();
     browser.find_element("//main[*[@id='outage'][not(text())]]//*[.='Checking…']").await;
     browser.capture_view("till-checking").await;
-    browser.click_label("New request").await;
+    browser.click_label("Back, and keep this request").await;
     browser.wait_for_text("Requests that are not final").await;
     browser.capture_view("till-requests").await;
     browser
@@ -267,16 +267,11 @@ async fn abandoned_code_is_refused_and_paid_one_is_recognized() {
     let [payer, payee] = &network.nodes[..] else { panic!("expected two nodes") };
     let (resident, vendor) = (Browser::open_wallet(payer).await, Browser::open_wallet(payee).await);
     let abandoned_invoice = vendor.request_payment("30").await;
-    vendor.click_label("New request").await;
+    vendor.click_label("Cancel this request").await;
     let invoice = vendor.request_payment("3").await;
     resident.click_label("Pay").await;
     for (text, quote, label, expected) in [
-        (
-            &abandoned_invoice,
-            "This payment would fail. The payee has cancelled",
-            "Try anyway",
-            "The payee has cancelled",
-        ),
+        (&abandoned_invoice, "The payee has cancelled", "Try anyway", "The payee has cancelled"),
         (&invoice, "Relay fee", "Pay now", "Paid"),
     ] {
         resident.enter_target(text).await;

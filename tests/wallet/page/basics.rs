@@ -89,9 +89,13 @@ async fn resident_saves_pays_and_removes_a_payee() {
     let browser = Browser::open_wallet(payer).await;
     browser.click_label("Pay").await;
     browser.enter_target(&network.nodes[1].get_address()).await;
+    browser.fill_field("amount", "7").await;
     browser.click_label("Save this payee").await;
     browser.fill_field("name", name).await;
     browser.click_label("Save").await;
+    browser.wait_for_text("Remove this payee").await;
+    browser.wait_for_row("Total", "7.00").await;
+    browser.click_label("Cancel").await;
     browser.click_label(name).await;
     browser.fill_field("amount", "500").await;
     browser.click_label("Try anyway").await;
@@ -118,7 +122,7 @@ async fn page_explains_errors_failures_and_locked_funds() {
         (Browser::open_wallet(&network.nodes[0]).await, network.nodes[1].get_address());
     browser.click_label("Pay").await;
     browser.enter_target("hello").await;
-    browser.wait_for_text("invalid invoice or address").await;
+    browser.wait_for_text("This is not a meshpay invoice or address. Scan or copy").await;
     browser.enter_target(&address).await;
     browser.fill_field("amount", "1.234").await;
     browser.click_label("Pay now").await;
@@ -132,7 +136,7 @@ async fn page_explains_errors_failures_and_locked_funds() {
     // The payee stays linked, but cannot answer the lock.
     limit_file_size(&network.nodes[1], Some(0));
     browser.click_label("Pay now").await;
-    browser.wait_for_text("What to do: ").await;
+    browser.find_element("//p[@class='next-step']").await;
     assert_contains(&browser.read_view().await, "Not paid");
     browser.capture_view("pay-failed").await;
     browser.click_label("Balance").await;

@@ -127,3 +127,19 @@ async fn page_follows_its_node_through_a_pause_and_a_restart() {
     browser.client.goto(url.as_str()).await.unwrap();
     browser.wait_for_text("+1.25").await;
 }
+
+#[tokio::test]
+#[ignore = "needs chromium and chromedriver"]
+async fn steady_taps_on_a_new_pay_button_pay_once() {
+    let network = Network::start_line(2);
+    let browser = Browser::open_wallet(&network.nodes[0]).await;
+    let invoice = network.nodes[1].create_invoice("2.00", "").1;
+    browser.click_label("Pay").await;
+    browser.enter_target(&invoice).await;
+    let pay_position = browser.locate_label("Pay now").await;
+    browser.click_label("Cancel").await;
+    browser.fill_field("target", &invoice).await;
+    let positions = [&[browser.locate_label("Continue").await][..], &[pay_position; 10]].concat();
+    browser.tap_screen(&positions, 250).await;
+    assert_eq!(network.get_idle_balances(), [DEPOSIT_CENTS - 200, DEPOSIT_CENTS + 200]);
+}

@@ -46,11 +46,12 @@ async fn page_says_what_can_be_paid_while_the_kiosk_is_off() {
     vendor.capture_view("outage-till").await;
     resident.click_label("Pay").await;
     resident.enter_target(&invoice).await;
+    resident.wait_for_text("The reservation is 3.00 short.").await;
     resident.find_element("//section[contains(., '15.00 can be paid now. Of your 100.00')]").await;
     resident.find_element("//main[not(.//button='Pay now')]").await;
     resident.capture_view("outage-refusal").await;
 
-    vendor.click_label("New request").await;
+    vendor.click_label("Cancel this request").await;
     let invoice = vendor.request_payment("15").await;
     vendor.click_label("Balance").await;
     resident.click_label("Cancel").await;

@@ -156,7 +156,7 @@ async fn till_lists_an_undecided_sale_whose_new_code_was_cancelled() {
     vendor.click_label("Show a new code for this sale").await;
     vendor.wait_for_text("Waiting for the payment").await;
     // A script taps, since a warning with the peer's silence draws the button again.
-    vendor.locate_label("New request").await;
+    vendor.locate_label("Cancel this request").await;
     let script = "[...document.querySelectorAll('main button')].at(-1).onclick()";
     vendor.client.execute(script, vec![]).await.unwrap();
     vendor.wait_for_text("Checking, ").await;

@@ -137,7 +137,7 @@ impl Browser {
 
     /// Returns the text of the QR code on the screen, whose picture is saved as `name`.
     pub async fn scan_code(&self, name: &str) -> String {
-        let image = self.find_element("//img[@alt='QR code']").await;
+        let image = self.find_element("//img[@class='qr-code']").await;
         self.scroll_to_element(&image).await;
         scan_picture(&self.capture_view(name).await)
     }

@@ -103,6 +103,13 @@ pub(super) async fn decode_target(
     Ok(Json(wallet.decode_target(request).await?))
 }
 
+/// Checks that the payee has signed a receipt. An invalid receipt is an answer, not an error.
+#[utoipa::path(post, path = "/v1/receipts/verify",
+    responses((status = OK, description = "The verdict", body = ReceiptVerdict)))]
+pub(super) async fn verify_receipt(Json(request): Json<ReceiptRequest>) -> Answer<ReceiptVerdict> {
+    Ok(Json(request.verify_receipt()?))
+}
+
 /// Returns one page of the history, newest first.
 #[utoipa::path(get, path = "/v1/history", params(HistoryQuery),
     responses((status = OK, description = "The page", body = HistoryPage)))]

@@ -267,6 +267,8 @@ pub enum ErrorCode {
     Expired,
     /// 401: the bearer token is missing or wrong.
     Unauthorized,
+    /// 403: the token's scope does not include this operation.
+    Forbidden,
     /// 404: no such route, payment, invoice or channel.
     NotFound,
     /// 404: the node has no record of the id, but may have lost it. It may have been paid.
@@ -310,6 +312,7 @@ impl ErrorBody {
             }
             ErrorCode::Expired => Text::ErrorExpired,
             ErrorCode::Unauthorized => Text::ErrorUnauthorized,
+            ErrorCode::Forbidden => Text::ErrorForbidden,
             ErrorCode::NotFound => Text::ErrorNotFound,
             ErrorCode::Unrecorded => Text::ErrorUnrecorded,
             ErrorCode::Conflict => Text::ErrorConflict,

@@ -109,6 +109,7 @@ define_texts! {
     ErrorInvalidRequest => "The wallet cannot use this input. Check it and try again.",
     ErrorExpired => "The answer took too long, and nothing was done. Try again.",
     ErrorUnauthorized => "Open the link that `meshpay wallet` prints.",
+    ErrorForbidden => "This link does not allow that. Ask the wallet's owner.",
     ErrorNotFound => "The wallet has no such item. Go back and choose it again.",
     ErrorUnrecorded =>
         "The wallet cannot tell whether this was paid. Ask the other person before you repeat it.",

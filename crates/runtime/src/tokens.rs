@@ -1,0 +1,134 @@
+//! The tokens of the HTTP API that cannot spend. The node reads their file at each request, so a
+//! revocation needs neither a running node nor a restart.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::files::{FileLock, read_optional_text, write_durably};
+use crate::{Home, HomeError};
+
+const FILE_NAME: &str = "tokens.toml";
+const MAX_TOKEN_COUNT: usize = 32;
+const MAX_NAME_LENGTH: usize = 40;
+const SECRET_BYTES: usize = 32;
+/// How long an edit waits for that of another process.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// What a token may do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TokenScope {
+    /// Issue and cancel invoices, and read the sales.
+    Till,
+    /// Only read.
+    Monitor,
+}
+
+/// A token with a scope.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ScopedToken {
+    pub name: String,
+    pub scope: TokenScope,
+    /// It has a fixed length, so that no edit of the file can leave an empty token.
+    #[serde(with = "hex")]
+    secret: [u8; SECRET_BYTES],
+}
+
+impl ScopedToken {
+    /// Returns the text that a client sends or signs with.
+    pub fn format_secret(&self) -> String {
+        hex::encode(self.secret)
+    }
+}
+
+/// Why a token was not created or revoked.
+#[derive(Debug, thiserror::Error)]
+pub enum TokenError {
+    /// The name is empty or too long, or has another character.
+    #[error("name is {0:?}; expected 1 to {MAX_NAME_LENGTH} ASCII letters, digits, `-` or `_`")]
+    InvalidName(String),
+    /// Another token has the name.
+    #[error("a token is already named {0:?}; revoke it, or choose another name")]
+    DuplicateName(String),
+    /// No token has the name.
+    #[error("no token is named {0:?}")]
+    UnknownName(String),
+    /// The file is full.
+    #[error("the limit of {MAX_TOKEN_COUNT} tokens is reached; revoke one")]
+    LimitReached,
+    /// The file cannot be read or written.
+    #[error(transparent)]
+    Home(#[from] HomeError),
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Document {
+    #[serde(default)]
+    tokens: Vec<ScopedToken>,
+}
+
+/// The scoped tokens of one home.
+#[derive(Clone, Debug)]
+pub struct TokenFile {
+    path: PathBuf,
+}
+
+impl TokenFile {
+    /// Names the file without accessing it.
+    pub fn new(home: &Home) -> Self {
+        Self { path: home.get_directory().join(FILE_NAME) }
+    }
+
+    /// Returns the tokens in the order of their creation.
+    pub fn list_tokens(&self) -> Result<Vec<ScopedToken>, HomeError> {
+        let text = read_optional_text(&self.path)?.unwrap_or_default();
+        // The error's full text would quote the line, with its secret.
+        let document = toml::from_str::<Document>(&text).map_err(|it| it.message().to_owned());
+        Ok(document.map_err(HomeError::wrap_invalid(&self.path))?.tokens)
+    }
+
+    /// Adds a token with a random secret, durably.
+    pub fn create_token(&self, name: String, scope: TokenScope) -> Result<ScopedToken, TokenError> {
+        let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_".contains(&byte);
+        if !(1..=MAX_NAME_LENGTH).contains(&name.len()) || !name.bytes().all(is_allowed) {
+            return Err(TokenError::InvalidName(name));
+        }
+        self.edit_tokens(|tokens| {
+            if tokens.iter().any(|token| token.name == name) {
+                return Err(TokenError::DuplicateName(name));
+            }
+            if tokens.len() >= MAX_TOKEN_COUNT {
+                return Err(TokenError::LimitReached);
+            }
+            let token = ScopedToken { name, scope, secret: rand::random() };
+            tokens.push(token.clone());
+            Ok(token)
+        })
+    }
+
+    /// Removes a token durably.
+    pub fn revoke_token(&self, name: &str) -> Result<(), TokenError> {
+        self.edit_tokens(|tokens| {
+            let index = tokens.iter().position(|token| token.name == name);
+            tokens.remove(index.ok_or_else(|| TokenError::UnknownName(name.to_owned()))?);
+            Ok(())
+        })
+    }
+
+    fn edit_tokens<T>(
+        &self,
+        edit: impl FnOnce(&mut Vec<ScopedToken>) -> Result<T, TokenError>,
+    ) -> Result<T, TokenError> {
+        let _lock = FileLock::acquire_beside(&self.path, LOCK_TIMEOUT)?;
+        let mut tokens = self.list_tokens()?;
+        let result = edit(&mut tokens)?;
+        let text =
+            toml::to_string(&Document { tokens }).map_err(HomeError::wrap_invalid(&self.path))?;
+        write_durably(&self.path, text.as_bytes())?;
+        Ok(result)
+    }
+}

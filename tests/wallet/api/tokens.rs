@@ -1,0 +1,85 @@
+//! Tokens with a scope.
+
+use std::io::{Read, Write};
+
+use serde_json::json;
+
+use crate::api::http::{Response, exchange_text, format_request, open_connection, send_request};
+use crate::support::network::{Node, get_text, start_single_node};
+use crate::support::process::assert_contains;
+
+fn create_token(node: &Node, scope: &str) -> String {
+    get_text(&node.run_json(&["token", "create", scope, "--scope", scope])["token"])
+}
+
+fn format_scoped_request(node: &Node, token: &str, method: &str, path: &str) -> String {
+    format_request(node, method, path, "").replace(&node.home.read_token().unwrap(), token)
+}
+
+fn get_info(node: &Node, token: &str) -> Response {
+    exchange_text(node, &format_scoped_request(node, token, "GET", "/v1/info"))
+}
+
+#[test]
+fn each_scope_admits_exactly_its_operations() {
+    let (node, _directory) = start_single_node(|_| {});
+    let document = send_request(&node, "GET", "/openapi.json", "").parse_json();
+    let shared = "get_info get_funds list_invoices get_invoice get_takings verify_receipt";
+    for (scope, own) in [
+        ("till", "create_invoice cancel_invoice render_qr_code"),
+        (
+            "monitor",
+            "list_active_payments get_payment list_reservations list_history list_payees \
+             list_channels get_membership get_town_status get_metrics",
+        ),
+    ] {
+        let (token, mut admitted) = (create_token(&node, scope), Vec::new());
+        for (path, operations) in document["paths"].as_object().unwrap() {
+            for (method, operation) in operations.as_object().unwrap() {
+                let path = path.replace("{id}", "0").replace("{key}", "0");
+                let request = format_scoped_request(&node, &token, &method.to_uppercase(), &path);
+                let response = exchange_text(&node, &request);
+                match response.status {
+                    403 => assert_eq!(response.parse_json()["code"], "forbidden"),
+                    200 | 400 => admitted.push(get_text(&operation["operationId"])),
+                    _ => panic!("{method} {path}: {response:?}"),
+                }
+            }
+        }
+        let mut expected = Vec::from_iter(shared.split(' ').chain(own.split(' ')));
+        expected.sort();
+        admitted.sort();
+        assert_eq!(admitted, expected, "{scope}");
+    }
+}
+
+#[test]
+fn revocation_ends_one_token_and_its_waiting_reads() {
+    let (mut node, _directory) = start_single_node(|_| {});
+    let [till, monitor] = ["till", "monitor"].map(|scope| create_token(&node, scope));
+    node.run(&["token", "create", "till", "--scope", "monitor"]).expect_error(1, "already named");
+    let (id, _) = node.create_invoice("1.00", "");
+    let path = format!("/v1/invoices/{id}?wait=final");
+    let mut stream = open_connection(&node);
+    stream.write_all(format_scoped_request(&node, &till, "GET", &path).as_bytes()).unwrap();
+    assert_eq!(get_info(&node, &till).status, 200);
+
+    node.run_json(&["token", "revoke", "till"]);
+    node.run(&["cancel", &id]);
+    let mut response = String::new();
+    stream.read_to_string(&mut response).unwrap();
+    assert_contains(&response, "the token has been revoked");
+    assert_eq!(get_info(&node, &till).status, 401);
+    node.kill();
+    node.start();
+    assert_eq!([&till, &monitor].map(|token| get_info(&node, token).status), [401, 200]);
+    assert_eq!(
+        node.run_json(&["token", "list"]),
+        json!([{ "name": "monitor", "scope": "monitor" }])
+    );
+
+    let text = "[[tokens]]\nname = 'empty'\nscope = 'till'\nsecret = ''";
+    std::fs::write(node.home.get_directory().join("tokens.toml"), text).unwrap();
+    assert_eq!(["", &monitor].map(|token| get_info(&node, token).status), [401, 401]);
+    node.run(&["token", "list"]).expect_error(1, "tokens.toml");
+}
