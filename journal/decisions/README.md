@@ -68,6 +68,7 @@
 - [One plan of routes and closes](one-funding-plan.md)
 - [One planner for payments, quotes and the balance](one-planner.md)
 - [A compact onion, and one-time keys](onion.md)
+- [Scanning, languages and names on the page](page-scanner-and-messages.md)
 - [A simulator for 6,300 nodes and ten days](parallel-simulator.md)
 - [The payee times out, and nobody else (P11, P12)](payee-timeout.md)
 - [The payment ids of release 0.2 stay](payment-ids-of-0-2.md)

@@ -140,8 +140,8 @@ define_texts! {
     // Warnings. A `detail` is a diagnosis in English, for an operator.
     LinkProblem { detail: String } => "{detail}",
     NoLedgerAddress =>
-        "This wallet has no ledger address, so it cannot open a channel or contest a close. Set \
-         `ledger` in its configuration.",
+        "This wallet has no ledger address, so it can open a channel or contest a close only through \
+         a gateway. Set `ledger` in its configuration.",
     NoLedgerKey =>
         "This wallet does not know its ledger's key, so it cannot close a channel through a \
          gateway. Set `ledger_key` in config.toml to the key that `meshpay status` shows on a \
