@@ -9,6 +9,7 @@ pub mod outage;
 pub mod refills;
 pub mod refunds;
 pub mod repeats;
+pub mod report;
 pub mod scanner;
 pub mod statements;
 pub mod till;

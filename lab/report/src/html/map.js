@@ -3,13 +3,14 @@
 
 /** @typedef {[number, number]} Point */
 /** @typedef {[stage: string, attempt: number, sender: number, receiver: number, startMs: number, endMs: number | null]} Wait */
-/** @typedef {[index: number, timeS: number, payer: number, payee: number, cents: number, isCounter: boolean, reason: string | null, cause: string | null, stall: Point | null, points: Record<number, Point>, waits: Wait[]]} PaymentRow */
+/** @typedef {[index: number, timeS: number, payer: number, payee: number, cents: number, isCounter: boolean, reason: string | null, cause: string | null, stall: Point | null, points: Record<number, Point>, waits: Wait[], awaited: [node: number, isOff: boolean] | null]} PaymentRow */
 /** @typedef {{durationS: number, kiosks: number[], names: string[], snapshots: (Point | null)[][], payments: PaymentRow[]}} Town */
 
 /** The screen time between two consecutive events of a replay, however far apart they were. */
 const STEP_MS = 500;
 const MARGIN_PX = 24;
 const CLICK_RADIUS_PX = 12;
+const MAX_LISTED_NODE_COUNT = 8;
 const ON_TIME = "on_time";
 
 /** The colour of each stage in which a message travels. @type {Record<string, string>} */
@@ -37,9 +38,35 @@ function getElement(id, type) {
 /** @type {Town} */
 const town = JSON.parse(getElement("town-data", HTMLScriptElement).text);
 const payments = town.payments.map(
-  ([index, timeS, payer, payee, cents, isCounter, reason, cause, stall, points, waits]) => {
+  ([
+    index,
+    timeS,
+    payer,
+    payee,
+    cents,
+    isCounter,
+    reason,
+    cause,
+    stall,
+    points,
+    waits,
+    awaited,
+  ]) => {
     const outcome = cause ?? ON_TIME;
-    return { index, timeS, payer, payee, cents, isCounter, reason, outcome, stall, points, waits };
+    return {
+      index,
+      timeS,
+      payer,
+      payee,
+      cents,
+      isCounter,
+      reason,
+      outcome,
+      stall,
+      points,
+      waits,
+      awaited,
+    };
   },
 );
 const kiosks = new Set(town.kiosks);
@@ -98,7 +125,7 @@ function fitView(points) {
     points.reduce((min, point) => Math.min(min, point[axis]), Infinity),
     points.reduce((max, point) => Math.max(max, point[axis]), -Infinity),
   ]);
-  const margin = zoomInput.checked ? 3 * MARGIN_PX : MARGIN_PX;
+  const margin = Math.min(zoomInput.checked ? 3 * MARGIN_PX : MARGIN_PX, canvas.clientHeight / 6);
   const scale = Math.min(
     Math.max(canvas.clientWidth - 2 * margin, 1) / Math.max(right - left, 50),
     Math.max(canvas.clientHeight - 2 * margin, 1) / Math.max(top - bottom, 50),
@@ -113,6 +140,40 @@ function drawDot(context, [x, y], radius, colour) {
   context.beginPath();
   context.arc(x, y, radius, 0, 2 * Math.PI);
   context.fill();
+}
+
+/** Writes the number of marks beside each place that has several. @param {CanvasRenderingContext2D} context */
+function drawStallCounts(context) {
+  /** @type {Map<string, Point[]>} */
+  const cells = new Map();
+  for (const { stall } of listMarked()) {
+    const point = projectPoint(stall ?? [0, 0]);
+    const key = point.map((pixels) => Math.round(pixels / (2 * CLICK_RADIUS_PX))).join();
+    cells
+      .set(key, cells.get(key) ?? [])
+      .get(key)
+      ?.push(point);
+  }
+  context.fillStyle = getColour("text");
+  for (const points of [...cells.values()].filter(({ length }) => length > 1)) {
+    context.fillText(String(points.length), points[0][0] + 5, points[0][1] + 14);
+  }
+}
+
+/** Lists the nodes that the most marked payments waited for. */
+function showAwaitedNodes() {
+  /** @type {Map<string, number>} */
+  const counts = new Map();
+  for (const [node, isOff] of listMarked().flatMap(({ awaited }) => (awaited ? [awaited] : []))) {
+    const label = `${describeNode(node)}${isOff ? ", which was off" : ""}`;
+    counts.set(label, (counts.get(label) ?? 0) + 1);
+  }
+  const items = [...counts]
+    .sort(([, left], [, right]) => right - left)
+    .slice(0, MAX_LISTED_NODE_COUNT)
+    .map(([label, count]) => `${count} for ${label}`);
+  getElement("stall-summary", HTMLParagraphElement).textContent =
+    items.length > 0 ? `The marked payments waited longest: ${items.join("; ")}.` : "";
 }
 
 /** Draws the nodes, and a mark where each payment that was not on time stalled. */
@@ -137,6 +198,7 @@ function drawBackground() {
     if (stall) drawDot(context, projectPoint(stall), 2.5, getColour(outcome));
   }
   context.globalAlpha = 1;
+  drawStallCounts(context);
   const scaleM = 10 ** Math.floor(Math.log10(150 / view.scale));
   context.fillStyle = kioskColour;
   context.fillRect(8, canvas.clientHeight - 10, scaleM * view.scale, 2);
@@ -201,6 +263,7 @@ function drawFrame() {
 }
 
 function redrawMap() {
+  showAwaitedNodes();
   drawBackground();
   drawFrame();
 }

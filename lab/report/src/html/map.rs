@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use maud::{Markup, PreEscaped, html};
 use meshpay_history::{NodeId, Time};
-use meshpay_scenario::{Node, NodeKind};
+use meshpay_scenario::{FaultTimeline, Node, NodeKind};
 use serde::Serialize;
 
 use crate::figures::Analysis;
@@ -34,7 +34,8 @@ struct Town<'a> {
 }
 
 /// Index, start in seconds, payer, payee, cents, whether it is a counter payment, failure reason,
-/// cause, where it stalled, its nodes' positions at its start, and its waits.
+/// cause, where it stalled, its nodes' positions at its start, its waits, and the node that its longest
+/// wait was for, with whether that was off.
 type Payment<'a> = (
     usize,
     f64,
@@ -47,6 +48,7 @@ type Payment<'a> = (
     Option<Point>,
     BTreeMap<NodeId, Point>,
     Vec<Wait>,
+    Option<(NodeId, bool)>,
 );
 
 /// Stage, attempt number, sender, receiver, and start and end in milliseconds from the offer.
@@ -57,7 +59,7 @@ fn find_point(node: &Node, time_us: u64) -> Option<Point> {
         .map(|position| [position.x_m, position.y_m].map(|m| m.round() as i64))
 }
 
-fn build_payment<'a>(analysis: &'a Analysis, index: usize) -> Payment<'a> {
+fn build_payment<'a>(analysis: &'a Analysis, faults: &FaultTimeline, index: usize) -> Payment<'a> {
     let (row, diagnosis) = (&analysis.rows[index], analysis.diagnoses[index]);
     let offer = row.offer;
     let to_milliseconds = |time: Time| time.get_elapsed_us(row.get_start()) / 1000;
@@ -95,6 +97,7 @@ fn build_payment<'a>(analysis: &'a Analysis, index: usize) -> Payment<'a> {
         diagnosis.and_then(|diagnosis| locate(diagnosis.nodes[0])),
         nodes.filter_map(|node| Some((node, locate(node)?))).collect(),
         waits,
+        diagnosis.map(|it| (it.nodes[1], faults.is_down(it.nodes[1], offer.time_us))),
     )
 }
 
@@ -106,6 +109,7 @@ fn build_town<'a>(analysis: &'a Analysis) -> Town<'a> {
         let time_us = duration_us / (2 * snapshot_count) * (2 * index + 1);
         nodes.iter().map(|node| find_point(node, time_us)).collect()
     });
+    let faults = FaultTimeline::new(nodes.len(), &analysis.scenario.faults);
     let step = analysis.rows.len().div_ceil(MAX_PAYMENT_COUNT).max(1);
     Town {
         duration_s: Time::from_us(duration_us).to_seconds(),
@@ -118,7 +122,7 @@ fn build_town<'a>(analysis: &'a Analysis) -> Town<'a> {
         snapshots: snapshots.collect(),
         payments: (0..analysis.rows.len())
             .step_by(step)
-            .map(|index| build_payment(analysis, index))
+            .map(|index| build_payment(analysis, &faults, index))
             .collect(),
     }
 }
@@ -146,6 +150,7 @@ pub(super) fn render_map(analysis: &Analysis) -> Markup {
                 div {
                     canvas #map role="img" aria-label="Map of the town with the chosen payment" {}
                     p.legend #map-legend {}
+                    p #stall-summary {}
                 }
                 div.waits { p #payment-summary aria-live="polite" {} table #waits {} }
             }
