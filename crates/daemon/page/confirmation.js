@@ -53,6 +53,21 @@ function readTypedAmount(form) {
 }
 
 /**
+ * Says what the balance shows, until the node's quote has the exact cause.
+ * @param {number} amountCents
+ * @param {number} payableCents
+ * @param {number} reservedCents
+ */
+function describeShortage(amountCents, payableCents, reservedCents) {
+  if (payableCents === 0) {
+    return translate("node.nothing_payable");
+  }
+  return reservedCents === payableCents
+    ? translate("node.reservation_short", { missing_cents: amountCents - payableCents })
+    : translate("node.payable_limit", { payable_cents: payableCents });
+}
+
+/**
  * Returns an element that follows the status of an earlier payment of the same invoice or refund.
  * @param {Payment} earlier
  * @param {boolean} isRefund
@@ -203,11 +218,11 @@ function createPaymentForm(
     const cents = amounts.amount_cents;
     const limitCents = amounts.max_fee_cents ?? Math.max(Math.floor(cents / 20), 50);
     if (cents > payableCents) {
-      const cause =
-        reservedCents > 0 && reservedCents === payableCents
-          ? translate("node.reservation_short", { missing_cents: cents - payableCents })
-          : translate("node.payable_limit", { payable_cents: payableCents });
-      const nextStep = createText(translate("node.pay_less_or_later"), "next-step");
+      const cause = describeShortage(cents, payableCents, reservedCents);
+      const nextStep = createText(
+        translate(payableCents > 0 ? "node.pay_less_or_later" : "node.pay_again_later"),
+        "next-step",
+      );
       showRefusal(createCard("failure", headline, createText(cause), nextStep));
     } else {
       showFee(

@@ -11,7 +11,7 @@ import {
   createText,
   setChildren,
 } from "./dom.js";
-import { formatAmount, formatClockTime, formatTime } from "./format.js";
+import { formatAmount, formatClockTime } from "./format.js";
 import { translate } from "./language.js";
 import { createWarningCards } from "./messages.js";
 import { createBadge, formatNode } from "./payees.js";
@@ -118,7 +118,8 @@ function createInvoiceCard(invoice, details, advice) {
     createText(invoice.memo),
     ...details,
     receipt && createRow(translate("invoice.from"), createBadge(receipt.payer_key, receipt.payer)),
-    !invoice.text && createRow(translate("invoice.created"), formatTime(invoice.created_at)),
+    !invoice.text &&
+      createText(translate("invoice.created", { time: invoice.created_at }), "muted"),
     createText(translate(`invoice.explanation.${status}`)),
     ...advice.map((sentence) => createText(sentence)),
     invoice.text &&

@@ -109,12 +109,16 @@ export async function loadOrder(source, amountCents, signal) {
   /** @type {HistoryPage} */
   const newest = await callApi("/v1/history?limit=1", signal);
   const startSequence = (newest.entries[0]?.sequence ?? -1) + 1;
-  /** @type {[Awaited<ReturnType<typeof loadActivity>>, Funds]} */
-  const [activity, funds] = await Promise.all([
+  /** @type {[Awaited<ReturnType<typeof loadActivity>>, Funds, Info]} */
+  const [activity, funds, info] = await Promise.all([
     loadActivity(source, null, Number.MAX_SAFE_INTEGER, signal),
     callApi("/v1/funds", signal),
+    callApi("/v1/info", signal),
   ]);
   const { payee_key } = activity.target;
+  if (payee_key === info.key) {
+    throw new ApiError("invalid_request", translate("node.error_own_code"));
+  }
   const reservedCents = funds.peers.find(({ key }) => key === payee_key)?.reserved_cents ?? 0;
   const payableCents = findPayableCents(funds, payee_key);
   return { ...activity, reservedCents, payableCents, source, amountCents, funds, startSequence };

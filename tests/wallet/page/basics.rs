@@ -98,6 +98,7 @@ async fn resident_saves_pays_and_removes_a_payee() {
     browser.click_label("Cancel").await;
     browser.click_label(name).await;
     browser.fill_field("amount", "500").await;
+    browser.wait_for_text("You have 100.00, and this payment needs 500.00.").await;
     browser.click_label("Try anyway").await;
     browser.click_label("Try again").await;
     browser.fill_field("amount", "5").await;

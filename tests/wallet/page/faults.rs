@@ -70,7 +70,7 @@ async fn request_to_a_paused_node_cannot_be_cancelled_and_its_result_is_shown() 
     payer.get_process().send_signal(Signal::CONT);
     browser.wait_for_text("97.00").await;
     browser.wait_for_text("Paid").await;
-    browser.click_label("Send money").await;
+    browser.click_label("Pay").await;
     browser.wait_for_text("Your last payment: 3.00 to").await;
     browser.find_element("//textarea[@name='target']").await;
     browser.capture_view("pay-last-result").await;
@@ -87,7 +87,7 @@ async fn finished_sale_and_payment_give_way_to_empty_forms() {
     resident.enter_target(&invoice).await;
     resident.click_label("Pay now").await;
     for (browser, label, name) in
-        [(&resident, "Send money", "target"), (&vendor, "Request money", "amount")]
+        [(&resident, "Pay", "target"), (&vendor, "Request money", "amount")]
     {
         browser.wait_for_text("Paid").await;
         browser.click_label("Balance").await;

@@ -21,6 +21,7 @@ async fn reload_before_the_request_is_sent_is_not_reported_as_a_restart() {
     browser.client.execute(script, vec![repeat]).await.unwrap();
     browser.client.refresh().await.unwrap();
     browser.wait_for_text("Try again").await;
+    browser.click_label("Technical details").await;
     let view = browser.read_view().await;
     assert!(view.contains("did not reach") && !view.contains("This device restarted"), "{view}");
     assert_eq!(network.get_idle_balances()[1], DEPOSIT_CENTS);

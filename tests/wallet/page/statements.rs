@@ -130,7 +130,9 @@ async fn undecided_sale_names_the_kiosk_that_it_waits_for() {
     network.nodes[2].start();
     vendor.wait_for_text("Checking").await;
     let view = vendor.read_view().await;
-    assert_contains(&view, &format!("This device waits for kiosk {}", kiosk.as_str().unwrap()));
+    let number = u64::from_str_radix(kiosk.as_str().unwrap(), 16).unwrap() % 1_000_000;
+    let name = format!("No. {:03}-{:03}", number / 1000, number % 1000);
+    assert_contains(&view, &format!("This device waits for kiosk {name}"));
     assert!(view.contains("cannot be paid now") && !view.contains("Finish the sale"), "{view}");
     network.nodes[1].start();
     vendor.wait_for_text("Expired").await;

@@ -178,7 +178,7 @@ async fn remedy_after_a_restore_names_no_command_line_option() {
     let mut network = Network::start_line(3);
     erase_history(&mut network);
     let browser = show_stored_request(&network, &network.nodes[2].get_address()).await;
-    browser.wait_for_text("What to do: Pay again.").await;
+    browser.wait_for_text("Pay again.").await;
     let view = browser.read_view().await;
     assert!(!view.contains("--first"), "{view}");
 }

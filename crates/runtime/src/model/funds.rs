@@ -413,17 +413,24 @@ impl Funds {
             return;
         }
         let peer = self.peers.iter().find(|peer| peer.key == payee && peer.is_in_reach);
+        let is_absent_kiosk = |it: &Peer| {
+            it.kind == Some(NodeKind::Kiosk)
+                && !it.is_in_reach
+                && it.key != payee
+                && it.balance_cents > 0
+        };
         if peer.is_some_and(|peer| !peer.takes_vouchers) {
             failure.message += " The payee has restarted, and takes no payment from a reservation \
                                 until it has been in contact with its channel peer.";
             failure.cause = Text::PayeeRestarted.into();
             failure.set_next_step(Text::PayeeMustReachKiosk);
-        } else if self.get_part_cents(FundsState::OutOfReach) > 0 {
-            let is_reserved =
-                payable_cents > 0 && peer.is_some_and(|peer| peer.reserved_cents == payable_cents);
-            failure.cause = Message::from(match is_reserved {
-                true => Text::ReservationShort { missing_cents: amount_cents - payable_cents },
-                false => Text::PayableLimit { payable_cents },
+        } else if self.peers.iter().any(is_absent_kiosk) {
+            failure.cause = Message::from(match payable_cents {
+                0 => Text::NothingPayable,
+                _ if peer.is_some_and(|peer| peer.reserved_cents == payable_cents) => {
+                    Text::ReservationShort { missing_cents: amount_cents - payable_cents }
+                }
+                _ => Text::PayableLimit { payable_cents },
             });
             failure.set_next_step(match payable_cents {
                 0 => Text::PayWhenKioskInReach,

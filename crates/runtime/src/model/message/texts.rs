@@ -64,6 +64,7 @@ define_texts! {
     PayeeRestarted => "The payee has restarted, and cannot take payments from reservations yet.",
     ReservationShort { missing_cents: u64 } => "The reservation is {missing_cents} short.",
     PayableLimit { payable_cents: u64 } => "Only {payable_cents} can be paid now.",
+    NothingPayable => "None of your money can be paid now.",
     RepeatsLostPayment => "This payment may repeat one of which the wallet has lost the record.",
 
     // What to do after a failed payment.
