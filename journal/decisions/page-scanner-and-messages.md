@@ -3,16 +3,26 @@
 ## Problem
 
 Tried as a resident would, a purchase took nine or ten steps, of which the payment itself took 0.7 s: the page could not scan. It was English only,
-refusals ran to 60 words with hexadecimal ids, and the API's one token could spend. The options below were weighed by argument; only the chosen ones were built.
+refusals ran to 60 words with hexadecimal ids, and the API's one token could spend. Except for the decoders, the options below were weighed by argument, and only the chosen ones were built.
 
 ## Where a frame is decoded
 
 1. The browser's `BarcodeDetector`. Not every browser has it, so a second decoder would be needed anyway.
 2. A JavaScript or WebAssembly decoder. It would be the page's first dependency, copied into the repository, and apps would not get it.
-3. **rqrr in the node,** behind `POST /v1/scans`. Cargo keeps it current, and the tests used it already. A frame of up to 640 kB crosses the loopback, and is
+3. **A Rust decoder in the node,** behind `POST /v1/scans`. Cargo keeps it current. A frame of up to 640 kB crosses the loopback, and is
    decoded on a thread of its own, since commits need the blocking pool.
 
-It has met only generated frames: tilted by 11 degrees, in uneven light, slightly blurred. No real camera was tried. If real frames fail, `qr::scan_frame` is the one function to replace.
+The first decoder was rqrr, because the tests used it already. That was a wrong guess: it passed four browser tests, and then could not read a clean frame of an invoice with a name.
+So the candidates were run on 100 generated frames of each kind, of 480 by 480 pixels, with 250 to 465 characters, tilted by up to 23 degrees, in uneven light and with a 3-pixel blur.
+The hard frames also have perspective, noise, and codes down to 220 pixels.
+
+| decoder | easy frames read | hard frames read | ms a frame |
+| --- | --- | --- | --- |
+| rqrr 0.11 | 50 | 39 | 9 to 11 |
+| rxing 0.9, its port of ZXing's Java reader | 100 | 87 | 1.1 |
+| **rxing 0.9, its port of zxing-cpp** | 100 | 100 | 1.4 |
+
+No real camera was tried.
 
 ## Messages
 

@@ -37,7 +37,11 @@ function formatParameter(name, value) {
  */
 export function translate(key, parameters = {}) {
   const template = (parameters.count === 1 && catalog[`${key}_one`]) || (catalog[key] ?? key);
-  return template.replace(/\{(\w+)\}/g, (_, name) => formatParameter(name, parameters[name]));
+  return template.replace(/\{(\w+)\}(\.?)/g, (_, name, period) => {
+    const value = formatParameter(name, parameters[name]);
+    // A time may end with "a.m.".
+    return value.endsWith(".") ? value : value + period;
+  });
 }
 
 /**

@@ -3,6 +3,10 @@
 use meshpay_protocol::text::MAX_NAMED_TEXT_LENGTH;
 use qrcode::render::{svg, unicode};
 use qrcode::{EcLevel, QrCode};
+use rxing::common::HybridBinarizer;
+use rxing::multi::MultipleBarcodeReader;
+use rxing::qrcode::cpp_port::QrReader;
+use rxing::{BinaryBitmap, Luma8LuminanceSource};
 
 use crate::model::{ErrorBody, ErrorCode, Scan};
 
@@ -34,7 +38,7 @@ pub fn render_blocks(text: &str) -> Result<String, QrError> {
 }
 
 /// Reads the QR codes in a camera frame. `pixels` has one byte of luminance per pixel, row by row.
-/// It takes tens of milliseconds, so do not call it on a node's thread.
+/// It takes milliseconds, so do not call it on a node's thread.
 pub fn scan_frame(width: usize, pixels: &[u8]) -> Result<Scan, ErrorBody> {
     let sides = 1..=MAX_FRAME_SIDE_PIXELS;
     let height = pixels.len().checked_div(width).unwrap_or(0);
@@ -46,13 +50,38 @@ pub fn scan_frame(width: usize, pixels: &[u8]) -> Result<Scan, ErrorBody> {
         );
         return Err(ErrorBody::new(ErrorCode::InvalidRequest, message));
     }
-    let decode_grids = || {
-        let get_pixel = |x, y| pixels[y * width + x];
-        let mut image = rqrr::PreparedImage::prepare_from_greyscale(width, height, get_pixel);
-        let grids = image.detect_grids();
-        let texts = Vec::from_iter(grids.iter().filter_map(|grid| Some(grid.decode().ok()?.1)));
-        Scan { unreadable_count: grids.len() - texts.len(), texts }
+    let decode_codes = || {
+        let source =
+            Luma8LuminanceSource::new(pixels.to_vec(), width as u32, height as u32).ok()?;
+        let codes =
+            QrReader.decode_multiple(&mut BinaryBitmap::new(HybridBinarizer::new(source))).ok()?;
+        Some(Scan { texts: codes.iter().map(|code| code.getText().to_owned()).collect() })
     };
-    // rqrr asserts properties of a code's geometry, which a distorted frame can violate.
-    Ok(std::panic::catch_unwind(decode_grids).unwrap_or_default())
+    // Anyone can hold anything in front of a camera, so a panic of the decoder is an empty frame.
+    Ok(std::panic::catch_unwind(decode_codes).ok().flatten().unwrap_or_default())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tilted_code_of_any_length_is_read() {
+        const SIDE: usize = 400;
+        for length in (100..=MAX_NAMED_TEXT_LENGTH).rev().step_by(20) {
+            let text =
+                String::from_iter((0..length).map(|it| char::from(b'A' + (it * it % 23) as u8)));
+            let code = encode_text(&text).unwrap();
+            let (module_count, (sine, cosine)) = (code.width() as f64, (length as f64).sin_cos());
+            let pixels = Vec::from_iter((0..SIDE * SIDE).map(|index| {
+                let [x, y] = [index % SIDE, index / SIDE].map(|it| (it as f64 - 200.0) / 240.0);
+                let position = [x * cosine + y * sine, y * cosine - x * sine]
+                    .map(|offset| (offset + 0.5) * module_count);
+                let is_dark = position.iter().all(|it| (0.0..module_count).contains(it))
+                    && code[(position[0] as usize, position[1] as usize)] == qrcode::Color::Dark;
+                if is_dark { 60 } else { 180 }
+            }));
+            assert_eq!(scan_frame(SIDE, &pixels).unwrap().texts, [text], "length {length}");
+        }
+    }
 }

@@ -95,7 +95,7 @@ async fn blurred_and_foreign_codes_get_a_next_step_and_a_pasted_one_continues() 
     let network = Network::start_line(2);
     let (camera, invoice) = (Camera::create(), network.nodes[1].create_invoice("2.00", "Rice").1);
     let browser = camera.open_wallet(&network.nodes[0], "en").await;
-    camera.show_blurred_code(&invoice, 6);
+    camera.show_blurred_code(&invoice, 9);
     browser.click_label("Scan to pay").await;
     browser.wait_for_text("No code can be read yet. Hold the phone still").await;
     browser.capture_view("scan-blurred").await;

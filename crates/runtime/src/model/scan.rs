@@ -19,6 +19,4 @@ pub struct FrameQuery {
 pub struct Scan {
     /// The text of each code, which need not be meshpay's.
     pub texts: Vec<String>,
-    /// The codes that were found, but are too blurred or damaged to decode.
-    pub unreadable_count: usize,
 }
