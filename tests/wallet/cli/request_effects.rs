@@ -19,6 +19,10 @@ fn every_operation_refuses_an_unknown_field_in_its_query_or_body() {
         let path = path.replace("{id}", &id).replace("{key}", &"0".repeat(64));
         for method in operations.as_object().unwrap().keys().map(|it| it.to_uppercase()) {
             for (query, body) in [("?is_unknown=true", ""), ("", r#"{"is_unknown": true}"#)] {
+                // A camera frame has no fields.
+                if path == "/v1/scans" && query.is_empty() {
+                    continue;
+                }
                 let response = send_request(&node, &method, &format!("{path}{query}"), body);
                 let is_named =
                     ["is_unknown", "no body"].iter().any(|it| response.body.contains(it));

@@ -151,8 +151,8 @@ fn reserved_funds_are_no_room_for_other_customers() {
     assert!(!vendor.run(&["balance"]).stdout.contains("are filling"));
     payer.run_json(&["reservation", "open", &vendor.get_address(), "65.00"]);
     vendor.run(&["takings"]).expect_error(0, "can receive 5.00 more");
-    for arguments in [&["balance"][..], &["balance", "--json"], &["status"]] {
-        let text = vendor.run(arguments).stdout;
+    let json_warnings = vendor.run_json(&["balance"])["warnings"].to_string();
+    for text in [vendor.run(&["balance"]).stdout, json_warnings, vendor.run(&["status"]).stdout] {
         assert_eq!(text.matches("besides the 65.00 that customers have").count(), 1, "{text}");
     }
 }
