@@ -95,3 +95,7 @@ The drain also did not end until automatic reservations were switched off by han
   So with these channels the target needs refills or planned channels, and no faster code.
 - **The simulator.** That day took 37 minutes on 16 threads, of which 6.6 computed on average. [Long computations at kiosks](../decisions/parallel-simulator.md#where-the-time-goes) hold up the others.
 - **A city's reboot.** At 25,000 nodes (8a74f148), after all kiosks rebooted with stored maps, 17, 27, 38, 51, 53, 62, 77 and 82% were on time in periods of 15 s. [One cause](../bugs/bindings-after-a-boot-of-the-town.md) was fixed afterwards, and the run was not repeated.
+
+## The later days at full size
+
+The question for a borrowed machine of 32 cores: does a town of 6,300 nodes decline like the one of 315, on given and on planned channels, and do time and memory stay level over days?
