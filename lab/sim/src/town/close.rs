@@ -107,7 +107,7 @@ impl Town<'_> {
         Ok(())
     }
 
-    /// Records each channel that a node has begun to close without its client, by L4 or to pool its funds.
+    /// Records each channel that a node has begun to close without its client (L4).
     pub(super) fn record_started_closes(&mut self) {
         for (index, channel) in self.channels.clone().into_iter().enumerate() {
             let status = self.ledger.get_status(self.openings[index].to_channel_id());

@@ -10,6 +10,8 @@ use super::{Phase, Town, TownError};
 
 /// A drain whose channels keep changing ends this long after the last deadline.
 const MAX_DRAIN_US: u64 = 4 * DRAIN_TIMEOUT_US;
+/// How often the ledger returns during the drain of a town whose phones pool their funds.
+const POOLING_FLUSH_COUNT: usize = 2;
 
 impl Town<'_> {
     /// Returns the nodes that are busy at its end.
@@ -21,9 +23,13 @@ impl Town<'_> {
         self.add_drain_contacts(pairs);
         self.run_for(self.scenario.settings.get_max_setup_us())?;
         self.sync_queued_refills();
-        self.flush_pooling_requests()?;
         for node in self.iter_nodes() {
             self.drain_reservations(node);
+        }
+        // A lock that the ledger ends on one closed channel may let it end one on the next.
+        for _ in 0..if self.pools_funds { POOLING_FLUSH_COUNT } else { 0 } {
+            self.flush_pooling_requests()?;
+            self.run_until_quiet()?;
         }
         self.run_until_quiet()
     }
