@@ -61,6 +61,9 @@ The simulator then ran the likely ones, each alone, from a checkpoint of the sma
 | deferred payments pay 2 s for a hop that they empty | 631 | 562 | 550 | 536 |
 | deferred payments retry a full hop after minutes instead of seconds | 628 | 561 | 534 | 542 |
 
+The last two together, with splits to sleeping payees on the table's estimates, then ran from day 1: 873, 796, 786, 704, 641, 655 and 559 on time, against 873, 799, 797, 719, 655, 642 and 562.
+[That patch](funds-on-late-days.patch) applies to 57d1a49e, and the variable `SPLIT` turns its splits on.
+
 None was kept. The reserve against remote payments gains under 1 point, and costs those payments 6 to 14.
 The replay's gain for the reserve was a wrong lead: it comes from refusing large payments, and a payer without a kiosk channel already pays only what fits its small hub channels.
 
@@ -78,3 +81,34 @@ Continuing a payment after a boot needs a deadline that survives it, which promi
 | both | 79, which is 99% of the affordable |
 
 So the kiosks' refills alone gain little in `storm`, and the residents' money must move. `refills.pool_funds` [does that](../../docs/internals/refill-policy.md#pooling-a-phones-money) with the existing closes, refills and proposals.
+
+Each town below has an uplink for ten minutes a day, and kiosks that refill. Each row is one run with seed 1. The runs with fewer days were cut off by a time limit.
+
+| counter payments on time, % | `pool_funds` | day 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `storm --seed 301`, 315 nodes | off | 82.7 | 76.2 | 75.0 | 69.2 | 62.6 | 63.9 | 54.5 | 58.6 | 55.0 | 56.2 |
+| | first version | 83.2 | 76.0 | 76.5 | 76.0 | 75.9 | 75.8 | 71.0 | 73.5 | 72.9 | 74.2 |
+| | second version | 82.9 | 76.9 | 76.4 | 76.3 | 75.2 | 75.0 | 68.9 | 72.0 | 71.7 | 74.3 |
+| the same, at 20cd998b | off | 83.1 | 76.5 | 75.0 | 69.9 | 64.0 | 65.5 | | | | |
+| | on | 83.2 | 76.4 | 77.0 | 75.0 | 75.5 | 75.3 | 69.3 | | | |
+| `storm --seed 302`, 315 nodes, at 20cd998b | off | 82.1 | 81.7 | 77.1 | 73.0 | 67.4 | 60.1 | 59.8 | | | |
+| | on | 82.0 | 80.9 | 77.7 | 75.0 | 74.1 | 74.6 | 72.0 | | | |
+| `storm --seed 7`, 105 nodes | off | 75.1 | 74.5 | 71.6 | 68.7 | 67.8 | 60.0 | 62.3 | 58.0 | 55.1 | 50.7 |
+| | second version | 75.4 | 71.6 | 74.2 | 69.0 | 71.6 | 66.1 | 64.6 | 71.9 | 64.4 | 65.2 |
+| `tight`, at 20cd998b | off | 78.9 | 65.6 | 78.1 | | | | | | | |
+| | on | 79.0 | 68.7 | 83.2 | 81.2 | | | | | | |
+
+In the first town, day 10 has 89% of the affordable payments against 61%, partly because more residents have spent all that they own. Remote payments move by -8 to +4 points on a day.
+The second version looks for a gateway every 10 minutes instead of backing off to once a day, and closes the automatic reservations of a channel that it closes. That was expected to save a day, and gained nothing measurable.
+20cd998b also closes those reservations when the peer closes the channel.
+
+**The first version broke the checker's rules 122 times,** all on locks and versions: the simulator did not tell the checker of the closes, and had no ledger during the drain. No balance fell short.
+With both corrected, two towns of 105 nodes kept all promises over four days. No run of ten days has been checked since; the last had 15 such findings.
+
+**A phone cannot open its kiosk channel first,** since its account is empty. It closes one channel for the deposit, and lives on the other meanwhile.
+
+## What stands in the way
+
+- **Each step takes a window.** A phone is rarely awake during one, so its request waits at the gateway, and a close needs the requests of both ends. In the town of 105 nodes, 1 to 4 phones a day got their kiosk channel, and 23 in ten days.
+- **A new channel has no room for wages** until its owner has spent from it, because the kiosk deposits nothing.
+- **The switch is off,** and only in `config.toml`. A close also takes the channel from a peer that has not chosen it. Nobody has tried to break it on real processes, and the fault search does not set it.

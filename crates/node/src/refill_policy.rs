@@ -32,7 +32,7 @@ pub struct RefillOptions {
     pub max_newcomer_cents: u64,
     /// Whether a phone moves its money into a kiosk channel while it reaches the ledger only through a gateway.
     /// Off, because it also closes channels of peers that have not chosen it. Turn it on in all wallets of a
-    /// town that expects an uplink. `journal/decisions/funds-on-late-days.md` has the gain.
+    /// town that expects an uplink. It gains 18 points on day 10 of a small storm (`journal/decisions/funds-on-late-days.md`).
     pub pool_funds: bool,
 }
 
