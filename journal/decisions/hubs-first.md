@@ -51,8 +51,26 @@ Percent of 1,450 counter payments on time in the first 2 hours, one run each, fr
 - Change 5 was measured only with the halving, in the preparation of `prepared`: 1,276 failed reservations for 1,779, and the same share on time in a replay.
 - In earlier forms, restraining only the relays gave 79.6 in town 301, only the wallets behind them 80.6, and both 83.2.
 
+## Other towns
+
+Percent on time at the counter and remotely, one run each with seed 1 and no drain. Both columns are of 57d1a49e, the second with the kept switches. There, change 3 also applied in partitions, and an empty first plan had no fallback.
+
+| town | before | after | funding locks started |
+| --- | --- | --- | --- |
+| `storm` 303, 2 h; not used to choose these switches | 58.4; 29.8 | 64.3; 32.5 | 21,308 to 10,026 |
+| `patchy`, 630 nodes, 4 h | 76.4; 81.3 | 80.0; 83.1 | 51,372 to 36,188 |
+| `half-connected`, 2 h | 52.9; 74.0 | 54.0; 74.0 | 43,639 to 33,512 |
+| `sleeping`, 8 h | 76.5; 29.6 | 77.1; 30.0 | 37,454 to 29,481 |
+| `tight`, 16 h | 77.5; 77.8 | 79.3; 80.7 | |
+| `prepared`, 8.3 h | 72.6; 20.7 | 72.2; 21.5 | 15,166 to 13,714 |
+| `bluetooth --crowded`, 1,260 nodes, 15 min | 33.7; 38.0 | 35.7; 40.7 | 40,588 to 26,721 |
+
+Only an earlier variant, with the budget and hub sizes that failed below, ran for longer: `storm` at 315 nodes had 87.1, 80.1, 77.4 and 67.2 on days 1 to 4, against 83.1, 76.1, 75.9 and 68.5.
+So the gain ends as [funds](funds-on-late-days.md) run out.
+
 ## What failed
 
+- **Waiting for a hub in every first plan.** A wallet whose purchases were spread over many payees got an empty preparation, which a test of another feature found. Such a plan no longer waits.
 - **A budget of half the kiosk balance, and hubs sized for twice the purchases.** With the ordering they gave town 301 its best 83.5, but `prepared` fell from 72.6 to 69.3. Hubs pay nothing there, and money behind a phone is as good as any.
 - **Halving alone** lost a point in town 301.
 - **Valuing a vendor by its own measured reach,** whatever the wallet's late share, gained nothing. Most purchases at a cut-off vendor are first visits, and its advert reaches few sleeping phones.

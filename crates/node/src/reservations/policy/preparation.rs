@@ -58,8 +58,12 @@ impl ReservationPolicy {
         }
         let expects_listings =
             self.is_enabled() && self.record.directory.iter_others().next().is_none();
-        let plan =
-            self.build_plan(&opened_funds, self.assume_late_share(funds.time), expects_listings);
+        let late_share = self.assume_late_share(funds.time);
+        let mut plan = self.build_plan(&opened_funds, late_share, expects_listings);
+        // The listings may never come, and the user must not be left with an empty plan.
+        if plan.additions.is_empty() && funds.iter_automatic().next().is_none() {
+            plan = self.build_plan(&opened_funds, late_share, false);
+        }
         let openings = plan.additions.into_iter().map(|addition| addition.into_opening(true));
         let mut reservations = Vec::from_iter(openings.map(|opening| {
             let planned = self.describe_holdings(funds, opening.contact.key, opening.is_hub);

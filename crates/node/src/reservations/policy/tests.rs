@@ -520,6 +520,13 @@ fn wallet_without_a_kiosk_channel_opens_its_hub_before_its_less_useful_reservati
 }
 
 #[test]
+fn preparation_does_not_wait_for_a_hub_if_no_payee_has_the_high_priority() {
+    let mut wallet = Wallet::new(10_000, Coverage::Online);
+    assert!(wallet.prepare(&Vec::from_iter(1..=12)) > 0);
+    assert!(wallet.openings.iter().all(|(_, it)| it.tag.priority < FundingPriority::High));
+}
+
+#[test]
 fn relay_keeps_most_of_a_small_kiosk_balance_however_much_it_has_with_a_phone() {
     let mut wallet = Wallet::new(6000, Coverage::Online);
     (wallet.peer_kind, wallet.phone_balance) = (NodeKind::Kiosk, Some(Amount(6000)));
