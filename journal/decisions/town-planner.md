@@ -44,6 +44,9 @@ Eight hubs are a little better, but three failures would then take both kiosks o
 
 [Performance](../../docs/performance.md#planned-channels) has the figures. They are within 1 point of the replay for `storm`, and 3 above it for `tight`, where reservations pay at counters without a kiosk.
 
+Two presets with 1,260 nodes and seed 1 ran only their first hours, planned: `patchy` had 93.3% until 14,400 s, and `scattered-days` 86.6% until 10,800 s. Their runs on the given channels did not finish.
+Before hubs, those had 78 and 56% in the first two hours of trade. `scattered-days` with 6,300 nodes and 178,000 private channels was simulated for 1,800 s, which is before its first payment. Its replay, without reservations, pays 69%.
+
 **With three kiosks off,** the target was a loss of at most 10 points. Each column stops the kiosks whose ids have one remainder by 5, so every kiosk is off once. The first includes the town's largest vendor, whose own sales are lost.
 
 | counter on time, % | none | 0 | 1 | 2 | 3 | 4 |
