@@ -98,7 +98,7 @@ Each town below has an uplink for ten minutes a day, and kiosks that refill. Eac
 | `tight`, at 20cd998b | off | 78.9 | 65.6 | 78.1 | | | | | | | |
 | | on | 79.0 | 68.7 | 83.2 | 81.2 | | | | | | |
 
-In the first town, day 10 has 89% of the affordable payments against 61%, partly because more residents have spent all that they own. Remote payments move by -8 to +4 points on a day.
+In the first town, day 10 has 89% of the affordable payments against 61%, partly because more residents have spent all that they own. Its remote payments move by -2 to +3 points on a day.
 The second version looks for a gateway every 10 minutes instead of backing off to once a day, and closes the automatic reservations of a channel that it closes. That was expected to save a day, and gained nothing measurable.
 20cd998b also closes those reservations when the peer closes the channel.
 
