@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Copies one period of a generated scenario, so that a run in real time can start at its peak.
 
-The channels keep their first balances. Contacts, uplinks and faults that span the start are shortened.
+The channels keep their first balances. Periods that span the start are shortened.
 """
 
 import argparse
