@@ -40,6 +40,7 @@ Percent of 1,450 counter payments on time in the first 2 hours, one run each, fr
 | --- | --- | --- | --- |
 | before | 79.6 | 60.1 | 20,503 |
 | **kept** | 82.4 | 63.4 | 10,803 |
+| the final code (4dcef12b), with other changes to the mesh and the router | 81.9 | 63.5 | 11,065 |
 | the reference of the next rows: wallets with a kiosk channel also plan 15 s later (not kept) | 81.9 | 63.5 | 10,481 |
 | without 3 | 80.0 | 63.2 | 10,652 |
 | without 1 in a preparation's first plan | 81.5 | 62.8 | 12,784 |
