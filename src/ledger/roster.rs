@@ -56,7 +56,8 @@ pub struct SetupArgs {
     /// later run who has a wallet
     #[arg(long, value_name = "DIR")]
     homes: PathBuf,
-    /// Confirm that the new names are not those of an earlier roster that this one omits
+    /// Confirm that the new wallets and channels do not replace those of an earlier roster that this
+    /// one omits
     #[arg(long)]
     additional: bool,
     /// The money that the roster should give: all funds and deposits, also those of rows that an
@@ -96,15 +97,22 @@ pub async fn set_up_town(args: SetupArgs) -> anyhow::Result<ExitCode> {
     };
     (wallets.par_iter().try_for_each(|wallet| wallet.check_ledger(operator.key())))
         .context("nothing was changed")?;
-    let unlisted_count = grants.count_unlisted_accounts(&wallets);
+    let (wallet_count, omitted_wallet_count) = grants.count_wallet_changes(&wallets);
     ensure!(
-        new_count == 0 || unlisted_count == 0 || args.additional,
-        "nothing was changed: earlier rosters gave money to {unlisted_count} wallets that this run \
-         cannot match to a name, so the {new_count} new ones may be the same people. List them under \
+        wallet_count == 0 || omitted_wallet_count == 0 || args.additional,
+        "nothing was changed: earlier rosters gave money to {omitted_wallet_count} wallets that this run \
+         cannot match to a name, so the {wallet_count} new ones may be the same people. List them under \
          their earlier names, and put the earlier {} back; if these are other people, add --additional",
         register.path.display()
     );
     let new_money = grants.sum_new_money(&roster, &wallets).context("nothing was changed")?;
+    let (channel_count, omitted_channel_count) = grants.count_channel_changes(&roster, &wallets);
+    ensure!(
+        channel_count == 0 || omitted_channel_count == 0 || args.additional,
+        "nothing was changed: this roster omits {omitted_channel_count} channels of earlier rosters, which \
+         keep their money, so its {channel_count} new ones may fund the same people twice. List the \
+         earlier channels as they were; if the new ones do not replace them, add --additional"
+    );
     let ledger = match &args.operator.ledger {
         None if new_count > 0 => find_ledger_address(&operator).await?.to_string(),
         _ => args.operator.get_address().to_owned(),

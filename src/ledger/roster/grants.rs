@@ -6,7 +6,8 @@ use anyhow::ensure;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use meshpay_base::Address;
 use meshpay_ledger::provision::ChannelPlan;
-use meshpay_ledger::wire::{Cause, Deposit, DepositId, members};
+use meshpay_ledger::wire::recovery::RecoveryCommand;
+use meshpay_ledger::wire::{Cause, Command, Deposit, DepositId, Reply, members};
 use meshpay_ledger::{Client, ClientError};
 use meshpay_protocol::codec::hash;
 use meshpay_protocol::ledger::LedgerStatus;
@@ -72,11 +73,19 @@ pub struct Grants {
     addresses: HashSet<Address>,
     /// The channels that rosters have opened. Each is only in the statements of its ends with a deposit.
     roster_channels: HashSet<ChannelId>,
+    /// The other channels that the ledger has booked since the start of its last recovery. They include
+    /// the planned ones of a lost roster, whose deposits have left the accounts without their credits.
+    recovered_channels: HashSet<ChannelId>,
     pub members: HashMap<NodeKey, members::Member>,
 }
 
 impl Grants {
     pub async fn fetch(client: &Client, operator: &Identity) -> Result<Self, ClientError> {
+        let command = Command::Recovery(RecoveryCommand::GetStatus);
+        let Reply::Recovery(recovery) = client.send_command(operator, command).await? else {
+            return Err(ClientError::UnexpectedReply);
+        };
+        let recovery_time = recovery.map(|status| status.start_time);
         let requests = stream::iter(client.list_accounts(operator).await?).map(async |account| {
             let statement = client.get_statement(operator, account.key).await?;
             let list = client.get_channel_list(operator, account.key).await?;
@@ -84,6 +93,7 @@ impl Grants {
         });
         let mut responses = requests.buffer_unordered(REQUEST_CONCURRENCY);
         let (mut accounts, mut roster_channels) = (HashMap::new(), HashSet::new());
+        let mut recovered_channels = HashSet::new();
         while let Some((key, entries, listings)) = responses.try_next().await? {
             let mut deposits = HashMap::new();
             for entry in entries {
@@ -92,16 +102,20 @@ impl Grants {
                         deposits.extend(entry.change_cents.try_into().map(|it| (id, Amount(it))));
                     }
                     Cause::Provision(id) => drop(roster_channels.insert(id)),
+                    Cause::Opening(id) if recovery_time.is_some_and(|time| time <= entry.time) => {
+                        recovered_channels.insert(id);
+                    }
                     _ => {}
                 }
             }
             let channels = listings.into_iter().map(|it| (it.certificate.body.opening, it.status));
             accounts.insert(key, Grant { deposits, channels: channels.collect() });
         }
+        recovered_channels.retain(|id| !roster_channels.contains(id));
         let addresses = accounts.keys().map(|key| key.to_address()).collect();
         let members = client.list_members(operator).await?.into_iter();
         let members = members.map(|summary| (summary.member.key, summary.member)).collect();
-        Ok(Self { accounts, addresses, roster_channels, members })
+        Ok(Self { accounts, addresses, roster_channels, recovered_channels, members })
     }
 
     fn list_channels(&self, account: NodeKey) -> &[(Opening, LedgerStatus)] {
@@ -120,14 +134,16 @@ impl Grants {
         earlier.find(|it| it.find_side(&keys[1]).is_some())
     }
 
-    fn is_credited(&self, opening: &Opening) -> bool {
+    /// Whether an earlier roster has planned `opening`, so that its deposits go to the accounts.
+    fn is_planned(&self, opening: &Opening) -> bool {
         iter_channel_credits(opening).any(|it| self.find_credit(it.account, it.id).is_some())
+            || self.recovered_channels.contains(&opening.to_channel_id())
     }
 
     /// A channel whose deposits are credited stays with its members, or it would be funded twice.
     pub fn find_custody(&self, plan: &ChannelPlan, wallets: &[Wallet]) -> Custody {
         let opening = build_opening(plan, wallets);
-        if self.is_credited(&opening) {
+        if self.is_planned(&opening) {
             Custody::Members
         } else if plan.nodes.iter().all(|index| wallets[*index].local.is_some()) {
             Custody::Operator
@@ -148,15 +164,33 @@ impl Grants {
             .any(|(opening, status)| *status != LedgerStatus::Open || !self.is_from_roster(opening))
     }
 
-    /// Counts the accounts that got funds or a channel from a roster, and are none of `wallets`.
-    pub fn count_unlisted_accounts(&self, wallets: &[Wallet]) -> usize {
+    /// Counts those of `wallets` that the ledger does not know, and the accounts that got funds or a
+    /// channel from a roster and are none of `wallets`.
+    pub fn count_wallet_changes(&self, wallets: &[Wallet]) -> (usize, usize) {
         let keys: HashSet<NodeKey> = wallets.iter().map(|wallet| wallet.contact.key).collect();
         let granted = self.accounts.iter().filter(|(key, grant)| {
             grant.deposits.contains_key(&derive_deposit_id(**key))
                 || grant.channels.iter().any(|(it, _)| self.is_from_roster(it))
                 || self.members.get(key).is_some_and(|member| !member.openings.is_empty())
         });
-        granted.filter(|(key, _)| !keys.contains(key)).count()
+        let new_count = keys.iter().filter(|key| !self.is_known_wallet(key)).count();
+        (new_count, granted.filter(|(key, _)| !keys.contains(key)).count())
+    }
+
+    /// Counts the pairs of `roster` that no earlier roster has given a channel, and those that it omits.
+    pub fn count_channel_changes(&self, roster: &Roster, wallets: &[Wallet]) -> (usize, usize) {
+        let get_pair = |opening: &Opening| opening.parties.map(|party| party.key);
+        let channels = self.accounts.values().flat_map(|grant| &grant.channels);
+        let opened = channels.map(|(opening, _)| opening).filter(|it| self.is_from_roster(it));
+        let planned = self.members.values().flat_map(|member| &member.openings);
+        let earlier: HashSet<_> = opened.chain(planned).map(get_pair).collect();
+        let listed: HashSet<_> =
+            roster.channels.iter().map(|plan| get_pair(&build_opening(plan, wallets))).collect();
+        (listed.difference(&earlier).count(), earlier.difference(&listed).count())
+    }
+
+    fn is_known_wallet(&self, key: &NodeKey) -> bool {
+        self.accounts.contains_key(key) || self.members.contains_key(key)
     }
 
     /// Returns the money that `roster` would create, or how it contradicts an earlier one.
@@ -183,9 +217,8 @@ impl Grants {
     /// Fails if only addresses.csv knows `wallet`. It may be that of another ledger, whose key is deleted.
     fn check_known_wallet(&self, member: &Member, wallet: &Wallet) -> anyhow::Result<()> {
         let (key, name) = (wallet.contact.key, &member.name);
-        let is_at_ledger = self.accounts.contains_key(&key) || self.members.contains_key(&key);
         ensure!(
-            is_at_ledger || member.key.is_some() || wallet.local.is_some(),
+            self.is_known_wallet(&key) || member.key.is_some() || wallet.local.is_some(),
             "{name:?} is in addresses.csv, but has no home and no account at this ledger; give \
              its address in the roster, or remove it from that file for a new wallet"
         );
@@ -237,7 +270,7 @@ impl Grants {
             "a roster has planned the channel of {name:?} with {peer:?} with other deposits"
         );
         if let Some(earlier) =
-            self.find_first_channel(&opening).filter(|_| !self.is_credited(&opening))
+            self.find_first_channel(&opening).filter(|_| !self.is_planned(&opening))
         {
             ensure!(
                 self.is_from_roster(earlier),

@@ -9,6 +9,8 @@ use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
 
 use super::fixture::{Town, read_address};
 use crate::api::http::send_request;
+use crate::ledger::old_ledger::{back_up_ledger, restore_old_database};
+use crate::ledger::recovery::collect_statements;
 use crate::support::network::Node;
 use crate::support::process::{Exit, assert_contains};
 
@@ -70,6 +72,51 @@ fn repeated_setup_credits_each_deposit_once_and_refuses_other_deposits() {
             town.run_setup(rows).expect_error(1, "with other deposits");
         }
         assert_eq!(town.get_audit()["supply"], 7000);
+    }
+}
+
+#[test]
+fn roster_that_replaces_a_channel_needs_additional() {
+    let mut town = start_pair();
+    town.add_kiosk("hall", &[]);
+    town.run_setup(ROWS).expect_code(0);
+    town.run_setup("ana,,hall,50,20").expect_error(1, "omits 1 channels of earlier rosters");
+    assert_eq!(town.get_audit()["supply"], 7000);
+    town.run_setup(&format!("{ROWS}\nana,,hall,5,2")).expect_code(0);
+    assert_eq!(town.get_audit()["supply"], 7700);
+}
+
+#[test]
+fn roster_that_replaces_an_address_needs_additional() {
+    let mut town = start_pair();
+    town.run_setup(ROWS).expect_code(0);
+    town.nodes.remove("ana");
+    town.nodes.insert("ana b".into(), town.create_wallet("second", false));
+    town.run_setup("ana b,,market,50,20").expect_error(1, "may be the same people");
+    assert_eq!(town.get_audit()["supply"], 7000);
+}
+
+#[test]
+fn lost_roster_repays_the_deposits_of_its_planned_channels() {
+    let mut town = start_pair();
+    let backup = back_up_ledger(&mut town.network, "old");
+    town.network.start_ledger();
+    town.run_setup(ROWS).expect_code(0);
+    town.join_all(&["ana"]);
+    town.sync_until_funded(7000);
+    restore_old_database(&mut town.network, &backup);
+    town.network.nodes.extend(std::mem::take(&mut town.nodes).into_values());
+    collect_statements(&town.network);
+    town.nodes
+        .extend(["ana", "market"].map(String::from).into_iter().zip(town.network.nodes.drain(..)));
+    town.network.run_ledger_command(&["recovery", "end", "--only-ledger"]);
+    for expected in ["It creates 70.00", "It creates 0.00"] {
+        assert_contains(&town.run_setup(ROWS).expect_code(0).stdout, expected);
+        let audit = town.get_audit();
+        assert_eq!(
+            [&audit["supply"], &audit["in_channels"], &audit["in_accounts"]],
+            [7000, 7000, 0]
+        );
     }
 }
 
