@@ -105,15 +105,14 @@ impl Opening {
 
     /// What the node on `side` agrees to by itself, if its peer proposes this opening and it proposes `own`.
     /// Each end deposits what it has offered. `None` if either asks for more than the other offers, or
-    /// only one is private.
+    /// only one is private. Without `own`, a private opening needs the user's consent.
     pub fn to_answer(&self, side: Side, own: Option<&Opening>) -> Option<Opening> {
         let (mut answer, peer_side) = (self.clone(), side.opposite());
         answer.parties[side].deposit = own.map_or(Amount::ZERO, |it| it.parties[side].deposit);
         let is_compatible = self.parties[side].deposit <= answer.parties[side].deposit
-            && own.is_none_or(|it| {
-                it.parties[peer_side].deposit <= self.parties[peer_side].deposit
-                    && it.is_private == self.is_private
-            });
+            && own
+                .is_none_or(|it| it.parties[peer_side].deposit <= self.parties[peer_side].deposit)
+            && own.is_some_and(|it| it.is_private) == self.is_private;
         is_compatible.then_some(answer)
     }
 

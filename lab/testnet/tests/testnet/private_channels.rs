@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use meshpay_base::NodeKind;
 use meshpay_ledger::provision::ChannelPlan;
-use meshpay_node::api::{Request, Response};
+use meshpay_node::api::{CloseMode, PayRequest, Request, Response};
 use meshpay_protocol::{
-    Amount, ChannelPhase, ChannelView, HistoryState, InvoiceStatus, PaymentStatus,
+    Amount, ChannelPhase, ChannelView, HistoryState, IdUse, InvoiceStatus, PaymentStatus,
 };
 use meshpay_testnet::{DEPOSIT_CENTS, DiskState, NodeIndex, Setup, TestNetwork};
 
@@ -148,6 +148,84 @@ fn unpaid_invoice_of_an_earlier_boot_expires_without_meeting_the_private_peers()
     network.restart_node(VENDOR, DiskState::Intact);
     network.advance_time(120 * MINUTE);
     assert_eq!(network.get_invoice_status(VENDOR, id), InvoiceStatus::Expired);
+}
+
+#[test]
+fn old_disk_neither_expires_nor_resells_an_invoice_that_a_private_channel_paid() {
+    let mut network = start_town(&[[KIOSK, VENDOR], [EMPLOYEE, KIOSK]]);
+    network.advance_time(MINUTE);
+    let (id, invoice) = network.create_invoice(VENDOR, 300);
+    let disk = network.copy_disk(VENDOR);
+    let request = network.build_pay_request(&invoice, None);
+    assert!(matches!(network.send_payment(CUSTOMER, request).status, PaymentStatus::Saved { .. }));
+    network.advance_time(Duration::from_secs(5));
+    network.stop_node(CUSTOMER);
+    network.restart_node(VENDOR, DiskState::Image(disk));
+    network.advance_time(Duration::from_secs(20));
+    let request = network.build_pay_request(&invoice, None);
+    let status = network.send_payment(EMPLOYEE, request).status;
+    assert!(matches!(status, PaymentStatus::Failed { .. }), "{status:?}");
+    network.advance_time(120 * MINUTE);
+    assert_eq!(network.get_invoice_status(VENDOR, id), InvoiceStatus::Checking);
+    network.restart_node(CUSTOMER, DiskState::Intact);
+    network.advance_time(60 * MINUTE);
+    assert_eq!(get_private_channel(&mut network, VENDOR).own_balance.0, 300);
+    assert_ne!(network.get_invoice_status(VENDOR, id), InvoiceStatus::Expired);
+}
+
+#[test]
+fn repeated_id_pays_once_over_a_private_channel_after_either_end_loses_its_disk() {
+    for (node, is_empty) in [(CUSTOMER, false), (CUSTOMER, true), (VENDOR, false), (VENDOR, true)] {
+        let mut network = start_connected_town();
+        network.advance_time(MINUTE);
+        network.stop_node(KIOSK);
+        network.connect_nodes([CUSTOMER, VENDOR]);
+        let disk = network.copy_disk(node);
+        let address = network.get_address(VENDOR);
+        let request = PayRequest {
+            id_use: IdUse::Unspecified,
+            ..network.build_pay_request(&address, Some(300))
+        };
+        network.send_payment(CUSTOMER, request.clone());
+        network.advance_time(MINUTE);
+        assert_eq!(get_private_channel(&mut network, VENDOR).own_balance.0, 300);
+        network.disconnect_nodes([CUSTOMER, VENDOR]);
+        network.restart_node(KIOSK, DiskState::Intact);
+        network
+            .restart_node(node, if is_empty { DiskState::Empty } else { DiskState::Image(disk) });
+        network.advance_time(MINUTE);
+        network.send_payment(CUSTOMER, request.clone());
+        network.advance_time(5 * MINUTE);
+        let status = network.get_payment_status(CUSTOMER, request.id);
+        assert!(matches!(status, PaymentStatus::Saved { .. }), "{node} {is_empty}: {status:?}");
+        network.connect_nodes([CUSTOMER, VENDOR]);
+        network.advance_time(MINUTE);
+        assert_eq!(network.probe_funds(VENDOR).balance.0, DEPOSIT_CENTS + 300);
+    }
+}
+
+#[test]
+fn dormant_private_channel_closes_at_the_ledger_with_the_newest_state() {
+    for (closer, old_node) in
+        [(CUSTOMER, CUSTOMER), (CUSTOMER, VENDOR), (VENDOR, VENDOR), (VENDOR, CUSTOMER)]
+    {
+        let mut network = start_town(&[[KIOSK, VENDOR]]);
+        network.advance_time(MINUTE);
+        let disk = network.copy_disk(old_node);
+        network.pay_invoice(CUSTOMER, VENDOR, 300);
+        network.advance_time(MINUTE);
+        network.restart_node(CUSTOMER + VENDOR - old_node, DiskState::Intact);
+        network.restart_node(old_node, DiskState::Image(disk));
+        [CUSTOMER, VENDOR].into_iter().for_each(|node| network.set_ledger_reachable(node, true));
+        let id = get_private_channel(&mut network, closer).id;
+        network
+            .send_request(closer, Request::CloseChannel { id, mode: CloseMode::Cooperative })
+            .unwrap();
+        network.advance_time(120 * MINUTE);
+        let keys = [CUSTOMER, VENDOR].map(|node| network.get_info(node).key);
+        let balances = keys.map(|key| network.ledger.get_balance(&key).0);
+        assert_eq!(balances, [PRIVATE_CENTS - 300, 300], "{closer} closes, {old_node} is old");
+    }
 }
 
 /// Returns whether the vendor can vouch for its payments to the employee, a minute after it was first asked.

@@ -127,6 +127,19 @@ fn kiosk_that_accepts_the_roster_accepts_only_its_exact_deposits() {
 }
 
 #[test]
+fn private_channel_without_an_own_deposit_needs_a_consent() {
+    let mut network = start_funded_pair(false);
+    let opening = Opening { is_private: true, ..plan_channel(&mut network, 1, [3000, 0]) };
+    set_roster(&mut network, 2, &[Role::Resident, Role::Kiosk], std::slice::from_ref(&opening));
+    let (peer, deposit, peer_deposit) = (network.get_address(KIOSK), Amount(3000), Amount::ZERO);
+    let request = Request::OpenChannel { peer, deposit, peer_deposit, is_private: true };
+    network.send_request(RESIDENT, request).unwrap();
+    assert_eq!(settle_accounts(&mut network), [5000, 5000]);
+    accept_channel(&mut network, KIOSK, &opening).unwrap();
+    assert_eq!(settle_accounts(&mut network), [2000, 5000]);
+}
+
+#[test]
 fn withdrawing_a_proposal_revokes_the_consent() {
     let mut network = start_funded_pair(false);
     let opening = plan_channel(&mut network, 1, [3000, 1000]);
