@@ -339,6 +339,7 @@
 - [A lock timed out although its secret had arrived (P11, L8)](timeout-with-a-secret.md)
 - [Clients sent the token to whoever had the node's port](token-at-port-successor.md)
 - [Requests without the token stalled the node](tokenless-request-flood.md)
+- [Faults in planning and enrollment](town-enrollment.md)
 - [A reservation's message was not repeated when its internet link returned](tunnel-after-a-stall.md)
 - [A year of two digits was misread](two-digit-year.md)
 - [Two full segments of one network got no link](two-full-segments.md)

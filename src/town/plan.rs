@@ -67,7 +67,8 @@ pub fn plan_town(args: PlanArgs) -> anyhow::Result<ExitCode> {
         format!("{}\n{}", describe_input(&input), describe_plan(&plan)),
         describe_forecast(&input, &forecast, options.outage_day_count),
         format!(
-            "Wrote {}. Open its channels with `meshpay ledger setup` and --total {}.",
+            "Wrote {}, whose deposits total {}. Open its channels with `meshpay ledger setup`, and take \
+             --total from your budget: a row of subtotals would count as a member here.",
             args.roster_path.display(),
             format_amount(input.town.members.iter().map(|member| member.money_cents).sum::<u64>())
         ),

@@ -36,7 +36,7 @@ pub struct Plan {
     pub channels: Vec<PlannedChannel>,
     /// The kiosks that relay for all phones.
     pub hubs: Vec<usize>,
-    /// What each vendor is expected to sell.
+    /// What each vendor is expected to sell through the kiosks, less what it pays out.
     pub daily_takings_cents: BTreeMap<usize, u64>,
     /// The kiosks' money, as a multiple of what the expected flows need.
     pub funding_ratio: f64,

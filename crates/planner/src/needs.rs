@@ -38,11 +38,8 @@ pub fn estimate_needs(
     let growth = options.outage_day_count.max(1.0).powf(ROOM_GROWTH_EXPONENT);
     needs.add_room(town, ROOM_PURCHASE_COUNT * demand.purchase_cents * growth);
 
-    // Vendors cannot keep more than the buyers own: what they sell beyond that, they have paid out.
-    let buyers = (0..town.members.len()).filter(|&it| demand.buyers[it].purchase_count > 0.0);
-    let buyer_cents: f64 = buyers.map(|buyer| free_cents[buyer] as f64).sum();
     let takings_cents: f64 = demand.takings_cents.iter().sum();
-    let net_share = (buyer_cents / takings_cents).min(1.0);
+    let net_share = estimate_net_share(demand, free_cents);
     let shift_cents = DEMAND_SHIFT_SHARE * takings_cents / demand.iter_vendors().count() as f64;
     for vendor in demand.iter_vendors() {
         let net_cents = net_share * (demand.takings_cents[vendor] + shift_cents);
@@ -50,6 +47,14 @@ pub fn estimate_needs(
         needs.add_adjacent_sales(vendor, ADJACENT_SHARE * net_cents);
     }
     needs.hop_cents
+}
+
+/// Returns the share of the takings that stays in the vendors' ordinary channels. They cannot keep more
+/// than the buyers' `free_cents`: what they sell beyond that, they have paid out.
+pub fn estimate_net_share(demand: &Demand, free_cents: &[u64]) -> f64 {
+    let buyers = demand.buyers.iter().zip(free_cents).filter(|(it, _)| it.purchase_count > 0.0);
+    let buyer_cents: f64 = buyers.map(|(_, &cents)| cents as f64).sum();
+    (buyer_cents / demand.takings_cents.iter().sum::<f64>()).min(1.0)
 }
 
 struct Needs<'a> {

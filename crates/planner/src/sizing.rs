@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::demand::Demand;
 use crate::hubs::{MIN_VENDOR_HUB_COUNT, Topology};
-use crate::needs::{Hop, estimate_needs};
+use crate::needs::{Hop, estimate_needs, estimate_net_share};
 use crate::private::DirectDeposit;
 use crate::town::{Options, Town};
 use crate::{Plan, PlannedChannel};
@@ -30,7 +30,8 @@ pub fn size_channels(
     }
     let kiosk_cents = town.iter_kiosks().map(|kiosk| deposits.free_cents[kiosk]).sum();
     deposits.divide_money(kiosk_cents, &needs);
-    let to_daily_cents = |vendor: usize| demand.takings_cents[vendor] / options.outage_day_count;
+    let daily_share = estimate_net_share(demand, &deposits.free_cents) / options.outage_day_count;
+    let to_daily_cents = |vendor: usize| (daily_share * demand.takings_cents[vendor]).max(1.0);
     Plan {
         channels: deposits.into_channels(),
         hubs: topology.hubs.clone(),

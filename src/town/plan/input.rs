@@ -11,6 +11,7 @@ use meshpay_table::{Row, quote_text, read_text};
 use crate::console::print_diagnostic;
 use crate::ledger::roster::table::{self as roster, derive_name_key};
 use crate::money_table::{Columns, parse_money_table, read_money_table};
+use crate::wallet::output::escape_cell;
 
 const MAX_MEMBER_COUNT: usize = 100_000;
 /// The titles and unknown columns that a warning shows.
@@ -35,6 +36,7 @@ const KINDS: [(&str, &str); 4] =
 
 /// What the roster repeats of a member.
 pub struct Label {
+    /// Escaped as in `addresses.csv`, so that a spreadsheet does not evaluate it.
     pub name: String,
     /// Empty if `ledger setup` is to create the wallet.
     pub address: String,
@@ -68,6 +70,7 @@ impl Input {
                 let (name, address) = (row.get_text("name"), row.get_text("address"));
                 let kind = row.get_cell("kind").parse_choice(&KINDS)?;
                 let mut listed = roster::Member::new(name)?;
+                let name = &roster::Member::new(&escape_cell(name))?.name;
                 listed.add_row(kind, address, Amount::ZERO, &mut keys)?;
                 if self.indices.insert(derive_name_key(name), self.labels.len()).is_some() {
                     return Err(format!("an earlier row has the name {}", quote_text(name)));
@@ -131,7 +134,8 @@ impl Input {
 
     /// Returns the index of the member that `column` names.
     fn find_member(&self, row: &Row, column: &str) -> Result<usize, String> {
-        let index = self.indices.get(&derive_name_key(row.get_text(column))).copied();
+        let name_key = derive_name_key(&escape_cell(row.get_text(column)));
+        let index = self.indices.get(&name_key).copied();
         index.ok_or_else(|| row.get_cell(column).describe_error("the name of a member"))
     }
 }

@@ -36,7 +36,9 @@ fn planned_roster_opens_a_town_whose_private_channel_pays_without_kiosks() {
     }));
     let exit = run_plan(&town.get_path(""), &members, PURCHASES);
     assert_eq!(exit.code, Some(0), "{}", exit.stderr);
-    assert!(exit.stdout.contains("and 1 private") && exit.stdout.contains("--total 1320.00"));
+    assert!(
+        exit.stdout.contains("and 1 private") && exit.stdout.contains("deposits total 1320.00")
+    );
 
     let [roster, homes] = ["roster.csv", "homes"].map(|it| town.get_path(it).display().to_string());
     town.network.run_ledger_command(&["setup", &roster, "--homes", &homes, "--total=1320.00"]);
@@ -93,4 +95,14 @@ fn unknown_column_is_named_and_changes_no_channel() {
     let exit = run_plan(directory.path(), &members, PURCHASES);
     assert!(exit.stderr.contains("members.csv: not read: \"adress\""), "{}", exit.stderr);
     assert_eq!(read_roster(), expected);
+}
+
+#[test]
+fn name_in_the_roster_is_no_formula() {
+    let directory = tempfile::tempdir().unwrap();
+    let [members, purchases] =
+        [MEMBERS, PURCHASES].map(|text| text.replace("Bakery", "bakery").replace("bakery", "=1+1"));
+    run_plan(directory.path(), &members, &purchases).expect_code(0);
+    let roster = fs::read_to_string(directory.path().join("roster.csv")).unwrap();
+    assert!(roster.contains("\"'=1+1\"") && !roster.contains("\"="), "{roster}");
 }
