@@ -48,7 +48,7 @@ def classify_nodes(nodes: list[Row], payments: list[Row]) -> dict[str, str]:
 def load_balances(channels: list[Row], roles: dict[str, str], unlimited: list[str]) -> Balances:
     balances: Balances = defaultdict(dict)
     for channel in channels:
-        for side, other_side in ["ab", "ba"]:
+        for side, other_side in [("a", "b"), ("b", "a")]:
             sender, receiver = channel[f"node_{side}"], channel[f"node_{other_side}"]
             is_unlimited = f"{roles[sender]}-{roles[receiver]}" in unlimited
             balance = UNLIMITED_CENTS if is_unlimited else int(channel[f"balance_{side}"])
