@@ -310,6 +310,16 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the first request is evicted")]
+    fn new_keys_do_not_evict_the_request_of_a_wallet_without_a_credential() {
+        let mut gateway = Gateway::default();
+        for index in 0..=MAX_STRANGER_COUNT {
+            assert!(store_request(&mut gateway, index, Class::Stranger, 100));
+        }
+        assert!(gateway.entries.contains_key(&create_key(0)), "the first request is evicted");
+    }
+
+    #[test]
     fn entries_are_bounded_in_number_and_age() {
         let mut gateway = Gateway::default();
         (0..MAX_ENTRY_COUNT + 10)

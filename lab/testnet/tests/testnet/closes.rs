@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use meshpay_node::api::{CloseMode, Request};
-use meshpay_protocol::ChannelPhase;
-use meshpay_testnet::Setup;
+use meshpay_protocol::ledger::ChannelList;
+use meshpay_protocol::{ChannelPhase, MemoryStore};
+use meshpay_testnet::{Disk, DiskState, Setup};
 
+const FUNDER: usize = 0;
 const RELAY: usize = 1;
 const VENDOR: usize = 2;
 
@@ -34,7 +36,6 @@ fn gateway_forwards_the_close_of_a_channel_with_2250_reservations() {
 /// The vendor's phone reaches the ledger once a day, and only while it is out of the relay's range.
 #[test]
 fn peer_carries_a_close_to_a_connection_elsewhere() {
-    const FUNDER: usize = 0;
     const HOUR: Duration = Duration::from_secs(3600);
     let mut network = Setup::create_line(3).start();
     network.open_reservation(FUNDER, VENDOR, 100);
@@ -54,4 +55,34 @@ fn peer_carries_a_close_to_a_connection_elsewhere() {
     let phases = [RELAY, VENDOR]
         .map(|node| network.list_channels(node).iter().find(|it| it.id == id).unwrap().phase);
     assert!(phases.iter().all(|phase| matches!(phase, ChannelPhase::Closed { .. })), "{phases:?}");
+}
+
+#[test]
+#[should_panic(expected = "timed out waiting until the vendor has the outcome")]
+fn wallet_without_the_ledger_key_finishes_a_close_through_its_peer() {
+    close_after_restore(false);
+}
+
+#[test]
+fn wallet_with_only_the_ledger_key_finishes_a_close_through_its_peer() {
+    close_after_restore(true);
+}
+
+/// The relay forces the close of a channel with a reservation, after the vendor was restored from its phrase.
+fn close_after_restore(has_ledger_key: bool) {
+    let mut network = Setup::create_line(3).start();
+    network.open_reservation(FUNDER, VENDOR, 100);
+    network.stop_node(FUNDER);
+    let id = network.list_channels(VENDOR)[0].id;
+    let ledger_key = network.get_info(VENDOR).ledger_key.filter(|_| has_ledger_key);
+    let channel_list = ChannelList { ledger_key, is_restored: true, ..ChannelList::default() };
+    let disk = Disk { store: MemoryStore::default(), channel_list };
+    network.restart_node(VENDOR, DiskState::Image(Box::new(disk)));
+    network.wait_until("the vendor has its channel", |it| !it.list_channels(VENDOR).is_empty());
+    network.set_ledger_reachable(RELAY, true);
+    network.send_request(RELAY, Request::CloseChannel { id, mode: CloseMode::Forced }).unwrap();
+    network.advance_time(Duration::from_secs(26 * 3600));
+    network.wait_until("the vendor has the outcome", |network| {
+        matches!(network.list_channels(VENDOR)[0].phase, ChannelPhase::Closed { .. })
+    });
 }
