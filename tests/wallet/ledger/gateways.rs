@@ -181,6 +181,8 @@ fn town_with_one_intermittent_uplink_admits_newcomers_and_refills_a_vendor() {
         .into_iter()
         .chain((0..resident_count).map(|it| format!("resident-{it}")));
     let mut phones = Vec::from_iter(names.map(|name| create_wallet(&network, &name, &[])));
+    // The test's own refill is then the only one.
+    kiosks[2].restart_with(|config| config.refills.get_or_insert_default().max_daily_percent = 0);
     open_channel(&network, &kiosks[0], &kiosks[1], "100.00");
     open_channel(&network, &kiosks[1], &kiosks[2], "1000.00");
     open_channel(&network, &kiosks[2], &phones[0], "200.00");
