@@ -22,3 +22,10 @@ Found by a code review of [the design](../decisions/ledger-over-the-mesh.md). Ea
 | delivers each request, and claims a rejection | 2 to 5 |
 
 The likely cause of the last is the backoff of up to 10 minutes after a rejection, in which the phone has no outstanding request. One request for each gateway would avoid that.
+
+**Open: 200 residents.** The test in network namespaces gave the visitor `queued` inside a window in four of six runs with 200 residents, about 20 s after their boot.
+
+- Wrong guess: the residents use up the quota of strangers. They send no sync, and a separate quota for actions changed nothing, so it was not kept.
+- Wrong guess: the residents' kiosk pauses its links. Two traced failures had no pause.
+- In both, that kiosk got the announcement and the offers, but neither its request nor the visitor's reached the gateway within 10 s. The kiosk between them got its answer at once.
+- Ten variants of that town on the virtual clock do not fail. The kiosk's map and its drop counts are the next things to log.
