@@ -451,11 +451,13 @@ impl Mesh {
         if packet.is_control {
             return;
         }
+        let payload_hash = hash_payload(&packet.payload);
         if self.is_source(packet) {
-            self.report_unreachable(now, destination);
+            // The packet may have waited at another resolver before it returned here.
+            let sent_at = self.presence.take_send_time(now, destination, payload_hash);
+            self.report_unreachable(now, destination, sent_at.unwrap_or(now));
         } else if packet.source.address.is_some() {
-            let control =
-                Control::Unreachable { destination, payload_hash: hash_payload(&packet.payload) };
+            let control = Control::Unreachable { destination, payload_hash };
             // The report inherits the label, so that those of a flood do not displace other reports.
             let report_index = self.unrouted.len();
             self.send_control(now, packet.source, Priority::Discovery, &control);
@@ -465,7 +467,17 @@ impl Mesh {
         }
     }
 
-    pub(super) fn report_unreachable(&mut self, now: Instant, destination: Address) {
+    /// Handles a packet that was sent at `sent_at` and has found no route to `destination`. The report
+    /// comes at least [`REPORT_DELAY`] later, so it is obsolete if `destination` was heard in between.
+    pub(super) fn report_unreachable(
+        &mut self,
+        now: Instant,
+        destination: Address,
+        sent_at: Instant,
+    ) {
+        if self.peers.get(now, destination).get_age(now).is_some_and(|age| age < now - sent_at) {
+            return;
+        }
         self.peers.record_failure(now, destination);
         dispatch!(self.presence.suspect_peer(now, destination));
         self.events.push_back(Event::Undeliverable { destination });

@@ -156,8 +156,9 @@ impl Mesh {
                 self.statistics.record_error(WireError::Unauthenticated)
             }
             (Control::Unreachable { destination, payload_hash }, ..) => {
-                if self.presence.take_sent_payload(now, destination, payload_hash) {
-                    self.report_unreachable(now, destination);
+                if let Some(sent_at) = self.presence.take_send_time(now, destination, payload_hash)
+                {
+                    self.report_unreachable(now, destination, sent_at);
                 }
             }
             (Control::Located(binding), Role::Phone(phone), _)

@@ -53,8 +53,8 @@ pub(super) struct Presence {
     /// The visitors to which a kiosk has lost its path, and when each counts as departed.
     departures: Deadlines<Address>,
     notice_buckets: ExpiringMap<Address, TokenBucket, 8192>,
-    /// The destinations and payload hashes of this node's recent messages.
-    sent_payloads: ExpiringMap<(Address, [u8; 4]), (), 4096>,
+    /// When this node sent its recent messages, by destination and payload hash.
+    sent_payloads: ExpiringMap<(Address, [u8; 4]), Instant, 4096>,
 }
 
 impl Presence {
@@ -69,17 +69,17 @@ impl Presence {
 
     pub fn record_sent_payload(&mut self, now: Instant, destination: Address, payload: &[u8]) {
         let key = (destination, hash_payload(payload));
-        self.sent_payloads.insert(now, key, (), now + REPORT_TIMEOUT);
+        self.sent_payloads.insert(now, key, now, now + REPORT_TIMEOUT);
     }
 
-    /// Whether this node has recently sent that payload to `destination`, and has no report of it yet.
-    pub fn take_sent_payload(
+    /// When this node sent that payload to `destination`, if that is recent and has no report yet.
+    pub fn take_send_time(
         &mut self,
         now: Instant,
         destination: Address,
         payload_hash: [u8; 4],
-    ) -> bool {
-        self.sent_payloads.remove(now, &(destination, payload_hash)).is_some()
+    ) -> Option<Instant> {
+        self.sent_payloads.remove(now, &(destination, payload_hash))
     }
 
     pub fn get_size_bytes(&self) -> usize {

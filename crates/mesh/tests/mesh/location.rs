@@ -38,6 +38,22 @@ fn phones_find_each_other_seconds_after_the_start_with_no_locator() {
 }
 
 #[test]
+fn failure_of_an_earlier_packet_leaves_a_phone_that_was_heard_since_reachable() {
+    for sender in 0..KIOSK_COUNT - 1 {
+        let mut network = Network::new(&format!("{}PP", "K".repeat(KIOSK_COUNT)));
+        network.connect_path(&Vec::from_iter((0..KIOSK_COUNT).chain([BOB])));
+        network.meshes[sender].add_peer(get_key(BOB), NodeKind::Phone);
+        // The resolvers get the binding only after 3 s, so the last one holds this packet.
+        network.run_for_ms(1800);
+        network.send(sender, create_message(BOB, b"early"));
+        network.run_for_ms(200);
+        assert!(network.is_delivered(BOB, sender, 900), "sender {sender}");
+        let estimate = network.meshes[sender].estimate_path(network.now, get_address(BOB), None);
+        assert!(matches!(estimate, PathEstimate::Live { .. }), "sender {sender}: {estimate:?}");
+    }
+}
+
+#[test]
 fn a_stale_locator_delivers_on_the_first_try() {
     let (mut network, mut link) = build_town();
     let locator = network.meshes[BOB].get_locator();
