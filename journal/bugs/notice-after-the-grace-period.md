@@ -14,6 +14,10 @@ after which a payee that has not restarted releases the lock (P11). Funding lock
 
 **Cost.** With such a lock and one end off the ledger, the payout comes that much later. A lock that is still open then moves to the ledger, and needs it.
 
+**It returned with gateways.** The end without a connection now syncs through its peer as soon as it learns of the close, without a notice, and its consent froze the channel. The first test below showed it.
+A view that a gateway has carried therefore draws no first consent to an unforced close while a lock is in its grace period, and freezes nothing (L9c). That is the state of an end that has not synced, for which the ledger waits without a deadline.
+The models do not mark their syncs as forwarded, so they cover that state but not this choice of it. Suppressing only the hint would not do, since the close flag itself starts a sync.
+
 **Tests.** `committed_lock_on_a_closing_channel_settles_after_the_ledger_fails` and `channel_with_an_overdue_lock_closes_with_one_end_at_the_ledger` in `tests/wallet`.
 
 The on-time shares of three towns are in [the cost of the fixes](../measurements/cost-of-the-fixes.md).

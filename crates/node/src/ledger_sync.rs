@@ -365,7 +365,8 @@ impl LedgerSync {
         context: Context<'_>,
         view: &Signed<AccountView>,
     ) -> Result<SyncResult, StoreError> {
-        let Some(sync) = self.forwarded.take() else { return Ok(SyncResult::Unanswered) };
+        let Some(mut sync) = self.forwarded.take() else { return Ok(SyncResult::Unanswered) };
+        sync.ticket.is_forwarded = true;
         let (result, _) = self.apply_view(engine, enrollment, context, &sync, view)?;
         match result {
             SyncResult::Applied => self.forwarding_failure_count = 0,

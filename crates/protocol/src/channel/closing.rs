@@ -37,6 +37,7 @@ impl Channel {
     pub fn is_frozen(&self) -> bool {
         match self.consent {
             Some(consent) => consent == Consent::Full || self.is_closed(),
+            None if self.is_consent_deferred => self.is_closed(),
             None => *self.get_status() != LedgerStatus::Open,
         }
     }
@@ -135,6 +136,19 @@ impl Channel {
             && sides.iter().all(|side| side.is_closing)
             && sides.iter().any(|side| side.iter_open_locks().next().is_some())
             && self.consent_since.is_none_or(|time| ledger_time < time + DIRECT_RESOLUTION_TIMEOUT)
+    }
+
+    /// Whether this end of a closing channel has given no consent, and nothing needs one yet: no end forces the close or has
+    /// frozen the channel, so the ledger waits without a deadline.
+    pub fn can_defer_consent(&self) -> bool {
+        self.is_resumed
+            && self.is_closing()
+            && self.consent.or(self.get_filed_consent(self.copy.side)).is_none()
+            && self.get_filed_consent(self.peer_side()).is_none_or(|it| it == Consent::Draining)
+            && self.get_dispute().is_none_or(|dispute| dispute.ends_at.is_none())
+            && self.close_intent != CloseIntent::Unilateral
+            && !self.has_close_notice
+            && !self.has_unenforceable_commit
     }
 
     /// The consent after a sync at `ledger_time`. `is_awaited` tells whether a lock, on this channel

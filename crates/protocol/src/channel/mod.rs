@@ -134,6 +134,8 @@ pub(crate) struct Channel {
     pub consent: Option<Consent>,
     /// The ledger's time when `consent` last changed, or at the last sync before the boot.
     pub consent_since: Option<Timestamp>,
+    /// Whether the last view of this boot has left `consent` unset on purpose, so a dispute freezes nothing (L9c).
+    pub is_consent_deferred: bool,
     /// Whether the peer has said that it no longer uses the channel.
     pub has_close_notice: bool,
     /// Whether a payer has committed to a lock that this end can enforce only with a full consent (L8).
@@ -201,6 +203,7 @@ impl Channel {
             is_evidence_invalid: false,
             consent: None,
             consent_since: None,
+            is_consent_deferred: false,
             has_close_notice: false,
             has_unenforceable_commit: false,
             session,

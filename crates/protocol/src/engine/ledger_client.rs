@@ -275,7 +275,7 @@ impl LedgerClient {
         unused::close_unused_channels(scope);
         let mut due_ids = roles.virtual_channels.list_expiring_last_hops(scope);
         due_ids.extend(scope.channels.handle_filed_commits(scope.services, ledger_time, view));
-        scope.channels.advance_closes(scope.services, ledger_time, &due_ids);
+        scope.channels.advance_closes(scope.services, ledger_time, &due_ids, ticket.is_forwarded);
         self.store_channel_list(scope);
         if !changed.is_empty() || is_first_view {
             roles.reconcile_channels(scope, &changed)?;

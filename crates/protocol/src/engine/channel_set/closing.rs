@@ -64,11 +64,13 @@ impl ChannelSet {
 
     /// Advances every close after a sync at `ledger_time`, and forces that of each channel with a lock
     /// that nears its claim expiry, and of each in `due_ids`. The caller stores the consents before the next sync.
+    /// `is_forwarded` tells whether a gateway has carried the sync.
     pub fn advance_closes(
         &mut self,
         services: &mut Services,
         ledger_time: Timestamp,
         due_ids: &BTreeSet<ChannelId>,
+        is_forwarded: bool,
     ) {
         let mut next_hops = None;
         for id in Vec::from_iter(self.iter().filter(|it| !it.is_closed()).map(|it| it.id)) {
@@ -76,8 +78,15 @@ impl ChannelSet {
             let is_expiring = due_ids.contains(&id)
                 || (channel.find_first_claim_expiry())
                     .is_some_and(|expiry| expiry <= ledger_time + OFF_LEDGER_MARGIN);
+            // A consent would freeze the channel, and its lock would need another window (L9c).
+            let is_deferred = is_forwarded
+                && !is_expiring
+                && channel.can_defer_consent()
+                && has_lock_in_grace_period(channel, ledger_time);
             let consent = if is_expiring {
                 Some(Consent::Full)
+            } else if is_deferred {
+                None
             } else {
                 let is_awaited = channel.is_closing()
                     && self.is_awaited(
@@ -86,7 +95,11 @@ impl ChannelSet {
                     );
                 channel.choose_consent(ledger_time, is_awaited)
             };
-            if is_expiring && channel.close_intent != CloseIntent::Unilateral {
+            if is_deferred != channel.is_consent_deferred {
+                self.touch(id).is_consent_deferred = is_deferred;
+                services.outbox.push(Effect::ChannelChanged(self[id].peer_address));
+            }
+            if is_expiring && self[id].close_intent != CloseIntent::Unilateral {
                 self.close_channel(id, true).expect("the channel is known");
             }
             if let Some(consent) = consent.filter(|_| consent != self[id].consent) {

@@ -13,6 +13,8 @@ pub struct SyncTicket {
     /// The number of syncs that this boot has signed before.
     pub(super) index: u64,
     signed_at: Instant,
+    /// Whether the answer comes through a gateway.
+    pub is_forwarded: bool,
 }
 
 impl SyncTicket {
@@ -32,7 +34,7 @@ pub(super) struct Tickets {
 impl Tickets {
     pub fn issue_ticket(&mut self, now: Instant, nonce: SyncNonce) -> SyncTicket {
         self.issued_count += 1;
-        SyncTicket { nonce, index: self.issued_count - 1, signed_at: now }
+        SyncTicket { nonce, index: self.issued_count - 1, signed_at: now, is_forwarded: false }
     }
 
     pub fn count_issued(&self) -> u64 {
