@@ -36,7 +36,7 @@ The eight `gateway-*` models run the real engine with a gateway that drops, dela
 
 | defect | rule | model | violation |
 | --- | --- | --- | --- |
-| `AnyViewNonce` | U1 | `gateway-old-list` | `WrongBalance` |
+| `AnyViewNonce` | U1 | `gateway-restored-list` | `WrongBalance` |
 | `AnyViewOrder` | U3 | `gateway-order` | `LedgerTakenForOld` |
 | `ExactDelayedTime` | U4 | `gateway-order` | `WrongTime` |
 | `FileAfterRelease` | L10a | `gateway-release` | `WrongBalance` |

@@ -16,6 +16,20 @@ fn commit_payment(world: &mut World) {
     world.deliver_matching(|packet| packet.get_kind() != Kind::Secret);
 }
 
+/// The relay reopens its channel after a backup and after an answer that the gateway holds, and commits a payment.
+fn reopen_after_held_answer(world: &mut World) {
+    world.close_channel(1, 2, false);
+    world.deliver_all();
+    world.sync_with_honest_nodes();
+    world.sync_with_honest_nodes();
+    world.back_up(1);
+    let index = world.send_to_gateway(1);
+    world.apply_gateway_step(crate::GatewayStep::Forward(index));
+    world.open_channel([1, 2]);
+    world.deliver_all();
+    commit_payment(world);
+}
+
 pub(super) fn list_gateway_models() -> Vec<Model> {
     vec![
         // Two answers are outstanding while the channel is paid out, and a day passes.
@@ -63,17 +77,14 @@ pub(super) fn list_gateway_models() -> Vec<Model> {
             .with_script(&[SyncLedger(1)]),
         // The relay's backup lacks a channel. An answer from before its opening must not prove the list complete.
         Model::new("gateway-old-list", 3, 2, &[Gateway, OldChannelList(1), DiskLoss(&[1])])
+            .with_preparation(reopen_after_held_answer)
+            .with_instant_packets(|packet| !packet.involves(2))
+            .with_script(&[SendToGateway(1)]),
+        // The same once the relay has that backup, so it cannot notice that the answer lacks the channel.
+        Model::new("gateway-restored-list", 3, 1, &[Gateway])
             .with_preparation(|world| {
-                world.close_channel(1, 2, false);
-                world.deliver_all();
-                world.sync_with_honest_nodes();
-                world.sync_with_honest_nodes();
-                world.back_up(1);
-                let index = world.send_to_gateway(1);
-                world.apply_gateway_step(crate::GatewayStep::Forward(index));
-                world.open_channel([1, 2]);
-                world.deliver_all();
-                commit_payment(world);
+                reopen_after_held_answer(world);
+                world.restore_channel_list(1);
             })
             .with_instant_packets(|packet| !packet.involves(2))
             .with_script(&[SendToGateway(1)]),

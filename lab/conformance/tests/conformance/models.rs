@@ -114,7 +114,7 @@ mod defects {
         omitted_commit_of_a_claim_is_found: NoClaimedCommit, "held-claim-sale", Violation::SavedButUnpaid(_),
         missing_hub_lock_limit_is_found: AnyHubLockCount, "hub-too-many-locks", Violation::WrongBalance { node: 2, .. },
         unchecked_hub_voucher_is_found: AnyHubVoucher, "hub-false-voucher", Violation::WrongBalance { node: 2, .. },
-        answer_to_another_sync_is_found: AnyViewNonce, "gateway-old-list", Violation::WrongBalance { .. } | Violation::FailedButPaid(_),
+        answer_to_another_sync_is_found: AnyViewNonce, "gateway-restored-list", Violation::WrongBalance { .. } | Violation::FailedButPaid(_),
         reordered_answer_is_found: AnyViewOrder, "gateway-order", Violation::LedgerTakenForOld(1),
         exact_time_from_a_delayed_answer_is_found: ExactDelayedTime, "gateway-order", Violation::WrongTime(1),
         missing_countersignature_is_found: NoCountersignature, "crossing-payments", Violation::Wedged(_),
