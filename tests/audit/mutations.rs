@@ -113,6 +113,12 @@ fn close_without_request(record: &mut Record) {
     record.accounts[0].healed_channels.iter_mut().for_each(|end| end.phase = ChannelPhase::Closed);
 }
 
+fn invent_refill(record: &mut Record) {
+    let channel = &mut record.samples[0].channels[0];
+    channel.own_balance_cents += 1_000_000;
+    channel.own_deposit_cents += 1_000_000;
+}
+
 fn roll_back_channel(record: &mut Record) {
     let samples = record.samples.iter_mut().rev().flat_map(|sample| &mut sample.channels);
     samples
@@ -171,7 +177,7 @@ fn overstate_rounding(record: &mut Record) {
 
 type Mutation = fn(&mut Record);
 
-const MUTATIONS: [(Check, Mutation); 39] = [
+const MUTATIONS: [(Check, Mutation); 40] = [
     (Check::Finality, reverse_status),
     (Check::Finality, forget_result),
     (Check::Receipt, |it| find_answer(it, true).receipt = None),
@@ -203,6 +209,7 @@ const MUTATIONS: [(Check, Mutation); 39] = [
     (Check::Events, report_unpaid_payment),
     (Check::Progress, |it| find_answer(it, true).status = PaymentStatus::Committed),
     (Check::Agreement, |it| it.samples[0].channels[0].own_balance_cents += 1),
+    (Check::Agreement, invent_refill),
     (Check::Agreement, |it| it.accounts[4].healed_channels[0].version += 1),
     (Check::Agreement, |it| it.accounts[4].closed_channels[0].own_payout_cents = Some(u64::MAX)),
     (Check::Version, roll_back_channel),
