@@ -131,6 +131,7 @@ fn check_payments_after_burst(options: &[&str]) {
 }
 
 /// Without congestion control, the share from the burst on is half of that before it.
+/// Their ratio differs by 0.1 between seeds, so the counts of four runs are added.
 #[test]
 #[ignore = "slow"]
 fn counter_payments_survive_a_burst_of_remote_ones() {
@@ -142,11 +143,18 @@ fn counter_payments_survive_a_burst_of_remote_ones() {
     };
     let mut scenario = generate_scenario(&options).unwrap();
     scenario.settings.link.rate_bps = 40_000;
-    let directory = tempfile::tempdir().unwrap();
-    scenario.write(directory.path()).unwrap();
-    run_simulator(&directory, &[]);
+    let simulate_seed = |seed| {
+        let directory = tempfile::tempdir().unwrap();
+        scenario.write(directory.path()).unwrap();
+        run_simulator(&directory, &["--seed", seed]);
+        read_on_time_flags(&directory)
+    };
+    let runs = std::thread::scope(|scope| {
+        let threads = ["1", "2", "3", "4"].map(|seed| scope.spawn(move || simulate_seed(seed)));
+        threads.map(|thread| thread.join().unwrap())
+    });
     let mut counts = [(0.0, 0.0); 2];
-    for (payment, is_on_time) in scenario.payments.iter().zip(read_on_time_flags(&directory)) {
+    for (payment, is_on_time) in runs.into_iter().flat_map(|it| scenario.payments.iter().zip(it)) {
         if payment.method == Method::Invoice {
             let (on_time_count, offered_count) =
                 &mut counts[usize::from(payment.time_us >= 240 * SECOND_US)];
