@@ -167,6 +167,7 @@
 - [A mistyped invoice id let a sale be paid twice](mistyped-replacement.md)
 - [A batch reports no route to running recipients](no-route-to-unpublished-phone.md)
 - [An ordinary close moved a committed lock to the ledger after 5 s (L9)](notice-after-the-grace-period.md)
+- [A late failure report made a present phone absent](obsolete-failure-report.md)
 - [A payable invoice failed as `invalid_invoice` beside a reservation](offer-on-an-excluded-channel.md)
 - [A ledger on an old database paid the same money out again](old-ledger-database.md)
 - [Paying an older replacement cancelled the newer one's payment](older-replacement-cancels-payment.md)
