@@ -28,7 +28,7 @@ use tokio::net::TcpListener;
 
 pub(crate) use self::access::Authenticator;
 use self::access::Caller;
-use self::connections::Authentication;
+use self::connections::{Authentication, Privilege};
 pub(crate) use self::listener::bind_api;
 use crate::signature::{NONCE_HEADER, PROOF_HEADER};
 
@@ -102,22 +102,28 @@ async fn admit_request(
     let refuse = |error| {
         ([(NONCE_HEADER, authenticator.signer.nonce.clone())], ErrorResponse(error)).into_response()
     };
-    let caller = match authenticator.authenticate_request(&head) {
+    let refuse_revoked =
+        || refuse(ErrorBody::new(ErrorCode::Unauthorized, "the token has been revoked"));
+    let caller = authenticator.authenticate_request(&head);
+    if let Some(authentication) = head.extensions.get::<Authentication>() {
+        let privilege = caller.as_ref().map_or(Privilege::Anonymous, Caller::get_privilege);
+        authentication.record_request(privilege);
+    }
+    let caller = match caller {
         Ok(caller) => caller,
         Err(error) => return refuse(error),
     };
-    if let Some(authentication) = head.extensions.get::<Authentication>() {
-        authentication.confirm();
-    }
     let is_read = head.method.is_safe();
     let response = match read_request(&admission, head, body, &caller).await {
+        // The body can arrive up to `IO_TIMEOUT` after the head.
+        Ok(_) if !is_read && authenticator.is_revoked(&caller) => return refuse_revoked(),
         // `finish_response` drops the headers of an error that it rewrites, so it runs first.
         Ok(request) => finish_response(next.run(request).await).await,
         Err(error) => ErrorResponse(error).into_response(),
     };
     // A read can wait for a day. The answer to a write is kept, since a refusal would deny its effect.
     if is_read && authenticator.is_revoked(&caller) {
-        return refuse(ErrorBody::new(ErrorCode::Unauthorized, "the token has been revoked"));
+        return refuse_revoked();
     }
     (caller.proof.map(|proof| [(PROOF_HEADER, proof)]), response).into_response()
 }

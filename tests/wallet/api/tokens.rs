@@ -83,3 +83,46 @@ fn revocation_ends_one_token_and_its_waiting_reads() {
     assert_eq!(["", &monitor].map(|token| get_info(&node, token).status), [401, 401]);
     node.run(&["token", "list"]).expect_error(1, "tokens.toml");
 }
+
+#[test]
+fn write_whose_body_arrives_after_the_revocation_has_no_effect() {
+    let (node, _directory) = start_single_node(|_| {});
+    let (till, (id, _)) = (create_token(&node, "till"), node.create_invoice("1.00", ""));
+    let head = format_scoped_request(&node, &till, "POST", &format!("/v1/invoices/{id}/cancel"))
+        .replace("HTTP/1.0", "HTTP/1.1\r\nHost: node\r\nConnection: close\r\nExpect: 100-continue")
+        .replace("Content-Length: 0", "Content-Length: 2");
+    let mut stream = open_connection(&node);
+    stream.write_all(head.as_bytes()).unwrap();
+    // The interim response shows that the node has accepted the token.
+    stream.read_exact(&mut [0; "HTTP/1.1 100 Continue\r\n\r\n".len()]).unwrap();
+
+    node.run_json(&["token", "revoke", "till"]);
+    stream.write_all(b"{}").unwrap();
+    let mut response = String::new();
+    stream.read_to_string(&mut response).unwrap();
+    assert_contains(&response, "the token has been revoked");
+    let invoice = send_request(&node, "GET", &format!("/v1/invoices/{id}"), "").parse_json();
+    assert_eq!(invoice["status"], "open");
+}
+
+#[test]
+fn connections_of_a_revoked_token_do_not_exclude_the_owner() {
+    const CONNECTION_COUNT: u32 = 4;
+    let (node, _directory) = start_single_node(|config| {
+        config.api_limits.max_connection_count = CONNECTION_COUNT.try_into().unwrap();
+    });
+    let (till, (id, _)) = (create_token(&node, "till"), node.create_invoice("1.00", ""));
+    let requests = ["/v1/info", &format!("/v1/invoices/{id}?wait=final")].map(|path| {
+        format_scoped_request(&node, &till, "GET", path)
+            .replace("HTTP/1.0", "HTTP/1.1\r\nHost: node")
+    });
+    let _streams = Vec::from_iter((0..CONNECTION_COUNT).map(|_| {
+        let mut stream = open_connection(&node);
+        stream.write_all(requests.concat().as_bytes()).unwrap();
+        stream.read_exact(&mut [0]).unwrap();
+        stream
+    }));
+    node.run_json(&["token", "revoke", "till"]);
+    let response = send_request(&node, "GET", "/v1/info", "");
+    assert_eq!(response.status, 200, "{response:?}");
+}

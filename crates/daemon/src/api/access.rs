@@ -7,6 +7,7 @@ use meshpay_runtime::model::{ErrorBody, ErrorCode, get_variant_name};
 use meshpay_runtime::{ScopedToken, TokenFile, TokenScope};
 use subtle::ConstantTimeEq;
 
+use super::connections::Privilege;
 use crate::signature::{SCHEME, Signature, Signer};
 
 /// The operations of both scopes. An operation that no list has is the owner's alone.
@@ -44,6 +45,10 @@ pub(super) struct Caller {
 }
 
 impl Caller {
+    pub fn get_privilege(&self) -> Privilege {
+        if self.token.is_some() { Privilege::Scoped } else { Privilege::Owner }
+    }
+
     /// Refuses an operation that the lists of the token's scope lack.
     pub fn authorize_request(&self, head: &Parts) -> Result<(), ErrorBody> {
         let Some(ScopedToken { name, scope, .. }) = &self.token else { return Ok(()) };

@@ -1,5 +1,5 @@
-//! Accepts connections within the limit. Those that have not shown the token cannot keep out one
-//! that has it, and none holds its slot for long without progress.
+//! Accepts connections within the limit. Those that have not shown the owner's token cannot keep out
+//! one that has it, and none holds its slot for long without progress.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -41,20 +41,38 @@ const THROTTLE_INTERVAL: Duration = Duration::from_millis(1);
 #[derive(Default)]
 struct ConnectionFlags {
     has_request: AtomicBool,
-    is_confirmed: AtomicBool,
+    /// Whether any request had the owner's token.
+    has_owner_token: AtomicBool,
+    /// Whether the last request had a scoped token, which can be revoked between two requests.
+    has_scoped_token: AtomicBool,
 }
 
-/// Whether a request of the connection had the token. An extension of each of its requests.
+/// The token of a request, in the order in which the limit closes connections.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Privilege {
+    Anonymous,
+    Scoped,
+    Owner,
+}
+
+/// Which token the requests of a connection had. An extension of each of them.
 #[derive(Clone, Default)]
 pub(super) struct Authentication(Arc<ConnectionFlags>);
 
 impl Authentication {
-    pub fn confirm(&self) {
-        self.0.is_confirmed.store(true, Ordering::Relaxed);
+    pub fn record_request(&self, privilege: Privilege) {
+        self.0.has_owner_token.fetch_or(privilege == Privilege::Owner, Ordering::Relaxed);
+        self.0.has_scoped_token.store(privilege == Privilege::Scoped, Ordering::Relaxed);
     }
 
-    fn is_confirmed(&self) -> bool {
-        self.0.is_confirmed.load(Ordering::Relaxed)
+    fn get_privilege(&self) -> Privilege {
+        if self.0.has_owner_token.load(Ordering::Relaxed) {
+            Privilege::Owner
+        } else if self.0.has_scoped_token.load(Ordering::Relaxed) {
+            Privilege::Scoped
+        } else {
+            Privilege::Anonymous
+        }
     }
 }
 
@@ -66,7 +84,8 @@ pub(super) async fn throttle_request(
     request: axum::extract::Request,
     next: Next,
 ) -> Response {
-    if !authentication.is_confirmed() && authentication.0.has_request.swap(true, Ordering::Relaxed)
+    if authentication.get_privilege() == Privilege::Anonymous
+        && authentication.0.has_request.swap(true, Ordering::Relaxed)
     {
         let _guard = queue.lock().await;
         tokio::time::sleep(THROTTLE_INTERVAL).await;
@@ -149,18 +168,20 @@ fn spawn_handler<T: Send + 'static>(
     receiver
 }
 
-/// Forgets the connections that have ended. If `max_count` remain, closes the oldest that has not
-/// shown the token. Returns whether a slot is free.
+/// Forgets the connections that have ended. If `max_count` remain, closes the oldest without a
+/// token, or else the oldest with a scoped one. Returns whether a slot is free.
 fn free_slot(
     connections: &mut BTreeMap<u64, (AbortHandle, Authentication)>,
     max_count: usize,
 ) -> bool {
     connections.retain(|_, (task, _)| !task.is_finished());
-    if connections.len() >= max_count
-        && let Some((_, (task, _))) =
-            connections.extract_if(.., |_, (_, it)| !it.is_confirmed()).next()
-    {
-        task.abort();
+    for privilege in [Privilege::Anonymous, Privilege::Scoped] {
+        if connections.len() >= max_count
+            && let Some((_, (task, _))) =
+                connections.extract_if(.., |_, (_, it)| it.get_privilege() == privilege).next()
+        {
+            task.abort();
+        }
     }
     connections.len() < max_count
 }
