@@ -337,6 +337,7 @@
 - [The till omitted old undecided sales](till-omits-old-sales.md)
 - [The till omitted unknown sales](till-omitted-unknown-sales.md)
 - [The till's entries closed before Refund could be tapped](till-refund-closes.md)
+- [The till signalled another customer's payment, and a revoked token kept effects](till-signals-and-revoked-tokens.md)
 - [A lock timed out although its secret had arrived (P11, L8)](timeout-with-a-secret.md)
 - [Clients sent the token to whoever had the node's port](token-at-port-successor.md)
 - [Requests without the token stalled the node](tokenless-request-flood.md)

@@ -186,19 +186,24 @@ async function findReplacementId({ status, replacement }, signal) {
  * Returns the payments to the static address that have the amount of `invoice` and are not older.
  * A customer may have scanned the printed code instead of the screen.
  * @param {Invoice} invoice
+ * @param {number} time The node's time. A clock that was fast has dated earlier sales after it.
  * @param {AbortSignal} signal
  */
-async function listAddressSales({ amount_cents, created_at }, signal) {
+async function listAddressSales({ amount_cents, created_at }, time, signal) {
+  const range = `since=${created_at}&until=${Math.max(time, created_at) + 1}`;
   /** @type {Takings} */
-  const { latest_sales } = await callApi(`/v1/takings?since=${created_at}`, signal);
+  const { latest_sales } = await callApi(`/v1/takings?${range}`, signal);
   return latest_sales.filter((sale) => !sale.invoice_id && sale.amount_cents === amount_cents);
 }
 
-/** @param {HistoryEntry} sale */
+/**
+ * Nothing links `sale` to the invoice, so it has neither the colour nor the sound of a paid one.
+ * @param {HistoryEntry} sale
+ */
 function createAddressSaleCard({ amount_cents, time, counterparty, counterparty_key }) {
   const payer = formatNode(counterparty_key ?? "", counterparty ?? "");
   const parameters = { amount_cents, payer, clock: formatClockTime(time) };
-  return createCard("success", translate("invoice.address_sale", parameters));
+  return createCard("warning", translate("invoice.address_sale", parameters));
 }
 
 /**
@@ -233,7 +238,6 @@ export async function followInvoice(root, signal, id, showForm) {
     follow(next.id);
   };
   let shown = "";
-  let shownSaleCount = 0;
   let isAbandoned = false;
   /**
    * Hides the code at once. If a payment came first, the screen stays and shows it.
@@ -284,7 +288,7 @@ export async function followInvoice(root, signal, id, showForm) {
     } else if (!isAbandoned) {
       invoiceTracker.removeId(id);
     }
-    const sales = invoice.text ? await listAddressSales(invoice, signal) : [];
+    const sales = info ? await listAddressSales(invoice, info.time, signal) : [];
     const state = JSON.stringify([invoice.status, warnings, advice, sales]);
     if (state !== shown) {
       const code = invoice.text && (await createQrCode(invoice.text, signal));
@@ -297,10 +301,9 @@ export async function followInvoice(root, signal, id, showForm) {
       ];
       const card = createInvoiceCard(invoice, details, advice);
       const hasEnded = [...FINAL_STATUSES, "unknown"].includes(invoice.status);
-      if (shown && (invoice.status === "paid" || sales.length > shownSaleCount)) {
+      if (shown && invoice.status === "paid") {
         playSaleSound();
       }
-      shownSaleCount = sales.length;
       if (!isAbandoned) {
         sessionStorage.setItem(SHOWN_KEY, hasEnded ? id : "");
         setChildren(

@@ -7,6 +7,8 @@ import { translate } from "./language.js";
 
 const CLAIMED_NAMES_KEY = "claimed-names";
 const MAX_CLAIMED_NAME_COUNT = 200;
+/** Characters that are displayed as nothing or as a blank. A collator compares some of them. */
+const INVISIBLE_PATTERN = /[\p{Default_Ignorable_Code_Point}\u2800]/gu;
 
 /** @type {Payee[]} */
 let payees = [];
@@ -56,8 +58,10 @@ export function storeClaimedName({ payee_key, claimed_name }) {
  */
 export function findImitatedPayee({ payee_key, claimed_name }) {
   const { compare } = new Intl.Collator("en", { sensitivity: "base", ignorePunctuation: true });
+  /** @param {string} name */
+  const removeInvisible = (name) => name.replace(INVISIBLE_PATTERN, "");
   return claimed_name && !findPayee(payee_key)
-    ? payees.find(({ name }) => compare(name, claimed_name) === 0)
+    ? payees.find(({ name }) => compare(removeInvisible(name), removeInvisible(claimed_name)) === 0)
     : undefined;
 }
 

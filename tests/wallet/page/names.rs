@@ -53,10 +53,13 @@ async fn name_is_unverified_until_the_payee_is_saved_and_an_imitation_gets_a_war
     browser.wait_for_row("To", name).await;
     assert_eq!(payer.run_json(&["payee", "list"])[0]["name"], name);
 
-    imitator.run_json(&["name", "<b>rosá</b>"]);
-    browser.click_label("Cancel").await;
-    browser.enter_target(&imitator.get_address()).await;
-    browser.wait_for_text("This is not the").await;
-    browser.wait_for_text("unverified").await;
+    // The last two end with a character that is displayed as a blank.
+    for imitation in ["<b>rosá</b>", "<b>Rosa</b>\u{3164}", "<b>Rosa</b>\u{2800}"] {
+        imitator.run_json(&["name", imitation]);
+        browser.click_label("Cancel").await;
+        browser.enter_target(&imitator.get_address()).await;
+        browser.wait_for_text("This is not the").await;
+        browser.wait_for_text("unverified").await;
+    }
     browser.capture_view("pay-imitation").await;
 }

@@ -1,5 +1,6 @@
 //! An open request at the till, and a till's link.
 
+use crate::payments::clocks::set_clock_offset;
 use crate::support::browser::Browser;
 use crate::support::network::{DEPOSIT_CENTS, Network, get_text};
 
@@ -31,4 +32,40 @@ async fn till_link_sells_until_it_is_revoked_and_leaving_a_request_keeps_it() {
 
     payee.run_json(&["token", "revoke", "front"]);
     till.wait_for_text("Open the link").await;
+}
+
+#[tokio::test]
+#[ignore = "needs chromium and chromedriver"]
+async fn payment_of_another_customer_neither_looks_nor_sounds_like_the_sale() {
+    let network = Network::start(3, &[[0, 2], [1, 2]]);
+    let [customer, other_customer, payee] = &network.nodes[..] else {
+        panic!("expected three nodes")
+    };
+    let till = Browser::open_wallet(payee).await;
+    till.start_counting_tones().await;
+    let invoice = till.request_payment("3").await;
+
+    other_customer.run_json(&["pay", &payee.get_address(), "3.00"]);
+    till.find_element("//*[contains(text(), 'paid 3.00 to your address')]").await;
+    assert_eq!(till.get_tone_count().await, 0);
+    till.find_element("//main[not(.//*[contains(@class, 'success')])]").await;
+    till.wait_for_text("This request is not paid.").await;
+
+    customer.run_json(&["pay", &invoice]);
+    till.find_element("//*[contains(@class, 'verdict success')]").await;
+    assert_eq!(till.get_tone_count().await, 2);
+}
+
+#[tokio::test]
+#[ignore = "needs chromium and chromedriver"]
+async fn request_omits_an_earlier_payment_that_a_fast_clock_has_dated_later() {
+    let network = Network::start_line(2);
+    let [payer, payee] = &network.nodes[..] else { panic!("expected two nodes") };
+    set_clock_offset(payee, 3600);
+    payer.run_json(&["pay", &payee.get_address(), "3.00"]);
+    set_clock_offset(payee, 0);
+    let till = Browser::open_wallet(payee).await;
+    till.request_payment("3").await;
+    let view = till.read_view().await;
+    assert!(!view.contains("to your address"), "{view}");
 }
