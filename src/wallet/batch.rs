@@ -12,7 +12,7 @@ mod runs;
 mod status;
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -24,7 +24,7 @@ use meshpay_runtime::model::{
 };
 use tokio::signal::unix::{SignalKind, signal};
 
-use self::forecast::{Forecast, forecast_payments, uses_releasable_reservation};
+use self::forecast::{Forecast, MAX_FAILURE_COUNT, forecast_payments, uses_releasable_reservation};
 use self::name::BatchName;
 use self::recipients::{Recipient, read_recipients};
 use self::repeats::Repeats;
@@ -166,14 +166,18 @@ pub(super) async fn pay_batch(context: &Context, args: BatchArgs) -> anyhow::Res
 /// Asks each of `recipients` for the payments that the wallet may have lost, as their rows will.
 async fn find_lost_repeats(
     &Run { client, args, repeats }: &Run<'_>,
-    recipients: impl Iterator<Item = &Recipient>,
+    recipients: impl Iterator<Item = &Recipient> + Clone,
 ) -> Forecast {
     let timeout = Duration::from_secs(args.limits.timeout);
+    let mut unasked = HashSet::<_>::from_iter(recipients.clone().map(|it| it.key));
     let mut answers = stream::iter(recipients)
         .map(async |it| (it, client.list_payee_records(it.key, timeout).await))
         .buffer_unordered(args.parallel.into());
     let mut forecast = Forecast::default();
-    while let Some((recipient, answer)) = answers.next().await {
+    while forecast.doubts.len() < MAX_FAILURE_COUNT
+        && let Some((recipient, answer)) = answers.next().await
+    {
+        unasked.remove(&recipient.key);
         match answer {
             Ok(records) => {
                 let cause =
@@ -185,6 +189,10 @@ async fn find_lost_repeats(
             }
         }
     }
+    let cause = format!(
+        "its payments were not listed, since {MAX_FAILURE_COUNT} other recipients did not answer"
+    );
+    forecast.doubts.extend(unasked.into_iter().map(|key| (key, cause.clone())));
     forecast
 }
 

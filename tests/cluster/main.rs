@@ -56,12 +56,12 @@ fn run_pays_over_four_hops_and_closes_every_channel() {
 
 #[test]
 #[ignore = "slow"]
-fn uplink_at_one_kiosk_refills_both_kiosks_in_the_simulator_and_the_cluster() {
-    // The first payment empties both kiosks' channels. They try the ledger again when they boot.
-    let payments = "1,1,3,4900,10,address\n20,1,3,2000,5,address\n";
+fn uplink_at_one_kiosk_lets_another_refill_in_the_simulator_and_the_cluster() {
+    // The first payment empties the channel between the kiosks. They try the ledger again when they boot.
+    let payments = "1,1,2,4900,10,address\n20,1,2,2000,5,address\n";
     let town = Town::create(22, payments, "6,1,reboot,2,\n6,2,reboot,1,\n");
     let write_table = |name, text| std::fs::write(town.get_path("scenario").join(name), text);
-    write_table("accounts.csv", "node,balance\n1,6000\n2,6000\n").unwrap();
+    write_table("accounts.csv", "node,balance\n1,6000\n").unwrap();
     for (uplinks, expected_status) in
         [("start_s,end_s,node\n0,5,2\n", "failed"), ("start_s,end_s,node\n5,19,2\n", "saved")]
     {

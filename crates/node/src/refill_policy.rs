@@ -6,7 +6,7 @@ mod outflow;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use meshpay_base::Timestamp;
+use meshpay_base::{Instant, Timestamp};
 use meshpay_protocol::state::Opening;
 use meshpay_protocol::{Amount, ChannelId, ChannelView, Engine, Store, StoreError};
 use minicbor::{Decode, Encode};
@@ -17,6 +17,8 @@ use self::outflow::{DAY, Outflows};
 
 /// The least time between two stored samples without a deposit.
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(3600);
+/// A shorter loss of the connection is no outage.
+const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(300);
 /// A smaller addition is not worth a certificate.
 const MIN_REFILL_CENTS: u64 = 100;
 
@@ -24,6 +26,8 @@ const MIN_REFILL_CENTS: u64 = 100;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct RefillOptions {
+    /// Whether a kiosk refills only after a view from a gateway, or the first one after an outage of its own connection.
+    pub only_in_outage: bool,
     /// The share of the account that it may deposit in one UTC day. 0 turns the policy off.
     pub max_daily_percent: u8,
     /// What always stays in the account.
@@ -39,6 +43,7 @@ pub struct RefillOptions {
 impl Default for RefillOptions {
     fn default() -> Self {
         Self {
+            only_in_outage: true,
             max_daily_percent: 50,
             min_account_cents: 0,
             max_newcomer_cents: 0,
@@ -65,6 +70,8 @@ pub(crate) struct RefillPolicy {
     record: RefillRecord,
     /// The listed proposals that it has accepted in this boot.
     accepted_ids: BTreeSet<ChannelId>,
+    /// When the first direct sync has failed since the last one that succeeded.
+    offline_since: Option<Instant>,
 }
 
 impl RefillPolicy {
@@ -78,12 +85,24 @@ impl RefillPolicy {
             Err(StoreError::Corrupt { .. }) => RefillRecord::default(),
             result => result?.unwrap_or_default(),
         };
-        Ok(Self { options, record, accepted_ids: BTreeSet::new() })
+        Ok(Self { options, record, accepted_ids: BTreeSet::new(), offline_since: None })
+    }
+
+    /// Notes the result of a direct sync. Returns whether the connection was down long enough for an outage.
+    pub fn record_connection(&mut self, now: Instant, is_online: bool) -> bool {
+        let offline_since = self.offline_since.take().unwrap_or(now);
+        self.offline_since = (!is_online).then_some(offline_since);
+        now - offline_since >= MIN_OUTAGE_DURATION
     }
 
     /// Queues the refills that are due, and returns the proposals to accept. It leaves the account the
     /// `planned` deposits of the roster, and those of the kiosk's own proposals.
-    pub fn handle_view(&mut self, engine: &mut Engine, planned: Amount) -> Vec<Opening> {
+    pub fn handle_view(
+        &mut self,
+        engine: &mut Engine,
+        planned: Amount,
+        is_outage: bool,
+    ) -> Vec<Opening> {
         let (time, account_balance) = engine.get_account();
         if time == Timestamp(0) {
             // The engine takes no time from a ledger that lacks its account. A sample would start the averages in 1970.
@@ -108,7 +127,8 @@ impl RefillPolicy {
             deposit: channel.deposits.own.0 as f64,
             daily_outflow: outflows.get_daily_cents(channel.id),
         }));
-        for (channel, cents) in channels.iter().zip(allocate_budget(&demands, budget_cents)) {
+        let refill_cents = if is_outage || !self.options.only_in_outage { budget_cents } else { 0 };
+        for (channel, cents) in channels.iter().zip(allocate_budget(&demands, refill_cents)) {
             let deposit =
                 Amount(channel.deposits.own.0 + channel.deposits.get_queued_amount().0 + cents);
             if cents >= MIN_REFILL_CENTS && engine.refill_channel(channel.id, deposit).is_ok() {

@@ -16,7 +16,10 @@ use crate::support::process::{assert_contains, wait_until};
 /// Starts a line whose node `depositor` has 80.00 in its account, with the ledger running. Returns the id of that
 /// node's channel with the next one.
 pub fn start_funded_line(node_count: usize, depositor: usize) -> (Network, String) {
-    let mut network = Network::start_line(node_count);
+    fund_node(Network::start_line(node_count), depositor)
+}
+
+fn fund_node(mut network: Network, depositor: usize) -> (Network, String) {
     network.start_ledger();
     network.run_ledger_command(&["fund", &network.nodes[depositor].get_address(), "80.00"]);
     let id = get_text(&find_channel(&network, depositor, depositor + 1)["id"]);
@@ -30,8 +33,6 @@ fn get_audit(network: &Network) -> Value {
 #[test]
 fn vendor_with_a_full_channel_sells_again_after_its_kiosk_has_refilled_it() {
     let (mut network, id) = start_funded_line(3, 1);
-    network.nodes[1]
-        .restart_with(|config| config.refills.get_or_insert_default().max_daily_percent = 0);
     network.nodes[2].kill();
     network.nodes[2].edit_config(|config| config.ledger = None);
     network.nodes[2].start();
@@ -52,9 +53,17 @@ fn vendor_with_a_full_channel_sells_again_after_its_kiosk_has_refilled_it() {
     assert_eq!(kinds.iter().filter(|kind| *kind == "deposit").count(), 3);
 }
 
+/// Starts a line whose kiosk refills by itself although it has a connection.
+fn start_line_with_refill_policy() -> (Network, String) {
+    let mut network = Network::start_line(3);
+    network.nodes[1]
+        .restart_with(|config| config.refills.get_or_insert_default().only_in_outage = false);
+    fund_node(network, 1)
+}
+
 /// Starts a line whose kiosk has emptied its channel to the vendor since its last view. Returns that channel's id.
 fn start_kiosk_with_a_due_refill() -> (Network, String) {
-    let (network, id) = start_funded_line(3, 1);
+    let (network, id) = start_line_with_refill_policy();
     network.nodes[1].run_json(&["channel", "sync"]);
     network.pay_invoice(1, 2, "100.00");
     network.wait_until_idle();
@@ -79,7 +88,7 @@ fn refused_refill_fails_although_the_kiosks_policy_replaces_it() {
 
 #[test]
 fn certified_refill_succeeds_although_the_kiosks_policy_queues_another() {
-    let (mut network, id) = start_funded_line(3, 1);
+    let (mut network, id) = start_line_with_refill_policy();
     for index in [0, 2] {
         network.nodes[index].restart_with(|config| config.gateway = Some(false));
     }

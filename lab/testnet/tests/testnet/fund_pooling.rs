@@ -20,6 +20,7 @@ const KIOSK_CHANNELS: [[NodeIndex; 2]; 3] =
     [[RELATIVE, GATEWAY], [FRIEND, GATEWAY], [GATEWAY, VENDOR]];
 const HOUR: Duration = Duration::from_secs(3600);
 const POOLING: RefillOptions = RefillOptions {
+    only_in_outage: true,
     max_daily_percent: 50,
     min_account_cents: 0,
     max_newcomer_cents: 0,

@@ -61,6 +61,19 @@ fn daily_window_lets_a_vendor_sell_four_times_its_channel_although_the_kiosks_re
 }
 
 #[test]
+fn kiosk_with_a_connection_refills_only_if_its_operator_allows_it() {
+    for (only_in_outage, expected_cents) in [(true, 10_000), (false, 5000)] {
+        let mut network =
+            start_market(RefillOptions { only_in_outage, ..RefillOptions::default() }, 10_000);
+        network.set_ledger_reachable(KIOSK, true);
+        network.advance_time(Duration::from_secs(3600));
+        network.pay_invoice(CUSTOMER, VENDOR, 9000);
+        network.advance_time(Duration::from_secs(3600));
+        assert_eq!(get_account_cents(&mut network, KIOSK), expected_cents);
+    }
+}
+
+#[test]
 fn channel_that_lasts_gets_no_refill() {
     let mut network = start_market(RefillOptions::default(), 10 * DEPOSIT_CENTS);
     sell_for_a_day(&mut network, 2000);

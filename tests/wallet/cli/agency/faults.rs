@@ -136,7 +136,8 @@ fn history_requests_of_a_long_list_wait_for_the_rate_limit() {
     node.edit_config(|it| it.api_limits.max_requests_per_s = 50.try_into().unwrap());
     wipe_store(node);
     agency.write_list(&format_absent_recipients(200));
-    agency.run("Week 1", &["--force", "--dry-run"]).expect_code(3);
+    let dry_run = agency.run("Week 1", &["--force", "--dry-run", "--json"]).expect_code(3);
+    assert_eq!(dry_run.stdout.matches("20 other recipients did not answer").count(), 180);
 }
 
 /// Starts `payment_count` repeats, which stay unfinished while the payee at `address` is absent.
