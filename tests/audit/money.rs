@@ -235,6 +235,7 @@ fn check_conservation(
 /// that the ledger has paid out at the end. A node may know of the peer's refill before its state holds it (D2).
 fn check_totals(record: &Record, findings: &mut Findings) {
     let get_deposits = |channel: &Channel| [channel.own_deposit_cents, channel.peer_deposit_cents];
+    let sum_cents = |[own, peer]: [u64; 2]| own.saturating_add(peer);
     let sampled_channels = record.samples.iter().flat_map(|sample| &sample.channels);
     let peer_deposits: HashSet<_> =
         sampled_channels.map(|it| (&it.id, it.peer, it.peer_deposit_cents)).collect();
@@ -247,7 +248,7 @@ fn check_totals(record: &Record, findings: &mut Findings) {
                 + locked_cents;
             let final_deposits = (record.accounts[sample.node].closed_channels.iter())
                 .find(|closed| closed.id == channel.id)
-                .filter(|closed| get_shares(closed).iter().sum::<u64>() == sum_deposits(closed))
+                .filter(|closed| sum_cents(get_shares(closed)) == sum_cents(get_deposits(closed)))
                 .map_or([DEPOSIT_CENTS; 2], get_deposits);
             let are_deposits_funded = (get_deposits(channel).iter().zip(final_deposits))
                 .all(|(cents, max_cents)| (DEPOSIT_CENTS..=max_cents).contains(cents));
@@ -260,10 +261,6 @@ fn check_totals(record: &Record, findings: &mut Findings) {
             });
         }
     }
-}
-
-fn sum_deposits(channel: &Channel) -> u64 {
-    channel.own_deposit_cents + channel.peer_deposit_cents
 }
 
 /// Returns the payouts of a closed channel, and the balances of any other.

@@ -191,8 +191,6 @@ fn town_with_one_intermittent_uplink_admits_newcomers_and_refills_a_vendor() {
     network.run_ledger_command(&["fund", &kiosks[2].get_address(), "150.00"]);
     kiosks[2].run_json(&["channel", "sync"]);
     kiosks.iter_mut().chain(&mut phones).chain(&mut network.nodes).for_each(Node::kill);
-    // The policy would add to the operator's refill, whose exact amount this test checks.
-    kiosks[2].edit_config(|config| config.refills.get_or_insert_default().max_daily_percent = 0);
     network.kill_ledger();
     let newcomers = ["visitor", "agency"]
         .map(|name| Node::initialize(&network.directory.path().join(name), &[&key]));
