@@ -279,7 +279,7 @@ impl LedgerSync {
             return Ok(result);
         };
         engine.handle_sync_failure();
-        self.has_ledger_key = engine.get_ledger_key().is_some();
+        self.has_ledger_key = engine.find_gateway_ledger_key().is_some();
         let may_forward = self.is_offline() && has_link && self.has_ledger_key;
         if let ApiError::LedgerUnreachable(cause) = &mut error
             && self.is_offline()

@@ -382,7 +382,7 @@ impl Uplink {
         let UplinkContext { engine, sync, peers } = context;
         let now = peers.now;
         let is_useful = sync.is_offline() && offer.announcement.signer != self.own_key;
-        let Some(ledger_key) = engine.get_ledger_key().filter(|_| is_useful) else {
+        let Some(ledger_key) = engine.find_gateway_ledger_key().filter(|_| is_useful) else {
             return Ok(false);
         };
         if self.directory.is_outdated(&offer) {

@@ -38,8 +38,8 @@ pub enum Message {
     Handshake(Handshake),
     /// Asks for the certificates of the channels between sender and receiver (S9).
     ChannelQuery,
-    /// Answers [`Message::ChannelQuery`].
-    Certificate(Box<Certificate>),
+    /// Answers [`Message::ChannelQuery`], with the receiver's endorsement of the certifier if the sender holds it (S9f).
+    Certificate(Box<Certificate>, Option<Box<Signature>>),
     /// Payee to payer: a lock for this attempt is open (P4). `signature` is of [`hash_accept`].
     Accept {
         payment_id: PaymentId,
@@ -284,6 +284,10 @@ pub struct Handshake {
     pub pages: Option<[FundingSet; 2]>,
     /// Whether the sender has not resumed.
     pub needs_snapshot: bool,
+    /// Whether the sender lacks the receiver's endorsement of the channel's certifier (S9f).
+    pub needs_endorsement: bool,
+    /// The sender's endorsement, if the receiver lacks it.
+    pub endorsement: Option<Box<Signature>>,
     /// Present with `snapshot`.
     pub clock: Option<ClockReading>,
 }

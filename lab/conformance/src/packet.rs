@@ -50,7 +50,7 @@ impl Packet {
             Message::Handshake(_) => Kind::Handshake,
             Message::HubUpdate { .. } | Message::HubHandshake(_) => Kind::Hub,
             Message::ChannelQuery => Kind::ChannelQuery,
-            Message::Certificate(_)
+            Message::Certificate(..)
             | Message::ClosedChannel(_)
             | Message::ChannelSummary(_)
             | Message::FinalRanks(_)

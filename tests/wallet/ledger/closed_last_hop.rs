@@ -98,7 +98,9 @@ fn restored_vendor_learns_a_closed_channel_from_its_peer() {
     let (mut network, link, id) = start_reserved_line();
     link.cut();
     close_last_hop(&mut network);
-    cut_off_from_ledger(&network.nodes[PAYEE]);
+    let ledger = network.nodes[RELAY].home.read_config().unwrap().ledger;
+    network.nodes[RELAY..].iter().for_each(cut_off_from_ledger);
+    network.nodes[RELAY].restart_with(|_| {});
     restore_from_phrase(&mut network, PAYEE);
     wait_until("the peer has passed the outcome on", || {
         get_figures(&network.nodes[PAYEE], ["later_payout_cents"]) == [DEPOSIT_CENTS]
@@ -108,8 +110,8 @@ fn restored_vendor_learns_a_closed_channel_from_its_peer() {
     let [balance, status] =
         ["balance", "status"].map(|command| network.nodes[PAYEE].run(&[command]));
     assert!(balance.stdout.contains("have paid 100.00 into your account"), "{}", balance.stdout);
-    assert!(status.stdout.contains("Set `ledger_key`"), "{}", status.stdout);
-    network.pin_ledger_key(PAYEE);
+    assert!(!status.stdout.contains("Set `ledger_key`"), "{}", status.stdout);
+    network.nodes[RELAY].restart_with(|config| config.ledger = ledger);
     link.set_delay(Duration::ZERO);
     send_request(&network.nodes[PAYER], "POST", &format!("/v1/reservations/{id}/close"), "{}");
     wait_for_release(&network);

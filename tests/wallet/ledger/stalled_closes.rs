@@ -89,7 +89,6 @@ fn wallet_restored_from_its_phrase_finishes_a_close_through_its_peer() {
     run_with_input(node, &["restore", "--no-ledger", "--phone"], &phrase).expect_code(0);
     node.edit_config(|restored| *restored = config);
     restart_without_ledger(node);
-    network.pin_ledger_key(2);
     wait_until("the restored wallet has its payout", || {
         find_channel(&network, 2, 1)["own_payout_cents"] == DEPOSIT_CENTS
     });

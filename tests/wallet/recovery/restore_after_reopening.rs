@@ -96,7 +96,6 @@ fn check_channel_funds((mut network, link): (Network, Link), balance_cents: i64)
     assert_only_channel_funds(&network.nodes[PAYER], balance_cents + RESERVED_CENTS);
     let ledger = network.nodes[PAYEE].home.read_config().unwrap().ledger;
     network.nodes[RELAY].restart_with(|config| config.ledger = ledger);
-    network.pin_ledger_key(PAYER);
     link.set_delay(Duration::ZERO);
     wait_until("the reservation has returned", || {
         network.nodes.iter().for_each(|node| _ = node.run(&["channel", "sync"]));

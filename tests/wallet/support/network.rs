@@ -230,12 +230,6 @@ impl Network {
         self.nodes.push(node);
     }
 
-    /// Restarts the node at `index` with the ledger's key in its configuration, so that it can use a gateway.
-    pub fn pin_ledger_key(&mut self, index: usize) {
-        let key = key_file::load(&self.directory.path().join("ledger")).unwrap().key();
-        self.nodes[index].restart_with(|config| config.ledger_key = Some(key));
-    }
-
     pub fn create_ledger_command(&self, arguments: &[&str]) -> Command {
         let mut command = create_command(&[&["ledger"], arguments].concat());
         command.arg("--data-dir").arg(self.directory.path().join("ledger"));

@@ -86,6 +86,8 @@ mod tests {
             snapshot: None,
             pages: None,
             needs_snapshot: false,
+            needs_endorsement: false,
+            endorsement: None,
         });
         Outgoing {
             receiver: Address([0; 6]),

@@ -489,7 +489,7 @@ pub(crate) fn is_channel_message(message: &Message) -> bool {
             | Handshake(_)
             | ChannelQuery
             | ChannelSummary(_)
-            | Certificate(_)
+            | Certificate(..)
             | CloseNotice(_)
             | Message::FinalRanks(_)
             | Message::ChannelAnnouncement(_)
@@ -513,7 +513,7 @@ fn may_reach_stranger(message: &Message) -> bool {
         | Message::ChannelAnnouncement(_)
         | Message::ChannelQuery
         | Message::ChannelSummary(_)
-        | Message::Certificate(_)
+        | Message::Certificate(..)
         | Message::ClosedChannel(_)
         | Message::ReceiptAck { .. }
         | Message::ReceiptQuery { .. }

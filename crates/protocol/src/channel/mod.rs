@@ -40,7 +40,7 @@ pub(crate) use snapshot::SnapshotMerge;
 
 use crate::amount::Amount;
 use crate::funding::FundingSet;
-use crate::keys::Identity;
+use crate::keys::{Identity, NodeKey};
 use crate::ledger::{Claim, Consent, LedgerStatus, ListedChannel, LockOutcome};
 use crate::lock::{AttemptId, ChannelId, Lock, ReleaseCause};
 use crate::message::{Handshake, Message};
@@ -128,7 +128,11 @@ pub(crate) struct Channel {
     pub close_intent: CloseIntent,
     /// The channel's metadata holds it.
     pub refill_request: Option<RefillRequest>,
-    /// Whether a view of this boot has shown that the ledger would reject this copy for a forged refill (D3).
+    /// The ledger key in the peer's endorsement, which the channel's metadata holds (S9f).
+    pub peer_endorsed_key: Option<NodeKey>,
+    /// Whether the peer's last handshake has asked for this end's endorsement.
+    pub peer_needs_endorsement: bool,
+    /// Whether a view of this boot has shown that the ledger would reject this copy for another ledger's refill (D3a).
     pub is_evidence_invalid: bool,
     /// What this end tells the ledger in a close. The channel list holds it (L8).
     pub consent: Option<Consent>,
@@ -200,6 +204,8 @@ impl Channel {
             copy,
             close_intent,
             refill_request: None,
+            peer_endorsed_key: None,
+            peer_needs_endorsement: false,
             is_evidence_invalid: false,
             consent: None,
             consent_since: None,
@@ -231,6 +237,19 @@ impl Channel {
             Backing::Ledger(listing) => listing,
             Backing::Hub(_) => unreachable!("hub channel {} has no listing", self.id),
         }
+    }
+
+    /// Returns the signer of the channel's certificate. A hub channel has none.
+    pub fn get_certifier(&self) -> Option<NodeKey> {
+        match &self.backing {
+            Backing::Ledger(listing) => Some(listing.certificate.signer),
+            Backing::Hub(_) => None,
+        }
+    }
+
+    /// Whether this end lacks the peer's endorsement of the certifier (S9f).
+    pub fn needs_endorsement(&self) -> bool {
+        self.peer_endorsed_key != self.get_certifier()
     }
 
     /// As [`get_listing`](Self::get_listing), for a caller that keeps the listing.
@@ -323,7 +342,7 @@ impl Channel {
     pub fn get_spendable(&self) -> Amount {
         let funding = self.iter_signed_funding_locks().map(|(_, lock)| lock.amount);
         let reserved = self.iter_uncommitted_locks().map(|lock| lock.amount).chain(funding).sum();
-        self.get_own_balance().saturating_sub(reserved)
+        self.get_own_balance().saturating_sub(self.get_withheld_refill()).saturating_sub(reserved)
     }
 
     /// This end's balance with its certified refills, less the locks of both kinds that its pending list adds.
@@ -451,6 +470,8 @@ impl Channel {
                     .map(|_| Box::new(self.copy.to_snapshot())),
                 pages,
                 needs_snapshot,
+                needs_endorsement: self.needs_endorsement(),
+                endorsement: None,
                 clock: None,
             }),
         })

@@ -21,7 +21,9 @@ impl Channel {
         nonce: BootNonce,
     ) -> OperationList {
         // The adds may spend the refill. After the close flag there are none, and the ledger pays it back (D4).
-        let refill = self.find_unapplied_refill().filter(|_| !self.own_state().is_closing);
+        let refill = self
+            .find_unapplied_refill()
+            .filter(|_| !self.own_state().is_closing && !self.has_withheld_refill());
         let mut list = Vec::from_iter(refill.map(Operation::Refill));
         for ((index, condition), resolution) in std::mem::take(&mut self.resolutions) {
             if self
@@ -76,7 +78,7 @@ impl Channel {
         if self.queued_locks.is_empty() {
             return Vec::new();
         }
-        let mut filter = self.create_queue_filter(now, self.get_signed_balance());
+        let mut filter = self.create_queue_filter(now, self.get_queue_budget());
         let (mut removed, can_propose) = (Vec::new(), self.can_propose());
         self.queued_locks.retain(|queued| {
             let result = match filter(queued.lock.amount, queued.expires_at) {
@@ -92,10 +94,15 @@ impl Channel {
 
     /// Whether operations wait for a list, and the channel can still add each queued lock.
     pub fn is_queue_viable(&self, now: Instant) -> bool {
-        let mut filter = self.create_queue_filter(now, self.get_signed_balance());
+        let mut filter = self.create_queue_filter(now, self.get_queue_budget());
         self.accepts_locks()
             && !(self.queued_locks.is_empty() && self.resolutions.is_empty())
             && self.queued_locks.iter().all(|it| filter(it.lock.amount, it.expires_at).is_ok())
+    }
+
+    /// Returns the amount that the queued ordinary locks may take in total.
+    fn get_queue_budget(&self) -> Amount {
+        self.get_signed_balance().saturating_sub(self.get_withheld_refill())
     }
 
     /// A function that admits queued locks, by amount and expiry, while `spendable` covers them.

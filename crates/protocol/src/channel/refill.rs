@@ -62,6 +62,20 @@ impl Channel {
         refill.filter(|refill| refill.total > self.own_state().get_refill_total())
     }
 
+    /// Whether this end keeps its refill out of its lists, since the resumed peer may be unable to verify it (D3b).
+    pub fn has_withheld_refill(&self) -> bool {
+        self.is_resumed && self.needs_endorsement() && self.find_unapplied_refill().is_some()
+    }
+
+    /// Returns the part of this end's balance that no lock can spend, because its refill is withheld.
+    pub(super) fn get_withheld_refill(&self) -> Amount {
+        if self.has_withheld_refill() {
+            self.get_own_balance().saturating_sub(self.own_state().balance)
+        } else {
+            Amount::ZERO
+        }
+    }
+
     /// Whether this end's copy has a refill of its own that the last view lacked, which dates that view's account.
     pub fn has_unlisted_own_refill(&self) -> bool {
         let side = self.copy.side;
@@ -75,19 +89,14 @@ impl Channel {
     }
 
     /// Whether this end's copy has a refill above `listed_totals` that `ledger_key` has not signed. Only a node that
-    /// did not know that key can have taken one.
+    /// has endorsed another ledger can have taken one.
     pub fn has_forged_refill(&self, listed_totals: [Amount; 2], ledger_key: &NodeKey) -> bool {
         (self.collect_refills().iter_above(listed_totals))
             .any(|(side, refill)| !refill.verify(ledger_key, &self.copy.opening, side))
     }
 
-    /// Whether `ledger_key` has certified every refill in the peer's `update` (D3). A restored node that does not
-    /// know that key trusts the signer from which it took the channel (S9d). A hub channel has no refill.
+    /// Whether `ledger_key` has certified every new refill in the peer's `update`. Without a key, none is valid (D3a).
     pub fn verify_refills(&self, update: &Update, ledger_key: Option<NodeKey>) -> bool {
-        let ledger_key = match &self.backing {
-            Backing::Ledger(listing) => ledger_key.or(Some(listing.certificate.signer)),
-            Backing::Hub(_) => None,
-        };
         let operations = [&update.last_list, &update.pending_list].into_iter().flatten().flatten();
         operations.filter_map(Operation::get_refill).all(|refill| {
             self.peer_state().refill.as_deref() == Some(refill)

@@ -3,6 +3,7 @@
 
 mod absence;
 mod closing;
+mod endorsements;
 mod exchange;
 mod flush;
 mod hub_reminders;
@@ -51,6 +52,8 @@ pub(super) struct ChannelSet {
     pub lock_offers: Vec<super::LockOffer>,
     /// The key of the node's ledger, which can fund only the void channels that it has certified.
     pub ledger_key: Option<NodeKey>,
+    /// See [`ChannelList::endorsed_keys`](crate::ledger::ChannelList::endorsed_keys).
+    pub endorsed_keys: BTreeSet<NodeKey>,
     /// Whether the ledger has answered a sync in this boot, so that no outcome is older than the boot.
     pub(super) has_view: bool,
     /// Whether the ledger listed the node's channels in this boot, so that none is missing (X8).
@@ -143,7 +146,9 @@ impl ChannelSet {
             session,
         );
         channel.request_transmission(Transmission::Snapshot);
-        channel.refill_request = services.get_channel_metadata(id).refill_request;
+        let metadata = services.get_channel_metadata(id);
+        channel.refill_request = metadata.refill_request;
+        channel.peer_endorsed_key = metadata.peer_endorsement.map(|it| it.ledger_key);
         channel.pending_since = Some(context.now.monotonic);
         channel.needs_fence = !services.config.has_defect(Defect::NoFence);
         if is_new {

@@ -167,6 +167,8 @@ pub enum Defect {
     RepeatRefill,
     /// An end takes its peer's refill without verifying the ledger's signature.
     TrustRefill,
+    /// A node without the ledger's key takes the refills of a certifier that it has not endorsed.
+    TrustCertifier,
     /// The ledger rejects a state that lacks a refill.
     RejectStateBeforeRefill,
     /// The ledger splits a refill that the deciding state lacks between both ends.

@@ -21,10 +21,10 @@ use super::{Defect, Effect, Scope, Services};
 use crate::amount::Amount;
 use crate::clock::{MAX_EXACT_ROUND_TRIP, SignedTime};
 use crate::credential::Credential;
-use crate::keys::NodeKey;
+use crate::keys::{NodeKey, Signature};
 use crate::ledger::{
-    AccountView, Action, Certificate, ChannelList, Consent, Fences, LedgerStatus, ListedChannel,
-    Outcome, Proposal, RecoveryReport, Signed, SyncRequest,
+    AccountView, Action, Certificate, ChannelList, Consent, Endorsement, Fences, LedgerStatus,
+    ListedChannel, Outcome, Proposal, RecoveryReport, Signed, SyncRequest,
 };
 use crate::lock::ChannelId;
 use crate::records::Activity;
@@ -103,6 +103,7 @@ impl LedgerClient {
             ..
         } = list;
         scope.channels.ledger_key = key;
+        scope.channels.endorsed_keys = list.endorsed_keys;
         let mut ids = Vec::new();
         for listing in list.channels {
             let id = load_channel(scope, listing)?;
@@ -221,7 +222,7 @@ impl LedgerClient {
             scope.channels.record_view(view.complete_peers.as_deref().filter(|_| !is_trusted));
         self.key = Some(signed.signer);
         self.is_restored &= view.complete_peers.is_some();
-        scope.channels.ledger_key = self.key;
+        scope.channels.pin_ledger_key(signed.signer);
         let signed_time =
             SignedTime { time: view.time, is_lower_bound: view.is_time_lower_bound, is_delayed };
         scope.services.clock.set_signed_time(scope.now.monotonic, signed_time);
@@ -365,7 +366,22 @@ impl LedgerClient {
             copy_nonce: self.copy_nonce,
             has_store: self.has_store,
             attestations: self.statements.attestations.clone(),
+            endorsed_keys: scope.channels.endorsed_keys.clone(),
         });
+    }
+
+    /// Stores `ledger_key` as endorsed if `signature`, which a peer has returned, is this node's (S9f).
+    pub fn handle_endorsement(
+        &self,
+        scope: &mut Scope<'_>,
+        ledger_key: NodeKey,
+        signature: Signature,
+    ) {
+        let endorsement = Endorsement { ledger_key, signature };
+        if scope.channels.record_own_endorsement(&scope.services.identity.key(), &endorsement) {
+            self.store_channel_list(scope);
+            scope.services.outbox.push(Effect::LedgerSyncNeeded);
+        }
     }
 
     /// Adds a channel that the channel list lacks, on the ledger's and this node's own signature.

@@ -271,10 +271,9 @@ impl Payee {
             return Ok(cause.map_or(Phase::Accepted { timeout: None }, Phase::Releasing));
         }
         let timeout = now + details.hold_duration;
-        let is_unusable = self.invoices.predates_channel(scope, terms, channel)
-            || scope.channels.has_unverified_spending(channel);
+        let is_too_new = self.invoices.predates_channel(scope, terms, channel);
         let cause = self.invoices.check_new_lock(scope, terms)?;
-        let cause = cause.or(is_unusable.then_some(ReleaseCause::UnknownPeer));
+        let cause = cause.or(is_too_new.then_some(ReleaseCause::UnknownPeer));
         let cause = cause.or(scope.check_deadline(lock, deadline.unwrap_or(timeout)).err());
         Ok(cause.map_or(Phase::Accepted { timeout: Some(timeout) }, Phase::Releasing))
     }

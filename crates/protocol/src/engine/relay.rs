@@ -200,8 +200,6 @@ pub(super) fn check_forward(
         Err(ReleaseCause::InvalidTerms)
     } else if forwarded.0 == 0 || hop.fee != fees.compute_fee(forwarded) {
         Err(ReleaseCause::Fee(fees))
-    } else if scope.channels.has_unverified_spending(source) {
-        Err(ReleaseCause::NoLiquidity)
     } else {
         Ok(())
     }

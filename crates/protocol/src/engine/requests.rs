@@ -373,6 +373,11 @@ impl Engine {
         self.ledger_client.get_certification().0
     }
 
+    /// Returns the key for a sync through a gateway: the pinned one, or the only one that the node has endorsed (S9f).
+    pub fn find_gateway_ledger_key(&self) -> Option<NodeKey> {
+        self.channels.find_gateway_ledger_key()
+    }
+
     /// If history was lost, the sequence of the first entry after the last gap.
     pub fn get_loss_sequence(&self) -> Option<u64> {
         self.services.history_verifier.get_loss_sequence()
@@ -418,7 +423,7 @@ impl Engine {
         self.ledger_client.prepare_sync(now, &mut self.services, &self.channels, actions)
     }
 
-    /// Encrypts `request` for a gateway. Returns `None` unless the node has pinned its ledger's key, since a gateway
+    /// Encrypts `request` for a gateway. Returns `None` unless the node knows its ledger's key, since a gateway
     /// could otherwise pose as that ledger (U1).
     pub fn seal_request(
         &mut self,
@@ -428,7 +433,7 @@ impl Engine {
         SealedRequest::seal(
             request,
             listings,
-            &self.get_ledger_key()?,
+            &self.find_gateway_ledger_key()?,
             &self.services.draw_random(),
         )
     }
@@ -439,7 +444,7 @@ impl Engine {
         answer: &SealedAnswer,
         listings: &KnownListings,
     ) -> Option<Signed<AccountView>> {
-        answer.open(&self.services.identity, &self.get_ledger_key()?, listings)
+        answer.open(&self.services.identity, &self.find_gateway_ledger_key()?, listings)
     }
 
     /// Reports that a sync did not reach the ledger. A peer that has had a final state paid out then says so (L9).

@@ -343,6 +343,8 @@ impl World {
             snapshot,
             pages: None,
             needs_snapshot: true,
+            needs_endorsement: false,
+            endorsement: None,
             clock: None,
         };
         match self.find_hub_condition(peer, node) {
@@ -356,7 +358,11 @@ impl World {
         Packet { sender, receiver, nonce, message: Shared::new(message) }
     }
 
-    fn get_opening(&self, node: NodeIndex, peer: NodeIndex) -> meshpay_protocol::state::Opening {
+    pub(super) fn get_opening(
+        &self,
+        node: NodeIndex,
+        peer: NodeIndex,
+    ) -> meshpay_protocol::state::Opening {
         let id = self.get_channel(node, peer).id;
         let listings = self.ledger.list_channels(&self.get_identity(node).key());
         let mut openings = listings.into_iter().map(|listing| listing.certificate.body.opening);

@@ -1,5 +1,7 @@
 //! Refills, and the promises about them (D1 to D5).
 
+use meshpay_protocol::Message;
+use meshpay_protocol::ledger::{Endorsement, Signed};
 use meshpay_protocol::state::{Operation, Refill};
 use meshpay_protocol::{Amount, ChannelView};
 
@@ -34,6 +36,23 @@ impl World {
     pub fn refill_channel(&mut self, ends: [NodeIndex; 2], cents: u64) {
         self.request_refill(ends, cents);
         self.sync_ledger(ends[0]);
+    }
+
+    /// Restores `peer` from its key alone. The dishonest `node` then certifies their opening with its own key, and
+    /// adds `endorsement` as that of `peer`.
+    pub fn forge_certifier(&mut self, [node, peer]: [NodeIndex; 2], endorsement: Endorsement) {
+        let (identity, opening) = (self.get_identity(node), self.get_opening(peer, node));
+        let mut listings = self.ledger.list_channels(&identity.key()).into_iter();
+        let listing = listings.find(|it| it.certificate.body.opening == opening);
+        let certificate =
+            Signed::sign(identity, listing.expect("the channel is listed").certificate.body);
+        self.make_dishonest(node);
+        self.restore_key(peer);
+        self.drop_packets();
+        let message =
+            Message::Certificate(Box::new(certificate), Some(Box::new(endorsement.signature)));
+        self.deliver_forged(node, peer, message);
+        self.deliver_all();
     }
 
     /// What the dishonest `node` may claim as its refill toward `peer`: a certificate that it has signed itself,

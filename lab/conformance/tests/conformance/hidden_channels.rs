@@ -178,7 +178,7 @@ fn old_home_refuses_no_commit_whose_lock_is_pending_on_a_channel_which_it_never_
     world.drop_packets();
     world.restore_files(BENEFICIARY);
     run_without_ledger_at_beneficiary(&mut world, |packet| {
-        !matches!(packet.get_message(), Message::Certificate(_) | Message::ClosedChannel(_))
+        !matches!(packet.get_message(), Message::Certificate(..) | Message::ClosedChannel(_))
     });
     world.deliver(&commit);
     assert_eq!(take_decision(&mut world), None);

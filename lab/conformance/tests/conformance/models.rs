@@ -107,6 +107,7 @@ mod defects {
         voucher_with_unrelated_draws_is_found: UnrelatedDraws, "lost-draws", Violation::FailedButPaid(_) | Violation::CommittedButUnpaid(_),
         repeated_debit_of_a_refill_is_found: RepeatRefill, "refill", Violation::UnrequestedRefill(0),
         unverified_refill_is_found: TrustRefill, "dishonest-depositor", Violation::TotalChanged,
+        refill_of_an_unendorsed_certifier_is_found: TrustCertifier, "dishonest-peer-of-restored-key", Violation::TotalChanged,
         rejecting_a_state_before_a_refill_is_found: RejectStateBeforeRefill, "dishonest-depositor", Violation::Wedged(_) | Violation::WrongBalance { node: 1, .. },
         sharing_an_unapplied_refill_is_found: ShareUnappliedRefill, "dishonest-peer-of-depositor", Violation::WrongBalance { node: 0, .. },
         unreturned_refill_is_found: NoRefillStatement, "ledger-loses-dishonest-refill", Violation::Wedged(_) | Violation::WrongBalance { node: 1, .. },

@@ -1,5 +1,6 @@
 //! Refills of an open channel (D1 to D5).
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,7 +8,7 @@ use meshpay_conformance::{
     DEPOSIT, Forgery, GatewayStep, Packet, REFILL_FUNDS, Setup, Status, World,
 };
 use meshpay_ledger::wire::recovery::{RecoveryStep, StatementEffect};
-use meshpay_protocol::ledger::{Action, LedgerStatus, RefillRefusal, Signed};
+use meshpay_protocol::ledger::{Action, Endorsement, LedgerStatus, RefillRefusal};
 use meshpay_protocol::limits::MAX_DAILY_REFILL_COUNT;
 use meshpay_protocol::state::{Operation, Refill};
 use meshpay_protocol::{Activity, Amount, ChannelPhase, DepositView, Lock, Message};
@@ -236,50 +237,64 @@ fn node_that_has_only_its_key_takes_a_refill() {
     assert_eq!(world.get_channel(VENDOR, KIOSK).peer_balance.0, DEPOSIT + REFILL);
 }
 
-/// Returns a line of three whose second node has only its key, and has taken the first node's refill.
-fn create_unverified_refill() -> World {
-    let mut world = create_funded_line(3);
-    world.refill_channel([VENDOR, 2], REFILL);
-    world.deliver_all();
+#[test]
+fn node_that_has_only_its_key_accepts_and_forwards_locks_that_a_refill_funds() {
+    for path in [&ENDS[..], &[KIOSK, VENDOR, 2]] {
+        let mut world = create_funded_line(3);
+        world.refill_channel([VENDOR, 2], REFILL);
+        world.deliver_all();
+        world.restore_key(VENDOR);
+        world.deliver_all();
+        // The endorsed key is in the channel list.
+        world.wipe(VENDOR);
+        world.deliver_all();
+        world.refill_channel(ENDS, REFILL);
+        let payment = world.pay(path, SALE);
+        world.deliver_all();
+        assert_eq!(world.get_status(payment), Some(Status::Saved), "{path:?}");
+        let ledger_key = world.get_engine(KIOSK).get_ledger_key();
+        assert_eq!(world.get_engine(VENDOR).find_gateway_ledger_key(), ledger_key);
+        world.assert_heals();
+    }
+}
+
+#[test]
+fn resume_omits_an_endorsement_that_the_peer_holds() {
+    for (restart, expected) in
+        [(World::reboot as fn(&mut World, usize), false), (World::wipe, true)]
+    {
+        let mut world = create_funded_line(2);
+        restart(&mut world, KIOSK);
+        let has_endorsement = Cell::new(false);
+        world.deliver_matching(|packet| {
+            let handshake = packet.get_message().get_handshake();
+            has_endorsement.update(|it| it || handshake.is_some_and(|it| it.endorsement.is_some()));
+            true
+        });
+        assert_eq!(has_endorsement.get(), expected);
+    }
+}
+
+#[test]
+fn depositor_without_an_endorsement_withholds_its_refill_until_the_peer_syncs() {
+    let mut world = create_funded_line(2);
+    world.wipe(KIOSK);
+    world.drop_packets();
     world.restore_key(VENDOR);
     world.deliver_all();
     world.refill_channel(ENDS, REFILL);
+    let pay = |world: &mut World, cents| {
+        let payment = world.pay(&ENDS, cents);
+        world.deliver_all();
+        world.get_status(payment) == Some(Status::Saved)
+    };
+    assert!(pay(&mut world, DEPOSIT - 100));
+    assert!(!pay(&mut world, 200));
+    assert_eq!(world.get_engine(VENDOR).find_gateway_ledger_key(), None);
+    world.sync_ledger(VENDOR);
     world.deliver_all();
-    world
-}
-
-#[test]
-fn node_that_has_only_its_key_takes_and_forwards_only_what_the_opening_covers() {
-    for path in [&ENDS[..], &[KIOSK, VENDOR, 2]] {
-        let mut world = create_unverified_refill();
-        let pay = |world: &mut World, cents| {
-            let payment = world.pay(path, cents);
-            world.deliver_all();
-            world.get_status(payment) == Some(Status::Saved)
-        };
-        assert!(pay(&mut world, DEPOSIT - 100));
-        assert!(!pay(&mut world, 200), "{path:?}");
-        world.sync_ledger(VENDOR);
-        assert!(pay(&mut world, 200));
-        world.assert_heals();
-    }
-}
-
-#[test]
-fn node_that_has_only_its_key_lets_no_voucher_that_a_refill_funds_pay_an_open_invoice() {
-    for has_ledger_key in [false, true] {
-        let mut world = create_unverified_refill();
-        if has_ledger_key {
-            world.sync_ledger(VENDOR);
-        }
-        world.reserve(&ENDS, SALE);
-        world.deliver_all();
-        let invoice_id = world.create_invoice(VENDOR, SALE);
-        let payment = world.pay_by_voucher(ENDS, SALE, Some(invoice_id));
-        world.deliver_all();
-        assert_eq!(world.count_sales(payment), usize::from(has_ledger_key));
-        world.assert_heals();
-    }
+    assert!(pay(&mut world, 201));
+    world.assert_heals();
 }
 
 #[test]
@@ -295,27 +310,44 @@ fn node_that_has_only_its_key_settles_a_recovered_lock_that_a_refill_funds() {
     assert_eq!(world.assert_heals(), SOLD);
 }
 
-/// The vendor has only its key, and trusts a certificate that the kiosk has signed. Returns a refill of `cents`
-/// with the kiosk's signature.
-fn create_forged_certifier(cents: u64) -> (World, Operation) {
+/// The vendor has only its key, and has taken its channel from a certificate that the kiosk has signed. `endorser`
+/// has endorsed the kiosk's key as a ledger. Returns a refill of `cents` with the kiosk's signature.
+fn create_forged_certifier(endorser: usize, cents: u64) -> (World, Operation) {
     let mut world = create_funded_line(2);
     let kiosk = world.get_identity(KIOSK).clone();
-    let agreement = world.get_ledger().list_channels(&kiosk.key()).remove(0).certificate.body;
-    let side = agreement.opening.find_side(&kiosk.key()).unwrap();
-    let refill = Refill::sign(&kiosk, &agreement.opening, side, Amount(cents));
-    world.make_dishonest(KIOSK);
-    world.restore_key(VENDOR);
-    world.drop_packets();
-    let certificate = Box::new(Signed::sign(&kiosk, agreement));
-    world.deliver_forged(KIOSK, VENDOR, Message::Certificate(certificate));
-    world.deliver_all();
-    (world, Operation::Refill(refill))
+    let opening = world.get_ledger().list_channels(&kiosk.key()).remove(0).certificate.body.opening;
+    let side = opening.find_side(&kiosk.key()).unwrap();
+    world.forge_certifier(ENDS, Endorsement::sign(world.get_identity(endorser), kiosk.key()));
+    (world, Operation::Refill(Refill::sign(&kiosk, &opening, side, Amount(cents))))
+}
+
+#[test]
+fn node_that_has_only_its_key_rejects_the_refill_of_a_certifier_that_it_has_not_endorsed() {
+    let (mut world, refill) = create_forged_certifier(KIOSK, REFILL);
+    world.deliver_forged_list(ENDS, Forgery::Concurrent, &[refill]);
+    assert_eq!(world.get_channel(VENDOR, KIOSK).peer_balance.0, DEPOSIT);
+    assert_eq!(world.get_engine(VENDOR).find_gateway_ledger_key(), None);
+}
+
+#[test]
+fn node_that_has_endorsed_two_ledgers_uses_no_gateway() {
+    let (mut world, _) = create_forged_certifier(VENDOR, REFILL);
+    assert!(world.get_engine(VENDOR).find_gateway_ledger_key().is_some());
+    let vendor = world.get_identity(VENDOR);
+    let certificate = world.get_ledger().list_channels(&vendor.key()).remove(0).certificate;
+    let signature = Box::new(Endorsement::sign(vendor, certificate.signer).signature);
+    world.deliver_forged(
+        KIOSK,
+        VENDOR,
+        Message::Certificate(Box::new(certificate), Some(signature)),
+    );
+    assert_eq!(world.get_engine(VENDOR).find_gateway_ledger_key(), None);
 }
 
 #[test]
 fn release_merges_with_a_forged_refill_that_raises_the_balance_to_the_maximum() {
     const LOCK: u64 = 10;
-    let (mut world, refill) = create_forged_certifier(Amount::MAX.0 - DEPOSIT + LOCK);
+    let (mut world, refill) = create_forged_certifier(VENDOR, Amount::MAX.0 - DEPOSIT + LOCK);
     // The vendor releases a lock whose terms it cannot read.
     let (lock, ..) = world.forge_lock(&ENDS, LOCK, 1);
     let lock =
@@ -326,8 +358,8 @@ fn release_merges_with_a_forged_refill_that_raises_the_balance_to_the_maximum() 
 }
 
 #[test]
-fn first_sync_of_a_node_that_has_only_its_key_closes_a_channel_with_a_forged_refill() {
-    let (mut world, refill) = create_forged_certifier(REFILL);
+fn first_sync_after_a_restore_closes_a_channel_with_the_refill_of_an_earlier_ledger() {
+    let (mut world, refill) = create_forged_certifier(VENDOR, REFILL);
     world.deliver_forged_list(ENDS, Forgery::Concurrent, &[refill]);
     assert_eq!(world.get_channel(VENDOR, KIOSK).peer_balance.0, DEPOSIT + REFILL);
     world.sync_ledger(VENDOR);

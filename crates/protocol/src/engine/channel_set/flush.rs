@@ -15,6 +15,7 @@ use crate::engine::{Context, Defect, Effect, Services, Topic};
 use crate::funding::FundingLock;
 use crate::limits::{MAX_HUB_LOCK_COUNT, OFF_LEDGER_MARGIN};
 use crate::lock::{ChannelId, Lock, ReleaseCause};
+use crate::message::Message;
 use crate::route::RoutedLock;
 use crate::state::Operation;
 use crate::terms::Proof;
@@ -207,8 +208,11 @@ impl ChannelSet {
                 services.trace_state(channel, StateCause::Updated);
             }
         }
+        if let Some(Message::Handshake(handshake)) = &mut message {
+            handshake.endorsement = self.sign_endorsement(services, id).map(Box::new);
+        }
         if let Some(message) = message {
-            services.send_on_channel(channel, message, topic);
+            services.send_on_channel(&self[id], message, topic);
         }
     }
 }

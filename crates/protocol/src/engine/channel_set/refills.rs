@@ -7,7 +7,7 @@ use crate::engine::{Defect, Effect, Scope, Services};
 use crate::keys::NodeKey;
 use crate::ledger::{AccountView, LedgerStatus, RefillRefusal};
 use crate::lock::ChannelId;
-use crate::message::Update;
+use crate::message::{Message, Update};
 use crate::records::Activity;
 use crate::view::Refusal;
 
@@ -54,7 +54,7 @@ impl ChannelSet {
         }
     }
 
-    /// Forces the close of each channel whose peer has forged a refill, while this node did not know `ledger_key` (D3).
+    /// Forces the close of each channel that took a refill of an earlier ledger of this node instead of `ledger_key` (D3a).
     /// The only valid state that it can still submit is the opening's.
     pub fn close_forged_channels(&mut self, ledger_key: &NodeKey) {
         let forged = self.iter().filter(|channel| {
@@ -65,23 +65,6 @@ impl ChannelSet {
             self.touch(id).is_evidence_invalid = true;
             self.close_channel(id, true).expect("the channel is known");
         }
-    }
-
-    /// Whether the peer on channel `id` has spent or locked a part of a refill that this node cannot verify, or knows
-    /// to be forged. The node then takes no new lock from it (D3b). A hub channel depends on its last hop.
-    pub fn has_unverified_spending(&self, id: ChannelId) -> bool {
-        let Some(channel) = self.get(id).filter(|channel| !channel.is_closed()) else {
-            return false;
-        };
-        if let Some(hub) = channel.get_hub() {
-            return hub.funding_channel.is_some_and(|id| self.has_unverified_spending(id));
-        }
-        channel.peer_state().balance < channel.peer_state().get_refill_total()
-            && self.ledger_key.is_none_or(|key| {
-                // The first view with the key has closed a channel with a forged refill.
-                channel.is_closing()
-                    && channel.has_forged_refill(channel.get_listing().get_refill_totals(), &key)
-            })
     }
 
     fn set_refill_request(
@@ -104,11 +87,17 @@ impl ChannelSet {
         id: ChannelId,
         update: &Update,
     ) -> bool {
-        let is_certified = self[id].verify_refills(update, self.ledger_key)
+        let channel = &self[id];
+        let signer = self.find_refill_signer(services, channel);
+        let is_certified = channel.verify_refills(update, signer)
             || services.config.has_defect(Defect::TrustRefill);
         if !is_certified {
             services
                 .reject_message("the update has a refill that this node's ledger has not signed");
+            if signer.is_none() && channel.get_certifier().is_some() {
+                // The answer returns this node's endorsement, if the peer holds it.
+                services.send_to(channel.peer().key, &[], Message::ChannelQuery, None);
+            }
         }
         is_certified
     }

@@ -23,8 +23,7 @@ enum Coverage {
     Covered(BeneficiaryStatus),
     /// They do by this store, and a claim expiry may precede the next sync. So the ledger decides (V14).
     Expiring,
-    /// This node lacks a last hop's answer, a record, a claim, the ledger's key (D3b), or the ledger's decision on
-    /// another voucher.
+    /// This node lacks a last hop's answer, a record, a claim, or the ledger's decision on another voucher.
     Undecided,
     /// Another of them has closed, and a lost copy of the store may have paid the voucher there. The
     /// funder learns that from its first hop (V16).
@@ -37,7 +36,6 @@ impl Beneficiary {
     fn check_coverage(
         &self,
         scope: &Scope<'_>,
-        payee: &Payee,
         reservation: &IncomingReservation,
         offer: &VoucherOffer,
     ) -> Result<Coverage, StoreError> {
@@ -77,18 +75,11 @@ impl Beneficiary {
         let can_ledger_decide = is_expiring
             && sum == offer.amount
             && !scope.services.config.has_defect(Defect::NoConditionalClaim);
-        // A lost store cannot have accepted a voucher for an open invoice, and may have accepted any other.
-        let lacks_ledger_key =
-            draws.iter().any(|(it, _)| scope.channels.has_unverified_spending(it.last_hop))
-                && !reservation.holds.contains(offer)
-                && (offer.to_terms(condition).invoice_id)
-                    .is_some_and(|id| payee.invoices.is_open(id, scope.now.monotonic));
         let is_decidable = others.len() == offer.other_draws.len()
             && !draws.iter().any(|(it, _)| {
                 it.provisional_voucher.is_some_and(|hash| hash != offer.hash)
                     && !scope.services.config.has_defect(Defect::VoucherBesideHeldClaim)
             })
-            && !lacks_ledger_key
             && draws.iter().all(|(it, _)| {
                 it.is_caught_up(scope.channels)
                     || can_ledger_decide && it.find_open_lock(scope.channels).is_some()
@@ -127,7 +118,7 @@ impl Beneficiary {
             }
             Payability::Payable => payee.invoices.check_new_lock(scope, &terms)?,
         };
-        let result = match (payee_cause, self.check_coverage(scope, payee, reservation, offer)?) {
+        let result = match (payee_cause, self.check_coverage(scope, reservation, offer)?) {
             (Some(cause), _) | (_, Coverage::Refused(cause)) => Err(cause),
             (_, Coverage::Undecided) => {
                 let awaits_other_draw =
@@ -177,7 +168,7 @@ impl Beneficiary {
             payee.confirm_payment(scope, Receipt { terms, signature })?;
             return Ok(Some(VoucherDecision::Paid(signature)));
         }
-        let coverage = self.check_coverage(scope, payee, reservation, offer)?;
+        let coverage = self.check_coverage(scope, reservation, offer)?;
         let payability = match payee.check_voucher(scope, &terms)? {
             Payability::Payable
                 if self.bypasses_channel_check(scope, payee, reservation, &terms) =>
