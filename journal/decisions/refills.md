@@ -29,7 +29,7 @@ Three choices removed most of the planned work:
   The dispute therefore waits, and the submission itself becomes a statement for the operator.
 - **A declared lock can spend a refill** that is in the same undelivered list, so a submission declares its refills too.
 - **A wallet that was restored without the ledger's key cannot verify a refill.** Rejecting it would stop the channel of an honest vendor at its kiosk's next refill, against promise 3.
-  The wallet trusts the channel's certifier instead, as it does for outcomes. That alone left a lying peer's gain unbounded, so the wallet [forwards nothing and takes no payment of an open invoice from such a refill](../bugs/unverified-refill.md).
+  Trusting the channel's certifier left a lying peer's gain unbounded. So each peer [returns the wallet's own signature on the ledger's key](../bugs/unverified-refill.md).
 
 A code review found two bugs in the first version. A wallet with a forged refill could never close, because the ledger rejected its only state; it now submits the opening's.
 And with two syncs on their way, a wallet kept showing a refusal after the second had got the refill.

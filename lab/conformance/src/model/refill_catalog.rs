@@ -112,18 +112,13 @@ pub(super) fn list_models() -> Vec<Model> {
             })
             .with_script(&[Refill([0, 1], REFILL), SyncLedger(0), Pay(ONE_HOP, LARGE_AMOUNT)]),
         // The peer poses as the ledger, with the restored node's endorsement of the real one.
-        create_model(
-            "dishonest-peer-of-restored-key",
-            2,
-            2,
-            &[Forgery, ForgedRefill, DiskLoss(&[1])],
-        )
-        .with_preparation(|world| {
-            fund_and_back_up(world);
-            let ledger_key = world.get_engine(1).get_ledger_key().expect("node 1 has synced");
-            world.forge_certifier([0, 1], Endorsement::sign(world.get_identity(1), ledger_key));
-        })
-        .with_script(&[Pay(&[1, 0], 10), SyncLedger(1)]),
+        create_model("dishonest-peer-of-restored-key", 2, 2, &[Forgery, ForgedRefill, Reboot])
+            .with_preparation(|world| {
+                fund_and_back_up(world);
+                let ledger_key = world.get_engine(1).get_ledger_key().expect("node 1 has synced");
+                world.forge_certifier([0, 1], Endorsement::sign(world.get_identity(1), ledger_key));
+            })
+            .with_script(&[Pay(&[1, 0], 10), SyncLedger(1)]),
         create_model("ledger-loses-refill", 2, 1, &[LedgerRestore])
             .with_preparation(spend_refill)
             .with_script(&[Close { ends: [1, 0], force: true }, SyncLedger(1), SyncLedger(0)]),
