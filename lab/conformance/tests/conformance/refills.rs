@@ -330,6 +330,15 @@ fn node_that_has_only_its_key_rejects_the_refill_of_a_certifier_that_it_has_not_
 }
 
 #[test]
+#[should_panic(expected = "the vendor has taken the refill")]
+fn restored_node_rejects_the_refill_of_an_earlier_ledger() {
+    let (mut world, refill) = create_forged_certifier(VENDOR, REFILL);
+    world.deliver_forged_list(ENDS, Forgery::Concurrent, &[refill]);
+    let peer_balance = world.get_channel(VENDOR, KIOSK).peer_balance;
+    assert_eq!(peer_balance.0, DEPOSIT, "the vendor has taken the refill");
+}
+
+#[test]
 fn node_that_has_endorsed_two_ledgers_uses_no_gateway() {
     let (mut world, _) = create_forged_certifier(VENDOR, REFILL);
     assert!(world.get_engine(VENDOR).find_gateway_ledger_key().is_some());

@@ -58,18 +58,24 @@ fn peer_carries_a_close_to_a_connection_elsewhere() {
 }
 
 #[test]
-#[should_panic(expected = "timed out waiting until the vendor has the outcome")]
 fn wallet_without_the_ledger_key_finishes_a_close_through_its_peer() {
-    close_after_restore(false);
+    close_after_restore(false, true);
+}
+
+#[test]
+#[should_panic(expected = "timed out waiting until the vendor has the outcome")]
+fn wallet_without_the_ledger_key_finishes_a_close_through_a_peer_without_its_endorsement() {
+    close_after_restore(false, false);
 }
 
 #[test]
 fn wallet_with_only_the_ledger_key_finishes_a_close_through_its_peer() {
-    close_after_restore(true);
+    close_after_restore(true, false);
 }
 
 /// The relay forces the close of a channel with a reservation, after the vendor was restored from its phrase.
-fn close_after_restore(has_ledger_key: bool) {
+/// Unless `has_endorsement`, the relay has lost its store too.
+fn close_after_restore(has_ledger_key: bool, has_endorsement: bool) {
     let mut network = Setup::create_line(3).start();
     network.open_reservation(FUNDER, VENDOR, 100);
     network.stop_node(FUNDER);
@@ -77,6 +83,10 @@ fn close_after_restore(has_ledger_key: bool) {
     let ledger_key = network.get_info(VENDOR).ledger_key.filter(|_| has_ledger_key);
     let channel_list = ChannelList { ledger_key, is_restored: true, ..ChannelList::default() };
     let disk = Disk { store: MemoryStore::default(), channel_list };
+    network.stop_node(VENDOR);
+    if !has_endorsement {
+        network.restart_node(RELAY, DiskState::Empty);
+    }
     network.restart_node(VENDOR, DiskState::Image(Box::new(disk)));
     network.wait_until("the vendor has its channel", |it| !it.list_channels(VENDOR).is_empty());
     network.set_ledger_reachable(RELAY, true);
