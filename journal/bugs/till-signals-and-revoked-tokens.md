@@ -11,7 +11,7 @@
 | A saved name followed by U+3164 or U+2800 got no warning of an imitation. | The collator compares these blank characters. | The comparison removes them. | `name_is_unverified_until_the_payee_is_saved_and_an_imitation_gets_a_warning` |
 
 **Limits.** A request that is open when the clock reaches a wrongly dated payment still shows the warning. A similar letter of another script gets no warning of an imitation, only the mark "unverified".
-A scoped token that is not revoked can use up the owner's request rate.
+Scoped tokens now share a token bucket that is separate from the owner's (`scoped_token_does_not_consume_the_owners_request_rate`), so one can still use up the rate of the others.
 
 **Scans.** In a test build, a frame of noise of 1 MiB takes 15 ms, and one of 2,500 finder patterns 6 s, during which other scans wait.
 With 100 concurrent frames of 1 MiB the node peaked at 167 MB, and two payments took 0.05 and 0.07 s.

@@ -60,7 +60,8 @@ fn build_router(wallet: Wallet, authenticator: Authenticator, limits: ApiLimits)
     let admission = Arc::new(Admission {
         authenticator,
         max_requests_per_s: limits.max_requests_per_s.get(),
-        bucket: Mutex::default(),
+        owner_bucket: Mutex::default(),
+        scoped_bucket: Mutex::default(),
     });
     routes::build_routes()
         // `admit_request` limits the body.
@@ -75,15 +76,19 @@ fn build_router(wallet: Wallet, authenticator: Authenticator, limits: ApiLimits)
 struct Admission {
     authenticator: Authenticator,
     max_requests_per_s: u32,
-    bucket: Mutex<TokenBucket>,
+    owner_bucket: Mutex<TokenBucket>,
+    /// Shared by all scoped tokens.
+    scoped_bucket: Mutex<TokenBucket>,
 }
 
 impl Admission {
     /// Admits one second of requests as a burst, of which the bucket lends the last.
-    fn check_rate(&self) -> Result<(), ErrorBody> {
+    fn check_rate(&self, privilege: Privilege) -> Result<(), ErrorBody> {
+        let bucket =
+            if privilege == Privilege::Owner { &self.owner_bucket } else { &self.scoped_bucket };
         let limit = self.max_requests_per_s;
         let (now, rate) = (Instant(0) + get_boot_time(), Rate::per_second(limit, limit - 1));
-        if self.bucket.lock().unwrap_or_else(PoisonError::into_inner).try_consume(now, rate, 1) {
+        if bucket.lock().unwrap_or_else(PoisonError::into_inner).try_consume(now, rate, 1) {
             return Ok(());
         }
         let message = format!("api_limits.max_requests_per_s = {limit} is exceeded");
@@ -136,7 +141,7 @@ async fn read_request(
     caller: &Caller,
 ) -> Result<Request, ErrorBody> {
     caller.authorize_request(&head)?;
-    admission.check_rate()?;
+    admission.check_rate(caller.get_privilege())?;
     let max_byte_count = match head.uri.path() {
         PREPARE_PATH => MAX_PREPARE_BODY_BYTES,
         JOIN_PATH => MAX_JOIN_BODY_BYTES,

@@ -1,6 +1,8 @@
 //! Tokens with a scope.
 
 use std::io::{Read, Write};
+use std::num::NonZeroU32;
+use std::time::Duration;
 
 use serde_json::json;
 
@@ -125,4 +127,28 @@ fn connections_of_a_revoked_token_do_not_exclude_the_owner() {
     node.run_json(&["token", "revoke", "till"]);
     let response = send_request(&node, "GET", "/v1/info", "");
     assert_eq!(response.status, 200, "{response:?}");
+}
+
+#[test]
+fn scoped_token_does_not_consume_the_owners_request_rate() {
+    let (node, _directory) =
+        start_single_node(|it| it.api_limits.max_requests_per_s = NonZeroU32::MIN);
+    let till = create_token(&node, "till");
+    // Refills the owner's bucket after the requests of the node's start.
+    std::thread::sleep(Duration::from_secs(1));
+    assert!((0..100).any(|_| get_info(&node, &till).status == 429));
+    let response = send_request(&node, "GET", "/v1/info", "");
+    assert_eq!(response.status, 200, "{response:?}");
+}
+
+#[test]
+#[should_panic(expected = "the revoked token is valid again")]
+fn revoked_token_stays_invalid_after_an_old_token_file_is_restored() {
+    let (node, _directory) = start_single_node(|_| {});
+    let (till, path) = (create_token(&node, "till"), node.home.get_directory().join("tokens.toml"));
+    let backup = std::fs::read(&path).unwrap();
+    node.run_json(&["token", "revoke", "till"]);
+    assert_eq!(get_info(&node, &till).status, 401);
+    std::fs::write(&path, backup).unwrap();
+    assert_eq!(get_info(&node, &till).status, 401, "the revoked token is valid again");
 }
