@@ -269,7 +269,7 @@ impl LedgerClient {
                 changed.push(*id);
             }
         }
-        scope.channels.decide_refills(scope.services, view);
+        scope.channels.decide_refills(scope.services, view, self.order.has_pending_sync(view));
         scope.channels.close_forged_channels(&signed.signer);
         scope.verify_store_by_ledger(view);
         let ledger_time = scope.services.clock.get_signed_time();

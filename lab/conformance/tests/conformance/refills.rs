@@ -136,7 +136,7 @@ fn refused_refill_does_not_apply_when_its_request_is_repeated_after_a_deposit() 
 }
 
 #[test]
-fn refusal_ends_when_a_later_sync_that_was_on_its_way_gets_the_refill() {
+fn refused_refill_stays_queued_while_a_later_sync_can_apply_it() {
     let mut world = create_funded_line(2);
     world.request_refill(ENDS, REFILL_FUNDS + 1);
     let first_index = world.send_to_gateway(KIOSK);
@@ -144,7 +144,11 @@ fn refusal_ends_when_a_later_sync_that_was_on_its_way_gets_the_refill() {
     world.apply_gateway_step(GatewayStep::Forward(first_index));
     let mut steps = world.list_gateway_steps().into_iter();
     world.apply_gateway_step(steps.find(|step| !step.is_fault()).unwrap());
-    assert_eq!(get_deposits(&world).refusal, Some(RefillRefusal::InsufficientBalance));
+    let deposits = get_deposits(&world);
+    assert_eq!(
+        (deposits.queued, deposits.refusal),
+        (Some(Amount(DEPOSIT + REFILL_FUNDS + 1)), None)
+    );
     world.fund_account(KIOSK, 1, 0);
     world.deliver_sync(0);
     world.sync_ledger(KIOSK);

@@ -169,6 +169,26 @@ fn rejected_proposal_is_not_delivered_later() {
 }
 
 #[test]
+fn refused_refill_is_not_delivered_later() {
+    let mut network = start_after_window();
+    fund_account(&mut network, RESIDENT, 5000);
+    network.set_ledger_round_trip(RESIDENT, Duration::from_millis(1500));
+    network.set_ledger_reachable(RESIDENT, true);
+    let channel = network.list_channels(RESIDENT).remove(0);
+    let deposit = channel.deposits.own.saturating_add(Amount(6000));
+    network.send_request(RESIDENT, Request::RefillChannel { id: channel.id, deposit }).unwrap();
+    network.wait_until("the refusal is reported", |network| {
+        network.list_channels(RESIDENT)[0].deposits.refusal.is_some()
+    });
+    let (id, account) = (DepositId([9; 16]), network.get_info(RESIDENT).key);
+    network.stop_node(RESIDENT);
+    network.ledger.deposit(Deposit { id, account, amount: Amount(5000) }).unwrap();
+    open_window(&mut network, GATEWAY);
+    network.advance_time(HOUR);
+    assert_eq!(network.ledger.get_balance(&account), Amount(10_000));
+}
+
+#[test]
 fn withdrawal_stays_queued_while_a_forgotten_gateway_may_hold_the_proposal() {
     let mut network = start_after_window();
     fund_account(&mut network, RESIDENT, 5000);

@@ -34,7 +34,13 @@ impl ChannelSet {
     }
 
     /// Ends each queued refill that `view` has certified or refused. The channels must have its listings.
-    pub fn decide_refills(&mut self, services: &mut Services, view: &AccountView) {
+    /// With `has_pending_sync`, the refill of an open channel can still apply, so it stays queued for another sync (D1b).
+    pub fn decide_refills(
+        &mut self,
+        services: &mut Services,
+        view: &AccountView,
+        has_pending_sync: bool,
+    ) {
         let decisions = self.iter().filter_map(|channel| {
             let request = match channel.refill_request? {
                 RefillRequest::Queued(deposit) | RefillRequest::Refused(deposit, _)
@@ -43,7 +49,12 @@ impl ChannelSet {
                     None
                 }
                 RefillRequest::Queued(deposit) => {
-                    Some(RefillRequest::Refused(deposit, find_refusal(channel, deposit, view)?))
+                    let refusal = find_refusal(channel, deposit, view)?;
+                    if has_pending_sync && *channel.get_status() == LedgerStatus::Open {
+                        services.outbox.push(Effect::LedgerSyncNeeded);
+                        return None;
+                    }
+                    Some(RefillRequest::Refused(deposit, refusal))
                 }
                 RefillRequest::Refused(..) => return None,
             };

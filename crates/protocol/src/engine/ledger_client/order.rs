@@ -30,6 +30,11 @@ impl SyncOrder {
         self.revision.is_some()
     }
 
+    /// Whether the ledger had not seen this node's highest sequence at `view`, so that a sync with it can still apply.
+    pub fn has_pending_sync(&self, view: &AccountView) -> bool {
+        view.sequence < self.sequence
+    }
+
     /// Gives `request` its sequence, the last revision and the last report, and signs it.
     pub fn sign_sync_request(
         &mut self,
