@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use meshpay_ledger::wire::{Adjustment, AdjustmentKind, Command, Deposit, DepositId};
 use meshpay_node::RefillOptions;
-use meshpay_node::api::Request;
+use meshpay_node::api::{CloseMode, Request, Response};
 use meshpay_protocol::Amount;
 use meshpay_testnet::{DEPOSIT_CENTS, DiskState, NodeIndex, Setup, TestNetwork};
 
@@ -133,4 +134,81 @@ fn kiosk_matches_a_newcomers_deposit_up_to_its_limit() {
             network.pay_invoice(CUSTOMER, VENDOR, kiosk_cents);
         }
     }
+}
+
+/// Starts `setup` without gateways, with 100.00 in the accounts of the kiosk and the vendor.
+fn start_without_gateways(mut setup: Setup) -> TestNetwork {
+    setup.configs.iter_mut().for_each(|config| config.is_gateway = false);
+    let mut network = setup.start();
+    [KIOSK, VENDOR].into_iter().for_each(|node| fund_account(&mut network, node, 10_000));
+    network
+}
+
+/// Gives the kiosk one view, and disconnects it before the ledger gets what the policy has queued.
+fn deliver_one_view(network: &mut TestNetwork) {
+    network.set_ledger_reachable(KIOSK, true);
+    network.send_request(KIOSK, Request::SyncLedger).unwrap();
+    network.set_ledger_reachable(KIOSK, false);
+}
+
+#[test]
+#[should_panic(expected = "the refused refill has reduced the daily budget")]
+fn refused_refill_does_not_count_against_the_daily_budget() {
+    let mut setup = Setup::create_line(4);
+    setup.configs[KIOSK].refills.only_in_outage = false;
+    let mut network = start_without_gateways(setup);
+    network.pay_invoice(KIOSK, VENDOR, DEPOSIT_CENTS);
+    deliver_one_view(&mut network);
+    let (account, amount) = (network.get_info(KIOSK).key, Amount(10_000));
+    let (id, kind, note) = (DepositId([8; 16]), AdjustmentKind::Withdrawal, String::new());
+    let withdrawal = Adjustment { id, account, amount, kind, note };
+    network.ledger.apply_command(Command::Adjust(withdrawal)).unwrap();
+    let channels = network.list_channels(KIOSK);
+    let queued: Amount = channels.iter().map(|it| it.deposits.get_queued_amount()).sum();
+    network.set_ledger_reachable(KIOSK, true);
+    network.wait_until("the refill is refused", |network| {
+        network.list_channels(KIOSK).iter().any(|it| it.deposits.refusal.is_some())
+    });
+
+    // Half of this account covers the same refill again.
+    let amount = Amount(2 * queued.0 + 200);
+    network.ledger.deposit(Deposit { id: DepositId([9; 16]), account, amount }).unwrap();
+    network.advance_time(Duration::from_secs(3600));
+    let refilled_cents = amount.0 - get_account_cents(&mut network, KIOSK);
+    assert!(
+        refilled_cents >= queued.0,
+        "the refused refill has reduced the daily budget: refilled_cents = {refilled_cents}, queued = {queued:?}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the withdrawn proposal has reduced the daily budget")]
+fn withdrawn_proposal_does_not_count_against_the_daily_budget() {
+    let mut setup = Setup::create(4, &[[0, 1], [1, 2]]);
+    setup.configs[KIOSK].refills.max_newcomer_cents = 5000;
+    let mut network = start_without_gateways(setup);
+    network.set_ledger_reachable(VENDOR, true);
+    let (peer, peer_deposit) = (network.get_address(KIOSK), Amount(5000));
+    let build_request = |deposit| Request::OpenChannel {
+        peer: peer.clone(),
+        deposit,
+        peer_deposit,
+        is_private: false,
+    };
+    let Ok(Response::Proposed(id)) = network.send_request(VENDOR, build_request(Amount(5000)))
+    else {
+        panic!("expected a proposal");
+    };
+    deliver_one_view(&mut network);
+    network
+        .send_request(VENDOR, Request::CloseChannel { id, mode: CloseMode::Cooperative })
+        .unwrap();
+    network.set_ledger_reachable(KIOSK, true);
+    network.advance_time(Duration::from_secs(600));
+    assert_eq!(get_account_cents(&mut network, KIOSK), 10_000);
+
+    network.send_request(VENDOR, build_request(Amount(6000))).unwrap();
+    network.advance_time(Duration::from_secs(3600));
+    let channel_count = network.list_channels(VENDOR).len();
+    assert_eq!(channel_count, 1, "the withdrawn proposal has reduced the daily budget");
 }

@@ -246,6 +246,16 @@ fn restarted_kiosk_keeps_the_directory_and_one_with_an_empty_disk_still_answers(
     assert_eq!([2, 3, 4].map(|node| status(node).state), expected_states);
 }
 
+#[test]
+#[should_panic(expected = "a running kiosk is unreachable")]
+fn kiosk_that_has_just_booted_reports_no_running_kiosk_as_unreachable() {
+    let mut network = start_line_in_storm();
+    network.restart_node(KIOSK, DiskState::Intact);
+    for member in get_town_status(&mut network, KIOSK).members {
+        assert_ne!(member.state, QueryState::Unreachable, "a running kiosk is unreachable");
+    }
+}
+
 /// The kiosk that asks has a single link, which thus carries every query and reply.
 #[test]
 #[ignore = "slow"]
