@@ -12,6 +12,7 @@ use crate::signature::verify_signature;
 pub const UNSIGNED: Signature = Signature([0; 64]);
 
 impl Binding {
+    #[cfg(feature = "interception")]
     pub fn sign(phone: &Identity, kiosk: KioskId, sequence: u32) -> Self {
         Self::sign_with_role(phone, kiosk, sequence, false)
     }
