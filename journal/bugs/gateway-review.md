@@ -9,9 +9,10 @@ Found by a code review of [the design](../decisions/ledger-over-the-mesh.md). Ea
 | Any relay of an announcement could delete its gateway. | The age in an offer is not signed. | A later announcement is at most as old as the known one. | `false_age_of_a_relayed_announcement_removes_no_gateway` |
 | A proposal was reported as rejected, and later took 60.00 from the account. | A direct sync took over a second, so a gateway got a second sync with a higher sequence. The rejection of the first did not void it. | A rejection is final only once the ledger has seen the sequence of the last forwarded sync. | `rejected_proposal_is_not_delivered_later` |
 | A withdrawal answered that nothing was sent, and removed the queued proposal that a gateway could still deliver. | The request that replaces another lost the mark that a gateway has it. | It inherits the mark. | `withdrawal_stays_queued_while_a_forgotten_gateway_may_hold_the_proposal` |
+| A proposal was reported as rejected, and a direct sync that was still running then took 60.00. | The fix above counted only forwarded syncs. | It counts every signed sync. | `rejected_proposal_is_not_applied_by_a_running_direct_sync` |
 | A refill was reported as refused, and later took 60.00 from the account. | As for the proposal, but the engine decides refills. | The refill stays queued until the ledger has seen the highest signed sequence, direct or forwarded. | `refused_refill_is_not_delivered_later` |
 
-The last fix has a cost. A failed direct sync also raises the sequence, so a node that only ever gets a gateway's stored answers shows an unaffordable refill as queued, not as refused.
+The last two fixes have a cost. A failed direct sync also raises the sequence, so a node that only ever gets a gateway's stored answers shows an unaffordable proposal or refill as queued, not as refused.
 
 **A false limit.** The promises counted the 30 days from the last answer. A gateway that passes one sync on day 29 of a dispute, and the next on day 32, makes the old state stand
 (`old_state_stands_unless_a_second_sync_arrives_within_the_window`). The text now counts from the last request that left nothing to send. The behavior is unchanged.

@@ -87,8 +87,6 @@ pub(crate) struct LedgerSync {
     viewed_at: Option<Instant>,
     /// Of the last signed sync.
     last_sequence: Option<u64>,
-    /// Of the last sync for a gateway.
-    last_forwarded_sequence: Option<u64>,
     requests: RequestQueue,
     /// The node's own answers to the proposals of the last view. The ledger ignores outdated ones.
     answers: Vec<Action>,
@@ -124,7 +122,6 @@ impl LedgerSync {
             demand_count: 0,
             viewed_at: None,
             last_sequence: None,
-            last_forwarded_sequence: None,
             requests: RequestQueue::default(),
             answers: Vec::new(),
             has_account: None,
@@ -333,7 +330,6 @@ impl LedgerSync {
     ) -> Signed<SyncRequest> {
         let (request, running) = self.sign_sync(engine, enrollment, now);
         self.requests.mark_forwarded(now);
-        self.last_forwarded_sequence = running.sequence;
         (self.forwarded, self.forward_at) = (Some(running), None);
         self.earliest_forward_at = now + MIN_FORWARDING_INTERVAL;
         request
@@ -464,9 +460,9 @@ impl LedgerSync {
         let lacks_report = view.epoch.is_some_and(|epoch| sync.reported_epoch != Some(epoch));
         let is_overtaken =
             sync.sequence < Some(view.sequence) && Some(view.sequence) <= self.last_sequence;
-        // A gateway can deliver a later sync with the same actions until the ledger has seen that sequence (U5).
-        let has_held_successor = Some(view.sequence) < self.last_forwarded_sequence
-            && sync.sequence < self.last_forwarded_sequence;
+        // A gateway or the direct connection can deliver a later sync with the same actions until the ledger has seen that sequence (U5).
+        let has_held_successor =
+            Some(view.sequence) < self.last_sequence && sync.sequence < self.last_sequence;
         let is_repeatable = lacks_report || is_overtaken || has_held_successor;
         self.requests.handle_view(&sync.requests, view, is_repeatable);
         if !view.rejections.is_empty() {

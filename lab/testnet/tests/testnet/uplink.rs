@@ -169,6 +169,26 @@ fn rejected_proposal_is_not_delivered_later() {
 }
 
 #[test]
+fn rejected_proposal_is_not_applied_by_a_running_direct_sync() {
+    let mut network = start_after_window();
+    fund_account(&mut network, RESIDENT, 5000);
+    assert_eq!(request_channel(&mut network, RESIDENT, 6000).unwrap_err(), ApiError::LedgerQueued);
+    // A direct retry starts after the gateway has stored its sync, and outlasts the gateway's answer.
+    network.set_ledger_round_trip(RESIDENT, 30 * MINUTE);
+    network.advance_time(11 * MINUTE);
+    open_window(&mut network, GATEWAY);
+    network.wait_until("the rejection is reported", |network| {
+        network.get_info(RESIDENT).queued_rejection.is_some()
+    });
+    let (id, account) = (DepositId([9; 16]), network.get_info(RESIDENT).key);
+    network.disconnect_nodes([RESIDENT, GATEWAY]);
+    network.ledger.deposit(Deposit { id, account, amount: Amount(5000) }).unwrap();
+    network.set_ledger_reachable(RESIDENT, true);
+    network.advance_time(HOUR);
+    assert_eq!(network.ledger.get_balance(&account), Amount(10_000));
+}
+
+#[test]
 fn refused_refill_is_not_delivered_later() {
     let mut network = start_after_window();
     fund_account(&mut network, RESIDENT, 5000);
