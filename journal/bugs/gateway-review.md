@@ -33,3 +33,6 @@ The likely cause of the last is the backoff of up to 10 minutes after a rejectio
 - Wrong guess: the residents' kiosk pauses its links. Two traced failures had no pause.
 - In both, that kiosk got the announcement and the offers, but neither its request nor the visitor's reached the gateway within 10 s. The kiosk between them got its answer at once.
 - Ten variants of that town on the virtual clock do not fail. The kiosk's map and its drop counts are the next things to log.
+
+**Two replaced tests, checked by a second code review.** The burst test adds four seeds, after seed 1 gave 0.747 against a limit of 0.75. Over seeds 1 to 12 the ratio has a mean of 0.818 (standard deviation 0.026)
+before the gateways and 0.817 (0.038) with them, so the test stands. The audit had allowed any deposit up to the final one, which hid a refill that nothing justified. It again requires constant totals, with the refill policy off.

@@ -1,6 +1,6 @@
 //! The checks of amounts: fees, channel totals, ledger accounts and exported histories.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 
 use meshpay_runtime::model::{Channel, ChannelPhase, Event, Payment, PaymentPart};
 
@@ -231,14 +231,7 @@ fn check_conservation(
     });
 }
 
-/// Each channel must hold exactly its deposits. A kiosk's refill raises one, at most to the deposit
-/// that the ledger has paid out at the end. A node may know of the peer's refill before its state holds it (D2).
 fn check_totals(record: &Record, findings: &mut Findings) {
-    let get_deposits = |channel: &Channel| [channel.own_deposit_cents, channel.peer_deposit_cents];
-    let sum_cents = |[own, peer]: [u64; 2]| own.saturating_add(peer);
-    let sampled_channels = record.samples.iter().flat_map(|sample| &sample.channels);
-    let peer_deposits: HashSet<_> =
-        sampled_channels.map(|it| (&it.id, it.peer, it.peer_deposit_cents)).collect();
     for sample in &record.samples {
         for channel in sample.channels.iter().filter(|it| it.phase != ChannelPhase::Closed) {
             let locked_cents: u64 = channel.locks.iter().map(|lock| lock.amount_cents).sum();
@@ -246,17 +239,7 @@ fn check_totals(record: &Record, findings: &mut Findings) {
                 + channel.peer_balance_cents
                 + channel.reserved_cents
                 + locked_cents;
-            let final_deposits = (record.accounts[sample.node].closed_channels.iter())
-                .find(|closed| closed.id == channel.id)
-                .filter(|closed| sum_cents(get_shares(closed)) == sum_cents(get_deposits(closed)))
-                .map_or([DEPOSIT_CENTS; 2], get_deposits);
-            let are_deposits_funded = (get_deposits(channel).iter().zip(final_deposits))
-                .all(|(cents, max_cents)| (DEPOSIT_CENTS..=max_cents).contains(cents));
-            let applied_cents = total_cents.saturating_sub(channel.own_deposit_cents);
-            let is_met = are_deposits_funded
-                && applied_cents <= channel.peer_deposit_cents
-                && peer_deposits.contains(&(&channel.id, channel.peer, applied_cents));
-            findings.require(Check::Agreement, is_met, || {
+            findings.require(Check::Agreement, total_cents == 2 * DEPOSIT_CENTS, || {
                 format!("node {} shows a total of {total_cents}: {channel:?}", sample.node)
             });
         }

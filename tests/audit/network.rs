@@ -70,6 +70,8 @@ impl Node {
         read_output(&mut command).unwrap();
         let mut config = home.read_config().unwrap();
         (config.fees.base_cents, config.fees.rate_ppm) = (get_base_fee_cents(index), FEE_RATE_PPM);
+        // `check_totals` requires constant deposits, and a view from a gateway would start a refill.
+        config.refills.get_or_insert_default().max_daily_percent = 0;
         home.write_config(&config).unwrap();
         let log_path = directory.join(format!("{index}.log"));
         let service =
