@@ -32,7 +32,7 @@ The proxy is deleted: `Forward`, `CloseActions`, `CloseResult`, and the freeze t
 
 ## Checks
 
-The eight `gateway-*` models run the real engine with a gateway that drops, delays, repeats, reorders and forges. Each planted defect removes one rule:
+The `gateway-*` models run the real engine with a gateway that drops, delays, repeats, reorders and forges. Each planted defect removes one rule:
 
 | defect | rule | model | violation |
 | --- | --- | --- | --- |

@@ -140,7 +140,11 @@ impl Channel {
 
     /// Whether this end of a closing channel has given no consent, and nothing needs one yet: no end forces the close or has
     /// frozen the channel, so the ledger waits without a deadline.
-    pub fn can_defer_consent(&self) -> bool {
+    /// An outgoing funding lock that has expired at `ledger_time` may need this end's state there (V14d).
+    pub fn can_defer_consent(&self, ledger_time: Timestamp) -> bool {
+        let entries = self.get_funding_set(self.copy.side).iter().filter(|(_, it)| !it.is_ended);
+        let mut outgoing =
+            entries.map(|(_, entry)| &entry.lock).chain(self.iter_uncommitted_funding_locks());
         self.is_resumed
             && self.is_closing()
             && self.consent.or(self.get_filed_consent(self.copy.side)).is_none()
@@ -149,6 +153,7 @@ impl Channel {
             && self.close_intent != CloseIntent::Unilateral
             && !self.has_close_notice
             && !self.has_unenforceable_commit
+            && outgoing.all(|lock| ledger_time < lock.condition.expiry)
     }
 
     /// The consent after a sync at `ledger_time`. `is_awaited` tells whether a lock, on this channel

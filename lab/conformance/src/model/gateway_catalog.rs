@@ -1,7 +1,7 @@
 //! Models in which syncs pass a dishonest gateway (U1 to U4).
 
 use super::Model;
-use super::steps::Fault::{DiskLoss, Forgery, Gateway, OldChannelList, Reboot};
+use super::steps::Fault::{Clock, DiskLoss, Forgery, Gateway, OldChannelList, Reboot};
 use super::steps::Request::{
     Close, CloseReservation, PassDay, PassSyncInterval, Pay, Refill, SendToGateway, SyncLedger,
     SyncOnce,
@@ -30,6 +30,14 @@ fn reopen_after_held_answer(world: &mut World) {
     commit_payment(world);
 }
 
+/// The relay has submitted an unforced close of its channel with the payee, whose committed lock is open (L9c).
+fn start_draining_close(world: &mut World) {
+    commit_payment(world);
+    world.close_channel(1, 2, false);
+    world.deliver_matching(Packet::is_channel_message);
+    world.sync_ledger(1);
+}
+
 pub(super) fn list_gateway_models() -> Vec<Model> {
     vec![
         // Two answers are outstanding while the channel is paid out, and a day passes.
@@ -51,6 +59,21 @@ pub(super) fn list_gateway_models() -> Vec<Model> {
             .with_instant_packets(|packet| packet.get_kind() != Kind::Secret)
             .with_script(&[SendToGateway(1), SendToGateway(1)])
             .with_script(&[SyncLedger(2), SyncLedger(2)]),
+        // The payee defers its consent, and the relay may force the close after that view (L9c).
+        Model::new("gateway-deferred-consent", 3, 1, &[Gateway, Reboot, Clock, DiskLoss(&[1, 2])])
+            .with_preparation(start_draining_close)
+            .with_instant_packets(|packet| !packet.involves(2))
+            .with_script(&[SendToGateway(2)])
+            .with_script(&[Close { ends: [1, 2], force: true }, SyncOnce(1)]),
+        // The same with a dishonest relay, and a view that the gateway may hold for a whole interval.
+        Model::new("gateway-deferred-forgery", 3, 1, &[Gateway, Forgery])
+            .with_preparation(|world| {
+                start_draining_close(world);
+                world.make_dishonest(1);
+            })
+            .with_instant_packets(|packet| !packet.involves(2))
+            .with_script(&[SendToGateway(2)])
+            .with_script(&[PassSyncInterval]),
         // Both channels are closed. The payee's release is held, and it may get the secret after a boot.
         Model::new("gateway-release", 3, 1, &[Gateway, Reboot, DiskLoss(&[2])])
             .with_preparation(|world| {

@@ -47,7 +47,8 @@ impl GatewayStep {
 impl World {
     /// Makes `node` sign a sync that a gateway holds. Returns its index there.
     pub fn send_to_gateway(&mut self, node: NodeIndex) -> usize {
-        let sync = self.prepare_sync(node, &[]);
+        let mut sync = self.prepare_sync(node, &[]);
+        sync.ticket.is_forwarded = true;
         self.apply_input(node, Input::PrepareSync);
         let boot_count = self.hosts[node].node.boot_count;
         self.held_syncs.push(HeldSync { node, boot_count, sync, answer: None });

@@ -81,7 +81,7 @@ impl ChannelSet {
             // A consent would freeze the channel, and its lock would need another window (L9c).
             let is_deferred = is_forwarded
                 && !is_expiring
-                && channel.can_defer_consent()
+                && channel.can_defer_consent(ledger_time)
                 && has_lock_in_grace_period(channel, ledger_time);
             let consent = if is_expiring {
                 Some(Consent::Full)
