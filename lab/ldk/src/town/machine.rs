@@ -287,7 +287,11 @@ impl Process {
             {
                 (source, None)
             }
-            Event::Reachable(_) | Event::Replied { .. } | Event::Attached | Event::StoreMap(_) | Event::Broadcast(_) => {
+            Event::Reachable(_)
+            | Event::Replied { .. }
+            | Event::Attached
+            | Event::StoreMap(_)
+            | Event::Broadcast(_) => {
                 return Ok(());
             }
             Event::Undeliverable { destination } => {
