@@ -99,3 +99,16 @@ The drain also did not end until automatic reservations were switched off by han
 ## The later days at full size
 
 The question for a borrowed machine of 32 cores: does a town of 6,300 nodes decline like the one of 315, on given and on planned channels, and do time and memory stay level over days?
+
+Both towns ran side by side on 15 threads each, at b75426a1, for 69 minutes (`storm --seed 301`, `sim --seed 1 --history none`). Neither reached its drain, so no promise was checked.
+
+| | given | planned |
+| --- | --- | --- |
+| counter payments on time, days 1 and 2, % | 82.3, 78.7 | 92.9, 91.0 |
+| the same at 315 nodes (57d1a49e; 2483ce23) | 83.1, 76.1 | 94.4, 89.8 |
+| of the affordable ones | 82.5, 79.3 | 93.2, 92.4 |
+| minutes for day 1 with the preparation, and for day 2 | 34, 31 | 24, 21 |
+| resident memory after 5 and 67 minutes, GB | 5.3, 6.3 | 4.3, 5.5 |
+
+So the first two days at full size follow the small town within 3 points. Memory grows by about half a gigabyte a day. Time is the obstacle: at these rates ten given days take over 5 hours, not the 3 to 3.5 that
+short runs had suggested. The planned town had done only half of day 3 after 22 minutes; that was not traced.
