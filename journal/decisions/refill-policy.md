@@ -32,4 +32,5 @@ The [replay](funds-on-late-days.md) shows that the residents' side binds, and th
 
 - **The policy first ran after every view.** An outside checker that takes each channel's total as fixed then reported 7,630 violations in a town with a working ledger: the kiosks had moved their accounts into channels.
   No money was lost, but an operator's books would have been as surprised. It now runs only in an outage, unless `only_in_outage` is off.
+  My first test of an outage took any view from a gateway for one. After 30 s without the ledger, the first kiosk that reconnects is the others' gateway, so that checker failed again. An outage now takes 2 minutes.
 - **Two samples were false.** A view without an account has no time, so the averages began in 1970 and the policy was nearly inert. After a disk loss, all past sales counted as one day's. A review found both.

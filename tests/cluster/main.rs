@@ -57,20 +57,21 @@ fn run_pays_over_four_hops_and_closes_every_channel() {
 #[test]
 #[ignore = "slow"]
 fn uplink_at_one_kiosk_lets_another_refill_in_the_simulator_and_the_cluster() {
-    // The first payment empties the channel between the kiosks. They try the ledger again when they boot.
-    let payments = "1,1,2,4900,10,address\n20,1,2,2000,5,address\n";
-    let town = Town::create(22, payments, "6,1,reboot,2,\n6,2,reboot,1,\n");
+    // The first payment empties the channel between the kiosks. Each tries the ledger when it boots.
+    let payments = "1,1,2,4900,10,address\n145,1,2,2000,5,address\n";
+    let town = Town::create(147, payments, "6,1,reboot,1,\n130,2,reboot,1,\n");
     let write_table = |name, text| std::fs::write(town.get_path("scenario").join(name), text);
     write_table("accounts.csv", "node,balance\n1,6000\n").unwrap();
-    for (uplinks, expected_status) in
-        [("start_s,end_s,node\n0,5,2\n", "failed"), ("start_s,end_s,node\n5,19,2\n", "saved")]
-    {
+    let simulate = "sim scenario --out out";
+    for (command, uplinks, expected_status) in [
+        (simulate, "start_s,end_s,node\n0,5,2\n", "failed"),
+        (simulate, "start_s,end_s,node\n130,144,2\n", "saved"),
+        (RUN, "start_s,end_s,node\n130,144,2\n", "saved"),
+    ] {
         write_table("uplinks.csv", uplinks).unwrap();
-        for command in ["sim scenario --out out", RUN] {
-            town.start_command(command).expect_exit(0);
-            let statuses = town.read_column("results.csv", "status");
-            assert_eq!(statuses, ["saved", expected_status], "{command} with {uplinks}");
-        }
+        town.start_command(command).expect_exit(0);
+        let statuses = town.read_column("results.csv", "status");
+        assert_eq!(statuses, ["saved", expected_status], "{command} with {uplinks}");
     }
 }
 

@@ -18,7 +18,7 @@ use self::outflow::{DAY, Outflows};
 /// The least time between two stored samples without a deposit.
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(3600);
 /// A shorter loss of the connection is no outage.
-const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(300);
+const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(120);
 /// A smaller addition is not worth a certificate.
 const MIN_REFILL_CENTS: u64 = 100;
 
@@ -26,7 +26,7 @@ const MIN_REFILL_CENTS: u64 = 100;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct RefillOptions {
-    /// Whether a kiosk refills only after a view from a gateway, or the first one after an outage of its own connection.
+    /// Whether a kiosk refills only in an outage of its own connection, and at the end of one.
     pub only_in_outage: bool,
     /// The share of the account that it may deposit in one UTC day. 0 turns the policy off.
     pub max_daily_percent: u8,
@@ -88,11 +88,9 @@ impl RefillPolicy {
         Ok(Self { options, record, accepted_ids: BTreeSet::new(), offline_since: None })
     }
 
-    /// Notes the result of a direct sync. Returns whether the connection was down long enough for an outage.
-    pub fn record_connection(&mut self, now: Instant, is_online: bool) -> bool {
-        let offline_since = self.offline_since.take().unwrap_or(now);
-        self.offline_since = (!is_online).then_some(offline_since);
-        now - offline_since >= MIN_OUTAGE_DURATION
+    /// Notes the result of a direct sync, after its view has been handled.
+    pub fn record_connection(&mut self, now: Instant, is_online: bool) {
+        self.offline_since = (!is_online).then(|| self.offline_since.unwrap_or(now));
     }
 
     /// Queues the refills that are due, and returns the proposals to accept. It leaves the account the
@@ -101,7 +99,7 @@ impl RefillPolicy {
         &mut self,
         engine: &mut Engine,
         planned: Amount,
-        is_outage: bool,
+        now: Instant,
     ) -> Vec<Opening> {
         let (time, account_balance) = engine.get_account();
         if time == Timestamp(0) {
@@ -127,6 +125,7 @@ impl RefillPolicy {
             deposit: channel.deposits.own.0 as f64,
             daily_outflow: outflows.get_daily_cents(channel.id),
         }));
+        let is_outage = self.offline_since.is_some_and(|since| now - since >= MIN_OUTAGE_DURATION);
         let refill_cents = if is_outage || !self.options.only_in_outage { budget_cents } else { 0 };
         for (channel, cents) in channels.iter().zip(allocate_budget(&demands, refill_cents)) {
             let deposit =

@@ -100,9 +100,10 @@ impl Node {
         if self.uplink.is_serving(now.monotonic) {
             self.ledger_sync.expedite_retry(now.monotonic);
         }
-        let is_outage = (self.refill_policy.as_mut())
-            .is_some_and(|it| it.record_connection(now.monotonic, self.ledger_sync.is_online()));
-        self.follow_sync(now.monotonic, result, is_outage);
+        self.follow_sync(now.monotonic, result);
+        if let Some(policy) = &mut self.refill_policy {
+            policy.record_connection(now.monotonic, self.ledger_sync.is_online());
+        }
         Ok(())
     }
 
@@ -124,27 +125,27 @@ impl Node {
         if result != SyncResult::Unanswered {
             self.uplink.record_answer(now.monotonic, answer);
         }
-        self.follow_sync(now.monotonic, result, true);
+        self.follow_sync(now.monotonic, result);
         if result == SyncResult::Applied {
             self.pool_funds(now, store);
         }
         Ok(result != SyncResult::Unanswered)
     }
 
-    fn follow_sync(&mut self, now: Instant, result: SyncResult, is_outage: bool) {
+    fn follow_sync(&mut self, now: Instant, result: SyncResult) {
         self.transport.expedite_lock_offers(&mut self.engine, now, false);
         self.transport.update_certification(&self.engine, now);
         if result == SyncResult::Applied {
             let peers = PeerView::new(now, &self.transport, &self.peers.reachability);
             self.uplink.send_hints(&self.engine, peers);
-            self.run_refill_policy(now, is_outage);
+            self.run_refill_policy(now);
         }
     }
 
-    fn run_refill_policy(&mut self, now: Instant, is_outage: bool) {
+    fn run_refill_policy(&mut self, now: Instant) {
         let Some(policy) = &mut self.refill_policy else { return };
         let planned = self.town.enrollment.sum_unopened_deposits(&self.engine);
-        for opening in policy.handle_view(&mut self.engine, planned, is_outage) {
+        for opening in policy.handle_view(&mut self.engine, planned, now) {
             self.ledger_sync.queue_request(now, None, LedgerRequest::Accept(opening));
         }
     }

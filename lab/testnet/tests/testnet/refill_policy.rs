@@ -75,6 +75,18 @@ fn kiosk_with_a_connection_refills_only_if_its_operator_allows_it() {
 }
 
 #[test]
+fn minute_without_the_ledger_causes_no_refill() {
+    let mut network = start_market(RefillOptions::default(), 10_000);
+    network.pay_invoice(CUSTOMER, VENDOR, 9000);
+    network.restart_node(KIOSK, DiskState::Intact);
+    run_window(&mut network);
+    assert_eq!(get_account_cents(&mut network, KIOSK), 10_000);
+    network.advance_time(Duration::from_secs(3600));
+    run_window(&mut network);
+    assert_eq!(get_account_cents(&mut network, KIOSK), 5000);
+}
+
+#[test]
 fn channel_that_lasts_gets_no_refill() {
     let mut network = start_market(RefillOptions::default(), 10 * DEPOSIT_CENTS);
     sell_for_a_day(&mut network, 2000);
@@ -104,6 +116,7 @@ fn refills_stay_within_the_operators_limits_across_a_reboot() {
         let mut network = start_market(options, 10_000);
         sell_for_a_day(&mut network, 9000);
         network.restart_node(KIOSK, DiskState::Intact);
+        network.advance_time(Duration::from_secs(300));
         run_window(&mut network);
         assert_eq!(get_account_cents(&mut network, KIOSK), expected_cents, "{options:?}");
     }
