@@ -92,7 +92,7 @@ The drain also did not end until automatic reservations were switched off by han
 
 - **On day 1, reach.** Over the whole first day at full size (9f7c80d5), 3,754 of 21,000 counter payments are late: 881 have an end without power, and 2,221 more have no live path of channels, and no reservation or hub paid them in time. Only 242 lack funds.
 - **From day 3 on, funds.** At 315 nodes the payments that are late for lack of funds grow from 11 of 1,050 on day 1 to 330 on day 10. A replay on shortest paths with a perfect radio funds only 56% on day 10.
-  So with these channels the target needs refills or planned channels, and no faster code.
+  So with these channels the target needs refills or planned channels, and no faster code. A [replay by maximum flow](../decisions/funds-on-late-days.md) confirms that limit.
 - **The simulator.** That day took 37 minutes on 16 threads, of which 6.6 computed on average. [Long computations at kiosks](../decisions/parallel-simulator.md#where-the-time-goes) hold up the others.
 - **A city's reboot.** At 25,000 nodes (8a74f148), after all kiosks rebooted with stored maps, 17, 27, 38, 51, 53, 62, 77 and 82% were on time in periods of 15 s. [One cause](../bugs/bindings-after-a-boot-of-the-town.md) was fixed afterwards, and the run was not repeated.
 
@@ -112,3 +112,21 @@ Both towns ran side by side on 15 threads each, at b75426a1, for 69 minutes (`st
 
 So the first two days at full size follow the small town within 3 points. Memory grows by about half a gigabyte a day. Time is the obstacle: at these rates ten given days take over 5 hours, not the 3 to 3.5 that
 short runs had suggested. The planned town had done only half of day 3 after 22 minutes; that was not traced.
+
+## The first day, with hubs first
+
+`sim --until 54060 --skip-drain --threads 24` on the same town at ad2c81d0, one run. The steps are of the saved counter payments: median, 90th and 99th percentile.
+
+| | 9f7c80d5 | ad2c81d0 |
+| --- | --- | --- |
+| **on time, %**; the limit is 95.8 | 82.1 | **85.4** |
+| late payments with an end without power | 881 | 881 |
+| with no live path, and no reservation or hub in time | 2,221 | 1,618 |
+| for lack of funds | 242 | 239 |
+| for other causes | 410 | 322 |
+| seconds until the committed attempt starts | | 0.05, 0.10, 3.6 |
+| until the vendor accepts | | 0.55, 1.2, 5.1 |
+| until the payer holds the receipt; the roofline's median is 0.74 | | 0.75, 1.5, 5.4 |
+| minutes of real time, and threads | 37 on 16 | 19 on 24 |
+
+Reach still costs the most, 7.7 points. [The loss budget](../decisions/hubs-first.md) names vendors that are cut off from all their channel peers.
