@@ -130,3 +130,8 @@ short runs had suggested. The planned town had done only half of day 3 after 22 
 | minutes of real time, and threads | 37 on 16 | 19 on 24 |
 
 Reach still costs the most, 7.7 points. [The loss budget](../decisions/hubs-first.md) names vendors that are cut off from all their channel peers.
+
+## More days at full size
+
+The question for a borrowed machine: from day 3 on, when funds run out, does the town of 6,300 nodes follow the small town, or its own replay by maximum flow, which lies 10 points higher?
+The local machine cannot spare the cores for the hours that this takes.
