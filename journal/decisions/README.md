@@ -52,6 +52,7 @@
 - [Recovery by statements, instead of an incremental repair](ledger-recovery.md)
 - [The ledger runs on Raft, and catches up after every boot](ledger-replication.md)
 - [One entry point for the ledger](ledger-state-machine.md)
+- [A commit of release 0.4 with several draws closes its last hops 14 days earlier (V16f)](legacy-draws.md)
 - [Limits are not bugs](limits-and-bugs.md)
 - [The link layer](link-layer.md)
 - [Checking the lock bound without false alarms](lock-bound-check.md)

@@ -33,4 +33,4 @@ Without the close from day 16, 22 of the 280 did for a lock without a countersig
 A payment that needs two reservations from different days and over different last hops now needs a route.
 In the first 130,000 s of the second generator's `tight`, 63.11% of 1,358 counter payments were on time with V16c and V16e, and 63.40% without (one run each, before hub channels were chosen).
 
-A voucher that 0.4 has committed keeps the first loss: `lost_commit_of_release_0_4_is_paid_although_its_draws_are_unrelated` is expected to fail.
+A voucher that 0.4 had committed kept the first loss, until [V16f](legacy-draws.md).

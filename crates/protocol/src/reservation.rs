@@ -102,9 +102,9 @@ impl ReservationId {
     }
 }
 
-/// Ends the id of every virtual channel whose vouchers must be bound (V12). Format version 2 drew
-/// these bytes at random.
-pub(crate) const BINDING_TAG: [u8; 4] = *b"bnd3";
+/// Ends the id of a virtual channel whose vouchers are bound (V12) and have related draws (V16c).
+/// Format 2 drew these bytes at random, and formats 3 and 4 had another tag.
+pub(crate) const DIRECT_TAG: [u8; 4] = *b"dir5";
 /// Ends the id of a routable condition instead (H1). Signatures cover the id, so no relay can change it.
 const ROUTABLE_TAG: [u8; 4] = *b"hub5";
 
@@ -116,7 +116,7 @@ impl FundingId {
 
     /// The id of the route `suffix` of `reservation`.
     pub fn new(reservation: ReservationId, suffix: [u8; 4]) -> Self {
-        Self::from_parts(reservation, suffix, BINDING_TAG)
+        Self::from_parts(reservation, suffix, DIRECT_TAG)
     }
 
     /// Builds the id of the route `suffix` of a `reservation` that carries a hub channel (H1).
@@ -129,7 +129,7 @@ impl FundingId {
         self.0.ends_with(&ROUTABLE_TAG)
     }
 
-    fn from_parts(reservation: ReservationId, suffix: [u8; 4], tag: [u8; 4]) -> Self {
+    pub(crate) fn from_parts(reservation: ReservationId, suffix: [u8; 4], tag: [u8; 4]) -> Self {
         let bytes = [&reservation.0[..], &suffix, &tag].concat();
         Self(std::array::from_fn(|index| bytes[index]))
     }

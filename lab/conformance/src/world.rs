@@ -300,6 +300,23 @@ impl World {
         self.reboot(node);
     }
 
+    /// Calls `run` while all nodes open and draw on reservations as release 0.4 did. Each node then reboots
+    /// with its earlier configuration, and all messages are lost.
+    pub fn run_before_upgrade(&mut self, run: impl FnOnce(&mut Self)) {
+        let saved =
+            Vec::from_iter(self.hosts.iter().map(|host| host.node.config.experiments.clone()));
+        for node in self.iter_nodes() {
+            self.reboot_with_defect(node, meshpay_protocol::Defect::LegacyReservations);
+        }
+        self.deliver_all();
+        run(self);
+        for (node, experiments) in saved.into_iter().enumerate() {
+            self.hosts[node].node.edit(|it| it.config.experiments = experiments);
+            self.reboot(node);
+        }
+        self.drop_packets();
+    }
+
     /// The effects of a boot of `node` that records its history. The world does not change.
     pub fn list_boot_effects(&self, node: NodeIndex) -> Vec<meshpay_protocol::Effect> {
         let mut copy = Node::clone(&self.hosts[node].node);

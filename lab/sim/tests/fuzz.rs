@@ -122,6 +122,17 @@ fn promises_hold_if_an_unpaid_hub_or_beneficiary_is_absent_for_months() {
     }
 }
 
+/// Every node opens and draws on reservations as release 0.4 did, and resolves them by V16f.
+#[test]
+#[ignore = "slow"]
+fn promises_hold_if_the_absent_beneficiary_has_reservations_of_release_0_4() {
+    let start = meshpay_sim::fuzz::VOUCHER_ABSENCE_SEEDS.start;
+    let settings = ["experiments.defect=legacy_reservations".parse().unwrap()];
+    let summary = search_seeds(start..start + 10, &settings, 2, |_| {}).unwrap();
+    assert!(summary.failures.is_empty(), "{:?}", summary.failures);
+    assert!(summary.coverage.sum_counts("forced close") > 0, "no lock outlasted the absence");
+}
+
 /// The seeds cut the payee's links 1 µs after the arrival of the last accept. This cut drops that accept.
 #[test]
 #[ignore = "slow"]

@@ -129,8 +129,14 @@ pub enum Defect {
     VoucherBesideHeldClaim,
     /// A beneficiary ignores the locks that the ledger shows it from its peers' filed states.
     IgnoreFiledLocks,
-    /// A funder draws on virtual channels that differ in both last hop and expiry, as release 0.4 did.
+    /// A funder draws on virtual channels that differ in both last hop and expiry.
     UnrelatedDraws,
+    /// A node opens and forwards virtual channels with the ids of release 0.4, and draws on them as that did.
+    LegacyReservations,
+    /// An offerer counts the days of a commit with several draws from the expiry of its own lock.
+    NoDrawLead,
+    /// A beneficiary leaves open the later last hop of a held claim of release 0.4.
+    NoHeldDrawClose,
     /// The ledger files a voucher's claim only on the draw for which it was submitted.
     NoDrawCompletion,
     /// The ledger omits a commit whose claim it has.

@@ -1,16 +1,31 @@
-//! Virtual channels of format 2, whose conditions hold the identity keys and whose secrets are not bound
-//! to a total. A node resolves those that are open at its upgrade, and accepts no new one (V12).
+//! Virtual channels of earlier formats. A node resolves those that are open at its upgrade.
+//!
+//! In format 2, conditions hold the identity keys and secrets are not bound to a total (V12). Up to
+//! format 4, the draws of a voucher may differ in both last hop and expiry (V16f).
 
 use meshpay_base::Address;
 
 use crate::funding::{FundingCondition, FundingId, FundingLock, OpenedCondition};
-use crate::reservation::BINDING_TAG;
-use crate::{Hop, Identity, Secret};
+use crate::reservation::DIRECT_TAG;
+use crate::{Hop, Identity, ReservationId, Secret};
+
+/// Ends the ids of formats 3 and 4.
+const BINDING_TAG: [u8; 4] = *b"bnd3";
 
 impl FundingId {
+    /// Builds the id that format 4 gave the route `suffix` of `reservation`.
+    pub(crate) fn new_v4(reservation: ReservationId, suffix: [u8; 4]) -> Self {
+        Self::from_parts(reservation, suffix, BINDING_TAG)
+    }
+
+    /// Returns whether format 4 or an earlier one made the id, so that its funder did not keep V16c.
+    pub fn is_legacy(&self) -> bool {
+        !self.0.ends_with(&DIRECT_TAG) && !self.is_routable()
+    }
+
     /// Whether only a bound claim is valid (V12). Not so if format 2 made the id.
     pub fn requires_binding(&self) -> bool {
-        self.0.ends_with(&BINDING_TAG) || self.is_routable()
+        self.0.ends_with(&BINDING_TAG) || !self.is_legacy()
     }
 }
 

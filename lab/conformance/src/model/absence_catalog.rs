@@ -11,6 +11,7 @@ use crate::{DAY, Kind, LEDGER_SYNC_INTERVAL, LIFETIME, World};
 
 const PATH: &[usize] = &[0, 1, 2];
 const DIRECT_PATH: &[usize] = &[0, 2];
+const TRIANGLE: &[[usize; 2]] = &[[0, 1], [1, 2], [0, 2]];
 
 fn back_up_all(world: &mut World) {
     world.iter_nodes().for_each(|node| world.back_up(node));
@@ -20,6 +21,11 @@ pub(super) fn list_absence_models() -> Vec<Model> {
     let lose_disk = |name| Model::new(name, 3, 1, &[DiskLoss(PATH)]).with_absences();
     let hold_claim = |name, faults| {
         Model::new(name, 3, 1, faults).with_script(&[SyncLedger(2)]).with_script(&[SyncLedger(1)])
+    };
+    let lose_legacy_draws =
+        |name| Model::new(name, 3, 1, &[Reboot]).with_channels(TRIANGLE).with_absences();
+    let hold_legacy_claim = |name, faults| {
+        Model::new(name, 3, 1, faults).with_channels(TRIANGLE).with_script(&[SyncLedger(2)])
     };
     vec![
         lose_disk("absence-after-payment").with_script(&[Pay(PATH, 10)]),
@@ -44,20 +50,42 @@ pub(super) fn list_absence_models() -> Vec<Model> {
             .with_preparation(delay_commit_past_expiry),
         // A voucher can draw on the direct reservation and a relayed one, or on the two relayed ones (V16c).
         Model::new("lost-draws", 3, 1, &[Reboot])
-            .with_channels(&[[0, 1], [1, 2], [0, 2]])
+            .with_channels(TRIANGLE)
             .with_absences()
             .with_preparation(|world| {
                 reserve_with_offsets(world, &[(DIRECT_PATH, 6, 11), (PATH, 3, 10), (PATH, 0, 5)]);
-                lose_paid_draws(world);
+                pay_draws_without_receipt(world);
+                wipe_before_late_resumes(world);
+            }),
+        // Release 0.4 drew on any two reservations (V16f).
+        lose_legacy_draws("legacy-draws").with_preparation(|world| {
+            pay_legacy_draws(world, [(DIRECT_PATH, 6, 10), (PATH, 0, 10)]);
+            wipe_before_late_resumes(world);
+        }),
+        // Without a reboot, only filed states show the locks.
+        lose_legacy_draws("legacy-filed-draws").with_preparation(|world| {
+            pay_legacy_draws(world, [(PATH, 14, 10), (DIRECT_PATH, 0, 10)]);
+            world.wipe(2);
+            world.advance_time(14 * DAY);
+            world.sync_with_honest_nodes();
+            world.drop_packets();
+        }),
+        // The beneficiary's next sync leaves such a claim at the ledger, and closes both last hops.
+        hold_legacy_claim("legacy-held-claim", &[Reboot, LostAnswer, DiskLoss(&[0, 1, 2])])
+            .with_preparation(approach_legacy_claim_expiry),
+        hold_legacy_claim("legacy-held-claim-dishonest-funder", &[ForgedVouchers(DIRECT_PATH)])
+            .with_preparation(|world| {
+                approach_legacy_claim_expiry(world);
+                world.make_dishonest(0);
             }),
         // Time passes between the reservations, and the second takes the first's expiry (V16e).
         Model::new("lost-draws-of-one-expiry", 3, 1, &[DiskLoss(&[2])])
-            .with_channels(&[[0, 1], [1, 2], [0, 2]])
+            .with_channels(TRIANGLE)
             .with_absences()
             .with_preparation(pay_with_two_draws),
         // Only the relay has the claim, so the ledger must file it on the direct draw (V16d).
         Model::new("one-redeemed-draw", 3, 1, &[Reboot])
-            .with_channels(&[[0, 1], [1, 2], [0, 2]])
+            .with_channels(TRIANGLE)
             .with_absences()
             .with_preparation(|world| {
                 pay_with_two_draws(world);
@@ -93,7 +121,7 @@ pub(super) fn list_absence_models() -> Vec<Model> {
             },
         ),
         Model::new("held-claim-two-draws", 3, 1, &[ForgedVouchers(DIRECT_PATH)])
-            .with_channels(&[[0, 1], [1, 2], [0, 2]])
+            .with_channels(TRIANGLE)
             .with_script(&[SyncLedger(1), SyncLedger(0)])
             .with_preparation(|world| {
                 hold_claim_of_two_draws(world);
@@ -137,20 +165,47 @@ fn approach_claim_expiry(world: &mut World) {
     world.drop_packets();
 }
 
-/// The beneficiary pays a commit with two draws, and loses its disk with the receipt and the claims. Both last
-/// hops have resumed since the latest expiry.
-fn lose_paid_draws(world: &mut World) {
+/// The beneficiary pays a commit with two draws, and its receipt and claims are lost in flight.
+fn pay_draws_without_receipt(world: &mut World) {
     world.pay_by_voucher([0, 2], 13, None);
     world.deliver_one(0, Kind::Funder);
     world.deliver_one(2, Kind::Beneficiary);
     world.deliver_matching(|packet| packet.sender == 0);
     world.drop_packets();
+}
+
+/// The beneficiary loses its disk. Both last hops resume after the latest expiry.
+fn wipe_before_late_resumes(world: &mut World) {
     world.wipe(2);
     world.advance_time(7 * DAY);
     for offerer in [0, 1] {
         world.sync_ledger(offerer);
         world.exchange(offerer, 2);
     }
+    world.drop_packets();
+}
+
+/// The beneficiary pays a commit of release 0.4 on `reservations` before the upgrade.
+fn pay_legacy_draws(world: &mut World, reservations: [(&[usize], u32, u64); 2]) {
+    world.run_before_upgrade(|world| {
+        reserve_with_offsets(world, &reservations);
+        pay_draws_without_receipt(world);
+    });
+}
+
+/// The rebooted beneficiary has accepted a voucher of release 0.4, and has only the ledger's copy of its commit.
+/// Its next sync is within the margin of the earlier draw's claim expiry, and before that of the direct draw.
+fn approach_legacy_claim_expiry(world: &mut World) {
+    world.run_before_upgrade(|world| {
+        reserve_with_offsets(world, &[(DIRECT_PATH, 6, 10), (PATH, 0, 10)]);
+        world.pay_by_voucher([0, 2], 13, None);
+        world.deliver_one(0, Kind::Funder);
+        world.deliver_one(2, Kind::Beneficiary);
+    });
+    world.pass_sync_interval();
+    world.pass_sync_interval();
+    world.advance_time(3 * DAY);
+    world.back_up(2);
     world.drop_packets();
 }
 

@@ -1,8 +1,8 @@
-//! A voucher with several draws whose beneficiary loses its disk (V16c, V16d).
+//! A voucher with several draws whose beneficiary loses its disk (V16c to V16f).
 
 use meshpay_conformance::{DAY, Kind, LIFETIME, NodeIndex, Setup, Status, World};
-use meshpay_protocol::Defect;
 use meshpay_protocol::ledger::Action;
+use meshpay_protocol::{ChannelPhase, Defect};
 
 use crate::PAYMENT;
 use crate::filed_commits::run_partition;
@@ -32,8 +32,23 @@ fn create_with_two_reservations(
     offset_days: u32,
     is_countersigned: bool,
 ) -> World {
-    let mut world = World::new(&Setup::build_graph(&[[0, 1], [1, 2], ENDS]));
-    world.reserve(&FUNDING_PATH, CAPACITY);
+    let mut world = create_triangle();
+    reserve_twice(&mut world, [&FUNDING_PATH, later_path], offset_days, is_countersigned);
+    world
+}
+
+fn create_triangle() -> World {
+    World::new(&Setup::build_graph(&[[0, 1], [1, 2], ENDS]))
+}
+
+/// As [`create_with_two_reservations`], along any two paths of `world`.
+fn reserve_twice(
+    world: &mut World,
+    [earlier_path, later_path]: [&[NodeIndex]; 2],
+    offset_days: u32,
+    is_countersigned: bool,
+) {
+    world.reserve(earlier_path, CAPACITY);
     world.deliver_all();
     world.set_clock_offset(FUNDER, (offset_days * DAY).as_secs().cast_signed());
     world.reserve(later_path, CAPACITY);
@@ -42,7 +57,6 @@ fn create_with_two_reservations(
         is_countersigned || (packet.sender, packet.receiver) != (BENEFICIARY, RELAY)
     });
     world.drop_packets();
-    world
 }
 
 /// The beneficiary shows the sale, and its receipt and claims are lost in flight.
@@ -99,9 +113,8 @@ fn lost_commit_is_paid_although_its_draws_expire_on_different_days() {
     }
 }
 
-/// Both last hops resume after the disk loss and the expiry, and the beneficiary then reboots.
+/// The beneficiary loses its disk. Both last hops resume after the expiry, and the beneficiary then reboots.
 fn assert_paid_after_late_resumes(mut world: World) {
-    pay_without_receipt(&mut world);
     world.wipe(BENEFICIARY);
     world.advance_time(7 * DAY);
     for offerer in [FUNDER, RELAY] {
@@ -114,17 +127,58 @@ fn assert_paid_after_late_resumes(mut world: World) {
 
 #[test]
 fn lost_commit_is_paid_over_two_last_hops_with_one_expiry() {
-    assert_paid_after_late_resumes(create_with_two_reservations(&ENDS, 0, true));
+    let mut world = create_with_two_reservations(&ENDS, 0, true);
+    pay_without_receipt(&mut world);
+    assert_paid_after_late_resumes(world);
 }
 
-/// A known issue (`journal/decisions/related-draws.md`).
+/// The beneficiary has shown the sale of a voucher of release 0.4. Its draw along the second of `paths`
+/// expires `offset_days` after the other.
+fn create_with_legacy_sale(paths: [&[NodeIndex]; 2], offset_days: u32) -> World {
+    let mut world = create_triangle();
+    world.run_before_upgrade(|world| {
+        reserve_twice(world, paths, offset_days, true);
+        pay_without_receipt(world);
+    });
+    world
+}
+
 #[test]
-#[should_panic(expected = "FailedButPaid")]
 fn lost_commit_of_release_0_4_is_paid_although_its_draws_are_unrelated() {
-    let mut world = create_with_two_reservations(&ENDS, 6, true);
-    world.reboot_with_defect(FUNDER, Defect::UnrelatedDraws);
+    assert_paid_after_late_resumes(create_with_legacy_sale([&FUNDING_PATH, &ENDS], 6));
+}
+
+#[test]
+fn lost_commit_of_release_0_4_is_paid_although_only_filed_states_show_its_locks() {
+    for paths in [[&FUNDING_PATH[..], &ENDS], [&ENDS, &FUNDING_PATH]] {
+        let mut world = create_with_legacy_sale(paths, 14);
+        world.wipe(BENEFICIARY);
+        assert_paid_after_each_partition(&world);
+    }
+}
+
+#[test]
+fn relay_forwards_no_new_lock_of_release_0_4() {
+    let mut world = create_triangle();
+    world.reboot_with_defect(FUNDER, Defect::LegacyReservations);
     world.deliver_all();
-    assert_paid_after_late_resumes(world);
+    world.reserve(&FUNDING_PATH, CAPACITY);
+    world.deliver_all();
+    assert_eq!(world.list_funding_locks(RELAY, BENEFICIARY), []);
+    assert_eq!(world.assert_heals(), [0, 0, 0]);
+}
+
+/// A request is built with the time of the previous sync, at which the later lock had not expired.
+#[test]
+fn offerer_without_a_signature_closes_in_its_first_sync_from_day_16() {
+    let mut world = create_with_two_reservations(&FUNDING_PATH, 14, false);
+    pay_without_receipt(&mut world);
+    world.advance_time(13 * DAY);
+    [FUNDER, RELAY].into_iter().for_each(|node| world.sync_ledger(node));
+    assert_eq!(world.get_channel(RELAY, BENEFICIARY).phase, ChannelPhase::Open);
+    world.advance_time(29 * DAY);
+    world.send_one_sync(RELAY, true);
+    assert_ne!(world.get_channel(RELAY, BENEFICIARY).phase, ChannelPhase::Open);
 }
 
 /// The beneficiary has redeemed only the draw at the relay.

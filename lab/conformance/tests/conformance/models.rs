@@ -105,6 +105,8 @@ mod defects {
         missing_hub_filing_is_found: NoHubFiling, "hub-absence", Violation::WrongBalance { .. },
         trusting_a_recovered_ledgers_list_is_found: TrustRecoveredList, "recovery-ends-without-payee", Violation::WrongBalance { .. } | Violation::WrongHoldings { .. } | Violation::FailedButPaid(_),
         voucher_with_unrelated_draws_is_found: UnrelatedDraws, "lost-draws", Violation::FailedButPaid(_) | Violation::CommittedButUnpaid(_),
+        late_close_by_the_offerer_of_a_legacy_draw_is_found: NoDrawLead, "legacy-filed-draws", Violation::FailedButPaid(_) | Violation::CommittedButUnpaid(_),
+        late_close_by_the_beneficiary_of_a_legacy_draw_is_found: NoHeldDrawClose, "legacy-draws", Violation::FailedButPaid(_) | Violation::CommittedButUnpaid(_),
         repeated_debit_of_a_refill_is_found: RepeatRefill, "refill", Violation::UnrequestedRefill(0),
         unverified_refill_is_found: TrustRefill, "dishonest-depositor", Violation::TotalChanged,
         refill_of_an_unendorsed_certifier_is_found: TrustCertifier, "dishonest-peer-of-restored-key", Violation::TotalChanged,

@@ -9,7 +9,7 @@ use meshpay_base::Timestamp;
 use crate::amount::Amount;
 use crate::channel::Channel;
 use crate::engine::channel_set::ChannelSet;
-use crate::engine::{Effect, Services};
+use crate::engine::{Defect, Effect, Services};
 use crate::funding::{FundingCondition, FundingLock};
 use crate::ledger::{AccountView, Action, FiledLock, FundingFilings};
 use crate::limits::{CLAIM_PERIOD, MAX_EXPIRY_DISTANCE, OFF_LEDGER_MARGIN};
@@ -80,13 +80,23 @@ impl QueryCursor {
     }
 }
 
-/// An open outgoing funding lock that has expired, and whose receiver may be its beneficiary.
+/// An open outgoing funding lock that has expired or has a lead, and whose receiver may be its beneficiary.
 struct WatchedLock<'a> {
     channel: &'a Channel,
     lock: &'a FundingLock,
     total: Amount,
     /// Its index, if the newest state that the peer has signed holds it.
     signed_index: Option<u64>,
+}
+
+impl WatchedLock<'_> {
+    /// Returns by how much a commit with several draws brings this lock's days forward, since another draw
+    /// may expire that much earlier. That draw's filed state shows this lock only if it is signed (V16c),
+    /// and in a voucher of an earlier release it may have another last hop (V16f).
+    fn get_lead(&self) -> Duration {
+        let has_lead = self.signed_index.is_none() || self.lock.condition.id.is_legacy();
+        if has_lead { MAX_EXPIRY_DISTANCE } else { Duration::ZERO }
+    }
 }
 
 impl ChannelSet {
@@ -107,7 +117,7 @@ impl ChannelSet {
             }))
         });
         locks.filter(move |it| {
-            it.lock.condition.expiry <= time && may_be_last_hop(it.channel, it.lock)
+            it.lock.condition.expiry <= time + it.get_lead() && may_be_last_hop(it.channel, it.lock)
         })
     }
 
@@ -133,7 +143,8 @@ impl ChannelSet {
         view: &AccountView,
     ) -> BTreeSet<ChannelId> {
         let (filings, conditions) = (&view.funding_filings, self.list_watched_conditions(time));
-        if self.commit_queries.advance(&conditions, filings, (time, LOCK_FILING_DELAY)) {
+        let min_age = LOCK_FILING_DELAY - MAX_EXPIRY_DISTANCE;
+        if self.commit_queries.advance(&conditions, filings, (time, min_age)) {
             services.outbox.push(Effect::LedgerSyncNeeded);
         }
         let offers =
@@ -144,15 +155,16 @@ impl ChannelSet {
             self.get(*id).is_some_and(|it| it.own_state().funding.get_open(*index).is_some())
         });
         let mut due_ids = BTreeSet::new();
-        for WatchedLock { channel, lock, total, signed_index } in self.iter_watched_locks(time) {
+        for watched in self.iter_watched_locks(time) {
+            let WatchedLock { channel, lock, total, signed_index } = watched;
             let condition = lock.condition;
             let Some(offer) = offers.get(&condition).filter(|it| it.total > total) else {
                 continue;
             };
-            // No filed state shows an unsigned lock, and another draw on this channel may expire earlier.
-            let is_urgent = signed_index.is_none() && !offer.other_draws.is_empty();
-            let lead = if is_urgent { MAX_EXPIRY_DISTANCE } else { Duration::ZERO };
-            if time + lead < condition.expiry + LOCK_FILING_DELAY {
+            let has_lead =
+                !offer.other_draws.is_empty() && !services.config.has_defect(Defect::NoDrawLead);
+            let time = if has_lead { time + watched.get_lead() } else { time };
+            if time < condition.expiry + LOCK_FILING_DELAY {
                 continue;
             }
             // A held claim needs the payout by the claim expiry. L4 would close a funder's channel later.

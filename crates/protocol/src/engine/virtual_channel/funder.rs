@@ -64,7 +64,7 @@ pub(super) struct Funder {
     /// The reservations of an earlier boot whose beneficiary has not answered in this one (V13).
     queries: BTreeSet<ReservationKey>,
     unacknowledged_receipts: BTreeMap<PaymentId, returned_receipts::UnacknowledgedReceipt>,
-    /// Whether [`Defect::UnrelatedDraws`] is set.
+    /// Whether [`Defect::UnrelatedDraws`] or [`Defect::LegacyReservations`] is set.
     allows_unrelated_draws: bool,
 }
 
@@ -228,7 +228,8 @@ impl Funder {
             .iter()
             .filter(|it| !it.condition.is_routable() || it.phase == Phase::Opening);
         let queries = queried.map(Reservation::get_key).collect();
-        let allows_unrelated_draws = scope.services.config.has_defect(Defect::UnrelatedDraws);
+        let allows_unrelated_draws = scope.services.config.has_defect(Defect::UnrelatedDraws)
+            || scope.services.config.has_defect(Defect::LegacyReservations);
         let mut funder = Self { reservations, queries, allows_unrelated_draws, ..Self::default() };
         for key in funder.queries.iter().copied() {
             scope.services.history_verifier.expect_source(Source::Beneficiary(key));
@@ -272,6 +273,9 @@ impl Funder {
         let fields = CompactCondition {
             id: match order.is_routable {
                 true => FundingId::new_routable(order.id, scope.services.draw_random()),
+                false if scope.services.config.has_defect(Defect::LegacyReservations) => {
+                    FundingId::new_v4(order.id, scope.services.draw_random())
+                }
                 false => FundingId::new(order.id, scope.services.draw_random()),
             },
             capacity: order.capacity,

@@ -72,7 +72,10 @@ fn forward_lock(scope: &mut Scope<'_>, location: LockReference, incoming: &Fundi
             .channels
             .iter_funding_locks(&incoming.condition)
             .any(|it| !it.is_outgoing && it.location.channel != location.channel);
-        if has_loop || outgoing.amount < outgoing.condition.capacity {
+        // A commit on such a lock could close the next channel early (V16f).
+        let is_legacy = incoming.condition.id.is_legacy()
+            && !scope.services.config.has_defect(Defect::LegacyReservations);
+        if has_loop || is_legacy || outgoing.amount < outgoing.condition.capacity {
             return Err(ReleaseCause::InvalidTerms);
         }
         scope.offer_funding_lock(hop.node, Arc::new(outgoing))

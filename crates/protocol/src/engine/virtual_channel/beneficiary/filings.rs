@@ -135,13 +135,24 @@ impl Beneficiary {
         Ok(())
     }
 
-    /// The last hops that L4 closes for a lock which only a filed state shows.
+    /// The last hops that L4 closes for a lock which only a filed state shows, and those whose payout a held
+    /// claim of an earlier release needs before their own margin (V16f).
     pub fn list_expiring_last_hops(&self, scope: &Scope<'_>) -> BTreeSet<ChannelId> {
         let expiring = self
             .reservations
             .iter()
             .filter(|it| it.status != BeneficiaryStatus::Closed && it.is_expiring(scope.services));
-        expiring.filter_map(|it| Some(it.find_filed_lock(scope.channels)?.channel)).collect()
+        let filed = expiring.filter_map(|it| it.find_filed_lock(scope.channels));
+        let held = self.iter_filings(scope.channels).flat_map(|filing| match filing {
+            Action::FileAllClaims { claims, last_hops }
+                if claims.iter().any(|(condition, _)| condition.id.is_legacy())
+                    && !scope.services.config.has_defect(Defect::NoHeldDrawClose) =>
+            {
+                last_hops
+            }
+            _ => Vec::new(),
+        });
+        filed.chain(held.map(|lock| lock.location)).map(|location| location.channel).collect()
     }
 
     /// Takes the filings in `view` as if each funder had sent them, with its close request if that is due.
