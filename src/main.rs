@@ -8,7 +8,6 @@ mod demo;
 mod emulator;
 mod ledger;
 mod money_table;
-mod names;
 mod node;
 mod planning;
 mod scenario;

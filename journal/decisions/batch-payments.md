@@ -34,3 +34,18 @@ The reader is that of the scenarios. Of 62 variants of one file, 43 gave the sam
 and 12 were refused with the cause. None was misread. `1.2505E+03` is refused, since that format drops digits. The
 reader takes rows above the header for titles, which would silently drop recipients after a sort, so the addresses in
 the file are counted too.
+
+## One implementation for the command, the API and the bindings
+
+The logic was in the command, and an app could not pay a list. Only the last option was built.
+
+| Option | Why not |
+| --- | --- |
+| The command sends the list to a new route | The run would end with the node. Today it outlives a restart, writes its result file before the first payment, and knows every row's status at Ctrl-C. |
+| A job in the node, with an id and a stored state | It would be a second record of who is paid, which a restore could set back. |
+| The logic is generic over eight calls to a node | Chosen. The command makes them over HTTP as before, and the route and the bindings make them on the wallet handle. |
+
+Inside the node's process a run has its own thread. Its checks parse every address, derive up to 1,000 legacy ids for each
+recovered payment, and use files, none of which may hold up the thread that forwards frames. Runs of all three interfaces
+share the lock and the lists of planned rows in the home, so a mistyped name is refused across them. An app's home has no
+token file to lock, and gets `pay-all.lock`.

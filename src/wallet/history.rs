@@ -2,7 +2,7 @@
 
 use std::io;
 use std::ops::Range;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use meshpay_base::Address;
 use meshpay_daemon::{Client, ClientError};
@@ -21,9 +21,6 @@ use crate::console::ignore_broken_pipe;
 const PAGE_SIZE: usize = HistoryQuery::MAX_LIMIT;
 /// How often the export tries to read the balance between two equal ends of the history.
 const SNAPSHOT_ATTEMPT_COUNT: usize = 10;
-/// How long a node that has just started gets to learn from its peers that its store is old.
-pub(super) const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(10);
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct HistoryArgs {
@@ -72,37 +69,6 @@ pub(super) async fn show_history(context: &Context, args: HistoryArgs) -> anyhow
         context.printer.print_note(&format!("Older entries: add --before {before}"));
     }
     Ok(Outcome::Success)
-}
-
-/// Repeats `read` until `is_verified` holds for its result, or [`VERIFICATION_TIMEOUT`] has passed.
-pub async fn wait_for_verification<T>(
-    read: impl AsyncFn() -> Result<T, ClientError>,
-    is_verified: impl Fn(&T) -> bool,
-) -> Result<T, ClientError> {
-    let start = Instant::now();
-    loop {
-        let value = read().await?;
-        if is_verified(&value) || start.elapsed() > VERIFICATION_TIMEOUT {
-            return Ok(value);
-        }
-        tokio::time::sleep(POLL_INTERVAL).await;
-    }
-}
-
-/// Calls `handle_entry` for every entry of the history, newest first.
-pub async fn for_each_entry(
-    client: &Client,
-    mut handle_entry: impl FnMut(HistoryEntry),
-) -> Result<(), ClientError> {
-    let mut before = None;
-    loop {
-        let page = client.list_history(before, PAGE_SIZE).await?;
-        page.entries.into_iter().for_each(&mut handle_entry);
-        before = page.next_before;
-        if before.is_none() {
-            return Ok(());
-        }
-    }
 }
 
 fn describe_entry(entry: &HistoryEntry, payees: &Payees) -> [String; 6] {

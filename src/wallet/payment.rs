@@ -1,14 +1,12 @@
 //! `pay`, and a payment in other commands.
 
-use std::collections::HashSet;
 use std::time::Duration;
 
 use meshpay_daemon::{Client, ClientError};
-use meshpay_protocol::{NodeKey, PaymentId};
-use meshpay_runtime::clock::get_system_time;
+use meshpay_protocol::PaymentId;
+use meshpay_runtime::client::{get_unix_ms, send_payment};
 use meshpay_runtime::model::{
-    ErrorBody, ErrorCode, Failure, PayRequest, PayeeRecord, Payment, PaymentStatus, Wait,
-    format_amount,
+    ErrorBody, ErrorCode, Failure, PayRequest, Payment, PaymentStatus, Wait, format_amount,
 };
 use serde_json::json;
 
@@ -20,10 +18,6 @@ use crate::console::print_diagnostic;
 
 /// How long `pay` waits past the deadline for a node that does not answer.
 const PAY_RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
-/// The shortest timeout that the node accepts.
-pub(super) const MIN_TIMEOUT: Duration = Duration::from_secs(1);
-/// How much of a command's queries is not deducted if that would leave less than [`MIN_TIMEOUT`].
-const QUERY_TOLERANCE: Duration = Duration::from_millis(500);
 
 /// The limits of one payment.
 #[derive(clap::Args)]
@@ -140,65 +134,6 @@ pub(super) async fn pay_target(context: &Context, args: PayArgs) -> anyhow::Resu
         ))),
         Err(error) => Err(error.into()),
     }
-}
-
-pub(super) fn get_unix_ms() -> u64 {
-    get_system_time().as_millis() as u64
-}
-
-/// Sends `request`, whose `sent_at_ms` may precede other calls to the node.
-async fn send_dated_request(client: &Client, request: PayRequest) -> Result<Payment, ClientError> {
-    let max_delay = request.get_timeout().saturating_sub(MIN_TIMEOUT);
-    let sent_at_ms = request.sent_at_ms.map(Duration::from_millis).map(|start| {
-        let sent_at = get_system_time().saturating_sub(max_delay);
-        sent_at.clamp(start, start + QUERY_TOLERANCE).as_millis() as u64
-    });
-    client.pay_with_repeats(PayRequest { sent_at_ms, ..request }).await
-}
-
-/// Pays `request`. With `force` it also pays if neither end can tell whether its id has paid before.
-/// Whatever either end does know comes first, so `force` hides no earlier payment.
-pub(super) async fn send_payment(
-    client: &Client,
-    mut request: PayRequest,
-    force: bool,
-) -> Result<Payment, ClientError> {
-    request.sent_at_ms.get_or_insert_with(get_unix_ms);
-    let payment = send_dated_request(client, request.clone()).await?;
-    if force && payment.status == PaymentStatus::Unknown {
-        return send_dated_request(client, PayRequest { is_first: true, ..request }).await;
-    }
-    Ok(payment)
-}
-
-/// Asks `payee` which payments it has had from this wallet. The wait counts against the timeout of `request`.
-pub(super) async fn fetch_payee_records(
-    client: &Client,
-    request: &mut PayRequest,
-    payee: NodeKey,
-) -> Result<Vec<PayeeRecord>, ClientError> {
-    request.sent_at_ms.get_or_insert_with(get_unix_ms);
-    client.list_payee_records(payee, request.get_timeout()).await
-}
-
-/// As [`send_payment`] with `force`, for a payment that release 0.2 may have made with one of
-/// `legacy_ids` in lost history. Its payee cannot relate those to the id of `request`, and so must
-/// first list its `records`.
-pub(super) async fn send_unverified_payment(
-    client: &Client,
-    request: PayRequest,
-    records: &[PayeeRecord],
-    legacy_ids: impl Iterator<Item = PaymentId>,
-) -> Result<Payment, ClientError> {
-    let paid_ids = HashSet::<_>::from_iter(records.iter().map(|record| record.id));
-    for id in legacy_ids.take_while(|_| !paid_ids.is_empty()).filter(|id| paid_ids.contains(id)) {
-        let repeat = PayRequest { id, is_repeat: true, ..request.clone() };
-        let payment = send_dated_request(client, repeat).await?;
-        if payment.status != PaymentStatus::Failed {
-            return Ok(payment);
-        }
-    }
-    send_payment(client, request, true).await
 }
 
 /// Reports that a request was refused because this wallet has the `earlier` payment of its invoice.

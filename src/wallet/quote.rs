@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use meshpay_protocol::text::Target;
+use meshpay_runtime::client::MIN_TIMEOUT;
 use meshpay_runtime::model::{PayRequest, Quote, QuoteRequest, format_amount};
 
 use super::output::format_field;
-use super::payment::{MIN_TIMEOUT, describe_failure};
+use super::payment::describe_failure;
 use super::{Context, Outcome};
 use crate::console::print_diagnostic;
 

@@ -5,17 +5,17 @@ use std::time::{Duration, Instant};
 use anyhow::bail;
 use meshpay_daemon::{Client, ClientError};
 use meshpay_protocol::{PaymentId, Receipt};
+use meshpay_runtime::client::{
+    VERIFICATION_TIMEOUT, fetch_payee_records, get_unix_ms, send_payment, send_unverified_payment,
+    wait_for_verification,
+};
 use meshpay_runtime::model::{
     ErrorBody, ErrorCode, HistoryKind, HistoryState, PayRequest, PaymentStatus, Refund,
     iter_legacy_payment_ids,
 };
 
-use super::history::{VERIFICATION_TIMEOUT, wait_for_verification};
 use super::payee::Payees;
-use super::payment::{
-    PaymentLimits, fetch_payee_records, get_unix_ms, report_payment, send_payment,
-    send_unverified_payment,
-};
+use super::payment::{PaymentLimits, report_payment};
 use super::{Context, Outcome};
 
 const EARLIER_REFUND_NOTE: &str = "This payment has a refund already:";
@@ -47,7 +47,7 @@ pub(super) async fn refund_payment(context: &Context, args: RefundArgs) -> anyho
     };
     let pay_client = args.limits.create_client(context)?;
     let verification_client = context.create_client(VERIFICATION_TIMEOUT)?;
-    let read = async || {
+    let read = async || -> Result<_, ClientError> {
         let history = client.get_info().await?.known_channel_history;
         let refund = if args.force {
             pay_client

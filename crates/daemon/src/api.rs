@@ -36,6 +36,9 @@ const MAX_BODY_BYTES: usize = 8 << 10;
 const PREPARE_PATH: &str = "/v1/prepare";
 /// Fits the most past purchases, each with the longest address.
 const MAX_PREPARE_BODY_BYTES: usize = 5 << 20;
+const BATCH_PATH: &str = "/v1/batches";
+/// Fits the most recipients, each with the longest address.
+const MAX_BATCH_BODY_BYTES: usize = 5 << 20;
 const JOIN_PATH: &str = "/v1/town/join";
 /// Fits the ids of the most channels.
 const MAX_JOIN_BODY_BYTES: usize = 128 << 10;
@@ -144,6 +147,7 @@ async fn read_request(
     admission.check_rate(caller.get_privilege())?;
     let max_byte_count = match head.uri.path() {
         PREPARE_PATH => MAX_PREPARE_BODY_BYTES,
+        BATCH_PATH => MAX_BATCH_BODY_BYTES,
         JOIN_PATH => MAX_JOIN_BODY_BYTES,
         SCAN_PATH => crate::qr::MAX_FRAME_SIDE_PIXELS.pow(2),
         _ => MAX_BODY_BYTES,

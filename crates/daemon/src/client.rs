@@ -12,6 +12,7 @@ use hyper_util::client::legacy::Client as HttpClient;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use meshpay_protocol::{ChannelId, InvoiceId, NodeKey, PaymentId, ReservationId};
+use meshpay_runtime::client::CallError;
 use meshpay_runtime::clock::{get_boot_time, get_system_time};
 use meshpay_runtime::model::*;
 use meshpay_runtime::{Home, HomeError};
@@ -63,6 +64,19 @@ impl ClientError {
             self,
             Self::Disconnected(_) | Self::Api(ErrorBody { code: ErrorCode::Interrupted, .. })
         )
+    }
+}
+
+impl CallError for ClientError {
+    fn to_body(&self) -> ErrorBody {
+        match self {
+            Self::Api(body) => body.clone(),
+            Self::Disconnected(_) => ErrorBody::new(ErrorCode::Interrupted, self),
+            Self::NotRunning(_) => ErrorBody::new(ErrorCode::Unavailable, self),
+            Self::Home(_) | Self::InvalidResponse(_) => {
+                ErrorBody::new(ErrorCode::InvalidRequest, self)
+            }
+        }
     }
 }
 
@@ -575,6 +589,50 @@ impl Client {
         } else {
             format!("no node is running: start it with `meshpay node --home {directory}`")
         })
+    }
+}
+
+impl meshpay_runtime::client::WalletClient for Client {
+    type Error = ClientError;
+
+    async fn get_info(&self) -> Result<Info, ClientError> {
+        Client::get_info(self).await
+    }
+
+    async fn get_funds(&self) -> Result<Funds, ClientError> {
+        Client::get_funds(self).await
+    }
+
+    async fn list_active_payments(&self) -> Result<Vec<Payment>, ClientError> {
+        Client::list_active_payments(self).await
+    }
+
+    async fn list_history(
+        &self,
+        before: Option<u64>,
+        limit: usize,
+    ) -> Result<HistoryPage, ClientError> {
+        Client::list_history(self, before, limit).await
+    }
+
+    async fn get_known_channel_history(&self, payee: NodeKey) -> Result<HistoryState, ClientError> {
+        Client::get_known_channel_history(self, payee).await
+    }
+
+    async fn list_payee_records(
+        &self,
+        payee: NodeKey,
+        timeout: Duration,
+    ) -> Result<Vec<PayeeRecord>, ClientError> {
+        Client::list_payee_records(self, payee, timeout).await
+    }
+
+    async fn create_quote(&self, request: QuoteRequest) -> Result<Quote, ClientError> {
+        Client::create_quote(self, &request).await
+    }
+
+    async fn create_payment(&self, request: PayRequest) -> Result<Payment, ClientError> {
+        self.pay_with_repeats(request).await
     }
 }
 

@@ -202,6 +202,7 @@ export_operations! {
     cancel_invoice(id: InvoiceId) -> Invoice;
     decode_target(request: TextRequest) -> Target;
     create_payment(request: PayRequest) -> Payment;
+    pay_batch(request: BatchRequest) -> BatchResult;
     get_payment(id: PaymentId, query: WaitQuery) -> Payment;
     list_active_payments() -> Vec<Payment>;
     cancel_payment(id: PaymentId) -> Payment;

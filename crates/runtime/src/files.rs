@@ -20,7 +20,7 @@ const MAX_FILE_BYTES: u64 = 64 << 20;
 pub(crate) const LOCK_FILE: &str = "home.lock";
 /// How long to wait for the lock of a process that is exiting, or of a client that probes it.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
-const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
+pub(crate) const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Exclusive use of a file or a directory, until the value is dropped or the process ends.
 #[derive(Debug)]

@@ -4,8 +4,10 @@
 //! [`EmbeddedNode`] runs a node on a thread of its own. [`NodeRuntime`] runs one in the caller's
 //! tokio runtime. Both give a [`Wallet`]. `docs/guide/embedding.md` is the manual.
 
+pub mod batch;
 #[cfg(feature = "uniffi")]
 mod bindings;
+pub mod client;
 pub mod clock;
 mod config;
 mod copy_marker;
@@ -19,6 +21,7 @@ pub mod link;
 mod list_owner;
 mod metrics;
 pub mod model;
+mod names;
 mod payees;
 mod phrase;
 pub mod qr;
@@ -35,6 +38,7 @@ pub use history_log::{HistoryLine, check_history_log};
 pub use home::{Home, HomeError, Seed, read_channel_list};
 pub use ledger_addresses::LedgerAddresses;
 pub use list_owner::has_other_owner;
+pub use names::fold_name;
 pub use payees::{AddressBook, PayeeError};
 pub use phrase::{PhraseError, decode_recovery_phrase, encode_recovery_phrase};
 pub use runtime::{NodeRuntime, RunError};

@@ -2,6 +2,7 @@
 //! They are a stable format of their own, converted from the
 //! node's types. Amounts are cents, and times are seconds since the Unix epoch.
 
+mod batch;
 mod channel;
 mod failure;
 mod funds;
@@ -22,6 +23,10 @@ mod takings;
 mod town;
 mod verdict;
 
+pub use batch::{
+    BatchFailure, BatchRecipient, BatchRequest, BatchResult, BatchRow, BatchRowStatus,
+    BatchSummary, BatchTotal,
+};
 pub use channel::{
     Channel, ChannelPhase, CloseChannelRequest, Lock, LockWait, OpenChannelRequest,
     OpenChannelResponse,

@@ -1,5 +1,6 @@
 //! The typed handle of a node. The HTTP API and the bindings are thin layers on it.
 
+mod batches;
 mod channels;
 mod funds;
 mod history;
@@ -24,7 +25,7 @@ use std::time::Duration;
 use meshpay_base::Instant;
 use meshpay_node::api::{NodeInfo, Request, Response, WalletEvent};
 use meshpay_protocol::limits::MAX_TIMEOUT;
-use tokio::sync::{Mutex, mpsc};
+use tokio::sync::{Mutex, Semaphore, mpsc};
 
 use self::history_index::HistoryIndex;
 use self::name::OwnName;
@@ -55,6 +56,9 @@ use call_node;
 #[derive(Clone)]
 pub struct Wallet {
     handle: Arc<NodeHandle>,
+    home: Home,
+    /// One permit for each batch that may run.
+    batch_slots: Arc<Semaphore>,
     address_book: AddressBook,
     own_name: OwnName,
     payee_queues: PayeeQueues,
@@ -82,6 +86,8 @@ impl Wallet {
     pub(crate) fn new(handle: Arc<NodeHandle>, home: &Home) -> Self {
         Self {
             handle,
+            home: home.clone(),
+            batch_slots: Arc::new(Semaphore::new(batches::MAX_RUN_COUNT)),
             address_book: AddressBook::new(home),
             own_name: OwnName::load(home),
             payee_queues: PayeeQueues::default(),

@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use meshpay_protocol::text::Contact;
+use meshpay_runtime::fold_name;
 
-use crate::names::fold_name;
 use crate::wallet::output::escape_cell;
 
 pub const FILE_NAME: &str = "addresses.csv";

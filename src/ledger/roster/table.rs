@@ -9,9 +9,9 @@ use meshpay_ledger::limits::MAX_NAME_BYTES;
 use meshpay_ledger::provision::ChannelPlan;
 use meshpay_protocol::text::Contact;
 use meshpay_protocol::{Amount, NodeKey};
+use meshpay_runtime::fold_name;
 
 use crate::money_table::{Columns, read_money_table};
-use crate::names::fold_name;
 
 const COLUMNS: Columns<4> = Columns {
     required: &["name"],

@@ -8,12 +8,12 @@ use meshpay_base::NodeKind;
 use meshpay_protocol::ledger::LedgerStatus;
 use meshpay_protocol::text::Contact;
 use meshpay_protocol::{Identity, NodeKey};
+use meshpay_runtime::fold_name;
 use meshpay_runtime::{Home, Seed, read_channel_list};
 use rayon::prelude::*;
 
 use super::register::Register;
 use super::table::{Member, derive_directory_name};
-use crate::names::fold_name;
 
 pub struct Wallet {
     pub contact: Contact,

@@ -1,11 +1,9 @@
 //! Reads the spreadsheet of a batch.
 
-use std::collections::HashMap;
 use std::path::Path;
 
 use anyhow::ensure;
-use meshpay_protocol::NodeKey;
-use meshpay_protocol::text::Contact;
+use meshpay_runtime::batch::{Recipient, RecipientList};
 use meshpay_runtime::model::format_amount;
 use meshpay_table::{quote_text, read_text};
 
@@ -22,14 +20,6 @@ const COLUMNS: Columns<1> = Columns {
     amounts: ["amount"],
 };
 
-pub struct Recipient {
-    /// For display only; may be empty.
-    pub name: String,
-    pub address: String,
-    pub key: NodeKey,
-    pub amount_cents: u64,
-}
-
 /// Returns the rows of `path`, which must add up to `total_cents` if that is given. Any invalid row is an error, so
 /// that nobody is skipped unnoticed.
 pub fn read_recipients(
@@ -37,27 +27,13 @@ pub fn read_recipients(
     path: &Path,
     total_cents: Option<u64>,
 ) -> anyhow::Result<Vec<Recipient>> {
-    let (mut recipients, mut indices) = (Vec::<Recipient>::new(), HashMap::new());
+    let mut list = RecipientList::default();
     let text = read_text(path)?;
     let unread_texts = parse_money_table(path, &text, &COLUMNS, |row, [amount]| {
         let [name, address] = ["name", "address"].map(|it| row.get_text(it));
-        let contact: Contact =
-            address.parse().map_err(|cause| format!("address is {address:.20?}: {cause}"))?;
-        let amount_cents = amount.0;
-        if amount_cents == 0 {
-            return Err(format!("amount is {:.20?}: expected more than 0", row.get_text("amount")));
-        }
-        if let Some(index) = indices.insert(contact.key, recipients.len()) {
-            return Err(format!(
-                "the address is the wallet of recipient {} ({:?}) again; merge the two rows",
-                index + 1,
-                recipients[index].name
-            ));
-        }
-        let (name, address) = (name.to_owned(), contact.to_string());
-        recipients.push(Recipient { name, address, key: contact.key, amount_cents });
-        Ok(())
+        list.add_recipient(name, address, amount.0)
     })?;
+    let (sum_cents, recipients) = (list.sum_cents(), list.into_recipients());
     // An address in a title or in an ignored column is a recipient that would be skipped.
     let address_count = text.to_ascii_lowercase().matches("mpa1q").count();
     ensure!(
@@ -67,7 +43,6 @@ pub fn read_recipients(
         path.display(),
         recipients.len()
     );
-    let sum_cents = recipients.iter().map(|it| it.amount_cents).fold(0, u64::saturating_add);
     let sum = format_amount(sum_cents);
     if let Some(total_cents) = total_cents {
         ensure!(

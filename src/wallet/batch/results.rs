@@ -8,107 +8,69 @@ use anyhow::{Context as _, bail, ensure};
 use meshpay_daemon::Client;
 use meshpay_platform::directory::sync_parent_directory;
 use meshpay_protocol::PaymentId;
-use meshpay_runtime::model::{Wait, format_amount};
+use meshpay_runtime::batch::{
+    BatchEvent, Forecast, MAX_FAILURE_COUNT, Recipient, Status, summarize_rows,
+};
+use meshpay_runtime::model::{
+    BatchRow, BatchSummary, BatchTotal, Wait, format_amount, get_variant_name,
+};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tempfile::NamedTempFile;
 
-use super::forecast::{Forecast, MAX_FAILURE_COUNT};
-use super::recipients::Recipient;
-use super::status::Status;
+use crate::console::print_diagnostic;
 use crate::wallet::output::{escape_cell, escape_text, format_field, format_table};
 use crate::wallet::{Context, Outcome};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 
-#[derive(Clone, Copy, Default, Serialize)]
-struct Total {
-    count: usize,
-    amount_cents: u64,
+/// Returns what a run would try to pay, without fees.
+fn sum_due_cents(summary: &BatchSummary) -> u64 {
+    summary.due.amount_cents + summary.failed.amount_cents
 }
 
-#[derive(Default, Serialize)]
-pub struct Summary {
-    paid: Total,
-    failed: Total,
-    /// Not final, or not known.
-    running: Total,
-    /// Not tried yet.
-    due: Total,
-    fee_cents: u64,
-    /// Recipients whose payment has another amount than the file has now.
-    changed_amount_count: usize,
+pub fn get_outcome(summary: &BatchSummary) -> Outcome {
+    match (summary.running.count, sum_due_cents(summary)) {
+        (0, 0) => Outcome::Success,
+        (0, _) => Outcome::Negative,
+        _ => Outcome::Undecided,
+    }
 }
 
-impl Summary {
-    pub fn count(recipients: &[Recipient], statuses: &[Status]) -> Self {
-        let mut summary = Self::default();
-        for (recipient, status) in recipients.iter().zip(statuses) {
-            let amount_cents = status.get_amount_cents(recipient);
-            summary.changed_amount_count += usize::from(amount_cents != recipient.amount_cents);
-            let total = match status {
-                Status::Due { failure: None, .. } => &mut summary.due,
-                Status::Due { .. } => &mut summary.failed,
-                Status::Running { .. } => &mut summary.running,
-                Status::Paid { fee_cents, .. } => {
-                    summary.fee_cents += fee_cents.unwrap_or(0);
-                    &mut summary.paid
-                }
-            };
-            total.count += 1;
-            total.amount_cents += amount_cents;
-        }
-        summary
-    }
-
-    /// Returns what a run would try to pay, without fees.
-    pub fn get_due_cents(&self) -> u64 {
-        self.due.amount_cents + self.failed.amount_cents
-    }
-
-    pub fn get_outcome(&self) -> Outcome {
-        match (self.running.count, self.get_due_cents()) {
-            (0, 0) => Outcome::Success,
-            (0, _) => Outcome::Negative,
-            _ => Outcome::Undecided,
-        }
-    }
-
-    fn describe(&self) -> Vec<String> {
-        let totals = [
-            ("Paid", self.paid),
-            ("Failed", self.failed),
-            ("Running", self.running),
-            ("Due", self.due),
-        ];
-        let describe_total = |(label, Total { count, amount_cents })| {
-            let noun = if count == 1 { "recipient" } else { "recipients" };
-            (count > 0).then(|| {
-                format_field(label, format!("{} to {count} {noun}", format_amount(amount_cents)))
-            })
-        };
-        let mut lines: Vec<String> = totals.into_iter().filter_map(describe_total).collect();
-        lines.extend(
-            (self.fee_cents > 0).then(|| format_field("Fees", format_amount(self.fee_cents))),
-        );
-        lines.extend((self.changed_amount_count > 0).then(|| {
-            format!(
-                "warning: the file's amount has changed for {} of the recipients since their \
+fn describe_summary(summary: &BatchSummary) -> Vec<String> {
+    let totals = [
+        ("Paid", summary.paid),
+        ("Failed", summary.failed),
+        ("Running", summary.running),
+        ("Due", summary.due),
+    ];
+    let describe_total = |(label, BatchTotal { count, amount_cents })| {
+        let noun = if count == 1 { "recipient" } else { "recipients" };
+        (count > 0).then(|| {
+            format_field(label, format!("{} to {count} {noun}", format_amount(amount_cents)))
+        })
+    };
+    let mut lines: Vec<String> = totals.into_iter().filter_map(describe_total).collect();
+    lines.extend(
+        (summary.fee_cents > 0).then(|| format_field("Fees", format_amount(summary.fee_cents))),
+    );
+    lines.extend((summary.changed_amount_count > 0).then(|| {
+        format!(
+            "warning: the file's amount has changed for {} of the recipients since their \
                  payment. Pay any difference in another batch.",
-                self.changed_amount_count
-            )
-        }));
-        lines
-    }
+            summary.changed_amount_count
+        )
+    }));
+    lines
 }
 
 /// One line of the result file. Its first three columns are those of the input.
-#[derive(Default, Serialize)]
+#[derive(Serialize)]
 struct Row {
     name: String,
     address: String,
     amount: String,
-    status: &'static str,
+    status: String,
     fee: Option<String>,
     note: Option<String>,
     payment_id: Option<PaymentId>,
@@ -117,23 +79,20 @@ struct Row {
 
 impl Row {
     fn describe(recipient: &Recipient, status: &Status) -> Self {
-        let amount_cents = status.get_amount_cents(recipient);
-        let row = Self {
+        let BatchRow {
+            address, amount_cents, status, payment_id, fee_cents, receipt, failure, ..
+        } = status.describe_row(recipient);
+        let change = (amount_cents != recipient.amount_cents)
+            .then(|| format!("The file now says {}.", format_amount(recipient.amount_cents)));
+        Self {
             name: escape_cell(&recipient.name),
-            address: recipient.address.clone(),
+            address,
             amount: format_amount(amount_cents),
-            note: (amount_cents != recipient.amount_cents)
-                .then(|| format!("The file now says {}.", format_amount(recipient.amount_cents))),
-            ..Self::default()
-        };
-        match status {
-            Status::Due { failure: None, .. } => Self { status: "due", ..row },
-            Status::Due { failure, .. } => Self { status: "failed", note: failure.clone(), ..row },
-            Status::Running { id, .. } => Self { status: "running", payment_id: Some(*id), ..row },
-            Status::Paid { id, fee_cents, receipt, .. } => {
-                let (fee, receipt) = (fee_cents.map(format_amount), receipt.clone());
-                Self { status: "paid", payment_id: Some(*id), fee, receipt, ..row }
-            }
+            status: get_variant_name(status),
+            fee: fee_cents.map(format_amount),
+            note: failure.map(|failure| failure.message).or(change),
+            payment_id,
+            receipt,
         }
     }
 }
@@ -228,9 +187,9 @@ pub fn print_plan(
     context: &Context,
     recipients: &[Recipient],
     statuses: &[Status],
-    summary: &Summary,
     Forecast { failures, doubts, .. }: &Forecast,
 ) -> anyhow::Result<()> {
+    let summary = &summarize_rows(recipients, statuses);
     let failed = recipients.iter().filter_map(|it| Some((it, failures.get(&it.key)?)));
     let causes = Vec::from_iter(failed.clone().map(|(recipient, failure)| {
         json!({ "name": recipient.name, "address": recipient.address, "failure": failure })
@@ -246,12 +205,12 @@ pub fn print_plan(
         let cells = recipients.iter().zip(&rows).map(|(recipient, row)| {
             let (name, node) =
                 (escape_text(&recipient.name), recipient.key.to_address().to_string());
-            [node, row.amount.clone(), row.status.to_owned(), name]
+            [node, row.amount.clone(), row.status.clone(), name]
         });
         let table = format_table(["NODE", "AMOUNT", "STATUS", "NAME"], &[1], cells);
-        let due = format_amount(summary.get_due_cents());
+        let due = format_amount(sum_due_cents(summary));
         let conclusion = format!("Without --dry-run, this would pay {due} and the relays' fees.");
-        [vec![table, String::new()], summary.describe(), vec![conclusion]].concat()
+        [vec![table, String::new()], describe_summary(summary), vec![conclusion]].concat()
     })?;
     let mut warnings = Vec::from_iter(failed.map(|(recipient, failure)| {
         let (address, name) = (recipient.key.to_address(), escape_text(&recipient.name));
@@ -259,7 +218,10 @@ pub fn print_plan(
     }));
     warnings.extend(doubtful.map(|(recipient, message)| {
         let (address, name) = (recipient.key.to_address(), escape_text(&recipient.name));
-        format!("it is unknown whether {address} ({name:?}) would be paid: {message}")
+        format!(
+            "it is unknown whether {address} ({name:?}) would be paid: {}",
+            escape_text(message)
+        )
     }));
     if failures.len() >= MAX_FAILURE_COUNT {
         warnings.push(format!("the check stops after {MAX_FAILURE_COUNT} failures"));
@@ -271,21 +233,21 @@ pub fn print_plan(
 /// `path` is that of the result file, unless it could not be written.
 pub fn print_summary(
     context: &Context,
-    summary: &Summary,
+    summary: &BatchSummary,
     path: Option<&Path>,
 ) -> anyhow::Result<()> {
     let path = path.map(|path| path.display().to_string());
     context.printer.print_result(&json!({ "summary": summary, "result_file": path }), || {
-        let mut lines = summary.describe();
+        let mut lines = describe_summary(summary);
         lines.extend(path.iter().map(|path| format_field("Results", path)));
-        if summary.get_outcome() != Outcome::Success {
+        if get_outcome(summary) != Outcome::Success {
             lines.push("Run the same command again for the rest. It pays nobody twice.".into());
         }
         lines
     })
 }
 
-/// Prints a line every few seconds while payments end.
+/// Prints a run's warnings, and a line every few seconds while payments end.
 pub struct Progress<'a> {
     context: &'a Context,
     total_count: usize,
@@ -294,18 +256,33 @@ pub struct Progress<'a> {
 }
 
 impl<'a> Progress<'a> {
-    pub fn start(context: &'a Context, total_count: usize) -> Self {
-        context.printer.print_note(&format!("Recipients left: {total_count}. Ctrl-C is safe."));
-        Self { context, total_count, done_count: 0, printed_at: Instant::now() }
+    pub fn new(context: &'a Context) -> Self {
+        Self { context, total_count: 0, done_count: 0, printed_at: Instant::now() }
     }
 
-    pub fn advance(&mut self) {
-        self.done_count += 1;
-        if self.printed_at.elapsed() >= PROGRESS_INTERVAL {
-            self.context
-                .printer
-                .print_note(&format!("{} of {}", self.done_count, self.total_count));
-            self.printed_at = Instant::now();
+    pub fn handle_event(&mut self, event: BatchEvent) {
+        let printer = &self.context.printer;
+        match event {
+            BatchEvent::Waiting => {
+                print_diagnostic("Waiting for the checks of another run of `pay-all`.")
+            }
+            BatchEvent::Started { row_count } => {
+                printer.print_note(&format!("Recipients left: {row_count}. Ctrl-C is safe."));
+                self.total_count = row_count;
+                self.printed_at = Instant::now();
+            }
+            BatchEvent::RowEnded => {
+                self.done_count += 1;
+                if self.printed_at.elapsed() >= PROGRESS_INTERVAL {
+                    printer.print_note(&format!("{} of {}", self.done_count, self.total_count));
+                    self.printed_at = Instant::now();
+                }
+            }
+            BatchEvent::Unconfirmed { payee, cause } => print_diagnostic(format!(
+                "warning: {} may have been paid earlier: {}",
+                payee.to_address(),
+                escape_text(&cause)
+            )),
         }
     }
 }

@@ -89,7 +89,7 @@ fn every_documented_operation_is_served_and_needs_the_token() {
             operation_count += 1;
         }
     }
-    assert_eq!(operation_count, 45);
+    assert_eq!(operation_count, 46);
 }
 
 #[test]

@@ -53,6 +53,20 @@ pub(super) async fn create_payment(
     Ok(Json(wallet.create_payment(request).await?))
 }
 
+/// Pays each recipient of a list once.
+///
+/// The answer comes when every payment is final or past its deadline. Send the same request again
+/// after a lost connection, or to retry the rows that are not `paid`: one `batch` never pays a
+/// recipient twice.
+#[utoipa::path(post, path = "/v1/batches",
+    responses((status = OK, description = "The state of each row", body = BatchResult)))]
+pub(super) async fn pay_batch(
+    State(wallet): State<Wallet>,
+    Json(request): Json<BatchRequest>,
+) -> Answer<BatchResult> {
+    Ok(Json(wallet.pay_batch(request).await?))
+}
+
 /// Returns the payments that are not final.
 #[utoipa::path(get, path = "/v1/payments",
     responses((status = OK, description = "The payments", body = Vec<Payment>)))]

@@ -24,6 +24,7 @@ pub(super) fn build_routes() -> Router<Wallet> {
         .route("/v1/payments", get(list_active_payments).post(create_payment))
         .route("/v1/payments/{id}", get(get_payment))
         .route("/v1/payments/{id}/cancel", post(cancel_payment))
+        .route(super::BATCH_PATH, post(pay_batch))
         .route("/v1/quotes", post(create_quote))
         .route("/v1/decode", post(decode_target))
         .route("/v1/receipts/verify", post(verify_receipt))
@@ -113,7 +114,7 @@ pub(super) fn check_unread_input(head: &Parts, body: &[u8]) -> Result<(), ErrorB
         list_reservations, open_reservation, close_reservation, create_quote, prepare_for_outage,
         get_funds, set_automatic_reservations, set_power_mode, report_device_status,
         get_membership, join_town, set_fill_level_sharing, get_town_status, refill_channel,
-        scan_frame, set_name, verify_receipt
+        scan_frame, set_name, verify_receipt, pay_batch
     ),
     components(schemas(ErrorBody)),
     security(("token" = []))

@@ -137,6 +137,12 @@ define_texts! {
     ErrorNotRefundable =>
         "This is not the receipt of a sale of this wallet. Choose the sale in the history.",
     ErrorPayerAbsent => "The payer has not answered. Refund when their device is on and in reach.",
+    ErrorBatchFunds => "The wallet has too little for this list and its fees. Add money, or shorten the list.",
+    ErrorBatchHistory =>
+        "The wallet cannot confirm whom this list has paid. Check your records before you force it.",
+    ErrorBatchName => "An earlier list has almost the same name. Use that name, or change a letter or a digit.",
+    ErrorBatchRepeats =>
+        "Some of these people already got the same amount. Check the list's name, or name the previous list.",
 
     // Warnings. A `detail` is a diagnosis in English, for an operator.
     LinkProblem { detail: String } => "{detail}",

@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 use std::str::FromStr;
 
+use crate::model::{derive_payment_ids, iter_legacy_payment_ids};
 use meshpay_protocol::limits::MAX_MEMO_BYTES;
 use meshpay_protocol::{NodeKey, PaymentId};
-use meshpay_runtime::model::{derive_payment_ids, iter_legacy_payment_ids};
 use unicode_properties::{GeneralCategoryGroup, UnicodeGeneralCategory};
 
 use crate::names::fold_name;

@@ -5,9 +5,9 @@
 
 use std::collections::{HashMap, HashSet};
 
+use crate::model::PayeeRecord;
 use meshpay_protocol::limits::MAX_TIMEOUT;
 use meshpay_protocol::{NodeKey, PaymentId};
-use meshpay_runtime::model::PayeeRecord;
 
 use super::name::BatchName;
 use super::recipients::Recipient;

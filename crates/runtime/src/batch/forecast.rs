@@ -2,15 +2,13 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
-use anyhow::ensure;
+use crate::model::{Failure, Funds, FundsState, PayRequest, QuoteRequest, Text, format_amount};
 use futures_util::{StreamExt, stream};
-use meshpay_daemon::Client;
 use meshpay_protocol::{FailureReason, NodeKey};
-use meshpay_runtime::model::{Failure, Funds, FundsState, PayRequest, QuoteRequest, format_amount};
 
-use super::BatchArgs;
 use super::recipients::Recipient;
-use crate::wallet::Outcome;
+use super::{BatchError, BatchOptions};
+use crate::client::WalletClient;
 
 /// A quote that fails takes seconds, so a dry run stops after this many.
 pub const MAX_FAILURE_COUNT: usize = 20;
@@ -19,8 +17,9 @@ const ORDER_DOUBT: &str = "another row takes its only route if that recipient an
      batch with only this row first";
 
 /// Why each payment would fail, by its recipient's key.
-pub type Failures = HashMap<NodeKey, Failure>;
+type Failures = HashMap<NodeKey, Failure>;
 
+/// What a dry run expects of the due rows.
 #[derive(Default)]
 pub struct Forecast {
     /// The payments that would fail beside the others. Outside a dry run, it may omit some.
@@ -31,24 +30,13 @@ pub struct Forecast {
     pub doubts: HashMap<NodeKey, String>,
 }
 
-impl Forecast {
-    /// Returns the exit code of a dry run.
-    pub fn get_outcome(&self) -> Outcome {
-        match (self.failures.is_empty(), self.doubts.is_empty()) {
-            (false, _) => Outcome::Negative,
-            (true, false) => Outcome::Undecided,
-            (true, true) => Outcome::Success,
-        }
-    }
-}
-
 /// Returns an error if the wallet cannot pay all of `due` with the fees.
-pub async fn forecast_payments<'a>(
-    client: &Client,
-    args: &BatchArgs,
+pub(super) async fn forecast_payments<'a, C: WalletClient>(
+    client: &C,
+    options: &BatchOptions,
     funds: &Funds,
     due: &[&'a Recipient],
-) -> anyhow::Result<Forecast> {
+) -> Result<Forecast, BatchError<C::Error>> {
     let peers: HashMap<_, _> = funds.peers.iter().map(|peer| (peer.key, peer)).collect();
     // A voucher takes from the spendable funds only what closing its reservations would return.
     let compute_cost = |recipient: &Recipient, fee_cents: u64| {
@@ -62,15 +50,20 @@ pub async fn forecast_payments<'a>(
     let due_cents: u64 = due.iter().map(|it| compute_cost(it, 0)).sum();
     let [needed, total] = [due_cents, total_cents].map(format_amount);
     let held = funds.describe_held_funds();
-    ensure!(
-        due_cents <= total_cents,
-        "the batch needs {needed} and the relays' fees, and you have {total}.{held}"
-    );
+    let refuse = |fees: &str| {
+        let message = format!(
+            "nothing was paid: the batch needs {needed} and {fees}, and you have {total}.{held}"
+        );
+        BatchError::refuse(Text::ErrorBatchFunds, message)
+    };
+    if due_cents > total_cents {
+        return Err(refuse("the relays' fees"));
+    }
     let limits = due.iter().map(|it| {
-        compute_cost(it, PayRequest::compute_fee_limit(it.amount_cents, args.limits.max_fee))
+        compute_cost(it, PayRequest::compute_fee_limit(it.amount_cents, options.max_fee_cents))
     });
     let needs_quotes = limits.fold(due_cents, u64::saturating_add) > total_cents;
-    if !args.dry_run && !needs_quotes {
+    if !options.is_dry_run && !needs_quotes {
         return Ok(Forecast::default());
     }
     let quote_payments = async |priority_keys: &HashSet<NodeKey>| {
@@ -79,20 +72,22 @@ pub async fn forecast_payments<'a>(
             let request = QuoteRequest {
                 target: recipient.address.clone(),
                 amount_cents: Some(recipient.amount_cents),
-                max_fee_cents: args.limits.max_fee,
+                max_fee_cents: options.max_fee_cents,
                 batch_id,
                 search_timeout_ms: None,
             };
-            (recipient, client.create_quote(&request).await)
+            (recipient, client.create_quote(request).await)
         };
         let mut quotes = stream::iter([true, false]).flat_map(|has_priority| {
             let rows = due.iter().filter(move |it| priority_keys.contains(&it.key) == has_priority);
-            stream::iter(rows.copied()).map(&quote_payment).buffer_unordered(args.parallel.into())
+            stream::iter(rows.copied())
+                .map(&quote_payment)
+                .buffer_unordered(options.parallel_count.into())
         });
         let (mut fee_cents, mut failures) = (0, Failures::new());
         let (mut relayed_quotes, mut unpriced) = (BTreeSet::new(), Vec::new());
         while let Some((recipient, quote)) = quotes.next().await {
-            let quote = quote?;
+            let quote = quote.map_err(BatchError::Call)?;
             fee_cents += compute_cost(recipient, quote.fee_cents) - compute_cost(recipient, 0);
             if !peers.contains_key(&recipient.key) {
                 if quote.failure.is_none() {
@@ -102,16 +97,14 @@ pub async fn forecast_payments<'a>(
                 }
             }
             failures.extend(quote.failure.map(|failure| (recipient.key, failure)));
-            if args.dry_run && failures.len() == MAX_FAILURE_COUNT {
+            if options.is_dry_run && failures.len() == MAX_FAILURE_COUNT {
                 break;
             }
         }
         fee_cents += unpriced.into_iter().map(|it| estimate_fee(it, &relayed_quotes)).sum::<u64>();
-        ensure!(
-            due_cents + fee_cents <= total_cents,
-            "the batch needs {needed} and {} in fees, and you have {total}.{held}",
-            format_amount(fee_cents)
-        );
+        if due_cents + fee_cents > total_cents {
+            return Err(refuse(&format!("{} in fees", format_amount(fee_cents))));
+        }
         Ok(failures)
     };
     let failures = quote_payments(&HashSet::new()).await?;
@@ -131,7 +124,7 @@ pub async fn forecast_payments<'a>(
 }
 
 /// Whether the forecast pays `recipient` from a reservation that another payment may close.
-pub fn uses_releasable_reservation(funds: &Funds, recipient: &Recipient) -> bool {
+pub(super) fn uses_releasable_reservation(funds: &Funds, recipient: &Recipient) -> bool {
     funds.peers.iter().any(|peer| {
         peer.key == recipient.key
             && peer.releasable_cents > 0

@@ -3,18 +3,18 @@
 use std::cell::Cell;
 use std::collections::{HashMap, HashSet};
 
-use anyhow::ensure;
-use meshpay_daemon::{Client, ClientError};
-use meshpay_protocol::{NodeKey, PaymentId};
-use meshpay_runtime::model::{
-    Failure, HistoryEntry, HistoryKind, HistoryState, Payment, PaymentStatus,
+use crate::model::{
+    BatchFailure, BatchRow, BatchRowStatus, HistoryEntry, HistoryKind, HistoryState, Payment,
+    PaymentStatus, Text,
 };
+use meshpay_protocol::{NodeKey, PaymentId};
 
+use super::BatchError;
 use super::name::BatchName;
 use super::recipients::Recipient;
 use super::repeats::{EarlierPayment, Repeats};
 use super::runs::PlannedPayment;
-use crate::wallet::history::{for_each_entry, wait_for_verification};
+use crate::client::{WalletClient, for_each_entry, wait_for_verification};
 
 /// Where one recipient of a batch stands.
 #[derive(Clone)]
@@ -22,7 +22,7 @@ pub enum Status {
     /// No payment can still succeed. `next_id` is valid when the run starts.
     Due {
         next_id: PaymentId,
-        failure: Option<String>,
+        failure: Option<BatchFailure>,
     },
     /// A payment may have started, and is not known to be final.
     Running {
@@ -37,24 +37,45 @@ pub enum Status {
     },
 }
 
-fn describe_failure(Failure { reason, message, .. }: &Failure) -> String {
-    format!("{message} ({reason})")
-}
-
 impl Status {
-    pub fn from_payment(payment: Payment) -> Self {
+    pub(super) fn from_payment(payment: Payment) -> Self {
         let Payment { id, amount_cents, fee_cents, receipt, failure, .. } = payment;
         match payment.status {
             PaymentStatus::Saved => Self::Paid { id, amount_cents, fee_cents, receipt },
             PaymentStatus::Failed => {
-                Self::Due { next_id: id, failure: failure.as_ref().map(describe_failure) }
+                Self::Due { next_id: id, failure: failure.as_ref().map(BatchFailure::from) }
             }
             _ => Self::Running { id, amount_cents },
         }
     }
 
-    /// Returns the amount of the recipient's payment, which the file may no longer have.
-    pub fn get_amount_cents(&self, recipient: &Recipient) -> u64 {
+    /// Returns the row of `recipient`, without a forecast.
+    pub fn describe_row(&self, recipient: &Recipient) -> BatchRow {
+        let row = BatchRow {
+            address: recipient.address.clone(),
+            amount_cents: self.get_amount_cents(recipient),
+            ..BatchRow::default()
+        };
+        match self.clone() {
+            Self::Due { failure: None, .. } => row,
+            Self::Due { failure, .. } => {
+                BatchRow { status: BatchRowStatus::Failed, failure, ..row }
+            }
+            Self::Running { id, .. } => {
+                BatchRow { status: BatchRowStatus::Running, payment_id: Some(id), ..row }
+            }
+            Self::Paid { id, fee_cents, receipt, .. } => BatchRow {
+                status: BatchRowStatus::Paid,
+                payment_id: Some(id),
+                fee_cents,
+                receipt,
+                ..row
+            },
+        }
+    }
+
+    /// Returns the amount of the recipient's payment, which the list may no longer have.
+    pub(super) fn get_amount_cents(&self, recipient: &Recipient) -> u64 {
         match *self {
             Self::Due { .. } => recipient.amount_cents,
             Self::Running { amount_cents, .. } | Self::Paid { amount_cents, .. } => amount_cents,
@@ -64,12 +85,12 @@ impl Status {
 
 /// Returns the final payments of this node to each of `recipients`, and adds the payee and the name
 /// of every saved payment with the ids of `batch` to `names`.
-async fn collect_entries(
-    client: &Client,
+async fn collect_entries<C: WalletClient>(
+    client: &C,
     batch: &BatchName,
     recipients: &[Recipient],
     names: &mut Vec<(NodeKey, BatchName)>,
-) -> Result<HashMap<NodeKey, Vec<HistoryEntry>>, ClientError> {
+) -> Result<HashMap<NodeKey, Vec<HistoryEntry>>, C::Error> {
     let mut entries: HashMap<_, _> = recipients.iter().map(|it| (it.key, Vec::new())).collect();
     for_each_entry(client, |entry| {
         let (Some(key), Some(id)) = (entry.counterparty_key, parse_payment_id(&entry)) else {
@@ -94,21 +115,23 @@ fn parse_payment_id(entry: &HistoryEntry) -> Option<PaymentId> {
 
 /// Fails if `batch` would count the payments of another batch as its own. `names` are those of the
 /// payments with its ids. Earlier releases let two such batches start; each can still finish alone.
-fn check_name(
+fn check_name<E>(
     batch: &BatchName,
     names: &[(NodeKey, BatchName)],
     is_recipient: impl Fn(&NodeKey) -> bool,
-) -> anyhow::Result<()> {
+) -> Result<(), BatchError<E>> {
     let is_new = names.iter().all(|(_, name)| batch.differs_in_symbols(name));
     for (_, name) in names.iter().filter(|(key, _)| is_new || is_recipient(key)) {
-        ensure!(
-            !batch.differs_in_symbols(name),
-            "nothing was paid: --batch {:?} differs from the earlier batch {:?} only in symbols, so \
+        if batch.differs_in_symbols(name) {
+            let message = format!(
+                "nothing was paid: --batch {:?} differs from the earlier batch {:?} only in symbols, so \
              both have the same payment ids. To continue that batch, pass its name; for a new one, \
              change a letter or a digit",
-            batch.to_string(),
-            name.to_string()
-        );
+                batch.to_string(),
+                name.to_string()
+            );
+            return Err(BatchError::refuse(Text::ErrorBatchName, message));
+        }
     }
     Ok(())
 }
@@ -147,7 +170,7 @@ fn find_status(
         let id = ids.into_iter().find(has_record).unwrap_or(ids[0]);
         match (find_entry(id), active_payments.get(&id)) {
             (Some(HistoryEntry { failure: Some(cause), .. }), _) => {
-                (failure, failure_count) = (Some(describe_failure(cause)), failure_count + 1);
+                (failure, failure_count) = (Some(BatchFailure::from(cause)), failure_count + 1);
             }
             (Some(entry), _) => return describe_paid(id, entry),
             (None, Some(&amount_cents)) => return Status::Running { id, amount_cents },
@@ -161,21 +184,22 @@ fn find_status(
 }
 
 /// Returns the status of each recipient, and the equal payments to those that are due, `planned` included.
-pub async fn find_statuses(
-    client: &Client,
+pub async fn find_statuses<C: WalletClient>(
+    client: &C,
     batch: &BatchName,
     recipients: &[Recipient],
     planned: &[PlannedPayment],
     predecessors: &[BatchName],
-) -> anyhow::Result<(Vec<Status>, Repeats)> {
+) -> Result<(Vec<Status>, Repeats), BatchError<C::Error>> {
     // Read first, so that a payment that ends meanwhile is in the history.
-    let payments = client.list_active_payments().await?;
+    let payments = client.list_active_payments().await.map_err(BatchError::Call)?;
     let active_payments = payments.iter().map(|it| (it.id, it.amount_cents)).collect();
     let mut names = Vec::from_iter(payments.iter().filter_map(|payment| {
         let name = batch.match_payment(payment.payee_key, payment.id, &payment.memo)?;
         Some((payment.payee_key, name))
     }));
-    let entries = collect_entries(client, batch, recipients, &mut names).await?;
+    let entries =
+        collect_entries(client, batch, recipients, &mut names).await.map_err(BatchError::Call)?;
     check_name(batch, &names, |key| entries.contains_key(key))?;
     let memos = entries.values().flatten().map(|entry| &entry.memo);
     let spellings = batch.list_spellings(memos.chain(payments.iter().map(|it| &it.memo)));
@@ -247,10 +271,10 @@ fn skip_first_ids(
 }
 
 /// Returns for each recipient whether the node has a record of every payment to it.
-pub async fn verify_histories(
-    client: &Client,
+pub async fn verify_histories<C: WalletClient>(
+    client: &C,
     recipients: &[Recipient],
-) -> Result<Vec<HistoryState>, ClientError> {
+) -> Result<Vec<HistoryState>, C::Error> {
     let histories = vec![Cell::new(HistoryState::Unverified); recipients.len()];
     let read_unverified = async || {
         let is_complete = client.get_info().await?.known_channel_history == HistoryState::Complete;
@@ -266,24 +290,26 @@ pub async fn verify_histories(
     wait_for_verification(read_unverified, |it| !it.contains(&HistoryState::Unverified)).await
 }
 
-/// Fails unless the history of every recipient that is due is complete.
-pub fn check_due_rows(statuses: &[Status], histories: &[HistoryState]) -> anyhow::Result<()> {
+/// Returns why the run must not start, unless the history of every recipient that is due is complete.
+pub fn describe_history_doubt(
+    statuses: &[Status],
+    histories: &[HistoryState],
+) -> Option<&'static str> {
     let has_due_row = |state| {
         let mut rows = statuses.iter().zip(histories);
         rows.any(|(status, history)| matches!(status, Status::Due { .. }) && *history == state)
     };
-    ensure!(
-        !has_due_row(HistoryState::Lost),
-        "this run paid nothing: this wallet has lost history, so it cannot tell whom the batch has \
+    if has_due_row(HistoryState::Lost) {
+        return Some(
+            "this run paid nothing: this wallet has lost history, so it cannot tell whom the batch has \
          paid. Remove the recipients that an earlier result file shows as paid, check with those \
-         that it shows as running, and add --force"
-    );
-    ensure!(
-        !has_due_row(HistoryState::Unverified),
+         that it shows as running, and add --force",
+        );
+    }
+    has_due_row(HistoryState::Unverified).then_some(
         "this run paid nothing: this wallet cannot confirm whom the batch has paid, as a channel peer has \
          not answered since the node started, it has restarted with a reservation at a recipient, or it \
          has not synced with the ledger since its home was copied. Run it again when they are in reach; if the \
          batch is new or the wallet's data is not from a backup, add --force"
-    );
-    Ok(())
+    )
 }
