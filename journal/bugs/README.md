@@ -110,6 +110,7 @@
 - [A hub's claim and its forwards disagreed](hub-claim-and-its-forwards.md)
 - [The load audit did not know hub payments, and a hub's history missed a fee](hub-payments-in-the-audit.md)
 - [A disk image never learned a later channel in an outage](image-lacks-a-neighbors-channel.md)
+- [Kiosks that had just booted did not learn the kiosks that their stored maps lacked](incomplete-stored-map.md)
 - [A test of internet links could see a radio link](internet-link-test-race.md)
 - [An interrupted quote said "do not pay again"](interrupted-quote.md)
 - [A test's HTTP read could end early](interrupted-read-in-tests.md)

@@ -27,7 +27,7 @@ The last two fixes have a cost. A failed direct sync also raises the sequence, s
 
 The likely cause of the last is the backoff of up to 10 minutes after a rejection, in which the phone has no outstanding request. One request for each gateway would avoid that.
 
-**Open: 200 residents.** The test in network namespaces gave the visitor `queued` inside a window in four of six runs with 200 residents, about 20 s after their boot.
+**200 residents** ([traced later](incomplete-stored-map.md)). The test in network namespaces gave the visitor `queued` inside a window in four of six runs with 200 residents, about 20 s after their boot.
 
 - Wrong guess: the residents use up the quota of strangers. They send no sync, and a separate quota for actions changed nothing, so it was not kept.
 - Wrong guess: the residents' kiosk pauses its links. Two traced failures had no pause.

@@ -51,6 +51,8 @@ pub(crate) struct Adjacency {
     pub throttled_until: Instant,
     /// When to send the other end a summary of the map.
     pub summary_at: Instant,
+    /// Whether the other end has sent, since the last summary, the record of a kiosk whose key the map lacks.
+    pub has_unknown_records: bool,
 }
 
 impl Adjacency {
@@ -113,6 +115,7 @@ impl Adjacencies {
             distant_bucket: TokenBucket::default(),
             throttled_until: Instant(0),
             summary_at: now,
+            has_unknown_records: false,
         });
         self.entries.last_mut()
     }

@@ -81,9 +81,10 @@ impl Backbone {
                 self.schedule_flush(now + URGENT_FLUSH_DELAY);
             } else if !is_outdated {
                 adjacency.pending_records.remove(&kiosk);
-                // The answer to a summary has the keys.
+                // The answer to a whole summary has the keys.
                 if lacks_key {
                     adjacency.summary_at = now;
+                    adjacency.has_unknown_records = true;
                     self.schedule_flush(now + BATCH_FLUSH_DELAY);
                 }
             }
@@ -311,8 +312,11 @@ impl Backbone {
             }
             if adjacency.summary_at <= now {
                 adjacency.summary_at = now + summary_interval;
-                let is_restarting = self.checkpointer.is_restarting(now);
-                let kind = if is_restarting { SummaryKind::Regional } else { SummaryKind::Request };
+                // The answer to a regional summary has no kiosk that the stored map lacks.
+                let is_regional = !std::mem::take(&mut adjacency.has_unknown_records)
+                    && self.map.get_origin(receiver).is_some()
+                    && self.checkpointer.is_restarting(now);
+                let kind = if is_regional { SummaryKind::Regional } else { SummaryKind::Request };
                 output.push(self.build_summary(receiver, kind));
             }
         }

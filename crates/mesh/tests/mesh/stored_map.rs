@@ -99,3 +99,33 @@ fn phone_away_from_its_anchor_is_found_after_a_boot_of_the_town() {
     network.run_for_ms(4000);
     assert!(network.is_delivered(alice, bob, 1500), "no resolver has the phone's binding");
 }
+
+#[test]
+fn kiosks_that_boot_with_the_maps_of_different_towns_learn_each_other() {
+    let mut network = Network::new("KKKKKK");
+    let links = [0, 1, 2].map(|kiosk| network.connect(kiosk, kiosk + 3));
+    network.run_for_ms(100_000);
+    links.into_iter().for_each(|link| network.disconnect(link));
+    network.reboot_with_maps(&[0, 1, 2]);
+    for kiosk in [1, 2] {
+        network.connect(kiosk - 1, kiosk);
+        network.run_for_ms(2000);
+    }
+    assert!(network.is_delivered(2, 0, 500));
+    assert!(network.is_delivered(0, 2, 500));
+}
+
+#[test]
+fn kiosk_learns_a_kiosk_that_only_its_own_stored_map_lacks_in_a_boot_of_the_town() {
+    let mut network = Network::new("KKKK");
+    let links = network.connect_path(&[0, 1, 2]);
+    network.run_for_ms(100_000);
+    network.disconnect(links[0]);
+    network.connect(2, 3);
+    network.run_for_ms(300_000);
+    network.reboot_with_maps(&[0, 1, 2, 3]);
+    network.connect(0, 1);
+    network.run_for_ms(20_000);
+    let estimate = network.meshes[0].estimate_path(network.now, get_address(3), None);
+    assert!(matches!(estimate, PathEstimate::Live { .. }), "{estimate:?}");
+}

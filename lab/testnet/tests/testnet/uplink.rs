@@ -89,6 +89,30 @@ fn visitor_opens_a_channel_pays_and_closes_it_through_a_gateway() {
 }
 
 #[test]
+fn visitor_reaches_a_gateway_across_kiosks_that_were_set_up_apart() {
+    let mut setup = create_setup();
+    let links = std::mem::take(&mut setup.links);
+    let mut network = setup.boot();
+    fund_account(&mut network, VISITOR, 5000);
+    for kiosk in GATEWAY..=KIOSK {
+        // The credential from the first sync changes the kiosk's map, which it then stores without the others.
+        let mut disk = network.copy_disk(kiosk);
+        disk.channel_list.credential = None;
+        network.restart_node(kiosk, DiskState::Image(disk));
+        network.set_ledger_reachable(kiosk, true);
+        network.advance_time(MINUTE);
+        network.set_ledger_reachable(kiosk, false);
+    }
+    for (node, ends) in (1..).zip(links) {
+        network.restart_node(node, DiskState::Intact);
+        network.connect_nodes(ends);
+        network.advance_time(Duration::from_secs(1));
+    }
+    open_window(&mut network, GATEWAY);
+    request_channel(&mut network, VISITOR, 3000).unwrap();
+}
+
+#[test]
 fn queued_proposal_opens_its_channel_in_the_next_window() {
     let mut network = start_after_window();
     assert_eq!(request_channel(&mut network, VISITOR, 3000).unwrap_err(), ApiError::LedgerQueued);
