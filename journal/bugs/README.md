@@ -216,6 +216,7 @@
 - [A rejected proposal opened a channel after a restart of the ledger](proposal-without-an-account.md)
 - [The Python example printed a traceback](python-example-traceback.md)
 - [A Python program that exited without `stop` could abort](python-exit-without-stop.md)
+- [A restart forgot the requests that a gateway still held](queued-request-after-a-restart.md)
 - [The ledger's quotas could drop a filing that a relay needed](quota-dropped-needed-filings.md)
 - [A dry run counted rows twice](quote-counted-twice.md)
 - [A quote counted a reservation whose second relay was off](quote-ignores-later-relay.md)

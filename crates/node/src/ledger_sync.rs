@@ -2,16 +2,18 @@
 //!
 //! At most one sync of each kind runs. Both have every undecided request, and the first answer ends the other (U3).
 
+mod record;
 mod requests;
 
 use std::time::Duration;
 
 use meshpay_base::{Instant, NodeKind};
 use meshpay_protocol::ledger::{AccountView, Action, Epoch, Signed, SyncRequest};
-use meshpay_protocol::{Context, Engine, NodeKey, StoreError, SyncTicket, ViewError};
+use meshpay_protocol::{Context, Engine, NodeKey, Store, StoreError, SyncTicket, ViewError};
 
 pub(crate) use self::requests::LedgerRequest;
 use self::requests::{IncludedRequests, RequestOutcome, RequestQueue};
+use crate::NodeConfig;
 use crate::api::ApiError;
 use crate::api::io::{RequestId, SyncError};
 use crate::town::Enrollment;
@@ -97,11 +99,20 @@ pub(crate) struct LedgerSync {
 }
 
 impl LedgerSync {
-    pub fn new(now: Instant, own_key: NodeKey, kind: NodeKind, interval: Duration) -> Self {
-        let is_kiosk = kind == NodeKind::Kiosk;
-        Self {
+    /// Starts with the requests that a gateway may hold from an earlier boot.
+    pub fn load(
+        now: Instant,
+        own_key: NodeKey,
+        config: &NodeConfig,
+        engine: &Engine,
+        store: &dyn Store,
+    ) -> Result<Self, StoreError> {
+        let record = engine.get_forwarded_requests(store)?.unwrap_or_default();
+        let requests = RequestQueue::restore(record, own_key, engine.get_sync_sequence());
+        let is_kiosk = config.kind == NodeKind::Kiosk;
+        Ok(Self {
             own_key,
-            interval,
+            interval: Duration::from_secs(config.ledger_interval_s),
             max_retry_interval: if is_kiosk {
                 MAX_KIOSK_RETRY_INTERVAL
             } else {
@@ -114,7 +125,7 @@ impl LedgerSync {
             earliest_at: now,
             failure_count: 0,
             forwarded: None,
-            forward_at: None,
+            forward_at: (!requests.is_empty()).then_some(now),
             earliest_forward_at: now,
             forwarding_failure_count: 0,
             needs_expedite: false,
@@ -122,11 +133,16 @@ impl LedgerSync {
             demand_count: 0,
             viewed_at: None,
             last_sequence: None,
-            requests: RequestQueue::default(),
+            requests,
             answers: Vec::new(),
             has_account: None,
             mismatch: None,
-        }
+        })
+    }
+
+    /// Stores the requests that a gateway may hold. Call it before a sealed request or a reply waits for a commit.
+    pub fn store_requests(&mut self, engine: &mut Engine) {
+        self.requests.store_forwarded(engine);
     }
 
     pub fn add_request(&mut self, now: Instant, id: RequestId, request: LedgerRequest) {

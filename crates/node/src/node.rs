@@ -178,6 +178,7 @@ impl Node {
                 &engine,
                 Duration::from_millis(config.ack_delay_ms),
             ),
+            ledger_sync: LedgerSync::load(now.monotonic, key, &config, &engine, store)?,
             engine,
             pathfinder: Pathfinder::new(router),
             peers: Peers::new(
@@ -186,12 +187,6 @@ impl Node {
                 u64::from_le_bytes(hash("first-nonce", &seed).truncate()),
             ),
             payments: Payments::default(),
-            ledger_sync: LedgerSync::new(
-                now.monotonic,
-                key,
-                kind,
-                Duration::from_secs(config.ledger_interval_s),
-            ),
             reservations: Reservations::default(),
             outputs: OutputQueue::default(),
             needs_exchange: true,
@@ -204,6 +199,7 @@ impl Node {
         for peer in Vec::from_iter(node.engine.iter_channels().map(|it| it.peer.to_address())) {
             node.announce_channel(now.monotonic, peer);
         }
+        node.ledger_sync.iter_request_peers().for_each(|peer| node.transport.remember_key(peer));
         Ok(node)
     }
 

@@ -8,6 +8,7 @@ use meshpay_protocol::ledger::{AccountView, Action, ProposalRefusal, Rejection};
 use meshpay_protocol::state::Opening;
 use meshpay_protocol::{Amount, Engine, NodeKey, ProposalView};
 
+use super::record::StoredRequest;
 use crate::api::ApiError;
 use crate::api::io::RequestId;
 
@@ -29,6 +30,10 @@ pub(crate) enum LedgerRequest {
 }
 
 impl LedgerRequest {
+    fn is_opening(&self) -> bool {
+        matches!(self, Self::Open(_) | Self::Accept(_))
+    }
+
     /// Returns the opening that the request is about.
     pub fn get_opening(&self) -> Option<&Opening> {
         match self {
@@ -58,6 +63,9 @@ struct PendingRequest {
     is_forwarded: bool,
     /// Whether a gateway keeps the request for a later window.
     is_stored: bool,
+    /// The node's sequence in the store that this proposal or acceptance comes from, until the first view of this boot.
+    /// A higher one at the ledger may belong to a withdrawal that an old store lacks, so the action waits for that view.
+    restored_sequence: Option<u64>,
 }
 
 impl PendingRequest {
@@ -77,17 +85,42 @@ pub(super) struct RequestQueue {
     pub has_gateway: bool,
     /// Why the ledger has rejected the last queued request that it has decided.
     pub queued_rejection: Option<String>,
+    /// The content of the store's record.
+    record: Vec<StoredRequest>,
 }
 
 impl RequestQueue {
+    /// Queues the requests in `record`, which an earlier boot has stored together with the sync `sequence`.
+    pub fn restore(record: Vec<StoredRequest>, own_key: NodeKey, sequence: u64) -> Self {
+        let mut queue = Self::default();
+        for request in record.iter().filter_map(|it| it.to_request(own_key)) {
+            queue.add_request(None, request);
+        }
+        for pending in queue.requests.values_mut() {
+            pending.is_forwarded = true;
+            pending.restored_sequence = pending.request.is_opening().then_some(sequence);
+        }
+        Self { record, ..queue }
+    }
+
+    /// Stores the requests that a gateway may hold with the next commit of `engine`, if they have changed (U5).
+    pub fn store_forwarded(&mut self, engine: &mut Engine) {
+        let forwarded = self.requests.values().filter(|it| it.is_forwarded);
+        let record =
+            Vec::from_iter(forwarded.filter_map(|it| StoredRequest::from_request(&it.request)));
+        if record != self.record {
+            engine.put_forwarded_requests(&record);
+            self.record = record;
+        }
+    }
+
     /// Adds `request`. It replaces the queued requests about the same pair, as its action does at the ledger.
     pub fn add_request(&mut self, client: Option<RequestId>, request: LedgerRequest) {
         let get_keys =
             |it: &LedgerRequest| it.get_opening().map(|it| it.parties.map(|party| party.key));
-        let is_opening = |it: &LedgerRequest| !matches!(it, LedgerRequest::Cancel(_));
         let replaced = self.requests.extract_if(.., |_, old| {
             old.client.is_none()
-                && is_opening(&old.request)
+                && !matches!(old.request, LedgerRequest::Cancel(_))
                 && get_keys(&old.request) == get_keys(&request)
         });
         let is_forwarded = replaced.filter(|(_, old)| old.is_forwarded).count() > 0;
@@ -99,6 +132,7 @@ impl RequestQueue {
             error: None,
             is_forwarded,
             is_stored: false,
+            restored_sequence: None,
         };
         self.requests.insert(self.request_count, pending);
     }
@@ -128,8 +162,9 @@ impl RequestQueue {
         has_account: bool,
     ) -> (Vec<Action>, IncludedRequests) {
         let (mut actions, mut included) = (Vec::new(), IncludedRequests::new());
-        for (number, PendingRequest { request, .. }) in &self.requests {
-            let is_sendable = has_account || !needs_account(request, own_key);
+        for (number, PendingRequest { request, restored_sequence, .. }) in &self.requests {
+            let is_sendable =
+                restored_sequence.is_none() && (has_account || !needs_account(request, own_key));
             let action = make_action(engine, request).filter(|_| is_sendable);
             included.insert(*number, action.is_some().then_some(actions.len() as u32));
             actions.extend(action);
@@ -183,7 +218,12 @@ impl RequestQueue {
     ) {
         for (number, action_index) in included {
             let Some(pending) = self.requests.get_mut(number) else { continue };
-            if action_index.is_none() && needs_account(&pending.request, view.account) {
+            if let Some(sequence) = pending.restored_sequence.take() {
+                if view.sequence > sequence {
+                    let result = check_superseded_request(&pending.request, view);
+                    self.finish_request(*number, result);
+                }
+            } else if action_index.is_none() && needs_account(&pending.request, view.account) {
                 match check_account(pending.request.clone(), view) {
                     Ok(request) => pending.request = request,
                     Err(error) => self.finish_request(*number, Err(error)),
@@ -291,6 +331,19 @@ fn check_account(request: LedgerRequest, view: &AccountView) -> Result<LedgerReq
         return Err(ApiError::LedgerRejected(message.to_owned()));
     }
     Ok(request)
+}
+
+/// Whether `view` shows the effect of a `request` from an earlier boot, which a later sync has superseded.
+fn check_superseded_request(request: &LedgerRequest, view: &AccountView) -> Result<(), ApiError> {
+    let channels = view.channels.iter().map(|it| &it.certificate.body.opening);
+    let own_proposals = (view.proposals.iter())
+        .filter(|it| it.opening.find_side(&view.account) == Some(it.proposer));
+    let mut openings = channels.chain(own_proposals.map(|it| &it.opening));
+    if openings.any(|opening| Some(opening) == request.get_opening()) {
+        return Ok(());
+    }
+    let message = "a later sync has superseded this request from before the node's restart";
+    Err(ApiError::LedgerRejected(message.to_owned()))
 }
 
 /// Whether the sync that ended with `view` has carried out `request`.

@@ -52,6 +52,7 @@ impl Node {
         let context =
             UplinkContext { engine: &mut self.engine, sync: &mut self.ledger_sync, peers };
         self.uplink.run_due_work(context, &mut self.town.enrollment);
+        self.ledger_sync.store_requests(&mut self.engine);
         while let Some(action) = self.uplink.poll_action() {
             match action {
                 UplinkAction::Send(outgoing) => self.send_uplink_message(instant, outgoing),

@@ -159,6 +159,10 @@ impl LedgerClient {
         (self.key, self.credential)
     }
 
+    pub fn get_sync_sequence(&self) -> u64 {
+        self.order.get_sequence()
+    }
+
     pub fn account_balance(&self) -> Amount {
         self.account_balance
     }

@@ -55,6 +55,24 @@ impl Engine {
         self.services.outbox.get(store, Key::RefillPolicy)
     }
 
+    /// Stores the requests that a gateway may hold with the next commit.
+    pub fn put_forwarded_requests(&mut self, record: &impl Stored) {
+        self.services.outbox.put(Key::ForwardedRequests, record);
+    }
+
+    /// The last argument of [`put_forwarded_requests`](Self::put_forwarded_requests).
+    pub fn get_forwarded_requests<T: Stored>(
+        &self,
+        store: &dyn Store,
+    ) -> Result<Option<T>, StoreError> {
+        self.services.outbox.get(store, Key::ForwardedRequests)
+    }
+
+    /// Returns the highest sequence of this node's syncs that its store or a view has shown.
+    pub fn get_sync_sequence(&self) -> u64 {
+        self.ledger_client.get_sync_sequence()
+    }
+
     /// Sets where this node is. Locks and requests to close carry it to the payee.
     pub fn set_locator(&mut self, locator: Vec<u8>) {
         self.roles.payer.set_locator(locator);

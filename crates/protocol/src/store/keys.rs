@@ -58,6 +58,8 @@ define_keys! {
     KioskMap = 90,
     /// What a kiosk's refill policy has observed, which the engine does not interpret.
     RefillPolicy = 91,
+    /// The node's undecided requests that a gateway may hold (U5), which the engine does not interpret.
+    ForwardedRequests = 92,
     /// A virtual channel at its funder. Each kind of record is followed by its finished kind.
     Reservation(reservation: ReservationKey) = 16,
     FinishedReservation(reservation: ReservationKey) = 17,

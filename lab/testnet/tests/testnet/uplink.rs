@@ -234,16 +234,89 @@ fn refused_refill_is_not_delivered_later() {
 
 #[test]
 fn withdrawal_stays_queued_while_a_forgotten_gateway_may_hold_the_proposal() {
+    let (mut network, withdrawal) = start_with_held_proposal();
+    network.disconnect_nodes([RESIDENT, GATEWAY]);
+    network.advance_time(4 * DAY);
+    assert_eq!(network.get_info(RESIDENT).ledger_route, LedgerRoute::None);
+    assert_eq!(network.send_request(RESIDENT, withdrawal).unwrap_err(), ApiError::LedgerQueued);
+}
+
+/// Returns a network whose gateway holds a proposal of the resident for 30.00, and the request that withdraws it.
+fn start_with_held_proposal() -> (TestNetwork, Request) {
     let mut network = start_after_window();
     fund_account(&mut network, RESIDENT, 5000);
     assert_eq!(request_channel(&mut network, RESIDENT, 3000).unwrap_err(), ApiError::LedgerQueued);
     let id = list_proposals(&mut network, RESIDENT)[0].id;
+    (network, Request::CloseChannel { id, mode: CloseMode::Cooperative })
+}
+
+/// Gives the town a window of an hour, and returns the resident's account afterwards.
+fn get_account_after_window(network: &mut TestNetwork) -> Amount {
+    open_window(network, GATEWAY);
+    network.advance_time(HOUR);
+    let key = network.get_info(RESIDENT).key;
+    network.ledger.get_balance(&key)
+}
+
+#[test]
+fn withdrawal_after_a_restart_stays_queued_until_it_has_replaced_the_held_proposal() {
+    let (mut network, withdrawal) = start_with_held_proposal();
     network.disconnect_nodes([RESIDENT, GATEWAY]);
-    network.advance_time(4 * DAY);
-    assert_eq!(network.get_info(RESIDENT).ledger_route, LedgerRoute::None);
+    network.restart_node(RESIDENT, DiskState::Intact);
+    assert_eq!(network.send_request(RESIDENT, withdrawal).unwrap_err(), ApiError::LedgerQueued);
+    network.restart_node(RESIDENT, DiskState::Intact);
+    network.connect_nodes([RESIDENT, GATEWAY]);
+    network.advance_time(MINUTE);
+    assert_eq!(get_account_after_window(&mut network), Amount(5000));
+}
+
+#[test]
+fn refusal_after_a_restart_is_queued_while_a_gateway_may_hold_the_acceptance() {
+    let mut network = create_setup().start();
+    fund_account(&mut network, RESIDENT, 5000);
+    fund_account(&mut network, KIOSK, 5000);
+    open_window(&mut network, GATEWAY);
+    let (peer, deposit) = (network.get_address(RESIDENT), Amount(3000));
+    let request = Request::OpenChannel { peer, deposit, peer_deposit: deposit, is_private: false };
+    let id = expect_response!(network, KIOSK, request, Response::Proposed);
+    network.send_request(RESIDENT, Request::SyncLedger).unwrap();
+    network.set_ledger_reachable(GATEWAY, false);
+    let result = network.send_request(RESIDENT, Request::AcceptProposal { id });
+    assert_eq!(result.unwrap_err(), ApiError::LedgerQueued);
+    network.disconnect_nodes([RESIDENT, GATEWAY]);
+    network.restart_node(RESIDENT, DiskState::Intact);
     let result =
         network.send_request(RESIDENT, Request::CloseChannel { id, mode: CloseMode::Cooperative });
     assert_eq!(result.unwrap_err(), ApiError::LedgerQueued);
+}
+
+#[test]
+fn second_proposal_after_a_restart_is_queued_while_a_gateway_may_hold_the_first() {
+    let (mut network, _) = start_with_held_proposal();
+    network.disconnect_nodes([RESIDENT, GATEWAY]);
+    network.restart_node(RESIDENT, DiskState::Intact);
+    assert_eq!(request_channel(&mut network, RESIDENT, 1000).unwrap_err(), ApiError::LedgerQueued);
+}
+
+#[test]
+fn queued_proposal_survives_a_restart_of_the_town() {
+    let (mut network, _) = start_with_held_proposal();
+    (0..5).for_each(|node| network.restart_node(node, DiskState::Intact));
+    assert!(list_proposals(&mut network, RESIDENT)[0].is_queued);
+    assert_eq!(get_account_after_window(&mut network), Amount(2000));
+    network.restart_node(RESIDENT, DiskState::Intact);
+    assert!(list_proposals(&mut network, RESIDENT).is_empty());
+}
+
+#[test]
+fn backup_does_not_repeat_a_proposal_that_was_withdrawn_after_it() {
+    let (mut network, withdrawal) = start_with_held_proposal();
+    let backup = network.copy_disk(RESIDENT);
+    network.send_request(RESIDENT, withdrawal).unwrap_err();
+    assert_eq!(get_account_after_window(&mut network), Amount(5000));
+    network.restart_node(RESIDENT, DiskState::Image(backup));
+    assert_eq!(get_account_after_window(&mut network), Amount(5000));
+    assert!(network.get_info(RESIDENT).queued_rejection.unwrap().contains("superseded"));
 }
 
 #[test]

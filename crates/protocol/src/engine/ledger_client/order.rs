@@ -25,6 +25,10 @@ pub(super) struct SyncOrder {
 }
 
 impl SyncOrder {
+    pub fn get_sequence(&self) -> u64 {
+        self.sequence
+    }
+
     /// Whether the store holds a revision from an answer of the ledger.
     pub fn has_revision(&self) -> bool {
         self.revision.is_some()
