@@ -234,6 +234,7 @@
 - [New records had the format version of 0.3](record-version-4.md)
 - [A recovery command that took effect exited with 1](recovery-command-delivered-twice.md)
 - [A recovery named the wrong time for the operator's books](recovery-names-the-time-of-detection.md)
+- [Deposits that the ledger never made used up a kiosk's daily budget](refill-budget.md)
 - [Two samples that misled the refill policy](refill-policy-samples.md)
 - [`channel refill` reported the outcome of a kiosk's automatic refill](refill-replaced-by-the-policy.md)
 - [One refund after many equal sales stalled the node](refund-after-many-equal-sales.md)

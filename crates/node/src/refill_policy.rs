@@ -1,24 +1,29 @@
 //! What a kiosk moves from its account into channels by itself, after each view of the ledger.
 
 mod allocation;
+mod daily_deposits;
 mod outflow;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use meshpay_base::{Instant, Timestamp};
+use meshpay_protocol::ledger::RefillRefusal;
 use meshpay_protocol::state::Opening;
 use meshpay_protocol::{Amount, ChannelId, ChannelView, Engine, Store, StoreError};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use self::allocation::{Demand, allocate_budget};
-use self::outflow::{DAY, Outflows};
+use self::daily_deposits::DailyDeposits;
+use self::outflow::Outflows;
 
 /// The least time between two stored samples without a deposit.
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(3600);
 /// A shorter loss of the connection is no outage.
 const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(120);
+/// The wait after a refusal that the account's balance does not explain. A repeat would be refused, and cause another sync.
+const REFUSAL_BACKOFF: Duration = Duration::from_secs(3600);
 /// A smaller addition is not worth a certificate.
 const MIN_REFILL_CENTS: u64 = 100;
 
@@ -56,12 +61,8 @@ impl Default for RefillOptions {
 struct RefillRecord {
     #[n(0)]
     outflows: Outflows,
-    /// The latest UTC day of the ledger's time, counted from 1970.
-    #[n(1)]
-    day_index: u64,
-    /// What the policy has deposited on that day.
-    #[n(2)]
-    deposited_cents: u64,
+    #[n(3)]
+    deposits: DailyDeposits,
 }
 
 #[derive(Debug)]
@@ -70,6 +71,8 @@ pub(crate) struct RefillPolicy {
     record: RefillRecord,
     /// The listed proposals that it has accepted in this boot.
     accepted_ids: BTreeSet<ChannelId>,
+    /// When the [`REFUSAL_BACKOFF`] of each channel ends.
+    backoff_ends: BTreeMap<ChannelId, Instant>,
     /// When the first direct sync has failed since the last one that succeeded.
     offline_since: Option<Instant>,
 }
@@ -85,7 +88,8 @@ impl RefillPolicy {
             Err(StoreError::Corrupt { .. }) => RefillRecord::default(),
             result => result?.unwrap_or_default(),
         };
-        Ok(Self { options, record, accepted_ids: BTreeSet::new(), offline_since: None })
+        let (accepted_ids, backoff_ends) = Default::default();
+        Ok(Self { options, record, accepted_ids, backoff_ends, offline_since: None })
     }
 
     /// Notes the result of a direct sync, after its view has been handled.
@@ -94,11 +98,13 @@ impl RefillPolicy {
     }
 
     /// Queues the refills that are due, and returns the proposals to accept. It leaves the account the
-    /// `planned` deposits of the roster, and those of the kiosk's own proposals.
+    /// `planned` deposits of the roster, and those of the kiosk's own proposals. `queued_ids` are the channels whose
+    /// proposal or acceptance no view has decided.
     pub fn handle_view(
         &mut self,
         engine: &mut Engine,
         planned: Amount,
+        queued_ids: &BTreeSet<ChannelId>,
         now: Instant,
     ) -> Vec<Opening> {
         let (time, account_balance) = engine.get_account();
@@ -106,20 +112,23 @@ impl RefillPolicy {
             // The engine takes no time from a ledger that lacks its account. A sample would start the averages in 1970.
             return Vec::new();
         }
+        self.record.deposits.advance_day(time);
+        let old_deposits = self.record.deposits.clone();
+        self.decide_deposits(engine, queued_ids, now);
         let channels =
             Vec::from_iter(engine.iter_channels().filter(|it| it.is_usable() && !it.is_private));
         let proposed = engine.iter_proposals().filter(|it| it.is_outgoing && it.refusal.is_none());
         let queued = channels.iter().map(|channel| channel.deposits.get_queued_amount());
         let promised: Amount =
             proposed.map(|it| it.own_deposit).chain(queued).chain([planned]).sum();
-        let initial_budget_cents =
-            self.compute_budget(time, account_balance.saturating_sub(promised).0);
-        let mut budget_cents = initial_budget_cents;
+        let mut budget_cents = self.compute_budget(account_balance.saturating_sub(promised).0);
         let openings = self.select_proposals(engine, &mut budget_cents);
 
         let samples = (channels.iter())
             .map(|it| (it.id, (!engine.is_copy_lost(it.id)).then(|| compute_sent_cents(it))));
         let outflows = self.record.outflows.add_sample(time, samples);
+        let channels =
+            Vec::from_iter(channels.iter().filter(|it| !self.backoff_ends.contains_key(&it.id)));
         let demands = Vec::from_iter(channels.iter().map(|channel| Demand {
             available: (channel.own_balance.0 + channel.deposits.get_queued_amount().0) as f64,
             deposit: channel.deposits.own.0 as f64,
@@ -131,28 +140,39 @@ impl RefillPolicy {
             let deposit =
                 Amount(channel.deposits.own.0 + channel.deposits.get_queued_amount().0 + cents);
             if cents >= MIN_REFILL_CENTS && engine.refill_channel(channel.id, deposit).is_ok() {
-                budget_cents -= cents;
+                self.record.deposits.add_request(channel.id, cents, deposit);
             }
         }
 
         let sampled_at = self.record.outflows.sampled_at;
-        if budget_cents < initial_budget_cents
+        if self.record.deposits != old_deposits
             || sampled_at.is_none_or(|at| at + SAMPLE_INTERVAL <= time)
         {
-            self.record.deposited_cents += initial_budget_cents - budget_cents;
             self.record.outflows = outflows;
             engine.put_refill_record(&self.record);
         }
         openings
     }
 
-    /// Returns what the limits still allow at `time`, with `free_cents` in the account.
-    fn compute_budget(&mut self, time: Timestamp, free_cents: u64) -> u64 {
-        let day_index = time.0 / DAY.as_secs();
-        if day_index > self.record.day_index {
-            (self.record.day_index, self.record.deposited_cents) = (day_index, 0);
+    /// Returns to the day's budget the deposits that the ledger has not made and can no longer make.
+    fn decide_deposits(&mut self, engine: &Engine, queued_ids: &BTreeSet<ChannelId>, now: Instant) {
+        let views = BTreeMap::from_iter(engine.iter_channels().map(|it| (it.id, it.deposits)));
+        let get_view = |id| views.get(&id).copied().unwrap_or_default();
+        let refused_ids = self.record.deposits.decide_requests(|id| {
+            let view = get_view(id);
+            (view.queued.is_none() && !queued_ids.contains(&id)).then_some(view.own)
+        });
+        self.backoff_ends.retain(|_, end| now < *end);
+        for id in refused_ids {
+            if get_view(id).refusal.is_some_and(|it| it != RefillRefusal::InsufficientBalance) {
+                self.backoff_ends.insert(id, now + REFUSAL_BACKOFF);
+            }
         }
-        let deposited_cents = self.record.deposited_cents;
+    }
+
+    /// Returns what the limits still allow today, with `free_cents` in the account.
+    fn compute_budget(&self, free_cents: u64) -> u64 {
+        let deposited_cents = self.record.deposits.get_total_cents();
         let daily_cents = (free_cents.saturating_add(deposited_cents) / 100)
             .saturating_mul(self.options.max_daily_percent.into());
         let spare_cents = free_cents.saturating_sub(self.options.min_account_cents);
@@ -175,7 +195,9 @@ impl RefillPolicy {
             if (1..=max_cents).contains(&proposal.own_deposit.0)
                 && self.accepted_ids.insert(proposal.id)
             {
-                *budget_cents -= proposal.own_deposit.0;
+                let deposit = proposal.own_deposit;
+                *budget_cents -= deposit.0;
+                self.record.deposits.add_request(proposal.id, deposit.0, deposit);
                 openings.push(proposal.opening);
             }
         }

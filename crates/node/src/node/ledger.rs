@@ -145,8 +145,11 @@ impl Node {
 
     fn run_refill_policy(&mut self, now: Instant) {
         let Some(policy) = &mut self.refill_policy else { return };
+        let requests = self.ledger_sync.iter_queued_requests();
+        let queued_ids =
+            requests.filter_map(|it| Some(it.get_opening()?.to_channel_id())).collect();
         let planned = self.town.enrollment.sum_unopened_deposits(&self.engine);
-        for opening in policy.handle_view(&mut self.engine, planned, now) {
+        for opening in policy.handle_view(&mut self.engine, planned, &queued_ids, now) {
             self.ledger_sync.queue_request(now, None, LedgerRequest::Accept(opening));
         }
     }

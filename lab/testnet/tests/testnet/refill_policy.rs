@@ -6,6 +6,8 @@ use meshpay_ledger::wire::{Adjustment, AdjustmentKind, Command, Deposit, Deposit
 use meshpay_node::RefillOptions;
 use meshpay_node::api::{CloseMode, Request, Response};
 use meshpay_protocol::Amount;
+use meshpay_protocol::ledger::RefillRefusal;
+use meshpay_protocol::limits::MAX_DAILY_REFILL_COUNT;
 use meshpay_testnet::{DEPOSIT_CENTS, DiskState, NodeIndex, Setup, TestNetwork};
 
 use crate::uplink::{fund_account, open_window};
@@ -165,7 +167,6 @@ fn deliver_one_view(network: &mut TestNetwork) {
 }
 
 #[test]
-#[should_panic(expected = "the refused refill has reduced the daily budget")]
 fn refused_refill_does_not_count_against_the_daily_budget() {
     let mut setup = Setup::create_line(4);
     setup.configs[KIOSK].refills.only_in_outage = false;
@@ -195,7 +196,24 @@ fn refused_refill_does_not_count_against_the_daily_budget() {
 }
 
 #[test]
-#[should_panic(expected = "the withdrawn proposal has reduced the daily budget")]
+fn refill_beyond_the_ledgers_quota_is_not_repeated_at_once() {
+    let mut setup = Setup::create(4, &[[KIOSK, VENDOR]]);
+    setup.configs[KIOSK].refills.only_in_outage = false;
+    let mut network = start_without_gateways(setup);
+    network.set_ledger_reachable(KIOSK, true);
+    let id = network.list_channels(KIOSK)[0].id;
+    for cents in 1..=MAX_DAILY_REFILL_COUNT {
+        let deposit = Amount(DEPOSIT_CENTS + cents);
+        network.send_request(KIOSK, Request::RefillChannel { id, deposit }).unwrap();
+        network.send_request(KIOSK, Request::SyncLedger).unwrap();
+    }
+    network.pay_invoice(KIOSK, VENDOR, DEPOSIT_CENTS);
+    network.advance_time(Duration::from_secs(600));
+    let deposits = network.list_channels(KIOSK)[0].deposits;
+    assert_eq!((deposits.queued, deposits.refusal), (None, Some(RefillRefusal::QuotaReached)));
+}
+
+#[test]
 fn withdrawn_proposal_does_not_count_against_the_daily_budget() {
     let mut setup = Setup::create(4, &[[0, 1], [1, 2]]);
     setup.configs[KIOSK].refills.max_newcomer_cents = 5000;
