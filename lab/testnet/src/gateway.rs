@@ -1,8 +1,11 @@
 //! The connection over which a node forwards the requests of others, and what a dishonest gateway does there.
 
+use std::time::Duration;
+
 use meshpay_base::Timestamp;
 use meshpay_ledger::Ledger;
 use meshpay_node::ForwardError;
+use meshpay_protocol::codec::{decode, encode};
 use meshpay_protocol::ledger::{SealedAnswer, SealedRequest};
 
 /// What a gateway does with every request.
@@ -18,7 +21,13 @@ pub enum GatewayFault {
     Replay,
     /// It delivers the request twice, and returns the second result.
     Duplicate,
+    /// It delivers the request, and returns the answer after [`ANSWER_DELAY`].
+    Delay,
+    /// It delivers the request, and changes one bit of the answer.
+    Forge,
 }
+
+const ANSWER_DELAY: Duration = Duration::from_secs(1800);
 
 #[derive(Default)]
 pub(crate) struct Forwarder {
@@ -31,6 +40,11 @@ pub(crate) struct Forwarder {
 }
 
 impl Forwarder {
+    /// Returns how long it withholds each result.
+    pub fn get_delay(&self) -> Duration {
+        if self.fault == Some(GatewayFault::Delay) { ANSWER_DELAY } else { Duration::ZERO }
+    }
+
     /// Returns the result of `request`, if it gets one.
     pub fn forward_request(
         &mut self,
@@ -42,7 +56,12 @@ impl Forwarder {
             || ledger.handle_sealed_request(now, request).or(Err(ForwardError::Rejected));
         self.request_count += 1;
         let result = match self.fault {
-            None => deliver(),
+            None | Some(GatewayFault::Delay) => deliver(),
+            Some(GatewayFault::Forge) => deliver().map(|answer| {
+                let mut bytes = encode(&answer);
+                *bytes.last_mut().expect("an answer is not empty") ^= 1;
+                decode(&bytes).expect("the last byte is encrypted data")
+            }),
             Some(GatewayFault::Drop) => return None,
             Some(GatewayFault::Deny) => Err(ForwardError::Unreachable),
             Some(GatewayFault::Reject) => deliver().and(Err(ForwardError::Rejected)),

@@ -57,6 +57,8 @@ pub struct TestNetwork {
     events: BTreeMap<(Instant, u64), (NodeIndex, Event)>,
     replies: BTreeMap<RequestId, Result<Response, ApiError>>,
     last_sequence: u64,
+    /// See [`Self::run_steps`].
+    step_count: usize,
     /// By node.
     sent_byte_counts: Vec<usize>,
     /// By the link's ends in ascending order.
@@ -84,6 +86,7 @@ impl TestNetwork {
             events: BTreeMap::new(),
             replies: BTreeMap::new(),
             last_sequence: 0,
+            step_count: 0,
         };
         (0..network.count_nodes()).for_each(|node| network.restart_node(node, DiskState::Intact));
         network
@@ -112,6 +115,14 @@ impl TestNetwork {
         let end = self.time + duration;
         while self.run_next_event(end) {}
         self.time = end;
+    }
+
+    /// Runs the nodes for `max_count` steps, but not longer than `timeout`, and returns the number of steps.
+    /// A step is a node's commit, or the result of a request that it has sent or forwarded to the ledger.
+    pub fn run_steps(&mut self, max_count: usize, timeout: Duration) -> usize {
+        let (first_count, end) = (self.step_count, self.time + timeout);
+        while self.step_count - first_count < max_count && self.run_next_event(end) {}
+        self.step_count - first_count
     }
 
     /// Runs the nodes until `is_met`, and returns how long that took.
@@ -326,6 +337,7 @@ impl TestNetwork {
     }
 
     fn handle_event(&mut self, node: NodeIndex, event: Event) {
+        self.step_count += usize::from(!matches!(event, Event::Input(_) | Event::Frame { .. }));
         let input = match event {
             Event::Input(input) => input,
             Event::Frame { sender, bytes } => Input::Frame { link: get_link_id(sender), bytes },
@@ -348,7 +360,11 @@ impl TestNetwork {
                 else {
                     return;
                 };
-                Input::LedgerForwarded { id, result }
+                let (input, delay) = (Input::LedgerForwarded { id, result }, forwarder.get_delay());
+                if !delay.is_zero() {
+                    return self.schedule_event(delay, node, Event::Input(input));
+                }
+                input
             }
             Event::ForwardedRequest(id, _) => {
                 Input::LedgerForwarded { id, result: Err(ForwardError::Unreachable) }

@@ -21,3 +21,4 @@ mod retransmission;
 mod split_retries;
 mod town;
 mod uplink;
+mod uplink_faults;
