@@ -186,6 +186,7 @@ fn run_scenario(args: RunArgs) -> Result<ExitCode> {
         cluster.set_progress_handler(|time, text| {
             print_diagnostic(format!("{:>10}  {text}", format_time(time)));
         });
+        cluster.stop_automatic_reservations().await?;
         cluster.start_drain().await?;
         cluster.finish_drain().await?;
         print_diagnostic(format!(

@@ -75,6 +75,7 @@ async fn narrate_run(cluster: &mut Cluster, scenario: &Scenario) -> Result<ExitC
         }
         narrator.print_new_events(cluster.get_time(), &history)?;
     }
+    cluster.stop_automatic_reservations().await?;
     cluster.start_drain().await?;
     cluster.finish_drain().await?;
     cluster.close_channels().await?;

@@ -97,6 +97,8 @@ fn until_ends_the_storm_early_and_drops_later_payments() {
     let town = Town::create(600, "1,0,4,100,60,invoice\n9,4,0,30,60,address\n", "3,2,pause,500,\n");
     town.start_command(&format!("{RUN} --until 4")).expect_exit(0);
     assert_eq!(town.read_column("results.csv", "status"), ["saved"]);
+    let pause = Entry::Fault { node: 2, kind: FaultKind::Pause, duration_s: 1.0, value_s: 0.0 };
+    assert!(town.read_history().contains(&pause), "the pause ends with the storm");
 }
 
 #[test]
@@ -137,6 +139,44 @@ fn suspended_payer_loses_its_links_and_commits_nothing_after_its_deadline() {
     assert_eq!(town.read_column("results.csv", "status"), ["failed", "saved"]);
     let is_suspend = |entry: &Entry| matches!(entry, Entry::Fault { kind: FaultKind::Suspend, .. });
     assert!(town.read_history().iter().any(is_suspend));
+}
+
+/// Returns the JSON status of `node`, once it runs.
+fn read_status(town: &Town, node: u32) -> serde_json::Value {
+    let command = format!("status --json --home out/processes/homes/{node}");
+    let mut status = None;
+    wait_until("the node runs", || {
+        let (exit_status, output) = town.start_command(&command).wait_for_exit();
+        status = exit_status.success().then_some(output);
+        status.is_some()
+    });
+    serde_json::from_str::<serde_json::Value>(&status.unwrap()).unwrap()["node"].take()
+}
+
+#[test]
+#[ignore = "slow"]
+fn phone_is_a_leaf_after_a_suspend_and_after_its_next_boot() {
+    let faults = "0,0,suspend,1,\n0,3,suspend,1,\n2,3,reboot,1,\n0,4,pause,1,\n";
+    let town = Town::create(600, "", faults);
+    let _runner = town.start_command(RUN);
+    // Each fault has three steps, and the last of them reports the screen.
+    for (node, step_count, expected_state) in [(0, 3, "awake"), (3, 6, "awake"), (4, 3, "relaying")]
+    {
+        let line = format!(r#"{{"node":{node},"step_count":{step_count}}}"#);
+        town.wait_for_text("out/processes/worker.jsonl", &line);
+        assert_eq!(read_status(&town, node)["power_state"], expected_state, "node {node}");
+    }
+}
+
+#[test]
+#[ignore = "slow"]
+fn drain_stops_the_automatic_reservations_of_a_wallet_that_has_none() {
+    let town = Town::create(2, "", "0,0,suspend,600,\n0,4,reboot,600,\n");
+    town.start_command(&format!("{RUN} --keep")).expect_exit(0);
+    for node in [0, 3, 4] {
+        let _node = town.start_command(&format!("node --home out/processes/homes/{node}"));
+        assert_eq!(read_status(&town, node)["has_automatic_reservations"], false, "node {node}");
+    }
 }
 
 #[test]

@@ -34,7 +34,8 @@ pub fn bind_to_runner() -> Result<()> {
     Ok(())
 }
 
-/// Raises the limit of open files to the hard limit, for one connection per payee and payment.
+/// Raises the limit of open files to the hard limit, for one connection per payee and payment in
+/// a worker, and two per ledger request in the coordinator.
 pub(crate) fn raise_file_limit() {
     let mut limit = rustix::process::getrlimit(Resource::Nofile);
     limit.current = limit.maximum;

@@ -4,6 +4,7 @@
 //! `Result`. No request names a program, a path or a process.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -92,8 +93,10 @@ pub(crate) enum Request {
     GetActivity,
     /// `BTreeMap<NodeId, Vec<Channel>>`, of the nodes that answer.
     ListChannels,
-    /// Closes every reservation. `Vec<(NodeId, NodeKey)>`: the two ends of each that is not final.
-    CloseReservations,
+    /// Turns every wallet's automatic reservations off. `usize`: the nodes that did not answer.
+    StopAutomaticReservations,
+    /// Closes every reservation of `nodes`. `Vec<(NodeId, NodeKey)>`: the two ends of each that is not final.
+    CloseReservations { nodes: Range<NodeId> },
     /// Starts a cooperative close of every open channel. `usize`: the nodes that have a channel
     /// whose close is not yet signed by both ends.
     StartCloses,

@@ -153,6 +153,8 @@ pub struct Cluster {
     /// The coordinator's own records.
     pub(crate) records: Vec<Record>,
     pub(crate) drain_pairs: DrainPairs,
+    /// How long the drain may still wait for saturated machines.
+    pub(crate) wait_budget_us: u64,
     /// With the time of its next call.
     pub(crate) progress_handler: Option<(crate::drain::ProgressHandler, Time)>,
     run_id: i64,
@@ -184,6 +186,7 @@ impl Options {
 impl Cluster {
     /// Starts the ledger and the emulator, in place of an earlier run in the output directory.
     pub async fn start_services(scenario: Arc<Scenario>, options: Options) -> Result<Self> {
+        crate::child::raise_file_limit();
         let mut truncated = Scenario::clone(&scenario);
         meshpay_runner::truncate_scenario(&mut truncated, options.until_us.unwrap_or(u64::MAX));
         let _lock = claim_output_directory(&options.output_directory)?;
@@ -227,6 +230,7 @@ impl Cluster {
             clock,
             records: Vec::new(),
             drain_pairs: DrainPairs::default(),
+            wait_budget_us: crate::drain::INITIAL_WAIT_BUDGET_US,
             progress_handler: None,
             run_id,
             _lock,

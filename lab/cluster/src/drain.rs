@@ -23,11 +23,23 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// longer than the checker allows for one exchange (`journal/decisions/cluster-runner.md`).
 const CONTACT_BATCH_PAIR_COUNT: usize = 40;
 const CONTACT_BATCH_INTERVAL: Duration = Duration::from_millis(100);
-/// While a machine is saturated, the next batch waits for up to this many intervals.
-const MAX_BATCH_INTERVAL_COUNT: usize = 50;
+/// While a machine is saturated, the next batch waits for up to this long.
+const MAX_BATCH_WAIT_US: u64 = 5 * SECOND_US;
+/// All batches together wait for at most this long, plus [`MEAN_BATCH_WAIT_US`] each. On a busy host the
+/// emulator always lags, and a large town's drain would otherwise take most of an hour.
+pub(crate) const INITIAL_WAIT_BUDGET_US: u64 = 60 * SECOND_US;
+const MEAN_BATCH_WAIT_US: u64 = 400_000;
+/// The drain closes the reservations of this many nodes at a time.
+const CLOSE_BATCH_NODE_COUNT: NodeId = 32;
+/// A pass over the nodes starts no further contacts for reservations once it has started this many.
+/// Most of a large town's close along their channels before the next pass.
+const MAX_PASS_PAIR_COUNT: usize = 2000;
 /// A payment that finds no liquidity is retried until its deadline, which may be an hour away. The
 /// drain does not wait for that in real time.
 const SAVE_TIMEOUT_US: u64 = 30 * SECOND_US;
+/// In a large town some retry succeeds in every [`SAVE_TIMEOUT_US`], so saves prolong the drain only
+/// for this long after its first pass.
+const MAX_SAVE_WAIT_US: u64 = 120 * SECOND_US;
 /// The close gives up after this long without a change. The checker then reports what is left.
 const STALL_TIMEOUT_US: u64 = 120 * SECOND_US;
 
@@ -73,6 +85,17 @@ impl Cluster {
         Ok(self.workers.call_all::<Progress>(&Request::GetProgress).await?.into_iter().sum())
     }
 
+    /// Keeps the wallets from opening reservations faster than the drain closes them. Every node must
+    /// answer, so this also waits for the nodes that boot or wake at the end of the storm.
+    pub async fn stop_automatic_reservations(&mut self) -> Result<()> {
+        self.repeat_until_done(
+            &Request::StopAutomaticReservations,
+            "drain",
+            "the end of their faults",
+        )
+        .await
+    }
+
     /// Gives lasting contacts to channel peers, and to the two ends of each open payment. The
     /// workers end every fault by themselves.
     pub async fn start_drain(&mut self) -> Result<()> {
@@ -92,6 +115,7 @@ impl Cluster {
     async fn add_contacts(&mut self, pairs: &[(NodeId, NodeId)]) -> Result<()> {
         let mut remaining_count = pairs.len();
         for pairs in pairs.chunks(CONTACT_BATCH_PAIR_COUNT) {
+            self.wait_for_capacity().await?;
             self.report_progress(format_args!("drain: {remaining_count} contacts to start"));
             remaining_count -= pairs.len();
             self.emulator.send_command(&Command::AddContacts { pairs: pairs.to_vec() })?;
@@ -100,7 +124,6 @@ impl Cluster {
                 time,
                 entry: Entry::Contact { node_a, node_b, end: None },
             }));
-            self.wait_for_capacity().await?;
         }
         Ok(())
     }
@@ -108,34 +131,55 @@ impl Cluster {
     /// Closes every virtual channel, and gives its two ends a contact. Returns how many ends are
     /// left.
     async fn close_reservations(&mut self) -> Result<usize> {
-        let lists: Vec<Vec<(NodeId, NodeKey)>> =
-            self.workers.call_all(&Request::CloseReservations).await?;
-        let (ends, nodes) = (lists.concat(), self.index_nodes());
-        let pairs = ends.iter().filter_map(|(node, key)| Some((*node, *nodes.get(key)?)));
-        let pairs = self.drain_pairs.add_pairs(pairs);
-        self.add_contacts(&pairs).await?;
-        Ok(ends.len())
+        let (node_ids, node_count) = (self.index_nodes(), self.scenario.nodes.len() as NodeId);
+        let (mut end_count, mut pair_count) = (0, 0);
+        for first_node in (0..node_count).step_by(CLOSE_BATCH_NODE_COUNT as usize) {
+            let nodes = first_node..first_node + CLOSE_BATCH_NODE_COUNT;
+            let lists: Vec<Vec<(NodeId, NodeKey)>> =
+                self.workers.call_all(&Request::CloseReservations { nodes }).await?;
+            let ends = lists.concat();
+            if ends.is_empty() {
+                continue;
+            }
+            self.report_progress(format_args!(
+                "drain: closing the reservations of node {first_node} of {node_count}"
+            ));
+            end_count += ends.len();
+            let pairs = ends.iter().filter_map(|(node, key)| Some((*node, *node_ids.get(key)?)));
+            if pair_count < MAX_PASS_PAIR_COUNT {
+                let pairs = self.drain_pairs.add_pairs(pairs);
+                pair_count += pairs.len();
+                self.add_contacts(&pairs).await?;
+            } else {
+                self.wait_for_capacity().await?;
+            }
+        }
+        Ok(end_count)
     }
 
     fn index_nodes(&self) -> BTreeMap<NodeKey, NodeId> {
         self.ledger.town.nodes.iter().map(|(identity, _)| identity.key()).zip(0..).collect()
     }
 
-    async fn wait_for_capacity(&self) -> Result<()> {
-        for _ in 0..MAX_BATCH_INTERVAL_COUNT {
+    async fn wait_for_capacity(&mut self) -> Result<()> {
+        let (start, budget_us) = (self.get_time(), self.wait_budget_us + MEAN_BATCH_WAIT_US);
+        loop {
             sleep(CONTACT_BATCH_INTERVAL).await;
-            if !self.workers.call_all::<bool>(&Request::IsSaturated).await?.contains(&true) {
-                break;
+            let answers = self.workers.call_all::<bool>(&Request::IsSaturated).await?;
+            let elapsed_us = self.get_time().get_elapsed_us(start);
+            if !answers.contains(&true) || elapsed_us >= budget_us.min(MAX_BATCH_WAIT_US) {
+                self.wait_budget_us = budget_us.saturating_sub(elapsed_us);
+                return Ok(());
             }
         }
-        Ok(())
     }
 
     /// Closes the virtual channels, and waits until no payment is open, no channel is busy and no
     /// node commits, or until nothing has been saved, closed or freed for 30 s.
     pub async fn finish_drain(&mut self) -> Result<()> {
         let (mut activity_watch, mut saved_watch) = (Watch::new(), Watch::new());
-        let mut min_busy_count = usize::MAX;
+        let (mut min_busy_count, mut min_reservation_count) = (usize::MAX, usize::MAX);
+        let (mut first_pass_time, mut saved_count) = (None, 0);
         loop {
             self.emulator.check_process()?;
             let reservation_count = self.close_reservations().await?;
@@ -148,10 +192,14 @@ impl Cluster {
                 progress.open_payments.len()
             ));
             min_busy_count = min_busy_count.min(busy_count);
+            min_reservation_count = min_reservation_count.min(reservation_count);
+            if now.get_elapsed_us(*first_pass_time.get_or_insert(now)) < MAX_SAVE_WAIT_US {
+                saved_count = progress.saved_count;
+            }
             let is_idle = progress.open_payments.is_empty() && busy_count == 0;
             if activity_watch.update_value(now, (is_idle, activities)) >= DRAIN_QUIET_US && is_idle
                 || saved_watch
-                    .update_value(now, (progress.saved_count, reservation_count, min_busy_count))
+                    .update_value(now, (saved_count, min_reservation_count, min_busy_count))
                     >= SAVE_TIMEOUT_US
             {
                 return Ok(());
@@ -168,10 +216,10 @@ impl Cluster {
     /// Closes every channel through the wallet API. Once both ends have signed, and before the
     /// ledger is back, it records their views; then it records what the ledger paid.
     pub async fn close_channels(&mut self) -> Result<()> {
-        self.repeat_until_done(&Request::StartCloses, "their peers' signatures").await?;
+        self.repeat_until_done(&Request::StartCloses, "close", "their peers' signatures").await?;
         self.record_final_views().await?;
         self.restore_ledger();
-        self.repeat_until_done(&Request::SubmitCloses, "the ledger").await?;
+        self.repeat_until_done(&Request::SubmitCloses, "close", "the ledger").await?;
         for entry in self.ledger.list_payouts().await? {
             self.record_entry(entry);
         }
@@ -179,11 +227,16 @@ impl Cluster {
     }
 
     /// Repeats `request` until no node has work left, or their number has stalled.
-    async fn repeat_until_done(&mut self, request: &Request, awaited: &str) -> Result<()> {
+    async fn repeat_until_done(
+        &mut self,
+        request: &Request,
+        phase: &str,
+        awaited: &str,
+    ) -> Result<()> {
         let mut watch = Watch::new();
         loop {
             let node_count: usize = self.workers.call_all::<usize>(request).await?.iter().sum();
-            self.report_progress(format_args!("close: {node_count} nodes wait for {awaited}"));
+            self.report_progress(format_args!("{phase}: {node_count} nodes wait for {awaited}"));
             if node_count == 0
                 || watch.update_value(self.get_time(), node_count) >= STALL_TIMEOUT_US
             {

@@ -293,7 +293,12 @@ impl Worker {
             }
             Request::GetActivity => encode_response(Ok(site?.get_activity().await)),
             Request::ListChannels => encode_response(Ok(site?.list_channels().await)),
-            Request::CloseReservations => encode_response(Ok(site?.close_reservations().await)),
+            Request::StopAutomaticReservations => {
+                encode_response(Ok(site?.stop_automatic_reservations().await))
+            }
+            Request::CloseReservations { nodes } => {
+                encode_response(Ok(site?.close_reservations(&nodes).await))
+            }
             Request::StartCloses => encode_response(Ok(site?.start_closes().await)),
             Request::SubmitCloses => encode_response(Ok(site?.submit_closes().await)),
             Request::ReadRecords { node } => encode_response(run?.read_records(node)),

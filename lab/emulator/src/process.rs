@@ -30,6 +30,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::gateway::Gateway;
 use self::hub::Hub;
+pub use self::hub::compute_join_interval_us;
 pub use self::lag::{LATE_FRAME_LAG_US, LagWindow};
 use self::shard::{Instruction, Report, Shard};
 

@@ -1,11 +1,13 @@
 //! The decisions that the simulator and the real-process cluster share, so that both run a scenario
 //! in the same way.
 
+mod app;
 mod client;
 mod drain;
 mod entries;
 mod setup;
 
+pub use app::AppState;
 pub use client::{
     build_payment_id, compute_max_fee, list_address_payees, list_past_payees, list_past_purchases,
     parse_payment_id,

@@ -18,6 +18,8 @@ use tokio::time::{Instant, sleep};
 use super::Directories;
 use crate::child::{Process, build_command, describe_log, read_private_bytes};
 
+/// How long the worker waits for the answer of a running node.
+pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 const START_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 

@@ -4,16 +4,26 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use meshpay_emulator::process::compute_join_interval_us;
 use meshpay_history::Time;
 use meshpay_runner::list_past_purchases;
 use meshpay_runtime::model::{PastPurchase, PrepareRequest, ReservationPhase, ReservationRequest};
-use meshpay_scenario::NodeId;
+use meshpay_scenario::{NodeId, Scenario};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::{Run, Site};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Returns when `payer` prepares. As in the simulator, every node has its links by then. The payers
+/// follow each other as they joined, within an eighth of the pre-storm period.
+fn compute_preparation_time(scenario: &Scenario, payer: NodeId) -> Time {
+    let (node_count, pre_storm_us) = (scenario.nodes.len() as u64, scenario.settings.pre_storm_us);
+    let join_interval_us = compute_join_interval_us(scenario);
+    let offset_us = u64::from(payer) * join_interval_us.min(pre_storm_us / 8 / node_count);
+    Time(0).subtract_us(pre_storm_us).add_us(node_count * join_interval_us + offset_us)
+}
 
 impl Site {
     pub(super) async fn get_address(&self, node: NodeId) -> Result<String> {
@@ -63,10 +73,10 @@ impl Run {
         }
     }
 
-    /// Makes `request` once `payer` has an internet link. The nodes get theirs one after another.
+    /// Makes `request` once `payer` has an internet link.
     async fn prepare_wallet(self: Arc<Self>, payer: NodeId, request: PrepareRequest) {
         let client = &self.nodes[&payer].client;
-        self.clock.sleep_until(Time(0).subtract_us(self.scenario.settings.pre_storm_us)).await;
+        self.clock.sleep_until(compute_preparation_time(&self.scenario, payer)).await;
         // A search that precedes the first routing tables fails, and is repeated seconds later.
         sleep(POLL_INTERVAL).await;
         while self.clock.get_time() < Time(0) {
@@ -76,6 +86,24 @@ impl Run {
                 return;
             }
             sleep(POLL_INTERVAL).await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meshpay_scenario::{Node, NodeKind, SECOND_US, Settings};
+
+    use super::*;
+
+    #[test]
+    fn payers_prepare_after_the_last_node_has_joined() {
+        for (pre_storm_s, expected_times_s) in [(600, [-576.0, -552.004]), (24, [-12.0, -9.0005])] {
+            let mut settings = Settings::new("large", SECOND_US);
+            settings.pre_storm_us = pre_storm_s * SECOND_US;
+            let scenario = Scenario::new(settings, vec![Node::new(NodeKind::Phone); 6000]);
+            let times = [0, 5999].map(|payer| compute_preparation_time(&scenario, payer));
+            assert_eq!(times.map(Time::to_seconds), expected_times_s);
         }
     }
 }

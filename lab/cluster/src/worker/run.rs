@@ -18,7 +18,7 @@ use tokio::task::JoinSet;
 
 use super::log::{Line, read_lines};
 use super::node::{Node, Phase};
-use super::supervisor::{Supervisor, build_crash_entry, plan_steps};
+use super::supervisor::{Supervisor, build_crash_entry};
 use super::{Directories, START_CONCURRENCY, Site};
 use crate::clock::Clock;
 use crate::control::Progress;
@@ -76,11 +76,15 @@ impl Run {
         let crash_time = last_alive_unix_us.map(|unix_us| clock.convert_unix_us(unix_us));
         for (node, crashes) in run.nodes.values().zip(crash_receivers) {
             crash_time.inspect(|time| run.record_worker_crash(node, *time));
-            let steps =
-                plan_steps(&node_faults[node.id as usize], run.scenario.settings.duration_us);
-            let offset_s = crash_time.is_none().then_some(0);
-            let supervisor = Supervisor { run: run.clone(), node: node.clone(), crashes, offset_s };
-            tasks.spawn(supervisor.supervise_node(steps));
+            let supervisor = Supervisor {
+                run: run.clone(),
+                node: node.clone(),
+                faults: std::mem::take(&mut node_faults[node.id as usize]),
+                crashes,
+                offset_s: crash_time.is_none().then_some(0),
+                is_screen_on: None,
+            };
+            tasks.spawn(supervisor.supervise_node());
         }
         if run.assignment.has_clients {
             run.spawn_payers(tasks, crash_time);

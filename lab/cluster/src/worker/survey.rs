@@ -1,8 +1,8 @@
 //! Calls that go to every node of a worker.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use meshpay_daemon::ClientError;
@@ -13,14 +13,13 @@ use meshpay_runtime::model::{Channel, ChannelPhase, ReservationPhase};
 use meshpay_scenario::NodeId;
 
 use super::log::Line;
-use super::node::{Node, Phase};
+use super::node::{CALL_TIMEOUT, Node, Phase};
 use super::{Run, Site};
 use crate::control::Activity;
 
 /// Samples run beside the payments, so they use one node at a time.
 const SAMPLE_CONCURRENCY: usize = 1;
 const CONCURRENCY: usize = 32;
-const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 
 impl Site {
     /// Returns the result of `call` for each node that is running and answers.
@@ -68,17 +67,22 @@ impl Site {
             .await
     }
 
-    /// Closes the reservations that are not closing yet. Returns the two ends of each that is not
-    /// final.
-    pub(super) async fn close_reservations(&self) -> Vec<(NodeId, NodeKey)> {
+    pub(super) async fn stop_automatic_reservations(&self) -> usize {
+        self.count_unfinished_nodes(|node| async move {
+            node.client.set_automatic_reservations(false).await.map(|_| true)
+        })
+        .await
+    }
+
+    /// Closes the reservations of `nodes` that are not closing yet. Returns the two ends of each that
+    /// is not final.
+    pub(super) async fn close_reservations(&self, nodes: &Range<NodeId>) -> Vec<(NodeId, NodeKey)> {
         let lists = self.survey_nodes(CONCURRENCY, |node| async move {
             let mut peers = Vec::new();
-            let reservations = node.client.list_reservations().await?;
-            // The wallets of a large town would otherwise open new ones faster than the drain ends.
-            if reservations.iter().any(|it| it.is_automatic && it.phase == ReservationPhase::Open) {
-                node.client.set_automatic_reservations(false).await?;
+            if !nodes.contains(&node.id) {
+                return Ok(peers);
             }
-            for reservation in reservations {
+            for reservation in node.client.list_reservations().await? {
                 match reservation.phase {
                     ReservationPhase::Closed | ReservationPhase::Failed => continue,
                     ReservationPhase::Closing => {}

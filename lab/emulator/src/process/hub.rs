@@ -20,11 +20,18 @@ const UNSTARTED_US: i64 = i64::MIN / 2;
 /// that resume at once stall a disk that their nodes share (`journal/decisions/cluster-runner.md`).
 const JOIN_INTERVAL_US: u64 = 4_000;
 
+/// Returns the time between the pre-storm links of two consecutive nodes of `scenario`. All have theirs
+/// within the first half of the pre-storm period.
+pub fn compute_join_interval_us(scenario: &Scenario) -> u64 {
+    JOIN_INTERVAL_US.min(scenario.settings.pre_storm_us / 2 / scenario.nodes.len().max(1) as u64)
+}
+
 pub(super) struct Hub<'a> {
     model: LinkModel<'a>,
     faults: FaultTimeline,
     duration_us: u64,
     pre_storm_us: u64,
+    join_interval_us: u64,
     /// The model's time at [`Instant`] 0.
     origin_us: i64,
     nodes: Vec<NodeSlot>,
@@ -56,6 +63,7 @@ impl<'a> Hub<'a> {
             faults: scenario.build_fault_timeline(),
             duration_us,
             pre_storm_us: scenario.settings.pre_storm_us,
+            join_interval_us: compute_join_interval_us(scenario),
             origin_us: UNSTARTED_US,
             nodes: scenario.nodes.iter().map(|_| NodeSlot::default()).collect(),
             peers: Peers::new(),
@@ -76,13 +84,11 @@ impl<'a> Hub<'a> {
         }
     }
 
-    /// Keeps each node without links until its turn, within the first half of the pre-storm period.
+    /// Keeps each node without links until its turn.
     fn stagger_nodes(&mut self, now: Instant) {
-        let node_count = self.nodes.len() as NodeId;
-        let interval_us =
-            JOIN_INTERVAL_US.min(self.pre_storm_us / 2 / u64::from(node_count.max(1)));
-        for node in 0..node_count {
-            let join_us = -(self.pre_storm_us - u64::from(node) * interval_us).cast_signed();
+        for node in 0..self.nodes.len() as NodeId {
+            let join_us =
+                -(self.pre_storm_us - u64::from(node) * self.join_interval_us).cast_signed();
             if self.nodes[node as usize].session.is_some() && self.get_time_us(now) < join_us {
                 self.set_node_running(now, node, false);
                 self.model.get_topology().set_node_running(join_us, node, true);

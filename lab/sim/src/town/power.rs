@@ -2,7 +2,8 @@
 //! from which a report estimates its energy.
 
 use meshpay_history::DeviceActivity;
-use meshpay_node::{DeviceStatus, Input, Output};
+use meshpay_node::{Input, Output};
+use meshpay_runner::AppState;
 
 use crate::engine::{self, Context};
 
@@ -11,10 +12,7 @@ const IDLE_TIME_US: i64 = 100_000;
 
 #[derive(Default, serde::Serialize, serde::Deserialize)]
 pub(super) struct PowerDriver {
-    /// Whether the system has ever suspended the app. An app remembers that across boots, and cannot
-    /// know it before.
-    has_been_suspended: bool,
-    battery_percent: Option<u8>,
+    app: AppState,
     has_power: bool,
     is_suspended: bool,
     is_radio_off: bool,
@@ -25,29 +23,17 @@ pub(super) struct PowerDriver {
 
 impl PowerDriver {
     pub fn new(battery_percent: Option<u8>) -> Self {
-        Self { battery_percent, ..Self::default() }
+        Self { app: AppState { battery_percent, has_been_suspended: false }, ..Self::default() }
     }
 
-    /// The report of a suspend's start or end. The screen goes off at the instant at which the process
-    /// freezes, so the node has no time to prepare.
+    /// The report of a suspend's start or end.
     pub fn report_screen(&mut self, is_screen_on: bool) -> Input {
-        self.has_been_suspended = true;
-        self.build_report(is_screen_on)
-    }
-
-    fn build_report(&self, is_screen_on: bool) -> Input {
-        Input::Device(DeviceStatus {
-            is_screen_on,
-            battery_percent: self.battery_percent,
-            is_charging: false,
-            is_background_restricted: self.has_been_suspended,
-        })
+        Input::Device(self.app.report_screen(is_screen_on))
     }
 
     /// The report at the start of the storm, when the chargers stop, and after a later boot, if the app has anything to report.
     pub fn report_status(&self) -> Option<Input> {
-        let has_report = self.has_been_suspended || self.battery_percent.is_some();
-        has_report.then(|| self.build_report(self.has_been_suspended))
+        self.app.report_status().map(Input::Device)
     }
 
     pub fn set_radio_enabled<C, R>(&mut self, context: &mut Context<'_, C, R>, is_enabled: bool) {
@@ -89,8 +75,7 @@ impl PowerDriver {
     /// Returns the state after a power loss at `time_us`, for a new engine, whose radios are on.
     pub fn take_snapshot(&self, time_us: i64) -> Self {
         Self {
-            has_been_suspended: self.has_been_suspended,
-            battery_percent: self.battery_percent,
+            app: self.app,
             counted_until_us: time_us,
             activity: self.get_activity(time_us),
             ..Self::default()
