@@ -269,6 +269,7 @@
 - [The replacement of a void channel stayed void after a second restore](replacement-after-a-second-restore.md)
 - [A replayed query read the current accounts](replayed-ledger-query.md)
 - [A replayed visit opened a withdrawn channel](replayed-ledger-requests.md)
+- [The report's map hid its counts, and named no device that was off](report-blamed-the-payee.md)
 - [A sleeping leaf missed the deadlines of its requests](requests-of-a-sleeping-leaf.md)
 - [A batch's rerun was refused as a duplicate of its own payment](rerun-refused-for-its-own-payment.md)
 - [A reservation failed after four relays had changed their fee](reservation-and-changed-fees.md)

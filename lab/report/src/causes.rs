@@ -54,7 +54,7 @@ impl Diagnosis {
     /// Diagnoses a payment that was not on time. It may add a probe, for [`Self::apply_probe`].
     pub fn new(run: &Run, row: &Row, bound: &PaymentBound, probes: &mut Vec<Probe>) -> Self {
         let due_time = row.get_due_time();
-        let end_time = row.final_answer.map_or(due_time, |answer| answer.time.min(due_time));
+        let end_time = row.get_judged_time();
         let wait = find_longest_wait(run, row, end_time);
         let nodes = wait.map_or([row.offer.payer, row.offer.payee], |wait| wait.nodes);
         let build =

@@ -88,6 +88,12 @@ impl<'a> Row<'a> {
         if self.is_counter() { counter_time } else { self.get_deadline() }.min(self.storm_end)
     }
 
+    /// Returns when the payment was final or due, whichever came first.
+    pub fn get_judged_time(&self) -> Time {
+        let due_time = self.get_due_time();
+        self.final_answer.map_or(due_time, |answer| answer.time.min(due_time))
+    }
+
     /// Returns whether, by `time` and before the drain, the payer held the receipt and the payee
     /// of a counter payment showed it paid.
     pub fn is_complete_by(&self, time: Time) -> bool {

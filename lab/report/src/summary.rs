@@ -114,7 +114,7 @@ impl Report {
         let lines = [
             ("Load", Some(self.describe_load())),
             ("Virtual channels", self.describe_virtual_channels()),
-            ("Lock bound", Some(self.describe_lock_bound())),
+            ("Lock bound", self.describe_lock_bound()),
             ("Overhead", Some(self.describe_overhead())),
             ("Bytes", Some(self.describe_bytes())),
             ("Energy (estimate)", self.describe_energy()),
@@ -128,39 +128,48 @@ impl Report {
     }
 
     fn describe_load(&self) -> String {
+        let ended = self.load.locks_ended_within_30_minutes.map(|share| {
+            format!(
+                "; {} of the locks ended within 30 minutes after their deadline",
+                format_percent(share)
+            )
+        });
         format!(
-            "at most {:.0} payments in flight and {} of the channel capacity locked; {} of the locks \
-             ended within 30 minutes after their deadline",
+            "at most {:.0} payments in flight and {} of the channel capacity locked{}",
             self.load.peak_in_flight_count,
             format_percent(self.load.peak_locked_share),
-            format_percent(self.load.locks_ended_within_30_minutes)
+            ended.unwrap_or_default()
         )
     }
 
     fn describe_virtual_channels(&self) -> Option<String> {
         let figures = &self.payments.all.virtual_channels;
+        let time = figures.counter_receipt_time_s.p50.map(|seconds| {
+            format!(
+                "; the counter payments among those alone took a median of {seconds:.3} s (roofline {:.3} s)",
+                figures.roofline_s
+            )
+        });
         (self.load.virtual_channel_count > 0).then(|| {
             format!(
-                "{} started, holding at most {} of the channel capacity; they paid {} of the \
-                 payments, at the counter in a median of {} s (roofline {:.3} s)",
+                "{} started, holding at most {} of the channel capacity; they paid {} of the payments{}",
                 self.load.virtual_channel_count,
                 format_percent(self.load.peak_funding_share),
                 format_percent(figures.by_deadline),
-                format_number(figures.counter_receipt_time_s.p50, 3),
-                figures.roofline_s
+                time.unwrap_or_default()
             )
         })
     }
 
-    fn describe_lock_bound(&self) -> String {
+    fn describe_lock_bound(&self) -> Option<String> {
         let bound = &self.lock_bound;
         let [path_order, direct, mesh] =
-            [bound.path_order, bound.any_order_direct, bound.any_order_mesh]
-                .map(|share| format_number(share.map(|share| 100.0 * share), 3));
-        format!(
-            "{path_order}% in path order; in any order {direct}% over direct links and {mesh}% \
+            [bound.path_order?, bound.any_order_direct?, bound.any_order_mesh?]
+                .map(|share| 100.0 * share);
+        Some(format!(
+            "{path_order:.3}% in path order; in any order {direct:.3}% over direct links and {mesh:.3}% \
              over the mesh"
-        )
+        ))
     }
 
     fn describe_overhead(&self) -> String {

@@ -497,3 +497,24 @@ fn names_stay_text_in_the_page() {
     assert!(!page.contains("<img"));
     assert!(page.contains("&lt;img src=x&gt;") && page.contains("\\u003cimg src=x>"));
 }
+
+#[test]
+fn report_has_one_median_and_no_sentence_about_an_undefined_figure() {
+    let mut fixture = Fixture::new(&[[0, 1, 0, 600]]);
+    for (time_s, duration_s) in [(10.0, 1.0), (20.0, 3.0)] {
+        let index = fixture.offer_payment(time_s, Method::Invoice);
+        fixture.save_payment(index, time_s + 0.5, time_s + duration_s);
+    }
+    let index = fixture.offer_payment(30.0, Method::Invoice);
+    fixture.push_reply(31.0, index, Failed, Some("no_route"));
+    let summary = fixture.record_run().unwrap().to_string();
+    assert!(summary.contains("3.00 / - / -"), "{summary}");
+    for fragment in ["- of the locks", "-% in path order"] {
+        assert!(!summary.contains(fragment), "{summary}");
+    }
+    assert!(
+        fixture
+            .read_file("report.html")
+            .contains("Median time to the receipt</span><strong>3.00 s")
+    );
+}

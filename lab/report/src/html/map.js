@@ -3,14 +3,17 @@
 
 /** @typedef {[number, number]} Point */
 /** @typedef {[stage: string, attempt: number, sender: number, receiver: number, startMs: number, endMs: number | null]} Wait */
-/** @typedef {[index: number, timeS: number, payer: number, payee: number, cents: number, isCounter: boolean, reason: string | null, cause: string | null, stall: Point | null, points: Record<number, Point>, waits: Wait[], awaited: [node: number, isOff: boolean] | null]} PaymentRow */
-/** @typedef {{durationS: number, kiosks: number[], names: string[], snapshots: (Point | null)[][], payments: PaymentRow[]}} Town */
+/** @typedef {[index: number, timeS: number, payer: number, payee: number, cents: number, isCounter: boolean, reason: string | null, cause: string | null, stall: Point | null, points: Record<number, Point>, waits: Wait[], absent: [node: number, absence: "off" | "asleep"] | null]} PaymentRow */
+/** @typedef {{durationS: number, kiosks: number[], names: string[], snapshots: (Point | null)[][], sampleStep: number, payments: PaymentRow[]}} Town */
 
 /** The screen time between two consecutive events of a replay, however far apart they were. */
 const STEP_MS = 500;
 const MARGIN_PX = 24;
-const CLICK_RADIUS_PX = 12;
-const MAX_LISTED_NODE_COUNT = 8;
+/** A place has the marks within this distance of its center, so that two counts do not overlap. */
+const PLACE_RADIUS_PX = 28;
+/** The largest places, which get a count on the map and a row in the table. */
+const MAX_PLACE_COUNT = 12;
+const MAX_LISTED_ITEM_COUNT = 5;
 const ON_TIME = "on_time";
 
 /** The colour of each stage in which a message travels. @type {Record<string, string>} */
@@ -38,20 +41,7 @@ function getElement(id, type) {
 /** @type {Town} */
 const town = JSON.parse(getElement("town-data", HTMLScriptElement).text);
 const payments = town.payments.map(
-  ([
-    index,
-    timeS,
-    payer,
-    payee,
-    cents,
-    isCounter,
-    reason,
-    cause,
-    stall,
-    points,
-    waits,
-    awaited,
-  ]) => {
+  ([index, timeS, payer, payee, cents, isCounter, reason, cause, stall, points, waits, absent]) => {
     const outcome = cause ?? ON_TIME;
     return {
       index,
@@ -65,7 +55,7 @@ const payments = town.payments.map(
       stall,
       points,
       waits,
-      awaited,
+      absent,
     };
   },
 );
@@ -84,6 +74,8 @@ let payment = payments[0];
 let eventTimesMs = [0];
 let view = { scale: 1, x: 0, y: 0 };
 let animationId = 0;
+/** The groups of marks in view, largest first. @type {{center: Point, marked: typeof payments}[]} */
+let places = [];
 
 /** @param {string} name */
 const getColour = (name) => rootStyle.getPropertyValue(`--${name}`);
@@ -142,38 +134,119 @@ function drawDot(context, [x, y], radius, colour) {
   context.fill();
 }
 
-/** Writes the number of marks beside each place that has several. @param {CanvasRenderingContext2D} context */
-function drawStallCounts(context) {
-  /** @type {Map<string, Point[]>} */
-  const cells = new Map();
-  for (const { stall } of listMarked()) {
-    const point = projectPoint(stall ?? [0, 0]);
-    const key = point.map((pixels) => Math.round(pixels / (2 * CLICK_RADIUS_PX))).join();
-    cells
-      .set(key, cells.get(key) ?? [])
-      .get(key)
-      ?.push(point);
+/** Groups the marks in view. The spots with the most marks become the centers. */
+function findPlaces() {
+  const locateMark = (/** @type {typeof payment} */ { stall }) => projectPoint(stall ?? [0, 0]);
+  const visible = listMarked().filter((marked) => {
+    const [x, y] = locateMark(marked);
+    return x >= 0 && x <= canvas.clientWidth && y >= 0 && y <= canvas.clientHeight;
+  });
+  /** @type {typeof places} */
+  const found = [];
+  const getSpot = (/** @type {typeof payment} */ marked) =>
+    locateMark(marked)
+      .map((pixels) => Math.round(pixels / 4))
+      .join();
+  for (const [, marked] of groupItems(visible, getSpot)) {
+    const [x, y] = locateMark(marked[0]);
+    const place = found.find(
+      ({ center }) => Math.hypot(center[0] - x, center[1] - y) < PLACE_RADIUS_PX,
+    );
+    if (place) place.marked = place.marked.concat(marked);
+    else found.push({ center: [x, y], marked });
   }
-  context.fillStyle = getColour("text");
-  for (const points of [...cells.values()].filter(({ length }) => length > 1)) {
-    context.fillText(String(points.length), points[0][0] + 5, points[0][1] + 14);
+  return found.sort((left, right) => right.marked.length - left.marked.length);
+}
+
+/**
+ * Returns the groups of `items` with equal keys, largest first.
+ * @template T
+ * @param {T[]} items @param {(item: T) => string} getKey
+ */
+function groupItems(items, getKey) {
+  /** @type {Map<string, T[]>} */
+  const groups = new Map();
+  for (const item of items) {
+    const group = groups.get(getKey(item)) ?? [];
+    group.push(item);
+    groups.set(getKey(item), group);
+  }
+  return [...groups].sort(([, left], [, right]) => right.length - left.length);
+}
+
+/** Counts the most frequent of `labels`, and adds up the others. @param {string[]} labels */
+function formatCounts(labels) {
+  const groups = groupItems(labels, (label) => label);
+  const otherCount = groups.slice(MAX_LISTED_ITEM_COUNT).flatMap(([, group]) => group).length;
+  return groups
+    .slice(0, MAX_LISTED_ITEM_COUNT)
+    .map(([label, group]) => `${group.length} ${label}`)
+    .concat(otherCount > 0 ? [`${otherCount} more`] : [])
+    .join("; ");
+}
+
+/** @param {NonNullable<typeof payment.absent>} absent */
+function describeAbsence([node, absence]) {
+  return `${describeNode(node)}, which was ${absence}`;
+}
+
+/** Draws each count in a badge, which tells it from a node's label. @param {CanvasRenderingContext2D} context */
+function drawStallCounts(context) {
+  context.textAlign = "center";
+  for (const { center, marked } of places.slice(0, MAX_PLACE_COUNT)) {
+    const text = String(marked.length);
+    const width = context.measureText(text).width + 8;
+    const x = Math.max(center[0] - width / 2 - 4, width / 2);
+    const y = Math.max(center[1] - 10, 8);
+    context.fillStyle = getColour("line-2");
+    context.beginPath();
+    context.roundRect(x - width / 2, y - 8, width, 15, 7);
+    context.fill();
+    context.fillStyle = "white";
+    context.fillText(text, x, y + 4);
   }
 }
 
-/** Lists the nodes that the most marked payments waited for. */
-function showAwaitedNodes() {
-  /** @type {Map<string, number>} */
-  const counts = new Map();
-  for (const [node, isOff] of listMarked().flatMap(({ awaited }) => (awaited ? [awaited] : []))) {
-    const label = `${describeNode(node)}${isOff ? ", which was off" : ""}`;
-    counts.set(label, (counts.get(label) ?? 0) + 1);
+/** Lists the places that have a count on the map. @param {(Point | null)[]} snapshot */
+function showPlaces(snapshot) {
+  const table = getElement("stall-places", HTMLTableElement);
+  const rows = places.slice(0, MAX_PLACE_COUNT).map(({ center, marked }) => {
+    const distances = town.kiosks.flatMap((node) => {
+      const point = snapshot[node] && projectPoint(snapshot[node]);
+      return point ? [[node, Math.hypot(point[0] - center[0], point[1] - center[1])]] : [];
+    });
+    const [nearest] = distances.sort(([, left], [, right]) => left - right);
+    const name = nearest
+      ? `${describeNode(nearest[0])}, ${Math.round(nearest[1] / view.scale)} m`
+      : "";
+    const labels = marked.map(({ absent, outcome }) =>
+      absent ? `for ${describeAbsence(absent)}` : formatName(outcome),
+    );
+    return [String(marked.length), name, formatCounts(labels)];
+  });
+  const otherCount = places.slice(MAX_PLACE_COUNT).flatMap(({ marked }) => marked).length;
+  if (otherCount > 0) rows.push([String(otherCount), "elsewhere in view", ""]);
+  table.replaceChildren();
+  if (rows.length === 0) return;
+  const titles = ["Stalls", "Nearest kiosk", "Absent device, or else the cause"];
+  for (const [index, texts] of [titles, ...rows].entries()) {
+    const row = table.insertRow();
+    for (const text of texts) {
+      row.appendChild(document.createElement(index === 0 ? "th" : "td")).textContent = text;
+    }
   }
-  const items = [...counts]
-    .sort(([, left], [, right]) => right - left)
-    .slice(0, MAX_LISTED_NODE_COUNT)
-    .map(([label, count]) => `${count} for ${label}`);
+}
+
+/** Names the devices that were absent during the marked payments of the whole town. */
+function showAbsentNodes() {
+  const marked = listMarked();
+  const labels = marked.flatMap(({ absent }) => (absent ? [`for ${describeAbsence(absent)}`] : []));
+  const sample = town.sampleStep > 1 ? `The map has one payment in ${town.sampleStep}. ` : "";
+  const counts = labels.length > 0 ? `: ${formatCounts(labels)}` : "";
   getElement("stall-summary", HTMLParagraphElement).textContent =
-    items.length > 0 ? `The marked payments waited longest: ${items.join("; ")}.` : "";
+    marked.length > 0
+      ? `${sample}${labels.length} of the ${marked.length} marked payments waited for an absent device${counts}.`
+      : sample;
 }
 
 /** Draws the nodes, and a mark where each payment that was not on time stalled. */
@@ -198,7 +271,8 @@ function drawBackground() {
     if (stall) drawDot(context, projectPoint(stall), 2.5, getColour(outcome));
   }
   context.globalAlpha = 1;
-  drawStallCounts(context);
+  places = findPlaces();
+  showPlaces(snapshot);
   const scaleM = 10 ** Math.floor(Math.log10(150 / view.scale));
   context.fillStyle = kioskColour;
   context.fillRect(8, canvas.clientHeight - 10, scaleM * view.scale, 2);
@@ -260,10 +334,11 @@ function drawFrame() {
     context.strokeText(label, x + 6, labelY);
     context.fillText(label, x + 6, labelY);
   }
+  drawStallCounts(context);
 }
 
 function redrawMap() {
-  showAwaitedNodes();
+  showAbsentNodes();
   drawBackground();
   drawFrame();
 }
@@ -283,7 +358,7 @@ function startReplay() {
 function selectPayment(selected) {
   cancelAnimationFrame(animationId);
   payment = selected;
-  const { index, timeS, payer, payee, cents, isCounter, reason, outcome, waits } = payment;
+  const { index, timeS, payer, payee, cents, isCounter, reason, outcome, waits, absent } = payment;
   const times = waits.flatMap(([, , , , startMs, endMs]) => [startMs, endMs ?? startMs]);
   eventTimesMs = [...new Set([0, ...times])].sort((left, right) => left - right);
   indexInput.valueAsNumber = index;
@@ -291,7 +366,8 @@ function selectPayment(selected) {
   getElement("payment-summary", HTMLParagraphElement).textContent =
     `${isCounter ? "Counter" : "Remote"} payment ${index} at ${timeS} s: ${cents} cents from ` +
     `${describeNode(payer)} to ${describeNode(payee)}. ${reason ? `Failed (${formatName(reason)})` : "Saved"}, ` +
-    `${outcome === ON_TIME ? "" : "not on time: "}${formatName(outcome)}.`;
+    `${outcome === ON_TIME ? "" : "not on time: "}${formatName(outcome)}.` +
+    (absent ? ` It waited for ${describeAbsence(absent)}.` : "");
   waitTable.replaceChildren();
   for (const [stage, attempt, sender, receiver, startMs, endMs] of waits) {
     const row = waitTable.insertRow();
@@ -316,16 +392,14 @@ function selectNextPayment() {
   replayPayment(candidates.find(({ index }) => index > payment.index) ?? candidates[0]);
 }
 
-/** @param {MouseEvent} event */
+/** Repeated clicks step through the payments of a place. @param {MouseEvent} event */
 function selectClickedPayment(event) {
-  let nearest;
-  let nearestDistance = CLICK_RADIUS_PX;
-  for (const candidate of listMarked()) {
-    const [x, y] = projectPoint(candidate.stall ?? [0, 0]);
-    const distance = Math.hypot(x - event.offsetX, y - event.offsetY);
-    if (distance < nearestDistance) [nearest, nearestDistance] = [candidate, distance];
-  }
-  replayPayment(nearest);
+  const measureDistance = (/** @type {(typeof places)[0]} */ { center: [x, y] }) =>
+    Math.hypot(x - event.offsetX, y - event.offsetY);
+  const [place] = places
+    .filter((candidate) => measureDistance(candidate) < PLACE_RADIUS_PX)
+    .sort((left, right) => measureDistance(left) - measureDistance(right));
+  replayPayment(place?.marked[(place.marked.indexOf(payment) + 1) % place.marked.length]);
 }
 
 function buildLegend() {

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 
 use maud::{Markup, PreEscaped, html};
 use meshpay_history::{NodeId, Time};
-use meshpay_scenario::{FaultTimeline, Node, NodeKind};
+use meshpay_scenario::{Node, NodeKind};
 use serde::Serialize;
 
+use super::absence::{Absence, AbsenceFinder};
 use crate::figures::Analysis;
 use crate::stages::list_waits;
 use crate::{Cause, Stage};
@@ -30,12 +31,13 @@ struct Town<'a> {
     names: Vec<&'a str>,
     /// Every node's position in the middle of each of equal parts of the storm.
     snapshots: Vec<Vec<Option<Point>>>,
+    /// `payments` has one in this many of the run's.
+    sample_step: usize,
     payments: Vec<Payment<'a>>,
 }
 
 /// Index, start in seconds, payer, payee, cents, whether it is a counter payment, failure reason,
-/// cause, where it stalled, its nodes' positions at its start, its waits, and the node that its longest
-/// wait was for, with whether that was off.
+/// cause, where it stalled, its nodes' positions at its start, its waits, and a device that was absent.
 type Payment<'a> = (
     usize,
     f64,
@@ -48,7 +50,7 @@ type Payment<'a> = (
     Option<Point>,
     BTreeMap<NodeId, Point>,
     Vec<Wait>,
-    Option<(NodeId, bool)>,
+    Option<(NodeId, Absence)>,
 );
 
 /// Stage, attempt number, sender, receiver, and start and end in milliseconds from the offer.
@@ -59,7 +61,11 @@ fn find_point(node: &Node, time_us: u64) -> Option<Point> {
         .map(|position| [position.x_m, position.y_m].map(|m| m.round() as i64))
 }
 
-fn build_payment<'a>(analysis: &'a Analysis, faults: &FaultTimeline, index: usize) -> Payment<'a> {
+fn build_payment<'a>(
+    analysis: &'a Analysis,
+    absences: &AbsenceFinder,
+    index: usize,
+) -> Payment<'a> {
     let (row, diagnosis) = (&analysis.rows[index], analysis.diagnoses[index]);
     let offer = row.offer;
     let to_milliseconds = |time: Time| time.get_elapsed_us(row.get_start()) / 1000;
@@ -97,7 +103,7 @@ fn build_payment<'a>(analysis: &'a Analysis, faults: &FaultTimeline, index: usiz
         diagnosis.and_then(|diagnosis| locate(diagnosis.nodes[0])),
         nodes.filter_map(|node| Some((node, locate(node)?))).collect(),
         waits,
-        diagnosis.map(|it| (it.nodes[1], faults.is_down(it.nodes[1], offer.time_us))),
+        diagnosis.and_then(|diagnosis| absences.find_absent_node(row, &diagnosis)),
     )
 }
 
@@ -109,7 +115,7 @@ fn build_town<'a>(analysis: &'a Analysis) -> Town<'a> {
         let time_us = duration_us / (2 * snapshot_count) * (2 * index + 1);
         nodes.iter().map(|node| find_point(node, time_us)).collect()
     });
-    let faults = FaultTimeline::new(nodes.len(), &analysis.scenario.faults);
+    let absences = AbsenceFinder::new(analysis.scenario);
     let step = analysis.rows.len().div_ceil(MAX_PAYMENT_COUNT).max(1);
     Town {
         duration_s: Time::from_us(duration_us).to_seconds(),
@@ -120,9 +126,10 @@ fn build_town<'a>(analysis: &'a Analysis) -> Town<'a> {
             .collect(),
         names: nodes.iter().map(|node| node.name.as_str()).collect(),
         snapshots: snapshots.collect(),
+        sample_step: step,
         payments: (0..analysis.rows.len())
             .step_by(step)
-            .map(|index| build_payment(analysis, &faults, index))
+            .map(|index| build_payment(analysis, &absences, index))
             .collect(),
     }
 }
@@ -151,6 +158,7 @@ pub(super) fn render_map(analysis: &Analysis) -> Markup {
                     canvas #map role="img" aria-label="Map of the town with the chosen payment" {}
                     p.legend #map-legend {}
                     p #stall-summary {}
+                    table #stall-places {}
                 }
                 div.waits { p #payment-summary aria-live="polite" {} table #waits {} }
             }

@@ -1,5 +1,6 @@
 //! `report.html`: one page that loads nothing else. The tables and charts need no script.
 
+mod absence;
 mod chart;
 mod glossary;
 mod map;
@@ -91,11 +92,11 @@ fn render_tiles(report: &Report) -> Markup {
                 }
             }
         }
-        @if let Some(seconds) = report.payments.all.saved_receipt_time_s.p50 {
+        @if let Some(seconds) = report.payments.all.receipt_time_s.p50 {
             div.tile {
                 span { "Median time to the receipt" }
                 strong { (format!("{seconds:.2} s")) }
-                span { "of " (report.payments.all.saved_count) " saved payments" }
+                span { "of all " (report.payments.all.offered_count) " payments, failed ones too" }
             }
         }
     }
