@@ -48,6 +48,7 @@ The node stores no claimed name. The browser keeps the last 200 for its history,
 A scope is a list of methods and routes, so a new route is denied. The tokens are in a file that the node reads at each request without the owner's token: no route can mint one,
 and a revocation works while the node is down. The event stream is in no scope, because it would outlive a revocation.
 
-## Not done
+## Batches
 
-`pay-all` is not in the API. Its rules against paying twice are written against the command's client, files and output, and a second copy of them would be worse than none.
+`pay-all` was left out at first: its rules against paying twice were written against the command's client, files and output, and a second copy would have been worse than none.
+They have since [moved](batch-payments.md#one-implementation-for-the-command-the-api-and-the-bindings).

@@ -1,9 +1,9 @@
 //! A town of self-made wallets: joining its roster, `town check`, `town status` and the runbook.
 
 mod check;
-mod fixture;
+pub mod fixture;
 mod join;
 mod page;
 mod plan;
 mod runbook;
-mod status;
+pub mod status;

@@ -118,6 +118,7 @@ function createChannelCard(channel, refillControl) {
       translate("channels.with", { kind: channel.peer_kind }),
       createBadge(channel.peer_key, channel.peer),
     ),
+    channel.is_private && createText(translate("channels.private")),
     ...(channel.proposal ? createProposalRows(channel, channel.proposal) : amounts),
     channel.dispute_ends_at !== null &&
       createRow(translate("channels.dispute_end"), formatTime(channel.dispute_ends_at)),

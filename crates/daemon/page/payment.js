@@ -36,7 +36,7 @@ export function createPaymentCard(payment, signal) {
     createText(formatAmount(payment.amount_cents), "amount"),
     createText(payment.memo),
     createRow(translate("payment.to"), createBadge(payment.payee_key, payment.payee)),
-    createRow(translate("common.time"), formatTime(payment.created_at)),
+    createRow(translate("payment.requested"), formatTime(payment.created_at)),
     fee_cents !== null && createRow(translate("payment.fee"), formatAmount(fee_cents)),
     payment.hub_reservation_id !== null &&
       createRow(translate("payment.hub"), formatShortAddress(payment.path[0])),

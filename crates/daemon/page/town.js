@@ -13,6 +13,7 @@ import {
 } from "./dom.js";
 import { formatAmount } from "./format.js";
 import { translate } from "./language.js";
+import { formatMessage } from "./messages.js";
 import { formatShortAddress } from "./payees.js";
 
 export const MEMBERSHIP_PATH = "/v1/town/membership";
@@ -45,6 +46,7 @@ function createPlannedCard(channel) {
       translate("channels.with", { kind: channel.peer_role }),
       createName(channel.peer_name ?? formatShortAddress(channel.peer)),
     ),
+    channel.is_private && createText(translate("channels.private")),
     createRow(translate("town.deposit"), formatAmount(channel.own_deposit_cents)),
     createRow(translate("town.receivable"), formatAmount(channel.peer_deposit_cents)),
     createText(STATE_TEXTS[channel.state], "muted"),
@@ -104,11 +106,14 @@ function createMembershipCards(membership) {
 }
 
 /** @param {MemberStatus} member */
-function createMemberCard({ name, problems, explanation }) {
+function createMemberCard({ name, problems, record_age_s, coded_state, coded_facts }) {
+  const facts = coded_facts.map(formatMessage).join(", ");
+  const record =
+    record_age_s === null ? "" : ` ${translate("town.facts", { age_s: record_age_s, facts })}`;
   return createCard(
     problems.length > 0 ? "member warning" : "member",
     createRow(createName(name), problems.map((problem) => PROBLEM_TEXTS[problem]).join(", ")),
-    createText(explanation, "muted"),
+    createText(formatMessage(coded_state) + record, "muted"),
   );
 }
 

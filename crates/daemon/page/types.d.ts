@@ -209,6 +209,7 @@ interface Channel {
   peer: string;
   peer_key: string;
   peer_kind: string;
+  is_private: boolean;
   phase: string;
   coded_explanation: Message;
   proposal: Proposal | null;
@@ -331,6 +332,7 @@ interface PlannedChannel {
   peer_role: string;
   own_deposit_cents: number;
   peer_deposit_cents: number;
+  is_private: boolean;
   state: "offered" | "accepted" | "opened";
 }
 
@@ -343,5 +345,7 @@ interface MemberStatus {
   name: string;
   role: string;
   problems: ("down" | "low_battery" | "refusing_payments" | "running_full")[];
-  explanation: string;
+  record_age_s: number | null;
+  coded_state: Message;
+  coded_facts: Message[];
 }

@@ -10,6 +10,7 @@ use crate::payments::reservations::start_town_of;
 use crate::support::browser::Browser;
 use crate::support::camera::Camera;
 use crate::support::network::{DEPOSIT_CENTS, FEE_CENTS, Network, Node, start_single_node};
+use crate::town::status::{VENDOR, start_storm};
 
 const PAGE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/crates/daemon/page");
 const VENDOR_NAME: &str = "Panadería Rosa";
@@ -173,4 +174,36 @@ async fn common_refusals_are_in_spanish() {
     wallet.expect_screen("outage", "Tu quiosco de canal").await;
     network.nodes[0].kill();
     wallet.expect_screen("node-off", "La billetera no responde").await;
+}
+
+#[tokio::test]
+#[ignore = "needs chromium and chromedriver"]
+async fn town_status_is_in_spanish() {
+    let town = start_storm();
+    let mut hall = SpanishWallet::open(&town.nodes["hall"]).await;
+    let names = town.nodes.keys().map(|name| name.as_ref());
+    // The browser formats the durations.
+    hall.vocabulary.extend(names.chain(["segundo segundos minutos"]).flat_map(list_words));
+    hall.browser.click_label("Ver el pueblo").await;
+    hall.browser.wait_for_row("north", "Caído").await;
+    hall.browser.wait_for_row(VENDOR, "Casi lleno").await;
+    hall.browser.find_element("//*[contains(text(), 'batería al 12 %, 0 de 2 pagos')]").await;
+    hall.expect_screen("town-status", "Responde. Datos de hace").await;
+}
+
+#[tokio::test]
+#[ignore = "needs chromium and chromedriver"]
+async fn acceptance_without_the_ledger_is_refused_in_plain_spanish() {
+    let mut network = Network::start(2, &[]);
+    network.start_ledger();
+    let [own, peer] = [0, 1].map(|index| network.nodes[index].get_address());
+    for address in [&own, &peer] {
+        network.run_ledger_command(&["fund", address, "5.00"]);
+    }
+    network.nodes[1].run(&["channel", "open", &own, "5.00", "--peer-deposit", "5.00"]);
+    network.nodes[0].run_json(&["channel", "sync"]);
+    network.kill_ledger();
+    let wallet = SpanishWallet::open(&network.nodes[0]).await;
+    wallet.browser.click_labels(["Canales", "Aceptar"]).await;
+    wallet.expect_screen("accept-offline", "No hay conexión con el registro").await;
 }

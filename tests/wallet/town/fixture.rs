@@ -77,13 +77,14 @@ impl Town {
     }
 
     /// Runs `ledger setup` on the addresses of all nodes, and on `rows` of name, kind, peer, deposit,
-    /// peer_deposit and daily_takings.
+    /// peer_deposit, daily_takings, address and private.
     pub fn run_setup(&self, rows: &str) -> Exit {
         let addresses =
-            self.nodes.iter().map(|(name, node)| format!("{name},,,,,,{}\n", read_address(node)));
+            self.nodes.iter().map(|(name, node)| format!("{name},,,,,,{},\n", read_address(node)));
         let rows =
-            rows.lines().map(|row| format!("{row}{}\n", ",".repeat(7 - row.split(',').count())));
-        let header = "name,kind,peer,deposit,peer_deposit,daily_takings,address\n".to_owned();
+            rows.lines().map(|row| format!("{row}{}\n", ",".repeat(8 - row.split(',').count())));
+        let header =
+            "name,kind,peer,deposit,peer_deposit,daily_takings,address,private\n".to_owned();
         let roster = String::from_iter([header].into_iter().chain(addresses).chain(rows));
         let [path, homes] =
             ["town.csv", "homes"].map(|name| self.get_path(name).display().to_string());

@@ -7,7 +7,7 @@ use meshpay_protocol::{ChannelId, NodeKey};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::format_duration;
+use super::{Message, Text, format_duration};
 
 /// From this fill level on, a vendor is running full.
 const MIN_FULL_PERCENT: u8 = 80;
@@ -154,6 +154,10 @@ pub struct MemberStatus {
     pub fill_percent: Option<u8>,
     /// The state and the record, for display.
     pub explanation: String,
+    /// The first sentence of `explanation`, with its code.
+    pub coded_state: Message,
+    /// The facts of the record that `explanation` lists, with their codes.
+    pub coded_facts: Vec<Message>,
 }
 
 /// The result of the last query to a member.
@@ -206,8 +210,12 @@ impl From<api::MemberStatus> for MemberStatus {
             is_charging: kiosk_record.is_some_and(|it| it.is_charging),
             fill_percent: record.and_then(|it| it.fill_percent),
             explanation: String::new(),
+            coded_state: Message::default(),
+            coded_facts: Vec::new(),
         };
         status.problems = status.list_problems();
+        status.coded_state = status.describe_state().into();
+        status.coded_facts = status.list_facts();
         status.explanation = status.explain_status();
         status
     }
@@ -231,29 +239,40 @@ impl MemberStatus {
             .collect()
     }
 
-    fn explain_status(&self) -> String {
-        let state = match (self.state, self.role) {
-            (QueryState::Pending, Role::Kiosk) => "Has a radio route; not asked yet.",
-            (QueryState::Pending, _) => "Not asked yet.",
-            (QueryState::Answered, _) => "Answers.",
-            (QueryState::Unanswered, Role::Kiosk) => "Does not answer.",
-            (QueryState::Unanswered, _) => "Does not answer: off, asleep or out of reach.",
-            (QueryState::Unreachable, _) => "Off, or cut off from this kiosk.",
-        };
-        let Some(age_s) = self.record_age_s else { return state.to_owned() };
-        let charging = if self.is_charging { " and charging" } else { "" };
+    fn describe_state(&self) -> Text {
+        match (self.state, self.role) {
+            (QueryState::Pending, Role::Kiosk) => Text::KioskPending,
+            (QueryState::Pending, _) => Text::MemberPending,
+            (QueryState::Answered, _) => Text::MemberAnswers,
+            (QueryState::Unanswered, Role::Kiosk) => Text::KioskSilent,
+            (QueryState::Unanswered, _) => Text::MemberSilent,
+            (QueryState::Unreachable, _) => Text::KioskUnreachable,
+        }
+    }
+
+    fn list_facts(&self) -> Vec<Message> {
+        let is_unshared =
+            self.record_age_s.is_some() && self.role == Role::Vendor && self.fill_percent.is_none();
         let facts = [
-            self.battery_percent.map(|percent| format!("battery {percent}%{charging}")),
-            (self.refused_relay_count.zip(self.relay_count)).map(|(refused_count, count)| {
-                format!("{refused_count} of {count} relayed payments refused")
+            self.battery_percent.map(|percent| match self.is_charging {
+                true => Text::FactCharging { percent },
+                false => Text::FactBattery { percent },
+            }),
+            (self.refused_relay_count.zip(self.relay_count)).map(|(refused_count, relay_count)| {
+                Text::FactRefusals { refused_count, relay_count }
             }),
             // A member may sign any number.
-            self.uptime_s.map(|it| format!("up for {}", format_duration(it.min(u32::MAX.into())))),
-            self.fill_percent.map(|percent| format!("{percent}% full")),
-            (self.role == Role::Vendor && self.fill_percent.is_none())
-                .then(|| "fill level not shared".to_owned()),
+            self.uptime_s.map(|it| Text::FactUptime { uptime_s: it.min(u32::MAX.into()) }),
+            self.fill_percent.map(|percent| Text::FactFill { percent }),
+            is_unshared.then_some(Text::FactFillUnshared),
         ];
-        let facts = Vec::from_iter(facts.into_iter().flatten()).join(", ");
+        facts.into_iter().flatten().map(Message::from).collect()
+    }
+
+    fn explain_status(&self) -> String {
+        let state = &self.coded_state.text;
+        let Some(age_s) = self.record_age_s else { return state.clone() };
+        let facts = Message::list_texts(&self.coded_facts).join(", ");
         format!("{state} As of {} ago: {facts}.", format_duration(age_s))
     }
 }

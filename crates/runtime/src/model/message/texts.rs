@@ -332,6 +332,21 @@ define_texts! {
         "Waits at the ledger, which pays or refunds this amount once its receiver knows the \
          outcome, and at the latest once it has run for 90 days after the payment's deadline.",
 
+    // A member of the town: its state, and the items of a list of facts.
+    KioskPending => "Has a radio route; not asked yet.",
+    KioskSilent => "Does not answer.",
+    KioskUnreachable => "Off, or cut off from this kiosk.",
+    MemberPending => "Not asked yet.",
+    MemberAnswers => "Answers.",
+    MemberSilent => "Does not answer: off, asleep or out of reach.",
+    FactBattery { percent: u8 } => "battery {percent}%",
+    FactCharging { percent: u8 } => "battery {percent}% and charging",
+    FactRefusals { refused_count: u64, relay_count: u64 } =>
+        "{refused_count} of {relay_count} relayed payments refused",
+    FactUptime { uptime_s: u64 } => "up for {uptime_s}",
+    FactFill { percent: u8 } => "{percent}% full",
+    FactFillUnshared => "fill level not shared",
+
     // The room for customers' reservations.
     Room { reserved_cents: u64, free_cents: u64 } =>
         "Customers have reserved {reserved_cents} with you. Your channels have room for \
