@@ -62,6 +62,7 @@
 - [A payment waited for a suspended second draw although a route was free](deferred-second-draw.md)
 - [A usable reservation was never tried](deferred-voucher-alternatives.md)
 - ["You own" deducted deposits that the known balance never held](deposit-that-left-no-known-balance.md)
+- [Strangers steered a node's automatic deposits](deposits-with-strangers.md)
 - [A vendor acknowledged a returned receipt that it discarded (V15)](discarded-receipt-acknowledged.md)
 - [A disconnect dropped a complete request to pay](disconnected-request.md)
 - [The signature of a lost part did not reach the payer (M4c)](displaced-signature.md)
@@ -251,6 +252,7 @@
 - [A stopped relay hid the payee's refusal of an invoice](refusal-beside-a-stopped-relay.md)
 - [A refusal advised `--force` and omitted the equal payment](refusal-hid-equal-payment.md)
 - [A refusal names the fee of another amount](refusal-with-another-fee.md)
+- [A refused refill took effect after a restore (D1b)](refused-refill-of-a-backup.md)
 - [One rejected action kept a kiosk from accepting channels](rejection-blocks-proposals.md)
 - [A relay that lost its store was never paid](relay-loses-proof.md)
 - [A relay refunded a lock whose next channel was void, and paid it later](relay-refunded-a-void-lock.md)

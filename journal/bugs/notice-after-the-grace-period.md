@@ -16,7 +16,8 @@ after which a payee that has not restarted releases the lock (P11). Funding lock
 
 **It returned with gateways.** The end without a connection now syncs through its peer as soon as it learns of the close, without a notice, and its consent froze the channel. The first test below showed it.
 A view that a gateway has carried therefore draws no first consent to an unforced close while a lock is in its grace period, and freezes nothing (L9c). That is the state of an end that has not synced, for which the ledger waits without a deadline.
-Suppressing only the hint would not do, since the close flag itself starts a sync. The models `gateway-deferred-consent` and `gateway-deferred-forgery` check the rule.
+Suppressing only the hint would not do, since the close flag itself starts a sync. The models `gateway-deferred-consent` and `gateway-deferred-forgery` check that the rule loses no money.
+The model `gateway-draining-lock` finds its absence, the defect `NoDeferredConsent`. That needs two views with over 5 s between them, since the first consent is only `Draining`.
 
 **A code review narrowed L9c.** The first view of a dispute skips that channel's filed commits (V14d), because a consent used to follow and carry the state. With a deferred consent, the offerer neither submitted
 nor filed until its next sync, up to 30 days later. An end with an expired outgoing funding lock therefore defers nothing. `offerer_of_an_expired_funding_lock_defers_no_consent` shows the deferral; no loss was reproduced.

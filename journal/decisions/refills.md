@@ -46,6 +46,7 @@ And with two syncs on their way, a wallet kept showing a refusal after the secon
 | rule removed | what finds it |
 | --- | --- |
 | D1a: `RepeatRefill` | the model `refill` |
+| D1b's first view: `RefuseOnFirstView` | `refused-refill` ([the bug](../bugs/refused-refill-of-a-backup.md)) |
 | D3: `TrustRefill` | `dishonest-depositor` |
 | D4: `RejectStateBeforeRefill`, `ShareUnappliedRefill` | `dishonest-depositor`, `dishonest-peer-of-depositor`, and the fault search |
 | D5a: `NoRefillStatement` | `ledger-loses-dishonest-refill`, and the fault search |

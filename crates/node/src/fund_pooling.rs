@@ -4,6 +4,7 @@
 //! and the sum in such channels changes only at the ledger (`journal/decisions/funds-on-late-days.md`).
 //! The wallet therefore closes them, and deposits the payout at a kiosk.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use meshpay_base::{Instant, NodeKind};
@@ -45,17 +46,24 @@ impl PoolingTimer {
     }
 }
 
-/// Returns the steps that are due. The account keeps `kept_amount`. `list_kiosks` returns the kiosks with
+/// Returns the steps that are due. The account keeps `kept_amount`. `planned_ids` are the roster's channels. `list_kiosks` returns the kiosks with
 /// which a channel peer is known to have a channel.
 pub(crate) fn plan_pooling(
     engine: &Engine,
     kept_amount: Amount,
+    planned_ids: &BTreeSet<ChannelId>,
     list_kiosks: impl Fn(NodeKey) -> Vec<NodeKey>,
 ) -> Vec<PoolingStep> {
     let channels = Vec::from_iter(engine.iter_channels());
-    let (kiosk_channels, phone_channels): (Vec<_>, Vec<_>) = (channels.iter())
+    let (mut kiosk_channels, phone_channels): (Vec<_>, Vec<_>) = (channels.iter())
         .filter(|channel| channel.is_routable())
         .partition(|channel| channel.peer_kind == NodeKind::Kiosk);
+    // Any device can claim to be a kiosk, and open a channel that the wallet accepts by itself.
+    kiosk_channels.retain(|it| {
+        it.deposits.own > Amount::ZERO
+            || planned_ids.contains(&it.id)
+            || engine.is_provisioned(it.id)
+    });
     let proposals = Vec::from_iter(engine.iter_proposals().filter(|it| it.is_outgoing));
     let proposed_amount: Amount =
         proposals.iter().filter(|it| it.refusal.is_none()).map(|it| it.own_deposit).sum();

@@ -7,7 +7,7 @@ mod outflow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use meshpay_base::{Instant, Timestamp};
+use meshpay_base::{Instant, NodeKind, Timestamp};
 use meshpay_protocol::ledger::RefillRefusal;
 use meshpay_protocol::state::Opening;
 use meshpay_protocol::{Amount, ChannelId, ChannelView, Engine, Store, StoreError};
@@ -187,12 +187,19 @@ impl RefillPolicy {
                 .filter(|it| !it.is_outgoing && it.refusal.is_none() && !it.opening.is_private),
         );
         self.accepted_ids.retain(|id| proposals.iter().any(|proposal| proposal.id == *id));
+        // The engine accepts the proposals that take no deposit.
+        let (free, matched): (Vec<_>, Vec<_>) =
+            proposals.into_iter().partition(|proposal| proposal.own_deposit == Amount::ZERO);
+        let slot_count = engine.count_automatic_slots().saturating_sub(free.len());
         let mut openings = Vec::new();
-        for proposal in proposals {
+        for proposal in matched {
             let max_cents =
                 self.options.max_newcomer_cents.min(proposal.peer.deposit.0).min(*budget_cents);
-            // The engine accepts a proposal that takes no deposit.
-            if (1..=max_cents).contains(&proposal.own_deposit.0)
+            let is_named_as_kiosk = (proposal.opening.parties.iter())
+                .any(|party| party.key != proposal.peer.key && party.kind == NodeKind::Kiosk);
+            if proposal.own_deposit.0 <= max_cents
+                && is_named_as_kiosk
+                && self.accepted_ids.len() < slot_count
                 && self.accepted_ids.insert(proposal.id)
             {
                 let deposit = proposal.own_deposit;

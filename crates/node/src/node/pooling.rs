@@ -47,7 +47,8 @@ impl Node {
             .saturating_add(self.town.enrollment.sum_unopened_deposits(&self.engine));
         let sources = KeySources { engine: &self.engine, routing: &self.pathfinder };
         let sender = &self.peers.control_sender;
-        plan_pooling(&self.engine, kept_amount, |peer: NodeKey| {
+        let planned_ids = self.town.enrollment.list_planned_ids();
+        plan_pooling(&self.engine, kept_amount, &planned_ids, |peer: NodeKey| {
             let kiosks = self.pathfinder.router.list_kiosk_peers(peer.to_address()).into_iter();
             kiosks
                 .filter_map(|address| sender.find_key(&self.transport, sources, address))

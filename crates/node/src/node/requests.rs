@@ -249,9 +249,11 @@ impl Node {
             }
             Request::CloseChannel { id, mode } => {
                 self.town.enrollment.revoke_consent(&mut self.engine, id);
+                // A sync that is on its way may hold the consent to a planned channel, so the ledger decides that too.
+                let proposal = (self.find_proposal(id))
+                    .or_else(|| self.town.enrollment.find_planned_proposal(&self.engine, id));
                 // A proposal stays listed until the next sync, also if its channel has opened.
-                if let (None, Some(proposal)) = (self.describe_channel(id), self.find_proposal(id))
-                {
+                if let (None, Some(proposal)) = (self.describe_channel(id), proposal) {
                     let request = LedgerRequest::Cancel(Box::new(proposal));
                     self.ledger_sync.add_request(now.monotonic, request_id, request);
                     return Ok(None);

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use meshpay_base::Timestamp;
-use meshpay_protocol::ledger::{AccountView, Action, ProposalRefusal};
+use meshpay_protocol::ledger::{AccountView, Action, Proposal, ProposalRefusal};
 use meshpay_protocol::town::{Membership, PlannedChannel, Readiness};
 use meshpay_protocol::{
     Amount, ChannelId, ChannelView, Engine, NodeKey, ProposalView, ReservationPhase, Store,
@@ -131,7 +131,7 @@ impl Enrollment {
         peers.any(|peer| engine.get_peer_key(peer.key.to_address()).is_some())
     }
 
-    fn list_planned_ids(&self) -> BTreeSet<ChannelId> {
+    pub fn list_planned_ids(&self) -> BTreeSet<ChannelId> {
         let channels = self.get_membership().into_iter().flat_map(|it| &it.channels);
         channels.map(|channel| channel.opening.to_channel_id()).collect()
     }
@@ -150,6 +150,17 @@ impl Enrollment {
         self.record.accepted_ids.extend(ids);
         engine.put_town_record(&self.record);
         Ok(())
+    }
+
+    /// Describes the unopened planned channel `id` as the proposal that its lower role would make.
+    pub fn find_planned_proposal(&self, engine: &Engine, id: ChannelId) -> Option<ProposalView> {
+        let membership = self.get_membership()?;
+        let channel = (membership.channels.iter())
+            .find(|it| it.opening.to_channel_id() == id && !self.is_opened(engine, it))?;
+        let side = channel.opening.find_side(&self.own_key)?;
+        let proposer = if membership.role <= channel.peer_role { side } else { side.opposite() };
+        let proposal = Proposal { opening: channel.opening.clone(), proposer, refusal: None };
+        ProposalView::describe(&proposal, self.own_key)
     }
 
     /// Removes the consent to channel `id`, if there is one.

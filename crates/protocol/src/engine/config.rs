@@ -101,6 +101,8 @@ pub enum Defect {
     AnyViewOrder,
     /// A node takes the time in a delayed view for the time of its arrival.
     ExactDelayedTime,
+    /// An end consents to an unforced close on a gateway's view, although a lock is in its grace period.
+    NoDeferredConsent,
     /// An end never answers the peer's pending list.
     NoCountersignature,
     /// A relay ends its incoming funding lock at the first claim, while the outgoing one is open.
@@ -171,6 +173,8 @@ pub enum Defect {
     TrustStoreWithoutHub,
     /// The ledger debits a refill again for each delivery of its request.
     RepeatRefill,
+    /// A node takes a refill's refusal in the first view of a boot for final.
+    RefuseOnFirstView,
     /// An end takes its peer's refill without verifying the ledger's signature.
     TrustRefill,
     /// A node without the ledger's key takes the refills of a certifier that it has not endorsed.

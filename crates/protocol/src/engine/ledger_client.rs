@@ -10,7 +10,7 @@ mod unused;
 use std::collections::{BTreeMap, BTreeSet};
 
 use meshpay_base::Instant;
-pub(super) use proposals::{make_opening, sign_opening};
+pub(super) use proposals::{count_automatic_slots, make_opening, sign_opening};
 pub use tickets::SyncTicket;
 
 use super::channel_set::ChannelSet;
@@ -273,7 +273,10 @@ impl LedgerClient {
                 changed.push(*id);
             }
         }
-        scope.channels.decide_refills(scope.services, view, self.order.has_pending_sync(view));
+        // A lost store may have signed higher sequences. Only a sync that follows a view of this boot exceeds them (D1b).
+        let has_pending_sync = self.order.has_pending_sync(view)
+            || is_first_view && !scope.services.config.has_defect(Defect::RefuseOnFirstView);
+        scope.channels.decide_refills(scope.services, view, has_pending_sync);
         scope.channels.close_forged_channels(&signed.signer);
         scope.verify_store_by_ledger(view);
         let ledger_time = scope.services.clock.get_signed_time();

@@ -333,6 +333,16 @@ impl Engine {
         self.ledger_client.answer_proposals(&self.services, &self.channels)
     }
 
+    /// Returns how many more channels this node may accept by itself.
+    pub fn count_automatic_slots(&self) -> usize {
+        super::ledger_client::count_automatic_slots(&self.channels)
+    }
+
+    /// Whether the ledger's operator has opened channel `id`. This verifies a signature.
+    pub fn is_provisioned(&self, id: ChannelId) -> bool {
+        self.channels.iter().any(|it| it.id == id && it.get_listing().certificate.is_provisioned())
+    }
+
     /// Asks the ledger to raise this node's cumulative deposit in channel `id` to `deposit` (D1). The request is
     /// stored, replaces an earlier one, and is part of every sync until a view decides it.
     pub fn refill_channel(&mut self, id: ChannelId, deposit: Amount) -> Result<(), Refusal> {

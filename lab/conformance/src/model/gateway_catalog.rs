@@ -3,8 +3,8 @@
 use super::Model;
 use super::steps::Fault::{Clock, DiskLoss, Forgery, Gateway, OldChannelList, Reboot};
 use super::steps::Request::{
-    Close, CloseReservation, PassDay, PassSyncInterval, Pay, Refill, SendToGateway, SyncLedger,
-    SyncOnce,
+    Close, CloseReservation, PassDay, PassDeadline, PassSyncInterval, Pay, Refill, SendToGateway,
+    SyncLedger, SyncOnce,
 };
 use crate::{DEPOSIT, HOLD_DURATION, Kind, Packet, World};
 
@@ -59,6 +59,13 @@ pub(super) fn list_gateway_models() -> Vec<Model> {
             .with_instant_packets(|packet| packet.get_kind() != Kind::Secret)
             .with_script(&[SendToGateway(1), SendToGateway(1)])
             .with_script(&[SyncLedger(2), SyncLedger(2)]),
+        // No view of the payee makes its lock depend on another window (L9c).
+        Model::new("gateway-draining-lock", 3, 1, &[Gateway])
+            .with_preparation(start_draining_close)
+            .with_instant_packets(|packet| !packet.involves(2))
+            .with_script(&[SendToGateway(2), SendToGateway(2)])
+            .with_script(&[PassDeadline])
+            .with_invariant(World::check_locks_without_ledger),
         // The payee defers its consent, and the relay may force the close after that view (L9c).
         Model::new("gateway-deferred-consent", 3, 1, &[Gateway, Reboot, Clock, DiskLoss(&[1, 2])])
             .with_preparation(start_draining_close)

@@ -8,10 +8,10 @@ use super::steps::Fault::{
     Network, OldChannelList, Reboot, Stall,
 };
 use super::steps::Request::{
-    Attempt, BackUp, Close, CloseReservation, PassSyncInterval, Pay, PayByVoucher, PayThroughHub,
-    Refill, Reserve, SyncLedger, SyncOnce,
+    Attempt, BackUp, Close, CloseReservation, Fund, PassSyncInterval, Pay, PayByVoucher,
+    PayThroughHub, Refill, Reserve, SyncLedger, SyncOnce,
 };
-use crate::{DEPOSIT, Kind, Packet, World};
+use crate::{DEPOSIT, Kind, Packet, REFILL_FUNDS, TIMEOUT, World};
 
 const ONE_HOP: &[usize] = &[0, 1];
 const TWO_HOPS: &[usize] = &[0, 1, 2];
@@ -47,6 +47,16 @@ fn spend_refill(world: &mut World) {
     world.deliver_all();
 }
 
+/// Node 0 has booted from a backup with a refill that exceeds its account. Two later syncs with it are still on their way.
+fn restore_queued_refill(world: &mut World) {
+    fund_and_back_up(world);
+    world.request_refill([0, 1], REFILL_FUNDS + 1);
+    world.back_up(0);
+    (0..2).for_each(|_| world.delay_sync(0));
+    world.advance_time(TIMEOUT);
+    world.restore(0);
+}
+
 /// The relay has its certificate, and only its pending list has the refill and the forward that spends it.
 fn forward_on_refill(world: &mut World) {
     refill_first_hop(world);
@@ -75,6 +85,14 @@ pub(super) fn list_models() -> Vec<Model> {
         create_model("successive-refills", 2, 1, &[LostAnswer, DelayedSync(&[0]), Network])
             .with_script(&[Refill([0, 1], 100), SyncOnce(0), Refill([0, 1], REFILL), SyncOnce(0)])
             .with_script(&[Pay(ONE_HOP, LARGE_AMOUNT)]),
+        // The account covers the refill only after the operator's deposit (D1b).
+        create_model("refused-refill", 2, 2, &[LostAnswer, DelayedSync(&[0]), Reboot])
+            .with_preparation(restore_queued_refill)
+            .without_payment()
+            .with_instant_packets(|_| true)
+            .with_script(&[SyncOnce(0), SyncOnce(0)])
+            .with_script(&[Fund(0, 1)])
+            .with_invariant(World::check_refusals),
         create_model(
             "refill-disks",
             2,

@@ -51,6 +51,8 @@ pub(super) enum Request {
     BackUp(NodeIndex),
     /// Makes the first node queue a refill of its channel with the second, up to these cents beyond the opening.
     Refill([NodeIndex; 2], u64),
+    /// Makes the operator add these cents to the node's account.
+    Fund(NodeIndex, u64),
     Close {
         ends: [NodeIndex; 2],
         force: bool,
@@ -417,6 +419,7 @@ impl Request {
                 world.replace_invoice(node, id, cents);
             }
             Self::Refill(ends, cents) => world.request_refill(ends, cents),
+            Self::Fund(node, cents) => world.add_later_funding(node, cents),
             Self::BackUp(node) => world.back_up(node),
             Self::Close { ends: [node, peer], force } => world.close_channel(node, peer, force),
             Self::SyncLedger(node) => world.sync_ledger(node),

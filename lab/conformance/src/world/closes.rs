@@ -43,6 +43,13 @@ impl World {
         if has_lost_disk || has_met { Ok(()) } else { self.clone().resolve_without_ledger() }
     }
 
+    /// Checks that every lock resolves without the ledger, also if both ends of its channel have synced (L9c).
+    pub(crate) fn check_locks_without_ledger(&self) -> Result<(), Violation> {
+        let mut world = self.clone();
+        world.drop_packets();
+        world.resolve_without_ledger()
+    }
+
     fn has_peer_submitted(&self, node: NodeIndex, channel: &ChannelView) -> bool {
         let side = if channel.peer < self.get_identity(node).key() { Side::A } else { Side::B };
         match self.ledger.get_status(channel.id) {

@@ -43,6 +43,8 @@ pub enum Violation {
     TotalChanged,
     /// The ledger has moved more of this node's money into a channel than its client asked for.
     UnrequestedRefill(NodeIndex),
+    /// The ledger has applied a refill that this node shows as refused.
+    RefusedButRefilled(NodeIndex),
     /// A channel has a lock or a pending list after healing, or is not usable.
     Wedged([NodeIndex; 2]),
     /// A lock waits for a close, although the nodes reach each other or the ledger.

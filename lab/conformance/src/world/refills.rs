@@ -22,6 +22,33 @@ impl World {
         self.deliver_all();
     }
 
+    /// Adds `cents` to the account that [`fund_refills`](Self::fund_refills) has given `node`, at most once.
+    pub(crate) fn add_later_funding(&mut self, node: NodeIndex, cents: u64) {
+        self.fund_account(node, cents, 0);
+        self.hosts[node].funding += cents;
+    }
+
+    /// Checks that no node shows a refusal while the ledger has a higher deposit than it knows. Each node must have
+    /// requested at most one refill (D1b).
+    pub(crate) fn check_refusals(&self) -> Result<(), Violation> {
+        self.iter_honest_ends().try_for_each(|([node, peer], channel)| {
+            let funded = self.get_funded_refills(node, &channel)[self.get_side(node, peer)];
+            let is_known = DEPOSIT + funded.0 <= channel.deposits.own.0;
+            require(
+                channel.deposits.refusal.is_none() || is_known,
+                Violation::RefusedButRefilled(node),
+            )
+        })
+    }
+
+    /// Returns the ledger's refill totals of the `channel` of `node`.
+    fn get_funded_refills(&self, node: NodeIndex, channel: &ChannelView) -> [Amount; 2] {
+        let listings = self.ledger.list_channels(&self.get_identity(node).key());
+        let listing =
+            listings.iter().find(|it| it.certificate.body.opening.to_channel_id() == channel.id);
+        listing.map_or([Amount::ZERO; 2], |it| it.get_refill_totals())
+    }
+
     /// Makes `node` queue a refill of its channel with `peer`, up to a deposit of `cents` beyond the opening's.
     pub fn request_refill(&mut self, [node, peer]: [NodeIndex; 2], cents: u64) {
         let address = self.get_identity(peer).address();
@@ -86,10 +113,7 @@ impl World {
         let totals = state.get_refill_totals();
         let expected = 2 * DEPOSIT + totals[0].0 + totals[1].0;
         require(state.sum_total().0 == expected, Violation::TotalChanged)?;
-        let listings = self.ledger.list_channels(&self.get_identity(node).key());
-        let listing =
-            listings.iter().find(|it| it.certificate.body.opening.to_channel_id() == channel.id);
-        let funded = listing.map_or([Amount::ZERO; 2], |it| it.get_refill_totals());
+        let funded = self.get_funded_refills(node, channel);
         let side = self.get_side(node, peer);
         require(
             funded[side].0 <= self.hosts[node].max_requested_refill,

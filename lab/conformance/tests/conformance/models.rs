@@ -108,6 +108,7 @@ mod defects {
         late_close_by_the_offerer_of_a_legacy_draw_is_found: NoDrawLead, "legacy-filed-draws", Violation::FailedButPaid(_) | Violation::CommittedButUnpaid(_),
         late_close_by_the_beneficiary_of_a_legacy_draw_is_found: NoHeldDrawClose, "legacy-draws", Violation::FailedButPaid(_) | Violation::CommittedButUnpaid(_),
         repeated_debit_of_a_refill_is_found: RepeatRefill, "refill", Violation::UnrequestedRefill(0),
+        refusal_before_the_syncs_of_a_lost_store_is_found: RefuseOnFirstView, "refused-refill", Violation::RefusedButRefilled(0),
         unverified_refill_is_found: TrustRefill, "dishonest-depositor", Violation::TotalChanged,
         refill_of_an_unendorsed_certifier_is_found: TrustCertifier, "dishonest-peer-of-restored-key", Violation::TotalChanged,
         rejecting_a_state_before_a_refill_is_found: RejectStateBeforeRefill, "dishonest-depositor", Violation::Wedged(_) | Violation::WrongBalance { node: 1, .. },
@@ -120,6 +121,7 @@ mod defects {
         answer_to_another_sync_is_found: AnyViewNonce, "gateway-restored-list", Violation::WrongBalance { .. } | Violation::FailedButPaid(_),
         reordered_answer_is_found: AnyViewOrder, "gateway-order", Violation::LedgerTakenForOld(1),
         exact_time_from_a_delayed_answer_is_found: ExactDelayedTime, "gateway-order", Violation::WrongTime(1),
+        consent_within_the_grace_period_is_found: NoDeferredConsent, "gateway-draining-lock", Violation::HeldUp(_),
         missing_countersignature_is_found: NoCountersignature, "crossing-payments", Violation::Wedged(_),
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use meshpay_base::NodeKind;
 use meshpay_node::RefillOptions;
 use meshpay_node::api::Request;
-use meshpay_protocol::ChannelView;
+use meshpay_protocol::{Amount, ChannelView};
 use meshpay_testnet::{DEPOSIT_CENTS, DiskState, NodeIndex, Setup, TestNetwork};
 
 use crate::uplink::{fund_account, open_window};
@@ -16,6 +16,8 @@ const RELATIVE: NodeIndex = 1;
 const FRIEND: NodeIndex = 2;
 const GATEWAY: NodeIndex = 3;
 const VENDOR: NodeIndex = 4;
+/// Claims to be a kiosk, and has one cent.
+const STRANGER: NodeIndex = 5;
 const KIOSK_CHANNELS: [[NodeIndex; 2]; 3] =
     [[RELATIVE, GATEWAY], [FRIEND, GATEWAY], [GATEWAY, VENDOR]];
 const HOUR: Duration = Duration::from_secs(3600);
@@ -29,6 +31,10 @@ const POOLING: RefillOptions = RefillOptions {
 
 /// Starts a town in which each phone hears the gateway, and [`DEPENDANT`] has a channel with each of `peers`.
 fn start_town(options: RefillOptions, peers: &[NodeIndex]) -> TestNetwork {
+    create_setup(options, peers).start()
+}
+
+fn create_setup(options: RefillOptions, peers: &[NodeIndex]) -> Setup {
     let phone_channels = peers.iter().map(|&peer| [DEPENDANT, peer]);
     let mut setup = Setup::create(5, &Vec::from_iter(phone_channels.chain(KIOSK_CHANNELS)));
     for (node, config) in setup.configs.iter_mut().enumerate() {
@@ -36,7 +42,29 @@ fn start_town(options: RefillOptions, peers: &[NodeIndex]) -> TestNetwork {
         config.refills = options;
     }
     setup.links = [[DEPENDANT, GATEWAY]].into_iter().chain(KIOSK_CHANNELS).collect();
-    setup.start()
+    setup
+}
+
+/// Adds [`STRANGER`] to `setup`, and lets it open a channel that `peer` accepts by itself.
+fn start_with_stranger(mut setup: Setup, peer: NodeIndex) -> TestNetwork {
+    setup.configs.push(setup.configs[GATEWAY].clone());
+    setup.links.push([STRANGER, GATEWAY]);
+    let mut network = setup.start();
+    fund_account(&mut network, STRANGER, 1);
+    let nodes = [STRANGER, peer];
+    nodes.into_iter().for_each(|node| network.set_ledger_reachable(node, true));
+    let (address, deposit, peer_deposit) = (network.get_address(peer), Amount(1), Amount::ZERO);
+    let request = Request::OpenChannel { peer: address, deposit, peer_deposit, is_private: false };
+    network.send_request(STRANGER, request).unwrap();
+    network.advance_time(HOUR);
+    assert_eq!(list_balances(&mut network, STRANGER), [(NodeKind::Phone, 1)]);
+    nodes.into_iter().for_each(|node| network.set_ledger_reachable(node, false));
+    network
+}
+
+/// Returns what others have deposited in the channels of [`STRANGER`].
+fn sum_deposits_at_stranger(network: &mut TestNetwork) -> Amount {
+    network.list_channels(STRANGER).iter().map(|channel| channel.deposits.peer).sum()
 }
 
 fn run_window(network: &mut TestNetwork) {
@@ -139,4 +167,40 @@ fn money_of_an_automatic_reservation_moves_with_its_channel() {
         list_balances(&mut network, DEPENDANT),
         [(NodeKind::Kiosk, 2 * DEPOSIT_CENTS - 2000)]
     );
+}
+
+#[test]
+fn channel_that_a_stranger_has_opened_gets_no_money() {
+    let mut network = start_with_stranger(create_setup(POOLING, &[RELATIVE, FRIEND]), DEPENDANT);
+    (0..4).for_each(|_| run_window(&mut network));
+    assert_eq!(sum_deposits_at_stranger(&mut network), Amount::ZERO);
+    let balances = list_balances(&mut network, DEPENDANT);
+    assert!(balances.contains(&(NodeKind::Kiosk, DEPOSIT_CENTS)), "{balances:?}");
+}
+
+#[test]
+fn vendor_deposits_in_the_operators_channel_although_it_has_no_deposit_there() {
+    let mut setup = create_setup(POOLING, &[]);
+    setup.channels[2].deposits[1] = Amount::ZERO;
+    let mut network = start_with_stranger(setup, VENDOR);
+    fund_account(&mut network, VENDOR, 5000);
+    run_window(&mut network);
+    network.send_request(VENDOR, Request::SyncLedger).ok();
+    run_window(&mut network);
+    assert_eq!(sum_deposits_at_stranger(&mut network), Amount::ZERO);
+    assert!(list_balances(&mut network, VENDOR).contains(&(NodeKind::Kiosk, 5000)));
+}
+
+#[test]
+#[should_panic(expected = "the phone has deposited at the stranger")]
+fn phone_proposes_no_channel_to_a_stranger_that_has_opened_one_with_its_peer() {
+    let mut setup = create_setup(POOLING, &[RELATIVE]);
+    setup.channels.retain(|channel| channel.nodes != [RELATIVE, GATEWAY]);
+    let mut network = start_with_stranger(setup, RELATIVE);
+    fund_account(&mut network, DEPENDANT, 5000);
+    run_window(&mut network);
+    network.send_request(DEPENDANT, Request::SyncLedger).ok();
+    (0..2).for_each(|_| run_window(&mut network));
+    let deposits = sum_deposits_at_stranger(&mut network);
+    assert_eq!(deposits, Amount::ZERO, "the phone has deposited at the stranger");
 }

@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
+use meshpay_base::NodeKind;
 use meshpay_ledger::wire::{Adjustment, AdjustmentKind, Command, Deposit, DepositId};
 use meshpay_node::RefillOptions;
 use meshpay_node::api::{CloseMode, Request, Response};
 use meshpay_protocol::Amount;
 use meshpay_protocol::ledger::RefillRefusal;
-use meshpay_protocol::limits::MAX_DAILY_REFILL_COUNT;
+use meshpay_protocol::limits::{MAX_AUTOMATIC_CHANNEL_COUNT, MAX_DAILY_REFILL_COUNT};
+use meshpay_protocol::text::Contact;
 use meshpay_testnet::{DEPOSIT_CENTS, DiskState, NodeIndex, Setup, TestNetwork};
 
 use crate::uplink::{fund_account, open_window};
@@ -148,6 +150,40 @@ fn kiosk_matches_a_newcomers_deposit_up_to_its_limit() {
         if is_opened {
             network.pay_invoice(CUSTOMER, VENDOR, kiosk_cents);
         }
+    }
+}
+
+/// Lets the vendor ask for one cent of the kiosk, which it names as of `kind`. Returns whether the channel opens.
+fn propose_matched_channel(mut setup: Setup, kind: NodeKind) -> bool {
+    setup.configs[KIOSK].refills.max_newcomer_cents = 2000;
+    let mut network = start_without_gateways(setup);
+    [KIOSK, VENDOR].into_iter().for_each(|node| network.set_ledger_reachable(node, true));
+    let key = network.get_info(KIOSK).key;
+    let peer = Contact { key, kind, locator: Vec::new(), hints: Vec::new() }.to_string();
+    let (deposit, peer_deposit) = (Amount(1), Amount(1));
+    let request = Request::OpenChannel { peer, deposit, peer_deposit, is_private: false };
+    network.send_request(VENDOR, request).unwrap();
+    network.send_request(KIOSK, Request::SyncLedger).unwrap();
+    network.advance_time(Duration::from_secs(5));
+    get_account_cents(&mut network, KIOSK) < 10_000
+}
+
+#[test]
+fn kiosk_matches_no_proposal_that_names_it_as_a_phone() {
+    for (kind, is_opened) in [(NodeKind::Kiosk, true), (NodeKind::Phone, false)] {
+        assert_eq!(propose_matched_channel(Setup::create(4, &[]), kind), is_opened, "{kind:?}");
+    }
+}
+
+#[test]
+fn kiosk_matches_no_newcomer_beyond_the_limit_of_automatic_channels() {
+    for (channel_count, is_opened) in
+        [(MAX_AUTOMATIC_CHANNEL_COUNT - 1, true), (MAX_AUTOMATIC_CHANNEL_COUNT, false)]
+    {
+        let peers = VENDOR + 1..VENDOR + 1 + channel_count;
+        let mut setup = Setup::create(peers.end, &Vec::from_iter(peers.map(|it| [KIOSK, it])));
+        setup.links.clear();
+        assert_eq!(propose_matched_channel(setup, NodeKind::Kiosk), is_opened, "{channel_count}");
     }
 }
 

@@ -153,6 +153,19 @@ fn withdrawing_a_proposal_revokes_the_consent() {
 }
 
 #[test]
+fn consent_is_revoked_without_an_error_before_the_peer_has_proposed() {
+    let mut network = start_funded_pair(false);
+    let opening = plan_channel(&mut network, 1, [3000, 1000]);
+    accept_channel(&mut network, KIOSK, &opening).unwrap();
+    let request =
+        Request::CloseChannel { id: opening.to_channel_id(), mode: CloseMode::Cooperative };
+    let response = network.send_request(KIOSK, request);
+    assert!(matches!(response, Ok(Response::Withdrawn(_))), "{response:?}");
+    propose_channel(&mut network, RESIDENT, [3000, 1000]);
+    assert_eq!(settle_accounts(&mut network), [5000, 5000]);
+}
+
+#[test]
 fn replayed_roster_does_not_replace_a_later_one() {
     let mut network = start_funded_pair(false);
     let later = plan_channel(&mut network, 2, [4000, 1000]);

@@ -6,7 +6,7 @@ use meshpay_base::{Address, Timestamp};
 
 use super::ChannelSet;
 use crate::channel::{Channel, CloseIntent, Transmission, adds_funding_lock};
-use crate::engine::{Effect, Services, Topic};
+use crate::engine::{Defect, Effect, Services, Topic};
 use crate::keys::NodeKey;
 use crate::ledger::{Consent, Fences};
 use crate::limits::{GRACE_PERIOD_RANGE, OFF_LEDGER_MARGIN};
@@ -82,7 +82,8 @@ impl ChannelSet {
             let is_deferred = is_forwarded
                 && !is_expiring
                 && channel.can_defer_consent(ledger_time)
-                && has_lock_in_grace_period(channel, ledger_time);
+                && has_lock_in_grace_period(channel, ledger_time)
+                && !services.config.has_defect(Defect::NoDeferredConsent);
             let consent = if is_expiring {
                 Some(Consent::Full)
             } else if is_deferred {

@@ -53,6 +53,15 @@ pub(in crate::engine) fn sign_opening(services: &Services, opening: Opening) -> 
     Action::Open { signature: services.identity.sign(&opening.to_digest()), opening }
 }
 
+/// Returns how many more channels the node may accept by itself.
+pub(in crate::engine) fn count_automatic_slots(channels: &ChannelSet) -> usize {
+    let unclosed_count = channels.iter().filter(|channel| !channel.is_closed()).count();
+    // Closed channels stay in the list, so its last entries are left to the user.
+    (MAX_CHANNEL_COUNT - MAX_AUTOMATIC_CHANNEL_COUNT)
+        .saturating_sub(channels.iter().len())
+        .min(MAX_AUTOMATIC_CHANNEL_COUNT.saturating_sub(unclosed_count))
+}
+
 impl LedgerClient {
     pub fn iter_proposals(&self, own_key: NodeKey) -> impl Iterator<Item = ProposalView> {
         self.proposals.iter().filter_map(move |proposal| ProposalView::describe(proposal, own_key))
@@ -62,11 +71,7 @@ impl LedgerClient {
     /// crosses an own proposal is answered with both deposits, if that meets the terms of both.
     pub fn answer_proposals(&self, services: &Services, channels: &ChannelSet) -> Vec<Action> {
         let own_key = services.identity.key();
-        let unclosed_count = channels.iter().filter(|channel| !channel.is_closed()).count();
-        // Closed channels stay in the list, so its last entries are left to the user.
-        let mut free_count = (MAX_CHANNEL_COUNT - MAX_AUTOMATIC_CHANNEL_COUNT)
-            .saturating_sub(channels.iter().len())
-            .min(MAX_AUTOMATIC_CHANNEL_COUNT.saturating_sub(unclosed_count));
+        let mut free_count = count_automatic_slots(channels);
         let (outgoing, incoming): (Vec<_>, Vec<_>) = self
             .iter_proposals(own_key)
             .filter(|it| it.refusal.is_none())
