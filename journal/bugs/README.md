@@ -91,6 +91,7 @@
 - [`pay --first` denied a saved payment, and paid after its timeout](first-id-wrong-answers.md)
 - [The first opening after a recovery was refused](first-opening-after-a-recovery.md)
 - [Offers were ignored long after an uplink had stopped flapping](flapping-uplink.md)
+- [Open: a flood can keep a wallet without a credential from a gateway](flood-of-a-gateway.md)
 - [`refund` advised `--force` where that fails too](force-hint-without-the-payer.md)
 - [A forced batch or refund repeated a payment of release 0.2](forced-batch-of-version-2.md)
 - [The library restored another wallet's channel list](foreign-channel-list-in-the-library.md)

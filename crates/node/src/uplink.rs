@@ -17,14 +17,14 @@ use meshpay_base::{Instant, NodeKind, Rate, TokenBucket};
 use meshpay_protocol::codec::{decode, encode};
 use meshpay_protocol::ledger::{AccountView, SealedAnswer, SealedRequest, Signed};
 use meshpay_protocol::state::BootNonce;
-use meshpay_protocol::{ChannelPhase, Credential, Engine, Identity, NodeKey};
+use meshpay_protocol::{ChannelPhase, Engine, Identity, NodeKey};
 
 use self::announcer::Announcer;
 use self::directory::{Directory, MAX_GATEWAY_COUNT};
-use self::gateway::{Connection, Gateway};
+use self::gateway::{Connection, Gateway, Quota};
 use self::hints::SyncHints;
 use self::requester::{Requester, RequesterAction};
-use self::wire::{Broadcast, GatewayOffer};
+use self::wire::{Broadcast, GatewayOffer, QuotaProof};
 pub(crate) use self::wire::{SyncId, UplinkMessage};
 use crate::api::io::{ForwardError, ForwardId};
 use crate::api::{LedgerRoute, Rejection};
@@ -307,12 +307,7 @@ impl Uplink {
             }
             UplinkMessage::Request(_) if !self.is_gateway => return Err(Rejection::UnexpectedKind),
             UplinkMessage::Request(request) => {
-                let is_known = |credential: Option<Credential>| {
-                    let credential = engine.get_ledger_key().zip(credential);
-                    engine.get_peer_key(sender.to_address()) == Some(sender)
-                        || credential
-                            .is_some_and(|(ledger_key, it)| it.is_valid(ledger_key, sender))
-                };
+                let get_quota = |proof: Option<&QuotaProof>| select_quota(engine, sender, proof);
                 let connection = match self.get_connection(now, sync.is_online()) {
                     Connection::Lost if has_ledger_close(engine, sender) => {
                         Connection::Intermittent
@@ -320,7 +315,7 @@ impl Uplink {
                     connection => connection,
                 };
                 let reply =
-                    self.gateway.handle_request(now, sender, *request, connection, is_known)?;
+                    self.gateway.handle_request(now, sender, *request, connection, get_quota)?;
                 reply.into_iter().for_each(|reply| self.send_message(now, reply));
                 self.announcer.resume_announcements(now);
                 sync.expedite_retry(now);
@@ -504,6 +499,19 @@ impl Uplink {
                 UplinkMessage::Transfer(self.transfers.start_upload(now, key, &bytes));
         }
         self.actions.push_back(UplinkAction::Send(outgoing));
+    }
+}
+
+/// Returns the quota of `requester`, which has shown `proof`, at the gateway with `engine`.
+fn select_quota(engine: &Engine, requester: NodeKey, proof: Option<&QuotaProof>) -> Quota {
+    if engine.get_peer_key(requester.to_address()) == Some(requester) {
+        return Quota::Own;
+    }
+    let ledger_key = engine.get_ledger_key();
+    match proof.filter(|proof| ledger_key.is_some_and(|key| proof.is_valid(key, requester))) {
+        Some(QuotaProof::Credential(_)) => Quota::Own,
+        Some(QuotaProof::Channel(_)) => Quota::ChannelHolders,
+        None => Quota::Strangers,
     }
 }
 

@@ -5,11 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use meshpay_base::{Instant, Rate, TokenBucket};
+use meshpay_protocol::NodeKey;
 use meshpay_protocol::ledger::{SealedAnswer, SealedRequest};
-use meshpay_protocol::{Credential, NodeKey};
+use meshpay_protocol::limits::MAX_CHANNEL_COUNT;
 
 use super::Outgoing;
-use super::wire::{ForwardRequest, SyncId, UplinkMessage};
+use super::wire::{ForwardRequest, QuotaProof, SyncId, UplinkMessage};
 use crate::api::Rejection;
 use crate::api::io::{ForwardError, ForwardId};
 use crate::transport::Locator;
@@ -18,6 +19,9 @@ use crate::transport::Locator;
 pub(super) const STORAGE_TIME: Duration = Duration::from_secs(50 * 3600);
 const MAX_ENTRY_COUNT: usize = 8192;
 const MAX_STRANGER_COUNT: usize = 256;
+/// It exceeds the channels that one funded account can open to keys of its own.
+const MAX_HOLDER_COUNT: usize = MAX_CHANNEL_COUNT + 1024;
+const MAX_HOLDER_BYTES: usize = 8 << 20;
 /// It has room for the close of a channel whose funding slots are all in use.
 const MAX_STORED_BYTES: usize = 32 << 20;
 /// A request costs one token, and a new one another for each so many bytes. A stranger's must be smaller than this.
@@ -42,12 +46,22 @@ pub(super) enum Connection {
     Lost,
 }
 
+/// With whom a requester shares its limits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Quota {
+    /// It has a credential, or a channel with the gateway.
+    Own,
+    /// It has a channel with another node. The ledger limits the number of such keys.
+    ChannelHolders,
+    Strangers,
+}
+
 /// The order in which requests are forwarded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Class {
     WithAction,
     WithoutAction,
-    /// From a key that has neither a credential nor a channel with the gateway.
+    ChannelHolder,
     Stranger,
 }
 
@@ -117,25 +131,27 @@ pub(super) struct Gateway {
 
 impl Gateway {
     /// Stores the `request` of `sender` in place of its earlier one, unless it is a repeat. Returns the reply.
-    /// `is_known` tells whether `sender` has a channel with this node, or owns the credential.
+    /// `get_quota` verifies the request's proof.
     pub fn handle_request(
         &mut self,
         now: Instant,
         sender: NodeKey,
         request: ForwardRequest,
         connection: Connection,
-        is_known: impl FnOnce(Option<Credential>) -> bool,
+        get_quota: impl FnOnce(Option<&QuotaProof>) -> Quota,
     ) -> Result<Option<Outgoing>, Rejection> {
         let known = self.entries.get_mut(&sender);
-        let is_stranger = known.as_ref().is_none_or(|it| it.class == Class::Stranger)
-            && !is_known(request.credential);
+        let quota = match known.as_ref().map(|it| it.class) {
+            Some(Class::WithAction | Class::WithoutAction) => Quota::Own,
+            _ => get_quota(request.proof.as_ref()),
+        };
         let mut bucket = known.as_ref().map(|it| it.bucket).unwrap_or_default();
         let repeated = known.filter(|it| it.id == request.id);
         // The fragments of a repeated large message are not sent again.
         let token_count =
             1 + if repeated.is_some() { 0 } else { request.request.count_bytes() / TOKEN_BYTES };
         let is_admitted = bucket.try_consume(now, REQUESTER_RATE, token_count)
-            && (!is_stranger
+            && (quota != Quota::Strangers
                 || token_count == 1 && self.stranger_bucket.try_consume(now, STRANGER_RATE, 1));
         if !is_admitted {
             return Err(Rejection::RequestRateLimit);
@@ -144,10 +160,11 @@ impl Gateway {
             (entry.bucket, entry.locator) = (bucket, request.locator);
             return Ok(entry.build_reply(sender, connection));
         }
-        let class = match (is_stranger, request.has_action) {
-            (true, _) => Class::Stranger,
-            (false, true) => Class::WithAction,
-            (false, false) => Class::WithoutAction,
+        let class = match quota {
+            Quota::Own if request.has_action => Class::WithAction,
+            Quota::Own => Class::WithoutAction,
+            Quota::ChannelHolders => Class::ChannelHolder,
+            Quota::Strangers => Class::Stranger,
         };
         let (id, locator, state) = (request.id, request.locator, State::Pending(request.request));
         let entry = Entry { id, locator, class, stored_at: now, bucket, failure_count: 0, state };
@@ -234,19 +251,32 @@ impl Gateway {
     }
 
     fn find_excess_entry(&self) -> Option<NodeKey> {
-        let entries = self.entries.iter();
-        let strangers = entries.clone().filter(|(_, entry)| entry.class == Class::Stranger);
-        let get_rank = |(_, entry): &(&NodeKey, &Entry)| {
-            let is_finished = !matches!(entry.state, State::Pending(_));
-            (is_finished, entry.class, Reverse(entry.stored_at))
-        };
-        let byte_count: usize = self.entries.values().map(Entry::count_bytes).sum();
-        let excess = if byte_count > MAX_STORED_BYTES {
+        self.find_excess_in_class(Some(Class::Stranger), MAX_STRANGER_COUNT, MAX_STORED_BYTES)
+            .or_else(|| {
+                let class = Some(Class::ChannelHolder);
+                self.find_excess_in_class(class, MAX_HOLDER_COUNT, MAX_HOLDER_BYTES)
+            })
+            .or_else(|| self.find_excess_in_class(None, MAX_ENTRY_COUNT, MAX_STORED_BYTES))
+    }
+
+    /// Returns the entry to evict if those of `class`, or else all, exceed `max_count` or `max_bytes`.
+    fn find_excess_in_class(
+        &self,
+        class: Option<Class>,
+        max_count: usize,
+        max_bytes: usize,
+    ) -> Option<NodeKey> {
+        let entries =
+            self.entries.iter().filter(|(_, entry)| class.is_none_or(|it| entry.class == it));
+        let (count, byte_count) = (entries.clone())
+            .fold((0, 0), |(count, bytes), (_, entry)| (count + 1, bytes + entry.count_bytes()));
+        let excess = if byte_count > max_bytes {
             entries.max_by_key(|(_, entry)| entry.count_bytes())
-        } else if strangers.clone().count() > MAX_STRANGER_COUNT {
-            strangers.max_by_key(get_rank)
-        } else if self.entries.len() > MAX_ENTRY_COUNT {
-            entries.max_by_key(get_rank)
+        } else if count > max_count {
+            entries.max_by_key(|(_, entry)| {
+                let is_finished = !matches!(entry.state, State::Pending(_));
+                (is_finished, entry.class, Reverse(entry.stored_at))
+            })
         } else {
             None
         };
@@ -274,26 +304,35 @@ mod tests {
     fn store_request(gateway: &mut Gateway, index: usize, class: Class, byte_count: usize) -> bool {
         let request = decode(&encode(&(create_key(0), [0u8; 16], vec![0u8; byte_count]))).unwrap();
         let has_action = class == Class::WithAction;
-        let request =
-            ForwardRequest { id: 1, credential: None, locator: None, has_action, request };
-        let (now, is_known) =
-            (Instant(0) + Duration::from_secs(index as u64), class != Class::Stranger);
+        let request = ForwardRequest { id: 1, proof: None, locator: None, has_action, request };
+        let now = Instant(0) + Duration::from_secs(index as u64);
+        let quota = match class {
+            Class::WithAction | Class::WithoutAction => Quota::Own,
+            Class::ChannelHolder => Quota::ChannelHolders,
+            Class::Stranger => Quota::Strangers,
+        };
         gateway
-            .handle_request(now, create_key(index), request, Connection::Intermittent, |_| is_known)
+            .handle_request(now, create_key(index), request, Connection::Intermittent, |_| quota)
             .is_ok()
     }
 
     #[test]
     fn requests_with_actions_go_first_and_those_of_strangers_last() {
         let mut gateway = Gateway::default();
-        let classes = [Class::Stranger, Class::WithoutAction, Class::WithAction, Class::WithAction];
+        let classes = [
+            Class::Stranger,
+            Class::ChannelHolder,
+            Class::WithoutAction,
+            Class::WithAction,
+            Class::WithAction,
+        ];
         for (index, class) in classes.into_iter().enumerate() {
             assert!(store_request(&mut gateway, index, class, index));
         }
         let requests = std::iter::from_fn(|| gateway.poll_forward(Instant(0)));
         assert_eq!(
             Vec::from_iter(requests.map(|(_, request)| request.count_bytes())),
-            [2, 3, 1, 0]
+            [3, 4, 2, 1, 0]
         );
     }
 
@@ -310,11 +349,31 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the first request is evicted")]
     fn new_keys_do_not_evict_the_request_of_a_wallet_without_a_credential() {
         let mut gateway = Gateway::default();
-        for index in 0..=MAX_STRANGER_COUNT {
-            assert!(store_request(&mut gateway, index, Class::Stranger, 100));
+        store_request(&mut gateway, 0, Class::ChannelHolder, 1000);
+        for index in 1..=MAX_CHANNEL_COUNT {
+            assert!(store_request(&mut gateway, 2 * index, Class::Stranger, 100));
+            assert!(store_request(&mut gateway, 2 * index + 1, Class::ChannelHolder, 100));
+        }
+        assert!(gateway.entries.contains_key(&create_key(0)), "the first request is evicted");
+    }
+
+    #[test]
+    fn large_requests_of_channel_holders_displace_none_with_a_credential() {
+        let mut gateway = Gateway::default();
+        store_request(&mut gateway, 0, Class::WithAction, 12 << 20);
+        (1..=40).for_each(|it| _ = store_request(&mut gateway, it, Class::ChannelHolder, 1 << 20));
+        assert!(gateway.entries.contains_key(&create_key(0)));
+        assert_eq!(gateway.entries.len(), 1 + (MAX_HOLDER_BYTES >> 20));
+    }
+
+    #[test]
+    #[should_panic(expected = "the first request is evicted")]
+    fn keys_with_channels_do_not_evict_the_request_of_a_wallet_without_a_credential() {
+        let mut gateway = Gateway::default();
+        for index in 0..=MAX_HOLDER_COUNT {
+            assert!(store_request(&mut gateway, index, Class::ChannelHolder, 100));
         }
         assert!(gateway.entries.contains_key(&create_key(0)), "the first request is evicted");
     }

@@ -8,7 +8,7 @@ use meshpay_protocol::{Engine, NodeKey};
 
 use super::directory::Directory;
 use super::gateway::STORAGE_TIME;
-use super::wire::{ForwardRequest, SyncId, UplinkMessage};
+use super::wire::{ForwardRequest, QuotaProof, SyncId, UplinkMessage};
 use super::{Outgoing, UplinkContext};
 use crate::api::Rejection;
 use crate::ledger_sync::LedgerSync;
@@ -181,7 +181,7 @@ impl Requester {
         self.query_count = 0;
         let message = ForwardRequest {
             id: self.last_id,
-            credential: engine.get_certification().1,
+            proof: QuotaProof::find_own(engine),
             locator: None,
             has_action: signed
                 .body

@@ -1,7 +1,7 @@
 //! The messages between gateways and the nodes that use them. None of them is trusted with money.
 
-use meshpay_protocol::ledger::{SealedAnswer, SealedRequest, Signable, Signed};
-use meshpay_protocol::{Credential, NodeKey};
+use meshpay_protocol::ledger::{Certificate, SealedAnswer, SealedRequest, Signable, Signed};
+use meshpay_protocol::{Credential, Engine, NodeKey};
 use serde::{Deserialize, Serialize};
 
 use super::directory::MAX_GATEWAY_COUNT;
@@ -38,11 +38,38 @@ pub(crate) struct GatewayOffer {
 /// Tells a requester's sealed requests apart.
 pub(crate) type SyncId = u32;
 
+/// A statement of the ledger about a requester, which gives it a quota apart from that of the strangers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum QuotaProof {
+    Credential(Credential),
+    Channel(Box<Certificate>),
+}
+
+impl QuotaProof {
+    /// Returns the best proof of the node with `engine`. A certificate reveals a channel, so it is the second choice.
+    pub fn find_own(engine: &Engine) -> Option<Self> {
+        let find_channel =
+            || Some(Self::Channel(Box::new(engine.find_public_certificate()?.clone())));
+        engine.get_certification().1.map(Self::Credential).or_else(find_channel)
+    }
+
+    /// Whether the ledger with `ledger_key` has signed this statement about `key`.
+    pub fn is_valid(&self, ledger_key: NodeKey, key: NodeKey) -> bool {
+        match self {
+            Self::Credential(credential) => credential.is_valid(ledger_key, key),
+            Self::Channel(certificate) => {
+                certificate.signer == ledger_key
+                    && certificate.body.opening.find_side(&key).is_some()
+                    && certificate.verify()
+            }
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ForwardRequest {
     pub id: SyncId,
-    /// The requester's. It gives a quota apart from that of the strangers.
-    pub credential: Option<Credential>,
+    pub proof: Option<QuotaProof>,
     pub locator: Option<Locator>,
     /// Whether the sync has an action, such as a close or a filing. It then goes first.
     pub has_action: bool,
@@ -91,4 +118,38 @@ pub(crate) enum Broadcast {
     Query { key: NodeKey, locator: Option<Locator> },
     /// A kiosk without a connection floods a new `offer` to its other neighbors.
     Offer { offer: Box<GatewayOffer>, sender: Option<Locator> },
+}
+
+#[cfg(test)]
+mod tests {
+    use meshpay_base::NodeKind;
+    use meshpay_protocol::ledger::Agreement;
+    use meshpay_protocol::state::{Opening, Party};
+    use meshpay_protocol::{Amount, Identity};
+
+    use super::*;
+
+    #[test]
+    fn certificate_counts_only_for_its_parties_and_with_the_ledgers_signature() {
+        let [ledger, holder, peer, other] = [0, 1, 2, 3].map(|it| Identity::from_seed(&[it; 32]));
+        let [own_party, peer_party] = [&holder, &peer].map(|it| Party {
+            key: it.key(),
+            kind: NodeKind::Phone,
+            deposit: Amount(1),
+        });
+        let opening = Opening::new(own_party, peer_party, 0);
+        let signatures = [holder.sign(&opening.to_digest()); 2];
+        let agreement = Agreement { opening, signatures };
+        let is_valid = |certificate: &Certificate, requester: &Identity| {
+            QuotaProof::Channel(Box::new(certificate.clone()))
+                .is_valid(ledger.key(), requester.key())
+        };
+        let certificate = Signed::sign(&ledger, agreement.clone());
+        assert!(is_valid(&certificate, &holder));
+        assert!(!is_valid(&certificate, &other));
+        let mut forged = Signed::sign(&other, agreement);
+        assert!(!is_valid(&forged, &holder));
+        forged.signer = ledger.key();
+        assert!(!is_valid(&forged, &holder));
+    }
 }

@@ -12,7 +12,8 @@ use crate::amount::{Amount, FeePolicy};
 use crate::codec::Stored;
 use crate::keys::NodeKey;
 use crate::ledger::{
-    AccountView, Action, KnownListings, SealedAnswer, SealedRequest, Signed, SyncRequest,
+    AccountView, Action, Certificate, KnownListings, SealedAnswer, SealedRequest, Signed,
+    SyncRequest,
 };
 use crate::lock::{ChannelId, ReleaseCause};
 use crate::onion::RouteHop;
@@ -404,6 +405,13 @@ impl Engine {
     /// Returns the key for a sync through a gateway: the pinned one, or the only one that the node has endorsed (S9f).
     pub fn find_gateway_ledger_key(&self) -> Option<NodeKey> {
         self.channels.find_gateway_ledger_key()
+    }
+
+    /// Returns the pinned ledger's certificate of one of this node's channels that is not private.
+    pub fn find_public_certificate(&self) -> Option<&Certificate> {
+        let mut certificates = self.channels.iter().map(|it| &it.get_listing().certificate);
+        certificates
+            .find(|it| Some(it.signer) == self.get_ledger_key() && !it.body.opening.is_private)
     }
 
     /// If history was lost, the sequence of the first entry after the last gap.

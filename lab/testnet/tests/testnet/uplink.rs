@@ -495,21 +495,52 @@ fn sync_of_a_kiosk_with_100_channels_sends_none_of_their_certificates() {
     assert!((1..1600).contains(&byte_count), "{byte_count}");
 }
 
-#[test]
-fn gateway_forwards_the_requests_of_strangers_within_a_quota() {
-    const STRANGER_COUNT: usize = 40;
-    let links = Vec::from_iter(
-        (0..STRANGER_COUNT + 2).filter(|node| *node != GATEWAY).map(|node| [node, GATEWAY]),
-    );
-    let mut setup = Setup { links, ..Setup::create(STRANGER_COUNT + 2, &[[RESIDENT, GATEWAY]]) };
-    setup.configs[2..].iter_mut().for_each(|config| config.kind = NodeKind::Phone);
+const STRANGERS: std::ops::Range<NodeIndex> = 2..42;
+
+/// Starts a window of a gateway whose neighbors are the resident and the [`STRANGERS`].
+fn start_with_strangers() -> TestNetwork {
+    let links = Vec::from_iter(STRANGERS.chain([RESIDENT]).map(|node| [node, GATEWAY]));
+    let mut setup = Setup { links, ..Setup::create(STRANGERS.end, &[[RESIDENT, GATEWAY]]) };
+    setup.configs[STRANGERS].iter_mut().for_each(|config| config.kind = NodeKind::Phone);
     let mut network = setup.start();
     open_window(&mut network, GATEWAY);
+    network
+}
+
+/// Makes each of `nodes` ask for a sync every second, for 30 s.
+fn flood_gateway(network: &mut TestNetwork, nodes: std::ops::Range<NodeIndex>) {
     for _ in 0..30 {
-        (2..STRANGER_COUNT + 2)
-            .for_each(|node| _ = network.start_request(node, Request::SyncLedger));
+        nodes.clone().for_each(|node| _ = network.start_request(node, Request::SyncLedger));
         network.advance_time(Duration::from_secs(1));
     }
+}
+
+#[test]
+fn gateway_forwards_the_requests_of_strangers_within_a_quota() {
+    let mut network = start_with_strangers();
+    flood_gateway(&mut network, STRANGERS);
     assert!((64..=64 + 2 * 30 + 1).contains(&network.get_forward_count(GATEWAY)));
     network.send_request(RESIDENT, Request::SyncLedger).unwrap();
+}
+
+#[test]
+fn wallet_with_a_channel_and_no_credential_syncs_during_a_flood_unless_the_channel_is_private() {
+    for is_private in [false, true] {
+        let (mut network, holder) = (start_with_strangers(), STRANGERS.start);
+        fund_account(&mut network, RESIDENT, 5000);
+        let (peer, deposit, peer_deposit) = (network.get_address(holder), Amount(5000), Amount(0));
+        let request = Request::OpenChannel { peer, deposit, peer_deposit, is_private };
+        let id = expect_response!(network, RESIDENT, request, Response::Proposed);
+        network.send_request(holder, Request::SyncLedger).unwrap();
+        network.send_request(holder, Request::AcceptProposal { id }).unwrap();
+        let key = network.get_info(holder).key;
+        assert_eq!(network.ledger.issue_credential(key), None);
+        let is_always_answered = (0..4).all(|_| {
+            flood_gateway(&mut network, holder + 1..STRANGERS.end);
+            let start = network.get_now().monotonic;
+            network.send_request(holder, Request::SyncLedger).is_ok()
+                && network.get_now().monotonic - start < Duration::from_secs(3)
+        });
+        assert_eq!(is_always_answered, !is_private, "a request that is refused waits 3 s");
+    }
 }
