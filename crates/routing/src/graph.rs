@@ -78,7 +78,12 @@ pub struct Edge {
 
 impl Edge {
     pub fn get_ends(&self) -> [usize; 2] {
-        self.ends.map(usize::from)
+        [self.ends[0].into(), self.ends[1].into()]
+    }
+
+    /// Orders like `ends`, in one comparison.
+    fn get_key(&self) -> u32 {
+        u32::from(self.ends[0]) << 16 | u32::from(self.ends[1])
     }
 
     /// The position of `vertex` in `ends`.
@@ -138,13 +143,17 @@ impl Graph {
         self.edges.len()
     }
 
+    #[inline]
     pub fn get_edge_vertices(&self, edge: &Edge) -> [&Vertex; 2] {
-        edge.get_ends().map(|end| &self.vertices[end])
+        let [low, high] = edge.get_ends();
+        [&self.vertices[low], &self.vertices[high]]
     }
 
     /// Whether both ends of `edge` are kiosks.
+    #[inline]
     pub fn is_backbone(&self, edge: &Edge) -> bool {
-        self.get_edge_vertices(edge).iter().all(|vertex| vertex.is_kiosk())
+        let [low, high] = self.get_edge_vertices(edge);
+        low.is_kiosk() & high.is_kiosk()
     }
 
     pub fn is_phone(&self, address: Address) -> bool {
@@ -175,10 +184,26 @@ impl Graph {
         })
     }
 
+    /// The index of each edge that ends at `vertex`, and the side of `vertex`.
+    pub fn iter_incident_edges(&self, vertex: usize) -> impl Iterator<Item = (usize, usize)> {
+        // `vertex` is the low end of one run of edges, and the high end only of earlier ones.
+        let start = self.edges.partition_point(|edge| edge.get_ends()[0] < vertex);
+        let (earlier, later) = self.edges.split_at(start);
+        let earlier = earlier.iter().enumerate().filter(move |(_, it)| it.get_ends()[1] == vertex);
+        let run = (start..).zip(later).take_while(move |(_, edge)| edge.get_ends()[0] == vertex);
+        earlier.map(|(index, _)| (index, 1)).chain(run.map(|(index, _)| (index, 0)))
+    }
+
+    /// The other end of each edge that ends at `address`.
+    pub fn iter_peers(&self, address: Address) -> impl Iterator<Item = Address> {
+        let edges =
+            self.find_vertex(address).into_iter().flat_map(|it| self.iter_incident_edges(it));
+        edges.map(|(index, side)| self.get_edge_vertices(&self.edges[index])[1 - side].address)
+    }
+
     /// The number of edges that do not end at `address`.
     pub fn count_foreign_edges(&self, address: Address) -> usize {
-        let vertex = self.find_vertex(address).unwrap_or(usize::MAX);
-        self.edges.iter().filter(|edge| edge.find_side(vertex).is_none()).count()
+        self.edges.len() - self.iter_peers(address).count()
     }
 
     pub fn get_size_bytes(&self) -> usize {
@@ -187,23 +212,25 @@ impl Graph {
 
     /// The edges that satisfy `predicate(index, edge)`, with their ends.
     pub fn filter_edges(&self, mut predicate: impl FnMut(usize, &Edge) -> bool) -> Self {
-        let mut edges: Vec<Edge> = (self.edges.iter().enumerate())
-            .filter_map(|(index, edge)| predicate(index, edge).then_some(*edge))
-            .collect();
-        let mut new_indices = vec![None; self.vertices.len()];
-        for end in edges.iter().flat_map(Edge::get_ends) {
-            new_indices[end] = Some(0);
+        // The loops have no branch that depends on the selection, since none could be predicted.
+        let (mut edges, mut edge_count) = (self.edges.clone(), 0);
+        for (index, edge) in self.edges.iter().enumerate() {
+            edges[edge_count] = *edge;
+            edge_count += usize::from(predicate(index, edge));
         }
-        let mut vertices = Vec::with_capacity(new_indices.iter().flatten().count());
+        edges.truncate(edge_count);
+        let mut new_indices = vec![0; self.vertices.len()];
+        for [low, high] in edges.iter().map(Edge::get_ends) {
+            (new_indices[low], new_indices[high]) = (1, 1);
+        }
+        let (mut vertices, mut vertex_count) = (self.vertices.clone(), 0);
         for (vertex, new_index) in self.vertices.iter().zip(&mut new_indices) {
-            if let Some(new_index) = new_index {
-                *new_index = vertices.len() as u16;
-                vertices.push(*vertex);
-            }
+            vertices[usize::from(vertex_count)] = *vertex;
+            vertex_count += std::mem::replace(new_index, vertex_count);
         }
-        for edge in &mut edges {
-            edge.ends = edge.get_ends().map(|end| new_indices[end].unwrap_or_default());
-        }
+        vertices.truncate(vertex_count.into());
+        vertices.shrink_to_fit();
+        renumber_ends(&mut edges, &new_indices);
         edges.shrink_to_fit();
         Self { vertices, edges }
     }
@@ -227,14 +254,12 @@ impl Graph {
 
     fn merge_with(&mut self, other: &Self, is_replaced: impl Fn(&Edge, &Edge) -> bool) {
         let new_indices = self.merge_vertices(&other.vertices);
-        let known_count = self.edges.len();
-        let mut cursor = 0;
+        let mut insertions = Vec::new();
+        let mut index = 0;
         for offered in &other.edges {
             let offered = Edge { ends: offered.get_ends().map(|end| new_indices[end]), ..*offered };
-            while cursor < known_count && self.edges[cursor].ends < offered.ends {
-                cursor += 1;
-            }
-            match self.edges[..known_count].get_mut(cursor) {
+            index += self.edges[index..].partition_point(|edge| edge.get_key() < offered.get_key());
+            match self.edges.get_mut(index) {
                 Some(known) if known.ends == offered.ends => {
                     if is_replaced(known, &offered) {
                         let is_same = known.state == offered.state
@@ -245,45 +270,42 @@ impl Graph {
                         *known = Edge { changed_at, ..offered };
                     }
                 }
-                _ => self.edges.push(offered),
+                _ => insertions.push((index, offered)),
             }
         }
-        if self.edges.len() > known_count {
-            self.edges.sort_by_key(|edge| edge.ends);
-        }
+        insert_all(&mut self.edges, &insertions);
     }
 
     /// Adds `offered` to the vertices and returns the new index of each.
     fn merge_vertices(&mut self, offered: &[Vertex]) -> Vec<u16> {
-        let mut merged = Vec::with_capacity(self.vertices.len() + offered.len());
-        let mut known_indices = Vec::with_capacity(self.vertices.len());
         let mut offered_indices = Vec::with_capacity(offered.len());
-        let mut known = self.vertices.iter().peekable();
-        for &(mut vertex) in offered {
-            while let Some(&other) = known.next_if(|other| other.get_key() <= vertex.get_key()) {
-                known_indices.push(merged.len() as u16);
-                if other.get_key() < vertex.get_key() {
-                    merged.push(other);
-                    continue;
+        let mut insertions = Vec::new();
+        let mut index = 0;
+        for &vertex in offered {
+            index +=
+                self.vertices[index..].partition_point(|known| known.get_key() < vertex.get_key());
+            offered_indices.push((index + insertions.len()) as u16);
+            match self.vertices.get_mut(index) {
+                Some(known) if known.address == vertex.address => {
+                    let fees = AdvertisedFees::merge(known.fees, vertex.fees);
+                    if (known.degree, known.census_share) < (vertex.degree, vertex.census_share) {
+                        *known = vertex;
+                    }
+                    known.fees = fees;
                 }
-                let fees = AdvertisedFees::merge(other.fees, vertex.fees);
-                if (other.degree, other.census_share) >= (vertex.degree, vertex.census_share) {
-                    vertex = other;
-                }
-                vertex.fees = fees;
+                _ => insertions.push((index, vertex)),
             }
-            offered_indices.push(merged.len() as u16);
-            merged.push(vertex);
         }
-        for &other in known {
-            known_indices.push(merged.len() as u16);
-            merged.push(other);
+        if insertions.first().is_some_and(|&(index, _)| index < self.vertices.len()) {
+            let mut known_indices = Vec::with_capacity(self.vertices.len());
+            let run_ends = insertions.iter().map(|&(index, _)| index).chain([self.vertices.len()]);
+            for (shift, run_end) in run_ends.enumerate() {
+                let new_range = known_indices.len() + shift..run_end + shift;
+                known_indices.extend(new_range.map(|index| index as u16));
+            }
+            renumber_ends(&mut self.edges, &known_indices);
         }
-        for edge in &mut self.edges {
-            edge.ends = edge.get_ends().map(|end| known_indices[end]);
-        }
-        merged.shrink_to_fit();
-        self.vertices = merged;
+        insert_all(&mut self.vertices, &insertions);
         offered_indices
     }
 
@@ -331,5 +353,72 @@ impl Graph {
         let edge = &mut self.edges[index];
         update(&mut edge.state);
         (edge.observed_at, edge.changed_at) = (now, now);
+    }
+}
+
+fn renumber_ends(edges: &mut [Edge], new_indices: &[u16]) {
+    for Edge { ends: [low, high], .. } in edges {
+        *low = new_indices[usize::from(*low)];
+        *high = new_indices[usize::from(*high)];
+    }
+}
+
+/// Inserts each item before the element that has its index now. The indices must not descend.
+fn insert_all<T: Copy>(items: &mut Vec<T>, insertions: &[(usize, T)]) {
+    let mut run_end = items.len();
+    items.reserve_exact(insertions.len());
+    items.extend(insertions.iter().map(|&(_, item)| item));
+    for (earlier_count, &(index, item)) in insertions.iter().enumerate().rev() {
+        items.copy_within(index..run_end, index + earlier_count + 1);
+        items[index + earlier_count] = item;
+        run_end = index;
+    }
+}
+
+#[cfg(test)]
+pub mod tests {
+    use std::collections::{BTreeMap, BTreeSet};
+
+    use proptest::prelude::*;
+
+    use super::*;
+
+    /// Builds a graph from the numbers of each channel's ends, and the age of its report in seconds.
+    /// A later entry replaces an earlier one with the same ends, and a loop is omitted.
+    pub fn build_graph(channels: impl IntoIterator<Item = ([u8; 2], u32)>) -> Graph {
+        let channels = channels.into_iter().filter(|([first, second], _)| first != second);
+        let channels = BTreeMap::from_iter(
+            channels
+                .map(|([first, second], age_s)| ([first.min(second), first.max(second)], age_s)),
+        );
+        let numbers = BTreeSet::from_iter(channels.keys().flatten().copied());
+        let edges = channels.into_iter().map(|(ends, age_s)| Edge {
+            ends: ends.map(|end| numbers.range(..end).count() as u16),
+            state: EdgeState::default(),
+            observed_at: Tick::default().subtract_seconds(age_s),
+            changed_at: Tick::default(),
+        });
+        let vertices = numbers.iter().map(|&it| Vertex::new(Address([it; 6]), NodeKind::Phone));
+        Graph::from_parts(vertices.collect(), edges.collect()).unwrap()
+    }
+
+    fn generate_channels() -> impl Strategy<Value = Vec<[u8; 2]>> {
+        prop::collection::vec([0..16u8, 0..16u8], 0..24)
+    }
+
+    proptest! {
+        #![proptest_config(crate::create_proptest_config())]
+
+        #[test]
+        fn merge_keeps_the_newer_report_of_each_channel(old in generate_channels(), new in generate_channels()) {
+            let [old, new] = [(old, 9), (new, 1)]
+                .map(|(channels, age_s)| Vec::from_iter(channels.into_iter().map(|ends| (ends, age_s))));
+            let expected = build_graph([&old[..], &new].concat());
+            for (known, offered) in [(&old, &new), (&new, &old)] {
+                let mut graph = build_graph(known.clone());
+                graph.merge(&build_graph(offered.clone()));
+                prop_assert_eq!(&graph, &expected);
+            }
+        }
     }
 }

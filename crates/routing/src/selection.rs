@@ -44,8 +44,8 @@ pub fn select_vicinity(
         if !std::mem::replace(&mut is_visited[vertex], true) {
             // Siblings rank progressively lower, so that one peer cannot take every slot.
             let mut siblings = Vec::new();
-            for (index, edge) in edges.iter().enumerate() {
-                let Some(side) = edge.find_side(vertex) else { continue };
+            for (index, side) in graph.iter_incident_edges(vertex) {
+                let edge = &edges[index];
                 let far_end = edge.get_ends()[1 - side];
                 if edge.state.is_closed() || is_visited[far_end] {
                     continue;
@@ -72,7 +72,7 @@ pub fn select_vicinity(
 }
 
 /// A reason to hold some edges.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy)]
 enum Candidate {
     Path { vertex: u16, max_hop_count: u8 },
     Edge(u16),
@@ -105,17 +105,18 @@ pub fn select_table(
         hold_edges(&[edge]);
     }
     let mut edges = Vec::new();
-    for (_, candidate) in rank_candidates(graph, &tree, root, max_hop_count) {
-        edges.clear();
-        match candidate {
+    for candidate in rank_candidates(graph, &tree, root, max_hop_count) {
+        let has_room = match candidate {
             Candidate::Path { vertex, max_hop_count } => {
-                edges.extend(
-                    tree.trace_path(vertex.into(), max_hop_count.into()).map(|hop| hop.edge),
-                );
+                edges.clear();
+                for hop in tree.trace_path(vertex.into(), max_hop_count.into()) {
+                    edges.push(hop.edge);
+                }
+                hold_edges(&edges)
             }
-            Candidate::Edge(edge) => edges.push(edge.into()),
-        }
-        if !hold_edges(&edges) {
+            Candidate::Edge(edge) => hold_edges(&[edge.into()]),
+        };
+        if !has_room {
             break;
         }
     }
@@ -127,11 +128,12 @@ fn rank_candidates(
     tree: &PathTree,
     root: usize,
     max_hop_count: usize,
-) -> Vec<(i16, Candidate)> {
+) -> Vec<Candidate> {
     // A payee may be two hops from the vertex, and a kiosk's table also serves its phones.
     let spare_hop_count = if graph.get_vertices()[root].is_kiosk() { 3 } else { 2 };
     let preferred_hop_count = max_hop_count.saturating_sub(spare_hop_count);
-    let mut candidates = Vec::new();
+    let mut candidates =
+        Vec::with_capacity(2 * graph.get_vertices().len() + graph.get_edge_count());
     let mut ranks = Vec::with_capacity(graph.get_vertices().len());
     for (index, vertex) in graph.get_vertices().iter().enumerate() {
         let hop_count = tree.get_hop_count(index);
@@ -147,13 +149,33 @@ fn rank_candidates(
         }
     }
     for (index, edge) in graph.get_edges().iter().enumerate() {
-        let [first, second] = edge.get_ends().map(|end| ranks[end]);
+        let [low, high] = edge.get_ends();
+        let (first, second) = (ranks[low], ranks[high]);
         // A backbone edge from a radio neighbor may arrive before the edges that lead to it.
         if (first.1 && second.1) || graph.is_backbone(edge) {
             let rank = first.0.max(second.0) + ALTERNATIVE_RANK;
             candidates.push((rank as i16, Candidate::Edge(index as u16)));
         }
     }
-    candidates.sort_by_key(|&(rank, _)| rank);
-    candidates
+    sort_by_rank(&candidates)
+}
+
+/// A stable counting sort. There are thousands of candidates, and under a hundred ranks.
+fn sort_by_rank(candidates: &[(i16, Candidate)]) -> Vec<Candidate> {
+    let ranks = candidates.iter().map(|&(rank, _)| rank);
+    let min_rank = ranks.clone().min().unwrap_or(0);
+    let get_bucket = |rank: i16| usize::from(rank.abs_diff(min_rank));
+    let mut offsets = vec![0; ranks.clone().max().map_or(0, get_bucket) + 1];
+    ranks.for_each(|rank| offsets[get_bucket(rank)] += 1);
+    let mut start_offset = 0;
+    for offset in &mut offsets {
+        start_offset += std::mem::replace(offset, start_offset);
+    }
+    let mut sorted = vec![Candidate::Edge(0); candidates.len()];
+    for &(rank, candidate) in candidates {
+        let offset = &mut offsets[get_bucket(rank)];
+        sorted[*offset] = candidate;
+        *offset += 1;
+    }
+    sorted
 }

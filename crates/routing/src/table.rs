@@ -8,7 +8,6 @@ use meshpay_base::{Address, NodeKind};
 use crate::bridges::{Bridges, MAX_REPORT_EDGE_COUNT};
 use crate::cost::CostModel;
 use crate::graph::{Edge, EdgeState, Graph, Vertex};
-use crate::path::PathTree;
 use crate::selection::{select_table, select_vicinity};
 use crate::sketch::Sketch;
 use crate::units::{AdvertisedFees, Delay, Liquidity, Tick};
@@ -366,15 +365,23 @@ impl Table {
     /// Marks the phones that `root` reaches through phones alone. A kiosk learns the rest of the
     /// town from other kiosks, and would otherwise get one copy of it from each of its phones.
     fn find_phone_region(&self, root: usize) -> Vec<bool> {
-        let is_between_phones =
-            |edge| self.graph.get_edge_vertices(edge).iter().all(|end| !end.is_kiosk());
-        let costs = (self.graph.get_edges().iter())
-            .map(|edge| [if is_between_phones(edge) { 1 } else { crate::path::BLOCKED }; 2])
-            .collect();
-        let tree = PathTree::compute(&self.graph, &costs, root, self.max_hop_count);
-        (0..self.graph.get_vertices().len())
-            .map(|vertex| tree.get_hop_count(vertex).is_some())
-            .collect()
+        let vertices = self.graph.get_vertices();
+        let mut is_reached = vec![false; vertices.len()];
+        is_reached[root] = true;
+        let edges = self.graph.get_edges().iter().map(Edge::get_ends);
+        let edges =
+            Vec::from_iter(edges.filter(|it| it.iter().all(|&end| !vertices[end].is_kiosk())));
+        for _ in 0..self.max_hop_count {
+            let previous = is_reached.clone();
+            for &[low, high] in &edges {
+                is_reached[low] |= previous[high];
+                is_reached[high] |= previous[low];
+            }
+            if is_reached == previous {
+                break;
+            }
+        }
+        is_reached
     }
 }
 

@@ -22,6 +22,7 @@ impl Liquidity {
     }
 
     /// The smallest balance of this class.
+    #[inline]
     pub fn get_min(self) -> Amount {
         Amount(match self.0.min(Self::MAX_CLASS) {
             class @ 0..8 => u64::from(class),
@@ -30,6 +31,7 @@ impl Liquidity {
     }
 
     /// The largest balance of this class.
+    #[inline]
     pub fn get_max(self) -> Amount {
         Amount(if self.0 >= Self::MAX_CLASS { u64::MAX } else { Self(self.0 + 1).get_min().0 - 1 })
     }
@@ -106,6 +108,7 @@ impl Delay {
         }
     }
 
+    #[inline]
     pub fn get_ms(self) -> Option<u32> {
         let class = u32::from(self.0);
         let delay_ms = match class.checked_sub(Self::LINEAR_CLASS_COUNT) {
