@@ -11,6 +11,7 @@ use crate::cache::Cache;
 use crate::cost::CostModel;
 use crate::fees::FeeDemands;
 use crate::graph::Graph;
+use crate::path::PathFinder;
 use crate::table::Table;
 use crate::units::Tick;
 use crate::wallet::ReservedFunds;
@@ -105,15 +106,15 @@ impl Shared {
         self.table.create_snapshot(&[overlay], self.get_tick(now), radio)
     }
 
-    /// The prices of the hops of `graph` for a payment between the vertices `ends`.
+    /// The prices of the hops of `graph` for a payment between the ends of `finder`.
     pub fn create_cost_model(
         &self,
         graph: &Graph,
-        ends: Option<[usize; 2]>,
+        finder: Option<&PathFinder>,
         now: Instant,
         radio: &dyn Radio,
     ) -> CostModel {
-        CostModel::for_payment(graph, ends, &self.config, self.get_tick(now), radio)
+        CostModel::for_payment(graph, finder, self.config.address, self.get_tick(now), radio)
     }
 
     /// The kiosks in radio range or, if those are too few, the ones that phones lead to.

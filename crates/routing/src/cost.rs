@@ -5,12 +5,12 @@ use std::time::Duration;
 use meshpay_base::Address;
 use meshpay_protocol::Amount;
 
+use crate::Radio;
 use crate::bridges::REPORT_LIFETIME;
 use crate::graph::{Edge, Graph, Vertex};
-use crate::path::{BLOCKED, Costs, add_penalty, find_path};
+use crate::path::{BLOCKED, Costs, PathFinder, add_penalty};
 use crate::reach::{Reach, Reaches, estimate_reaches};
 use crate::units::{Delay, Tick};
-use crate::{Radio, RouterConfig};
 
 /// Penalties are stated for a live route, and count once more per this much carry delay of the
 /// fastest route, since a retry takes that much longer.
@@ -81,15 +81,14 @@ impl CostModel {
         }
     }
 
-    /// A model for a payment between the vertices `ends`, as the node of `config` sees the radio.
+    /// A model for a payment between the ends of `finder`, as the node at `own` sees the radio.
     pub fn for_payment(
         graph: &Graph,
-        ends: Option<[usize; 2]>,
-        config: &RouterConfig,
+        finder: Option<&PathFinder>,
+        own: Address,
         now: Tick,
         radio: &dyn Radio,
     ) -> Self {
-        let own = config.address;
         let Reaches { by_vertex: reaches, live_hub_share, link_latency_ms } =
             estimate_reaches(graph, own, radio);
         let default_delay_ms =
@@ -97,11 +96,11 @@ impl CostModel {
         let is_sleep_common = radio.is_sleep_common();
         let mut model =
             Self { now, own, scale: 1, reaches, live_hub_share, default_delay_ms, is_sleep_common };
-        if let Some(ends) = ends
+        if let Some(finder) = finder
             && !model.is_outage_rare()
         {
             let costs = model.compute_radio_costs(graph);
-            let path = find_path(graph, &costs, ends, config.max_hop_count.into());
+            let path = finder.find_path(graph, &costs);
             let edges = path.iter().flatten().map(|hop| &graph.get_edges()[hop.edge]);
             model.scale +=
                 edges.map(|edge| model.get_carry_ms(graph, edge) / CARRY_MS_PER_SCALE).sum::<u32>();
@@ -142,7 +141,7 @@ impl CostModel {
     /// The delay of a lock on `edge` if a radio path joins its ends.
     pub fn get_live_delay_ms(&self, graph: &Graph, edge: &Edge) -> u32 {
         let reported_ms = self.get_reported_delay_ms(graph, edge);
-        let default_ms = match edge.get_ends().map(|end| self.reaches[end]) {
+        let default_ms = match self.get_end_reaches(edge) {
             [Reach::Live { latency_ms: first }, Reach::Live { latency_ms: second }] => {
                 ((first + second) as f32 * LATENCY_SUM_FACTOR) as u32
             }
@@ -154,8 +153,12 @@ impl CostModel {
     /// The time that a lock on `edge` is expected to wait or to be carried. Two nodes that are both
     /// near this one are near each other, so the farther end predicts it.
     pub fn get_carry_ms(&self, graph: &Graph, edge: &Edge) -> u32 {
-        let reaches = edge.get_ends().map(|end| self.reaches[end]);
+        let reaches = self.get_end_reaches(edge);
         let distance_ms = reaches[0].get_carry_ms().max(reaches[1].get_carry_ms());
+        // The common case in a connected town needs no look at the vertices.
+        if distance_ms == 0 && edge.state.delay.get_ms() < Some(Delay::MAX_LIVE_MS) {
+            return 0;
+        }
         let vertices = graph.get_edge_vertices(edge);
         let is_own = vertices.iter().any(|vertex| vertex.address == self.own);
         let delay_ms = match self.get_reported_delay_ms(graph, edge) {
@@ -191,39 +194,51 @@ impl CostModel {
         amount: Amount,
     ) -> Costs {
         let target = graph.find_vertex(payee).unwrap_or(usize::MAX);
-        let compute_edge_costs = |(edge, &[radio_ms, _]): (&Edge, &[u32; 2])| {
-            let age_seconds = self.get_age(graph, edge).as_secs_f32();
+        let mut costs = radio_costs.clone();
+        for (edge, costs) in graph.get_edges().iter().zip(&mut costs) {
+            let balances = [edge.state.liquidity[0].get_max(), edge.state.liquidity[1].get_max()];
+            let capacity = balances[0].saturating_add(balances[1]);
+            if amount > capacity {
+                *costs = [BLOCKED; 2];
+                continue;
+            }
+            let age_seconds = self.get_age_seconds(graph, edge) as f32;
             let trust = HALF_TRUST_SECONDS / (HALF_TRUST_SECONDS + age_seconds);
-            [0, 1].map(|side| {
-                let Some(liquidity_ms) = compute_liquidity_cost(edge, side, amount, trust) else {
-                    return BLOCKED;
-                };
-                let mut cost = radio_ms;
-                self.add_penalty(
-                    &mut cost,
-                    liquidity_ms.saturating_mul(self.default_delay_ms) / DEFAULT_DELAY_MS,
-                );
+            for (side, cost) in costs.iter_mut().enumerate() {
+                let liquidity_ms = compute_liquidity_cost(amount, balances[side], capacity, trust);
+                let liquidity_ms =
+                    liquidity_ms.saturating_mul(self.default_delay_ms) / DEFAULT_DELAY_MS;
+                self.add_penalty(cost, liquidity_ms);
                 if self.scale > 1 {
-                    let balance = edge.state.liquidity[side].get_max().max(amount);
-                    let share = amount.0 as f32 / balance.0.max(1) as f32;
-                    add_penalty(&mut cost, (SCARCITY_MS * share * (self.scale - 1) as f32) as u32);
+                    let share = amount.0 as f32 / balances[side].max(amount).0.max(1) as f32;
+                    add_penalty(cost, (SCARCITY_MS * share * (self.scale - 1) as f32) as u32);
                 }
-                if edge.get_ends()[1 - side] == target {
+                let receiver = usize::from(edge.ends[1 - side]);
+                if receiver == target {
                     let delay_ms = self.get_delay_ms(graph, edge) as f32;
-                    add_penalty(&mut cost, (LAST_HOP_EXTRA_DELAY_FACTOR * delay_ms) as u32);
-                } else if self.is_sleep_common
-                    && !graph.get_edge_vertices(edge)[1 - side].is_kiosk()
-                {
-                    self.add_penalty(&mut cost, SLEEPING_RELAY_MS);
+                    add_penalty(cost, (LAST_HOP_EXTRA_DELAY_FACTOR * delay_ms) as u32);
+                } else if self.is_sleep_common && !graph.get_vertices()[receiver].is_kiosk() {
+                    self.add_penalty(cost, SLEEPING_RELAY_MS);
                 }
-                cost
-            })
-        };
-        graph.get_edges().iter().zip(radio_costs).map(compute_edge_costs).collect()
+            }
+        }
+        costs
     }
 
+    #[inline]
+    fn get_end_reaches(&self, edge: &Edge) -> [Reach; 2] {
+        let [low, high] = edge.get_ends();
+        [self.reaches[low], self.reaches[high]]
+    }
+
+    #[inline]
+    fn get_age_seconds(&self, graph: &Graph, edge: &Edge) -> u32 {
+        if graph.is_backbone(edge) { 0 } else { edge.observed_at.get_age_seconds(self.now) }
+    }
+
+    #[inline]
     fn get_age(&self, graph: &Graph, edge: &Edge) -> Duration {
-        if graph.is_backbone(edge) { Duration::ZERO } else { edge.observed_at.get_age(self.now) }
+        Duration::from_secs(self.get_age_seconds(graph, edge).into())
     }
 
     fn compute_radio_cost(&self, graph: &Graph, edge: &Edge) -> u32 {
@@ -248,14 +263,11 @@ impl CostModel {
     }
 }
 
-/// `None` if the channel's total is below `amount`.
-fn compute_liquidity_cost(edge: &Edge, side: usize, amount: Amount, trust: f32) -> Option<u32> {
-    let [own, other] = [side, 1 - side].map(|side| edge.state.liquidity[side].get_max());
-    let (capacity, is_covered) = (own.saturating_add(other), amount <= own);
-    if amount > capacity {
-        return None;
-    }
-    let [amount, balance, capacity] = [amount, own, capacity].map(|amount| amount.0 as f32);
+/// The cost of sending `amount` from `balance`, on a channel whose `capacity` is at least `amount`.
+#[inline]
+fn compute_liquidity_cost(amount: Amount, balance: Amount, capacity: Amount, trust: f32) -> u32 {
+    let is_covered = amount <= balance;
+    let (amount, balance, capacity) = (amount.0 as f32, balance.0 as f32, capacity.0 as f32);
     let success_probability = if is_covered {
         let risk = STALE_BALANCE_RISK - (STALE_BALANCE_RISK - FRESH_BALANCE_RISK) * trust;
         1.0 - risk * amount / balance.max(1.0)
@@ -264,7 +276,7 @@ fn compute_liquidity_cost(edge: &Edge, side: usize, amount: Amount, trust: f32) 
     };
     let remaining_share = ((balance - amount) / capacity).max(0.0);
     let imbalance = (1.0 - remaining_share).powi(2);
-    Some((FAILURE_MS * (1.0 / success_probability - 1.0) + IMBALANCE_MS * imbalance) as u32)
+    (FAILURE_MS * (1.0 / success_probability - 1.0) + IMBALANCE_MS * imbalance) as u32
 }
 
 /// The edges of up to `path_count` cheap paths that overlap little, best path first.
@@ -272,14 +284,13 @@ pub fn find_diverse_edges(
     graph: &Graph,
     mut costs: Costs,
     model: &CostModel,
-    ends: [usize; 2],
-    max_hop_count: usize,
+    finder: &PathFinder,
     path_count: usize,
 ) -> Vec<usize> {
     const OVERLAP_PENALTY_MS: u32 = 500;
     let mut edges = Vec::new();
     for _ in 0..path_count {
-        for hop in find_path(graph, &costs, ends, max_hop_count).unwrap_or_default() {
+        for hop in finder.find_path(graph, &costs).unwrap_or_default() {
             model.add_penalty(&mut costs[hop.edge][hop.side], OVERLAP_PENALTY_MS);
             if !edges.contains(&hop.edge) {
                 edges.push(hop.edge);

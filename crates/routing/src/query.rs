@@ -9,7 +9,7 @@ use crate::concealment::{PAYEE, PAYER};
 use crate::context::Shared;
 use crate::cost::find_diverse_edges;
 use crate::graph::Graph;
-use crate::path::BLOCKED;
+use crate::path::{BLOCKED, PathFinder};
 use crate::selection::select_vicinity;
 use crate::wire::{DecodeError, Message, Query, encode_value};
 use crate::{MessageKind, Radio};
@@ -95,7 +95,8 @@ pub fn answer_query(
         estimate_phone_delays(&mut graph, [address, PAYER], access, tick, radio);
     }
     let ends = graph.find_vertex(PAYER).zip(graph.find_vertex(payee)).map(Into::into);
-    let model = shared.create_cost_model(&graph, ends, now, radio);
+    let finder = ends.map(|ends| PathFinder::new(&graph, ends, shared.config.max_hop_count));
+    let model = shared.create_cost_model(&graph, finder.as_ref(), now, radio);
     let bounds = query.amount.to_bounds();
     let radio_costs = model.compute_radio_costs(&graph);
     let [mut costs, max_costs] =
@@ -112,9 +113,8 @@ pub fn answer_query(
             costs[edge][side] = BLOCKED;
         }
     }
-    let max_hop_count = shared.config.max_hop_count.into();
-    let mut edges = ends.map_or_else(Vec::new, |ends| {
-        find_diverse_edges(&graph, costs, &model, ends, max_hop_count, path_count)
+    let mut edges = finder.map_or_else(Vec::new, |finder| {
+        find_diverse_edges(&graph, costs, &model, &finder, path_count)
     });
     let direction = if address == payee { Direction::Inbound } else { Direction::Outbound };
     if edges.is_empty() {

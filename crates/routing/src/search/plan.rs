@@ -10,7 +10,7 @@ use meshpay_protocol::limits::MAX_PART_COUNT;
 use super::step::{SearchContext, iter_hops};
 use crate::cost::{CostModel, find_diverse_edges};
 use crate::graph::{Edge, Graph};
-use crate::path::{BLOCKED, Costs, Hop, PathTree, add_penalty, find_path};
+use crate::path::{BLOCKED, Costs, Hop, PathFinder, PathTree, add_penalty};
 use crate::reach::Reach;
 use crate::units::Liquidity;
 use crate::wallet::{Reclaimable, sum_returned};
@@ -35,6 +35,8 @@ pub struct Plan {
     payer: Address,
     /// The payer and the payee, if `graph` has both.
     ends: Option<[usize; 2]>,
+    /// Present with `ends`.
+    finder: Option<PathFinder>,
     max_hop_count: usize,
 }
 
@@ -61,7 +63,9 @@ impl Plan {
             }
         }
         let ends = graph.find_vertex(payer).zip(graph.find_vertex(payee)).map(Into::into);
-        let model = step.shared.create_cost_model(&graph, ends, step.now, step.radio);
+        let max_hop_count = step.shared.config.max_hop_count;
+        let finder = ends.map(|ends| PathFinder::new(&graph, ends, max_hop_count));
+        let model = step.shared.create_cost_model(&graph, finder.as_ref(), step.now, step.radio);
         let radio_costs = model.compute_radio_costs(&graph);
         let mut costs = model.compute_payment_costs(&graph, &radio_costs, payee, amount);
         if step.order.max_open_attempt_count == 1 && amount == step.order.amount {
@@ -95,9 +99,10 @@ impl Plan {
                 }
             }
         }
-        let max_hop_count = step.shared.config.max_hop_count.into();
+        let max_hop_count = max_hop_count.into();
         let used_edges = Vec::new();
-        let mut plan = Self { graph, model, costs, amount, used_edges, payer, ends, max_hop_count };
+        let mut plan =
+            Self { graph, model, costs, amount, used_edges, payer, ends, finder, max_hop_count };
         plan.add_hub_penalties(step);
         plan
     }
@@ -136,7 +141,7 @@ impl Plan {
     }
 
     pub fn find_path(&self, costs: &Costs) -> Option<Vec<Hop>> {
-        find_path(&self.graph, costs, self.ends?, self.max_hop_count)
+        self.finder.as_ref()?.find_path(&self.graph, costs)
     }
 
     /// The fastest path, whatever its balances.
@@ -309,16 +314,9 @@ impl Plan {
 
     /// The edges of the cheapest paths that overlap little, best path first.
     pub fn list_alternative_edges(&self) -> Vec<usize> {
-        let Self { graph, costs, model, ends, max_hop_count, .. } = self;
-        ends.map_or_else(Vec::new, |ends| {
-            find_diverse_edges(
-                graph,
-                costs.clone(),
-                model,
-                ends,
-                *max_hop_count,
-                ALTERNATIVE_PATH_COUNT,
-            )
+        let Self { graph, costs, model, finder, .. } = self;
+        finder.as_ref().map_or_else(Vec::new, |finder| {
+            find_diverse_edges(graph, costs.clone(), model, finder, ALTERNATIVE_PATH_COUNT)
         })
     }
 
