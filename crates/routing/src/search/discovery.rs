@@ -1,5 +1,6 @@
 //! The queries of one search.
 
+use std::cell::OnceCell;
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant, NodeKind};
@@ -45,22 +46,19 @@ pub struct Question<'a> {
     pub is_risky: bool,
     pub is_split: bool,
     pub excluded_hops: Vec<[Address; 2]>,
+    /// Selected for the first query, and reused for the others.
+    pub access_edges: OnceCell<[Vec<usize>; 2]>,
 }
 
 impl Question<'_> {
     /// The payer's outbound edges and the payee's inbound edges.
-    fn select_access_edges(&self, step: &SearchContext<'_>) -> [Vec<usize>; 2] {
-        [(step.get_payer(), Direction::Outbound), (step.order.payee, Direction::Inbound)].map(
-            |(node, direction)| {
-                select_access_edges(
-                    &self.plan.graph,
-                    node,
-                    direction,
-                    self.amount,
-                    QUERY_EDGE_COUNT,
-                )
-            },
-        )
+    fn get_access_edges(&self, step: &SearchContext<'_>) -> &[Vec<usize>; 2] {
+        let select_edges = |(node, direction)| {
+            select_access_edges(&self.plan.graph, node, direction, self.amount, QUERY_EDGE_COUNT)
+        };
+        let ends =
+            [(step.get_payer(), Direction::Outbound), (step.order.payee, Direction::Inbound)];
+        self.access_edges.get_or_init(|| ends.map(select_edges))
     }
 }
 
@@ -128,7 +126,7 @@ impl Discovery {
             self.tree_receivers.clear();
         }
         let (plan, payee) = (question.plan, step.order.payee);
-        let [_, inbound] = question.select_access_edges(step);
+        let [_, inbound] = question.get_access_edges(step);
         if inbound.is_empty() && self.round_count == 1 {
             // The address has no hints, which the payee's answer replaces.
             return self.send_query(step, question, payee, false);
@@ -136,7 +134,7 @@ impl Discovery {
         let is_connected = plan.is_connected();
         let query_count = QUERIES_PER_ROUND * if is_connected { 1 } else { 2 };
         let is_wide = !is_connected || self.round_count >= TREE_ROUND_PERIOD;
-        let near_payee = plan.graph.select_edges(inbound);
+        let near_payee = plan.graph.select_edges(inbound.iter().copied());
         for responder in self.list_responders(step, question).into_iter().take(query_count) {
             // The tree is large, and only a table from the payee's side of the town adds to it.
             // A split may need any of the payer's channels, which no responder can look up.
@@ -221,7 +219,7 @@ impl Discovery {
         has_tree: bool,
     ) {
         self.asked.push(responder);
-        let [mut edges, inbound] = question.select_access_edges(step);
+        let [mut edges, inbound] = question.get_access_edges(step).clone();
         if has_tree {
             self.tree_receivers.push(responder);
             edges.extend(question.plan.list_tree_edges(QUERY_TREE_EDGE_COUNT));
@@ -266,7 +264,7 @@ impl Discovery {
         question: &Question<'_>,
     ) -> Vec<Address> {
         let (plan, graph, payee) = (question.plan, &question.plan.graph, step.order.payee);
-        let access = question.select_access_edges(step);
+        let access = question.get_access_edges(step);
         let kiosk = step.shared.list_nearby_kiosks(step.radio).first().copied();
         let edges = (0..QUERY_EDGE_COUNT)
             .flat_map(|index| access.each_ref().map(|edges| edges.get(index)))

@@ -111,6 +111,7 @@ impl SearchCache {
             is_risky: false,
             is_split: false,
             excluded_hops,
+            access_edges: Default::default(),
         }
     }
 

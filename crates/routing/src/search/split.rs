@@ -6,7 +6,7 @@
 
 mod substitute;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use meshpay_base::{Address, Instant};
@@ -25,6 +25,7 @@ use super::schedule::ANSWER_TIMEOUT;
 use super::step::{SearchContext, iter_hops};
 use crate::cache::Loads;
 use crate::fees::{Part, sum_fees};
+use crate::graph::Edge;
 use crate::probe::RelayReport;
 use crate::wallet::{Reclaimable, sum_returned};
 use crate::{Output, Quote};
@@ -58,6 +59,19 @@ enum Estimate {
     High,
     /// The channel's total, since the table may be out of date.
     Total,
+}
+
+impl Estimate {
+    /// What the end of `edge` at `side` is taken to send.
+    fn get_balance(self, edge: &Edge, side: usize) -> Amount {
+        let liquidity = edge.state.liquidity;
+        match self {
+            Self::Zero => Amount::ZERO,
+            Self::Low => liquidity[side].get_min(),
+            Self::High => liquidity[side].get_max(),
+            Self::Total => liquidity.iter().map(|it| it.get_max()).sum(),
+        }
+    }
 }
 
 pub struct Split {
@@ -358,27 +372,36 @@ impl Split {
         estimate: Estimate,
         closes: &[&Reclaimable],
     ) -> Flow {
-        let capacities = plan.graph.get_edges().iter().map(|edge| {
-            let ends = plan.graph.get_edge_vertices(edge).map(|vertex| vertex.address);
-            [0, 1].map(|side| {
-                let (hop, liquidity) = ([ends[side], ends[1 - side]], edge.state.liquidity);
-                if hop[0] == step.get_payer() {
-                    let balances = step.list_own_balances(hop[1], closes);
-                    return step.deduct_batch_load(hop, balances.into_iter().sum());
-                }
-                let balance = match (self.reported.get(&hop), estimate) {
-                    (Some(&balance), _) => balance,
-                    (None, Estimate::Zero) => return Amount::ZERO,
-                    (None, Estimate::Low) => liquidity[side].get_min(),
-                    (None, Estimate::High) => liquidity[side].get_max(),
-                    (None, Estimate::Total) => liquidity.iter().map(|it| it.get_max()).sum(),
-                };
-                let balance = balance.saturating_add(sum_returned(closes.iter().copied(), hop));
-                step.deduct_batch_load(hop, balance).saturating_sub(self.sum_locked(hop))
-            })
-        });
+        let (graph, payer) = (&plan.graph, step.get_payer());
+        let estimate_edge =
+            |edge: &Edge| [estimate.get_balance(edge, 0), estimate.get_balance(edge, 1)];
+        let mut capacities = Capacities::from_iter(graph.get_edges().iter().map(estimate_edge));
+        // Only these few hops can differ from the estimate.
+        let mut hops = BTreeSet::from_iter(self.reported.keys().copied());
+        hops.extend(closes.iter().flat_map(|close| close.returned.keys()));
+        hops.extend(step.find_batch().into_iter().flat_map(|batch| batch.loads.keys()));
+        for part in &self.open_parts {
+            hops.extend(iter_hops(payer, &part.get_route()));
+        }
+        hops.extend(graph.iter_peers(payer).map(|peer| [payer, peer]));
+        for hop in hops {
+            let Some((edge, side)) = graph.find_edge(hop[0], hop[1]) else { continue };
+            let capacity = &mut capacities[edge][side];
+            if hop[0] == payer {
+                let balances = step.list_own_balances(hop[1], closes);
+                *capacity = step.deduct_batch_load(hop, balances.into_iter().sum());
+                continue;
+            }
+            let balance = match (self.reported.get(&hop), estimate) {
+                (Some(&balance), _) => balance,
+                (None, Estimate::Zero) => continue,
+                (None, _) => *capacity,
+            };
+            let balance = balance.saturating_add(sum_returned(closes.iter().copied(), hop));
+            *capacity = step.deduct_batch_load(hop, balance).saturating_sub(self.sum_locked(hop));
+        }
         let division = Division { step, plan, open_parts: &self.open_parts, amount, closes };
-        Flow::compute(&division, &Capacities::from_iter(capacities))
+        Flow::compute(&division, &capacities)
     }
 
     /// Probes those of `parts` that have a hop without a report. Returns whether there is any.
