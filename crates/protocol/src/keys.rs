@@ -25,6 +25,9 @@ const PAIR_KEY_CACHE_SIZE: usize = 4096;
 /// The same for the keys of links. A phone keeps meeting new neighbors, which would fill the first cache.
 const LINK_KEY_CACHE_SIZE: usize = 64;
 
+/// The same for the secrets of one-time keys. All attempts of a reservation, and each step of its lock, use one key.
+const SHARED_SECRET_CACHE_SIZE: usize = 16;
+
 type PairKey = Zeroizing<[u8; 32]>;
 
 #[derive(Default)]
@@ -99,6 +102,8 @@ pub struct Identity {
 struct Secrets {
     signing_key: SigningKey,
     pair_keys: Mutex<PairKeyCache>,
+    /// By the one-time key and the identity key, the most recently used last.
+    shared_secrets: Mutex<VecDeque<([NodeKey; 2], PairKey)>>,
 }
 
 impl Identity {
@@ -106,7 +111,8 @@ impl Identity {
     pub fn from_seed(seed: &[u8; 32]) -> Self {
         let signing_key = SigningKey::from_bytes(seed);
         let key = NodeKey(signing_key.verifying_key().to_bytes());
-        let secrets = Arc::new(Secrets { signing_key, pair_keys: Mutex::default() });
+        let (pair_keys, shared_secrets) = Default::default();
+        let secrets = Arc::new(Secrets { signing_key, pair_keys, shared_secrets });
         Self { key, address: key.to_address(), secrets }
     }
 
@@ -177,6 +183,29 @@ impl Identity {
     /// The secret that this identity shares with the holder of `one_time_key`. It is not cached.
     pub(crate) fn agree_secret(&self, one_time_key: &NodeKey) -> Option<SharedSecret> {
         SharedSecret::agree(&self.to_scalar(), one_time_key, [*one_time_key, self.key])
+    }
+
+    /// The secret between `keys`, a one-time key and an identity key of which this node owns one.
+    /// It calls `agree` unless the secret was used recently.
+    pub(crate) fn get_or_agree_secret(
+        &self,
+        keys: [NodeKey; 2],
+        agree: impl FnOnce() -> Option<SharedSecret>,
+    ) -> Option<SharedSecret> {
+        let lock_cache =
+            || self.secrets.shared_secrets.lock().unwrap_or_else(PoisonError::into_inner);
+        let cached = {
+            let mut cache = lock_cache();
+            let index = cache.iter().position(|(cached_keys, _)| *cached_keys == keys);
+            index.and_then(|index| cache.remove(index))
+        };
+        let secret = cached.map(|(_, bytes)| SharedSecret(*bytes)).or_else(agree)?;
+        let mut cache = lock_cache();
+        if cache.len() >= SHARED_SECRET_CACHE_SIZE {
+            cache.pop_front();
+        }
+        cache.push_back((keys, Zeroizing::new(secret.0)));
+        Some(secret)
     }
 
     pub(crate) fn to_scalar(&self) -> Zeroizing<Scalar> {
@@ -318,6 +347,23 @@ mod tests {
         }
         let cache = own.secrets.pair_keys.lock().unwrap();
         assert_eq!((cache.lasting.len(), cache.for_links.len()), (0, LINK_KEY_CACHE_SIZE));
+    }
+
+    #[test]
+    fn shared_secret_is_agreed_again_only_after_its_eviction() {
+        let own = Identity::from_seed(&[0; 32]);
+        let needs_agreement = |index: usize| {
+            let (key, mut has_agreed) = (Identity::from_seed(&[index as u8; 32]).key(), false);
+            let secret = own.get_or_agree_secret([key, own.key()], || {
+                has_agreed = true;
+                own.agree_secret(&key)
+            });
+            assert_eq!(secret, own.agree_secret(&key));
+            has_agreed
+        };
+        assert!((1..=SHARED_SECRET_CACHE_SIZE).all(needs_agreement));
+        let indices = [1, SHARED_SECRET_CACHE_SIZE + 1, 1, 3, 2];
+        assert_eq!(indices.map(needs_agreement), [false, true, false, false, true]);
     }
 
     /// Covers every pair of a key and an R of small, mixed or prime order.

@@ -77,8 +77,10 @@ impl Onion {
     ) -> Option<(Self, Vec<SharedSecret>)> {
         (route.len() <= MAX_HOP_COUNT).then_some(())?;
         let one_time_key = blinding.to_offset(End::Payer).restore_key_pair(sender, &key)?;
-        let secrets =
-            route.iter().map(|hop| Some(one_time_key.agree_secret(&hop.key)?.bind_to(context)));
+        let secrets = route.iter().map(|hop| {
+            let agree = || one_time_key.agree_secret(&hop.key);
+            Some(sender.get_or_agree_secret([key, hop.key], agree)?.bind_to(context))
+        });
         let secrets = secrets.collect::<Option<Vec<_>>>()?;
         let (last_secret, relay_secrets) = secrets.split_last()?;
         let hops = route[1..].iter().map(RouteHop::to_hop);
@@ -150,7 +152,7 @@ pub fn derive_hop_secret(
     key: &NodeKey,
     context: &impl Serialize,
 ) -> Option<SharedSecret> {
-    Some(node.agree_secret(key)?.bind_to(context))
+    Some(node.get_or_agree_secret([*key, node.key()], || node.agree_secret(key))?.bind_to(context))
 }
 
 /// Writes `value` and its MAC under `secret` into `slot`. Its author then calls [`wrap_report`].
