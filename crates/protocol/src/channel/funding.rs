@@ -1,6 +1,6 @@
 //! The funding locks of one channel end, and the operations on them that wait for a list.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use meshpay_base::Instant;
@@ -163,6 +163,21 @@ impl Channel {
         let signed = signed.filter(|(other, _)| *other == index).map(|(_, claim)| claim);
         let queued = self.funding_queue.get_claim(index, &entry.lock.condition);
         signed.chain(queued).chain(&entry.claim).max_by_key(|claim| claim.get_total())
+    }
+
+    /// Each incoming funding lock that has a [highest claim](Self::find_highest_claim), by ascending index.
+    pub fn iter_highest_claims(
+        &self,
+    ) -> impl Iterator<Item = (u64, &FundingEntry, &Arc<FundingClaim>)> {
+        let incoming = self.get_funding_set(self.peer_side());
+        let signed = self.copy.iter_unconfirmed_operations();
+        let signed = signed.filter_map(Operation::get_redeemed_claim).map(|(index, _)| index);
+        let queued = self.funding_queue.claims.keys().map(|(index, _)| *index);
+        let committed = incoming.iter_claimed().map(|(index, _)| index);
+        BTreeSet::from_iter(committed.chain(signed).chain(queued)).into_iter().filter_map(|index| {
+            let entry = incoming.get(index)?;
+            Some((index, entry, self.find_highest_claim(index, entry)?))
+        })
     }
 
     /// Moves up to `max_count` queued funding locks to `list`.

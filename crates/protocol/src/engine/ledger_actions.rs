@@ -14,7 +14,7 @@ use crate::channel::{Channel, Resolution};
 use crate::codec::{Digest, encode};
 use crate::funding::{FundingClaim, FundingEntry, FundingLock, HubFiling};
 use crate::ledger::{AccountView, Action, Epoch, SyncNonce, SyncRequest};
-use crate::limits::{MAX_SYNC_REQUEST_BYTES, OFF_LEDGER_MARGIN};
+use crate::limits::{CLAIM_PERIOD, MAX_SYNC_REQUEST_BYTES, OFF_LEDGER_MARGIN};
 use crate::lock::Lock;
 use crate::route::RoutedLock;
 use crate::state::{Operation, Side};
@@ -231,10 +231,9 @@ fn prepare_close(services: &Services, channel: &Channel) -> Option<ActionGroup> 
 fn prepare_state_filing(services: &Services, channel: &Channel) -> Option<ActionGroup> {
     let due_time = services.clock.get_signed_time() + OFF_LEDGER_MARGIN;
     let evidence = (!channel.is_frozen()).then_some(&channel.copy.record.evidence)?;
-    let incoming = evidence.state.sides[channel.peer_side()].funding.iter();
-    let due =
-        incoming.filter(|(_, it)| !it.is_ended && it.lock.condition.get_claim_expiry() <= due_time);
-    let (lock_index, entry) = due.last()?;
+    let incoming = &evidence.state.sides[channel.peer_side()].funding;
+    let due = incoming.iter_due(|expiry| expiry + CLAIM_PERIOD <= due_time);
+    let (lock_index, entry) = due.filter(|(_, entry)| !entry.is_ended).last()?;
     Some(make_state_filing(channel, (channel.peer_side(), lock_index), entry))
 }
 
@@ -263,9 +262,10 @@ fn iter_backup_filings(
         let action = make_proof_filing(known.lock, known.proof.filter(|_| is_due)?);
         Some(ActionGroup::new(known.lock.amount, action, false))
     });
-    let claims = channel.get_funding_set(channel.peer_side()).iter().filter_map(|(_, entry)| {
-        let is_due = is_backup_filing_due(services, entry.lock.condition.get_claim_expiry());
-        let action = make_claim_filing(&entry.lock, entry.claim.as_ref().filter(|_| is_due)?);
+    let is_due = |expiry| is_backup_filing_due(services, expiry + CLAIM_PERIOD);
+    let due = channel.get_funding_set(channel.peer_side()).iter_due(is_due);
+    let claims = due.filter_map(|(_, entry)| {
+        let action = make_claim_filing(&entry.lock, entry.claim.as_ref()?);
         Some(ActionGroup::new(entry.get_payout(), action, false))
     });
     (!channel.is_closed()).then(|| proofs.chain(claims)).into_iter().flatten()

@@ -7,6 +7,7 @@
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
+use meshpay_base::Timestamp;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::FundingEntry;
@@ -83,6 +84,21 @@ impl FundingSet {
         let filter =
             move |node: &Node| node.last_index >= start_index && node.open_count < node.entry_count;
         Node::iter_terminals(self.0.as_ref(), filter).filter_map(Node::get_entry)
+    }
+
+    /// The entries, open or ended, whose expiry satisfies `is_due`. It skips subtrees that have none,
+    /// so `is_due` must also hold for every earlier time.
+    pub fn iter_due(
+        &self,
+        is_due: impl Fn(Timestamp) -> bool,
+    ) -> impl Iterator<Item = (u64, &FundingEntry)> {
+        Node::iter_terminals(self.0.as_ref(), move |node| is_due(node.min_expiry))
+            .filter_map(Node::get_entry)
+    }
+
+    /// The entries that have a claim. It skips subtrees that have none.
+    pub fn iter_claimed(&self) -> impl Iterator<Item = (u64, &FundingEntry)> {
+        Node::iter_terminals(self.0.as_ref(), |node| node.has_claim).filter_map(Node::get_entry)
     }
 
     /// Adds or replaces the entry at `index`. Panics if the set is not complete.

@@ -11,7 +11,7 @@ fn create_entry(cents: u64, is_ended: bool) -> FundingEntry {
         funder: NodeKey([2; 32]),
         beneficiary: NodeKey([3; 32]),
         capacity: Amount(cents),
-        expiry: Timestamp(0),
+        expiry: Timestamp(cents),
     };
     let (route, payload) = (Vec::new(), Vec::new());
     let lock = FundingLock {
@@ -66,6 +66,10 @@ proptest! {
             prop_assert_eq!(set.get(index), map.get(&index));
             let ended = map.range(index..).filter(|(_, entry)| entry.is_ended);
             prop_assert!(set.iter_ended(index).eq(ended.map(|(index, entry)| (*index, entry))));
+        }
+        for time in (0..4).map(Timestamp) {
+            let due = map.iter().filter(|(_, entry)| entry.lock.condition.expiry <= time);
+            prop_assert!(set.iter_due(|expiry| expiry <= time).eq(due.map(|(index, entry)| (*index, entry))));
         }
         let open_count = map.values().filter(|entry| !entry.is_ended).count();
         let locked = map.values().map(FundingEntry::get_locked_amount).sum();

@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 use std::sync::{Arc, OnceLock};
 
+use meshpay_base::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use super::FundingEntry;
@@ -17,6 +18,10 @@ pub(super) struct Node {
     pub open_count: usize,
     pub locked_amount: Amount,
     pub is_complete: bool,
+    /// The earliest expiry of an entry, open or ended.
+    pub min_expiry: Timestamp,
+    /// Whether an entry has a claim.
+    pub has_claim: bool,
     /// Computed on demand, so that the changes of one list hash each shared ancestor once.
     digest: OnceLock<Digest>,
 }
@@ -48,6 +53,13 @@ impl Node {
             ),
             Content::Pruned(_) => (0, 0, Amount::ZERO, false),
         };
+        let (min_expiry, has_claim) = match &content {
+            Content::Leaf(entry) => (entry.lock.condition.expiry, entry.claim.is_some()),
+            Content::Branch([left, right]) => {
+                (left.min_expiry.min(right.min_expiry), left.has_claim || right.has_claim)
+            }
+            Content::Pruned(_) => (Timestamp(u64::MAX), false),
+        };
         Arc::new(Self {
             content,
             first_index,
@@ -56,6 +68,8 @@ impl Node {
             open_count,
             locked_amount,
             is_complete,
+            min_expiry,
+            has_claim,
             digest: OnceLock::new(),
         })
     }
@@ -119,7 +133,7 @@ impl Node {
         root: Option<&Arc<Self>>,
         filter: impl Fn(&Self) -> bool,
     ) -> impl Iterator<Item = &Self> {
-        let mut stack = Vec::from_iter(root);
+        let mut stack = Vec::from_iter(root.filter(|root| filter(root)));
         std::iter::from_fn(move || {
             loop {
                 let node = stack.pop()?;

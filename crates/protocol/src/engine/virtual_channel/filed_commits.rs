@@ -102,9 +102,9 @@ impl WatchedLock<'_> {
 impl ChannelSet {
     /// The watched locks at `time`. The peer may have taken vouchers on one whose countersignature is lost.
     fn iter_watched_locks(&self, time: Timestamp) -> impl Iterator<Item = WatchedLock<'_>> {
-        let locks = self.iter().filter(|channel| !channel.is_frozen()).flat_map(|channel| {
+        let locks = self.iter().filter(|channel| !channel.is_frozen()).flat_map(move |channel| {
             let signed = &channel.copy.record.evidence.state.sides[channel.copy.side].funding;
-            let entries = channel.get_funding_set(channel.copy.side).iter();
+            let entries = channel.get_funding_set(channel.copy.side).iter_due(move |it| it <= time);
             let committed = entries.filter(|(_, it)| !it.is_ended).map(move |(index, entry)| {
                 let signed_index = signed.get_open(index).map(|_| index);
                 WatchedLock { channel, lock: &entry.lock, total: entry.get_total(), signed_index }

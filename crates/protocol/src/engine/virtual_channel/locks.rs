@@ -232,14 +232,12 @@ impl ChannelSet {
         &self,
     ) -> impl Iterator<Item = (&Arc<FundingLock>, &Arc<FundingClaim>)> {
         self.iter().flat_map(move |channel| {
-            let incoming = channel.get_funding_set(channel.peer_side()).iter();
-            let incoming = incoming.filter_map(|(index, entry)| {
-                let claim = channel.find_highest_claim(index, entry)?;
+            let incoming = channel.iter_highest_claims().filter_map(|(index, entry, claim)| {
                 let is_confirmed = channel.is_total_countersigned(index, claim.get_total());
                 (!is_confirmed).then_some((&entry.lock, claim))
             });
             // The incoming lock of such a claim may be missing from an old copy of its channel.
-            let outgoing = channel.get_funding_set(channel.copy.side).iter();
+            let outgoing = channel.get_funding_set(channel.copy.side).iter_claimed();
             let outgoing = outgoing.filter(|(_, entry)| self.is_claim_needed(channel, entry));
             incoming.chain(outgoing.filter_map(|(_, it)| Some((&it.lock, it.claim.as_ref()?))))
         })
