@@ -105,19 +105,26 @@ impl Payee<'_> {
             + self.hub_failure_probability * (reach.min(self.served) - self.served_twice).max(0.0)
     }
 
-    /// Returns the part of this payee's purchases that the hub `key` can pay.
-    fn estimate_reach(&self, key: NodeKey, backbone_share: f32) -> f32 {
+    /// Returns the part of this payee's purchases that each hub of the sorted `keys` can pay.
+    fn estimate_reaches(&self, keys: &[NodeKey], backbone_share: f32) -> Vec<f32> {
         let get_reach = |hub: &HubOffer| match self.listing {
             Some(listing) if listing.advert.is_reach_measured => hub.get_reach(),
             _ => hub.get_reach() * (backbone_share / PRIOR_REACH).max(1.0),
         };
-        match self.list_hubs().iter().find(|hub| hub.key == key) {
-            Some(hub) => get_reach(hub),
-            None if self.listing.is_none() => backbone_share * UNLISTED_REACH,
-            None => {
+        let other_reach = match self.listing {
+            None => backbone_share * UNLISTED_REACH,
+            Some(_) => {
                 backbone_share * RELAYED_REACH * self.list_hubs().first().map_or(0.0, get_reach)
             }
+        };
+        let mut reaches = vec![other_reach; keys.len()];
+        // Of two offers of one hub, the first counts.
+        for hub in self.list_hubs().iter().rev() {
+            if let Ok(index) = keys.binary_search(&hub.key) {
+                reaches[index] = get_reach(hub);
+            }
         }
+        reaches
     }
 }
 
@@ -234,22 +241,28 @@ impl ReservationPolicy {
             _ if has_reservation(key) => Some(EXISTING_HUB_FACTOR),
             _ => self.may_reserve(funds.time, to_candidate_key(key)).then_some(1.0),
         };
-        let mut hubs = Vec::from_iter(keys.into_iter().filter_map(|key| {
-            let reaches = payees.iter().map(|payee| payee.estimate_reach(key, backbone_share));
-            Some((key, get_preference(key)?, Vec::from_iter(reaches)))
-        }));
+        let (mut keys, mut preferences): (Vec<NodeKey>, Vec<f32>) =
+            keys.into_iter().filter_map(|key| Some((key, get_preference(key)?))).unzip();
+        // By payee and then by hub, so that the shares of several hubs are summed at once.
+        let mut reaches =
+            Vec::from_iter(payees.iter().map(|it| it.estimate_reaches(&keys, backbone_share)));
         let mut candidates = Vec::new();
         while candidates.len() < MAX_HUB_COUNT {
-            let shares = hubs.iter().enumerate().map(|(index, (_, preference, reaches))| {
-                let parts = (payees.iter().zip(reaches))
-                    .map(|(payee, &reach)| payee.share * payee.compute_needed_part(reach));
-                let share: f32 = parts.sum();
-                (index, share, preference * share)
-            });
-            let Some((index, share, _)) = shares.max_by(|a, b| a.2.total_cmp(&b.2)) else { break };
-            let (key, _, reaches) = hubs.swap_remove(index);
+            let mut shares = vec![0.0; keys.len()];
+            for (payee, reaches) in payees.iter().zip(&reaches) {
+                for (share, &reach) in shares.iter_mut().zip(reaches) {
+                    *share += payee.share * payee.compute_needed_part(reach);
+                }
+            }
+            let scores = preferences.iter().zip(&shares).map(|(factor, share)| factor * share);
+            let Some((index, _)) = scores.enumerate().max_by(|a, b| a.1.total_cmp(&b.1)) else {
+                break;
+            };
+            let (key, share) = (keys.swap_remove(index), shares[index]);
+            preferences.swap_remove(index);
             let (mut contact, mut is_speculative) = (None, true);
-            for (payee, reach) in payees.iter_mut().zip(reaches) {
+            for (payee, reaches) in payees.iter_mut().zip(&mut reaches) {
+                let reach = reaches.swap_remove(index);
                 payee.served_twice = payee.served_twice.max(reach.min(payee.served));
                 payee.served = payee.served.max(reach);
                 if payee.list_hubs().iter().any(|hub| hub.key == key) {
