@@ -90,6 +90,8 @@ So only two or three long inputs run at a time. At the peak, each payment also e
 - A search builds its snapshot and all its costs again at each event.
 - Reservations cause more searches than payments do, outside the peak.
 
+The syncs and the searches were [shortened later](../measurements/node-computation.md).
+
 After a reboot of the whole town, as `--resume` causes, the mesh of the prepared town was still congested four minutes later. That was not traced, and the city was not run again.
 
 ## Wrong guesses

@@ -9,6 +9,7 @@
 - [The independent check](independent-check.md)
 - [Making the comparison with LDK fair](ldk-benchmark.md)
 - [What three changes of the mesh cost](mesh-fixes.md)
+- [The nodes' computation in a simulated town](node-computation.md)
 - [Payments per second through one relay](node-throughput.md)
 - [Computing the bound](omniscient-bound.md)
 - [What else fills the links in a burst](overload-traffic.md)
