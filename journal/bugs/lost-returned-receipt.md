@@ -7,7 +7,7 @@
 **Cause.** The funder's answer ended the vendor's query, even if a receipt beside it was lost. And a vendor that learned the claim from its last hop and then rebooted
 asked only for the receipts above that claim.
 
-**Fix.** The funder stores each such receipt, and repeats it until the vendor acknowledges it or the claim expires. The vendor stores the total of an unanswered query when its claim rises.
+**Fix.** The funder stores each such receipt, and repeats it until the vendor acknowledges it. The first version stopped at the claim expiry, which [hid a sale](sale-beside-a-held-claim.md). The vendor stores the total of an unanswered query when its claim rises.
 
 **Rejected.** Repeating the query until the receipts add up. It would never end toward a funder that has lost its history.
 

@@ -143,6 +143,8 @@ pub enum Defect {
     NoDrawCompletion,
     /// The ledger omits a commit whose claim it has.
     NoClaimedCommit,
+    /// A funder stops repeating a returned receipt after a claim period.
+    ExpireReturnedReceipt,
     /// A hub takes any number of locks on a hub channel.
     AnyHubLockCount,
     /// A hub does not check that the funder's signature is a voucher.

@@ -104,6 +104,10 @@ pub(super) fn list_absence_models() -> Vec<Model> {
             .with_absent_node(0)
             .with_preparation(approach_claim_expiry)
             .with_invariant(World::check_sales_after_partition),
+        // The funder repeats that receipt after any absence.
+        hold_claim("held-claim-receipt", &[DiskLoss(&[2])])
+            .with_preparation(approach_claim_expiry)
+            .with_invariant(World::check_sales_after_reunion),
         hold_claim("filed-lock", &[Reboot, LostAnswer, DelayedSync(&[2])])
             .with_preparation(approach_claim_expiry_without_lock),
         hold_claim("filed-lock-dishonest-funder", &[ForgedVouchers(PATH)]).with_preparation(

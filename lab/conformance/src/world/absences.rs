@@ -26,13 +26,28 @@ impl World {
 
     /// Checks that a partition ends with the sale of each committed voucher shown, if the ledger has paid it (V14h).
     pub(crate) fn check_sales_after_partition(&self) -> Result<(), Violation> {
+        self.to_partitioned().check_sales()
+    }
+
+    /// As [`check_sales_after_partition`](Self::check_sales_after_partition), once the nodes have met again.
+    pub(crate) fn check_sales_after_reunion(&self) -> Result<(), Violation> {
+        let mut world = self.to_partitioned();
+        world.run_honest_nodes()?;
+        world.check_sales()
+    }
+
+    fn to_partitioned(&self) -> Self {
         let mut world = self.clone();
         world.drop_packets();
         world.run_partition(Self::pass_sync_interval);
-        let hidden = world.observations.payments.iter().enumerate().find(|(index, payment)| {
+        world
+    }
+
+    fn check_sales(&self) -> Result<(), Violation> {
+        let hidden = self.observations.payments.iter().enumerate().find(|(index, payment)| {
             payment.is_virtual
-                && world.compute_gain(payment.payee) >= payment.order.amount.0.cast_signed()
-                && world.count_sales(*index) == 0
+                && self.compute_gain(payment.payee) >= payment.order.amount.0.cast_signed()
+                && self.count_sales(*index) == 0
         });
         hidden.map_or(Ok(()), |(index, _)| Err(Violation::SavedButUnpaid(index)))
     }

@@ -246,9 +246,7 @@ fn funder_repeats_a_lost_returned_receipt() {
     assert_sale_is_shown_after_healing(create_with_lost_returned_receipt());
 }
 
-/// A known issue (`journal/bugs/sale-beside-a-held-claim.md`).
 #[test]
-#[should_panic(expected = "the beneficiary shows the sale")]
 fn sale_is_shown_although_its_returned_receipt_is_lost_before_a_long_partition() {
     let mut world = create_with_lost_returned_receipt();
     run_partition(&mut world, [0, 1, 0]);

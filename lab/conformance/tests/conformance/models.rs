@@ -116,6 +116,7 @@ mod defects {
         unreturned_refill_is_found: NoRefillStatement, "ledger-loses-dishonest-refill", Violation::Wedged(_) | Violation::WrongBalance { node: 1, .. },
         missing_draw_completion_is_found: NoDrawCompletion, "one-redeemed-draw", Violation::WrongBalance { .. } | Violation::FailedButPaid(_),
         omitted_commit_of_a_claim_is_found: NoClaimedCommit, "held-claim-sale", Violation::SavedButUnpaid(_),
+        expiry_of_a_returned_receipt_is_found: ExpireReturnedReceipt, "held-claim-receipt", Violation::SavedButUnpaid(_),
         missing_hub_lock_limit_is_found: AnyHubLockCount, "hub-too-many-locks", Violation::WrongBalance { node: 2, .. },
         unchecked_hub_voucher_is_found: AnyHubVoucher, "hub-false-voucher", Violation::WrongBalance { node: 2, .. },
         answer_to_another_sync_is_found: AnyViewNonce, "gateway-restored-list", Violation::WrongBalance { .. } | Violation::FailedButPaid(_),

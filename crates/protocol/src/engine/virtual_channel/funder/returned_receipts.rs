@@ -1,12 +1,12 @@
 //! Repeats each receipt that a beneficiary has lost, until it is acknowledged (V15).
 
-use meshpay_base::Timestamp;
 use minicbor::{Decode, Encode};
 
 use super::{Funder, Reservation};
 use crate::engine::virtual_channel::table::ReservationRecord;
-use crate::engine::{Scope, Services, Topic};
+use crate::engine::{Defect, Scope, Services, Topic};
 use crate::keys::NodeKey;
+use crate::limits::CLAIM_PERIOD;
 use crate::message::{Message, ReturnedVoucher};
 use crate::store::{Key, StoreError};
 use crate::terms::PaymentId;
@@ -17,9 +17,7 @@ pub(super) struct UnacknowledgedReceipt {
     beneficiary: NodeKey,
     #[cbor(n(1), with = "minicbor::bytes")]
     beneficiary_locator: Vec<u8>,
-    /// The ledger's time at which the retransmission ends.
-    #[n(2)]
-    expiry: Timestamp,
+    // Field 2 was the time at which format 4 ended the retransmission.
     #[n(3)]
     returned: Box<ReturnedVoucher>,
 }
@@ -46,7 +44,6 @@ impl Funder {
         let record = UnacknowledgedReceipt {
             beneficiary: reservation.condition.beneficiary,
             beneficiary_locator: reservation.beneficiary_locator.clone(),
-            expiry: reservation.condition.get_claim_expiry(),
             returned,
         };
         if self.unacknowledged_receipts.get(&id) != Some(&record) {
@@ -84,16 +81,14 @@ impl Funder {
         self.unacknowledged_receipts.insert(record.returned.receipt.payment_id, record);
     }
 
-    /// Sends the receipt of payment `id` again. Returns `false` if it is acknowledged or has expired.
-    pub fn retransmit_receipt(&mut self, services: &mut Services, id: PaymentId) -> bool {
-        let Some(record) = self.unacknowledged_receipts.get(&id) else { return false };
-        let is_due = services.clock.get_signed_time() < record.expiry;
-        if is_due {
-            record.send_message(services);
-        } else {
-            self.remove_receipt(services, record.beneficiary, id);
-        }
-        is_due
+    /// Sends the receipt of payment `id` again. Returns `false` if it is acknowledged or withdrawn. No time
+    /// ends that, since this node's answer has ended the beneficiary's query (V15f).
+    pub fn retransmit_receipt(&self, services: &mut Services, id: PaymentId) -> bool {
+        let record = self.unacknowledged_receipts.get(&id).filter(|it| {
+            !services.config.has_defect(Defect::ExpireReturnedReceipt)
+                || services.clock.get_signed_time() < it.returned.receipt.deadline + CLAIM_PERIOD
+        });
+        record.inspect(|it| it.send_message(services)).is_some()
     }
 
     /// Ends the retransmission of the receipt of payment `id`, if it goes to `beneficiary`.
