@@ -105,7 +105,8 @@ pub enum NodeEvent {
         part: Option<u64>,
     },
     /// The funder started a virtual channel. `route` runs from the first hop to the beneficiary, and
-    /// `fee` is what the relays earn if the whole capacity is spent.
+    /// `fee` is what the relays earn if the whole capacity is spent. A boot repeats the event of one that is
+    /// still opening.
     Reservation { reservation: Fingerprint, route: Vec<Address>, capacity: u64, fee: u64 },
     /// The payer started an attempt with a voucher for `total` on a virtual channel. An attempt that
     /// draws on several has one event for each, with the `part` of the amount that it takes there.

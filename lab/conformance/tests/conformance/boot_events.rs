@@ -1,9 +1,9 @@
 //! What a boot reports to the checker, whose history may lack the events of the last commit.
 
-use meshpay_conformance::World;
+use meshpay_conformance::{Setup, World};
 use meshpay_protocol::Effect;
 
-use crate::funding::{CAPACITY, RELAY, create_open};
+use crate::funding::{CAPACITY, FUNDER, FUNDING_PATH, RELAY, create_open};
 use crate::split::create_committed_parts;
 use crate::{Kind, PAYEE, PAYER, create_locked, create_started};
 
@@ -17,6 +17,21 @@ fn boot_reports_each_open_incoming_funding_lock() {
     for field in ["outgoing: false", &format!("amount: {},", CAPACITY + 1), "change: Signed"] {
         assert!(event.contains(field), "{event} lacks {field}");
     }
+}
+
+/// No later event has the route and the fee of a reservation.
+#[test]
+fn boot_reports_a_reservation_that_is_still_opening() {
+    let list_events = |world: &World| {
+        let texts = world.list_boot_effects(FUNDER).into_iter().map(|it| format!("{it:?}"));
+        Vec::from_iter(texts.filter(|text| text.starts_with("History(Reservation ")))
+    };
+    let mut world = World::new(&Setup::build_line(3));
+    world.reserve(&FUNDING_PATH, CAPACITY);
+    let [event] = &list_events(&world)[..] else { panic!("expected one reservation event") };
+    assert!(event.contains(&format!("capacity: {CAPACITY}, fee: 1")), "{event}");
+    world.deliver_all();
+    assert_eq!(list_events(&world), [""; 0]);
 }
 
 /// The checker dates a lock by its first mention, which must precede any later disk loss of its offerer.

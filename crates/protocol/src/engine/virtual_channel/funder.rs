@@ -228,6 +228,10 @@ impl Funder {
             .iter()
             .filter(|it| !it.condition.is_routable() || it.phase == Phase::Opening);
         let queries = queried.map(Reservation::get_key).collect();
+        // A crash may have dropped the event of the commit that started a reservation.
+        for reservation in reservations.iter().filter(|it| it.phase == Phase::Opening) {
+            scope.services.trace_reservation(&reservation.condition, &reservation.path);
+        }
         let allows_unrelated_draws = scope.services.config.has_defect(Defect::UnrelatedDraws)
             || scope.services.config.has_defect(Defect::LegacyReservations);
         let mut funder = Self { reservations, queries, allows_unrelated_draws, ..Self::default() };
