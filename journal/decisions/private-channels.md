@@ -40,9 +40,25 @@ Each choice by itself, in a replay without reservations, in percent of the purch
 - **A lost disk.** The vendor then depends on the honesty of each customer, for all of that customer's purchases. No rule got weaker: the same holds for any channel peer.
 - **Privacy.** The ledger learns each resident's likely vendors, and her total at each.
 - **Thousands of channels.** `scattered-days` with 6,300 nodes gets 178,000. The planner stops at 3,200 for one payee, of a lifetime limit of 4,096, so the busiest vendor could not close and reopen them all.
-- **The rules that wait for every peer.** This was the unexpected one. After any boot, the history is verified only when all peers have answered, so a vendor's refunds and batches need `--force`.
+- **The rules that wait for every peer.** This was the unexpected one. After any boot, the history is verified only when all peers have answered, so a vendor's refunds and batches needed `--force`.
   A node therefore polls its dormant peers when an old store, an unfinished invoice or a client waits for them, which suffices only if they are awake.
-  The fix is a rule that a private channel can have paid only its own peer. The engine would have to enforce that, with a model check, so it is a [known issue](../../docs/known-issues.md#a-wallet-with-private-channels-rarely-verifies-its-history).
+  S10i, below, ends that for refunds and batches.
+
+## A private channel pays only its peer (S10i)
+
+**Rule.** On a private channel, a node starts only payments and reservations for that channel's peer, and no hub channel. So the history of its payments to another node does not wait for that peer.
+
+*Invariant:* every channel on which a lost store can have paid a payee has answered before that payee's history is complete.
+
+The router already chose no other route. The engine now refuses one, so the history does not depend on the router. No released version has private channels, so no older store has broken the rule.
+
+| option | verdict |
+| --- | --- |
+| Also narrow the received payments to that peer | The question that matters is whether *anybody* has paid an invoice, and any absent customer may have. That is a [limit](../../docs/promises.md#inside-the-guarantee). Not built. |
+| Also narrow a loss that a private channel shows | The store is old as a whole, and other rules take a loss of all scopes as the sign of that. Not built. |
+
+The models `private-channel` and `private-channel-peer` repeat a payment after an old or empty disk. The first fails with the defect `RouteOverPrivateChannel`. No dishonest party takes part, since the rule binds only the node's own locks.
+A third model, in which the peer had forced the close, was stopped at 17 GB without a violation, and is not kept.
 
 ## How a channel is marked
 

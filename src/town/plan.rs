@@ -20,7 +20,7 @@ use crate::wallet::output::{escape_text, format_table};
 
 const DEFAULT_OUTAGE_DAY_COUNT: f64 = 10.0;
 const PRIVATE_CHANNEL_NOTE: &str = "Private channels pay with no kiosk in reach. Until they close, a vendor \
-    cannot spend what it takes on them, and its refunds and batches may need --force. If the kiosks reach \
+    cannot spend what it takes on them, and its unpaid invoices stay `checking` after a restart. If the kiosks reach \
     every counter, pass --no-private-channels.";
 const ROSTER_COLUMNS: [&str; 9] = [
     "name",

@@ -63,6 +63,8 @@ pub const FEE: u64 = 1;
 #[derive(Clone, Debug, Default)]
 pub struct Setup {
     pub channels: Vec<[NodeIndex; 2]>,
+    /// Those of `channels` that are private.
+    pub private_channels: Vec<[NodeIndex; 2]>,
     /// Applies to every node.
     pub experiments: Experiments,
     /// Applies to every node.
@@ -166,7 +168,11 @@ impl World {
             channels: setup
                 .channels
                 .iter()
-                .map(|&nodes| ChannelPlan::new(nodes, deposits))
+                .map(|&nodes| ChannelPlan {
+                    nodes,
+                    deposits,
+                    is_private: setup.private_channels.contains(&nodes),
+                })
                 .collect(),
         };
         let mut ledger = Ledger::new(create_identity(255));

@@ -83,6 +83,8 @@ pub enum Defect {
     TrustUnmarkedId,
     /// A node takes a channel that closed before it resumed for proof that its store is current.
     TrustClosedChannel,
+    /// A node pays others than the peer over a private channel.
+    RouteOverPrivateChannel,
     /// A payer drops the receipt of an earlier payment with its id and other terms.
     DropEarlierReceipt,
     /// A payee closes the series of a retry only when the settlement is countersigned.

@@ -55,6 +55,13 @@ impl Model {
         Self { setup: Setup::build_graph(channels), ..self }
     }
 
+    /// Adds a private channel between `ends`.
+    pub(super) fn with_private_channel(mut self, ends: [usize; 2]) -> Self {
+        self.setup.channels.push(ends);
+        self.setup.private_channels.push(ends);
+        self
+    }
+
     pub(super) fn with_preparation(self, prepare: fn(&mut World)) -> Self {
         Self { prepare, ..self }
     }

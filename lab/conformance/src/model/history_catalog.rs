@@ -12,8 +12,13 @@ const TWO_HOPS: &[usize] = &[0, 1, 2];
 
 /// Node 0 has a backup from before a payment to node 2, which its channel no longer shows.
 fn pay_after_backup(world: &mut World) {
+    pay_along_after_backup(world, [TWO_HOPS, ONE_HOP]);
+}
+
+/// Node 0 has a backup from before a payment along each of `paths`.
+fn pay_along_after_backup(world: &mut World, paths: [&[usize]; 2]) {
     world.back_up(0);
-    for path in [TWO_HOPS, ONE_HOP] {
+    for path in paths {
         world.pay(path, 10);
         world.deliver_all();
     }
@@ -32,7 +37,21 @@ pub(super) fn list_history_models() -> Vec<Model> {
             .with_preparation(pay_after_backup)
             .with_script(&[Resend(cents), Attempt(TWO_HOPS), PassDeadline])
     };
+    // Only the private channel shows that the backup is old (S10i).
+    let resend_beside_private_channel = |name, prepare| {
+        Model::new(name, 3, 1, &[DiskLoss(&[0]), KeyRestore(&[0]), Reboot])
+            .with_private_channel([0, 2])
+            .with_preparation(prepare)
+            .with_script(&[Resend(10), PassDeadline])
+            .with_script(&[SyncLedger(0)])
+    };
     vec![
+        resend_beside_private_channel("private-channel", |world| {
+            pay_along_after_backup(world, [&[0, 2, 1], &[0, 2]]);
+        }),
+        resend_beside_private_channel("private-channel-peer", |world| {
+            pay_along_after_backup(world, [&[0, 2], &[0, 2, 1]]);
+        }),
         resend("resent-id", 10),
         resend("reused-id", 20),
         Model::new("reused-id-in-flight", 2, 1, &[DiskLoss(&[0])])

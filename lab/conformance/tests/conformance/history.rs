@@ -549,3 +549,19 @@ fn older_peer_exposes_an_image_that_lacks_a_channel_before_any_state_is_complete
     }
     assert_eq!(world.get_engine(PAYER).get_history_state(), Lost);
 }
+
+#[test]
+fn private_channel_starts_only_a_payment_or_reservation_for_its_peer() {
+    let setup = meshpay_conformance::Setup::build_line(3);
+    let mut world =
+        World::new(&meshpay_conformance::Setup { private_channels: vec![[0, 1]], ..setup });
+    world.pay(&[0, 1, 2], 10);
+    world.reserve(&[0, 1, 2], 10);
+    world.reserve_at_hub(&[0, 1], 10);
+    assert!(world.get_packets().is_empty(), "{world:?}");
+    world.pay(&[0, 1], 7);
+    world.reserve(&[0, 1], 10);
+    world.deliver_all();
+    assert_eq!(world.list_funding_locks(0, 1).len(), 1);
+    assert_eq!(world.assert_heals(), [-7, 7, 0]);
+}

@@ -80,6 +80,7 @@ mod defects {
         failing_on_the_first_draw_is_found: FailOnFirstDraw, "top-up-dishonest-beneficiary", Violation::WrongBalance { node: 0, .. },
         trusting_an_unmarked_id_is_found: TrustUnmarkedId, "resent-id", Violation::FailedButPaid(_),
         trusting_a_closed_channel_is_found: TrustClosedChannel, "resent-id-after-close", Violation::FailedButPaid(_),
+        route_over_a_private_channel_is_found: RouteOverPrivateChannel, "private-channel", Violation::FailedButPaid(_),
         dropping_an_earlier_receipt_is_found: DropEarlierReceipt, "reused-id", Violation::Livelock,
         closing_a_series_late_is_found: CloseSeriesWhenPaid, "series-after-restore", Violation::PaidTwice(_),
         filing_after_a_release_is_found: FileAfterRelease, "gateway-release", Violation::WrongBalance { .. },

@@ -6,7 +6,7 @@ use meshpay_base::NodeKind;
 use meshpay_ledger::provision::ChannelPlan;
 use meshpay_node::api::{CloseMode, PayRequest, Request, Response};
 use meshpay_protocol::{
-    Amount, ChannelPhase, ChannelView, HistoryState, IdUse, InvoiceStatus, PaymentStatus,
+    Amount, ChannelPhase, ChannelView, HistoryState, IdUse, InvoiceStatus, NodeKey, PaymentStatus,
 };
 use meshpay_testnet::{DEPOSIT_CENTS, DiskState, NodeIndex, Setup, TestNetwork};
 
@@ -228,25 +228,28 @@ fn dormant_private_channel_closes_at_the_ledger_with_the_newest_state() {
     }
 }
 
-/// Returns whether the vendor can vouch for its payments to the employee, a minute after it was first asked.
-fn verify_wage_history(network: &mut TestNetwork) -> bool {
-    let payee = network.get_info(EMPLOYEE).key;
+/// Returns the history of the vendor's payments to `payee`, a minute after it was first asked.
+fn verify_sent_history(network: &mut TestNetwork, payee: NodeKey) -> HistoryState {
     network.send_request(VENDOR, Request::GetKnownChannelHistory { payee }).unwrap();
     network.advance_time(MINUTE);
-    let response = network.send_request(VENDOR, Request::GetKnownChannelHistory { payee });
-    matches!(response, Ok(Response::HistoryState(HistoryState::Complete)))
+    match network.send_request(VENDOR, Request::GetKnownChannelHistory { payee }) {
+        Ok(Response::HistoryState(state)) => state,
+        response => panic!("expected a history state, and got {response:?}"),
+    }
 }
 
 #[test]
 fn question_about_the_history_resumes_the_private_channels() {
-    assert!(verify_wage_history(&mut start_connected_town()));
+    let mut network = start_connected_town();
+    let customer = network.get_info(CUSTOMER).key;
+    assert_eq!(verify_sent_history(&mut network, customer), HistoryState::Complete);
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the history waits for the customer")]
 fn absent_private_peer_does_not_hold_up_the_history_of_another_payee() {
     let mut network = start_connected_town();
+    let [customer, employee] = [CUSTOMER, EMPLOYEE].map(|node| network.get_info(node).key);
     network.stop_node(CUSTOMER);
-    assert!(verify_wage_history(&mut network), "the history waits for the customer");
+    assert_eq!(verify_sent_history(&mut network, employee), HistoryState::Complete);
+    assert_eq!(verify_sent_history(&mut network, customer), HistoryState::Unverified);
 }

@@ -109,7 +109,7 @@ impl Payer {
             let ledger_id = channel.get_hub().map_or(Some(channel.id), |hub| hub.funding_channel);
             ledger_id.is_some_and(|id| {
                 scope.services.history_verifier.is_among_first(id, active.channel_count)
-            })
+            }) && (rest.is_empty() || scope.services.may_pay_others(channel))
         });
         let (channel_id, hub) = (channel.map(|it| it.id), channel.and_then(HubChannelView::new));
         let (lock, hop_secrets) =

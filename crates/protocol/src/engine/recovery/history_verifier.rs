@@ -110,6 +110,8 @@ pub(in crate::engine) struct HistoryVerifier {
     arrival_boots: BTreeMap<Source, (BootIndex, BootIndex)>,
     /// The stored `superseded_boot` of each channel that has had one in this boot.
     superseded_boots: BTreeMap<ChannelId, BootIndex>,
+    /// The peer of each private channel, which is the only node that this one can have paid there (S10i).
+    private_peers: BTreeMap<ChannelId, Address>,
     /// The unresumed channels whose frozen peer has shown nothing that the store lacks.
     confirmed_channels: BTreeSet<ChannelId>,
     /// Those where it has shown only a lock that pays this node without an invoice.
@@ -168,6 +170,7 @@ impl HistoryVerifier {
             unverified: ids.map(|(_, id)| Source::Channel(id)).collect(),
             arrival_boots: BTreeMap::new(),
             superseded_boots: BTreeMap::new(),
+            private_peers: BTreeMap::new(),
             confirmed_channels: BTreeSet::new(),
             partly_confirmed_channels: BTreeSet::new(),
             has_answer: false,
@@ -292,6 +295,8 @@ impl HistoryVerifier {
             self.partly_confirmed_channels.contains(id) && !includes_payments_without_invoice
                 || matches!(scope, HistoryScope::Received(_))
                     && self.superseded_boots.get(id).is_some_and(|boot| *boot <= since)
+                || matches!(scope, HistoryScope::Sent(Some(payee))
+                    if self.private_peers.get(id).is_some_and(|peer| *peer != payee))
         };
         channels.any(|id| !is_excluded(id))
             || match scope {

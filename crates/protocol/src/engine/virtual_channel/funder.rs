@@ -274,6 +274,11 @@ impl Funder {
             return Err(ReleaseCause::TooManyLocks);
         }
         let first_hop = route.first().ok_or(ReleaseCause::UnknownPeer)?.key.to_address();
+        let pays_others = route.len() > 1 || order.is_routable;
+        let channel = scope.channels.get_newest(first_hop);
+        if pays_others && channel.is_some_and(|it| !scope.services.may_pay_others(it)) {
+            return Err(ReleaseCause::UnknownPeer);
+        }
         let fields = CompactCondition {
             id: match order.is_routable {
                 true => FundingId::new_routable(order.id, scope.services.draw_random()),

@@ -2,7 +2,7 @@
 
 use super::Source;
 use crate::channel::Channel;
-use crate::engine::{Defect, Scope};
+use crate::engine::{Defect, Scope, Services};
 use crate::funding::FundingEntry;
 use crate::keys::NodeKey;
 use crate::ledger::{AccountView, Claim, LedgerStatus, LockOutcome, Outcome, SubmittedRanks};
@@ -10,6 +10,14 @@ use crate::lock::ChannelId;
 use crate::message::{FinalRanks, Message};
 use crate::state::{BootNonce, ChannelState, Operation, Side};
 use crate::store::StoreError;
+
+impl Services {
+    /// Returns whether a payment or reservation for another node than its peer may start on `channel`.
+    /// The history of such payments waits for no private channel (S10i).
+    pub fn may_pay_others(&self, channel: &Channel) -> bool {
+        !channel.copy.opening.is_private || self.config.has_defect(Defect::RouteOverPrivateChannel)
+    }
+}
 
 impl Scope<'_> {
     /// Notes what channel `id` shows of the store, after its load, its resume or a ledger sync.
@@ -23,6 +31,9 @@ impl Scope<'_> {
             channel.is_closed() && self.services.get_channel_metadata(id).is_end_verified;
         let history_verifier = &mut self.services.history_verifier;
         history_verifier.assign_position(id);
+        if channel.copy.opening.is_private {
+            history_verifier.private_peers.insert(id, channel.peer_address);
+        }
         if channel.is_resumed {
             history_verifier.has_answer = true;
             let boot = history_verifier.get_current_boot();
