@@ -42,7 +42,8 @@ The changes were built together, and each row counts the functions that its chan
 
 User time fell from 367 to 335 s. In 2.5 hours of `storm` at 315 nodes, the syncs fell from 70 to 33 of 3,060 samples and the flows from 20 to 11, but the whole run showed no gain beyond the noise.
 
-`history.jsonl` is identical for both towns, for `port-halder` at 1,260 nodes, and for `scattered` at 420. The run at 315 nodes was repeated on two threads, with the same history.
+`history.jsonl` is identical for both towns, for `port-halder` at 1,260 nodes, for `scattered` at 420 and for `payday` at 630. The last two took the same user time as before, within 3%.
+The run at 315 nodes was repeated on two threads, with the same history. These towns are too short for a reservation to expire, so 67 seeds of the fault search were compared too, half of them with long absences. Their histories are identical.
 
 ## What was not changed
 
