@@ -70,6 +70,7 @@
 - [`sim` reported a broken promise on a slow disk](drain-with-a-slow-disk.md)
 - [A payee dropped a secret that had arrived in time (P12, L8)](dropped-secret.md)
 - [A dry run failed, and its batch was paid](dry-run-in-another-order.md)
+- [A restored wallet trusted a ledger that it had left](earlier-ledger.md)
 - [A return to the earlier release damaged the ledger's database](earlier-release-after-a-first-start.md)
 - [A relay closed after 30 days although the payee had lost nothing](early-close-for-an-intact-payee.md)
 - [A wallet restored after two refills counted spent money](estimate-after-two-refills.md)

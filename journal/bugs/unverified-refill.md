@@ -1,5 +1,7 @@
 # A wallet without the ledger's key trusted any refill
 
+[A later design](earlier-ledger.md) has replaced this fix, and removed both cases under "What remains".
+
 **Found by** a code review of refills.
 
 **Symptom.** A peer could present its own certificate of a real opening to a wallet that had only its phrase, and then sign a refill of any amount.

@@ -300,7 +300,7 @@ pub struct NodeInfo {
     pub contact: String,
     /// Why the ledger that answered last is not this wallet's.
     pub ledger_mismatch: Option<String>,
-    /// Absent until the node has pinned its ledger, or a peer has returned its endorsement (S9f).
+    /// Absent until the node has pinned its ledger.
     pub ledger_key: Option<NodeKey>,
     pub ledger_route: LedgerRoute,
     /// Why the ledger has rejected the last queued request that it has decided.

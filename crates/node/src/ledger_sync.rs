@@ -69,7 +69,7 @@ pub(crate) struct LedgerSync {
     max_retry_interval: Duration,
     /// Whether the last direct sync has reached the ledger. Absent before the first has ended.
     is_online: Option<bool>,
-    /// Whether the node had pinned its ledger when a direct sync last failed. Only then does it use a gateway (U1).
+    /// Whether the node had a key to seal its syncs for when a direct sync last failed. Only then does it use a gateway (U1).
     has_ledger_key: bool,
     direct: Option<RunningSync>,
     next_at: Instant,
@@ -293,11 +293,12 @@ impl LedgerSync {
         };
         engine.handle_sync_failure();
         self.has_ledger_key = engine.find_gateway_ledger_key().is_some();
-        let may_forward = self.is_offline() && has_link && self.has_ledger_key;
+        let is_pinned = engine.get_ledger_key().is_some();
+        let may_forward = self.is_offline() && has_link && is_pinned;
         if let ApiError::LedgerUnreachable(cause) = &mut error
             && self.is_offline()
             && has_link
-            && !self.has_ledger_key
+            && !is_pinned
         {
             cause.push_str("; to use a gateway, set `ledger_key` in config.toml");
         }
@@ -344,8 +345,13 @@ impl LedgerSync {
         enrollment: &mut Enrollment,
         now: Instant,
     ) -> Signed<SyncRequest> {
-        let (request, running) = self.sign_sync(engine, enrollment, now);
-        self.requests.mark_forwarded(now);
+        // Only the view of a pinned ledger decides a client's request (S9f).
+        let (request, running) = if engine.get_ledger_key().is_some() {
+            self.requests.mark_forwarded(now);
+            self.sign_sync(engine, enrollment, now)
+        } else {
+            self.sign_actions(engine, now, Vec::new(), IncludedRequests::new())
+        };
         (self.forwarded, self.forward_at) = (Some(running), None);
         self.earliest_forward_at = now + MIN_FORWARDING_INTERVAL;
         request
@@ -392,6 +398,12 @@ impl LedgerSync {
         self.forward_at = Some(self.forward_at.map_or(at, |old| old.min(at)));
     }
 
+    fn schedule_forwarded_poll(&mut self, now: Instant) {
+        let interval = (now - self.requested_at) / POLL_DIVISOR;
+        let [min_interval, max_interval] = FORWARDING_POLL_INTERVALS;
+        self.schedule_forwarding(now + interval.clamp(min_interval, max_interval));
+    }
+
     fn sign_sync(
         &mut self,
         engine: &mut Engine,
@@ -405,6 +417,16 @@ impl LedgerSync {
             self.requests.build_actions(engine, self.own_key, has_account);
         actions.extend(self.answers.iter().cloned());
         enrollment.extend_actions(engine, &mut actions);
+        self.sign_actions(engine, now, actions, requests)
+    }
+
+    fn sign_actions(
+        &mut self,
+        engine: &mut Engine,
+        now: Instant,
+        actions: Vec<Action>,
+        requests: IncludedRequests,
+    ) -> (Signed<SyncRequest>, RunningSync) {
         let (request, ticket) = engine.prepare_sync(now, actions);
         self.last_sequence = request.body.sequence;
         let running = RunningSync {
@@ -428,6 +450,13 @@ impl LedgerSync {
         signed: &Signed<AccountView>,
     ) -> Result<(SyncResult, Option<ApiError>), StoreError> {
         let error = match engine.handle_account_view(context, &sync.ticket, signed) {
+            // The signer is only the certifier of the node's channels (S9f).
+            Ok(()) if sync.ticket.is_forwarded && engine.get_ledger_key().is_none() => {
+                if engine.is_awaiting_ledger() {
+                    self.schedule_forwarded_poll(context.now.monotonic);
+                }
+                return Ok((SyncResult::Applied, None));
+            }
             Ok(()) => {
                 self.mismatch = engine.is_restored().then(|| {
                     format!("ledger {} has no account for this restored wallet", signed.signer)
@@ -496,10 +525,9 @@ impl LedgerSync {
         } else if sync.demand_count != self.demand_count {
             self.schedule_forwarding(now);
         } else if view.rejections.is_empty() && engine.is_awaiting_ledger() {
-            let interval = (now - self.requested_at) / POLL_DIVISOR;
-            let [min_interval, max_interval] = FORWARDING_POLL_INTERVALS;
-            self.schedule_forwarding(now + interval.clamp(min_interval, max_interval));
+            self.schedule_forwarded_poll(now);
             if !self.is_offline() {
+                let interval = (now - self.requested_at) / POLL_DIVISOR;
                 self.next_at = self.next_at.min(now + interval.max(MIN_POLL_INTERVAL));
             }
         }

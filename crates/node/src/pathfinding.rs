@@ -176,7 +176,7 @@ impl Pathfinder {
             is_pending: channel.is_pending,
             peer,
             peer_kind: channel.peer_kind,
-            outbound: channel.own_balance,
+            outbound: channel.get_spendable_balance(),
             inbound: channel.peer_balance,
             locked: channel.locks.iter().map(|lock| lock.amount).sum(),
             is_usable: channel.phase == ChannelPhase::Open,

@@ -1,15 +1,13 @@
 //! The messages between a node and the ledger, and the channel list that a node keeps from them.
 
 mod encrypted;
-mod endorsement;
 mod recovery;
 mod refill;
 mod sealed;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-pub use endorsement::Endorsement;
 use meshpay_base::{Timestamp, define_bytes};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
@@ -605,7 +603,4 @@ pub struct ChannelList {
     /// The ledger's attestation of each closed channel's outcome, for a recovery of its records (X2).
     #[cbor(n(10), default)]
     pub attestations: BTreeMap<ChannelId, Signed<Attestation>>,
-    /// While `ledger_key` is absent, the keys in the node's own endorsements that peers have returned (S9f).
-    #[cbor(n(17), default)]
-    pub endorsed_keys: BTreeSet<NodeKey>,
 }

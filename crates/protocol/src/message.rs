@@ -21,7 +21,7 @@ use crate::keys::{NodeKey, Signature};
 use crate::ledger::{Certificate, ChannelStatement};
 use crate::lock::{AttemptId, ChannelId, Lock, LockSalt};
 use crate::records::HistoryState;
-use crate::state::{BootNonce, Operation, OperationList, SignedState};
+use crate::state::{BootNonce, Operation, OperationList, Refill, SignedState};
 use crate::terms::{InvoiceId, PartLabel, PaymentId, Receipt, Secret, SecretHash};
 
 define_bytes! {
@@ -38,8 +38,8 @@ pub enum Message {
     Handshake(Handshake),
     /// Asks for the certificates of the channels between sender and receiver (S9).
     ChannelQuery,
-    /// Answers [`Message::ChannelQuery`], with the receiver's endorsement of the certifier if the sender holds it (S9f).
-    Certificate(Box<Certificate>, Option<Box<Signature>>),
+    /// Answers [`Message::ChannelQuery`].
+    Certificate(Box<Certificate>),
     /// Payee to payer: a lock for this attempt is open (P4). `signature` is of [`hash_accept`].
     Accept {
         payment_id: PaymentId,
@@ -284,12 +284,20 @@ pub struct Handshake {
     pub pages: Option<[FundingSet; 2]>,
     /// Whether the sender has not resumed.
     pub needs_snapshot: bool,
-    /// Whether the sender lacks the receiver's endorsement of the channel's certifier (S9f).
-    pub needs_endorsement: bool,
-    /// The sender's endorsement, if the receiver lacks it.
-    pub endorsement: Option<Box<Signature>>,
+    /// The sender's refill, while it waits for the receiver's endorsement (D3b).
+    pub offered_refill: Option<Box<Refill>>,
+    /// Answers the receiver's `offered_refill`.
+    pub refill_answer: Option<Box<RefillAnswer>>,
     /// Present with `snapshot`.
     pub clock: Option<ClockReading>,
+}
+
+/// Answers the offer of the refill with `total` (D3b).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RefillAnswer {
+    pub total: crate::Amount,
+    /// Of [`Refill::to_endorsement_digest`]. Absent unless the sender's pinned ledger has certified the refill.
+    pub endorsement: Option<Signature>,
 }
 
 /// Everything that the sender holds of a channel (S3).

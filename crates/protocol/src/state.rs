@@ -19,6 +19,7 @@ pub use signed::{SignedState, hash_signed_state};
 use crate::amount::Amount;
 use crate::codec::{Digest, hash};
 use crate::funding::{FundingClaim, FundingLock, FundingSet};
+use crate::keys::Signature;
 use crate::limits::{MAX_FUNDING_LOCK_COUNT, MAX_LOCK_COUNT, MAX_OPERATION_COUNT};
 use crate::lock::Lock;
 use crate::route::ReleaseReason;
@@ -52,8 +53,9 @@ pub enum Operation {
     /// `reason` is present if a node refused the lock.
     End { index: u64, claim: Option<Arc<FundingClaim>>, reason: Option<ReleaseReason> },
     /// Adds to the signer's balance what the ledger's certificate exceeds its last one by (D2). The state does
-    /// not know the ledger's key, so whoever receives the list verifies the signature (D3).
-    Refill(Refill),
+    /// not know the ledger's key, so whoever receives the list verifies the certificate, or else its own
+    /// `endorsement` (D3a).
+    Refill { refill: Refill, endorsement: Box<Signature> },
 }
 
 impl Operation {
@@ -309,7 +311,7 @@ impl ChannelState {
                 Operation::End { index, claim, .. } => {
                     self.redeem_funding_lock(base, offerer, *index, claim.as_ref(), true)?;
                 }
-                Operation::Refill(refill) => {
+                Operation::Refill { refill, .. } => {
                     spendable = spendable.saturating_add(self.add_refill(signer, refill)?);
                 }
             }

@@ -34,6 +34,11 @@ pub struct ChannelView {
 }
 
 impl ChannelView {
+    /// Returns `own_balance` without a withheld refill.
+    pub fn get_spendable_balance(&self) -> Amount {
+        self.own_balance.saturating_sub(self.deposits.withheld)
+    }
+
     /// Whether the channel takes new locks, now or after its resume.
     pub fn is_usable(&self) -> bool {
         matches!(self.phase, ChannelPhase::Open | ChannelPhase::Resuming)
@@ -62,6 +67,8 @@ pub struct DepositView {
     pub queued: Option<Amount>,
     /// Why the ledger has refused this node's last request.
     pub refusal: Option<RefillRefusal>,
+    /// The part of [`ChannelView::own_balance`] that no lock can spend until the peer endorses its refill (D3b).
+    pub withheld: Amount,
 }
 
 impl DepositView {

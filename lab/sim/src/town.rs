@@ -321,6 +321,7 @@ impl<'a> Town<'a> {
                         .0,
                     fsync_us: scenario.settings.disk.fsync_us,
                     disk: options.disk,
+                    restores_from_phrase: options.disruptions.restores_from_phrase,
                     records_frames: options.replay_rate > 0.0,
                     crash_plan: options.crash_plans.get(node).copied().unwrap_or_default(),
                 })

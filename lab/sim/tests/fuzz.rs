@@ -92,6 +92,16 @@ fn promises_hold_if_only_gateways_reach_the_ledger() {
 }
 
 #[test]
+fn promises_hold_after_restores_from_the_phrase_alone() {
+    let start = meshpay_sim::fuzz::PHRASE_RESTORE_SEEDS.start;
+    let summary = search_seeds(start..start + 16, &[], 2, |_| {}).unwrap();
+    assert!(summary.failures.is_empty(), "{:?}", summary.failures);
+    for name in ["fault EmptyDisk", "forced close", "refilled channel"] {
+        assert!(summary.coverage.sum_counts(name) > 0, "the slice has no {name:?}");
+    }
+}
+
+#[test]
 fn promises_hold_in_towns_with_private_channels() {
     let start = meshpay_sim::fuzz::PRIVATE_CHANNEL_SEEDS.start;
     let summary = search_seeds(start..start + 16, &[], 2, |_| {}).unwrap();

@@ -110,12 +110,14 @@ fn restored_vendor_learns_a_closed_channel_from_its_peer() {
     let [balance, status] =
         ["balance", "status"].map(|command| network.nodes[PAYEE].run(&[command]));
     assert!(balance.stdout.contains("have paid 100.00 into your account"), "{}", balance.stdout);
-    assert!(!status.stdout.contains("Set `ledger_key`"), "{}", status.stdout);
+    assert!(status.stdout.contains("Set `ledger_key`"), "{}", status.stdout);
     network.nodes[RELAY].restart_with(|config| config.ledger = ledger);
     link.set_delay(Duration::ZERO);
     send_request(&network.nodes[PAYER], "POST", &format!("/v1/reservations/{id}/close"), "{}");
     wait_for_release(&network);
-    assert_eq!(get_figures(&network.nodes[PAYEE], ["account_cents"]), [DEPOSIT_CENTS]);
+    // No gateway's answer pins a ledger or sets the account.
+    let figures = get_figures(&network.nodes[PAYEE], ["account_cents", "later_payout_cents"]);
+    assert_eq!(figures, [0, DEPOSIT_CENTS]);
 }
 
 #[test]

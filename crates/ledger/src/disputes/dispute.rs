@@ -160,7 +160,7 @@ pub(crate) fn check_evidence(
     let is_declarable = |operation: &Operation| match operation {
         Operation::Add(lock) => lock.is_well_formed(),
         Operation::AddFunding(lock) => lock.is_well_formed(),
-        Operation::Release { .. } | Operation::Refill(_) => true,
+        Operation::Release { .. } | Operation::Refill { .. } => true,
         _ => false,
     };
     if state.version == u64::MAX

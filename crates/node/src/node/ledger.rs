@@ -127,7 +127,7 @@ impl Node {
             self.uplink.record_answer(now.monotonic, answer);
         }
         self.follow_sync(now.monotonic, result);
-        if result == SyncResult::Applied {
+        if result == SyncResult::Applied && self.engine.get_ledger_key().is_some() {
             self.pool_funds(now, store);
         }
         Ok(result != SyncResult::Unanswered)

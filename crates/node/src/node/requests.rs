@@ -587,7 +587,7 @@ impl Node {
             address: self.key.to_address(),
             kind: self.config.kind,
             contact: contact.to_string(),
-            ledger_key: self.engine.find_gateway_ledger_key(),
+            ledger_key: self.engine.get_ledger_key(),
             ledger_route: self.get_ledger_route(now.monotonic),
             queued_rejection: self.ledger_sync.get_queued_rejection().map(str::to_owned),
             funds: compute_funds(&wallet),

@@ -181,8 +181,9 @@ fn diagnose_absent_peer(
     let channels = wallet.engine.iter_channels().filter(|channel| {
         channel.is_routable() || channel.is_usable() && channel.peer == request.payee
     });
-    let balances = (channels.map(|channel| (channel.peer.to_address(), channel.own_balance)))
-        .chain(hubs.iter().map(|hub| (hub.channel.peer, hub.channel.outbound)));
+    let balances = (channels
+        .map(|channel| (channel.peer.to_address(), channel.get_spendable_balance())))
+    .chain(hubs.iter().map(|hub| (hub.channel.peer, hub.channel.outbound)));
     let mut absent_peer: Option<Address> = None;
     for (peer, balance) in balances.filter(|(_, balance)| *balance > Amount::ZERO) {
         match wallet.peers.may_be_in_reach(peer) {

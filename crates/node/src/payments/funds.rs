@@ -128,7 +128,7 @@ fn list_peers(wallet: &WalletView, channels: &[ChannelView]) -> BTreeMap<NodeKey
     for channel in channels {
         let mut peer = describe_peer(wallet.peers, channel.peer);
         peer.kind = Some(channel.peer_kind);
-        peer.balance = channel.own_balance;
+        peer.balance = channel.get_spendable_balance();
         peer.is_in_reach &= channel.phase != ChannelPhase::Resuming;
         peers.insert(peer.key, peer);
     }
@@ -174,7 +174,8 @@ pub(crate) fn compute_funds(wallet: &WalletView) -> Funds {
 
     let mut inbound = Vec::from_iter(usable.clone().map(|it| it.peer_balance));
     inbound.sort_unstable();
-    let mut outbound = BTreeMap::from_iter(usable.map(|it| (it.peer.to_address(), it.own_balance)));
+    let mut outbound =
+        BTreeMap::from_iter(usable.map(|it| (it.peer.to_address(), it.get_spendable_balance())));
     let max_sendable = router.estimate_max_sendable(now, &outbound);
     let reclaimable = wallet.iter_reclaimable(Evidence::Likely).filter(|view| !is_hub(view));
     for ([sender, receiver], amount) in reclaimable.flat_map(|it| wallet.compute_returned_funds(it))

@@ -105,7 +105,7 @@ impl<'a> WalletView<'a> {
             (Some(view.reservation), if takes_lock { view.spendable } else { Amount::ZERO })
         });
         let (ids, balances): (Vec<_>, Vec<_>) =
-            (channel.map(|it| (None, it.own_balance)).into_iter()).chain(hubs).unzip();
+            (channel.map(|it| (None, it.get_spendable_balance())).into_iter()).chain(hubs).unzip();
         // Any of them names the shortage better than a missing channel does.
         *ids.get(select_balance(&balances, amount).unwrap_or(0))?
     }

@@ -86,8 +86,8 @@ mod tests {
             snapshot: None,
             pages: None,
             needs_snapshot: false,
-            needs_endorsement: false,
-            endorsement: None,
+            offered_refill: None,
+            refill_answer: None,
         });
         Outgoing {
             receiver: Address([0; 6]),

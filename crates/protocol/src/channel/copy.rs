@@ -406,7 +406,7 @@ impl ChannelCopy {
         std::array::from_fn(|_| {
             let list = lists.next().map_or(&[][..], Vec::as_slice);
             let is_declared = |it: &&Operation| {
-                it.is_add() || matches!(it, Operation::Release { .. } | Operation::Refill(_))
+                it.is_add() || matches!(it, Operation::Release { .. } | Operation::Refill { .. })
             };
             list.iter().filter(is_declared).cloned().collect()
         })

@@ -34,18 +34,18 @@ use meshpay_base::{Address, Instant, Timestamp};
 use minicbor::{Decode, Encode};
 pub use queue::exceeds_share;
 pub(crate) use queue::has_slot;
-pub(crate) use refill::RefillRequest;
+pub(crate) use refill::{RefillOffer, RefillRequest};
 pub(crate) use session::{Echo, Session};
 pub(crate) use snapshot::SnapshotMerge;
 
 use crate::amount::Amount;
 use crate::funding::FundingSet;
-use crate::keys::{Identity, NodeKey};
+use crate::keys::Identity;
 use crate::ledger::{Claim, Consent, LedgerStatus, ListedChannel, LockOutcome};
 use crate::lock::{AttemptId, ChannelId, Lock, ReleaseCause};
 use crate::message::{Handshake, Message};
 use crate::route::{ReleaseReason, RoutedLock};
-use crate::state::{BootNonce, Operation, Party, Side, SideState};
+use crate::state::{BootNonce, Operation, Party, Refill, Side, SideState};
 use crate::terms::{Condition, Proof};
 
 /// Whether this end wants the channel closed.
@@ -128,10 +128,12 @@ pub(crate) struct Channel {
     pub close_intent: CloseIntent,
     /// The channel's metadata holds it.
     pub refill_request: Option<RefillRequest>,
-    /// The ledger key in the peer's endorsement, which the channel's metadata holds (S9f).
-    pub peer_endorsed_key: Option<NodeKey>,
-    /// Whether the peer's last handshake has asked for this end's endorsement.
-    pub peer_needs_endorsement: bool,
+    /// The last refill that this end has offered for the peer's endorsement (D3b).
+    pub refill_offer: Option<RefillOffer>,
+    /// The last refill that the peer has offered, until this end has endorsed it.
+    pub peer_offered_refill: Option<Refill>,
+    /// Whether the certifier has listed the channel in this boot, before the node has pinned a ledger (S9f).
+    pub has_certifier_view: bool,
     /// Whether a view of this boot has shown that the ledger would reject this copy for another ledger's refill (D3a).
     pub is_evidence_invalid: bool,
     /// What this end tells the ledger in a close. The channel list holds it (L8).
@@ -204,8 +206,9 @@ impl Channel {
             copy,
             close_intent,
             refill_request: None,
-            peer_endorsed_key: None,
-            peer_needs_endorsement: false,
+            refill_offer: None,
+            peer_offered_refill: None,
+            has_certifier_view: false,
             is_evidence_invalid: false,
             consent: None,
             consent_since: None,
@@ -237,19 +240,6 @@ impl Channel {
             Backing::Ledger(listing) => listing,
             Backing::Hub(_) => unreachable!("hub channel {} has no listing", self.id),
         }
-    }
-
-    /// Returns the signer of the channel's certificate. A hub channel has none.
-    pub fn get_certifier(&self) -> Option<NodeKey> {
-        match &self.backing {
-            Backing::Ledger(listing) => Some(listing.certificate.signer),
-            Backing::Hub(_) => None,
-        }
-    }
-
-    /// Whether this end lacks the peer's endorsement of the certifier (S9f).
-    pub fn needs_endorsement(&self) -> bool {
-        self.peer_endorsed_key != self.get_certifier()
     }
 
     /// As [`get_listing`](Self::get_listing), for a caller that keeps the listing.
@@ -291,8 +281,12 @@ impl Channel {
 
     /// Whether the peer owes this end a message.
     pub fn expects_reply(&self) -> bool {
-        !self.is_frozen()
-            && if self.is_resumed { self.copy.is_pending() } else { self.needs_resume() }
+        !self.is_frozen() && if self.is_resumed { self.is_pending() } else { self.needs_resume() }
+    }
+
+    /// Whether a list of this end, or the offer of a refill, waits for the peer's signature.
+    pub fn is_pending(&self) -> bool {
+        self.copy.is_pending() || self.find_unanswered_refill().is_some()
     }
 
     /// The locks of `offerer` that are open or paid: by the ledger's outcome if there is one (L6),
@@ -420,7 +414,10 @@ impl Channel {
 
     /// Whether this end may sign a new list (C1, S2).
     pub fn can_propose(&self) -> bool {
-        self.is_resumed && !self.is_frozen() && self.copy.record.pending_list.is_none()
+        self.is_resumed
+            && !self.is_frozen()
+            && self.copy.record.pending_list.is_none()
+            && self.find_unanswered_refill().is_none()
     }
 
     /// Makes the next flush send at least `transmission`.
@@ -450,8 +447,10 @@ impl Channel {
         let requested_indices = std::mem::take(&mut self.requested_indices);
         let needs_snapshot = !self.is_resumed || transmission == Transmission::Comparison;
         let pages = self.copy.to_pages(requested_indices).filter(|_| !needs_snapshot);
+        let offered_refill = self.find_unanswered_refill().map(Box::new);
+        let is_update = transmission == Transmission::Update && offered_refill.is_none();
         Some(match tokens {
-            Some((_, echo)) if self.is_resumed && transmission == Transmission::Update => {
+            Some((_, echo)) if self.is_resumed && is_update => {
                 let mut update = self.copy.to_update();
                 update.last_list.take_if(|_| has_crossed && is_reachable());
                 match self.backing {
@@ -470,8 +469,8 @@ impl Channel {
                     .map(|_| Box::new(self.copy.to_snapshot())),
                 pages,
                 needs_snapshot,
-                needs_endorsement: self.needs_endorsement(),
-                endorsement: None,
+                offered_refill,
+                refill_answer: None,
                 clock: None,
             }),
         })

@@ -21,10 +21,8 @@ impl Channel {
         nonce: BootNonce,
     ) -> OperationList {
         // The adds may spend the refill. After the close flag there are none, and the ledger pays it back (D4).
-        let refill = self
-            .find_unapplied_refill()
-            .filter(|_| !self.own_state().is_closing && !self.has_withheld_refill());
-        let mut list = Vec::from_iter(refill.map(Operation::Refill));
+        let mut list =
+            Vec::from_iter(self.find_endorsed_refill().filter(|_| !self.own_state().is_closing));
         for ((index, condition), resolution) in std::mem::take(&mut self.resolutions) {
             if self
                 .peer_state()

@@ -2,11 +2,11 @@
 
 use minicbor::{Decode, Encode};
 
-use super::{Backing, Channel};
+use super::{Backing, Channel, Transmission};
 use crate::amount::Amount;
-use crate::keys::NodeKey;
+use crate::keys::{NodeKey, Signature};
 use crate::ledger::RefillRefusal;
-use crate::message::Update;
+use crate::message::{RefillAnswer, Update};
 use crate::state::{Operation, Refill, Refills};
 
 /// This end's last request to raise its deposit, until the ledger has certified it.
@@ -19,6 +19,15 @@ pub(crate) enum RefillRequest {
     /// A later sync that was already on its way may still get this deposit.
     #[n(1)]
     Refused(#[n(0)] Amount, #[n(1)] RefillRefusal),
+}
+
+/// A certificate that this end has offered in this boot, and what the peer has answered (D3b).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum RefillOffer {
+    /// This end signs no list meanwhile, so its queued locks can spend the refill.
+    Unanswered(Refill),
+    Refused(Refill),
+    Endorsed(Refill, Signature),
 }
 
 impl Channel {
@@ -57,18 +66,79 @@ impl Channel {
     }
 
     /// Returns this end's certificate, if the committed state lacks it.
-    pub(super) fn find_unapplied_refill(&self) -> Option<Refill> {
+    pub fn find_unapplied_refill(&self) -> Option<Refill> {
         let refill = self.collect_refills().get(self.copy.side).copied();
         refill.filter(|refill| refill.total > self.own_state().get_refill_total())
     }
 
-    /// Whether this end keeps its refill out of its lists, since the resumed peer may be unable to verify it (D3b).
+    /// Returns the offer of the certificate that the committed state lacks.
+    fn find_current_offer(&self) -> Option<RefillOffer> {
+        use RefillOffer::{Endorsed, Refused, Unanswered};
+        self.refill_offer.filter(|(Unanswered(refill) | Refused(refill) | Endorsed(refill, _))| {
+            self.find_unapplied_refill() == Some(*refill)
+        })
+    }
+
+    /// Offers the certificate that the committed state lacks, in place of the next list. Returns `false` if there is
+    /// none, the peer has answered it, or the channel is closing: the ledger then pays the refill back (D4).
+    pub fn offer_refill(&mut self) -> bool {
+        let refill = self.find_unapplied_refill();
+        let refill = refill.filter(|_| self.find_current_offer().is_none() && !self.is_closing());
+        let Some(refill) = refill else { return false };
+        self.refill_offer = Some(RefillOffer::Unanswered(refill));
+        self.request_transmission(Transmission::Snapshot);
+        true
+    }
+
+    /// Returns the offered refill while this end waits for the peer's answer.
+    pub(super) fn find_unanswered_refill(&self) -> Option<Refill> {
+        let Some(RefillOffer::Unanswered(refill)) = self.refill_offer else { return None };
+        (!self.is_closing()).then_some(refill)
+    }
+
+    /// Records the peer's `answer` if it is for the offered refill. An invalid endorsement is a refusal.
+    pub fn handle_refill_answer(&mut self, answer: RefillAnswer) {
+        use RefillOffer::{Endorsed, Refused, Unanswered};
+        let Some(Unanswered(refill) | Refused(refill)) = self.refill_offer else { return };
+        if answer.total == refill.total {
+            let digest = refill.to_endorsement_digest(&self.copy.opening, self.copy.side);
+            let endorsement = answer.endorsement.filter(|it| self.peer().key.verify(&digest, it));
+            self.refill_offer =
+                Some(endorsement.map_or(Refused(refill), |it| Endorsed(refill, it)));
+            self.pending_since.take_if(|_| self.copy.record.pending_list.is_none());
+        }
+    }
+
+    /// Makes the next flush offer a refused refill again, since the peer may have pinned its ledger.
+    pub fn clear_refill_refusal(&mut self) {
+        self.refill_offer.take_if(|offer| matches!(offer, RefillOffer::Refused(_)));
+    }
+
+    /// Answers the peer's offer: with an endorsement if the pinned `ledger_key` has certified the refill.
+    pub fn answer_refill_offer(&mut self, ledger_key: Option<NodeKey>) -> Option<RefillAnswer> {
+        let (opening, side) = (&self.copy.opening, self.peer_side());
+        let total = self.peer_offered_refill?.total;
+        let endorsement = (self.peer_offered_refill)
+            .take_if(|refill| ledger_key.is_some_and(|key| refill.verify(&key, opening, side)))
+            .map(|refill| self.identity.sign(&refill.to_endorsement_digest(opening, side)));
+        Some(RefillAnswer { total, endorsement })
+    }
+
+    /// Returns the operation that adds this end's newest refill, once the peer has endorsed it.
+    pub(super) fn find_endorsed_refill(&self) -> Option<Operation> {
+        let RefillOffer::Endorsed(refill, endorsement) = self.find_current_offer()? else {
+            return None;
+        };
+        Some(Operation::Refill { refill, endorsement: Box::new(endorsement) })
+    }
+
+    /// Whether this end keeps its refill out of its lists, since the peer cannot verify it (D3b).
     pub fn has_withheld_refill(&self) -> bool {
-        self.is_resumed && self.needs_endorsement() && self.find_unapplied_refill().is_some()
+        matches!(self.find_current_offer(), Some(RefillOffer::Refused(_)))
     }
 
     /// Returns the part of this end's balance that no lock can spend, because its refill is withheld.
-    pub(super) fn get_withheld_refill(&self) -> Amount {
+    pub fn get_withheld_refill(&self) -> Amount {
         if self.has_withheld_refill() {
             self.get_own_balance().saturating_sub(self.own_state().balance)
         } else {
@@ -88,20 +158,28 @@ impl Channel {
         (deposit > self.get_deposits()[self.copy.side] && !self.is_closed()).then_some(deposit)
     }
 
-    /// Whether this end's copy has a refill above `listed_totals` that `ledger_key` has not signed. Only a node that
-    /// has endorsed another ledger can have taken one.
+    /// Whether this end's copy has a refill above `listed_totals` that `ledger_key` has not signed. A restored node
+    /// can have taken one that it had endorsed for an equal opening at an earlier ledger.
     pub fn has_forged_refill(&self, listed_totals: [Amount; 2], ledger_key: &NodeKey) -> bool {
         (self.collect_refills().iter_above(listed_totals))
             .any(|(side, refill)| !refill.verify(ledger_key, &self.copy.opening, side))
     }
 
-    /// Whether `ledger_key` has certified every new refill in the peer's `update`. Without a key, none is valid (D3a).
+    /// Whether the pinned `ledger_key` has certified every new refill in the peer's `update`. Without that key, this
+    /// end must have endorsed each of them. A hub channel takes none (D3a).
     pub fn verify_refills(&self, update: &Update, ledger_key: Option<NodeKey>) -> bool {
-        let operations = [&update.last_list, &update.pending_list].into_iter().flatten().flatten();
-        operations.filter_map(Operation::get_refill).all(|refill| {
-            self.peer_state().refill.as_deref() == Some(refill)
-                || ledger_key
-                    .is_some_and(|key| refill.verify(&key, &self.copy.opening, self.peer_side()))
+        let (opening, side) = (&self.copy.opening, self.peer_side());
+        let mut operations =
+            [&update.last_list, &update.pending_list].into_iter().flatten().flatten();
+        operations.all(|operation| {
+            let Operation::Refill { refill, endorsement } = operation else { return true };
+            match ledger_key {
+                _ if self.get_hub().is_some() => false,
+                _ if self.peer_state().refill.as_deref() == Some(refill) => true,
+                Some(ledger_key) => refill.verify(&ledger_key, opening, side),
+                None => (self.identity.key())
+                    .verify(&refill.to_endorsement_digest(opening, side), endorsement),
+            }
         })
     }
 }

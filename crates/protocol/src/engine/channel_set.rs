@@ -3,7 +3,6 @@
 
 mod absence;
 mod closing;
-mod endorsements;
 mod exchange;
 mod flush;
 mod hub_reminders;
@@ -52,8 +51,6 @@ pub(super) struct ChannelSet {
     pub lock_offers: Vec<super::LockOffer>,
     /// The key of the node's ledger, which can fund only the void channels that it has certified.
     pub ledger_key: Option<NodeKey>,
-    /// See [`ChannelList::endorsed_keys`](crate::ledger::ChannelList::endorsed_keys).
-    pub endorsed_keys: BTreeSet<NodeKey>,
     /// Whether the ledger has answered a sync in this boot, so that no outcome is older than the boot.
     pub(super) has_view: bool,
     /// Whether the ledger listed the node's channels in this boot, so that none is missing (X8).
@@ -146,9 +143,7 @@ impl ChannelSet {
             session,
         );
         channel.request_transmission(Transmission::Snapshot);
-        let metadata = services.get_channel_metadata(id);
-        channel.refill_request = metadata.refill_request;
-        channel.peer_endorsed_key = metadata.peer_endorsement.map(|it| it.ledger_key);
+        channel.refill_request = services.get_channel_metadata(id).refill_request;
         channel.pending_since = Some(context.now.monotonic);
         channel.needs_fence = !services.config.has_defect(Defect::NoFence);
         if is_new {
@@ -209,6 +204,15 @@ impl ChannelSet {
             None => is_new |= !std::mem::replace(&mut self.is_complete, true),
         }
         is_new
+    }
+
+    /// Returns the key for a sync through a gateway: the pinned one, or else the certifier of all channels (S9f).
+    /// With several certifiers there is none, since each could read and answer for the channels of the others.
+    pub fn find_gateway_ledger_key(&self) -> Option<NodeKey> {
+        self.ledger_key.or_else(|| {
+            let mut certifiers = self.iter().map(|it| it.get_listing().certificate.signer);
+            certifiers.next().filter(|first| certifiers.all(|other| other == *first))
+        })
     }
 
     fn knows_channels_with(&self, peer: Address) -> bool {

@@ -181,8 +181,12 @@ pub enum Defect {
     RefuseOnFirstView,
     /// An end takes its peer's refill without verifying the ledger's signature.
     TrustRefill,
-    /// A node without the ledger's key takes the refills of a certifier that it has not endorsed.
+    /// A node without the ledger's key takes and endorses the refills of a channel's certifier.
     TrustCertifier,
+    /// A node without the ledger's key pins the signer of a view that a gateway has delivered.
+    PinThroughGateway,
+    /// A depositor adds its refill without the peer's endorsement.
+    NoRefillOffer,
     /// The ledger rejects a state that lacks a refill.
     RejectStateBeforeRefill,
     /// The ledger splits a refill that the deciding state lacks between both ends.

@@ -1,5 +1,6 @@
 //! Takes over what the ledger says, and keeps the channel list complete (L3 to L8, S9).
 
+mod certifier_views;
 mod order;
 mod peer_outcomes;
 mod proposals;
@@ -21,10 +22,10 @@ use super::{Defect, Effect, Scope, Services};
 use crate::amount::Amount;
 use crate::clock::{MAX_EXACT_ROUND_TRIP, SignedTime};
 use crate::credential::Credential;
-use crate::keys::{NodeKey, Signature};
+use crate::keys::NodeKey;
 use crate::ledger::{
-    AccountView, Action, Certificate, ChannelList, Consent, Endorsement, Fences, LedgerStatus,
-    ListedChannel, Outcome, Proposal, RecoveryReport, Signed, SyncRequest,
+    AccountView, Action, Certificate, ChannelList, Consent, Fences, LedgerStatus, ListedChannel,
+    Outcome, Proposal, RecoveryReport, Signed, SyncRequest,
 };
 use crate::lock::ChannelId;
 use crate::records::Activity;
@@ -103,7 +104,6 @@ impl LedgerClient {
             ..
         } = list;
         scope.channels.ledger_key = key;
-        scope.channels.endorsed_keys = list.endorsed_keys;
         let mut ids = Vec::new();
         for listing in list.channels {
             let id = load_channel(scope, listing)?;
@@ -204,13 +204,22 @@ impl LedgerClient {
         }
         let has_defect = |defect| scope.services.config.has_defect(defect);
         let is_for_ticket = view.nonce == ticket.nonce || has_defect(Defect::AnyViewNonce);
-        if view.account != scope.services.identity.key() || !is_for_ticket || !signed.verify() {
+        let is_from_certifier =
+            self.key.is_none() && ticket.is_forwarded && !has_defect(Defect::PinThroughGateway);
+        if view.account != scope.services.identity.key()
+            || !is_for_ticket
+            || is_from_certifier && scope.channels.find_gateway_ledger_key() != Some(signed.signer)
+            || !signed.verify()
+        {
             return Err(ViewError::Invalid);
         }
         if !self.tickets.is_valid(ticket) && !has_defect(Defect::AnyViewOrder) {
             return Err(ViewError::Superseded);
         }
         self.tickets.invalidate_all();
+        if is_from_certifier {
+            return self.handle_certifier_view(scope, roles, view);
+        }
         let is_delayed = ticket.get_age(scope.now.monotonic) > MAX_EXACT_ROUND_TRIP
             && !has_defect(Defect::ExactDelayedTime);
         let (listings, kept_ids) = self.check_records(scope, ticket, signed)?;
@@ -373,37 +382,24 @@ impl LedgerClient {
             copy_nonce: self.copy_nonce,
             has_store: self.has_store,
             attestations: self.statements.attestations.clone(),
-            endorsed_keys: scope.channels.endorsed_keys.clone(),
         });
     }
 
-    /// Stores `ledger_key` as endorsed if `signature`, which a peer has returned, is this node's (S9f).
-    pub fn handle_endorsement(
-        &self,
-        scope: &mut Scope<'_>,
-        ledger_key: NodeKey,
-        signature: Signature,
-    ) {
-        let endorsement = Endorsement { ledger_key, signature };
-        if scope.channels.record_own_endorsement(&scope.services.identity.key(), &endorsement) {
-            self.store_channel_list(scope);
-            scope.services.outbox.push(Effect::LedgerSyncNeeded);
-        }
-    }
-
     /// Adds a channel that the channel list lacks, on the ledger's and this node's own signature.
-    /// A restored node that does not know its ledger's key has only the latter, until its next sync.
+    /// A restored node that does not know its ledger's key has only the latter, and so takes only a channel with `sender` (S9d).
     pub fn handle_certificate(
         &mut self,
         scope: &mut Scope<'_>,
         roles: &mut Roles,
+        sender: NodeKey,
         certificate: Certificate,
     ) -> Result<(), StoreError> {
         let (opening, own_key) = (&certificate.body.opening, scope.services.identity.key());
         if scope.channels.get(opening.to_channel_id()).is_some() {
             return Ok(());
         }
-        let is_genuine = self.key.map_or(self.is_restored, |key| key == certificate.signer)
+        let trusts_sender = self.is_restored && opening.find_side(&sender).is_some();
+        let is_genuine = self.key.map_or(trusts_sender, |key| key == certificate.signer)
             && certificate.verify()
             && opening.find_side(&own_key).is_some_and(|side| {
                 own_key.verify(&opening.to_digest(), &certificate.body.signatures[side])

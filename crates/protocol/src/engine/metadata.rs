@@ -14,7 +14,6 @@ use crate::AttemptId;
 use crate::amount::Amount;
 use crate::channel::RefillRequest;
 use crate::codec::{Stored, decode, encode};
-use crate::ledger::Endorsement;
 use crate::lock::ChannelId;
 use crate::reservation::ReservationKey;
 use crate::store::{Key, Store, StoreError, decode_record};
@@ -42,9 +41,6 @@ pub(crate) struct ChannelMetadata {
     pub recorded_refill: Amount,
     #[n(11)]
     pub refill_request: Option<RefillRequest>,
-    /// What this node returns to the peer with the channel's certificate (S9f).
-    #[n(12)]
-    pub peer_endorsement: Option<Endorsement>,
 }
 
 /// That of an active virtual channel at its beneficiary.

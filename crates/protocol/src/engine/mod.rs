@@ -184,13 +184,10 @@ impl Engine {
                 }
             }
             Message::ClosedChannel(statement) => {
-                ledger_client.handle_closed_channel(scope, roles, *statement)?
+                ledger_client.handle_closed_channel(scope, roles, sender, *statement)?
             }
-            Message::Certificate(certificate, endorsement) => {
-                if let Some(signature) = endorsement {
-                    ledger_client.handle_endorsement(scope, certificate.signer, *signature);
-                }
-                ledger_client.handle_certificate(scope, roles, *certificate)?;
+            Message::Certificate(certificate) => {
+                ledger_client.handle_certificate(scope, roles, sender, *certificate)?;
             }
             Message::Accept { payment_id, attempt, is_recovered, history, signature } => {
                 let key = (sender, payment_id);

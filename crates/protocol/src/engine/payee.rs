@@ -173,7 +173,7 @@ impl Payee {
         // Within the margin, a provisional proof may reach the ledger before the release (L5).
         let is_held = phase.holds_invoice()
             || scope.channels[reference.channel].is_closed()
-                && !Self::check_settleable(scope, lock);
+                && !Self::check_settleable(scope.services, lock);
         self.invoices.set_hold(terms, Hold::Lock(reference), is_held);
         match phase {
             Phase::Accepted { .. } => {}
@@ -325,6 +325,7 @@ impl Payee {
     /// Sends the accept of the lock at `reference`, if it waits for the payer.
     pub fn send_accept(&self, services: &mut Services, reference: LockReference) -> bool {
         let Some(IncomingLock {
+            lock,
             terms,
             attempt,
             phase: Phase::Accepted { timeout },
@@ -339,8 +340,10 @@ impl Payee {
         let accept = if *is_unfenced_part {
             Message::PartQuery { payment_id, attempt }
         } else {
-            // This boot cannot know whether the invoice is paid, so it asks for no commit (S4).
-            let is_recovered = timeout.is_none() && terms.invoice_id.is_some() || *is_refund_only;
+            // This boot cannot know whether the invoice is paid, and no boot may have checked the date of a
+            // recovered lock, so it asks for no commit (S4b).
+            let is_doubtful = terms.invoice_id.is_some() || !Self::check_settleable(services, lock);
+            let is_recovered = timeout.is_none() && is_doubtful || *is_refund_only;
             let signature = services.identity.sign(&hash_accept(&terms.to_digest(), is_recovered));
             let history = get_history_state(services, payer);
             Message::Accept { payment_id, attempt, is_recovered, history, signature }

@@ -402,7 +402,7 @@ impl Engine {
         self.ledger_client.get_certification().0
     }
 
-    /// Returns the key for a sync through a gateway: the pinned one, or the only one that the node has endorsed (S9f).
+    /// Returns the key for a sync through a gateway: the pinned one, or else the certifier of all channels (S9f).
     pub fn find_gateway_ledger_key(&self) -> Option<NodeKey> {
         self.channels.find_gateway_ledger_key()
     }
@@ -459,8 +459,8 @@ impl Engine {
         self.ledger_client.prepare_sync(now, &mut self.services, &self.channels, actions)
     }
 
-    /// Encrypts `request` for a gateway. Returns `None` unless the node knows its ledger's key, since a gateway
-    /// could otherwise pose as that ledger (U1).
+    /// Encrypts `request` for a gateway. Returns `None` without a [key](Self::find_gateway_ledger_key) for it, since
+    /// a gateway could otherwise pose as the ledger (U1).
     pub fn seal_request(
         &mut self,
         request: &Signed<SyncRequest>,

@@ -154,7 +154,7 @@ pub(super) fn describe_channel(channel: &Channel) -> ChannelView {
         version: channel.copy.state.version,
         own_balance,
         peer_balance,
-        is_pending: !channel.is_frozen() && channel.copy.is_pending(),
+        is_pending: !channel.is_frozen() && channel.is_pending(),
         is_frozen: channel.is_frozen(),
         locks,
         funding,
@@ -168,6 +168,7 @@ fn describe_deposits(channel: &Channel) -> DepositView {
         own: deposits[channel.copy.side],
         peer: deposits[channel.peer_side()],
         queued: channel.find_queued_deposit(),
+        withheld: channel.get_withheld_refill(),
         refusal: match channel.refill_request {
             Some(RefillRequest::Refused(_, refusal)) => Some(refusal),
             Some(RefillRequest::Queued(_)) | None => None,

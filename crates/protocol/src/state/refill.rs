@@ -33,6 +33,11 @@ impl Refill {
     pub fn verify(&self, ledger_key: &NodeKey, opening: &Opening, side: Side) -> bool {
         ledger_key.verify(&hash_refill(opening, side, self.total), &self.signature)
     }
+
+    /// Returns what the other end of `side` signs to endorse this certificate (D3b).
+    pub fn to_endorsement_digest(&self, opening: &Opening, side: Side) -> Digest {
+        hash("refill-endorsement", &(opening, side, self))
+    }
 }
 
 /// The newest known [`Refill`] of each side. With the opening, they define one successor of the channel.
@@ -99,7 +104,7 @@ impl Operation {
     /// Returns the certificate of an [`Operation::Refill`].
     pub fn get_refill(&self) -> Option<&Refill> {
         match self {
-            Self::Refill(refill) => Some(refill),
+            Self::Refill { refill, .. } => Some(refill),
             _ => None,
         }
     }

@@ -62,7 +62,7 @@ pub(super) const MESSAGE: Target = Target {
             .list_channels(&world.get_identity(RELAY).key())
             .remove(0)
             .certificate;
-        seeds.push(encode_record(0, &encode(&Message::Certificate(Box::new(certificate), None))));
+        seeds.push(encode_record(0, &encode(&Message::Certificate(Box::new(certificate)))));
         world.pay_by_voucher([DISHONEST, RELAY], 3, None);
         world.pay_by_voucher([RELAY, DISHONEST], 3, None);
         for _ in 0..2 {

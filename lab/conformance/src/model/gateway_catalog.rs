@@ -118,6 +118,24 @@ pub(super) fn list_gateway_models() -> Vec<Model> {
             })
             .with_instant_packets(|packet| !packet.involves(2))
             .with_script(&[SendToGateway(1)]),
+        // The payee has only its key, and its committed lock is in a forced close (S9f).
+        Model::new("gateway-restored-key", 3, 1, &[Gateway, Reboot])
+            .with_preparation(|world| {
+                commit_payment(world);
+                world.restore_key(2);
+                world.deliver_matching(Packet::is_channel_message);
+                world.close_channel(1, 2, true);
+                world.sync_ledger(1);
+            })
+            .with_instant_packets(|packet| packet.get_kind() != Kind::Secret)
+            .with_script(&[SendToGateway(2), SendToGateway(2), SendToGateway(2)])
+            .with_script(&[SyncLedger(1)]),
+        // The gateway is the channel peer, and answers with the key that has certified their channel (S9f).
+        Model::new("gateway-is-certifier", 2, 2, &[Gateway, Forgery, Reboot])
+            .with_preparation(|world| world.forge_certifier([0, 1]))
+            .with_instant_packets(|_| true)
+            .with_script(&[Pay(&[1, 0], 10)])
+            .with_script(&[SendToGateway(1), SyncLedger(1)]),
         // The gateway is the dishonest channel peer, and holds a view for a whole interval.
         Model::new("gateway-is-peer", 3, 2, &[Gateway, Forgery])
             .with_preparation(|world| {

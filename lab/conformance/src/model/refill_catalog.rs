@@ -1,7 +1,5 @@
 //! The models of refills (D1 to D5). Each payment needs the refill, since it exceeds the opening's deposit.
 
-use meshpay_protocol::ledger::Endorsement;
-
 use super::Model;
 use super::steps::Fault::{
     self, DelayedSync, DiskLoss, ForgedRefill, Forgery, KeyRestore, LedgerRestore, LostAnswer,
@@ -34,7 +32,7 @@ fn fund_and_back_up(world: &mut World) {
     world.back_up_ledger();
 }
 
-/// Node 0 has its certificate, and its list with the refill is in flight.
+/// Node 0 has its certificate, and its offer of the refill is in flight.
 fn refill_first_hop(world: &mut World) {
     fund_and_back_up(world);
     world.refill_channel([0, 1], REFILL);
@@ -67,6 +65,7 @@ fn forward_on_refill(world: &mut World) {
     world.deliver_matching(|packet| !packet.involves(2));
     world.deliver_one(1, Kind::Update);
     world.deliver_one(2, Kind::Update);
+    world.deliver_matching(is_handshake);
     world.take_packet(2, Kind::Accept);
     let (state, side) = world.get_state(1, 2);
     assert!(state.sides[side].refill.is_none() && world.get_channel(1, 2).locks.len() == 2);
@@ -101,6 +100,15 @@ pub(super) fn list_models() -> Vec<Model> {
         )
         .with_script(&[Refill([0, 1], REFILL), SyncLedger(0), Pay(ONE_HOP, LARGE_AMOUNT)])
         .with_instant_packets(|it| it.get_kind() == Kind::Certificate),
+        // The restored peer refuses the refill until it has pinned its ledger.
+        create_model("refill-toward-restored-key", 2, 2, &[Network, Reboot])
+            .with_preparation(|world| {
+                fund_and_back_up(world);
+                world.restore_key(1);
+                world.deliver_all();
+            })
+            .with_script(&[Refill([0, 1], REFILL), SyncLedger(0), Pay(ONE_HOP, LARGE_AMOUNT)])
+            .with_script(&[SyncLedger(1)]),
         create_model("refill-beside-locks", 3, 1, &[DiskLoss(&[1, 2]), Reboot])
             .with_script(&[Pay(TWO_HOPS, 10)])
             .with_script(&[Refill([1, 2], REFILL), SyncLedger(1), BackUp(1)]),
@@ -129,12 +137,11 @@ pub(super) fn list_models() -> Vec<Model> {
                 world.make_dishonest(1);
             })
             .with_script(&[Refill([0, 1], REFILL), SyncLedger(0), Pay(ONE_HOP, LARGE_AMOUNT)]),
-        // The peer poses as the ledger, with the restored node's endorsement of the real one.
+        // The peer poses as the ledger, with an endorsement from the time at which its key was the ledger's.
         create_model("dishonest-peer-of-restored-key", 2, 2, &[Forgery, ForgedRefill, Reboot])
             .with_preparation(|world| {
                 fund_and_back_up(world);
-                let ledger_key = world.get_engine(1).get_ledger_key().expect("node 1 has synced");
-                world.forge_certifier([0, 1], Endorsement::sign(world.get_identity(1), ledger_key));
+                world.forge_certifier([0, 1]);
             })
             .with_script(&[Pay(&[1, 0], 10), SyncLedger(1)]),
         create_model("ledger-loses-refill", 2, 1, &[LedgerRestore])

@@ -343,8 +343,8 @@ impl World {
             snapshot,
             pages: None,
             needs_snapshot: true,
-            needs_endorsement: false,
-            endorsement: None,
+            offered_refill: None,
+            refill_answer: None,
             clock: None,
         };
         match self.find_hub_condition(peer, node) {

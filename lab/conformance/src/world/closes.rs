@@ -15,6 +15,7 @@ impl World {
     /// Checks that every lock resolves within two payment timeouts: with the ledger and no exchange on a
     /// closing channel, with every exchange and one end behind a gateway, and with no ledger.
     pub fn check_prompt_closes(&self) -> Result<(), Violation> {
+        self.gateway_violation.map_or(Ok(()), Err)?;
         let is_closing = |(_, channel): (_, ChannelView)| {
             !matches!(channel.phase, ChannelPhase::Open | ChannelPhase::Resuming)
         };

@@ -65,6 +65,20 @@ impl World {
         }
     }
 
+    /// Makes `node` send one sync to the gateway `signer`, which applies `edit` to the ledger's answer and signs it.
+    pub fn forge_view(
+        &mut self,
+        [signer, node]: [NodeIndex; 2],
+        edit: impl FnOnce(&mut AccountView),
+    ) {
+        let index = self.send_to_gateway(node);
+        self.apply_gateway_step(GatewayStep::Forward(index));
+        let mut view = self.get_answer(index).body.clone();
+        edit(&mut view);
+        self.deliver_answer(index, Shared::new(Signed::sign(self.get_identity(signer), view)));
+        self.held_syncs.remove(index);
+    }
+
     /// Lists what the gateway can do now. It drops a sync by never taking a step with it.
     pub fn list_gateway_steps(&self) -> Vec<GatewayStep> {
         let mut steps = Vec::new();
@@ -142,6 +156,10 @@ impl World {
         let has_clock_error = |world: &Self| world.get_engine(node).find_clock_error(now).is_some();
         let were_clocks_right = now.wall == self.get_time() && !has_clock_error(self);
         self.apply_input(node, Input::View { ticket, view, is_trusted: false });
+        let pinned_key = self.get_engine(node).get_ledger_key();
+        if self.iter_nodes().any(|it| pinned_key == Some(self.get_identity(it).key())) {
+            self.gateway_violation.get_or_insert(Violation::WrongLedger(node));
+        }
         if were_clocks_right && has_clock_error(self) {
             self.gateway_violation.get_or_insert(Violation::WrongTime(node));
         }

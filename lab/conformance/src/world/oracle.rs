@@ -57,6 +57,8 @@ pub enum Violation {
     WrongBalance { node: NodeIndex, gain: i64 },
     /// A node whose wall clock is right has taken another time from a view.
     WrongTime(NodeIndex),
+    /// A node has pinned the key of a gateway as its ledger's.
+    WrongLedger(NodeIndex),
     /// A node reports that the ledger has lost records, although it has not.
     LedgerTakenForOld(NodeIndex),
     /// What a node says it owns has changed by `gain`, which the payments so far do not explain.

@@ -1,7 +1,7 @@
 //! Refills, and the promises about them (D1 to D5).
 
 use meshpay_protocol::Message;
-use meshpay_protocol::ledger::{Endorsement, Signed};
+use meshpay_protocol::ledger::Signed;
 use meshpay_protocol::state::{Operation, Refill};
 use meshpay_protocol::{Amount, ChannelView};
 
@@ -65,9 +65,9 @@ impl World {
         self.sync_ledger(ends[0]);
     }
 
-    /// Restores `peer` from its key alone. The dishonest `node` then certifies their opening with its own key, and
-    /// adds `endorsement` as that of `peer`.
-    pub fn forge_certifier(&mut self, [node, peer]: [NodeIndex; 2], endorsement: Endorsement) {
+    /// Restores `peer` from its key alone. The dishonest `node` then certifies their opening with its own key, which
+    /// `peer` cannot tell from that of a ledger that it has left.
+    pub fn forge_certifier(&mut self, [node, peer]: [NodeIndex; 2]) {
         let (identity, opening) = (self.get_identity(node), self.get_opening(peer, node));
         let mut listings = self.ledger.list_channels(&identity.key()).into_iter();
         let listing = listings.find(|it| it.certificate.body.opening == opening);
@@ -76,14 +76,29 @@ impl World {
         self.make_dishonest(node);
         self.restore_key(peer);
         self.drop_packets();
-        let message =
-            Message::Certificate(Box::new(certificate), Some(Box::new(endorsement.signature)));
-        self.deliver_forged(node, peer, message);
+        self.deliver_forged(node, peer, Message::Certificate(Box::new(certificate)));
         self.deliver_all();
     }
 
+    /// Returns a refill of `cents` that `node` has certified itself, with the endorsement that `peer` gave to such
+    /// a refill of `endorsed_cents` while that key was its ledger's.
+    pub fn forge_refill(
+        &self,
+        [node, peer]: [NodeIndex; 2],
+        cents: u64,
+        endorsed_cents: u64,
+    ) -> Operation {
+        let (opening, side) = (self.get_opening(node, peer), self.get_side(node, peer));
+        let [refill, endorsed] = [cents, endorsed_cents]
+            .map(|cents| Refill::sign(self.get_identity(node), &opening, side, Amount(cents)));
+        let endorsement =
+            self.get_identity(peer).sign(&endorsed.to_endorsement_digest(&opening, side));
+        Operation::Refill { refill, endorsement: Box::new(endorsement) }
+    }
+
     /// What the dishonest `node` may claim as its refill toward `peer`: a certificate that it has signed itself,
-    /// and each of the ledger's, on any channel of either node, as it is and with a higher total.
+    /// and each of the ledger's, on any channel of either node, as it is and with a higher total. Each has the
+    /// endorsement of another refill.
     pub fn list_refill_forgeries(&self, [node, peer]: [NodeIndex; 2]) -> Vec<Operation> {
         let (identity, side) = (self.get_identity(node), self.get_side(node, peer));
         let listings =
@@ -100,7 +115,11 @@ impl World {
         }
         refills.sort_by_key(|refill| refill.signature.0);
         refills.dedup();
-        refills.into_iter().map(Operation::Refill).collect()
+        let Operation::Refill { endorsement, .. } = self.forge_refill([node, peer], 1, 1) else {
+            unreachable!("the operation is a refill");
+        };
+        let to_operation = |refill| Operation::Refill { refill, endorsement: endorsement.clone() };
+        refills.into_iter().map(to_operation).collect()
     }
 
     /// Checks that `channel`, as `node` holds it, has the total of a successor that was asked for and funded.

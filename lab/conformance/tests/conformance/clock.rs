@@ -104,6 +104,26 @@ fn node_with_a_reset_clock_pays_after_66_days_without_the_ledger() {
     assert_payment_succeeds(world, "the payer's clock is reset");
 }
 
+/// The payer has no signed time, so it dates its lock by its reset clock. The payee first sees the lock in a resume.
+#[test]
+fn recovered_lock_with_a_date_of_1970_is_not_committed() {
+    let mut world = World::new(&Setup::build_line(2));
+    world.set_clock_offset(0, RESET_S);
+    world.restore_key(0);
+    world.deliver_matching(|packet| packet.get_kind() != Kind::Handshake);
+    let payment = world.pay(&[0, 1], AMOUNT);
+    while world.get_channel(0, 1).locks.is_empty() {
+        let packets = world.take_packets(|_| true);
+        assert!(!packets.is_empty(), "the payer has signed no lock");
+        packets.iter().for_each(|packet| world.deliver(packet));
+    }
+    world.drop_packets();
+    world.reboot(1);
+    world.deliver_matching(|packet| packet.get_kind() != Kind::Secret);
+    assert_ne!(world.get_status(payment), Some(Status::Committed));
+    assert_eq!(world.assert_heals(), [0, 0]);
+}
+
 #[test]
 fn date_that_a_node_learns_after_a_resume_reaches_its_peers() {
     let mut world = create_line();

@@ -176,7 +176,7 @@ fn restored_node_voids_a_channel_that_the_ledger_never_opened() {
     let certificate = world.forge_certificate([0, 2]);
     world.make_dishonest(2);
     world.restore_key(0);
-    world.deliver_forged(2, 0, meshpay_protocol::Message::Certificate(Box::new(certificate), None));
+    world.deliver_forged(2, 0, meshpay_protocol::Message::Certificate(Box::new(certificate)));
     assert_eq!(world.get_channel(0, 2).phase, ChannelPhase::Resuming);
     world.sync_ledger(0);
     let zero = meshpay_protocol::Amount::ZERO;

@@ -112,8 +112,7 @@ fn wiped_relay_gets_every_funding_lock_back_in_pages() {
     let expected = [FUNDER, RELAY].map(|offerer| world.list_funding_locks(offerer, offerer + 1));
     world.wipe(RELAY);
     let sizes = measure_messages(&mut world.clone());
-    // A snapshot for the wiped relay also holds an endorsement.
-    let max_size = 250 * FUNDING_BATCH_SIZE + size_of::<meshpay_protocol::Signature>();
+    let max_size = 250 * FUNDING_BATCH_SIZE;
     assert!(sizes.iter().all(|size| *size < max_size), "{sizes:?}");
     // Each round delivers four flights, and loses the fifth.
     for _ in 0..3 {

@@ -1,6 +1,5 @@
 //! Refills of an open channel (D1 to D5).
 
-use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,9 +7,12 @@ use meshpay_conformance::{
     DEPOSIT, Forgery, GatewayStep, Packet, REFILL_FUNDS, Setup, Status, World,
 };
 use meshpay_ledger::wire::recovery::{RecoveryStep, StatementEffect};
-use meshpay_protocol::ledger::{Action, Endorsement, LedgerStatus, RefillRefusal};
+use meshpay_protocol::ledger::{
+    Action, Attestation, Claim, LedgerStatus, LockOutcome, Outcome, RefillRefusal, Signed,
+    hash_statement,
+};
 use meshpay_protocol::limits::MAX_DAILY_REFILL_COUNT;
-use meshpay_protocol::state::{Operation, Refill};
+use meshpay_protocol::state::Operation;
 use meshpay_protocol::{Activity, Amount, ChannelPhase, DepositView, Lock, Message};
 
 const KIOSK: usize = 0;
@@ -222,7 +224,8 @@ fn hub_channel_takes_no_refill() {
     world.reserve_at_hub(&[0, 1, 2], 10);
     world.deliver_all();
     let (state, side) = world.get_state(KIOSK, VENDOR);
-    let refill = Operation::Refill(*state.sides[side].refill.clone().unwrap());
+    let refill = *state.sides[side].refill.clone().unwrap();
+    let refill = Operation::Refill { refill, endorsement: Box::new(refill.signature) };
     let version = world.get_state(2, KIOSK).0.version;
     world.deliver_forged_list([KIOSK, 2], Forgery::Concurrent, &[refill]);
     assert_eq!(world.get_state(2, KIOSK).0.version, version);
@@ -231,74 +234,73 @@ fn hub_channel_takes_no_refill() {
 }
 
 #[test]
-fn node_that_has_only_its_key_takes_a_refill() {
-    let mut world = create_funded_line(2);
-    world.restore_key(VENDOR);
-    world.deliver_all();
-    world.refill_channel(ENDS, REFILL);
-    world.deliver_all();
-    assert_eq!(world.get_engine(VENDOR).get_ledger_key(), None);
-    assert_eq!(world.get_channel(VENDOR, KIOSK).peer_balance.0, DEPOSIT + REFILL);
-}
-
-#[test]
-fn node_that_has_only_its_key_accepts_and_forwards_locks_that_a_refill_funds() {
+fn node_that_has_only_its_key_takes_a_pending_refill_that_it_has_endorsed() {
     for path in [&ENDS[..], &[KIOSK, VENDOR, 2]] {
         let mut world = create_funded_line(3);
         world.refill_channel([VENDOR, 2], REFILL);
         world.deliver_all();
+        world.refill_channel(ENDS, REFILL);
+        world.deliver_matching(is_without_list);
+        world.drop_packets();
+        assert_eq!(world.get_channel(VENDOR, KIOSK).peer_balance.0, DEPOSIT);
         world.restore_key(VENDOR);
         world.deliver_all();
-        // The endorsed key is in the channel list.
-        world.wipe(VENDOR);
-        world.deliver_all();
-        world.refill_channel(ENDS, REFILL);
         let payment = world.pay(path, SALE);
         world.deliver_all();
         assert_eq!(world.get_status(payment), Some(Status::Saved), "{path:?}");
-        let ledger_key = world.get_engine(KIOSK).get_ledger_key();
-        assert_eq!(world.get_engine(VENDOR).find_gateway_ledger_key(), ledger_key);
+        assert_eq!(world.get_engine(VENDOR).get_ledger_key(), None);
+        world.assert_heals();
+    }
+}
+
+/// Returns whether the kiosk can pay the vendor `cents`.
+fn try_payment(world: &mut World, cents: u64) -> bool {
+    let payment = world.pay(&ENDS, cents);
+    world.deliver_all();
+    world.get_status(payment) == Some(Status::Saved)
+}
+
+/// The vendor has only its key, and has refused the kiosk's refill.
+fn create_refused_refill() -> World {
+    let mut world = create_funded_line(2);
+    world.back_up(VENDOR);
+    world.restore_key(VENDOR);
+    world.deliver_all();
+    world.refill_channel(ENDS, REFILL);
+    assert!(try_payment(&mut world, DEPOSIT - 100));
+    assert!(!try_payment(&mut world, 200));
+    assert_eq!(world.get_channel(VENDOR, KIOSK).peer_balance.0, 100);
+    assert_eq!(world.get_channel(KIOSK, VENDOR).get_spendable_balance().0, 100);
+    world
+}
+
+#[test]
+fn depositor_withholds_a_new_refill_until_its_restored_peer_has_pinned_a_ledger() {
+    let pinning_steps: [fn(&mut World); 3] = [
+        |world| world.sync_ledger(VENDOR),
+        |world| world.restore(VENDOR),
+        |world| {
+            world.sync_ledger(VENDOR);
+            world.drop_packets();
+            world.sync_ledger(KIOSK);
+        },
+    ];
+    for pin_ledger in pinning_steps {
+        let mut world = create_refused_refill();
+        pin_ledger(&mut world);
+        world.deliver_all();
+        assert!(try_payment(&mut world, 201));
         world.assert_heals();
     }
 }
 
 #[test]
-fn resume_omits_an_endorsement_that_the_peer_holds() {
-    for (restart, expected) in
-        [(World::reboot as fn(&mut World, usize), false), (World::wipe, true)]
-    {
-        let mut world = create_funded_line(2);
-        restart(&mut world, KIOSK);
-        let has_endorsement = Cell::new(false);
-        world.deliver_matching(|packet| {
-            let handshake = packet.get_message().get_handshake();
-            has_endorsement.update(|it| it || handshake.is_some_and(|it| it.endorsement.is_some()));
-            true
-        });
-        assert_eq!(has_endorsement.get(), expected);
-    }
-}
-
-#[test]
-fn depositor_without_an_endorsement_withholds_its_refill_until_the_peer_syncs() {
-    let mut world = create_funded_line(2);
-    world.wipe(KIOSK);
-    world.drop_packets();
-    world.restore_key(VENDOR);
+fn close_returns_a_refused_refill() {
+    let mut world = create_refused_refill();
+    world.close_channel(KIOSK, VENDOR, false);
     world.deliver_all();
-    world.refill_channel(ENDS, REFILL);
-    let pay = |world: &mut World, cents| {
-        let payment = world.pay(&ENDS, cents);
-        world.deliver_all();
-        world.get_status(payment) == Some(Status::Saved)
-    };
-    assert!(pay(&mut world, DEPOSIT - 100));
-    assert!(!pay(&mut world, 200));
-    assert_eq!(world.get_engine(VENDOR).find_gateway_ledger_key(), None);
-    world.sync_ledger(VENDOR);
-    world.deliver_all();
-    assert!(pay(&mut world, 201));
-    world.assert_heals();
+    world.sync_with_honest_nodes();
+    assert_eq!(get_account_cents(&world, KIOSK), REFILL_FUNDS + 100);
 }
 
 #[test]
@@ -314,53 +316,104 @@ fn node_that_has_only_its_key_settles_a_recovered_lock_that_a_refill_funds() {
     assert_eq!(world.assert_heals(), SOLD);
 }
 
-/// The vendor has only its key, and has taken its channel from a certificate that the kiosk has signed. `endorser`
-/// has endorsed the kiosk's key as a ledger. Returns a refill of `cents` with the kiosk's signature.
-fn create_forged_certifier(endorser: usize, cents: u64) -> (World, Operation) {
+/// The vendor has only its key, and has taken its channel from a certificate that the kiosk has signed. That key may
+/// be the one of an earlier ledger.
+fn create_forged_certifier() -> World {
     let mut world = create_funded_line(2);
-    let kiosk = world.get_identity(KIOSK).clone();
-    let opening = world.get_ledger().list_channels(&kiosk.key()).remove(0).certificate.body.opening;
-    let side = opening.find_side(&kiosk.key()).unwrap();
-    world.forge_certifier(ENDS, Endorsement::sign(world.get_identity(endorser), kiosk.key()));
-    (world, Operation::Refill(Refill::sign(&kiosk, &opening, side, Amount(cents))))
+    world.forge_certifier(ENDS);
+    world
 }
 
 #[test]
-fn node_that_has_only_its_key_rejects_the_refill_of_a_certifier_that_it_has_not_endorsed() {
-    let (mut world, refill) = create_forged_certifier(KIOSK, REFILL);
-    world.deliver_forged_list(ENDS, Forgery::Concurrent, &[refill]);
-    assert_eq!(world.get_channel(VENDOR, KIOSK).peer_balance.0, DEPOSIT);
-    assert_eq!(world.get_engine(VENDOR).find_gateway_ledger_key(), None);
-}
-
-#[test]
-#[should_panic(expected = "the vendor has taken the refill")]
 fn restored_node_rejects_the_refill_of_an_earlier_ledger() {
-    let (mut world, refill) = create_forged_certifier(VENDOR, REFILL);
+    let mut world = create_forged_certifier();
+    let refill = world.forge_refill(ENDS, REFILL, REFILL - 1);
     world.deliver_forged_list(ENDS, Forgery::Concurrent, &[refill]);
     let peer_balance = world.get_channel(VENDOR, KIOSK).peer_balance;
     assert_eq!(peer_balance.0, DEPOSIT, "the vendor has taken the refill");
 }
 
 #[test]
-fn node_that_has_endorsed_two_ledgers_uses_no_gateway() {
-    let (mut world, _) = create_forged_certifier(VENDOR, REFILL);
-    assert!(world.get_engine(VENDOR).find_gateway_ledger_key().is_some());
-    let vendor = world.get_identity(VENDOR);
-    let certificate = world.get_ledger().list_channels(&vendor.key()).remove(0).certificate;
-    let signature = Box::new(Endorsement::sign(vendor, certificate.signer).signature);
-    world.deliver_forged(
-        KIOSK,
-        VENDOR,
-        Message::Certificate(Box::new(certificate), Some(signature)),
-    );
+fn pinned_node_rejects_a_refill_that_it_has_endorsed_at_an_earlier_ledger() {
+    let mut world = create_funded_line(2);
+    let refill = world.forge_refill(ENDS, REFILL, REFILL);
+    world.deliver_forged_list(ENDS, Forgery::Concurrent, &[refill]);
+    assert_eq!(world.get_channel(VENDOR, KIOSK).peer_balance.0, DEPOSIT);
+}
+
+#[test]
+fn view_of_a_certifier_sets_no_key_account_or_refill() {
+    let mut world = create_forged_certifier();
+    let refill = *world.forge_refill(ENDS, REFILL, REFILL).get_refill().unwrap();
+    let (side, holdings) = (world.get_state(KIOSK, VENDOR).1, world.compute_holdings(VENDOR));
+    world.forge_view(ENDS, |view| {
+        view.balance = Some(Amount(1_000_000));
+        view.channels[0].refills.insert(side.opposite(), &refill);
+    });
+    assert_eq!(world.get_engine(VENDOR).get_ledger_key(), None);
+    assert!(world.get_engine(VENDOR).is_restored());
+    assert_eq!(world.compute_holdings(VENDOR), holdings);
+    world.sync_ledger(VENDOR);
+    assert_eq!(world.compute_holdings(VENDOR).sum_owned(), Some(Amount(DEPOSIT + REFILL_FUNDS)));
+}
+
+#[test]
+fn certifier_adds_no_lock_beyond_the_total_or_to_a_known_outcome() {
+    let mut world = create_forged_certifier();
+    world.close_channel(KIOSK, VENDOR, true);
+    world.drop_packets();
+    world.sync_ledger(KIOSK);
+    let offerer = world.get_state(KIOSK, VENDOR).1;
+    let signer = world.get_identity(KIOSK).clone();
+    let mut deliver_outcome = |index, cents| {
+        let lock = world.forge_lock(&ENDS, cents, 1).0;
+        let locks = vec![LockOutcome { offerer, index, lock, claim: Claim::Pending }];
+        let outcome = Outcome { payouts: [Amount(1 + index); 2], locks, ..Outcome::default() };
+        world.forge_view(ENDS, |view| {
+            let opening = &view.channels[0].certificate.body.opening;
+            let statement_id = hash_statement(opening, Some(&outcome));
+            let attestation = Attestation { statement_id, submitted_ranks: None };
+            view.attestations.insert(opening.to_channel_id(), Signed::sign(&signer, attestation));
+            view.channels[0].status = LedgerStatus::Closed(outcome);
+        });
+        Vec::from_iter(world.get_channel(VENDOR, KIOSK).locks.iter().map(|lock| lock.amount.0))
+    };
+    assert_eq!(deliver_outcome(0, 2 * DEPOSIT + 1), [0; 0]);
+    assert_eq!(deliver_outcome(0, 10), [10]);
+    assert_eq!(deliver_outcome(1, 20), [10]);
+}
+
+#[test]
+fn certifier_of_one_channel_decides_no_other() {
+    let mut world = create_funded_line(3);
+    world.forge_certifier(ENDS);
+    world.reboot(2);
+    world.deliver_all();
     assert_eq!(world.get_engine(VENDOR).find_gateway_ledger_key(), None);
+    world.close_channel(2, VENDOR, true);
+    world.sync_ledger(2);
+    world.forge_view(ENDS, |_| {});
+    assert_eq!(world.get_channel(VENDOR, 2).phase, ChannelPhase::Open);
+}
+
+#[test]
+fn restored_node_takes_a_channel_only_from_its_peer() {
+    let mut world = create_funded_line(3);
+    let kiosk = world.get_identity(KIOSK).clone();
+    let genuine = world.get_ledger().list_channels(&world.get_identity(2).key()).remove(0);
+    let certificate = Box::new(Signed::sign(&kiosk, genuine.certificate.body));
+    world.make_dishonest(KIOSK);
+    world.restore_key(VENDOR);
+    world.deliver_forged(KIOSK, VENDOR, Message::Certificate(certificate));
+    assert_eq!(world.get_engine(VENDOR).iter_channels().count(), 0);
 }
 
 #[test]
 fn release_merges_with_a_forged_refill_that_raises_the_balance_to_the_maximum() {
     const LOCK: u64 = 10;
-    let (mut world, refill) = create_forged_certifier(VENDOR, Amount::MAX.0 - DEPOSIT + LOCK);
+    const TOTAL: u64 = Amount::MAX.0 - DEPOSIT + LOCK;
+    let mut world = create_forged_certifier();
+    let refill = world.forge_refill(ENDS, TOTAL, TOTAL);
     // The vendor releases a lock whose terms it cannot read.
     let (lock, ..) = world.forge_lock(&ENDS, LOCK, 1);
     let lock =
@@ -371,8 +424,10 @@ fn release_merges_with_a_forged_refill_that_raises_the_balance_to_the_maximum() 
 }
 
 #[test]
-fn first_sync_after_a_restore_closes_a_channel_with_the_refill_of_an_earlier_ledger() {
-    let (mut world, refill) = create_forged_certifier(VENDOR, REFILL);
+fn first_sync_after_a_restore_closes_a_channel_with_a_refill_that_was_endorsed_at_an_earlier_ledger()
+ {
+    let mut world = create_forged_certifier();
+    let refill = world.forge_refill(ENDS, REFILL, REFILL);
     world.deliver_forged_list(ENDS, Forgery::Concurrent, &[refill]);
     assert_eq!(world.get_channel(VENDOR, KIOSK).peer_balance.0, DEPOSIT + REFILL);
     world.sync_ledger(VENDOR);

@@ -46,6 +46,8 @@ pub const REFILL_SEEDS: Range<u64> = 9_000_000_000..10_000_000_000;
 /// The seeds in which only gateways reach the ledger during the storm. Those whose remainder by 4 is 0 or 1 have refills,
 /// and those with 2 interrupt a split payment.
 pub const GATEWAY_SEEDS: Range<u64> = 10_000_000_000..11_000_000_000;
+/// As [`GATEWAY_SEEDS`], but a node with an empty disk is restored from its phrase alone (S9f, D3).
+pub const PHRASE_RESTORE_SEEDS: Range<u64> = 11_000_000_000..12_000_000_000;
 /// The seeds in which half of the channels are private.
 pub const PRIVATE_CHANNEL_SEEDS: Range<u64> = 20_000_000_000..21_000_000_000;
 
@@ -87,7 +89,8 @@ pub fn generate_case(seed: u64, settings: &[Setting]) -> Result<Case, SettingErr
     let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
     let node_count = random.random_range(3..=10);
     let duration_us = random.random_range(200..=600) * SECOND_US;
-    let has_gateways = GATEWAY_SEEDS.contains(&seed);
+    let restores_from_phrase = PHRASE_RESTORE_SEEDS.contains(&seed);
+    let has_gateways = GATEWAY_SEEDS.contains(&seed) || restores_from_phrase;
     let is_interrupted = INTERRUPTED_SEEDS.contains(&seed)
         || has_gateways && seed % 4 == 2
         || UNANSWERED_SEEDS.contains(&seed)
@@ -197,6 +200,7 @@ pub fn generate_case(seed: u64, settings: &[Setting]) -> Result<Case, SettingErr
         generator.draw_refills(&mut case);
     }
     generator.draw_sync_faults(&mut case);
+    case.options.disruptions.restores_from_phrase = restores_from_phrase;
     if has_gateways {
         generator.draw_gateways(&mut case);
     }

@@ -37,6 +37,11 @@ impl Town<'_> {
         }
         self.run_for(ROUND_US.max(4 * self.scenario.settings.disk.fsync_us))?;
         self.start_phase(Phase::Close);
+        if self.disruptions.restores_from_phrase {
+            // Only the ledger lists a channel that both ends have lost, and a client closes only listed ones.
+            self.request_syncs(&Vec::from_iter(0..self.openings.len()));
+            self.run_for(ROUND_US)?;
+        }
         self.submit_old_states()?;
         let is_cooperative = |&index: &usize| {
             let channel = &self.channels[index];
@@ -224,7 +229,8 @@ impl Town<'_> {
             let entry = Entry::FinalView {
                 node,
                 peer,
-                own_balance: view.own_balance.0,
+                // A withheld refill is in no state, and the payout shows it (D4).
+                own_balance: view.get_spendable_balance().0,
                 peer_balance: view.peer_balance.0,
                 open_lock_count,
             };

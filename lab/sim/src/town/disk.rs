@@ -53,6 +53,8 @@ pub(super) struct Disk {
     channel_list: ChannelList,
     /// The channel list from before time 0, once a later one has replaced it.
     pre_storm_channel_list: Option<ChannelList>,
+    /// Whether an empty disk has no channel list either.
+    restores_from_phrase: bool,
     commit: Option<WriteBatch>,
     /// The times of the copies that are not taken yet. A copy is taken before the next change.
     backup_times: BTreeSet<i64>,
@@ -61,13 +63,19 @@ pub(super) struct Disk {
 }
 
 impl Disk {
-    pub fn new(options: DiskOptions, channel_list: ChannelList, seed: u64) -> Self {
+    pub fn new(
+        options: DiskOptions,
+        channel_list: ChannelList,
+        restores_from_phrase: bool,
+        seed: u64,
+    ) -> Self {
         Self {
             options,
             image: create_empty_image(options),
             database: None,
             channel_list,
             pre_storm_channel_list: None,
+            restores_from_phrase,
             commit: None,
             backup_times: BTreeSet::new(),
             backups: BTreeMap::new(),
@@ -152,7 +160,8 @@ impl Disk {
             }
             FaultKind::EmptyDisk => {
                 self.image = create_empty_image(self.options);
-                if let Some(channel_list) = self.pre_storm_channel_list.take() {
+                let empty_list = self.restores_from_phrase.then(ChannelList::default);
+                if let Some(channel_list) = empty_list.or(self.pre_storm_channel_list.take()) {
                     // The runtime detects a copied list by its witness file.
                     self.channel_list = ChannelList {
                         is_restored: true,

@@ -88,6 +88,8 @@ pub struct Disruptions {
     pub sparse_syncs: Option<SparseSyncs>,
     /// The restore of the ledger, if there is one.
     pub ledger_restore: Option<super::LedgerRestore>,
+    /// Whether a node with an empty disk has only its key, and no channel list from before the storm.
+    pub restores_from_phrase: bool,
 }
 
 impl Disruptions {

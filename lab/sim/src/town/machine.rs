@@ -64,6 +64,7 @@ pub(super) struct MachineSetup {
     pub seed: [u8; 32],
     pub fsync_us: u64,
     pub disk: DiskOptions,
+    pub restores_from_phrase: bool,
     pub crash_plan: CrashPlan,
     pub records_frames: bool,
     pub ignores_suspend: bool,
@@ -103,7 +104,12 @@ impl Machine {
         Self {
             node: None,
             attacker: None,
-            disk: Disk::new(setup.disk, setup.channel_list, random.random()),
+            disk: Disk::new(
+                setup.disk,
+                setup.channel_list,
+                setup.restores_from_phrase,
+                random.random(),
+            ),
             crashes: CrashInjector::new(setup.crash_plan, random.random()),
             power: PowerDriver::new(setup.has_random_battery.then(|| random.random_range(0..100))),
             recorder: setup.records_frames.then(FrameRecorder::default),

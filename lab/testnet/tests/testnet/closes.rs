@@ -63,8 +63,7 @@ fn wallet_without_the_ledger_key_finishes_a_close_through_its_peer() {
 }
 
 #[test]
-#[should_panic(expected = "timed out waiting until the vendor has the outcome")]
-fn wallet_without_the_ledger_key_finishes_a_close_through_a_peer_without_its_endorsement() {
+fn wallet_without_the_ledger_key_finishes_a_close_through_a_peer_that_has_lost_its_store() {
     close_after_restore(false, false);
 }
 
@@ -74,8 +73,8 @@ fn wallet_with_only_the_ledger_key_finishes_a_close_through_its_peer() {
 }
 
 /// The relay forces the close of a channel with a reservation, after the vendor was restored from its phrase.
-/// Unless `has_endorsement`, the relay has lost its store too.
-fn close_after_restore(has_ledger_key: bool, has_endorsement: bool) {
+/// Unless `has_peer_store`, the relay has lost its store too.
+fn close_after_restore(has_ledger_key: bool, has_peer_store: bool) {
     let mut network = Setup::create_line(3).start();
     network.open_reservation(FUNDER, VENDOR, 100);
     network.stop_node(FUNDER);
@@ -84,7 +83,7 @@ fn close_after_restore(has_ledger_key: bool, has_endorsement: bool) {
     let channel_list = ChannelList { ledger_key, is_restored: true, ..ChannelList::default() };
     let disk = Disk { store: MemoryStore::default(), channel_list };
     network.stop_node(VENDOR);
-    if !has_endorsement {
+    if !has_peer_store {
         network.restart_node(RELAY, DiskState::Empty);
     }
     network.restart_node(VENDOR, DiskState::Image(Box::new(disk)));
@@ -95,4 +94,5 @@ fn close_after_restore(has_ledger_key: bool, has_endorsement: bool) {
     network.wait_until("the vendor has the outcome", |network| {
         matches!(network.list_channels(VENDOR)[0].phase, ChannelPhase::Closed { .. })
     });
+    assert_eq!(network.get_info(VENDOR).ledger_key, ledger_key);
 }

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use meshpay_ledger::wire::{Deposit, DepositId};
 use meshpay_node::api::Request;
-use meshpay_protocol::{Amount, PaymentStatus};
-use meshpay_testnet::{DEPOSIT_CENTS, Setup, TestNetwork};
+use meshpay_protocol::ledger::ChannelList;
+use meshpay_protocol::{Amount, MemoryStore, PaymentStatus};
+use meshpay_testnet::{DEPOSIT_CENTS, Disk, DiskState, Setup, TestNetwork};
 
 /// Five times what any channel holds in one direction at its opening.
 const LARGE_CENTS: u64 = 5 * DEPOSIT_CENTS;
@@ -51,6 +52,25 @@ fn peer_that_is_away_during_a_refill_can_be_paid_from_it_on_its_return() {
     network.advance_time(Duration::from_secs(3600));
     network.connect_nodes([1, 2]);
     network.pay_invoice(0, 2, LARGE_CENTS);
+}
+
+#[test]
+fn refill_toward_a_restored_peer_is_payable_only_after_its_first_direct_sync() {
+    let mut network = Setup::create_line(2).start();
+    let channel_list = ChannelList { is_restored: true, ..ChannelList::default() };
+    let disk = Disk { store: MemoryStore::default(), channel_list };
+    network.restart_node(1, DiskState::Image(Box::new(disk)));
+    network.wait_until("the peer has its channel", |it| !it.list_channels(1).is_empty());
+    refill_channel(&mut network, [0, 1]);
+    network.advance_time(Duration::from_secs(10));
+    let funds = network.probe_funds(0);
+    assert_eq!(funds.balance.0, 7 * DEPOSIT_CENTS);
+    assert!(funds.max_payable.0 <= DEPOSIT_CENTS, "{funds:?}");
+    network.pay_invoice(0, 1, 100);
+    network.set_ledger_reachable(1, true);
+    network.send_request(1, Request::SyncLedger).unwrap();
+    network.advance_time(Duration::from_secs(1));
+    network.pay_invoice(0, 1, LARGE_CENTS);
 }
 
 #[test]

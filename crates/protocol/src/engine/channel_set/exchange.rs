@@ -81,9 +81,6 @@ impl ChannelSet {
         nonce: BootNonce,
         mut handshake: Handshake,
     ) -> Option<ChannelChange> {
-        if let Some(signature) = &handshake.endorsement {
-            self.store_peer_endorsement(services, id, **signature);
-        }
         if let Some((pages, echo)) = handshake.pages.zip(handshake.echo)
             && self[id].session.is_current(nonce, echo)
         {
@@ -99,7 +96,17 @@ impl ChannelSet {
             self.send_challenge(services, id, nonce, handshake.token);
             return None;
         }
-        channel.peer_needs_endorsement = handshake.needs_endorsement;
+        if echo == Echo::Replaced {
+            channel.clear_refill_refusal();
+        }
+        if let Some(answer) = handshake.refill_answer {
+            channel.handle_refill_answer(*answer);
+            services.announce_channel(channel);
+        }
+        if let Some(refill) = handshake.offered_refill {
+            channel.peer_offered_refill = Some(*refill);
+            channel.request_transmission(Transmission::Snapshot);
+        }
         channel.copy.incomplete_snapshot.take_if(|_| echo == Echo::Replaced);
         let (peer, was_resumed) = (channel.peer_address, channel.is_resumed);
         let is_challenge = handshake.snapshot.is_none();
@@ -181,8 +188,8 @@ impl ChannelSet {
             snapshot: None,
             pages: None,
             needs_snapshot: !channel.is_resumed,
-            needs_endorsement: channel.needs_endorsement(),
-            endorsement: None,
+            offered_refill: None,
+            refill_answer: None,
             clock: None,
         };
         services.send_on_channel(channel, channel.wrap_handshake(challenge), None);
@@ -202,10 +209,7 @@ impl ChannelSet {
             .filter(|it| it.is_closed() && !it.get_status().is_void() && it.awaits_ledger());
         for channel in open.into_iter().chain(closed).filter(|it| it.peer().key == sender) {
             let certificate = Box::new(channel.get_listing().certificate.clone());
-            let endorsement = (services.get_channel_metadata(channel.id).peer_endorsement)
-                .filter(|it| it.ledger_key == certificate.signer)
-                .map(|it| Box::new(it.signature));
-            services.send_to(sender, &[], Message::Certificate(certificate, endorsement), None);
+            services.send_to(sender, &[], Message::Certificate(certificate), None);
         }
     }
 

@@ -9,7 +9,7 @@ use meshpay_history::StateCause;
 
 use super::timing::write_times;
 use super::{ChannelSet, store_channel};
-use crate::channel::{Channel, Transmission};
+use crate::channel::{Channel, RefillOffer, Transmission};
 use crate::engine::virtual_channel::find_funding_queue_time;
 use crate::engine::{Context, Defect, Effect, Services, Topic};
 use crate::funding::FundingLock;
@@ -96,6 +96,14 @@ impl ChannelSet {
         id: ChannelId,
     ) {
         if !self[id].can_propose() {
+            return;
+        }
+        let channel = self.touch(id);
+        if services.config.has_defect(Defect::NoRefillOffer) {
+            let refill = channel.find_unapplied_refill();
+            channel.refill_offer = refill.map(|it| RefillOffer::Endorsed(it, it.signature));
+        } else if channel.offer_refill() {
+            channel.pending_since = Some(context.now.monotonic);
             return;
         }
         let (droppable, nonce) = (self.find_droppable_locks(services, id), services.boot_nonce);
@@ -209,7 +217,8 @@ impl ChannelSet {
             }
         }
         if let Some(Message::Handshake(handshake)) = &mut message {
-            handshake.endorsement = self.sign_endorsement(services, id).map(Box::new);
+            let signer = self.find_refill_signer(services, id);
+            handshake.refill_answer = self.touch(id).answer_refill_offer(signer).map(Box::new);
         }
         if let Some(message) = message {
             services.send_on_channel(&self[id], message, topic);

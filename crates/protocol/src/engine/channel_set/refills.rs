@@ -2,12 +2,12 @@
 
 use super::ChannelSet;
 use crate::amount::Amount;
-use crate::channel::{Channel, RefillRequest};
+use crate::channel::{Channel, RefillRequest, Transmission};
 use crate::engine::{Defect, Effect, Scope, Services};
 use crate::keys::NodeKey;
 use crate::ledger::{AccountView, LedgerStatus, RefillRefusal};
 use crate::lock::ChannelId;
-use crate::message::{Message, Update};
+use crate::message::Update;
 use crate::records::Activity;
 use crate::view::Refusal;
 
@@ -91,24 +91,39 @@ impl ChannelSet {
         }
     }
 
-    /// Whether the ledger has certified the refills in the peer's `update` of channel `id` (D3).
+    /// Pins `ledger_key` after a view. Both ends of a refused refill then try again, since an endorsement that
+    /// follows the refusal is sent only once (D3b).
+    pub fn pin_ledger_key(&mut self, ledger_key: NodeKey) {
+        let is_new = self.ledger_key.replace(ledger_key).is_none();
+        let refused = self.iter().filter(|channel| {
+            is_new && channel.peer_offered_refill.is_some() || channel.has_withheld_refill()
+        });
+        for id in Vec::from_iter(refused.map(|channel| channel.id)) {
+            let channel = self.touch(id);
+            channel.clear_refill_refusal();
+            channel.request_transmission(Transmission::Snapshot);
+        }
+    }
+
+    /// Returns the key that must sign the refills of channel `id`, which is the pinned one.
+    pub(super) fn find_refill_signer(&self, services: &Services, id: ChannelId) -> Option<NodeKey> {
+        let is_trusted = services.config.has_defect(Defect::TrustCertifier);
+        let channel = self.channels.get(&id).filter(|_| is_trusted);
+        self.ledger_key.or(channel.map(|it| it.get_listing().certificate.signer))
+    }
+
+    /// Whether the ledger has certified the refills in the peer's `update` of channel `id` (D3a).
     pub(super) fn check_refills(
         &self,
         services: &mut Services,
         id: ChannelId,
         update: &Update,
     ) -> bool {
-        let channel = &self[id];
-        let signer = self.find_refill_signer(services, channel);
-        let is_certified = channel.verify_refills(update, signer)
+        let is_certified = self[id].verify_refills(update, self.find_refill_signer(services, id))
             || services.config.has_defect(Defect::TrustRefill);
         if !is_certified {
             services
                 .reject_message("the update has a refill that this node's ledger has not signed");
-            if signer.is_none() && channel.get_certifier().is_some() {
-                // The answer returns this node's endorsement, if the peer holds it.
-                services.send_to(channel.peer().key, &[], Message::ChannelQuery, None);
-            }
         }
         is_certified
     }

@@ -1,12 +1,15 @@
 //! Exchanges the ledger's statements of closed channels with the channel peer (S9c).
 
 use super::{LedgerClient, update_listing};
+use crate::amount::Amount;
 use crate::channel::Channel;
 use crate::engine::roles::Roles;
 use crate::engine::{Effect, Scope};
 use crate::funding::FundingSet;
 use crate::keys::NodeKey;
-use crate::ledger::{Attestation, ChannelStatement, LedgerStatus, ListedChannel, Outcome, Signed};
+use crate::ledger::{
+    Attestation, ChannelStatement, Claim, LedgerStatus, ListedChannel, Outcome, Signed,
+};
 use crate::lock::ChannelId;
 use crate::message::Message;
 use crate::store::StoreError;
@@ -35,14 +38,16 @@ impl LedgerClient {
         &mut self,
         scope: &mut Scope<'_>,
         roles: &mut Roles,
+        sender: NodeKey,
         statement: ChannelStatement,
     ) -> Result<(), StoreError> {
         let (id, statement_id) = (statement.get_opening().to_channel_id(), statement.to_id());
-        self.handle_certificate(scope, roles, statement.certificate)?;
+        self.handle_certificate(scope, roles, sender, statement.certificate)?;
         let Some((outcome, attestation)) = statement.close.filter(|(outcome, attestation)| {
             attestation.body.statement_id == statement_id
                 && outcome.funding.iter().all(FundingSet::is_complete)
                 && self.is_signed_by_ledger(scope, id, attestation)
+                && scope.channels.get(id).is_none_or(|it| self.is_outcome_backed(it, outcome))
         }) else {
             scope
                 .services
@@ -70,8 +75,21 @@ impl LedgerClient {
         Some(signed.signer) == self.key.or(certifier) && signed.verify()
     }
 
+    /// Whether the peer's locks in `outcome` can be taken for money. Without a pinned key the peer may have signed
+    /// it, so they must fit into the total that this node has verified, and a later outcome adds none (S9g).
+    pub(super) fn is_outcome_backed(&self, channel: &Channel, outcome: &Outcome) -> bool {
+        let side = channel.peer_side();
+        let locks =
+            outcome.locks.iter().filter(|it| it.offerer == side && it.claim != Claim::Refunded);
+        let offered: Amount =
+            locks.map(|it| it.lock.amount).chain([outcome.funding[side].sum_locked()]).sum();
+        self.key.is_some()
+            || (channel.get_status().get_outcome())
+                .map_or_else(|| offered <= channel.get_total(), |known| outcome.includes(known))
+    }
+
     /// Stores the verified `outcome` of the known channel `id` if it is newer, and its `attestation`.
-    fn adopt_outcome(
+    pub(super) fn adopt_outcome(
         &mut self,
         scope: &mut Scope<'_>,
         id: ChannelId,

@@ -170,7 +170,7 @@ fn hash_listing(channel: &Channel) -> Digest {
 }
 
 /// Whether `known` shows a step of the ledger that `listed` lacks.
-fn is_ahead(known: &LedgerStatus, listed: Option<&LedgerStatus>) -> bool {
+pub(super) fn is_ahead(known: &LedgerStatus, listed: Option<&LedgerStatus>) -> bool {
     match (known, listed) {
         _ if known.is_void() => false,
         (LedgerStatus::Closed(known), Some(LedgerStatus::Closed(listed))) => {

@@ -7,7 +7,7 @@ use meshpay_base::{Address, Rate};
 use super::deferred::DeferredSecrets;
 use super::{IncomingLock, IncomingRecord, Payee, PaymentKey, Phase, load_record, store_record};
 use crate::channel::Channel;
-use crate::engine::{Defect, Scope};
+use crate::engine::{Defect, Scope, Services};
 use crate::limits::{MAX_LOCATOR_BYTES, OFF_LEDGER_MARGIN};
 use crate::lock::{AttemptId, Lock, LockReference, ReleaseCause};
 use crate::store::{Key, StoreError};
@@ -84,8 +84,8 @@ impl Payee {
 
     /// Whether a settlement of `lock` can be enforced, since it gives the receipt away. If not, a
     /// release is wrong too: an earlier boot may have filed the proof. The ledger decides (L4, L5).
-    pub(super) fn check_settleable(scope: &Scope<'_>, lock: &Lock) -> bool {
-        scope.services.clock.get_signed_time() + OFF_LEDGER_MARGIN < lock.get_claim_expiry()
+    pub(super) fn check_settleable(services: &Services, lock: &Lock) -> bool {
+        services.clock.get_signed_time() + OFF_LEDGER_MARGIN < lock.get_claim_expiry()
     }
 
     /// Signs the receipt, settles the accepted lock at `reference` and releases the payment's others.
@@ -105,7 +105,7 @@ impl Payee {
             self.set_phase(scope, reference, Phase::Settling(proof));
             return Ok(());
         }
-        if !Self::check_settleable(scope, &lock)
+        if !Self::check_settleable(scope.services, &lock)
             || record.as_ref().is_some_and(IncomingRecord::is_provisional)
         {
             return self.sign_provisional_proofs(scope, key, &[(reference, secret)]);

@@ -198,7 +198,7 @@ impl Payee {
         if !is_payable {
             return Ok(());
         }
-        if locks.clone().any(|(_, tracked)| !Self::check_settleable(scope, &tracked.lock))
+        if locks.clone().any(|(_, tracked)| !Self::check_settleable(scope.services, &tracked.lock))
             || load_record(scope, key)?.is_some_and(|it| it.is_provisional())
         {
             return self.sign_provisional_proofs(scope, key, parts);

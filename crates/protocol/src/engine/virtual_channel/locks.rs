@@ -58,7 +58,11 @@ impl ChannelSet {
     /// as open: this boot's fence is countersigned (S5), or this boot has the ledger's outcome (L6).
     pub fn is_caught_up(&self, id: ChannelId) -> bool {
         let channel = &self[id];
-        if channel.is_closed() { self.has_view } else { channel.is_resumed && !channel.needs_fence }
+        if channel.is_closed() {
+            self.has_view || channel.has_certifier_view
+        } else {
+            channel.is_resumed && !channel.needs_fence
+        }
     }
 
     /// The open incoming funding locks whose route continues with `peer`.

@@ -150,8 +150,8 @@ define_texts! {
         "This wallet has no ledger address, so it can open a channel or contest a close only through \
          a gateway. Set `ledger` in its configuration.",
     NoLedgerKey =>
-        "This wallet does not know its ledger's key, so it cannot close a channel through a \
-         gateway. Set `ledger_key` in config.toml to the key that `meshpay status` shows on a \
+        "This wallet does not know its ledger's key, so it takes no refill, and uses a gateway only \
+         to close its channels. Set `ledger_key` in config.toml to the key that `meshpay status` shows on a \
          device that you trust.",
     QueuedRequestFailed { detail: String } => "A queued request has failed, on {detail}.",
     ClockBehindLedger { offset_s: u64 } =>
