@@ -11,6 +11,7 @@ mod ledger;
 mod ledger_recovery;
 mod network;
 mod oracle;
+mod outcomes;
 mod payments;
 mod refills;
 mod reservations;

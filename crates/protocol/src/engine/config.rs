@@ -153,6 +153,8 @@ pub enum Defect {
     AnyHubVoucher,
     /// A node takes the ledger's list of its channels for complete, also just after a recovery.
     TrustRecoveredList,
+    /// A node without the ledger's key takes any outcome in a peer's statement.
+    TrustCertifiedOutcome,
     /// A payer keeps the secret of a set whose open parts it has given up.
     KeepAbortedSecret,
     /// A payer replaces a released part under the same secret.

@@ -6,8 +6,8 @@ use super::steps::Fault::{
     Network, OldChannelList, Reboot, Stall,
 };
 use super::steps::Request::{
-    Attempt, BackUp, Close, CloseReservation, Fund, PassSyncInterval, Pay, PayByVoucher,
-    PayThroughHub, Refill, Reserve, SyncLedger, SyncOnce,
+    Attempt, BackUp, Close, CloseReservation, ForgeOutcome, Fund, PassSyncInterval, Pay,
+    PayByVoucher, PayThroughHub, Refill, Reserve, SyncLedger, SyncOnce,
 };
 use crate::{DEPOSIT, Kind, Packet, REFILL_FUNDS, TIMEOUT, World};
 
@@ -144,6 +144,18 @@ pub(super) fn list_models() -> Vec<Model> {
                 world.forge_certifier([0, 1]);
             })
             .with_script(&[Pay(&[1, 0], 10), SyncLedger(1)]),
+        // The peer poses as the ledger, and reports a close that has paid a new invoice (S9g).
+        create_model("forged-outcome", 2, 2, &[Network, Reboot])
+            .with_preparation(|world| {
+                world.make_dishonest(0);
+                world.restore_key(1);
+                world.drop_packets();
+                world.create_invoice(1, 10 * DEPOSIT);
+            })
+            .without_payment()
+            .with_instant_packets(|_| true)
+            .with_script(&[ForgeOutcome([0, 1], 10 * DEPOSIT)])
+            .with_script(&[SyncLedger(1)]),
         create_model("ledger-loses-refill", 2, 1, &[LedgerRestore])
             .with_preparation(spend_refill)
             .with_script(&[Close { ends: [1, 0], force: true }, SyncLedger(1), SyncLedger(0)]),

@@ -63,6 +63,8 @@ pub(super) enum Request {
     /// A sync that a gateway holds. It forwards the request, and later the answer, at any time or never.
     SendToGateway(NodeIndex),
     PassDay,
+    /// The dishonest first node poses as the ledger, and reports that it has paid the second's invoice of these cents.
+    ForgeOutcome([NodeIndex; 2], u64),
     /// The dishonest node sends the ledger this action.
     SubmitAction(NodeIndex, Box<Action>),
     /// Lets 29 days pass. Every honest node then has to sync with the ledger.
@@ -425,6 +427,9 @@ impl Request {
             Self::SyncLedger(node) => world.sync_ledger(node),
             Self::SubmitAction(node, action) => drop(world.submit_actions(node, vec![*action])),
             Self::SendToGateway(node) => _ = world.send_to_gateway(node),
+            Self::ForgeOutcome(ends, cents) => {
+                world.deliver_forged_outcome(ends, world.forge_paid_outcome(ends, cents))
+            }
             Self::PassDay => world.advance_time(DAY),
             Self::SyncOnce(node) => world.send_one_sync(node, true),
             Self::PassSyncInterval => {

@@ -11,6 +11,7 @@ mod exhaustion;
 mod filed_commits;
 mod filings;
 mod final_ranks;
+mod forged_outcomes;
 mod funder_records;
 mod funding;
 mod funding_priority;

@@ -105,6 +105,7 @@ mod defects {
         replacing_a_part_that_a_hub_has_released_is_found: ReplaceReleasedPart, "hub-dishonest-split", Violation::WrongBalance { node: 0, .. },
         missing_hub_filing_is_found: NoHubFiling, "hub-absence", Violation::WrongBalance { .. },
         trusting_a_recovered_ledgers_list_is_found: TrustRecoveredList, "recovery-ends-without-payee", Violation::WrongBalance { .. } | Violation::WrongHoldings { .. } | Violation::FailedButPaid(_),
+        forged_outcome_is_found: TrustCertifiedOutcome, "forged-outcome", Violation::WrongBalance { node: 1, .. },
         voucher_with_unrelated_draws_is_found: UnrelatedDraws, "lost-draws", Violation::FailedButPaid(_) | Violation::CommittedButUnpaid(_),
         late_close_by_the_offerer_of_a_legacy_draw_is_found: NoDrawLead, "legacy-filed-draws", Violation::FailedButPaid(_) | Violation::CommittedButUnpaid(_),
         late_close_by_the_beneficiary_of_a_legacy_draw_is_found: NoHeldDrawClose, "legacy-draws", Violation::FailedButPaid(_) | Violation::CommittedButUnpaid(_),

@@ -4,7 +4,7 @@ use super::{LedgerClient, update_listing};
 use crate::amount::Amount;
 use crate::channel::Channel;
 use crate::engine::roles::Roles;
-use crate::engine::{Effect, Scope};
+use crate::engine::{Defect, Effect, Scope};
 use crate::funding::FundingSet;
 use crate::keys::NodeKey;
 use crate::ledger::{
@@ -47,7 +47,10 @@ impl LedgerClient {
             attestation.body.statement_id == statement_id
                 && outcome.funding.iter().all(FundingSet::is_complete)
                 && self.is_signed_by_ledger(scope, id, attestation)
-                && scope.channels.get(id).is_none_or(|it| self.is_outcome_backed(it, outcome))
+                && scope.channels.get(id).is_none_or(|it| {
+                    self.is_outcome_backed(it, outcome)
+                        || scope.services.config.has_defect(Defect::TrustCertifiedOutcome)
+                })
         }) else {
             scope
                 .services
@@ -76,7 +79,8 @@ impl LedgerClient {
     }
 
     /// Whether the peer's locks in `outcome` can be taken for money. Without a pinned key the peer may have signed
-    /// it, so they must fit into the total that this node has verified, and a later outcome adds none (S9g).
+    /// it, so they must fit into the total that this node has verified, a later outcome adds none, and each proof
+    /// must be valid (S9g).
     pub(super) fn is_outcome_backed(&self, channel: &Channel, outcome: &Outcome) -> bool {
         let side = channel.peer_side();
         let locks =
@@ -86,6 +90,7 @@ impl LedgerClient {
         self.key.is_some()
             || (channel.get_status().get_outcome())
                 .map_or_else(|| offered <= channel.get_total(), |known| outcome.includes(known))
+                && verify_proofs(outcome)
     }
 
     /// Stores the verified `outcome` of the known channel `id` if it is newer, and its `attestation`.
@@ -109,4 +114,13 @@ impl LedgerClient {
         }
         Ok(())
     }
+}
+
+/// Whether each paid lock and each funding claim in `outcome` meets its condition.
+fn verify_proofs(outcome: &Outcome) -> bool {
+    let mut entries = outcome.funding.iter().flat_map(FundingSet::iter).map(|(_, entry)| entry);
+    outcome.locks.iter().all(|it| match &it.claim {
+        Claim::Paid(proof) => it.lock.condition.is_met_by(proof),
+        Claim::Pending | Claim::Refunded => true,
+    }) && entries.all(|it| it.claim.iter().all(|claim| it.lock.condition.is_met_by(claim)))
 }
