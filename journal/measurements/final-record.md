@@ -1,6 +1,6 @@
 # The record of the final build
 
-A tester who wrote no product code checked commit 4239f2c against the brief and the documents. No run lost money, reversed a `saved` payment or paid one twice.
+A tester who wrote no product code checked commit 4239f2c against the requirements and the documents. No run lost money, reversed a `saved` payment or paid one twice.
 
 ## Method
 

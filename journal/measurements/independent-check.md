@@ -34,7 +34,7 @@ reviewed the project.
 | 9 | a burst scenario | **A wedged channel**, 13 minutes after the lock slots went from 64 to 256. After one reboot, two channels with up to 512 locks did not resume for 853 s over a link with 4 s contacts. None of 41 later payments was saved, against 39 before. | A node fills 64 slots over the radio. `tests/burst.rs`. |
 | 10 | audit | A relay's fee was missing from its history when the ledger paid the lock (2 of 2 long runs with a forced close). | Recorded with the payout. |
 | 11 | 210 random burst scenarios | On a 20 to 125 kbit/s link, or with 64-byte frames and 150 ms of latency, an exchange under a burst overran the checker's time for it (6 of 60). On the default link none did (0 of 150). | After changes to the mesh, 2 of those 6 remain, both at 20 kbit/s. A stated limit. |
-| 12 | audit, after the fixes | The first fix for 5 allowed 2 records a second, which was the reviewer's guess. Clients that repeat requests to restarting nodes need more: in 2 of 2 long runs, payments stayed `recovering` for over 180 s on live links. | 20 a second after a burst of 1,024; both seeds pass. |
+| 12 | audit, after the fixes | The first fix for 5 allowed 2 records a second, which was the code review's guess. Clients that repeat requests to restarting nodes need more: in 2 of 2 long runs, payments stayed `recovering` for over 180 s on live links. | 20 a second after a burst of 1,024; both seeds pass. |
 
 The fault search has at most 70 payments per town, so it could not find 9 or 11. Scenarios have one fee
 policy and close channels only after the drain, so they could not show 8 or 10.

@@ -98,7 +98,7 @@ The drain also did not end until automatic reservations were switched off by han
 
 ## The later days at full size
 
-The question for a borrowed machine of 32 cores: does a town of 6,300 nodes decline like the one of 315, on given and on planned channels, and do time and memory stay level over days?
+The question for a separate machine of 32 cores: does a town of 6,300 nodes decline like the one of 315, on given and on planned channels, and do time and memory stay level over days?
 
 Both towns ran side by side on 15 threads each, at b75426a1, for 69 minutes (`storm --seed 301`, `sim --seed 1 --history none`). Neither reached its drain, so no promise was checked.
 
@@ -133,5 +133,5 @@ Reach still costs the most, 7.7 points. [The loss budget](../decisions/hubs-firs
 
 ## More days at full size
 
-The question for a borrowed machine: from day 3 on, when funds run out, does the town of 6,300 nodes follow the small town, or its own replay by maximum flow, which lies 10 points higher?
+The question for a separate machine: from day 3 on, when funds run out, does the town of 6,300 nodes follow the small town, or its own replay by maximum flow, which lies 10 points higher?
 The local machine cannot spare the cores for the hours that this takes.
