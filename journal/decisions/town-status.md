@@ -26,6 +26,12 @@ Names come from the ledger's roster: a stopped kiosk cannot state its own, and a
 | 300 kiosks in a grid and 100 vendors, on a virtual clock. Two kiosks and ten vendors are off, and one link carries everything | 135 kB in 812 s: 167 B/s (0.53%), and 219 B/s (0.70%) in the busiest minute. |
 | The same: until a stopped kiosk is `down` | 44 s at 3 hops, and 138 s at 38 hops. |
 
+## Just after a boot
+
+The first version took every kiosk without a path for `down`, so a kiosk that had just booted named all others. For 20 s after the boot such a kiosk is now `unknown`, and the round waits for its path.
+With its stored map, a kiosk at the edge, in the middle or in the corner of the grid had all 299 paths within half a second. The rest is a margin for a radio's discovery and for a lost map, which were not measured.
+A fixed time was chosen because no message says that a map is complete. A kiosk that is really off is named up to 20 s later, and only after such a boot.
+
 ## What stands in the way
 
 - In the large town, the last vendor is asked after 3 minutes, and a round lasts 14. A subscription, by which a member reports a new problem to the kiosks that have asked lately, would shorten that. It was not built.

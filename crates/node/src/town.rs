@@ -30,6 +30,7 @@ impl Town {
         Self {
             enrollment: Enrollment::load(identity.key(), accepts_roster, engine, store),
             survey: Survey::new(
+                now,
                 identity.key(),
                 u32::from_le_bytes([0, 1, 2, 3].map(|it| seed[it])),
             ),

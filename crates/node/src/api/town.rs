@@ -64,6 +64,8 @@ pub enum QueryState {
     Unanswered,
     /// The mesh's map has no path to this kiosk now.
     Unreachable,
+    /// The map has no path to this kiosk, but may be incomplete because the node has just booted.
+    Unknown,
 }
 
 /// One kiosk or vendor.

@@ -19,6 +19,10 @@ const QUERY_TIMEOUT: Duration = Duration::from_secs(4);
 const MAX_ATTEMPT_COUNT: u32 = 3;
 /// From the end of a round to the earliest start of the next.
 const ROUND_INTERVAL: Duration = Duration::from_secs(10);
+/// For this long after the boot, the mesh's map may lack a running kiosk (`journal/decisions/town-status.md`).
+const MAP_TIMEOUT: Duration = Duration::from_secs(20);
+/// How often a round that waits for the map looks at it again.
+const MAP_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug)]
 struct Task {
@@ -46,10 +50,14 @@ pub(crate) struct Survey {
     observations: BTreeMap<NodeKey, Observation>,
     bucket: TokenBucket,
     next_round_at: Instant,
+    /// From when a kiosk without a path counts as unreachable.
+    map_deadline: Instant,
+    /// The time before which the first task of `queue` is not due, because it waits for the map.
+    next_map_poll_at: Instant,
 }
 
 impl Survey {
-    pub fn new(own_key: NodeKey, first_nonce: u32) -> Self {
+    pub fn new(now: Instant, own_key: NodeKey, first_nonce: u32) -> Self {
         Self {
             own_key,
             query: StatusQuery { nonce: first_nonce },
@@ -59,11 +67,14 @@ impl Survey {
             observations: BTreeMap::new(),
             bucket: TokenBucket::default(),
             next_round_at: Instant(0),
+            map_deadline: now + MAP_TIMEOUT,
+            next_map_poll_at: Instant(0),
         }
     }
 
     pub fn get_next_deadline(&self) -> Option<Instant> {
-        let send_time = (!self.queue.is_empty()).then(|| self.bucket.get_ready_time(QUERY_RATE));
+        let send_time = (!self.queue.is_empty())
+            .then(|| self.bucket.get_ready_time(QUERY_RATE).max(self.next_map_poll_at));
         send_time.into_iter().chain(self.timers.get_next()).min()
     }
 
@@ -88,6 +99,7 @@ impl Survey {
     }
 
     /// Returns the next query that is due, with its receiver. A kiosk for which `has_path` fails gets none.
+    /// Just after the boot, the round waits for its path instead.
     pub fn poll_query(
         &mut self,
         now: Instant,
@@ -104,6 +116,10 @@ impl Survey {
         loop {
             let task @ Task { key, role, attempt_count } = *self.queue.front()?;
             if role == Role::Kiosk && !has_path(key) {
+                if now < self.map_deadline {
+                    self.next_map_poll_at = now + MAP_POLL_INTERVAL;
+                    return None;
+                }
                 self.queue.pop_front();
                 self.set_state(now, key, QueryState::Pending);
                 continue;
@@ -161,10 +177,10 @@ impl Survey {
             self.observations.get(&entry.key).copied().unwrap_or_default();
         MemberStatus {
             entry: entry.clone(),
-            state: if entry.role == Role::Kiosk && !has_path {
-                QueryState::Unreachable
-            } else {
-                state
+            state: match entry.role == Role::Kiosk && !has_path {
+                true if now < self.map_deadline => QueryState::Unknown,
+                true => QueryState::Unreachable,
+                false => state,
             },
             record: record.map(|(record, received_at)| (record, now - received_at)),
         }

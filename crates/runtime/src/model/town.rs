@@ -172,6 +172,8 @@ pub enum QueryState {
     Unanswered,
     /// No radio route leads to this kiosk: it is off, or cut off from the one that asks.
     Unreachable,
+    /// The kiosk that asks has just started, and knows no radio route to this one yet.
+    Unknown,
 }
 
 /// Why a member needs attention.
@@ -200,6 +202,7 @@ impl From<api::MemberStatus> for MemberStatus {
                 api::QueryState::Answered => QueryState::Answered,
                 api::QueryState::Unanswered => QueryState::Unanswered,
                 api::QueryState::Unreachable => QueryState::Unreachable,
+                api::QueryState::Unknown => QueryState::Unknown,
             },
             problems: Vec::new(),
             record_age_s: age.map(|age| age.as_secs()),
@@ -247,6 +250,7 @@ impl MemberStatus {
             (QueryState::Unanswered, Role::Kiosk) => Text::KioskSilent,
             (QueryState::Unanswered, _) => Text::MemberSilent,
             (QueryState::Unreachable, _) => Text::KioskUnreachable,
+            (QueryState::Unknown, _) => Text::KioskUnknown,
         }
     }
 

@@ -260,13 +260,34 @@ fn restarted_kiosk_keeps_the_directory_and_one_with_an_empty_disk_still_answers(
 }
 
 #[test]
-#[should_panic(expected = "a running kiosk is unreachable")]
 fn kiosk_that_has_just_booted_reports_no_running_kiosk_as_unreachable() {
-    let mut network = start_line_in_storm();
-    network.restart_node(KIOSK, DiskState::Intact);
-    for member in get_town_status(&mut network, KIOSK).members {
-        assert_ne!(member.state, QueryState::Unreachable, "a running kiosk is unreachable");
+    for (stopped_kiosk, last_state) in
+        [(None, QueryState::Answered), (Some(3), QueryState::Unreachable)]
+    {
+        let mut network = start_line_in_storm();
+        stopped_kiosk.into_iter().for_each(|kiosk| network.stop_node(kiosk));
+        network.advance_time(5 * MINUTE);
+        network.restart_node(KIOSK, DiskState::Intact);
+        let states = list_kiosk_states(&mut network);
+        assert_eq!(states[1..], [QueryState::Unknown; 2]);
+        network.wait_until("the round ends", |network| {
+            let states = list_kiosk_states(network);
+            let running_states = &states[..stopped_kiosk.map_or(3, |_| 2)];
+            assert!(
+                !running_states.contains(&QueryState::Unreachable),
+                "a running kiosk is unreachable"
+            );
+            get_town_status(network, KIOSK).remaining_query_count == 0
+        });
+        assert_eq!(list_kiosk_states(&mut network)[1..], [QueryState::Answered, last_state]);
     }
+}
+
+/// The states that the first kiosk of the line reports, in the order of the line.
+fn list_kiosk_states(network: &mut TestNetwork) -> Vec<QueryState> {
+    let mut members = get_town_status(network, KIOSK).members;
+    members.sort_by(|first, second| first.entry.name.cmp(&second.entry.name));
+    members.iter().filter(|it| it.entry.role == Role::Kiosk).map(|it| it.state).collect()
 }
 
 /// The kiosk that asks has a single link, which thus carries every query and reply.

@@ -335,6 +335,7 @@ define_texts! {
     // A member of the town: its state, and the items of a list of facts.
     KioskPending => "Has a radio route; not asked yet.",
     KioskSilent => "Does not answer.",
+    KioskUnknown => "Not known yet: this kiosk has just started.",
     KioskUnreachable => "Off, or cut off from this kiosk.",
     MemberPending => "Not asked yet.",
     MemberAnswers => "Answers.",
