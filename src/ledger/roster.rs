@@ -49,8 +49,8 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 pub struct SetupArgs {
     #[command(flatten)]
     operator: OperatorArgs,
-    /// A CSV file with the column name, and any of kind, address, funds, peer, deposit, peer_deposit
-    /// and daily_takings
+    /// A CSV file with the column name, and any of kind, address, funds, peer, deposit, peer_deposit,
+    /// private, daily_takings and max_takings
     roster: PathBuf,
     /// The directory that gets one home per name, and addresses.csv. Keep that file: it tells a
     /// later run who has a wallet

@@ -155,9 +155,10 @@ impl MemberChecks<'_> {
         let free_percent = 100 - readiness.and_then(|it| it.fill_percent).unwrap_or(0).min(100);
         let room =
             deposits.min(Amount((u128::from(total.0) * u128::from(free_percent) / 100) as u64));
-        let takings = self.summary.member.daily_takings;
+        let Member { daily_takings: takings, max_takings, .. } = self.summary.member;
         let full_day_count = room.0.checked_div(takings.0)?;
-        (full_day_count < self.criteria.day_count).then(|| {
+        let can_fill = max_takings.is_none_or(|max_takings| room < max_takings);
+        (can_fill && full_day_count < self.criteria.day_count).then(|| {
             let day = full_day_count + 1;
             (
                 Problem::WillRunFull,

@@ -22,7 +22,7 @@ const DEFAULT_OUTAGE_DAY_COUNT: f64 = 10.0;
 const PRIVATE_CHANNEL_NOTE: &str = "Private channels pay with no kiosk in reach. Until they close, a vendor \
     cannot spend what it takes on them, and its unpaid invoices stay `checking` after a restart. If the kiosks reach \
     every counter, pass --no-private-channels.";
-const ROSTER_COLUMNS: [&str; 9] = [
+const ROSTER_COLUMNS: [&str; 10] = [
     "name",
     "kind",
     "address",
@@ -32,6 +32,7 @@ const ROSTER_COLUMNS: [&str; 9] = [
     "peer_deposit",
     "private",
     "daily_takings",
+    "max_takings",
 ];
 
 #[derive(clap::Args)]
@@ -95,14 +96,26 @@ fn write_roster(input: &Input, plan: &Plan, path: &Path) -> anyhow::Result<()> {
             NodeKind::Phone if member.is_vendor || takings_cents.is_some() => "vendor",
             NodeKind::Phone => "phone",
         };
-        let takings = takings_cents.map(|&cents| format_amount(cents)).unwrap_or_default();
-        writer.write_record([&label.name, kind, &label.address, "", "", "", "", "", &takings])?;
+        let [daily, max] = [takings_cents, plan.max_takings_cents.get(&index)]
+            .map(|cents| cents.copied().map(format_amount).unwrap_or_default());
+        writer.write_record([
+            &label.name,
+            kind,
+            &label.address,
+            "",
+            "",
+            "",
+            "",
+            "",
+            &daily,
+            &max,
+        ])?;
     }
     for channel in &plan.channels {
         let [name, peer] = channel.ends.map(|end| input.labels[end].name.as_str());
         let [deposit, peer_deposit] = channel.deposits_cents.map(format_amount);
         let private = if channel.is_private { "yes" } else { "" };
-        writer.write_record([name, "", "", "", peer, &deposit, &peer_deposit, private, ""])?;
+        writer.write_record([name, "", "", "", peer, &deposit, &peer_deposit, private, "", ""])?;
     }
     writer.into_inner().map_err(csv::IntoInnerError::into_error)?.as_file().sync_all()?;
     file.persist(path)?;

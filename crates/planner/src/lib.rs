@@ -36,8 +36,10 @@ pub struct Plan {
     pub channels: Vec<PlannedChannel>,
     /// The kiosks that relay for all phones.
     pub hubs: Vec<usize>,
-    /// What each vendor is expected to sell through the kiosks, less what it pays out.
+    /// What each vendor is expected to sell on a day, while its buyers have money.
     pub daily_takings_cents: BTreeMap<usize, u64>,
+    /// The most that each vendor keeps in its channels with kiosks, if its buyers run out of money.
+    pub max_takings_cents: BTreeMap<usize, u64>,
     /// The kiosks' money, as a multiple of what the expected flows need.
     pub funding_ratio: f64,
 }

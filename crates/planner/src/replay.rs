@@ -134,10 +134,16 @@ mod tests {
             deposits_cents,
             is_private: ends == PRIVATE_ENDS,
         });
-        let (hubs, daily_takings_cents) = (HUBS.into(), Default::default());
+        let (hubs, [daily_takings_cents, max_takings_cents]) = (HUBS.into(), Default::default());
         Network::new(
             4,
-            &Plan { channels: channels.collect(), hubs, daily_takings_cents, funding_ratio: 1.0 },
+            &Plan {
+                channels: channels.collect(),
+                hubs,
+                daily_takings_cents,
+                max_takings_cents,
+                funding_ratio: 1.0,
+            },
         )
     }
 

@@ -30,15 +30,17 @@ pub fn size_channels(
     }
     let kiosk_cents = town.iter_kiosks().map(|kiosk| deposits.free_cents[kiosk]).sum();
     deposits.divide_money(kiosk_cents, &needs);
-    let daily_share = estimate_net_share(demand, &deposits.free_cents) / options.outage_day_count;
-    let to_daily_cents = |vendor: usize| (daily_share * demand.takings_cents[vendor]).max(1.0);
+    let net_share = estimate_net_share(demand, &deposits.free_cents);
+    let scale_takings = |share: f64| {
+        let to_cents =
+            |vendor: usize| (share * demand.takings_cents[vendor]).max(1.0).round() as u64;
+        demand.iter_vendors().map(|vendor| (vendor, to_cents(vendor))).collect()
+    };
     Plan {
         channels: deposits.into_channels(),
         hubs: topology.hubs.clone(),
-        daily_takings_cents: demand
-            .iter_vendors()
-            .map(|it| (it, to_daily_cents(it).round() as u64))
-            .collect(),
+        daily_takings_cents: scale_takings(1.0 / options.outage_day_count),
+        max_takings_cents: if net_share < 1.0 { scale_takings(net_share) } else { BTreeMap::new() },
         funding_ratio: kiosk_cents as f64 / needs.values().sum::<f64>(),
     }
 }

@@ -108,10 +108,10 @@ fn kiosks_beside_a_vendor_are_among_the_channels_that_its_wallet_advertises() {
 }
 
 #[test]
-fn daily_takings_of_the_outage_do_not_exceed_the_money_of_the_buyers() {
+fn takings_of_the_outage_do_not_exceed_the_money_of_the_buyers() {
     let resident_cents = SCARCE_CENTS / 4;
     let plan = plan_channels(&create_town(resident_cents), &OPTIONS).unwrap();
-    let takings_cents = 10 * plan.daily_takings_cents.values().sum::<u64>();
+    let takings_cents = plan.max_takings_cents.values().sum::<u64>();
     let buyer_cents = resident_cents * (MEMBER_COUNT - FIRST_RESIDENT) as u64;
     assert!(takings_cents.abs_diff(buyer_cents) < 100, "{takings_cents} of {buyer_cents}");
 }

@@ -39,9 +39,9 @@ pub fn list_changed_members(
         let mut additions = openings_by_key.remove(&key).unwrap_or_default();
         additions.retain(|opening| !openings.contains(opening));
         openings.extend(additions.into_iter().cloned());
-        let daily_takings = match row.daily_takings {
-            Amount::ZERO => old.map_or(Amount::ZERO, |it| it.daily_takings),
-            amount => amount,
+        let (daily_takings, max_takings) = match (row.daily_takings, old) {
+            (Amount::ZERO, Some(old)) => (old.daily_takings, old.max_takings),
+            (amount, _) => (amount, Some(row.max_takings).filter(|it| *it > Amount::ZERO)),
         };
         let is_vendor = row.is_vendor
             || daily_takings > Amount::ZERO
@@ -52,7 +52,15 @@ pub fn list_changed_members(
             NodeKind::Phone => Role::Resident,
         };
         let version = old.map_or(0, |it| it.version);
-        let member = Member { key, version, name: row.name.clone(), role, daily_takings, openings };
+        let member = Member {
+            key,
+            version,
+            name: row.name.clone(),
+            role,
+            daily_takings,
+            openings,
+            max_takings,
+        };
         (old != Some(&member)).then_some(Member { version: version + 1, ..member })
     });
     members.collect()

@@ -13,11 +13,11 @@ use meshpay_runtime::fold_name;
 
 use crate::money_table::{Columns, read_money_table};
 
-const COLUMNS: Columns<4> = Columns {
+const COLUMNS: Columns<5> = Columns {
     required: &["name"],
     optional: &["kind", "address", "funds", "peer", "deposit", "peer_deposit"],
-    labels: &["daily_takings", "private"],
-    amounts: ["funds", "daily_takings", "deposit", "peer_deposit"],
+    labels: &["daily_takings", "max_takings", "private"],
+    amounts: ["funds", "daily_takings", "max_takings", "deposit", "peer_deposit"],
 };
 
 /// One wallet of the roster.
@@ -32,6 +32,8 @@ pub struct Member {
     pub is_vendor: bool,
     /// Zero if no row has an estimate.
     pub daily_takings: Amount,
+    /// Zero if no row limits the takings of the whole outage.
+    pub max_takings: Amount,
 }
 
 #[derive(Default)]
@@ -45,7 +47,7 @@ pub struct Roster {
 pub fn read_roster(path: &Path) -> anyhow::Result<Roster> {
     let (mut roster, mut indices) = (Roster::default(), HashMap::new());
     let (mut keys, mut channels) = (HashSet::new(), Vec::new());
-    read_money_table(path, &COLUMNS, |row, [funds, daily_takings, deposits @ ..]| {
+    read_money_table(path, &COLUMNS, |row, [funds, daily_takings, max_takings, deposits @ ..]| {
         let name = row.get_text("name");
         let new_member = Member::new(name)?;
         let index = *indices.entry(derive_name_key(name)).or_insert_with(|| {
@@ -54,7 +56,7 @@ pub fn read_roster(path: &Path) -> anyhow::Result<Roster> {
         });
         let member = &mut roster.members[index];
         member.add_row(row.get_text("kind"), row.get_text("address"), funds, &mut keys)?;
-        member.set_daily_takings(daily_takings)?;
+        member.set_takings(daily_takings, max_takings)?;
         let is_private = row.get_cell("private").parse_flag()?;
         match (row.get_text("peer"), deposits[0].checked_add(deposits[1])) {
             ("", Some(Amount::ZERO)) => {}
@@ -125,7 +127,7 @@ impl Member {
     /// Returns a wallet of which only the name is known, or why `name` is invalid.
     pub fn new(name: &str) -> Result<Self, String> {
         check_name(name)?;
-        let (funds, daily_takings) = (Amount::ZERO, Amount::ZERO);
+        let [funds, daily_takings, max_takings] = [Amount::ZERO; 3];
         Ok(Self {
             name: name.into(),
             kind: None,
@@ -133,18 +135,26 @@ impl Member {
             funds,
             is_vendor: false,
             daily_takings,
+            max_takings,
         })
     }
 
-    fn set_daily_takings(&mut self, amount: Amount) -> Result<(), String> {
-        let earlier = self.daily_takings;
-        if earlier.min(amount) > Amount::ZERO && earlier != amount {
-            return Err(format!(
-                "daily_takings is {amount}, but an earlier row of {:?} has {earlier}",
-                self.name
-            ));
+    fn set_takings(&mut self, daily_takings: Amount, max_takings: Amount) -> Result<(), String> {
+        if daily_takings == Amount::ZERO && max_takings > Amount::ZERO {
+            return Err("the row has max_takings and no daily_takings".into());
         }
-        self.daily_takings = earlier.max(amount);
+        for (column, earlier, amount) in [
+            ("daily_takings", &mut self.daily_takings, daily_takings),
+            ("max_takings", &mut self.max_takings, max_takings),
+        ] {
+            if amount.min(*earlier) > Amount::ZERO && *earlier != amount {
+                return Err(format!(
+                    "{column} is {amount}, but an earlier row of {:?} has {earlier}",
+                    self.name
+                ));
+            }
+            *earlier = amount.max(*earlier);
+        }
         Ok(())
     }
 

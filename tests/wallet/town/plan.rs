@@ -56,6 +56,30 @@ fn planned_roster_opens_a_town_whose_private_channel_pays_without_kiosks() {
     assert_eq!(payment["status"], "saved", "{payment}");
 }
 
+/// The only buyer has 300.00, and would spend it in a day and a half.
+#[test]
+fn check_names_the_day_on_which_a_vendor_of_a_short_lived_demand_runs_full() {
+    for (kiosk_money, is_named) in [("100.00", true), ("900.00", false)] {
+        let town = Town::start_ledger();
+        let members = format!(
+            "name,kind,money,daily_takings\nbakery,vendor,0.00,200.00\nana,resident,300.00,\nhall,kiosk,{kiosk_money},\n"
+        );
+        fs::write(town.get_path("members.csv"), members).unwrap();
+        let arguments =
+            ["town", "plan", "members.csv", "--out=roster.csv", "--no-private-channels"];
+        Exit::run(create_command(&arguments).current_dir(town.get_path(""))).expect_code(0);
+        let [roster, homes] =
+            ["roster.csv", "homes"].map(|it| town.get_path(it).display().to_string());
+        let total = if is_named { "--total=400.00" } else { "--total=1200.00" };
+        town.network.run_ledger_command(&["setup", &roster, "--homes", &homes, total]);
+        for days in ["--days=1", "--days=10"] {
+            let table = town.run_check(&[days]).stdout;
+            assert_eq!(table.contains("will_run_full"), is_named, "{days}: {table}");
+            assert_eq!(table.contains("takes 200.00 a day: full on day 1."), is_named, "{table}");
+        }
+    }
+}
+
 #[test]
 fn invalid_row_is_named_and_leaves_no_roster() {
     let directory = tempfile::tempdir().unwrap();

@@ -25,6 +25,9 @@ pub struct Member {
     /// The channels that the ends open themselves.
     #[n(5)]
     pub openings: Vec<Opening>,
+    /// The most that the net sales of the whole outage can add up to, since the buyers run out of money.
+    #[n(6)]
+    pub max_takings: Option<Amount>,
 }
 
 /// A member's last report.

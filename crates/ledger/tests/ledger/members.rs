@@ -13,7 +13,15 @@ use crate::fixture::{START, build_opening, create_identity, sign_sync_request};
 
 fn build_member(identity: &Identity) -> Member {
     let (key, name, daily_takings) = (identity.key(), "ana".to_owned(), Amount::ZERO);
-    Member { key, version: 1, name, role: Role::Resident, daily_takings, openings: Vec::new() }
+    Member {
+        key,
+        version: 1,
+        name,
+        role: Role::Resident,
+        daily_takings,
+        openings: Vec::new(),
+        max_takings: None,
+    }
 }
 
 fn create_ledger() -> Ledger {

@@ -32,7 +32,15 @@ fn set_roster(network: &mut TestNetwork, version: u64, roles: &[Role], openings:
     let members = roles.iter().enumerate().map(|(node, &role)| {
         let key = get_key(network, node);
         let openings = openings.iter().filter(|it| it.find_side(&key).is_some()).cloned().collect();
-        Member { key, version, name: node.to_string(), role, daily_takings: Amount::ZERO, openings }
+        Member {
+            key,
+            version,
+            name: node.to_string(),
+            role,
+            daily_takings: Amount::ZERO,
+            openings,
+            max_takings: None,
+        }
     });
     let command = Command::SetMembers(members.collect());
     network.ledger.apply_command(command).unwrap();
@@ -240,7 +248,15 @@ fn vendor_answers_no_kiosk_that_its_directory_lacks() {
     network.set_ledger_reachable(0, false);
     let key = get_key(&mut network, KIOSK);
     let (name, role, daily_takings) = ("1".to_owned(), Role::Kiosk, Amount::ZERO);
-    let member = Member { key, version: 1, name, role, daily_takings, openings: Vec::new() };
+    let member = Member {
+        key,
+        version: 1,
+        name,
+        role,
+        daily_takings,
+        openings: Vec::new(),
+        max_takings: None,
+    };
     network.ledger.apply_command(Command::SetMembers(vec![member])).unwrap();
     sync_ledger(&mut network, KIOSK);
     assert_eq!(run_round(&mut network, KIOSK)(0).state, QueryState::Unanswered);
