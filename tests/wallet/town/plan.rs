@@ -23,8 +23,8 @@ fn run_plan(directory: &Path, members: &str, purchases: &str) -> Exit {
     Exit::run(create_command(&arguments).current_dir(directory))
 }
 
-#[test]
-fn planned_roster_opens_a_town_whose_private_channel_pays_without_kiosks() {
+/// Starts the town of [`MEMBERS`] with its planned channels, of which Ana's with the bakery is private.
+fn start_planned_town() -> Town {
     let mut town = Town::start_ledger();
     town.add_kiosk("hall", &[]);
     town.add_kiosk("market", &["hall"]);
@@ -44,6 +44,23 @@ fn planned_roster_opens_a_town_whose_private_channel_pays_without_kiosks() {
     town.network.run_ledger_command(&["setup", &roster, "--homes", &homes, "--total=1320.00"]);
     town.join_all(&["#1 Ana", "bakery"]);
     town.sync_until_funded(132_000);
+    town
+}
+
+#[test]
+fn restarted_vendor_pays_a_batch_without_force_while_a_private_peer_is_off() {
+    let mut town = start_planned_town();
+    town.nodes.remove("#1 Ana");
+    town.nodes.get_mut("bakery").unwrap().restart_with(|_| {});
+    let path = town.get_path("wages.csv");
+    fs::write(&path, format!("address,amount\n{},1.00\n", read_address(&town.nodes["hall"])))
+        .unwrap();
+    town.nodes["bakery"].run(&["pay-all", path.to_str().unwrap(), "--batch=wages"]).expect_code(0);
+}
+
+#[test]
+fn planned_roster_opens_a_town_whose_private_channel_pays_without_kiosks() {
+    let mut town = start_planned_town();
     assert_eq!(town.list_findings(&[]), [""; 0]);
     let funds = town.nodes["#1 Ana"].run_json(&["balance"]);
     let mut parts = funds["parts"].as_array().unwrap().iter();
