@@ -289,6 +289,7 @@
 - [A restored backup of 0.3 passed for an upgrade](restored-ledger-of-an-earlier-release.md)
 - [Proposals in a backup opened after a restore](restored-proposals.md)
 - [A restored release refunded the last hop while the first hop paid](restored-release-refunds-one-hop.md)
+- [An old `tokens.toml` made revoked tokens valid again](restored-token-file.md)
 - [A resume starved behind the messages of 400 payments](resume-behind-payment-messages.md)
 - [A payee refused every retry after its late proofs had expired (S11, L5)](retry-after-late-proofs.md)
 - [A payment used up its attempts after a relay became free](retry-behind-a-free-relay.md)

@@ -40,6 +40,11 @@ pub(super) async fn manage_tokens(context: &Context, args: TokenArgs) -> anyhow:
     // It names a directory that holds no wallet.
     home.read_token()?;
     let (file, printer) = (TokenFile::new(&home), &context.printer);
+    if file.is_copy()? {
+        printer.print_note(
+            "tokens.toml is a copy, which may hold revoked tokens. None of its tokens is valid: create them again.",
+        );
+    }
     match args.command {
         TokenCommand::Create { name, scope } => {
             let scope = match scope {

@@ -90,14 +90,16 @@ pub(crate) fn lock_home(path: &Path) -> Result<FileLock, HomeError> {
 /// Reads a regular file of any size, because the node writes its channel list without a limit.
 pub(crate) fn read_bytes(path: &Path) -> Result<Vec<u8>, HomeError> {
     let metadata = fs::metadata(path).map_err(HomeError::wrap_io(path))?;
-    read_bounded_bytes(path, metadata.len().max(MAX_FILE_BYTES))
+    read_bounded_bytes(&open_file(path)?, path, metadata.len().max(MAX_FILE_BYTES))
 }
 
-fn read_bounded_bytes(path: &Path, max_byte_count: u64) -> Result<Vec<u8>, HomeError> {
+fn open_file(path: &Path) -> Result<File, HomeError> {
+    File::open(path).map_err(HomeError::wrap_io(path))
+}
+
+fn read_bounded_bytes(file: &File, path: &Path, max_byte_count: u64) -> Result<Vec<u8>, HomeError> {
     let mut bytes = Vec::new();
-    File::open(path)
-        .and_then(|file| file.take(max_byte_count + 1).read_to_end(&mut bytes))
-        .map_err(HomeError::wrap_io(path))?;
+    file.take(max_byte_count + 1).read_to_end(&mut bytes).map_err(HomeError::wrap_io(path))?;
     if bytes.len() as u64 > max_byte_count {
         return Err(HomeError::wrap_invalid(path)(format!("exceeds {max_byte_count} bytes")));
     }
@@ -105,7 +107,12 @@ fn read_bounded_bytes(path: &Path, max_byte_count: u64) -> Result<Vec<u8>, HomeE
 }
 
 pub(crate) fn read_text(path: &Path) -> Result<String, HomeError> {
-    let bytes = read_bounded_bytes(path, MAX_FILE_BYTES)?;
+    read_open_text(&open_file(path)?, path)
+}
+
+/// Reads `file`, which an error names by `path`.
+pub(crate) fn read_open_text(file: &File, path: &Path) -> Result<String, HomeError> {
+    let bytes = read_bounded_bytes(file, path, MAX_FILE_BYTES)?;
     String::from_utf8(bytes).map_err(HomeError::wrap_invalid(path))
 }
 
@@ -130,9 +137,18 @@ pub fn write_durably(path: &Path, content: &[u8]) -> Result<(), HomeError> {
 }
 
 pub(crate) fn replace_file(path: &Path, content: &[u8], is_durable: bool) -> Result<(), HomeError> {
+    replace_file_with(path, is_durable, |file| file.write_all(content))
+}
+
+/// Replaces `path` atomically with a new file of mode 600, which `write_content` fills.
+pub(crate) fn replace_file_with(
+    path: &Path,
+    is_durable: bool,
+    write_content: impl FnOnce(&mut File) -> io::Result<()>,
+) -> Result<(), HomeError> {
     let temporary_path = path.with_added_extension("tmp");
     let result = create_private_file(&temporary_path).and_then(|mut file| {
-        file.write_all(content)?;
+        write_content(&mut file)?;
         if is_durable {
             file.sync_all()?;
         }

@@ -1,12 +1,17 @@
 //! The tokens of the HTTP API that cannot spend. The node reads their file at each request, so a
 //! revocation needs neither a running node nor a restart.
+//!
+//! A copy of the file may precede a revocation, so it holds no valid token.
 
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
 
-use crate::files::{FileLock, read_optional_text, write_durably};
+use crate::files::{FileLock, read_open_text, replace_file_with};
 use crate::{Home, HomeError};
 
 const FILE_NAME: &str = "tokens.toml";
@@ -67,8 +72,19 @@ pub enum TokenError {
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Document {
+    /// The [`read_file_id`] of the file that this was written to.
+    #[serde(default)]
+    file_id: String,
     #[serde(default)]
     tokens: Vec<ScopedToken>,
+}
+
+/// Returns the inode number and birth time of `file`. The change time cannot replace a missing birth time,
+/// as it does for a copy marker, because writing the id would change it.
+fn read_file_id(file: &File) -> io::Result<String> {
+    let metadata = file.metadata()?;
+    let birth_time = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    Ok(format!("{}-{}", metadata.ino(), birth_time.unwrap_or_default().as_nanos()))
 }
 
 /// The scoped tokens of one home.
@@ -83,12 +99,28 @@ impl TokenFile {
         Self { path: home.get_directory().join(FILE_NAME) }
     }
 
-    /// Returns the tokens in the order of their creation.
+    /// Returns the valid tokens in the order of their creation.
     pub fn list_tokens(&self) -> Result<Vec<ScopedToken>, HomeError> {
-        let text = read_optional_text(&self.path)?.unwrap_or_default();
+        Ok(self.read_tokens()?.unwrap_or_default())
+    }
+
+    /// Returns whether the file is a copy, whose tokens are invalid.
+    pub fn is_copy(&self) -> Result<bool, HomeError> {
+        Ok(self.read_tokens()?.is_none())
+    }
+
+    /// Returns `None` if the file is a copy.
+    fn read_tokens(&self) -> Result<Option<Vec<ScopedToken>>, HomeError> {
+        let file = match File::open(&self.path) {
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound => return Ok(Some(Vec::new())),
+            result => result.map_err(HomeError::wrap_io(&self.path))?,
+        };
+        let text = read_open_text(&file, &self.path)?;
         // The error's full text would quote the line, with its secret.
         let document = toml::from_str::<Document>(&text).map_err(|it| it.message().to_owned());
-        Ok(document.map_err(HomeError::wrap_invalid(&self.path))?.tokens)
+        let document = document.map_err(HomeError::wrap_invalid(&self.path))?;
+        let file_id = read_file_id(&file).map_err(HomeError::wrap_io(&self.path))?;
+        Ok((document.file_id == file_id).then_some(document.tokens))
     }
 
     /// Adds a token with a random secret, durably.
@@ -126,9 +158,10 @@ impl TokenFile {
         let _lock = FileLock::acquire_beside(&self.path, LOCK_TIMEOUT)?;
         let mut tokens = self.list_tokens()?;
         let result = edit(&mut tokens)?;
-        let text =
-            toml::to_string(&Document { tokens }).map_err(HomeError::wrap_invalid(&self.path))?;
-        write_durably(&self.path, text.as_bytes())?;
+        replace_file_with(&self.path, true, |file| {
+            let document = Document { file_id: read_file_id(file)?, tokens };
+            file.write_all(toml::to_string(&document).map_err(io::Error::other)?.as_bytes())
+        })?;
         Ok(result)
     }
 }

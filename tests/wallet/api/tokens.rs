@@ -142,7 +142,6 @@ fn scoped_token_does_not_consume_the_owners_request_rate() {
 }
 
 #[test]
-#[should_panic(expected = "the revoked token is valid again")]
 fn revoked_token_stays_invalid_after_an_old_token_file_is_restored() {
     let (node, _directory) = start_single_node(|_| {});
     let (till, path) = (create_token(&node, "till"), node.home.get_directory().join("tokens.toml"));
@@ -151,4 +150,21 @@ fn revoked_token_stays_invalid_after_an_old_token_file_is_restored() {
     assert_eq!(get_info(&node, &till).status, 401);
     std::fs::write(&path, backup).unwrap();
     assert_eq!(get_info(&node, &till).status, 401, "the revoked token is valid again");
+}
+
+#[test]
+fn copied_token_file_holds_no_valid_token_until_one_is_created_again() {
+    let (node, _directory) = start_single_node(|_| {});
+    let (till, path) = (create_token(&node, "till"), node.home.get_directory().join("tokens.toml"));
+    let [moved_path, copy_path] = ["moved", "copy"].map(|name| path.with_file_name(name));
+    std::fs::copy(&path, &copy_path).unwrap();
+    std::fs::rename(&path, &moved_path).unwrap();
+    std::fs::rename(&moved_path, &path).unwrap();
+    assert_eq!(get_info(&node, &till).status, 200);
+
+    std::fs::rename(&copy_path, &path).unwrap();
+    assert_eq!(get_info(&node, &till).status, 401);
+    assert_contains(&node.run(&["token", "list"]).expect_code(0).stderr, "create them again");
+    let new_till = create_token(&node, "till");
+    assert_eq!([&till, &new_till].map(|token| get_info(&node, token).status), [401, 200]);
 }
