@@ -1,4 +1,4 @@
-//! One test for each of the README's known issues. Each passes only while its bug exists.
+//! One test for each entry of `docs/known-issues.md`. Each passes only while its bug exists.
 
 mod closed_channels;
 mod filings;

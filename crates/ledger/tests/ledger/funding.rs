@@ -72,7 +72,6 @@ fn open_with_funding_lock() -> (Fixture, ChannelState, Arc<FundingLock>) {
     (fixture, state, lock)
 }
 
-/// X66
 #[test]
 fn lock_pays_the_highest_timely_claim_less_what_the_state_redeemed() {
     let (mut fixture, state, lock) = open_with_funding_lock();

@@ -112,7 +112,6 @@ proptest! {
         prop_assert_eq!(download, new);
     }
 
-    /// X67
     #[test]
     fn upstream_lock_pays_at_least_as_much(
         capacity in prop_oneof![1..1000u64, Amount::MAX.0 - 2000..Amount::MAX.0 - 1000],

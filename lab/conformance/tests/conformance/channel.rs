@@ -8,7 +8,6 @@ use meshpay_protocol::state::Operation::{Add, Close};
 
 use crate::*;
 
-/// X10
 #[test]
 fn late_lock_is_committed_and_then_released() {
     let mut world = create_started();
@@ -23,13 +22,13 @@ fn late_lock_is_committed_and_then_released() {
     assert_eq!(world.assert_heals(), PAID);
 }
 
-/// X15. The fence of the wiped boot puts the other copy one version ahead.
+/// The fence of the wiped boot puts the other copy one version ahead.
 #[test]
 fn end_that_signed_two_lists_adopts_the_other_copy() {
     assert_fork_heals(World::new(&Setup::build_line(2)), 1);
 }
 
-/// X15 with equal versions, which only a boot without a fence reaches.
+/// The copies have equal versions, which only a boot without a fence reaches.
 #[test]
 fn end_that_signed_two_lists_adopts_a_copy_of_equal_version() {
     assert_fork_heals(create_defective_line(2, meshpay_protocol::Defect::NoFence), 0);
@@ -52,7 +51,6 @@ fn assert_fork_heals(mut world: World, version_difference: u64) {
     assert_eq!(world.assert_heals(), [-1, 1]);
 }
 
-/// X19
 #[test]
 fn wiped_relay_finds_the_proof_in_its_outgoing_channel() {
     let mut world = create_settling();
@@ -66,7 +64,6 @@ fn wiped_relay_finds_the_proof_in_its_outgoing_channel() {
     assert_eq!(world.assert_heals(), [-12, -4, 6, 10]);
 }
 
-/// X23
 #[test]
 fn wiped_relay_drops_a_settled_lock_once_upstream_has_countersigned() {
     let mut world = create_settling();
@@ -85,7 +82,6 @@ fn wiped_relay_drops_a_settled_lock_once_upstream_has_countersigned() {
     assert_eq!(world.assert_heals(), [-12, -9, 11, 10]);
 }
 
-/// X27
 #[test]
 fn close_flag_pays_nothing_while_a_lock_is_open() {
     let mut world = create_line();
@@ -117,7 +113,6 @@ fn locks_wait_for_a_free_slot() {
     assert!((0..payment_count).all(|payment| world.count_sales(payment) == 1));
 }
 
-/// X31
 #[test]
 #[ignore = "slow"]
 fn two_full_lists_merge() {

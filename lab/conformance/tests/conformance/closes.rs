@@ -122,7 +122,6 @@ fn relay_stops_using_a_channel_that_its_peer_has_frozen() {
     assert_eq!(world.get_status(PAYMENT), Some(Status::Failed));
 }
 
-/// X66
 #[test]
 fn late_claim_pays_both_hops_although_the_relay_is_wiped() {
     let mut world = create_open(3);

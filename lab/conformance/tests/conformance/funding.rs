@@ -284,7 +284,6 @@ fn deferred_claim_is_redeemed_after_the_delay_or_once_the_peer_is_reachable() {
     }
 }
 
-/// X59
 #[test]
 fn wiped_funder_gets_its_money_back_without_waiting_for_the_expiry() {
     let mut world = World::new(&Setup::build_line(3));
@@ -296,7 +295,6 @@ fn wiped_funder_gets_its_money_back_without_waiting_for_the_expiry() {
     assert_eq!(world.assert_heals(), [0; 3]);
 }
 
-/// X61
 #[test]
 fn wiped_relay_finds_the_final_claim_in_its_outgoing_channel() {
     for resumes_both in [false, true] {
@@ -327,7 +325,6 @@ fn ended_lock_is_dropped_once_upstream_has_countersigned() {
     assert!(list_totals(&world, FUNDER).is_empty() && list_totals(&world, RELAY).is_empty());
 }
 
-/// X62
 #[test]
 fn funding_lock_on_a_restored_backup_is_void_after_a_fence() {
     let mut world = World::new(&Setup::build_line(3));

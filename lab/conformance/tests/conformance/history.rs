@@ -521,7 +521,7 @@ fn wiped_payer_denies_no_payment_although_its_only_peer_is_wiped_too() {
     assert_eq!(world.get_status(payment), Some(Status::Saved));
 }
 
-/// A known issue: only the payer and the payee had a record of the payment.
+/// A limit of the promises: only the payer and the payee had a record of the payment.
 #[test]
 #[should_panic(expected = "the saved payment is unknown")]
 fn repeat_is_saved_although_payer_and_payee_have_lost_their_disks() {

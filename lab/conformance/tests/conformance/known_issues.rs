@@ -1,4 +1,4 @@
-//! The limits of the protocol among the README's known issues. Each test passes only while its
+//! The limits of the protocol in `docs/known-issues.md`. Each test passes only while its
 //! limit exists.
 
 use meshpay_conformance::{DAY, DEPOSIT, Forgery, Kind, Setup, Status, TIMEOUT, World};

@@ -19,7 +19,6 @@ fn assert_open(world: &World, node: NodeIndex, peer: NodeIndex) {
     assert_eq!(status, Some(LedgerStatus::Open));
 }
 
-/// X28
 #[test]
 fn proof_after_the_upstream_close_still_pays_the_relay() {
     let mut world = create_committed();
@@ -33,7 +32,7 @@ fn proof_after_the_upstream_close_still_pays_the_relay() {
     assert_eq!(world.assert_heals(), PAID);
 }
 
-/// X29. The payee settles just before the relay's sync at which L4 would close the channel.
+/// The payee settles just before the relay's sync at which L4 would close the channel.
 #[test]
 fn relay_that_honours_a_late_proof_files_it_in_time() {
     let mut world = create_settling();
@@ -51,7 +50,7 @@ fn relay_that_honours_a_late_proof_files_it_in_time() {
     assert_eq!(world.assert_heals()[RELAY_2], 1);
 }
 
-/// X29, continued: after that sync the relay takes no proof off the ledger.
+/// After the sync at which L4 closes the channel, the relay takes no proof off the ledger.
 #[test]
 fn relay_closes_before_claim_expiry_and_ignores_a_later_settlement() {
     let mut world = create_settling();
@@ -66,7 +65,6 @@ fn relay_closes_before_claim_expiry_and_ignores_a_later_settlement() {
     assert_eq!(world.assert_heals(), REFUNDED);
 }
 
-/// X30
 #[test]
 fn relay_with_a_reset_clock_refuses_an_expired_claim() {
     let mut world = create_line();
@@ -85,7 +83,6 @@ fn relay_with_a_reset_clock_refuses_an_expired_claim() {
     assert_eq!(world.assert_heals(), REFUNDED);
 }
 
-/// X40
 #[test]
 fn refund_on_the_ledger_closes_no_other_channel() {
     let mut world = create_locked();
@@ -102,7 +99,6 @@ fn refund_on_the_ledger_closes_no_other_channel() {
     assert_open(&world, RELAY_1, RELAY_2);
 }
 
-/// X41
 #[test]
 fn clock_jump_closes_no_channel_and_leaves_no_trace() {
     let mut world = create_committed();
@@ -129,7 +125,7 @@ fn honest_close_keeps_a_lock_that_a_wiped_peer_forwarded() {
     assert_eq!(world.assert_heals(), PAID);
 }
 
-/// X14 with a close in place of the last resume: the fence must also stop the ledger.
+/// A close takes the place of the last resume, so the fence must also stop the ledger.
 #[test]
 fn close_from_a_backup_does_not_revive_a_fenced_lock() {
     let mut world = create_started();
@@ -180,7 +176,7 @@ fn payee_repeats_an_undelivered_release_at_the_ledger() {
     assert_eq!(world.assert_heals(), REFUNDED);
 }
 
-/// X30 at a payee: a lock in a resume is not checked against the deadline.
+/// At a payee, a lock in a resume is not checked against the deadline.
 #[test]
 fn payee_signs_no_receipt_for_a_claim_that_it_cannot_enforce() {
     let (mut world, path) = (World::new(&Setup::build_line(2)), [0, 1]);

@@ -136,7 +136,7 @@ fn committed_set_fails_only_if_its_wiped_payee_gets_no_secret_before_the_claim_e
     }
 }
 
-/// A known issue (`journal/bugs/part-without-its-secret.md`).
+/// A limit of the promises (`journal/bugs/part-without-its-secret.md`).
 #[test]
 #[should_panic(expected = "the payee has the whole amount")]
 fn saved_payment_is_paid_whole_although_payer_and_payee_lose_the_secrets() {

@@ -23,7 +23,6 @@ fn payment_settles_on_every_hop_without_a_retransmission() {
     assert_eq!(world.assert_heals(), PAID);
 }
 
-/// X1
 #[test]
 fn accept_after_the_deadline_is_aborted() {
     let mut world = create_locked();
@@ -45,7 +44,6 @@ fn create_aborted_before_secret() -> (World, Packet) {
     (world, secret)
 }
 
-/// X2
 #[test]
 fn committed_payment_is_not_shown_as_saved() {
     let (mut world, _) = create_aborted_before_secret();
@@ -55,7 +53,6 @@ fn committed_payment_is_not_shown_as_saved() {
     );
 }
 
-/// X4
 #[test]
 fn secret_after_an_abort_is_discarded() {
     let (mut world, secret) = create_aborted_before_secret();
@@ -63,7 +60,6 @@ fn secret_after_an_abort_is_discarded() {
     assert_eq!(world.assert_heals(), REFUNDED);
 }
 
-/// X5
 #[test]
 fn bare_secret_settles_no_lock() {
     let mut world = create_committed();
@@ -75,7 +71,6 @@ fn bare_secret_settles_no_lock() {
     assert_eq!(world.assert_heals()[RELAY_1], 0);
 }
 
-/// X12
 #[test]
 fn wiped_payer_aborts_a_retransmitted_accept() {
     let mut world = create_committed();
@@ -86,7 +81,6 @@ fn wiped_payer_aborts_a_retransmitted_accept() {
     assert_eq!(world.assert_heals(), REFUNDED);
 }
 
-/// X16
 #[test]
 fn committed_payer_ignores_the_release_of_its_first_hop() {
     let mut world = create_committed();
@@ -98,7 +92,6 @@ fn committed_payer_ignores_the_release_of_its_first_hop() {
     assert_eq!(world.assert_heals(), [0, -11, 1, 10]);
 }
 
-/// X17
 #[test]
 fn no_clock_refunds_a_forwarded_lock() {
     let mut world = create_committed();
@@ -110,7 +103,6 @@ fn no_clock_refunds_a_forwarded_lock() {
     assert_eq!(world.assert_heals(), PAID);
 }
 
-/// X20
 #[test]
 fn paid_survives_a_wipe_and_a_dishonest_abort() {
     let mut world = create_settling();
@@ -126,7 +118,6 @@ fn paid_survives_a_wipe_and_a_dishonest_abort() {
     assert_eq!(world.assert_heals(), PAID);
 }
 
-/// X21
 #[test]
 fn relay_cannot_settle_before_the_payee() {
     let mut world = create_committed();
@@ -140,7 +131,6 @@ fn relay_cannot_settle_before_the_payee() {
     assert_eq!(world.assert_heals(), PAID);
 }
 
-/// X22
 #[test]
 fn locks_with_one_hash_are_resolved_independently() {
     let (relay, payees) = (1, [2, 3]);
@@ -170,7 +160,6 @@ fn locks_with_one_hash_are_resolved_independently() {
     assert_eq!(world.assert_heals(), [-11, 1, 10, 0]);
 }
 
-/// X24
 #[test]
 fn payee_releases_a_lock_that_differs_from_the_terms() {
     let changes: [fn(&mut Lock); 4] = [
@@ -194,7 +183,6 @@ fn payee_releases_a_lock_that_differs_from_the_terms() {
     }
 }
 
-/// X25
 #[test]
 fn restored_payer_repeats_no_secret_or_boot_nonce() {
     let mut world = create_line();
@@ -214,7 +202,7 @@ fn restored_payer_repeats_no_secret_or_boot_nonce() {
     assert_eq!(world.assert_heals(), PAID);
 }
 
-/// X26, first case. The payer commits a second attempt while the first secret is in flight.
+/// The payer commits a second attempt while the first secret is in flight.
 #[test]
 fn payment_retried_after_a_rollback_is_paid_once() {
     let mut world = create_line();
@@ -231,7 +219,6 @@ fn payment_retried_after_a_rollback_is_paid_once() {
     assert_eq!(world.assert_heals(), PAID);
 }
 
-/// X26, second case.
 #[test]
 fn invoice_takes_one_of_two_concurrent_payers() {
     let mut world = World::new(&Setup::build_line(3));
@@ -242,7 +229,6 @@ fn invoice_takes_one_of_two_concurrent_payers() {
     assert_eq!(world.get_causes(payments[1]), [ReleaseCause::InvoiceTaken]);
 }
 
-/// X32, first case.
 #[test]
 fn lock_that_arrives_after_its_abort_is_released() {
     let mut world = create_started();
@@ -261,7 +247,6 @@ fn lock_that_arrives_after_its_abort_is_released() {
     assert_eq!(PATH.map(|node| world.compute_gain(node)), REFUNDED);
 }
 
-/// X32, second case.
 #[test]
 fn rebooted_payee_asks_again_and_releases() {
     let mut world = create_locked();
@@ -272,7 +257,6 @@ fn rebooted_payee_asks_again_and_releases() {
     assert_eq!(PATH.map(|node| world.compute_gain(node)), REFUNDED);
 }
 
-/// X37
 #[test]
 fn concurrent_list_is_no_countersignature() {
     let mut world = create_settling();
@@ -301,7 +285,6 @@ fn pay_invoice_twice(world: &mut World, is_in_resume: bool) -> PaymentIndex {
     second
 }
 
-/// X38
 #[test]
 fn restored_payee_does_not_sell_an_invoice_twice() {
     for is_in_resume in [false, true] {
@@ -319,7 +302,6 @@ fn commit_on_a_recovered_accept_pays_an_invoice_twice() {
     assert_eq!(world.heal(), Err(meshpay_conformance::Violation::PaidTwice(PAYMENT)));
 }
 
-/// X43
 #[test]
 fn receipt_for_other_terms_settles_no_lock() {
     let mut world = create_committed();

@@ -28,7 +28,6 @@ fn is_update(message: &Message) -> bool {
     matches!(message, Message::Update { .. })
 }
 
-/// X3
 #[test]
 fn wiped_payer_does_not_fail_a_paid_payment_at_the_deadline() {
     let mut world = create_settling();
@@ -43,7 +42,6 @@ fn wiped_payer_does_not_fail_a_paid_payment_at_the_deadline() {
     assert_eq!(world.assert_heals(), PAID);
 }
 
-/// X6
 #[test]
 fn restored_relay_does_not_take_a_retransmitted_lock_as_new() {
     let mut world = create_started();
@@ -57,7 +55,6 @@ fn restored_relay_does_not_take_a_retransmitted_lock_as_new() {
     assert_eq!(count_added_locks(&world, RELAY_1, RELAY_2), 1);
 }
 
-/// X7
 #[test]
 fn delayed_resume_does_not_displace_the_live_boot() {
     let mut world = World::new(&Setup::build_line(2));
@@ -73,7 +70,6 @@ fn delayed_resume_does_not_displace_the_live_boot() {
     assert_eq!(world.assert_heals(), [-10, 10]);
 }
 
-/// X8
 #[test]
 fn delayed_resume_does_not_fork_the_channel() {
     for is_delivered_first in [true, false] {
@@ -96,7 +92,6 @@ fn delayed_resume_does_not_fork_the_channel() {
     }
 }
 
-/// X9
 #[test]
 fn ends_that_boot_together_resume() {
     let mut world = World::new(&Setup::build_line(2));
@@ -108,7 +103,6 @@ fn ends_that_boot_together_resume() {
     assert_resumed(&world);
 }
 
-/// X11
 #[test]
 fn restored_relay_does_not_offer_a_queued_lock_again() {
     let mut world = create_line();
@@ -124,7 +118,6 @@ fn restored_relay_does_not_offer_a_queued_lock_again() {
     assert_eq!(count_added_locks(&world, RELAY_1, RELAY_2), 2);
 }
 
-/// X13
 #[test]
 fn restored_payer_infers_nothing_from_an_absent_lock() {
     let mut world = create_locked();
@@ -140,7 +133,6 @@ fn restored_payer_infers_nothing_from_an_absent_lock() {
     assert_eq!(world.assert_heals(), [-17, 6, 1, 10]);
 }
 
-/// X14
 #[test]
 fn fence_invalidates_an_undelivered_lock_on_a_backup() {
     let mut world = create_started();
@@ -156,7 +148,6 @@ fn fence_invalidates_an_undelivered_lock_on_a_backup() {
     assert_eq!(world.assert_heals(), REFUNDED);
 }
 
-/// X18
 #[test]
 fn wiped_relay_holds_a_lock_until_the_next_channel_resumes() {
     let mut world = create_settling();
@@ -170,7 +161,6 @@ fn wiped_relay_holds_a_lock_until_the_next_channel_resumes() {
     assert_eq!(world.assert_heals(), PAID);
 }
 
-/// X33
 #[test]
 fn node_with_an_empty_store_gets_its_balances_from_its_peers() {
     for node in PATH {
@@ -187,7 +177,6 @@ fn node_with_an_empty_store_gets_its_balances_from_its_peers() {
     }
 }
 
-/// X34
 #[test]
 fn repeated_request_after_a_wipe_pays_once() {
     for delay in [TIMEOUT / 2, 2 * TIMEOUT] {
@@ -204,7 +193,6 @@ fn repeated_request_after_a_wipe_pays_once() {
     }
 }
 
-/// X35
 #[test]
 fn restored_payer_infers_nothing_from_the_release_of_one_attempt() {
     let mut world = World::new(&Setup::build_graph(&[[0, 1], [0, 2], [1, 3], [2, 3]]));
@@ -219,7 +207,6 @@ fn restored_payer_infers_nothing_from_the_release_of_one_attempt() {
     assert_eq!(world.assert_heals(), [-11, 0, 1, 10]);
 }
 
-/// X36
 #[test]
 fn restored_payer_starts_no_attempt_for_a_failed_payment() {
     let mut world = create_line();
@@ -234,7 +221,6 @@ fn restored_payer_starts_no_attempt_for_a_failed_payment() {
     assert_eq!(world.assert_heals(), REFUNDED);
 }
 
-/// X39
 #[test]
 fn relay_with_an_old_channel_list_asks_the_next_hop() {
     // The channel to node 4 only makes the payee exist.
@@ -250,7 +236,6 @@ fn relay_with_an_old_channel_list_asks_the_next_hop() {
     assert_eq!(world.assert_heals()[..4], PAID);
 }
 
-/// X42
 #[test]
 fn replayed_old_messages_do_not_block_a_resume() {
     let mut world = World::new(&Setup::build_line(2));
@@ -283,7 +268,7 @@ fn wiped_payee_shows_a_sale_whose_lock_is_dropped_in_the_resume() {
     assert_eq!(world.assert_heals(), [-12, 1, -4, 15]);
 }
 
-/// X39 with a channel list that names only the pair's earlier, closed channel.
+/// The channel list names only the pair's earlier, closed channel.
 #[test]
 fn relay_with_an_old_channel_list_learns_of_the_next_generation() {
     let mut world = create_line();

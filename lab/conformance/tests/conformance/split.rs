@@ -122,7 +122,6 @@ fn part_of_a_saved_payment_does_not_wait_for_the_absent_relay_of_another() {
     assert_eq!(world.assert_heals(), PAID);
 }
 
-/// X72
 #[test]
 fn release_on_a_backup_does_not_refund_a_part_of_a_paid_set() {
     let (mut world, secrets) = create_committed_parts();
@@ -138,7 +137,6 @@ fn release_on_a_backup_does_not_refund_a_part_of_a_paid_set() {
     assert_eq!(world.assert_heals(), PAID);
 }
 
-/// X73
 #[test]
 fn wiped_payee_keeps_the_rest_of_a_set_that_it_cannot_complete() {
     let (mut world, secrets) = create_committed_parts();
@@ -152,7 +150,6 @@ fn wiped_payee_keeps_the_rest_of_a_set_that_it_cannot_complete() {
     assert_eq!(world.assert_heals(), PAID);
 }
 
-/// X74
 #[test]
 fn saved_payer_gives_a_wiped_payee_the_secrets_and_the_receipt() {
     let mut world = create_half_settled();
@@ -164,7 +161,6 @@ fn saved_payer_gives_a_wiped_payee_the_secrets_and_the_receipt() {
     assert_eq!(world.assert_heals(), PAID);
 }
 
-/// X75
 #[test]
 fn secrets_of_an_incomplete_set_get_no_receipt() {
     for is_rebooted in [false, true] {
@@ -187,7 +183,6 @@ fn secrets_of_an_incomplete_set_get_no_receipt() {
     }
 }
 
-/// X76
 #[test]
 fn payee_shows_no_payment_of_which_a_part_can_still_be_aborted() {
     let mut world = create_half_settled();
@@ -199,7 +194,6 @@ fn payee_shows_no_payment_of_which_a_part_can_still_be_aborted() {
     assert_eq!(world.count_sales(PAYMENT), 0);
 }
 
-/// X77
 #[test]
 fn refusal_of_one_part_does_not_fail_a_payment_whose_other_part_is_settled() {
     let (mut world, secrets) = create_committed_parts();
@@ -220,7 +214,6 @@ fn refusal_of_one_part_does_not_fail_a_payment_whose_other_part_is_settled() {
     assert_eq!(world.get_status(PAYMENT), Some(Status::Saved));
 }
 
-/// X78
 #[test]
 fn payer_aborts_the_rest_of_a_set_whose_first_part_timed_out() {
     let mut world = create_pending();

@@ -45,7 +45,6 @@ fn secret_within_the_grace_period_is_paid_and_after_it_refused() {
     }
 }
 
-/// X68
 #[test]
 fn recovered_lock_never_times_out() {
     let mut world = create_settling();
@@ -66,7 +65,6 @@ fn recovered_lock_never_times_out() {
     assert_eq!(world.assert_heals(), PAID);
 }
 
-/// X69
 #[test]
 fn timed_out_lock_holds_its_invoice_until_the_release_is_countersigned() {
     let (payee, second_payer) = (1, 2);
@@ -92,7 +90,6 @@ fn timed_out_lock_holds_its_invoice_until_the_release_is_countersigned() {
     assert_eq!(world.assert_heals(), [-10, 10, 0]);
 }
 
-/// X70
 #[test]
 fn restored_settlement_of_an_aborted_lock_is_not_shown_as_paid() {
     let mut world = create_settling();
@@ -108,7 +105,6 @@ fn restored_settlement_of_an_aborted_lock_is_not_shown_as_paid() {
     assert_eq!(world.count_sales(PAYMENT), 0);
 }
 
-/// X71
 #[test]
 fn restored_payee_refuses_an_attempt_whose_lock_is_gone() {
     let mut world = create_settling();

@@ -75,7 +75,7 @@ fn restored_home_has_lost_payments_that_cancel_out() {
     assert_eq!(close_in_absence(create_cancelling_payments(), 0, World::restore_files), Lost);
 }
 
-/// A known issue (`journal/bugs/close-without-ranks.md`).
+/// A limit of the promises (`journal/bugs/close-without-ranks.md`).
 #[test]
 #[should_panic(expected = "the rollback is not detected")]
 fn rolled_back_store_has_lost_payments_that_cancel_out() {

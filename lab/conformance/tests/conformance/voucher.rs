@@ -55,7 +55,6 @@ pub fn assert_saved(world: &mut World, payment: usize, expected_gains: &[i64]) {
     assert_eq!((world.get_status(payment), world.count_sales(payment)), (Some(Status::Saved), 1));
 }
 
-/// X44
 #[test]
 fn funder_needs_no_resume() {
     let mut world = create_open(3);
@@ -68,7 +67,6 @@ fn funder_needs_no_resume() {
     assert_saved(&mut world, payment, &[-1, 0, 1]);
 }
 
-/// X45
 #[test]
 fn commit_with_a_wrong_total_is_not_paid() {
     for (amounts, expected) in [([2, 1], 0), ([1, 2], 0), ([0, 0], 0), ([11, 11], 0), ([2, 2], 2)] {
@@ -79,7 +77,6 @@ fn commit_with_a_wrong_total_is_not_paid() {
     }
 }
 
-/// X46
 #[test]
 fn only_one_of_two_commits_on_one_total_is_paid() {
     let mut world = create_open(3);
@@ -93,7 +90,6 @@ fn only_one_of_two_commits_on_one_total_is_paid() {
     assert_eq!(world.get_status(1), Some(Status::Failed));
 }
 
-/// X47
 #[test]
 fn second_voucher_waits_for_the_first() {
     let mut world = create_open(3);
@@ -109,7 +105,6 @@ fn second_voucher_waits_for_the_first() {
     assert_saved(&mut world, 1, &[-3, 0, 3]);
 }
 
-/// X48 and X49
 #[test]
 fn close_request_carries_the_commit_or_the_claim() {
     for has_receipt in [false, true] {
@@ -127,7 +122,6 @@ fn close_request_carries_the_commit_or_the_claim() {
     }
 }
 
-/// X50
 #[test]
 fn closing_aborts_the_offer() {
     let mut world = create_open(3);
@@ -139,7 +133,6 @@ fn closing_aborts_the_offer() {
     assert!(!world.was_shown(0, Status::Committed));
 }
 
-/// X51
 #[test]
 fn commit_after_a_close_request_is_refused() {
     let mut world = create_open(3);
@@ -154,7 +147,6 @@ fn commit_after_a_close_request_is_refused() {
     assert_eq!((world.get_status(0), world.count_sales(0)), (Some(Status::Failed), 0));
 }
 
-/// X52
 #[test]
 fn commit_of_a_closed_payment_is_refused() {
     let mut world = create_open(3);
@@ -167,7 +159,6 @@ fn commit_of_a_closed_payment_is_refused() {
     assert_eq!(world.assert_heals(), [0; 3]);
 }
 
-/// X53
 #[test]
 fn wiped_beneficiary_pays_a_repeated_commit_after_the_earlier_claim() {
     let mut world = create_open(3);
@@ -180,7 +171,6 @@ fn wiped_beneficiary_pays_a_repeated_commit_after_the_earlier_claim() {
     assert_saved(&mut world, 1, &[-3, 0, 3]);
 }
 
-/// X54
 #[test]
 fn wiped_beneficiary_refuses_nothing_before_its_resume() {
     let mut world = create_open(3);
@@ -194,7 +184,6 @@ fn wiped_beneficiary_refuses_nothing_before_its_resume() {
     assert_saved(&mut world, 0, &[-1, 0, 1]);
 }
 
-/// X55
 #[test]
 fn commit_on_a_restored_backup_fails_once_another_has_its_total() {
     let mut world = create_open(3);
@@ -210,7 +199,6 @@ fn commit_on_a_restored_backup_fails_once_another_has_its_total() {
     assert_saved(&mut world, 1, &[-2, 0, 2]);
 }
 
-/// X56
 #[test]
 fn refusal_fails_nothing_while_the_lock_is_open() {
     let mut world = create_open(3);
@@ -227,7 +215,6 @@ fn refusal_fails_nothing_while_the_lock_is_open() {
     assert!(!world.was_shown(0, Status::Failed));
 }
 
-/// X57
 #[test]
 fn wiped_beneficiary_releases_no_lock_that_it_does_not_want() {
     let mut world = create_open(3);
@@ -244,7 +231,6 @@ fn wiped_beneficiary_releases_no_lock_that_it_does_not_want() {
     assert_saved(&mut world, 0, &[-1, 0, 1]);
 }
 
-/// X58
 #[test]
 fn backup_that_declined_the_lock_does_not_end_it() {
     let mut world = World::new(&Setup::build_line(3));
@@ -266,7 +252,6 @@ fn backup_that_declined_the_lock_does_not_end_it() {
     assert_saved(&mut world, 0, &[-1, 0, 1]);
 }
 
-/// X60
 #[test]
 fn funder_keeps_its_claim_after_its_first_hop_has_ended() {
     let mut world = create_open(3);
@@ -281,7 +266,6 @@ fn funder_keeps_its_claim_after_its_first_hop_has_ended() {
     assert_eq!(world.assert_heals(), [0, -1, 1]);
 }
 
-/// X63
 #[test]
 fn voucher_has_no_grace_period() {
     let mut world = create_open(3);
@@ -294,7 +278,6 @@ fn voucher_has_no_grace_period() {
     assert_saved(&mut world, 0, &[-1, 0, 1]);
 }
 
-/// X64
 #[test]
 fn old_offer_does_not_free_the_invoice_of_a_commit() {
     let mut world = create_open(4);
@@ -331,7 +314,6 @@ fn abandoned_voucher_does_not_fail_the_next_payment_of_its_invoice() {
     assert_saved(&mut world, payment, &[-1, 0, 1]);
 }
 
-/// X65
 #[test]
 fn payment_is_paid_by_a_route_or_by_a_delayed_commit() {
     let mut world = create_open(3);
@@ -353,7 +335,6 @@ fn payment_is_paid_by_a_route_or_by_a_delayed_commit() {
     assert_saved(&mut world, 0, &[-2, 1, 1]);
 }
 
-/// X79
 #[test]
 fn rejected_copy_of_an_offer_does_not_refuse_its_commit() {
     for lose_disk in [World::reboot, World::wipe] {
