@@ -14,6 +14,7 @@
 - [Computing the bound](omniscient-bound.md)
 - [What else fills the links in a burst](overload-traffic.md)
 - [One payer with a thousand payments](payer-bursts.md)
+- [Real processes against the simulator, with a worker's power loss](processes-against-simulator.md)
 - [Radio bytes per payment, and the town's capacity](radio-capacity.md)
 - [Measurements of release 0.3.0](release-measurements.md)
 - [1,000 reservations at once](reservation-bursts.md)

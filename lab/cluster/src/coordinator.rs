@@ -26,8 +26,8 @@ use crate::worker::{Directories, Worker, lock_directory, remove_path};
 const HUB_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// The time that `Start` has to reach every process.
 const START_DELAY_US: u64 = SECOND_US / 2;
-/// How long a worker may be unreachable when the run needs its answer.
-const WORKER_TIMEOUT: Duration = Duration::from_secs(300);
+/// How long a worker or the ledger may be unreachable when the run needs its answer.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(300);
 /// After this long without an answer, a request is sent again.
 const CALL_TIMEOUT: Duration = Duration::from_secs(120);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
@@ -67,7 +67,7 @@ pub(crate) struct Workers {
     pub addresses: Vec<String>,
 }
 
-/// Calls the worker at `address` until it answers or [`WORKER_TIMEOUT`] has passed.
+/// Calls the worker at `address` until it answers or [`RETRY_TIMEOUT`] has passed.
 async fn call_with_retries<T: DeserializeOwned>(address: &str, request: &Request) -> Result<T> {
     let call = || async {
         let result = timeout(CALL_TIMEOUT, call_worker(address, request)).await;
@@ -84,8 +84,11 @@ async fn prepare_worker(address: &str, request: &Request) -> Result<()> {
     }
 }
 
-async fn retry_call<T, F: Future<Output = Result<T>>>(call: impl Fn() -> F) -> Result<T> {
-    let deadline = Instant::now() + WORKER_TIMEOUT;
+/// Repeats `call` after an error other than a worker's refusal, until [`RETRY_TIMEOUT`] has passed.
+pub(crate) async fn retry_call<T, F: Future<Output = Result<T>>>(
+    call: impl Fn() -> F,
+) -> Result<T> {
+    let deadline = Instant::now() + RETRY_TIMEOUT;
     loop {
         match call().await {
             Err(error) if !error.is::<Refusal>() && Instant::now() < deadline => {

@@ -20,6 +20,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use crate::child::{Process, build_command, describe_log};
+use crate::coordinator::retry_call;
 
 const SYNC_CONCURRENCY: usize = 16;
 
@@ -141,12 +142,13 @@ impl Ledger {
         lists.context("cannot open the scenario's channels")
     }
 
-    /// Returns a record of what the ledger paid for each closed channel.
+    /// Returns a record of what the ledger paid for each closed channel. It outlasts the elections of a
+    /// busy machine's replicas.
     pub async fn list_payouts(&self) -> Result<Vec<Entry>> {
         let mut plans = self.town.channels.clone();
         plans.sort_by_key(|plan| plan.nodes[0]);
         let groups = plans.chunk_by(|left, right| left.nodes[0] == right.nodes[0]);
-        let reads = stream::iter(groups).map(|plans| self.read_payouts(plans));
+        let reads = stream::iter(groups).map(|plans| retry_call(|| self.read_payouts(plans)));
         reads.buffered(SYNC_CONCURRENCY).try_concat().await
     }
 

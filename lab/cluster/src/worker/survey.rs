@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use futures_util::{StreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use meshpay_daemon::ClientError;
 use meshpay_history::{Entry, Time};
 use meshpay_protocol::NodeKey;
@@ -78,21 +78,19 @@ impl Site {
     /// is not final.
     pub(super) async fn close_reservations(&self, nodes: &Range<NodeId>) -> Vec<(NodeId, NodeKey)> {
         let lists = self.survey_nodes(CONCURRENCY, |node| async move {
-            let mut peers = Vec::new();
             if !nodes.contains(&node.id) {
-                return Ok(peers);
+                return Ok(Vec::new());
             }
-            for reservation in node.client.list_reservations().await? {
-                match reservation.phase {
-                    ReservationPhase::Closed | ReservationPhase::Failed => continue,
-                    ReservationPhase::Closing => {}
-                    ReservationPhase::Opening | ReservationPhase::Open => {
-                        node.client.close_reservation(reservation.id).await?;
-                    }
-                }
-                peers.push((node.id, reservation.peer_key));
-            }
-            Ok(peers)
+            let mut reservations = node.client.list_reservations().await?;
+            reservations.retain(|it| {
+                !matches!(it.phase, ReservationPhase::Closed | ReservationPhase::Failed)
+            });
+            let open = reservations.iter().filter(|it| it.phase != ReservationPhase::Closing);
+            let (ids, client) = (Vec::from_iter(open.map(|it| it.id)), &node.client);
+            let close = |id| async move { client.close_reservation(id).await.map(drop) };
+            // Concurrent requests share a commit. A vendor has hundreds of reservations.
+            stream::iter(ids).map(Ok).try_for_each_concurrent(CONCURRENCY, close).await?;
+            Ok(Vec::from_iter(reservations.iter().map(|it| (node.id, it.peer_key))))
         });
         lists.await.into_values().flatten().collect()
     }

@@ -1,0 +1,64 @@
+# Real processes against the simulator, with a worker's power loss
+
+[The last run of 6,300 processes](where-the-time-goes.md#with-hubs-idle-phones-and-leaves) was 4.4 points below the simulator, started 328,000 reservations against 188,000,
+and had 33 late exchanges at the start of its drain. This entry prepares the next one on smaller towns.
+
+All runs here shared 32 cores with other work, at a load of 50 to 300. The emulator's median lag was 3 to 7 ms. Each figure is one run, and 130 payments resolve 0.8 points.
+
+## What the runner did differently
+
+| difference | change | effect |
+| --- | --- | --- |
+| It froze a suspended phone without reporting the screen, so the phone relayed whenever it was awake. | Both runners build the report with `AppState`. | See the next table. |
+| The nodes get their links 4 ms apart, and each wallet prepared as soon as it had one. At 6,300 nodes, the first ones prepared 25 s before the last payees could be reached. | Wallets prepare after the last node has joined, in the same order. | Not measured: at 315 nodes the joins take 1.3 s. |
+| With `--until`, a fault's record outlasted the storm, which excused its node in the drain. | The record ends with the storm, as in the simulator. | The check is stricter. |
+
+`storm --seed 301 --node-count 315 --pre-storm-s 120`, cut to 600 s of the peak:
+
+| | counter payments on time, % | median and p99 of the receipt, s | reservations started | paid by a voucher; by a hub |
+| --- | --- | --- | --- | --- |
+| simulator | 92.3 | 0.36, 4.8 | 5,474 | 49; 25 |
+| simulator, `--seed 2` | 90.8 | | 5,521 | 46; 19 |
+| processes, frozen only | 89.2 | 0.76, 11.4 | 5,198 | 45; 23 |
+| processes, with the screen | 90.0 | 0.81, 6.1 | 4,308 | 46; 23 |
+
+The gain at the counter is within the noise. Remote payments rose from 28.9% to the simulator's 33.3%. No run broke a promise.
+
+**The guess that the screen explains the reservations was wrong.** All but 20 of the simulator's start before the storm, when no phone sleeps. At this size the processes start no more than the simulator,
+and fewer when they lack CPU. The joins and the different commits remain as explanations of the 328,000.
+
+**The rest of the gap.** Five payments differ between the first and the last row. Four were on time only in the simulator, by a voucher or a hub, and one only on processes, by a hub.
+Every step on processes took about twice as long, also the first attempt (0.11 against 0.05 s), which needs no radio. No difference in the daemon was found.
+
+**A preparation needs CPU before the storm.** 630 processes of a debug build, at a load of up to 665, still started 43 reservations a second when their 180 s ended. They had 69.0% of 87 payments on time, and the simulator 78.2%.
+The simulator had paid seven of the eight that differ by a voucher or a hub.
+
+## A worker's power loss
+
+315 nodes on six workers, with `--seed 302 --payments-per-hour 4000`, for 420 s. One worker got SIGKILL, which keeps unsynced writes, and its 52 nodes were off from 151.7 until at most 212.7 s.
+`replay_power_loss.py` gave the simulator the same reboots, and `compare_periods.py` printed the figures. The drain and the close took 118 s, and all promises held.
+
+| period | payments | on time, %: simulator, processes | median, s | p99, s |
+| --- | --- | --- | --- | --- |
+| before | 77 | 93.5, 94.8 | 0.46, 0.98 | 5.1, 4.8 |
+| during | 53 | 20.8, 20.8 | 0.42, 0.77 | 3.0, 3.6 |
+| the next 60 s | 51 | 92.2, 94.1 | 0.57, 1.19 | 5.1, 3.8 |
+| later | 123 | 90.2, 86.2 | 0.52, 0.90 | 5.5, 9.7 |
+| all | 304 | 79.3, 78.3 | 0.49, 0.98 | 5.1, 6.6 |
+
+## The drain of a large town
+
+At 315 nodes the drain started 1,700 contacts, at times only 20 a second, because the emulator's lag always looked like saturation. A town of 6,300 would need 34,000, and up to half an hour.
+The changes were not measured one by one, and none at full size.
+
+| cause | change |
+| --- | --- |
+| The first contacts started while every sleeping phone woke and every flat one booted. That is the likely cause of the 33 late exchanges. | Every node must first answer a request, and the first batch also waits for capacity. |
+| Automatic reservations stayed on until all channels had contacts, and for good in a wallet with none open. | That first request turns them off. |
+| All reservations closed at once, each with a contact. | They close for 32 nodes at a time, and one pass starts about 2,000 contacts at most. |
+| A batch waited for up to 5 s. | All waits together are limited to 60 s plus 0.4 s a batch. |
+| Each saved remote payment prolonged the drain by 30 s. | It does so only for 120 s. |
+| A vendor's reservations closed one commit after another. In the town of 630, a batch of nodes took about 4 s. | A node gets up to 32 requests at once. |
+| That run then lost its results: the starved replicas had no leader when the coordinator read the payouts. | The read is repeated for up to 5 minutes. |
+
+**Tests.** `tests/cluster/main.rs` covers the screen, the switch and the fault's record. The limits of the drain and the repeated read have no test.
