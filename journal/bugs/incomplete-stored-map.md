@@ -21,7 +21,7 @@ The ten earlier variants on the virtual clock had passed. A test network gives e
 | `kiosks_that_boot_with_the_maps_of_different_towns_learn_each_other` | lack the neighbor |
 | `kiosk_learns_a_kiosk_that_only_its_own_stored_map_lacks_in_a_boot_of_the_town` | one lacks a distant kiosk |
 
-All three failed before the fix.
+All three failed before the fix. With it, the test with 200 residents passed in four of four runs.
 
 **Not built.** A kiosk that boots late in that minute can still miss the record of a new distant kiosk until the next summary. A resolver delivered its packets to that kiosk in a test.
 Asking for the whole map whenever a record has an edge to an unknown kiosk would close that gap, but one new kiosk could then cause whole summaries on every edge of a booting town.

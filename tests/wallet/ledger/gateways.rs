@@ -44,7 +44,7 @@ fn new_wallet_without_a_ledger_address_opens_a_channel_through_its_neighbor() {
 }
 
 #[test]
-fn command_is_queued_between_two_windows() {
+fn command_is_queued_between_two_windows_and_survives_a_restart() {
     let mut network = Network::start(2, &[]);
     network.start_ledger();
     network.run_ledger_command(&["fund", &network.nodes[0].get_address(), "30.00"]);
@@ -56,6 +56,8 @@ fn command_is_queued_between_two_windows() {
 
     let open = ["channel", "open", &network.nodes[1].get_address(), "20.00", "--json"];
     assert_eq!(network.nodes[0].run(&open).expect_code(4).parse_json()["error"]["code"], "queued");
+    network.nodes[0].kill();
+    network.nodes[0].start();
     assert_eq!(find_phases(&network.nodes[0].run_json(&["channel", "list"])), ["queued"]);
     network.start_ledger();
     wait_until("the channel is open", || {
