@@ -111,4 +111,5 @@ With both corrected, two towns of 105 nodes kept all promises over four days. No
 
 - **Each step takes a window.** A phone is rarely awake during one, so its request waits at the gateway, and a close needs the requests of both ends. In the town of 105 nodes, 1 to 4 phones a day got their kiosk channel, and 23 in ten days.
 - **A new channel has no room for wages** until its owner has spent from it, because the kiosk deposits nothing.
-- **The switch is off,** and only in `config.toml`. A close also takes the channel from a peer that has not chosen it. Nobody has tried to break it on real processes, and the fault search does not set it.
+- **The switch is off,** and only in `config.toml`. A close also takes the channel from a peer that has not chosen it. An independent test later found that [a false kiosk could attract the money](../bugs/deposits-with-strangers.md).
+  With `--set refills.pool_funds=true`, 64 seeds of the fault search from 10,000,000,000 passed at 7b0c8685, with 14,708 faults.

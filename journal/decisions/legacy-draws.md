@@ -39,6 +39,9 @@ A lock whose days may be brought forward is now asked for from 14 days before it
 - A throwaway sweep ran 1,800 partitions: either last hop the later one, by 1, 6 or 14 days, with no, one or both resumes, and random days of the syncs. All were paid whole.
 - The fault search runs the old ids with `--set experiments.defect=legacy_reservations`. Its towns last minutes, so their expiries never differ by days, and it cannot show the loss itself.
 
-The tests make such a voucher with the defect `LegacyReservations`, which the nodes lose at a reboot. No test has a store of the real 0.4 with such a commit.
+The tests make such a voucher with the defect `LegacyReservations`, which the nodes lose at a reboot. No test of the project has a store of the real 0.4 with such a commit.
+
+An independent test made such stores once, with real processes of 0.4. It cut off the receipt, upgraded, erased the vendor's store, and let the nodes reach only the ledger for 150 days.
+The vendor got its 15.00 in all six runs, with expiries 2 to 13 days apart and syncs every 19 to 29 days. Without V16f it got nothing in one of two runs.
 
 **Wrong guess.** `legacy-draws` passed with `NoDrawLead`. In its absences the offerer always syncs after the vendor's close, and so consents without the rule. In `legacy-filed-draws` the vendor needs the early filing to know the lock at all.

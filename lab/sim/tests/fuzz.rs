@@ -102,6 +102,20 @@ fn promises_hold_after_restores_from_the_phrase_alone() {
 }
 
 #[test]
+#[ignore = "slow"]
+fn promises_hold_if_phones_pool_their_funds() {
+    let start = meshpay_sim::fuzz::GATEWAY_SEEDS.start;
+    let [default_count, pooling_count] = [false, true].map(|is_enabled| {
+        let setting = format!("refills.pool_funds={is_enabled}").parse().unwrap();
+        let summary = search_seeds(start..start + 16, &[setting], 2, |_| {}).unwrap();
+        assert!(summary.failures.is_empty(), "{:?}", summary.failures);
+        summary.coverage.sum_counts("forced close")
+    });
+    // The history records a pooling close as a forced one.
+    assert!(pooling_count > default_count, "{pooling_count} closes, {default_count} by default");
+}
+
+#[test]
 fn promises_hold_in_towns_with_private_channels() {
     let start = meshpay_sim::fuzz::PRIVATE_CHANNEL_SEEDS.start;
     let summary = search_seeds(start..start + 16, &[], 2, |_| {}).unwrap();

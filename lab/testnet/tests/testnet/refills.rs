@@ -54,8 +54,8 @@ fn peer_that_is_away_during_a_refill_can_be_paid_from_it_on_its_return() {
     network.pay_invoice(0, 2, LARGE_CENTS);
 }
 
-#[test]
-fn refill_toward_a_restored_peer_is_payable_only_after_its_first_direct_sync() {
+/// Starts a pair in which node 0 withholds a refill, since node 1 has only its key (D3b).
+fn start_with_withheld_refill() -> TestNetwork {
     let mut network = Setup::create_line(2).start();
     let channel_list = ChannelList { is_restored: true, ..ChannelList::default() };
     let disk = Disk { store: MemoryStore::default(), channel_list };
@@ -63,6 +63,21 @@ fn refill_toward_a_restored_peer_is_payable_only_after_its_first_direct_sync() {
     network.wait_until("the peer has its channel", |it| !it.list_channels(1).is_empty());
     refill_channel(&mut network, [0, 1]);
     network.advance_time(Duration::from_secs(10));
+    network
+}
+
+#[test]
+#[should_panic(expected = "the withheld refill counts as ready to pay")]
+fn withheld_refill_is_not_ready_to_pay() {
+    let funds = start_with_withheld_refill().probe_funds(0);
+    let unavailable = [funds.closing, funds.out_of_reach, funds.private].into_iter().sum();
+    let ready = funds.balance.saturating_sub(unavailable);
+    assert_eq!(ready.0, DEPOSIT_CENTS, "the withheld refill counts as ready to pay");
+}
+
+#[test]
+fn refill_toward_a_restored_peer_is_payable_only_after_its_first_direct_sync() {
+    let mut network = start_with_withheld_refill();
     let funds = network.probe_funds(0);
     assert_eq!(funds.balance.0, 7 * DEPOSIT_CENTS);
     assert!(funds.max_payable.0 <= DEPOSIT_CENTS, "{funds:?}");
