@@ -18,6 +18,6 @@ until 30 days after the claim expiry, by when the ledger has ended the next hop 
 The first version still closed her channel when she had spent anything: the relay learned the claim from the ledger on day 90, and
 L4 counted it as not countersigned in the same visit.
 
-**What that cost the relay.** X66 wipes a relay at the claim expiry while its upstream peer stays silent for good. L4's close had left a copy
+**What that cost the relay.** The test `late_claim_pays_both_hops_although_the_relay_is_wiped` wipes a relay at the claim expiry while its upstream peer stays silent for good. L4's close had left a copy
 of that channel at the ledger; without it the relay lost the claim. The test was first changed to let the peer answer, which was wrong. The relay
-now files the channel's state where L4 would have closed it, once per boot and lock, and X66 is as it was.
+now files the channel's state where L4 would have closed it, once per boot and lock, and that test is as it was.

@@ -4,7 +4,7 @@
 
 A payee could show "paid" and send the receipt as soon as it has the secret. At that moment only its own disk
 knows of the settlement. If that disk is lost, and a dishonest payer then sends an abort, the payee releases the
-lock after it has handed over the goods (regression case X20).
+lock after it has handed over the goods (`paid_survives_a_wipe_and_a_dishonest_abort`).
 
 Rule P10 makes the payee wait until the last hop has countersigned, so that a second disk holds the settlement.
 That costs one round trip on the last channel.
@@ -27,11 +27,11 @@ it delays a fifth of the receipts past the deadline.
 
 ## Cheaper rules, by reasoning only
 
-| rule | why it fails X20 |
+| rule | why it fails that test |
 | --- | --- |
 | The payer is the second copy, by holding the receipt. | The payer is the dishonest party. |
 | Any radio neighbor stores the proof. | A payee with an empty disk does not know which neighbor to ask, and cannot wait for all of them before it honours an abort. |
-| A payee never releases a recovered lock. | It passes X20's first step, but has lost the secret, so the ledger refunds the lock at its claim expiry. Every aborted attempt across a reboot would also stay locked for 90 days. |
+| A payee never releases a recovered lock. | It passes the test's first step, but has lost the secret, so the ledger refunds the lock at its claim expiry. Every aborted attempt across a reboot would also stay locked for 90 days. |
 | The receipt goes out at once, and only "paid" waits. | A receipt would then exist for a payment that can still be refunded, which breaks promise 1. A counter payment needs both, so it would gain nothing. |
 
 P10 stays on.

@@ -25,7 +25,7 @@ change. The earlier models had neither a ledger nor amounts.
 **Two details that the first sketch got wrong.**
 
 - Deciding by lock index ("count it if the decided state has not reached its index") revives the
-  lock of X14: an add that was never delivered, voided by a fence, and found again on a restored
+  lock of `close_from_a_backup_does_not_revive_a_fenced_lock`: an add that was never delivered, voided by a fence, and found again on a restored
   backup. The relay has refunded upstream by then. Declarations therefore count per *version*, and
   any list that the peer holds for that version replaces them.
   `close_from_a_backup_does_not_revive_a_fenced_lock` pins this.

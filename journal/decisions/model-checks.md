@@ -46,4 +46,4 @@ seen to fail before the fix, except for the address collision and the free propo
   every hop, after a wipe and a late dispute had kept the secret from its lock for 87 days. That
   follows from the fix above, and the description of `committed` now names the 60-day limit.
 - Since every resume carries a fence, two different states of *equal* version (the second half of C3)
-  no longer arise in the X15 test. A second test reaches that code with the fence turned off.
+  no longer arise in `end_that_signed_two_lists_adopts_the_other_copy`. A second test reaches that code with the fence turned off.

@@ -10,14 +10,14 @@ receive nothing, its invoice stayed taken, and on day 60 the kiosks closed their
 | option | result |
 | --- | --- |
 | Relays refund at the deadline. | Loses money: the model check finds it as `RefundOnClock`. |
-| The payee times out every lock. | After a disk loss it may release a lock whose receipt it has given away (X68). |
+| The payee times out every lock. | After a disk loss it may release a lock whose receipt it has given away (`recovered_lock_never_times_out`). |
 | The payee times out only locks that arrived in this boot. | Chosen. It knows that it signed no receipt for those. |
 
 The cost is that `committed` is no longer unconditional, and that a payee's reboot within the grace period brings the
 old freeze back. The grace period is in the sealed payload and not in the terms hash, so receipts keep their format.
 
 A timed-out lock holds its invoice until the release is countersigned. Otherwise a second wallet pays, the payee loses
-its disk, and the first secret arrives (X69). An aborted lock needs no such hold, since its payer never commits.
+its disk, and the first secret arrives (`timed_out_lock_holds_its_invoice_until_the_release_is_countersigned`). An aborted lock needs no such hold, since its payer never commits.
 
 ## Receipts for recovered locks
 
@@ -34,5 +34,5 @@ visit may be the last in time. What remains of the case is a stated limit.
 
 ## Checks
 
-The models `payee-timeout` and `invoice-after-timeout`, and X68 to X71. Two older cases delayed a secret for weeks and
+The models `payee-timeout` and `invoice-after-timeout`, and four cases in the conformance tests' `timeout.rs`. Two older cases delayed a secret for weeks and
 expected it to be paid; their payee now reboots first, which keeps the lock.

@@ -13,7 +13,7 @@ channel allowed. "Can send" showed one channel and ignored the fee, so paying ex
 | The open parts never exceed the amount. | Surplus parts as hedges, with a subset sum at the commit. | Surplus needs spare funds, which a payer that has to split rarely has. The cost: a part at a silent relay is not replaced. |
 | "Paid" needs countersigned settlements for the whole amount, seen by this store. | Trusting the payer's receipt for the parts that are gone. | With three parts and a lost disk, a dishonest payer could abort one and present another's receipt. The cost: a payee that loses its disk between two settlements gets the money but may never show it. |
 
-Reading X72 against the code showed a hole. A payee that boots from a backup queues the release that the backup
+Reading the case of `release_on_a_backup_does_not_refund_a_part_of_a_paid_set` against the code showed a hole. A payee that boots from a backup queues the release that the backup
 holds. The resume then replaced the channel's copy but left the queue, so a part of a set that a newer disk had taken
 would have been refunded. The queue is now cleared with the copy.
 
@@ -49,7 +49,7 @@ The ceiling's liquidity replay gives each payment one route, so a run that split
 
 ## Checks
 
-Ten models cover the rules, and X72 to X78 are tests. The largest searches so far had no violation:
+Ten models cover the rules, and seven cases are tests in `split.rs`. The largest searches so far had no violation:
 
 | model | faults | states |
 | --- | --- | --- |

@@ -25,4 +25,4 @@ Fees, rounding, the expiry, invoices, two locks with one condition and a race wi
   window. Reservations in the harness now last six hours.
 - A deliberate defect, refusing a commit before the last hop has resumed, broke no promise in the model `beneficiary-disk`. The
   funder fails nothing while its first hop is open (V10), and its close request carries the commit again. The refusal only
-  closes a usable virtual channel, which the test of X54 checks, so the defect was removed.
+  closes a usable virtual channel, which `wiped_beneficiary_refuses_nothing_before_its_resume` checks, so the defect was removed.

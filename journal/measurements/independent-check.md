@@ -39,7 +39,7 @@ reviewed the project.
 The fault search has at most 70 payments per town, so it could not find 9 or 11. Scenarios have one fee
 policy and close channels only after the drain, so they could not show 8 or 10.
 
-X1 to X43 each have a test that reaches its case. Those of X5 and X20 are the weakest: X21 and the
+Each of the 43 regression cases has a test that reaches it. The weakest are `bare_secret_settles_no_lock` and `paid_survives_a_wipe_and_a_dishonest_abort`: `relay_cannot_settle_before_the_payee` and the
 model `abort-after-wipe` cover what they leave out.
 
 ## Review of earlier changes to the tests
