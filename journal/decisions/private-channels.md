@@ -60,6 +60,9 @@ The router already chose no other route. The engine now refuses one, so the hist
 The models `private-channel` and `private-channel-peer` repeat a payment after an old or empty disk. The first fails with the defect `RouteOverPrivateChannel`. No dishonest party takes part, since the rule binds only the node's own locks.
 A third model, in which the peer had forced the close, was stopped at 17 GB without a violation, and is not kept.
 
+**A code review of the rule** found that the fence of a new channel (S10g) could fall on a private one. A disk image without the new channel then called its history for that payee `complete` while the private peer was away.
+The fence now prefers a public channel. If none has resumed, only the private peer or the ledger exposes such an image, and S11 keeps a repeat from paying twice.
+
 ## How a channel is marked
 
 The first version took a deposit of exactly one cent as the mark, which needed no new field. A review rejected it, since a released channel with that deposit would have silently left the routes.

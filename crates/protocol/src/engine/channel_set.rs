@@ -175,10 +175,13 @@ impl ChannelSet {
 
     /// Signs a new state on one resumed channel, so that its peer can expose a copy of the store and
     /// the channel list that lacks a later channel (S10). An unresumed channel is fenced anyway.
+    /// A public channel comes first, since the history of other payees waits for no private one (S10i).
     fn repeat_one_fence(&mut self, context: Context<'_>, new_id: ChannelId) {
-        let mut resumed = self.channels.values().filter(|it| it.is_resumed && it.accepts_locks());
-        let reachable = resumed.clone().find(|it| context.admission.is_reachable(it.peer_address));
-        if let Some(id) = reachable.or_else(|| resumed.next()).map(|channel| channel.id) {
+        let resumed = self.channels.values().filter(|it| it.is_resumed && it.accepts_locks());
+        let preferred = resumed.min_by_key(|it| {
+            (it.copy.opening.is_private, !context.admission.is_reachable(it.peer_address))
+        });
+        if let Some(id) = preferred.map(|channel| channel.id) {
             let channel = self.touch(id);
             channel.repeats_fence = true;
             let ChannelCopy { state, record, .. } = &channel.copy;

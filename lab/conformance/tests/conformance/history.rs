@@ -565,3 +565,23 @@ fn private_channel_starts_only_a_payment_or_reservation_for_its_peer() {
     assert_eq!(world.list_funding_locks(0, 1).len(), 1);
     assert_eq!(world.assert_heals(), [-7, 7, 0]);
 }
+
+/// The history of the payments to node 3 waits for no private peer, so the other peer must hold the fence.
+#[test]
+fn public_peer_exposes_an_image_that_lacks_a_channel_while_the_private_peer_is_absent() {
+    for private_peer in [1, 2] {
+        let setup = meshpay_conformance::Setup::build_graph(&[[0, 1], [0, 2], [1, 3]]);
+        let private_channels = vec![[0, private_peer]];
+        let mut world = World::new(&meshpay_conformance::Setup { private_channels, ..setup });
+        world.back_up(0);
+        world.open_channel([0, 3]);
+        world.deliver_all();
+        let payment = world.pay(&[0, 3], AMOUNT);
+        world.deliver_all();
+        assert_eq!(world.get_status(payment), Some(Status::Saved));
+        world.restore(0);
+        world.deliver_matching(|packet| !packet.involves(private_peer) && !packet.involves(3));
+        let scope = HistoryScope::Sent(Some(world.get_identity(3).key().to_address()));
+        assert_eq!(world.get_engine(0).confirm_unpaid(scope).err(), Some(Lost), "{private_peer}");
+    }
+}
