@@ -226,11 +226,16 @@ impl Town<'_> {
             if open_lock_count > 0 {
                 self.locked_channels.extend([[node, peer], [peer, node]]);
             }
+            // Only a peer that has lost the ledger's key may refuse a refill (D3b). The payout then shows it (D4).
+            let own_balance = if self.disruptions.restores_from_phrase {
+                view.get_spendable_balance()
+            } else {
+                view.own_balance
+            };
             let entry = Entry::FinalView {
                 node,
                 peer,
-                // A withheld refill is in no state, and the payout shows it (D4).
-                own_balance: view.get_spendable_balance().0,
+                own_balance: own_balance.0,
                 peer_balance: view.peer_balance.0,
                 open_lock_count,
             };
