@@ -17,7 +17,7 @@ Neither an opening nor a state names the ledger. So it may rely only on amounts 
 - S9d: the certifier has gained power, so only a channel's own peer may name it. Before, any node that had seen a certificate could sign it again.
 - S9g: an independent test found that a false certifier could still list locks of any amount in an outcome, also in a peer's statement. They must now fit into the verified total. An honest outcome whose locks need a refill that the wallet has not seen waits for the pinned key.
   Its proofs must verify too: with a junk receipt, the peer made a new invoice `paid`. The model `forged-outcome` finds the defect `TrustCertifiedOutcome`. The payouts are not bounded, so a lying peer can still put a false one into the history.
-- A test on real processes found that `balance` and the router counted a withheld refill as payable. The router and "Can pay now" no longer do. "Ready to pay" still does, since the funds have no part for it.
+- A test on real processes found that `balance` and the router counted a withheld refill as payable. Neither does now, and the funds have a part for it.
 
 **Rejected.** None of these was built.
 

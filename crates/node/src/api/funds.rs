@@ -20,6 +20,8 @@ pub struct Funds {
     pub private: Amount,
     /// The part of `balance` that is in the remaining channels whose peer is not in reach.
     pub out_of_reach: Amount,
+    /// The part of the rest of `balance` that comes from refills which their channels withhold (D3b).
+    pub withheld: Amount,
     /// The part of `private` and `out_of_reach` that is in channels that have not resumed.
     pub unconfirmed: Amount,
     /// The open locks that the node offered, those that are pending at the ledger too.
@@ -48,6 +50,14 @@ pub struct Funds {
     pub voucher_waits: Vec<Address>,
     /// The channel peers that have served another process with this node's key since they served this one.
     pub duplicate_key_reporters: Vec<Address>,
+}
+
+impl Funds {
+    /// Returns the part of `balance` that routes can spend.
+    pub fn compute_available(&self) -> Amount {
+        let unavailable = [self.closing, self.private, self.out_of_reach, self.withheld];
+        self.balance.saturating_sub(unavailable.into_iter().sum())
+    }
 }
 
 /// The money that depends on one other node.

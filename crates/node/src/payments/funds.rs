@@ -171,6 +171,7 @@ pub(crate) fn compute_funds(wallet: &WalletView) -> Funds {
         channels.iter().filter(|it| filter(it)).map(|it| it.own_balance).sum()
     };
     let usable = channels.iter().filter(|it| it.is_routable() && peers[&it.peer].is_in_reach);
+    let withheld = usable.clone().map(|it| it.deposits.withheld.min(it.own_balance)).sum();
 
     let mut inbound = Vec::from_iter(usable.clone().map(|it| it.peer_balance));
     inbound.sort_unstable();
@@ -219,6 +220,7 @@ pub(crate) fn compute_funds(wallet: &WalletView) -> Funds {
         closing: sum_balances(&|it| !it.is_usable()),
         private: sum_balances(&|it| it.is_usable() && it.is_private),
         out_of_reach: sum_balances(&|it| it.is_routable() && !peers[&it.peer].is_in_reach),
+        withheld,
         unconfirmed: sum_balances(&|it| it.phase == ChannelPhase::Resuming),
         locked: holdings.locked,
         unsettled: holdings.unsettled,

@@ -172,6 +172,8 @@ pub enum FundsState {
     Available,
     /// In open channels whose peers are not.
     OutOfReach,
+    /// In refills that the channel peers have not verified yet.
+    Withheld,
     /// In private channels, in reach or not.
     Private,
     /// In this wallet's reservations that have opened.
@@ -269,8 +271,6 @@ impl Peer {
 
 fn list_parts(funds: &api::Funds) -> Vec<FundsPart> {
     use FundsState::*;
-    let unavailable = [funds.closing, funds.out_of_reach, funds.private].into_iter().sum();
-    let available = funds.balance.saturating_sub(unavailable);
     let api::ReservedFunds { own, opening, unredeemed, relayed, .. } = funds.reserved;
     let account = funds.holdings.sum_owned().map(|_| funds.holdings.account).unwrap_or_default();
     let account_text = match funds.proposed.0 {
@@ -280,8 +280,9 @@ fn list_parts(funds: &api::Funds) -> Vec<FundsPart> {
     let has_hub = funds.peers.iter().any(|peer| peer.hub_balance.0 > 0);
     let reserved_text = if has_hub { Text::PartReservedAtHub } else { Text::PartReserved };
     let parts = [
-        (Available, available, Text::LabelAvailable, Text::PartAvailable),
+        (Available, funds.compute_available(), Text::LabelAvailable, Text::PartAvailable),
         (OutOfReach, funds.out_of_reach, Text::LabelOutOfReach, Text::PartOutOfReach),
+        (Withheld, funds.withheld, Text::LabelWithheld, Text::PartWithheld),
         (Private, funds.private, Text::LabelPrivate, Text::PartPrivate),
         (Reserved, own.saturating_sub(opening), Text::LabelReserved, reserved_text),
         (Reserving, opening, Text::LabelReserving, Text::PartReserving),
@@ -378,6 +379,7 @@ impl Funds {
                     &format!("waits for channel peer {} ({})", peer.short_address, peer.contact)
                 }
                 (FundsState::OutOfReach, _) => "waits for channel peers that are out of reach",
+                (FundsState::Withheld, _) => "is in refills that channel peers have not verified",
                 (FundsState::Private, _) => "is in private channels, which pay only their peers",
                 (FundsState::Reserved, _) => "is in your reservations",
                 (FundsState::Reserving, _) => "is in reservations that have not opened",

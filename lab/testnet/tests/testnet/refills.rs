@@ -67,12 +67,10 @@ fn start_with_withheld_refill() -> TestNetwork {
 }
 
 #[test]
-#[should_panic(expected = "the withheld refill counts as ready to pay")]
 fn withheld_refill_is_not_ready_to_pay() {
     let funds = start_with_withheld_refill().probe_funds(0);
-    let unavailable = [funds.closing, funds.out_of_reach, funds.private].into_iter().sum();
-    let ready = funds.balance.saturating_sub(unavailable);
-    assert_eq!(ready.0, DEPOSIT_CENTS, "the withheld refill counts as ready to pay");
+    assert_eq!(funds.compute_available().0, DEPOSIT_CENTS, "{funds:?}");
+    assert_eq!(funds.withheld.0, 6 * DEPOSIT_CENTS, "{funds:?}");
 }
 
 #[test]

@@ -258,6 +258,8 @@ define_texts! {
     PartAvailable => "It pays anyone whom your channel peers can reach.",
     LabelOutOfReach => "Out of reach",
     PartOutOfReach => "It can be paid again when its channel peer is in reach.",
+    LabelWithheld => "Refill not verified",
+    PartWithheld => "It can be paid once its channel peer has verified the refill.",
     LabelPrivate => "In private channels",
     PartPrivate => "Each pays only its own peer, with no kiosk in reach.",
     LabelReserved => "Reserved",
