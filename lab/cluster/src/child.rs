@@ -5,6 +5,7 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::LazyLock;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use meshpay_scenario::NodeKind;
@@ -19,6 +20,8 @@ const MAX_NICENESS: i32 = 19;
 const MAX_ACTIVE_THREADS_PER_CORE: usize = 8;
 /// A kiosk relays for many phones, so it gets 8 times a phone's weight.
 const KIOSK_NICENESS_OFFSET: i32 = -3 * NICENESS_PER_HALVING;
+/// A killed grandchild stays in its process group until `init` reaps it, which some never do.
+const GROUP_EXIT_TIMEOUT: Duration = Duration::from_secs(2);
 
 static CORE_COUNT: LazyLock<usize> =
     LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
@@ -114,6 +117,20 @@ impl Process {
     pub fn send_signal(&mut self, signal: Signal) {
         if self.poll_exit().is_none() {
             let _ = rustix::process::kill_process(Pid::from_child(&self.0), signal);
+        }
+    }
+
+    /// Kills the child with its process group, and waits up to [`GROUP_EXIT_TIMEOUT`] for the members.
+    pub fn kill_group(&mut self) {
+        let (group, deadline) = (Pid::from_child(&self.0), Instant::now() + GROUP_EXIT_TIMEOUT);
+        if self.poll_exit().is_none() {
+            let _ = rustix::process::kill_process_group(group, Signal::KILL);
+            let _ = self.0.wait();
+            while rustix::process::test_kill_process_group(group).is_ok()
+                && Instant::now() < deadline
+            {
+                std::thread::sleep(Duration::from_millis(5));
+            }
         }
     }
 

@@ -101,11 +101,18 @@ impl Emulator {
 }
 
 pub(crate) struct Ledger {
-    _service: Service,
+    service: Service,
     pub addresses: Vec<SocketAddr>,
     pub town: Town,
     pub client: Client,
     operator: Identity,
+}
+
+impl Drop for Ledger {
+    fn drop(&mut self) {
+        // The replicas are the children of the service, and would notice its end only later.
+        self.service.process.kill_group();
+    }
 }
 
 impl Ledger {
@@ -123,13 +130,7 @@ impl Ledger {
         let Ready { addresses } = service.read_line().await.context("ledger")?;
         let client =
             Client::new(Vec::from_iter(addresses.iter().map(ToString::to_string)).join(","));
-        Ok(Self {
-            _service: service,
-            addresses,
-            town: build_town(scenario, seed),
-            client,
-            operator,
-        })
+        Ok(Self { service, addresses, town: build_town(scenario, seed), client, operator })
     }
 
     /// Funds the accounts of `scenario`, opens its channels, and returns each node's channel list.
