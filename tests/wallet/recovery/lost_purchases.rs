@@ -25,11 +25,16 @@ pub fn lose_purchase(
     let mut network = Network::start(node_count, channels);
     network.nodes[0].run_json(&["reservation", "automatic", "off"]);
     let id = get_text(&network.pay_invoice(0, 2, amount)["id"]);
-    // A channel's last state would return the purchase.
+    // A channel's last state would return the purchase, or the sale of 0.01 that follows it.
+    // `--max-fee=0` keeps a hedged attempt from taking other channels.
+    let pay_directly = |payer: usize, payee: usize| {
+        let (_, invoice) = network.nodes[payee].create_invoice("0.01", "");
+        network.nodes[payer].run_json(&["pay", &invoice, "--max-fee=0"]);
+    };
     for &[_, peer] in channels.iter().filter(|ends| ends[0] == 0) {
-        network.pay_invoice(peer, 0, "0.01");
+        pay_directly(peer, 0);
         network.wait_until_idle();
-        network.pay_invoice(0, peer, "0.01");
+        pay_directly(0, peer);
     }
     network.wait_until_idle();
     wipe_store(&mut network.nodes[0]);
