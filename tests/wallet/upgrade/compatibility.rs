@@ -22,8 +22,10 @@ pub const VERSION_1_LOST: &[u8] = include_bytes!("releases/version-1-lost.tar.gz
 const VERSION_2: &[u8] = include_bytes!("releases/version-2.tar.gz");
 const VERSION_3: &[u8] = include_bytes!("releases/version-3.tar.gz");
 const VERSION_4: &[u8] = include_bytes!("releases/version-4.tar.gz");
+const VERSION_2_PARTS: &[u8] = include_bytes!("releases/version-2-parts.tar.gz");
+const VERSION_3_PARTS: &[u8] = include_bytes!("releases/version-3-parts.tar.gz");
 const VERSION_4_PARTS: &[u8] = include_bytes!("releases/version-4-parts.tar.gz");
-/// The stored status, the payer and the payee of each payment of [`VERSION_4_PARTS`].
+/// The stored status, the payer and the payee of each payment in the archives with open parts.
 const SPLIT_PAYMENTS: [(&str, usize, usize); 2] = [("committed", 0, 2), ("saved", 3, 4)];
 const ARCHIVE_IP: &str = "127.77.77.77";
 const NODE_COUNT: usize = 5;
@@ -346,8 +348,22 @@ fn assert_town_with_proposal_pays_out(archive: &[u8]) {
 }
 
 #[test]
+fn town_of_version_2_finishes_the_open_parts_of_its_split_payments() {
+    assert_open_parts_finish(VERSION_2_PARTS);
+}
+
+#[test]
+fn town_of_version_3_finishes_the_open_parts_of_its_split_payments() {
+    assert_open_parts_finish(VERSION_3_PARTS);
+}
+
+#[test]
 fn town_of_version_4_finishes_the_open_parts_of_its_split_payments() {
-    let (mut network, manifest) = unpack_town(VERSION_4_PARTS);
+    assert_open_parts_finish(VERSION_4_PARTS);
+}
+
+fn assert_open_parts_finish(archive: &[u8]) {
+    let (mut network, manifest) = unpack_town(archive);
     for (status, payer, _) in SPLIT_PAYMENTS {
         let node = &mut network.nodes[payer];
         node.start();
@@ -360,9 +376,23 @@ fn town_of_version_4_finishes_the_open_parts_of_its_split_payments() {
 }
 
 #[test]
+fn open_parts_of_version_2_are_paid_although_the_payees_or_the_relay_lose_their_stores() {
+    assert_open_parts_survive_lost_stores(VERSION_2_PARTS);
+}
+
+#[test]
+fn open_parts_of_version_3_are_paid_although_the_payees_or_the_relay_lose_their_stores() {
+    assert_open_parts_survive_lost_stores(VERSION_3_PARTS);
+}
+
+#[test]
 fn open_parts_of_version_4_are_paid_although_the_payees_or_the_relay_lose_their_stores() {
+    assert_open_parts_survive_lost_stores(VERSION_4_PARTS);
+}
+
+fn assert_open_parts_survive_lost_stores(archive: &[u8]) {
     for wiped_indices in [&[2, 4][..], &[1]] {
-        let (mut network, manifest) = unpack_town(VERSION_4_PARTS);
+        let (mut network, manifest) = unpack_town(archive);
         for &index in wiped_indices {
             fs::remove_dir_all(network.nodes[index].home.get_data_directory()).unwrap();
         }
@@ -372,7 +402,7 @@ fn open_parts_of_version_4_are_paid_although_the_payees_or_the_relay_lose_their_
     }
 }
 
-/// Waits until both payments of [`VERSION_4_PARTS`] are paid, and checks each account after the closes.
+/// Waits until the [`SPLIT_PAYMENTS`] are paid, and checks each account after the closes.
 fn assert_parts_are_paid(network: &Network, manifest: &Value) {
     for (name, payer, payee) in SPLIT_PAYMENTS {
         let payment = &manifest["payments"][name];

@@ -4,7 +4,7 @@
 Usage: generate.py N MESHPAY, where MESHPAY is a build of commit e099bb6 for format version 1, of
 cdf1f41 for version 2, of a627776 for version 3, or of 79fe7d01 for version 4. Needs libfaketime.
 An archive is never regenerated; this script records how each was made. N may also be 1-lost,
-3-unused or 4-parts.
+3-unused, 2-parts, 3-parts or 4-parts.
 """
 
 import glob
@@ -24,7 +24,7 @@ NAME = sys.argv[1]
 VERSION = int(NAME.partition("-")[0])
 CHANNELS = [(0, 1), (1, 2), (2, 3), (1, 4)]
 LINKS = CHANNELS + [(0, 3), (3, 4)] * (VERSION >= 2)
-if NAME == "4-parts":
+if NAME.endswith("-parts"):
     CHANNELS = LINKS = [(0, 1), (1, 2), (0, 2), (3, 1), (1, 4), (3, 4)]
 IP = "127.77.77.77"
 LEDGER = f"{IP}:7400"
@@ -299,7 +299,7 @@ def commit_split_payment(name, payer, payee):
     return get_status
 
 
-def run_version_4_with_open_parts() -> None:
+def run_with_open_parts() -> None:
     """Two payments each have a direct part and one through node 1. The secrets of 0 never reach 2.
     The payment from 3 to 4 is saved, and its part through node 1 is open on both hops."""
     for link in CHANNELS:
@@ -324,10 +324,12 @@ try:
         "1": run_version_1,
         "1-lost": run_version_1_with_lost_stores,
         "2": run_version_2,
+        "2-parts": run_with_open_parts,
         "3": run_version_3,
+        "3-parts": run_with_open_parts,
         "3-unused": run_version_3_with_unused_channel,
         "4": run_version_3,
-        "4-parts": run_version_4_with_open_parts,
+        "4-parts": run_with_open_parts,
     }[NAME]()
     manifest["time"] = run_wallet(0, "status")["node"]["time"]
 finally:
