@@ -5,6 +5,7 @@
 - [What the redesign after 0.4 cost in eight towns](cost-of-the-redesign.md)
 - [The record of the final build](final-record.md)
 - [The first working commit is a97a1bb](first-working-commit.md)
+- [Five towns against 0.4, and what slow connected towns lose](five-towns-and-slow-splits.md)
 - [Hubs and idle phones in seven short towns](hubs-in-short-towns.md)
 - [The independent check](independent-check.md)
 - [Making the comparison with LDK fair](ldk-benchmark.md)
