@@ -2,7 +2,7 @@
 
 All towns but `bluetooth` are the second generator's, and unprepared. Shares are of all offered payments, on the channels as given.
 
-- **Since 0.4, `patchy` has lost 3.5 points at the counter in its first 1,000 s, and `scattered-days` 1.0 in its first ten hours.** The loss in `patchy` is in payments from reservations. It is not fixed.
+- **Since 0.4, `patchy` has lost 5.4 points at the counter in a whole run and 3.5 in its first 1,000 s, and `scattered-days` 1.0 in its first ten hours.** The loss in `patchy` is in payments from reservations. It is not fixed.
 - No run that reached its verdict had a violation.
 - **No change was kept.** [The patch](five-towns-and-slow-splits.patch) applies to 76d61e3c. It has the change to splits with its tests, and the policy's switches as digits in the environment variable `K`.
 
@@ -37,7 +37,7 @@ The second table has one run each, with `--seed 1 --threads 1`, on a machine who
 | `scattered-days` | 7b0c8685 | | 52.7 | 20.0 | no violation | 4,747 |
 | `patchy` | 7b0c8685 | | 22.5 | 75.6 | no violation | 4,684 |
 
-Whole runs of `scattered` had not ended after 70 minutes. 79fe7d01 had 27.9% at the counter in a whole run of `patchy`. It did not run `scattered` or `scattered-days` whole here;
+The whole run of `scattered` had not ended after 70 minutes. 79fe7d01 had 27.9% at the counter in an earlier whole run of `patchy`, and [a build shortly before it](release-measurements.md) 79.3% of the remote payments. 79fe7d01 did not run `scattered` or `scattered-days` whole here;
 [an earlier build](../decisions/reservation-policy.md#a-paid-payee-displaces-no-stranger) had 51.5 to 52.0% in the latter, so its loss may be confined to the first hours.
 
 ## The loss in `patchy`
