@@ -17,6 +17,7 @@
 - [One payer with a thousand payments](payer-bursts.md)
 - [Real processes against the simulator, with a worker's power loss](processes-against-simulator.md)
 - [Radio bytes per payment, and the town's capacity](radio-capacity.md)
+- [Release 0.5 against 0.4 and the first working commit](release-0-5.md)
 - [Measurements of release 0.3.0](release-measurements.md)
 - [1,000 reservations at once](reservation-bursts.md)
 - [The simulator's speed](simulator-speed.md)
