@@ -297,10 +297,11 @@ fn strangers_learn_nothing_of_payments_along_channels() {
     let (payer, payee) = (&town.nodes[PAYER], &town.nodes[PAYEE]);
     // A survey reports the relays' balances, and a payment to a phone's address is probed.
     payer.run(&["pay", &payee.get_address(), "--all", "--quote"]);
-    let receipts = [
-        town.pay_target(&[&payee.get_address(), &format!("{TRANSFER_CENTS}c")]),
-        town.pay_invoice(INVOICE_CENTS),
-    ];
+    // A payer whose table is complete sends queries only while it lacks a route, here for the fees.
+    let transfer = format!("{TRANSFER_CENTS}c");
+    payer.run(&["pay", &payee.get_address(), &transfer, "--max-fee=0"]);
+    let receipts =
+        [town.pay_target(&[&payee.get_address(), &transfer]), town.pay_invoice(INVOICE_CENTS)];
     let (id, invoice) = payee.create_invoice("1.00", "");
     payee.run(&["cancel", &id]);
     payer.run(&["pay", &invoice]);
